@@ -1,0 +1,76 @@
+//! What every node knows about the whole cluster.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use edgeward_topology::{Tolerance, Topology, Zone};
+use serde::{Deserialize, Serialize};
+
+/// The keyspace of the root and directory partitions. Servers keep clients out of it.
+pub const SYSTEM_KEYSPACE: &str = "_system";
+
+/// The root partition's key that holds the [`Catalog`].
+///
+/// To change the catalog, read this key (absent means [`Catalog::founding`]), raise `edition` by
+/// one, and write it back on condition that the key's version is unchanged. It then spreads to
+/// every node by itself.
+pub const CATALOG_KEY: &[u8] = b"catalog";
+
+const DEFAULT_RESULT_TTL_MS: u64 = 120_000;
+
+/// The topology and the keyspaces. The root partition holds the truth, and every node a copy.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Catalog {
+    /// Counts changes, so that nodes can tell whose copy is newer.
+    pub edition: u64,
+    /// Zones, sites and nodes.
+    pub topology: Topology,
+    /// By name.
+    pub keyspaces: BTreeMap<String, Keyspace>,
+    /// What servers want spread with the rest, such as revoked tokens. Nodes do not look inside.
+    pub extras: BTreeMap<String, Bytes>,
+}
+
+/// What the partitions of one keyspace have in common.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Keyspace {
+    /// The failures that they survive.
+    pub tolerance: Tolerance,
+    /// How long after its issue a request ID's result is kept.
+    pub result_ttl_ms: u64,
+    /// The zones that they are confined to, by name. Empty for all.
+    pub zones: Vec<String>,
+}
+
+impl Keyspace {
+    /// With the default result time, and not confined.
+    pub fn new(tolerance: Tolerance) -> Self {
+        Self { tolerance, result_ttl_ms: DEFAULT_RESULT_TTL_MS, zones: Vec::new() }
+    }
+
+    /// Whether its partitions may have members in `zone`.
+    pub fn allows(&self, zone: &Zone) -> bool {
+        self.zones.is_empty() || self.zones.contains(&zone.name)
+    }
+}
+
+impl Catalog {
+    /// The catalog of a new cluster.
+    pub fn founding(topology: Topology) -> Self {
+        let keyspaces = BTreeMap::from([
+            ("local".to_owned(), Keyspace::new(Tolerance::LOCAL)),
+            ("regional".to_owned(), Keyspace::new(Tolerance::REGIONAL)),
+        ]);
+        Self { edition: 0, topology, keyspaces, extras: BTreeMap::new() }
+    }
+
+    /// The value for [`CATALOG_KEY`].
+    pub fn encode(&self) -> Bytes {
+        postcard::to_stdvec(self).expect("writing to memory cannot fail").into()
+    }
+
+    /// Reads what [`Self::encode`] wrote.
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        postcard::from_bytes(bytes).ok()
+    }
+}

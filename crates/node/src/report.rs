@@ -1,0 +1,104 @@
+//! What a node tells its driver about itself, for logs, metrics and operators.
+
+use std::time::Duration;
+
+use edgeward_paxos::{Ballot, Member, PartitionId};
+use edgeward_topology::NodeId;
+
+use crate::Reason;
+
+/// Something that happened, and that is rare enough to be told one by one.
+#[derive(Clone, Debug, PartialEq)]
+#[allow(missing_docs, reason = "the fields' names say it")]
+pub enum Event {
+    /// This node won an election, for which it sent `messages` and needed votes from `zones`.
+    /// `first` marks a new partition's first leader.
+    Elected { partition: PartitionId, ballot: Ballot, first: bool, zones: u32, messages: u32 },
+    /// This node took up a handoff, from itself if only members changed.
+    TookOver { partition: PartitionId, ballot: Ballot, from: NodeId, reason: Reason },
+    /// The intents before this node's were collected, this long after it began to lead.
+    Collected { partition: PartitionId, after: Duration },
+    /// A peer that this node depends on went silent, or came back.
+    PeerChanged { peer: NodeId, up: bool },
+    /// [`crate::Catalog`] has a new edition.
+    CatalogChanged,
+}
+
+/// Where a node is in its life.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Phase {
+    /// Asking its peers whether its disk is as new as they remember. It neither votes nor answers.
+    Checking,
+    /// The normal state.
+    Serving,
+    /// Handing off what it leads, because it was asked to stop.
+    Leaving,
+    /// It leads nothing and owes no answer: the driver may stop it.
+    Left,
+    /// Its disk is old or damaged, for the reason given. The driver must stop it, set the disk
+    /// aside, and start a node on an empty disk with a new incarnation.
+    Untrusted(String),
+}
+
+/// A node's view of itself and its surroundings. Cheap enough to take every second.
+#[derive(Clone, Debug)]
+pub struct Status {
+    /// Who it is.
+    pub member: Member,
+    /// What it is doing.
+    pub phase: Phase,
+    /// Whether its disk has stopped finishing writes.
+    pub disk_stalled: bool,
+    /// The peers that it keeps in touch with, and whether each is up.
+    pub peers: Vec<(NodeId, bool)>,
+    /// What it holds.
+    pub census: Census,
+    /// What it has done since it started.
+    pub totals: Totals,
+}
+
+/// What a node holds. Counted in the background, so a second or so old.
+#[derive(Clone, Debug, Default)]
+pub struct Census {
+    /// Partitions that it leads.
+    pub leading: u64,
+    /// Partitions whose data it holds, those that it leads included.
+    pub replicas: u64,
+    /// Partitions for which it is only a witness.
+    pub witnessing: u64,
+    /// Partitions that have left only a tombstone.
+    pub tombstones: u64,
+    /// Replicas whose leader is down or unknown.
+    pub leaderless: u64,
+    /// Partitions that it leads with a member down, or not yet filled.
+    pub short_of_replicas: u64,
+    /// The live intents of the partitions that it leads, summed.
+    pub live_intents: u64,
+    /// The most live intents that one of those has.
+    pub live_intents_max: u64,
+    /// Memory used by cached state.
+    pub cached_bytes: u64,
+}
+
+/// Counters that only grow.
+#[derive(Clone, Debug, Default)]
+pub struct Totals {
+    /// Writes answered as leader.
+    pub writes: u64,
+    /// Reads answered as leader.
+    pub reads: u64,
+    /// Requests passed to another node.
+    pub forwards: u64,
+    /// Forwarded requests that came back with a better hint.
+    pub redirects: u64,
+    /// Questions and hints sent to the directory.
+    pub directory_requests: u64,
+    /// Requests refused as overload.
+    pub overloads: u64,
+    /// Frames sent.
+    pub frames: u64,
+    /// Those of them that were sent only to show that this node is alive.
+    pub beats: u64,
+    /// Bytes of state copied to other nodes.
+    pub copied_bytes: u64,
+}

@@ -1,0 +1,120 @@
+//! What a partition answers.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::Version;
+
+/// A key as it is stored.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "the names say it")]
+pub struct Item {
+    pub key: Bytes,
+    pub value: Bytes,
+    /// The partition's version when the key was last written.
+    pub version: Version,
+    /// In milliseconds since 1970.
+    pub expires_at_ms: Option<u64>,
+}
+
+/// What a write did. A retry with the same request ID gets the same.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Written {
+    /// The partition's version just afterwards.
+    pub version: Version,
+    /// The first condition that did not hold. If there is one, nothing was changed.
+    pub failed_condition: Option<u32>,
+    /// One for each action, or none if a condition failed.
+    pub results: Vec<ActionResult>,
+}
+
+/// What one action of a transaction gave.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "one for each kind of action")]
+pub enum ActionResult {
+    Put,
+    Deleted { existed: bool },
+    Added { sum: i64 },
+    Got(Option<Item>),
+}
+
+/// The answer to a [`crate::Read`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Found {
+    /// The partition's version when it was read.
+    pub version: Version,
+    /// What was there.
+    pub finding: Finding,
+}
+
+/// One for each kind of [`crate::Read`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "the fields' names say it")]
+pub enum Finding {
+    /// The key, if it is there.
+    Item(Option<Item>),
+    /// One page of a scan, and the key at which the next begins if there is more.
+    Items { items: Vec<Item>, next: Option<Bytes> },
+    /// The write's result. `None` if it has not been applied so far, though it still may be.
+    Outcome(Option<Result<Written, Rejection>>),
+}
+
+/// Everything that one version changed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Change {
+    /// The version that the change made.
+    pub version: Version,
+    /// In the order they happened.
+    pub edits: Vec<Edit>,
+}
+
+/// One part of a [`Change`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "the names say it")]
+pub enum Edit {
+    Put { key: Bytes, value: Bytes },
+    Deleted { key: Bytes, expired: bool },
+    PartitionDeleted { expired: bool },
+}
+
+/// A stretch of a partition's changes, for a watcher.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Changes {
+    /// Those that touch the watched keys, in order, each cut down to those keys.
+    pub changes: Vec<Change>,
+    /// The watcher has now seen everything up to this version.
+    pub through: Version,
+}
+
+/// Why a partition would not do what was asked.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum Rejection {
+    #[error("a key must not be empty")]
+    EmptyKey,
+    #[error("a key of {size} bytes is over the limit of {limit}")]
+    KeyTooLarge { size: u64, limit: u64 },
+    #[error("a value of {size} bytes is over the limit of {limit}")]
+    ValueTooLarge { size: u64, limit: u64 },
+    #[error("a transaction of {steps} conditions and actions is over the limit of {limit}")]
+    TooManySteps { steps: u64, limit: u64 },
+    #[error("a transaction, or what it reads, of {size} bytes is over the limit of {limit}")]
+    TransactionTooLarge { size: u64, limit: u64 },
+    #[error("the partition would grow past its limit of {limit} bytes: delete keys or split it")]
+    PartitionFull { limit: u64 },
+    #[error("action {action} adds to a value that is not a decimal integer")]
+    NotAnInteger { action: u32 },
+    #[error("action {action} overflows a 64-bit integer")]
+    Overflow { action: u32 },
+    #[error("the request is malformed")]
+    Malformed,
+    #[error("this request ID was already used for a different write")]
+    RequestIdReused,
+    #[error("this request ID was issued in the future: check the client's clock")]
+    RequestIdFromFuture,
+    /// The only rejection whose outcome is unknown: an earlier attempt may have been applied.
+    #[error("this request ID is older than the results that are kept, so its outcome is unknown")]
+    RequestIdExpired,
+    #[error("changes before version {} are no longer kept: scan, then watch again", oldest.0)]
+    ChangesGone { oldest: Version },
+}

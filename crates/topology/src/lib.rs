@@ -1,0 +1,12 @@
+//! The map of a cluster: zones, the sites in them, the nodes at each site, and how far apart
+//! the zones are.
+
+mod file;
+mod ids;
+mod map;
+mod tolerance;
+
+pub use file::{NodeEntry, SiteEntry, TopologyError, TopologyFile, ZoneEntry};
+pub use ids::{NodeId, SiteId, ZoneId};
+pub use map::{Node, NodeState, Site, Topology, Zone};
+pub use tolerance::Tolerance;

@@ -1,0 +1,257 @@
+//! A checked topology, indexed for quick questions.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{NodeId, SiteId, Tolerance, TopologyError, TopologyFile, ZoneId};
+
+/// What is assumed between any two processes of one zone.
+const ZONE_ROUND_TRIP_MS: u32 = 2;
+
+/// A checked map of the cluster.
+///
+/// A [`SiteId`] or [`ZoneId`] means something only beside the topology it came from. Whatever is
+/// stored or sent between nodes names places by name, or by a node that is there.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(try_from = "TopologyFile", into = "TopologyFile")]
+pub struct Topology {
+    file: TopologyFile,
+    zones: Vec<Zone>,
+    sites: Vec<Site>,
+    /// Indexed by [`NodeId`].
+    nodes: Vec<Option<Node>>,
+}
+
+/// Sites that are a couple of milliseconds apart, and that may fail together.
+#[derive(Clone, Debug, PartialEq)]
+#[allow(missing_docs, reason = "the names say it")]
+pub struct Zone {
+    pub id: ZoneId,
+    pub name: String,
+    pub sites: Vec<SiteId>,
+    /// Without removed nodes.
+    pub nodes: Vec<NodeId>,
+    /// The other zones, nearest first.
+    pub neighbours: Vec<ZoneId>,
+    round_trips_ms: Vec<u32>,
+}
+
+/// One building or rack.
+#[derive(Clone, Debug, PartialEq)]
+#[allow(missing_docs, reason = "the names say it")]
+pub struct Site {
+    pub id: SiteId,
+    pub name: String,
+    pub zone: ZoneId,
+    /// Without removed nodes.
+    pub nodes: Vec<NodeId>,
+}
+
+/// One server process.
+#[derive(Clone, Debug, PartialEq)]
+#[allow(missing_docs, reason = "see NodeEntry")]
+pub struct Node {
+    pub id: NodeId,
+    pub site: SiteId,
+    pub zone: ZoneId,
+    pub peer_address: String,
+    pub client_address: String,
+    pub added: bool,
+    pub state: NodeState,
+}
+
+/// Whether a node takes partitions.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum NodeState {
+    /// It does.
+    #[default]
+    Active,
+    /// It still votes, while its partitions are handed to others.
+    Draining,
+    /// It is gone. The entry stays, so that its number is not used again.
+    Removed,
+}
+
+impl Topology {
+    /// Checks and indexes a file.
+    pub fn new(file: TopologyFile) -> Result<Self, TopologyError> {
+        check_names(&file)?;
+        let (mut zones, mut sites, mut nodes) = (Vec::new(), Vec::<Site>::new(), Vec::new());
+        for (entry, id) in file.zones.iter().zip((0..).map(ZoneId)) {
+            let round_trips_ms = round_trips_from(&file, id)?;
+            let mut neighbours: Vec<_> = (0..).map(ZoneId).take(file.zones.len()).collect();
+            neighbours.retain(|other| *other != id);
+            neighbours.sort_by_key(|other| round_trips_ms[other.index()]);
+            let name = entry.name.clone();
+            let mut zone =
+                Zone { id, name, sites: vec![], nodes: vec![], neighbours, round_trips_ms };
+            for entry in &entry.sites {
+                let site = SiteId(sites.len() as u16);
+                let present = entry.nodes.iter().filter(|node| node.state != NodeState::Removed);
+                let present: Vec<_> = present.map(|node| node.id).collect();
+                zone.sites.push(site);
+                zone.nodes.extend(&present);
+                sites.push(Site { id: site, name: entry.name.clone(), zone: id, nodes: present });
+                for node in &entry.nodes {
+                    nodes.resize(nodes.len().max(node.id.index() + 1), None);
+                    nodes[node.id.index()] = Some(Node {
+                        id: node.id,
+                        site,
+                        zone: id,
+                        peer_address: node.peer_address.clone(),
+                        client_address: node.client_address.clone(),
+                        added: node.added,
+                        state: node.state,
+                    });
+                }
+            }
+            zones.push(zone);
+        }
+        Ok(Self { file, zones, sites, nodes })
+    }
+
+    /// Reads and checks TOML.
+    pub fn parse(text: &str) -> Result<Self, TopologyError> {
+        Self::new(TopologyFile::parse(text)?)
+    }
+
+    /// What this was made from.
+    pub fn file(&self) -> &TopologyFile {
+        &self.file
+    }
+
+    /// Sums up everything that the system partitions' first configurations depend on. Nodes that
+    /// disagree about it would found two directories, so they must refuse to talk.
+    pub fn cluster_id(&self) -> u64 {
+        let mut text = format!("{:?} {}", self.file.cluster, self.file.directory_partitions);
+        for node in self.nodes().filter(|node| !node.added) {
+            let (zone, site) = (&self.zone(node.zone).name, &self.site(node.site).name);
+            text += &format!(" {} {zone:?} {site:?}", node.id);
+        }
+        xxhash_rust::xxh3::xxh3_64(text.as_bytes())
+    }
+
+    /// Every zone.
+    pub fn zones(&self) -> &[Zone] {
+        &self.zones
+    }
+
+    /// Every site.
+    pub fn sites(&self) -> &[Site] {
+        &self.sites
+    }
+
+    /// Every node, removed ones included, in order of number.
+    pub fn nodes(&self) -> impl Iterator<Item = &Node> + Clone {
+        self.nodes.iter().flatten()
+    }
+
+    /// Panics if the zone is from another topology.
+    pub fn zone(&self, id: ZoneId) -> &Zone {
+        &self.zones[id.index()]
+    }
+
+    /// Panics if the site is from another topology.
+    pub fn site(&self, id: SiteId) -> &Site {
+        &self.sites[id.index()]
+    }
+
+    /// `None` for a node that this topology has not heard of.
+    pub fn node(&self, id: NodeId) -> Option<&Node> {
+        self.nodes.get(id.index())?.as_ref()
+    }
+
+    /// Finds a zone by name.
+    pub fn zone_named(&self, name: &str) -> Option<&Zone> {
+        self.zones.iter().find(|zone| zone.name == name)
+    }
+
+    /// Finds a site by name.
+    pub fn site_named(&self, name: &str) -> Option<&Site> {
+        self.sites.iter().find(|site| site.name == name)
+    }
+
+    /// The round trip between two zones, or inside one.
+    pub fn round_trip(&self, a: ZoneId, b: ZoneId) -> Duration {
+        Duration::from_millis(self.zone(a).round_trips_ms[b.index()].into())
+    }
+
+    /// Whether `node` is known and takes partitions.
+    pub fn is_active(&self, node: NodeId) -> bool {
+        self.node(node).is_some_and(|node| node.state == NodeState::Active)
+    }
+
+    /// Whether `zone` has enough active nodes for one group.
+    pub fn zone_holds(&self, zone: ZoneId, tolerance: Tolerance) -> bool {
+        let active = self.zone(zone).nodes.iter().filter(|node| self.is_active(**node));
+        active.count() >= tolerance.group_size()
+    }
+
+    /// Checks that the `allowed` zones can hold partitions of this tolerance.
+    pub fn check_holds(
+        &self,
+        tolerance: Tolerance,
+        allowed: impl Fn(&Zone) -> bool,
+    ) -> Result<(), TopologyError> {
+        let holds = |zone: &&Zone| allowed(zone) && self.zone_holds(zone.id, tolerance);
+        let found = self.zones.iter().filter(holds).count();
+        if found < tolerance.groups() {
+            return Err(TopologyError::CannotHold { tolerance, found });
+        }
+        Ok(())
+    }
+}
+
+impl TryFrom<TopologyFile> for Topology {
+    type Error = TopologyError;
+
+    fn try_from(file: TopologyFile) -> Result<Self, TopologyError> {
+        Self::new(file)
+    }
+}
+
+impl From<Topology> for TopologyFile {
+    fn from(topology: Topology) -> Self {
+        topology.file
+    }
+}
+
+fn check_names(file: &TopologyFile) -> Result<(), TopologyError> {
+    let mut seen = BTreeSet::new();
+    let mut check = |name: String, is_empty: bool| match (is_empty, seen.insert(name.clone())) {
+        (true, _) => Err(TopologyError::Empty(name)),
+        (false, false) => Err(TopologyError::Duplicate(name)),
+        (false, true) => Ok(()),
+    };
+    check("the list of zones".into(), file.zones.is_empty())?;
+    check("the directory".into(), file.directory_partitions == 0)?;
+    for zone in &file.zones {
+        check(format!("zone {}", zone.name), zone.sites.is_empty())?;
+        for site in &zone.sites {
+            check(format!("site {}", site.name), site.nodes.is_empty())?;
+            for node in &site.nodes {
+                check(format!("node {}", node.id), false)?;
+            }
+        }
+    }
+    Ok(())
+}
+
+fn round_trips_from(file: &TopologyFile, id: ZoneId) -> Result<Vec<u32>, TopologyError> {
+    let from = &file.zones[id.index()];
+    let is_zone = |name: &String| file.zones.iter().any(|zone| zone.name == *name);
+    if let Some(to) = from.round_trip_ms.keys().find(|name| !is_zone(name)) {
+        return Err(TopologyError::UnknownZone { from: from.name.clone(), to: to.clone() });
+    }
+    let round_trips = file.zones.iter().map(|to| {
+        if to.name == from.name {
+            return Ok(ZONE_ROUND_TRIP_MS);
+        }
+        let given = from.round_trip_ms.get(&to.name).max(to.round_trip_ms.get(&from.name));
+        given.copied().ok_or_else(|| TopologyError::NoRoundTrip(from.name.clone(), to.name.clone()))
+    });
+    round_trips.collect()
+}
