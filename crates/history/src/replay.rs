@@ -1,0 +1,246 @@
+//! Replays a timeline against the model, and compares every answer.
+
+use crate::doubt::{Doubt, Maker};
+use crate::model::{Items, fails_first};
+use crate::timeline::{Step, Timeline};
+use crate::verdict::Breach;
+use crate::{
+    Action, Change, Condition, Effect, Item, Key, Kind, Operation, Outcome, Record, Scan, Value,
+    Write, Written,
+};
+
+/// What a replay leaves for the other checks.
+pub(crate) struct Replayed {
+    /// If asked for, what each version from 1 on changed. `None` where that is in doubt.
+    pub(crate) changes: Vec<Option<Change>>,
+    pub(crate) doubtful_versions: u64,
+}
+
+struct Replay<'a> {
+    timeline: &'a Timeline<'a>,
+    items: Items,
+    version: u64,
+    doubt: Doubt<'a>,
+    changes: Option<Vec<Option<Change>>>,
+}
+
+pub(crate) fn replay(timeline: &Timeline, keep_changes: bool) -> Result<Replayed, Breach> {
+    let mut replay = Replay {
+        timeline,
+        items: Items::new(),
+        version: 0,
+        doubt: Doubt::new(&timeline.unknown),
+        changes: keep_changes.then(Vec::new),
+    };
+    let groups: Vec<_> = timeline.answered.chunk_by(|a, b| a.version == b.version).collect();
+    // A version had been made by the time that anything which saw it, or a later one, returned.
+    let mut deadlines = vec![u64::MAX; groups.len() + 1];
+    for (index, group) in groups.iter().enumerate().rev() {
+        let returns = group.iter().map(|step| step.record.returned_us);
+        deadlines[index] = returns.fold(deadlines[index + 1], u64::min);
+    }
+    for (group, deadline_us) in groups.into_iter().zip(deadlines) {
+        replay.advance(group, deadline_us.saturating_add(timeline.clock_uncertainty_us))?;
+    }
+    let doubtful_versions = replay.doubt.version_count();
+    Ok(Replayed { changes: replay.changes.unwrap_or_default(), doubtful_versions })
+}
+
+impl Replay<'_> {
+    /// Replays the steps that name one version.
+    fn advance(&mut self, group: &[Step], deadline_us: u64) -> Result<(), Breach> {
+        let version = group[0].version;
+        if let [first, second, ..] = group
+            && second.makes
+        {
+            let evidence = format!("one version was made by {first} and by {second}");
+            return Err(Breach(Kind::LostWrite, evidence));
+        }
+        while self.version + 1 < version {
+            self.fill_gap(deadline_us)?;
+        }
+        let deleter = |step: &Step| {
+            step.write() == Some(&Write::DeletePartition) && step.invoked_us <= deadline_us
+        };
+        let mut readers = group;
+        if self.version < version {
+            if group[0].makes {
+                readers = &group[1..];
+                self.version = version;
+                self.compare(&group[0])?;
+                self.note_acknowledged(group[0].record);
+            } else if group.iter().any(deleter) {
+                self.delete_partition();
+            } else {
+                self.fill_gap(deadline_us)?;
+            }
+        } else if group[0].makes {
+            return Err(Breach(Kind::WrongAnswer, format!("{} made version 0", group[0])));
+        }
+        readers.iter().try_for_each(|step| self.compare(step))
+    }
+
+    /// Accounts for the next version, which no acknowledged write made.
+    fn fill_gap(&mut self, deadline_us: u64) -> Result<(), Breach> {
+        let version = self.version + 1;
+        match self.doubt.explain(version, deadline_us, &self.items) {
+            Maker::Nobody => return Err(self.unexplained(version)),
+            Maker::OneOfSeveral => {
+                self.version = version;
+                self.note(|| None);
+            }
+            Maker::Exactly(Write::DeletePartition) => self.delete_partition(),
+            Maker::Exactly(Write::Transaction { conditions, actions }) => {
+                let holds = conditions.iter().all(|condition| condition.holds(&self.items));
+                let effects = actions.iter().map(|action| action.apply(&mut self.items, version));
+                let effects = effects.collect::<Option<Vec<_>>>().unwrap_or_default();
+                if !holds || !effects.iter().any(|effect| effect.is_change()) {
+                    return Err(self.unexplained(version));
+                }
+                self.version = version;
+                self.note(|| Some(change(version, actions, &effects)));
+            }
+        }
+        Ok(())
+    }
+
+    fn delete_partition(&mut self) {
+        self.version += 1;
+        self.items.clear();
+        self.doubt.forget_all();
+        let version = self.version;
+        self.note(|| Some(Change::PartitionDeleted { version }));
+    }
+
+    fn note_acknowledged(&mut self, record: &Record) {
+        if let Operation::Write { write, outcome: Outcome::Written(written), .. } =
+            &record.operation
+        {
+            self.note(|| Some(change(written.version, write.actions(), &written.effects)));
+        }
+    }
+
+    fn note(&mut self, change: impl FnOnce() -> Option<Change>) {
+        if let Some(changes) = &mut self.changes {
+            changes.push(change());
+        }
+    }
+
+    fn compare(&mut self, step: &Step) -> Result<(), Breach> {
+        let result = match &step.record.operation {
+            Operation::Get { key, item, .. } => self.compare_item(*key, *item),
+            Operation::Scan(scan) => self.compare_scan(scan),
+            Operation::Write { write, outcome: Outcome::Written(written), .. } => match write {
+                Write::Transaction { conditions, actions } => {
+                    self.compare_transaction(conditions, actions, written)
+                }
+                Write::DeletePartition => {
+                    self.compare_scan(&Scan { keys: 0..Key::MAX, version: 0, items: Vec::new() })
+                }
+            },
+            Operation::Write { .. } | Operation::Delivery(_) | Operation::Silence => Ok(()),
+        };
+        result.map_err(|expected| Breach(Kind::WrongAnswer, format!("{expected}, but {step}")))
+    }
+
+    fn compare_item(&mut self, key: Key, seen: Option<Item>) -> Result<(), String> {
+        self.doubt.settle(key, seen, &mut self.items);
+        let held = self.items.get(&key).copied();
+        if held == seen { Ok(()) } else { Err(format!("key {key} holds {held:?}, not {seen:?}")) }
+    }
+
+    fn compare_scan(&mut self, scan: &Scan) -> Result<(), String> {
+        if scan.keys.start > scan.keys.end {
+            return Err("a page must not end before it begins".into());
+        }
+        for key in self.doubt.keys_in(scan.keys.clone()) {
+            let seen = scan.items.iter().find(|entry| entry.0 == key).map(|entry| entry.1);
+            self.doubt.settle(key, seen, &mut self.items);
+        }
+        let mut held = self.items.range(scan.keys.clone()).map(|(&key, &item)| (key, item));
+        let mut seen = scan.items.iter().copied();
+        loop {
+            match (held.next(), seen.next()) {
+                (None, None) => return Ok(()),
+                (held, seen) if held == seen => {}
+                (held, seen) => return Err(format!("the scan must give {held:?}, not {seen:?}")),
+            }
+        }
+    }
+
+    fn compare_transaction(
+        &mut self,
+        conditions: &[Condition],
+        actions: &[Action],
+        written: &Written,
+    ) -> Result<(), String> {
+        let judge = |condition: Condition| {
+            (!self.doubt.covers(condition.key)).then(|| condition.holds(&self.items))
+        };
+        if !fails_first(conditions, written.failed_condition, judge) {
+            let held: Vec<_> = conditions.iter().map(|test| self.items.get(&test.key)).collect();
+            return Err(format!("the conditions' keys hold {held:?}"));
+        }
+        let actions = if written.failed_condition.is_some() { &[] } else { actions };
+        if actions.len() != written.effects.len() {
+            return Err(format!("there must be {} results", actions.len()));
+        }
+        let mut steps = actions.iter().zip(&written.effects);
+        steps.try_for_each(|(&action, &effect)| self.compare_action(action, effect))
+    }
+
+    fn compare_action(&mut self, action: Action, claimed: Effect) -> Result<(), String> {
+        if let (Action::Get(key), Effect::Got(seen)) = (action, claimed) {
+            return self.compare_item(key, seen);
+        }
+        let (key, version) = (action.key(), self.version);
+        if self.doubt.forget(key) {
+            // What the key held is not known, but the result shows what it holds now.
+            match (action, claimed) {
+                (Action::Add(..), Effect::Added { sum }) => {
+                    self.items.insert(key, Item { value: Value::Integer(sum), version });
+                    return Ok(());
+                }
+                (Action::Delete(_), Effect::Deleted { .. }) => {
+                    self.items.remove(&key);
+                    return Ok(());
+                }
+                _ => {}
+            }
+        }
+        match action.apply(&mut self.items, version) {
+            Some(effect) if effect == claimed => Ok(()),
+            effect => Err(format!("{action:?} must give {effect:?}")),
+        }
+    }
+
+    /// Names the culprit if some read shows a value that was written at `version`.
+    fn unexplained(&self, version: u64) -> Breach {
+        let answered = || self.timeline.answered.iter().map(|step| step.record);
+        let sighting = answered().find_map(|record| match &record.operation {
+            Operation::Get { key, item: Some(item), .. } if item.version == version => {
+                Some(Action::Put(*key, item.value))
+            }
+            Operation::Scan(scan) => (scan.items.iter().find(|entry| entry.1.version == version))
+                .map(|(key, item)| Action::Put(*key, item.value)),
+            _ => None,
+        });
+        let puts_it = |record: &&Record| match (&record.operation, sighting) {
+            (Operation::Write { write, .. }, Some(put)) => write.actions().contains(&put),
+            _ => false,
+        };
+        let earlier = self.timeline.answered.iter().filter(|step| step.version < version);
+        if let Some(record) = self.timeline.refused.iter().copied().find(puts_it) {
+            Breach(Kind::RefusedButApplied, format!("version {version} came from {record:?}"))
+        } else if let Some(record) = earlier.map(|step| step.record).find(puts_it) {
+            Breach(Kind::AppliedTwice, format!("version {version} came again from {record:?}"))
+        } else {
+            Breach(Kind::UnexplainedVersion, format!("version {version}, with {sighting:?}"))
+        }
+    }
+}
+
+fn change(version: u64, actions: &[Action], effects: &[Effect]) -> Change {
+    let edits = actions.iter().zip(effects).filter_map(|(action, &effect)| action.edit(effect));
+    Change::Edits { version, edits: edits.collect() }
+}
