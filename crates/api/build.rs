@@ -1,0 +1,23 @@
+//! Generates messages and stubs from the `.proto`, with no need for `protoc`.
+
+use std::error::Error;
+use std::path::PathBuf;
+use std::{env, fs};
+
+use prost::Message;
+
+fn main() -> Result<(), Box<dyn Error>> {
+    println!("cargo::rerun-if-changed=../../proto");
+    let descriptors = protox::compile(["edgeward/v1/edgeward.proto"], ["../../proto"])?;
+    let out = PathBuf::from(env::var("OUT_DIR")?);
+    fs::write(out.join("descriptors.bin"), descriptors.encode_to_vec())?;
+
+    let mut config = prost_build::Config::new();
+    config.bytes(["."]).enable_type_names();
+    // Replies are moved about by the million, and this is their one large and rare form.
+    config.boxed(".edgeward.v1.Reply.response.location");
+    tonic_prost_build::configure()
+        .build_transport(false)
+        .compile_fds_with_config(descriptors, config)?;
+    Ok(())
+}

@@ -1,0 +1,235 @@
+//! The JSON form of every message, for HTTP and for the command line's `--json`.
+//!
+//! It is meant to be typed and read, so it differs from protobuf's own mapping. Bytes are plain
+//! text, or `{"base64": "..."}` if they are not UTF-8. Integers are numbers. Fields keep their
+//! names, and an enum's values are lower case without their prefix: `"not_equal"`.
+
+use std::sync::LazyLock;
+
+use base64::Engine;
+use base64::prelude::BASE64_STANDARD;
+use prost::{Message, Name};
+use prost_reflect::{
+    DescriptorPool, DynamicMessage, EnumValueDescriptor, FieldDescriptor, Kind, MessageDescriptor,
+    ReflectMessage, Value,
+};
+use serde_json::{Map, Value as Json, json};
+
+use crate::{DESCRIPTORS, Error, Reason};
+
+static POOL: LazyLock<DescriptorPool> =
+    LazyLock::new(|| DescriptorPool::decode(DESCRIPTORS).expect("the build checked them"));
+
+/// Every service and message of the API.
+pub fn descriptors() -> &'static DescriptorPool {
+    &POOL
+}
+
+/// Writes a message.
+pub fn to_json<M: Message + Name>(message: &M) -> Json {
+    let mut dynamic = DynamicMessage::new(descriptor::<M>());
+    dynamic.transcode_from(message).expect("a message fits its own descriptor");
+    write_message(&dynamic)
+}
+
+/// Reads a message. Unknown fields are an error, so that a misspelt condition is never skipped.
+pub fn from_json<M: Message + Name + Default>(json: &Json) -> Result<M, Error> {
+    let dynamic = read_message(&descriptor::<M>(), json)?;
+    Ok(dynamic.transcode_to().expect("a message fits its own descriptor"))
+}
+
+/// Writes a key, a value or a name.
+pub fn write_bytes(bytes: &[u8]) -> Json {
+    match str::from_utf8(bytes) {
+        Ok(text) => text.into(),
+        Err(_) => json!({ "base64": BASE64_STANDARD.encode(bytes) }),
+    }
+}
+
+/// Writes a message whose type is known only at run time.
+pub fn write_message(message: &DynamicMessage) -> Json {
+    let descriptor = message.descriptor();
+    let fields = descriptor.fields();
+    let present = fields.filter(|field| !field.supports_presence() || message.has_field(field));
+    let write = |field: FieldDescriptor| {
+        (field.name().to_owned(), write_value(&field.kind(), &message.get_field(&field)))
+    };
+    Json::Object(present.map(write).collect())
+}
+
+/// Reads a message whose type is known only at run time.
+pub fn read_message(descriptor: &MessageDescriptor, json: &Json) -> Result<DynamicMessage, Error> {
+    read_fields(descriptor, json).map_err(|problem| Error::new(Reason::Malformed, problem))
+}
+
+fn descriptor<M: Name>() -> MessageDescriptor {
+    POOL.get_message_by_name(&M::full_name()).expect("only the API's messages have a JSON form")
+}
+
+fn write_value(kind: &Kind, value: &Value) -> Json {
+    match value {
+        Value::Bool(value) => json!(value),
+        Value::I32(value) => json!(value),
+        Value::I64(value) => json!(value),
+        Value::U32(value) => json!(value),
+        Value::U64(value) => json!(value),
+        Value::F32(value) => json!(value),
+        Value::F64(value) => json!(value),
+        Value::String(value) => json!(value),
+        Value::Bytes(value) => write_bytes(value),
+        Value::EnumNumber(number) => {
+            let known = kind.as_enum().and_then(|values| values.get_value(*number));
+            known.map_or(json!(number), |value| short_name(&value).into())
+        }
+        Value::Message(message) => write_message(message),
+        Value::List(values) => values.iter().map(|value| write_value(kind, value)).collect(),
+        Value::Map(_) => unreachable!("the API has no maps"),
+    }
+}
+
+fn short_name(value: &EnumValueDescriptor) -> String {
+    let name = value.name();
+    let words = value.parent_enum().name().matches(char::is_uppercase).count();
+    name.splitn(words + 1, '_').last().unwrap_or(name).to_lowercase()
+}
+
+fn read_fields(descriptor: &MessageDescriptor, json: &Json) -> Result<DynamicMessage, String> {
+    let object = json.as_object().ok_or("expected an object")?;
+    let mut message = DynamicMessage::new(descriptor.clone());
+    for (name, json) in object.iter().filter(|(_, json)| !json.is_null()) {
+        let field = descriptor.get_field_by_name(name).ok_or_else(|| {
+            let known: Vec<_> = descriptor.fields().map(|field| field.name().to_owned()).collect();
+            format!("there is no field {name:.40}; there are: {}", known.join(", "))
+        })?;
+        let rivals = field.containing_oneof();
+        let mut rivals = rivals.iter().flat_map(|oneof| oneof.fields());
+        if let Some(rival) = rivals.find(|rival| message.has_field(rival)) {
+            return Err(format!("give {} or {name}, not both", rival.name()));
+        }
+        let value = read_field(&field, json).map_err(|problem| format!("{name}: {problem}"))?;
+        message.set_field(&field, value);
+    }
+    Ok(message)
+}
+
+fn read_field(field: &FieldDescriptor, json: &Json) -> Result<Value, String> {
+    let kind = field.kind();
+    if !field.is_list() {
+        return read_value(&kind, json);
+    }
+    let items = json.as_array().ok_or("expected an array")?.iter().enumerate();
+    let read = |(index, json)| read_value(&kind, json).map_err(|it| format!("[{index}]: {it}"));
+    items.map(read).collect::<Result<_, _>>().map(Value::List)
+}
+
+fn read_value(kind: &Kind, json: &Json) -> Result<Value, String> {
+    let (value, expected) = match kind {
+        Kind::Message(descriptor) => return read_fields(descriptor, json).map(Value::Message),
+        Kind::Enum(values) => {
+            let found = values.values().find(|value| *json == short_name(value));
+            return found.map(|value| Value::EnumNumber(value.number())).ok_or_else(|| {
+                let known: Vec<_> = values.values().map(|value| short_name(&value)).collect();
+                format!("expected one of: {}", known.join(", "))
+            });
+        }
+        Kind::Bool => (json.as_bool().map(Value::Bool), "true or false"),
+        Kind::String => (json.as_str().map(|text| Value::String(text.into())), "a string"),
+        Kind::Bytes => (read_bytes(json), r#"a string, or {"base64": "..."}"#),
+        Kind::Float => (json.as_f64().map(|number| Value::F32(number as f32)), "a number"),
+        Kind::Double => (json.as_f64().map(Value::F64), "a number"),
+        Kind::Uint32 | Kind::Fixed32 => (read_integer(json).map(Value::U32), "a 32-bit count"),
+        Kind::Uint64 | Kind::Fixed64 => (read_integer(json).map(Value::U64), "a 64-bit count"),
+        Kind::Int32 | Kind::Sint32 | Kind::Sfixed32 => {
+            (read_integer(json).map(Value::I32), "a 32-bit integer")
+        }
+        Kind::Int64 | Kind::Sint64 | Kind::Sfixed64 => {
+            (read_integer(json).map(Value::I64), "a 64-bit integer")
+        }
+    };
+    value.ok_or_else(|| format!("expected {expected}"))
+}
+
+/// Strings are taken too, for languages whose numbers cannot hold 64 bits.
+fn read_integer<T: std::str::FromStr>(json: &Json) -> Option<T> {
+    match json {
+        Json::Number(number) => number.to_string().parse().ok(),
+        Json::String(text) => text.parse().ok(),
+        _ => None,
+    }
+}
+
+fn read_bytes(json: &Json) -> Option<Value> {
+    let decode = |object: &Map<String, Json>| {
+        let text = object.get("base64").filter(|_| object.len() == 1)?.as_str()?;
+        BASE64_STANDARD.decode(text).ok()
+    };
+    let bytes = match json {
+        Json::String(text) => text.as_bytes().to_vec(),
+        other => decode(other.as_object()?)?,
+    };
+    Some(Value::Bytes(bytes.into()))
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+    use crate::{CallBatch, Item, TransactRequest};
+
+    #[test]
+    fn a_transaction_reads_as_it_is_typed() {
+        let typed = json!({
+            "keyspace": "local", "partition": "ada", "request_id": "",
+            "conditions": [{ "key": "gold", "compare": "greater_or_equal", "integer": 5 }],
+            "actions": [{ "add": { "key": "gold", "delta": -5 } }],
+        });
+        assert_eq!(to_json(&from_json::<TransactRequest>(&typed).unwrap()), typed);
+    }
+
+    #[test]
+    fn mistakes_are_named() {
+        let problem = |json| from_json::<TransactRequest>(&json).unwrap_err().message;
+        assert!(problem(json!({ "if": [] })).starts_with("there is no field if; there are: key"));
+        assert_eq!(
+            problem(json!({ "conditions": [{ "exists": true, "version": 1 }] })),
+            "conditions: [0]: give exists or version, not both"
+        );
+        assert_eq!(
+            problem(json!({ "actions": [{ "add": { "delta": 1.5 } }] })),
+            "actions: [0]: add: delta: expected a 64-bit integer"
+        );
+    }
+
+    fn any_json() -> impl Strategy<Value = Json> {
+        let leaf = prop_oneof![
+            any::<i64>().prop_map(Json::from),
+            any::<f64>().prop_map(Json::from),
+            any::<bool>().prop_map(Json::from),
+            "less|.{0,4}".prop_map(Json::from),
+        ];
+        leaf.prop_recursive(7, 40, 3, |inner| {
+            let name = "calls|tag|transact|put|conditions|actions|key|compare|value|base64";
+            prop_oneof![
+                prop::collection::vec(inner.clone(), 0..3).prop_map(Json::from),
+                prop::collection::vec((name, inner), 0..3).prop_map(Json::from_iter),
+            ]
+        })
+    }
+
+    proptest! {
+        #[test]
+        fn any_bytes_survive(key: Vec<u8>, value: String, version: u64, expires_at_ms: Option<u64>) {
+            let item = Item { key: key.into(), value: value.into(), version, expires_at_ms };
+            prop_assert_eq!(from_json(&to_json(&item)), Ok(item));
+        }
+
+        #[test]
+        fn any_json_is_read_or_refused(json in any_json()) {
+            match from_json::<CallBatch>(&json!({ "calls": [{ "transact": json }] })) {
+                Ok(batch) => prop_assert_eq!(from_json(&to_json(&batch)), Ok(batch)),
+                Err(error) => prop_assert_eq!(error.reason(), Reason::Malformed),
+            }
+        }
+    }
+}

@@ -1,0 +1,30 @@
+//! The public API, generated from `proto/edgeward/v1/edgeward.proto`, and the few conventions
+//! around it that clients and servers must share. It knows nothing of how requests are served.
+
+mod error;
+pub mod json;
+mod request_id;
+mod stream;
+
+#[allow(missing_docs, clippy::all, clippy::too_many_lines, reason = "generated")]
+mod generated {
+    include!(concat!(env!("OUT_DIR"), "/edgeward.v1.rs"));
+}
+
+pub use generated::*;
+pub use request_id::RequestId;
+
+/// The API's encoded `FileDescriptorSet`, for reflection.
+pub const DESCRIPTORS: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/descriptors.bin"));
+
+/// The metadata key that names the client's site.
+pub const SITE_HEADER: &str = "edgeward-site";
+
+/// The trailer that holds an encoded [`Error`].
+pub const ERROR_TRAILER: &str = "edgeward-error-bin";
+
+/// The largest message that a node takes, over gRPC or HTTP.
+pub const MAX_REQUEST_BYTES: usize = 8 << 20;
+
+/// The largest message that a node sends.
+pub const MAX_RESPONSE_BYTES: usize = 16 << 20;

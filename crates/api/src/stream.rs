@@ -1,0 +1,101 @@
+//! What the requests of a stream have in common, and what its responses have.
+
+use bytes::Bytes;
+
+use crate::{Access, call, reply};
+
+impl call::Request {
+    /// The keyspace and the partition.
+    pub fn address(&self) -> (&str, &Bytes) {
+        match self {
+            Self::Get(request) => (&request.keyspace, &request.partition),
+            Self::Put(request) => (&request.keyspace, &request.partition),
+            Self::Delete(request) => (&request.keyspace, &request.partition),
+            Self::Scan(request) => (&request.keyspace, &request.partition),
+            Self::Transact(request) => (&request.keyspace, &request.partition),
+            Self::Outcome(request) => (&request.keyspace, &request.partition),
+            Self::Watch(request) => (&request.keyspace, &request.partition),
+            Self::CreatePartition(request) => (&request.keyspace, &request.partition),
+            Self::DeletePartition(request) => (&request.keyspace, &request.partition),
+            Self::ExpirePartition(request) => (&request.keyspace, &request.partition),
+            Self::Locate(request) => (&request.keyspace, &request.partition),
+            Self::Move(request) => (&request.keyspace, &request.partition),
+            Self::Pin(request) => (&request.keyspace, &request.partition),
+        }
+    }
+
+    /// The request ID, if this is a write.
+    pub fn request_id_mut(&mut self) -> Option<&mut Bytes> {
+        match self {
+            Self::Put(request) => Some(&mut request.request_id),
+            Self::Delete(request) => Some(&mut request.request_id),
+            Self::Transact(request) => Some(&mut request.request_id),
+            Self::DeletePartition(request) => Some(&mut request.request_id),
+            Self::ExpirePartition(request) => Some(&mut request.request_id),
+            _ => None,
+        }
+    }
+
+    /// What a token must allow.
+    pub fn access(&self) -> Access {
+        match self {
+            Self::Get(_) | Self::Scan(_) | Self::Outcome(_) | Self::Watch(_) | Self::Locate(_) => {
+                Access::Read
+            }
+            Self::Put(_)
+            | Self::Delete(_)
+            | Self::Transact(_)
+            | Self::CreatePartition(_)
+            | Self::DeletePartition(_)
+            | Self::ExpirePartition(_)
+            | Self::Move(_)
+            | Self::Pin(_) => Access::Write,
+        }
+    }
+}
+
+impl reply::Response {
+    /// The node that leads the partition, if the answering node knew.
+    pub fn leader(&self) -> Option<u32> {
+        match self {
+            Self::Error(response) => response.leader,
+            Self::Get(response) => response.leader,
+            Self::Write(response) => response.leader,
+            Self::Scan(response) => response.leader,
+            Self::Outcome(response) => response.leader,
+            Self::Watch(response) => response.leader,
+            Self::Location(response) => Some(response.leader),
+        }
+    }
+}
+
+/// Lets generic code ask for the response that its request must give.
+macro_rules! response {
+    ($($variant:ident => $message:ident),*) => {$(
+        impl TryFrom<reply::Response> for crate::$message {
+            type Error = crate::Error;
+
+            fn try_from(response: reply::Response) -> Result<Self, crate::Error> {
+                match response {
+                    reply::Response::$variant(message) => Ok(message.into()),
+                    reply::Response::Error(error) => Err(error),
+                    _ => Err(crate::Error::new(
+                        crate::Reason::Unspecified,
+                        concat!("the answer is not a ", stringify!($message)),
+                    )),
+                }
+            }
+        }
+    )*};
+}
+
+response!(
+    Get => GetResponse, Write => WriteResponse, Scan => ScanResponse, Outcome => OutcomeResponse,
+    Watch => WatchResponse, Location => Location
+);
+
+impl From<Box<crate::Location>> for crate::Location {
+    fn from(boxed: Box<Self>) -> Self {
+        *boxed
+    }
+}
