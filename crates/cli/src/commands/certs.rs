@@ -1,0 +1,63 @@
+//! `edgeward certs`.
+
+use std::path::PathBuf;
+
+use edgeward_server::Secrets;
+use edgeward_topology::{NodeId, NodeState};
+
+use crate::topology_file::TopologyArg;
+
+#[derive(clap::Args)]
+pub(crate) struct Args {
+    #[command(subcommand)]
+    action: Action,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// Make a new cluster's authority and token key, and a certificate for every node
+    Init(Common),
+    /// Issue or renew certificates. Running nodes pick theirs up without a restart
+    Issue {
+        #[command(flatten)]
+        common: Common,
+        /// The nodes to issue for [default: all]
+        #[arg(long = "id", value_name = "NUMBER", value_delimiter = ',')]
+        ids: Vec<u16>,
+    },
+}
+
+#[derive(clap::Args)]
+struct Common {
+    #[command(flatten)]
+    topology: TopologyArg,
+    /// The folder of keys and certificates
+    #[arg(long, env = "EDGEWARD_SECRETS", value_name = "DIR")]
+    secrets: PathBuf,
+    /// How long the nodes' certificates last
+    #[arg(long, default_value_t = 365, value_parser = clap::value_parser!(u32).range(1..=3650))]
+    days: u32,
+}
+
+pub(crate) fn run(args: Args) -> anyhow::Result<()> {
+    let (common, ids, is_new) = match args.action {
+        Action::Init(common) => (common, Vec::new(), true),
+        Action::Issue { common, ids } => (common, ids, false),
+    };
+    let (topology, secrets) = (common.topology.read()?, Secrets::new(&common.secrets));
+    if is_new {
+        secrets.create(&topology.file().cluster)?;
+    }
+    let mut nodes: Vec<_> = ids.into_iter().map(NodeId).collect();
+    if nodes.is_empty() {
+        let present = topology.nodes().filter(|node| node.state != NodeState::Removed);
+        nodes.extend(present.map(|node| node.id));
+    }
+    for node in &nodes {
+        secrets.issue(&topology, *node, common.days)?;
+    }
+    println!("Issued {} certificate(s) in {}.", nodes.len(), common.secrets.display());
+    println!("Give each node ca.pem, token.key, and its own .pem and .key. Clients need ca.pem.");
+    println!("Keep ca.key off the nodes.");
+    Ok(())
+}

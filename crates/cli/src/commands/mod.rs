@@ -1,0 +1,4 @@
+//! One file for each subcommand, with its `Args` and its `run`.
+
+pub(crate) mod certs;
+pub(crate) mod completions;

@@ -1,0 +1,45 @@
+//! The `edgeward` command. Each subcommand has a file in `commands`.
+
+mod commands;
+mod topology_file;
+
+use std::process::ExitCode;
+
+use clap::{CommandFactory, Parser, Subcommand};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// A replicated store that keeps each partition at the edge site nearest its users.
+#[derive(Parser)]
+#[command(name = "edgeward", version)]
+struct Cli {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Make a certificate authority, a token key and node certificates
+    Certs(commands::certs::Args),
+    /// Print completions for a shell
+    Completions(commands::completions::Args),
+}
+
+fn main() -> ExitCode {
+    match run(Cli::parse().command) {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}
+
+/// There is no runtime yet: a command that needs one starts the kind that suits it.
+fn run(command: Command) -> anyhow::Result<()> {
+    match command {
+        Command::Certs(args) => commands::certs::run(args),
+        Command::Completions(args) => commands::completions::run(&args, Cli::command()),
+    }
+}

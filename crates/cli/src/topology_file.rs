@@ -1,0 +1,21 @@
+//! The `--topology` flag, for the commands that work without a running cluster.
+
+use std::path::PathBuf;
+
+use anyhow::Context;
+use edgeward_topology::Topology;
+
+#[derive(clap::Args)]
+pub(crate) struct TopologyArg {
+    /// The file that lists the cluster's zones, sites and nodes
+    #[arg(long, env = "EDGEWARD_TOPOLOGY", value_name = "FILE")]
+    topology: PathBuf,
+}
+
+impl TopologyArg {
+    pub(crate) fn read(&self) -> anyhow::Result<Topology> {
+        let context = || format!("cannot use the topology in {}", self.topology.display());
+        let text = std::fs::read_to_string(&self.topology).with_context(context)?;
+        Topology::parse(&text).with_context(context)
+    }
+}

@@ -1,0 +1,238 @@
+//! The door between client connections and the node.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicI64, AtomicUsize};
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use edgeward_node::{Catalog, Failure, Operation, Request, Response, Status};
+use edgeward_store::Read;
+use edgeward_topology::NodeId;
+use tokio::sync::{mpsc, watch};
+
+use crate::metrics::{EventCounts, Metrics};
+
+/// The most that unanswered requests may weigh. Beyond it, new ones are refused at once.
+const MOST_WEIGHT: usize = 128 << 20;
+/// About what an unanswered request costs in memory, besides its own bytes.
+const BASE_WEIGHT: usize = 1024;
+
+/// Where responses go, each with its request's tag. A stream needs only one, and gets batches by
+/// draining it with `recv_many`. Its owner bounds it, by bounding the requests that it submits.
+pub type ReplySink = mpsc::UnboundedSender<(u64, Response)>;
+
+/// What connections see of the node. It outlives restarts of the node inside the process.
+#[derive(Clone)]
+pub struct NodeHandle {
+    shared: Arc<Shared>,
+    submissions: mpsc::UnboundedSender<Submission>,
+}
+
+/// The node's side of a [`NodeHandle`].
+pub struct NodePort {
+    /// Bounded by the weight of what is unanswered.
+    pub submissions: mpsc::UnboundedReceiver<Submission>,
+    pub(crate) shared: Arc<Shared>,
+}
+
+/// Requests that were admitted together.
+pub struct Submission {
+    /// Each with its tag.
+    pub requests: Vec<(u64, Request)>,
+    /// Where their responses go.
+    pub sink: ReplySink,
+}
+
+pub(crate) struct Shared {
+    pub(crate) me: NodeId,
+    pub(crate) catalog: watch::Sender<Arc<Catalog>>,
+    pub(crate) status: watch::Sender<Option<Arc<Status>>>,
+    pub(crate) stopping: watch::Sender<bool>,
+    pub(crate) ready: AtomicBool,
+    pub(crate) clock_offset_ms: AtomicI64,
+    pub(crate) metrics: Metrics,
+    weight: AtomicUsize,
+}
+
+impl NodeHandle {
+    /// A handle, and the port at which its requests come out.
+    pub fn new(me: NodeId, catalog: Arc<Catalog>) -> (Self, NodePort) {
+        let shared = Arc::new(Shared {
+            me,
+            catalog: watch::Sender::new(catalog),
+            status: watch::Sender::new(None),
+            stopping: watch::Sender::new(false),
+            ready: AtomicBool::new(false),
+            clock_offset_ms: AtomicI64::new(0),
+            metrics: Metrics::default(),
+            weight: AtomicUsize::new(0),
+        });
+        let (sender, submissions) = mpsc::unbounded_channel();
+        (Self { shared: shared.clone(), submissions: sender }, NodePort { submissions, shared })
+    }
+
+    /// Passes tagged requests to the node, and never waits. Each is answered exactly once.
+    pub fn submit(&self, requests: Vec<(u64, Request)>, sink: &ReplySink) {
+        let submission = Submission { requests, sink: sink.clone() };
+        let weight = submission.weight();
+        if self.shared.weight.fetch_add(weight, Relaxed) >= MOST_WEIGHT {
+            self.shared.release(weight);
+            self.shared.metrics.shed_requests.inc_by(submission.requests.len() as u64);
+            submission.refuse(&Failure::Overloaded);
+        } else if let Err(mpsc::error::SendError(submission)) = self.submissions.send(submission) {
+            self.shared.release(weight);
+            submission.refuse(&Failure::NotServing);
+        }
+    }
+
+    /// Submits one request and waits for its response.
+    pub async fn call(&self, request: Request) -> Response {
+        let (sink, mut replies) = mpsc::unbounded_channel();
+        self.submit(vec![(0, request)], &sink);
+        drop(sink);
+        let lost = Response { leader: None, result: Err(Failure::TimedOut) };
+        replies.recv().await.map_or(lost, |(_, response)| response)
+    }
+
+    /// Which node this is.
+    pub fn me(&self) -> NodeId {
+        self.shared.me
+    }
+
+    /// The newest catalog that the node has.
+    pub fn catalog(&self) -> Arc<Catalog> {
+        self.shared.catalog.borrow().clone()
+    }
+
+    /// Follows the catalog.
+    pub fn watch_catalog(&self) -> watch::Receiver<Arc<Catalog>> {
+        self.shared.catalog.subscribe()
+    }
+
+    /// At most a second old. `None` while the disk is being opened, or has no room.
+    pub fn status(&self) -> Option<Arc<Status>> {
+        self.shared.status.borrow().clone()
+    }
+
+    /// What has happened since the process started.
+    pub fn counts(&self) -> EventCounts {
+        self.shared.metrics.counts()
+    }
+
+    /// Whether the node is serving, on a disk that works.
+    pub fn is_ready(&self) -> bool {
+        self.shared.ready.load(Relaxed)
+    }
+
+    /// The wall clock as the node sees it, in milliseconds since 1970.
+    pub fn unix_ms(&self) -> u64 {
+        self.shared.unix_ms()
+    }
+
+    /// Resolves once the node has left, and connections should finish what they owe and close.
+    pub async fn stopping(&self) {
+        let mut stopping = self.shared.stopping.subscribe();
+        stopping.wait_for(|stopping| *stopping).await.expect("`self` holds the sender");
+    }
+
+    pub(crate) fn metrics(&self) -> &Metrics {
+        &self.shared.metrics
+    }
+}
+
+impl NodePort {
+    /// Shows a catalog to the handle's holders, if its edition is new to them.
+    pub fn publish_catalog(&self, catalog: &Arc<Catalog>) {
+        if self.shared.catalog.borrow().edition != catalog.edition {
+            self.shared.catalog.send_replace(catalog.clone());
+        }
+    }
+
+    /// Shows the node's status to the handle's holders.
+    pub fn publish_status(&self, status: Option<Status>) {
+        let ready =
+            |status: &Status| status.phase == edgeward_node::Phase::Serving && !status.disk_stalled;
+        self.shared.ready.store(status.as_ref().is_some_and(ready), Relaxed);
+        self.shared.status.send_replace(status.map(Arc::new));
+    }
+
+    /// Counts an event for the handle's holders.
+    pub fn publish_event(&self, event: &edgeward_node::Event) {
+        self.shared.metrics.count(event);
+    }
+
+    /// Tells connections to finish.
+    pub fn stop_connections(&self) {
+        self.shared.stopping.send_replace(true);
+    }
+
+    /// Answers requests that the node will not see.
+    pub fn turn_away(&self, submission: Submission) {
+        self.shared.release(submission.weight());
+        submission.refuse(&Failure::NotServing);
+    }
+}
+
+impl Shared {
+    /// Makes room, once requests of this weight have been answered.
+    pub(crate) fn release(&self, weight: usize) {
+        self.weight.fetch_sub(weight, Relaxed);
+    }
+
+    pub(crate) fn unix_ms(&self) -> u64 {
+        let real = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
+        (real.as_millis() as u64).saturating_add_signed(self.clock_offset_ms.load(Relaxed))
+    }
+}
+
+impl Submission {
+    fn weight(&self) -> usize {
+        self.requests.iter().map(|(_, request)| weight(request)).sum()
+    }
+
+    fn refuse(self, failure: &Failure) {
+        for (tag, _) in self.requests {
+            // A client that has hung up needs no answer.
+            let _ = self.sink.send((tag, Response { leader: None, result: Err(failure.clone()) }));
+        }
+    }
+}
+
+pub(crate) fn weight(request: &Request) -> usize {
+    let own = match &request.operation {
+        Operation::Write { body, .. } => body.size(),
+        Operation::Read(Read::Get { key }) | Operation::Changes { prefix: key, .. } => key.len(),
+        Operation::Read(Read::Scan { start, end, .. }) => {
+            start.len() + end.as_ref().map_or(0, |end| end.len())
+        }
+        _ => 0,
+    };
+    BASE_WEIGHT + request.address.name().len() + own
+}
+
+#[cfg(test)]
+mod tests {
+    use edgeward_node::Address;
+    use edgeward_topology::{Topology, TopologyFile};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn overload_is_refused_at_once_and_ends_when_answers_make_room() {
+        let file = TopologyFile::grid([1, 1, 1], |_, _| 0, |_| Default::default());
+        let catalog = Arc::new(Catalog::founding(Topology::new(file).unwrap()));
+        let (handle, mut port) = NodeHandle::new(NodeId(0), catalog);
+        let operation = Operation::Read(Read::Get { key: vec![0; MOST_WEIGHT / 4].into() });
+        let request =
+            Request { address: Address::root(), origin: NodeId(0), timeout_ms: 1, operation };
+        let (sink, mut replies) = mpsc::unbounded_channel();
+        (0..5).for_each(|tag| handle.submit(vec![(tag, request.clone())], &sink));
+        let (tag, response) = replies.try_recv().unwrap();
+        assert_eq!((tag, response.result), (4, Err(Failure::Overloaded)));
+
+        let first = port.submissions.try_recv().unwrap();
+        port.turn_away(first);
+        handle.submit(vec![(5, request)], &sink);
+        assert_eq!((replies.len(), port.submissions.len()), (1, 4));
+    }
+}

@@ -1,0 +1,10 @@
+//! One node on real sockets, disks and time.
+
+mod handle;
+mod metrics;
+pub mod monitor;
+mod secrets;
+
+pub use handle::{NodeHandle, NodePort, ReplySink, Submission};
+pub use metrics::EventCounts;
+pub use secrets::{Secrets, SecretsError};

@@ -1,0 +1,233 @@
+//! What the server counts, and how that and the node's status look to Prometheus.
+
+use edgeward_node::{Event, Phase, Reason, Status};
+use prometheus_client::encoding::text::encode;
+use prometheus_client::metrics::counter::{ConstCounter, Counter};
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets, linear_buckets};
+use prometheus_client::registry::Registry;
+
+type Labelled = Family<[(&'static str, &'static str); 1], Counter>;
+
+/// How often things have happened on one node since its process started.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct EventCounts {
+    /// Elections won, other than a new partition's first.
+    pub elections: u64,
+    /// New partitions that this node was the first to lead.
+    pub first_elections: u64,
+    /// The messages sent for `elections`, summed.
+    pub election_messages: u64,
+    /// The zones whose votes `elections` needed, summed.
+    pub election_zones: u64,
+    /// The most zones that one of them needed.
+    pub election_zones_max: u64,
+    /// Handoffs taken up.
+    pub handoffs: u64,
+    /// Times that older intents were collected.
+    pub collections: u64,
+    /// Times that a peer went silent.
+    pub peers_lost: u64,
+}
+
+/// A histogram of seconds, from 50 µs to about a minute.
+#[derive(Clone)]
+pub(crate) struct Seconds(Histogram);
+
+impl Default for Seconds {
+    fn default() -> Self {
+        Self(Histogram::new(exponential_buckets(50e-6, 1.5, 36)))
+    }
+}
+
+impl Seconds {
+    pub(crate) fn observe_us(&self, micros: u64) {
+        self.0.observe(micros as f64 * 1e-6);
+    }
+}
+
+struct Zones(Histogram);
+
+impl Default for Zones {
+    fn default() -> Self {
+        Self(Histogram::new(linear_buckets(1.0, 1.0, 24)))
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Metrics {
+    pub(crate) commit: Seconds,
+    pub(crate) read: Seconds,
+    pub(crate) sync: Seconds,
+    pub(crate) save: Seconds,
+    pub(crate) turn: Seconds,
+    pub(crate) delay_lateness: Seconds,
+    pub(crate) log_bytes: Counter,
+    pub(crate) shed_requests: Counter,
+    pub(crate) dropped_frames: Counter,
+    pub(crate) refused_peers: Counter,
+    pub(crate) refused_clients: Counter,
+    pub(crate) disks_set_aside: Counter,
+    pub(crate) peer_connections: Gauge,
+    pub(crate) client_connections: Gauge,
+    pub(crate) disk_free_bytes: Gauge,
+    pub(crate) disk_low: Gauge,
+    pub(crate) certificate_expiry: Gauge,
+    collect: Seconds,
+    zones: Zones,
+    moves: Labelled,
+    elections: Counter,
+    first_elections: Counter,
+    election_messages: Counter,
+    election_zones: Counter,
+    election_zones_max: Gauge,
+    handoffs: Counter,
+    collections: Counter,
+    peers_lost: Counter,
+}
+
+impl Metrics {
+    pub(crate) fn count(&self, event: &Event) {
+        match *event {
+            Event::Elected { first: true, .. } => _ = self.first_elections.inc(),
+            Event::Elected { zones, messages, .. } => {
+                self.elections.inc();
+                self.election_messages.inc_by(messages.into());
+                self.election_zones.inc_by(zones.into());
+                self.election_zones_max.set(self.election_zones_max.get().max(zones.into()));
+                self.zones.0.observe(zones.into());
+            }
+            Event::TookOver { reason, .. } => {
+                self.handoffs.inc();
+                self.moves.get_or_create(&[("reason", reason_label(reason))]).inc();
+            }
+            Event::Collected { after, .. } => {
+                self.collections.inc();
+                self.collect.observe_us(after.as_micros() as u64);
+            }
+            Event::PeerChanged { up, .. } => _ = self.peers_lost.inc_by(u64::from(!up)),
+            Event::CatalogChanged => {}
+        }
+    }
+
+    pub(crate) fn counts(&self) -> EventCounts {
+        EventCounts {
+            elections: self.elections.get(),
+            first_elections: self.first_elections.get(),
+            election_messages: self.election_messages.get(),
+            election_zones: self.election_zones.get(),
+            election_zones_max: self.election_zones_max.get() as u64,
+            handoffs: self.handoffs.get(),
+            collections: self.collections.get(),
+            peers_lost: self.peers_lost.get(),
+        }
+    }
+
+    /// In the OpenMetrics text format.
+    pub(crate) fn render(&self, status: Option<&Status>, ready: bool) -> String {
+        let mut registry = Registry::with_prefix("edgeward");
+        registry.register("ready", "Whether the node serves", ConstGauge::new(i64::from(ready)));
+        self.register_histograms(&mut registry);
+        self.register_numbers(&mut registry);
+        if let Some(status) = status {
+            register_status(&mut registry, status);
+        }
+        let mut text = String::new();
+        encode(&mut text, &registry).expect("writing to memory cannot fail");
+        text
+    }
+
+    fn register_histograms(&self, registry: &mut Registry) {
+        let histograms = [
+            ("commit_seconds", "From a write's arrival to its answer, sampled", &self.commit.0),
+            ("read_seconds", "From a read's arrival to its answer, sampled", &self.read.0),
+            ("sync_seconds", "Writing and syncing one batch of the log", &self.sync.0),
+            ("save_seconds", "Saving one batch of state", &self.save.0),
+            ("turn_seconds", "One turn of the node's thread", &self.turn.0),
+            ("collect_seconds", "From leading to having collected old intents", &self.collect.0),
+            ("delay_lateness_seconds", "Overrun of injected delays", &self.delay_lateness.0),
+            ("election_zones", "Zones whose votes an election needed", &self.zones.0),
+        ];
+        for (name, help, histogram) in histograms {
+            registry.register(name, help, histogram.clone());
+        }
+    }
+
+    fn register_numbers(&self, registry: &mut Registry) {
+        registry.register("moves", "Handoffs taken up", self.moves.clone());
+        let counters = [
+            ("elections", "Elections won, other than a partition's first", &self.elections),
+            ("first_elections", "New partitions first led here", &self.first_elections),
+            ("election_messages", "Messages sent for elections", &self.election_messages),
+            ("peers_lost", "Times that a peer went silent", &self.peers_lost),
+            ("log_bytes", "Bytes written to the log", &self.log_bytes),
+            ("shed_requests", "Requests refused before the node saw them", &self.shed_requests),
+            ("dropped_frames", "Frames that their link had no room for", &self.dropped_frames),
+            ("refused_peers", "Peer connections refused or cut off", &self.refused_peers),
+            ("refused_clients", "Client connections refused", &self.refused_clients),
+            ("disks_set_aside", "Disks found old or damaged", &self.disks_set_aside),
+        ];
+        for (name, help, counter) in counters {
+            registry.register(name, help, counter.clone());
+        }
+        let gauges = [
+            ("peer_connections", "Open connections with peers", &self.peer_connections),
+            ("client_connections", "Open connections with clients", &self.client_connections),
+            ("disk_free_bytes", "Room left on the data folder's disk", &self.disk_free_bytes),
+            ("disk_low", "Whether that is too little", &self.disk_low),
+            ("certificate_expiry_seconds", "As a Unix time", &self.certificate_expiry),
+        ];
+        for (name, help, gauge) in gauges {
+            registry.register(name, help, gauge.clone());
+        }
+    }
+}
+
+fn register_status(registry: &mut Registry, status: &Status) {
+    let Status { census, totals, peers, .. } = status;
+    let down = peers.iter().filter(|(_, up)| !up).count();
+    let gauges = [
+        ("checking", "Whether it is vetting its disk", (status.phase == Phase::Checking).into()),
+        ("disk_stalled", "Whether writes have stopped finishing", status.disk_stalled.into()),
+        ("peers", "Peers kept in touch with", peers.len() as u64),
+        ("peers_down", "Those of them that are silent", down as u64),
+        ("partitions_leading", "Partitions led here", census.leading),
+        ("partitions_held", "Partitions whose data is here", census.replicas),
+        ("partitions_witnessed", "Partitions only witnessed here", census.witnessing),
+        ("partitions_leaderless", "Replicas with no live leader", census.leaderless),
+        ("partitions_short_of_replicas", "Led here, a member missing", census.short_of_replicas),
+        ("tombstones", "Partitions that have left", census.tombstones),
+        ("live_intents", "Summed over the partitions led here", census.live_intents),
+        ("live_intents_max", "The most that one of those has", census.live_intents_max),
+        ("cached_bytes", "Memory used by cached state", census.cached_bytes),
+    ];
+    for (name, help, value) in gauges {
+        registry.register(name, help, ConstGauge::new(value as i64));
+    }
+    let counters = [
+        ("writes", "Writes answered as leader", totals.writes),
+        ("reads", "Reads answered as leader", totals.reads),
+        ("forwards", "Requests passed to another node", totals.forwards),
+        ("redirects", "Forwards that came back with a better hint", totals.redirects),
+        ("directory_requests", "Questions and hints for the directory", totals.directory_requests),
+        ("overloads", "Requests that the node refused as overload", totals.overloads),
+        ("frames", "Frames sent", totals.frames),
+        ("beats", "Frames sent only to show life", totals.beats),
+        ("copied_bytes", "State copied to other nodes", totals.copied_bytes),
+    ];
+    for (name, help, value) in counters {
+        registry.register(name, help, ConstCounter::new(value));
+    }
+}
+
+fn reason_label(reason: Reason) -> &'static str {
+    match reason {
+        Reason::Asked => "asked",
+        Reason::Followed => "followed",
+        Reason::Balanced => "balanced",
+        Reason::Drained => "drained",
+        Reason::Repaired => "repaired",
+        Reason::Elected => "elected",
+    }
+}

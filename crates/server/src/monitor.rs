@@ -1,0 +1,40 @@
+//! The routes that monitoring reads. They need no token, and name no partition.
+
+use axum::Router;
+use axum::extract::State;
+use axum::http::{StatusCode, header};
+use axum::response::IntoResponse;
+use axum::routing::get;
+use edgeward_node::Phase;
+
+use crate::NodeHandle;
+
+/// `/metrics`, `/livez` and `/readyz`.
+pub fn routes(handle: NodeHandle) -> Router {
+    Router::new()
+        .route("/metrics", get(metrics))
+        .route("/livez", get(async || "alive\n"))
+        .route("/readyz", get(readiness))
+        .with_state(handle)
+}
+
+async fn metrics(State(handle): State<NodeHandle>) -> impl IntoResponse {
+    let format = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+    let text = handle.metrics().render(handle.status().as_deref(), handle.is_ready());
+    ([(header::CONTENT_TYPE, format)], text)
+}
+
+async fn readiness(State(handle): State<NodeHandle>) -> (StatusCode, &'static str) {
+    let why_not = match handle.status().as_deref() {
+        None if handle.metrics().disk_low.get() != 0 => "waiting for room on the disk\n",
+        None => "opening the disk\n",
+        Some(status) => match status.phase {
+            Phase::Serving if status.disk_stalled => "the disk has stalled\n",
+            Phase::Serving => return (StatusCode::OK, "ready\n"),
+            Phase::Checking => "asking peers whether the disk is up to date\n",
+            Phase::Leaving | Phase::Left => "stopping\n",
+            Phase::Untrusted(_) => "setting an old or damaged disk aside\n",
+        },
+    };
+    (StatusCode::SERVICE_UNAVAILABLE, why_not)
+}
