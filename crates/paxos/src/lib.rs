@@ -1,5 +1,29 @@
-//! Zone-centric Paxos for one partition, with no I/O.
+//! Zone-centric Paxos for one partition, with no I/O. `docs/protocol.md` explains the rules and
+//! why they hold; the comments here refer to them by name.
+//!
+//! A [`Replica`] is one node's part in one partition. Its methods take an [`Outbox`], shared by
+//! all of the node's replicas, and leave in it records to write, messages to send and notices.
+//! Nothing here decides *when* to stand, resend or hand off, or knows what a value means.
 
+mod acceptor;
 mod ballot;
+mod candidate;
+mod configuration;
+mod intents;
+mod leader;
+mod log;
+mod message;
+mod mistake;
+mod outbox;
+mod replica;
 
-pub use ballot::*;
+pub use acceptor::{Acceptor, Record};
+pub use ballot::{Ballot, Incarnation, Member, PartitionId, Slot};
+pub use configuration::Configuration;
+pub use intents::{Floor, Intent, Intents};
+pub use leader::{Leader, Reach, ReadRound};
+pub use log::{Chosen, Entry, Log};
+pub use message::{Accept, Copy, Handoff, Introduction, Message, Promise, Values};
+pub use mistake::Mistake;
+pub use outbox::{Envelope, Notice, Origin, Outbox, Probe, WriteId};
+pub use replica::Replica;

@@ -1,0 +1,256 @@
+//! The durable half of a replica: its promise, its intents and its slots.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::outbox::Port;
+use crate::{
+    Accept, Ballot, Chosen, Copy, Floor, Intents, Log, Member, Message, Mistake, Notice, Probe,
+    Promise, ReadRound, Slot, Values,
+};
+
+/// A member with a hole stops taking later slots at this size, which keeps its memory and its
+/// promises bounded. Commits that need it then wait for its copy.
+const MAX_BYTES_ABOVE_HOLE: usize = 24 << 20;
+
+/// One change to an acceptor. Replaying a partition's records in order rebuilds it.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "each variant describes its fields")]
+pub enum Record {
+    /// Slots were accepted. `chosen` was the committed prefix afterwards; noting it here spares a
+    /// write for each commit.
+    Accepted { ballot: Ballot, first: Slot, values: Values, chosen: Chosen },
+    /// The promise was raised.
+    Promised(Ballot),
+    /// A floor or intents were learned. A partition's first record is always one of these.
+    Learned(Box<Intents>),
+    /// A copy was accepted.
+    Installed { ballot: Ballot, chosen: Chosen, image: Bytes },
+    /// All slots were dropped.
+    Dropped,
+}
+
+/// What a node remembers about one partition. With an empty log it is a witness or a tombstone.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Acceptor {
+    promised: Ballot,
+    intents: Intents,
+    pub(crate) log: Log,
+}
+
+impl Acceptor {
+    /// The highest ballot promised, which is never below the floor.
+    pub fn promised(&self) -> Ballot {
+        self.promised
+    }
+
+    /// The floor and the live intents.
+    pub fn intents(&self) -> &Intents {
+        &self.intents
+    }
+
+    /// The slots.
+    pub fn log(&self) -> &Log {
+        &self.log
+    }
+
+    pub(crate) fn new(floor: Floor) -> Self {
+        Self { promised: floor.ballot, intents: Intents::new(floor), log: Log::default() }
+    }
+
+    /// Makes the change that `record` describes, both when it is made and when it is replayed.
+    pub(crate) fn apply(&mut self, record: &Record) -> Option<Notice> {
+        match record {
+            Record::Accepted { ballot, first, values, chosen } => {
+                self.promised = self.promised.max(*ballot);
+                self.log.accept(*ballot, *first, values);
+                self.log.set_chosen(*chosen);
+            }
+            Record::Promised(ballot) => self.promised = self.promised.max(*ballot),
+            Record::Learned(intents) => {
+                self.intents.merge(intents);
+                self.promised = self.promised.max(self.intents.floor().ballot);
+            }
+            Record::Installed { ballot, chosen, image } => {
+                self.promised = self.promised.max(*ballot);
+                self.log.install(*ballot, *chosen);
+                return Some(Notice::Installed(image.clone()));
+            }
+            Record::Dropped => {
+                self.log.clear();
+                return Some(Notice::Dropped);
+            }
+        }
+        None
+    }
+
+    pub(crate) fn change(&mut self, record: Record, port: &mut Port<'_>) {
+        if let Some(notice) = self.apply(&record) {
+            port.notify(notice);
+        }
+        port.write(record);
+    }
+
+    /// Merges a floor and intents, from whoever they come: a floor is true wherever it is found,
+    /// and an extra intent only makes elections more careful.
+    pub(crate) fn learn(&mut self, intents: &Intents, port: &mut Port<'_>) {
+        if !self.intents.lacks(intents) {
+            return;
+        }
+        self.change(Record::Learned(Box::new(intents.clone())), port);
+        if port.makes(Mistake::MergingIntoHighestBallot) {
+            self.intents.forget_lowest_ballots();
+        }
+        if intents.floor().ballot == self.intents.floor().ballot {
+            self.drop_if_collected(port);
+        }
+    }
+
+    pub(crate) fn drop_if_collected(&mut self, port: &mut Port<'_>) {
+        let (floor, stamp) = (self.intents.floor(), self.log.stamp());
+        let is_replica = floor.configuration.holds_data(port.me())
+            && floor.ballot.generation <= stamp.generation;
+        if is_replica || self.log.is_empty() {
+            return;
+        }
+        // The floor vouches only for ballots below it. A later one may have brought the partition
+        // back here, and may be counting on these very slots.
+        if stamp < floor.ballot || port.makes(Mistake::CollectingNewerData) {
+            self.change(Record::Dropped, port);
+        } else {
+            port.probe(Probe::KeptNewerData);
+        }
+    }
+
+    /// Accepts slots, and answers with the vote for them.
+    pub(crate) fn accept(
+        &mut self,
+        ballot: Ballot,
+        first: Slot,
+        values: Values,
+        known: Chosen,
+        port: &mut Port<'_>,
+    ) -> Message {
+        assert!(ballot >= self.promised, "accepting below the promise");
+        let end = first.plus(values.len());
+        self.promised = ballot;
+        self.log.accept(ballot, first, &values);
+        self.log.learn(known);
+        port.write(Record::Accepted { ballot, first, values, chosen: self.log.chosen() });
+        Message::Accepted { ballot, first, end, whole: self.log.whole() }
+    }
+
+    pub(crate) fn handle_accept(&mut self, from: Member, accept: Accept, port: &mut Port<'_>) {
+        let Accept { ballot, first, values, commit, held_by_all, introduction } = accept;
+        if self.refuses(from, ballot, port) {
+            return;
+        }
+        if let Some(introduction) = introduction {
+            self.learn(&introduction.intents, port);
+            self.log.learn(introduction.chosen);
+            port.notify(Notice::Following { leader: from, ballot });
+        }
+        if ballot == self.log.stamp() && first > self.log.whole().next() {
+            if self.log.bytes() > MAX_BYTES_ABOVE_HOLE {
+                return;
+            }
+            port.probe(Probe::AcceptedAboveHole);
+        }
+        let vote = self.accept(ballot, first, values, Chosen { through: commit, by: ballot }, port);
+        self.log.trim(held_by_all);
+        port.send(from, vote);
+    }
+
+    pub(crate) fn handle_confirm(
+        &mut self,
+        from: Member,
+        (ballot, round, commit): (Ballot, ReadRound, Slot),
+        port: &mut Port<'_>,
+    ) {
+        if !self.refuses(from, ballot, port) {
+            self.log.learn(Chosen { through: commit, by: ballot });
+            port.send(from, Message::Confirmed { ballot, round });
+        }
+    }
+
+    pub(crate) fn handle_prepare(
+        &mut self,
+        from: Member,
+        (ballot, intents, commit): (Ballot, &Intents, Slot),
+        port: &mut Port<'_>,
+    ) {
+        if self.refuses(from, ballot, port) {
+            return;
+        }
+        self.learn(intents, port);
+        if ballot > self.promised {
+            self.change(Record::Promised(ballot), port);
+        }
+        let entries = self.log.from(commit.next()).cloned().collect();
+        let (intents, chosen) = (self.intents.clone(), self.log.chosen());
+        port.send(from, Message::Promise(Box::new(Promise { ballot, intents, chosen, entries })));
+    }
+
+    pub(crate) fn handle_fetch(&self, from: Member, ballot: Ballot, port: &mut Port<'_>) {
+        if !self.refuses(from, ballot, port) {
+            port.notify(Notice::CopyWanted { to: from, ballot });
+        }
+    }
+
+    /// Returns whether the copy was accepted.
+    pub(crate) fn handle_copy(&mut self, from: Member, copy: Copy, port: &mut Port<'_>) -> bool {
+        let Copy { ballot, intents, chosen, image } = copy;
+        // A copy is true whatever its ballot, yet taking it would be wrong: this acceptor has told
+        // a higher candidate that it holds nothing, and the sender would count it towards the
+        // floor, so that the old members drop what that candidate is about to ask them for.
+        if !port.makes(Mistake::CopyingDespitePromise) && self.refuses(from, ballot, port) {
+            port.probe(Probe::RefusedCopy);
+            return false;
+        }
+        self.learn(&intents, port);
+        let stamp = if port.makes(Mistake::CopyKeepingOldBallot) { chosen.by } else { ballot };
+        let end = chosen.through.next();
+        let record = if chosen.through > self.log.commit() {
+            Record::Installed { ballot: stamp, chosen, image }
+        } else {
+            let (values, chosen) = (Values::new(), self.log.chosen());
+            Record::Accepted { ballot: stamp, first: end, values, chosen }
+        };
+        self.change(record, port);
+        port.send(from, Message::Accepted { ballot, first: end, end, whole: self.log.whole() });
+        true
+    }
+
+    pub(crate) fn handle_declare(
+        &mut self,
+        from: Member,
+        (ballot, hop, intents): (Ballot, Ballot, &Intents),
+        port: &mut Port<'_>,
+    ) {
+        // A higher candidate that has been here already did not see this intent, and never will.
+        if !port.makes(Mistake::DeclaringDespitePromise) && self.refuses(from, ballot, port) {
+            return port.probe(Probe::RefusedDeclaration);
+        }
+        // The promise stays as it is, so the leader goes on committing, and may yet abandon the hop.
+        self.learn(intents, port);
+        port.send(from, Message::Declared { hop });
+    }
+
+    pub(crate) fn handle_collect(&mut self, from: Member, floor: Floor, port: &mut Port<'_>) {
+        let ballot = floor.ballot;
+        self.learn(&Intents::new(floor), port);
+        if self.promised == ballot {
+            port.notify(Notice::Following { leader: from, ballot });
+        }
+        port.send(from, Message::Collected { floor: ballot });
+    }
+
+    /// Whether a higher ballot than `ballot` was promised, in which case `from` is told.
+    pub(crate) fn refuses(&self, from: Member, ballot: Ballot, port: &mut Port<'_>) -> bool {
+        if ballot < self.promised {
+            let floor = Box::new(self.intents.floor().clone());
+            port.send(from, Message::Refused { promised: self.promised, floor });
+        }
+        ballot < self.promised
+    }
+}

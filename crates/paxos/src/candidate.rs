@@ -1,0 +1,186 @@
+//! An election: gather promises, expand to every live intent, and work out what to propose again.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+
+use crate::configuration::is_majority;
+use crate::intents::members_of;
+use crate::leader::Inheritance;
+use crate::outbox::Port;
+use crate::{
+    Acceptor, Ballot, Chosen, Configuration, Entry, Member, Message, Mistake, Origin, Probe,
+    Promise, Slot,
+};
+
+/// A replica that is standing. Its floor and intents are its own acceptor's.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct Candidate {
+    pub(crate) ballot: Ballot,
+    configuration: Configuration,
+    asked: Vec<Member>,
+    voters: Vec<Member>,
+    /// The longest committed prefix that a voter has, and which voter.
+    longest: (Chosen, Member),
+    /// The best report for each slot.
+    reports: BTreeMap<Slot, Report>,
+    /// The highest commit point that it has told a member, who then left out the slots up to it.
+    claimed: Slot,
+    fetching: bool,
+}
+
+/// Ordered by how much it can be trusted.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+struct Report {
+    committed: bool,
+    ballot: Ballot,
+    value: Bytes,
+}
+
+impl Candidate {
+    pub(crate) fn start(
+        ballot: Ballot,
+        configuration: Configuration,
+        acceptor: &mut Acceptor,
+        port: &mut Port<'_>,
+    ) -> Self {
+        // Promising first means that no Prepare leaves before this ballot is on disk, so a restart
+        // cannot lead to standing with it twice.
+        let me = port.me();
+        let intents = acceptor.intents().clone().with(ballot, configuration.clone());
+        acceptor.handle_prepare(me, (ballot, &intents, acceptor.log().last()), port);
+        let mut candidate = Self {
+            ballot,
+            configuration,
+            asked: vec![me],
+            voters: Vec::new(),
+            longest: (Chosen::default(), me),
+            reports: BTreeMap::new(),
+            claimed: Slot(0),
+            fetching: false,
+        };
+        candidate.expand(acceptor, port);
+        candidate
+    }
+
+    pub(crate) fn handle_promise(
+        &mut self,
+        from: Member,
+        promise: Promise,
+        acceptor: &mut Acceptor,
+        port: &mut Port<'_>,
+    ) {
+        if promise.ballot != self.ballot || self.voters.contains(&from) {
+            return;
+        }
+        self.voters.push(from);
+        self.voters.sort_unstable();
+        if !port.makes(Mistake::NotExpanding) {
+            acceptor.learn(&promise.intents, port);
+        }
+        if from != port.me() && promise.chosen.through > self.longest.0.through {
+            self.longest = (promise.chosen, from);
+        }
+        promise.entries.into_iter().for_each(|entry| self.report(entry, promise.chosen));
+        if self.expand(acceptor, port) {
+            port.probe(Probe::Expanded);
+        }
+    }
+
+    /// Asks again whoever has not answered.
+    pub(crate) fn resend(&mut self, acceptor: &Acceptor, port: &mut Port<'_>) {
+        self.asked.retain(|member| *member == port.me() || self.voters.contains(member));
+        self.expand(acceptor, port);
+        if self.fetching {
+            port.send(self.longest.1, Message::Fetch { ballot: self.ballot });
+        }
+    }
+
+    /// Whether a floor has made it drop slots that it told the voters not to send. It must then
+    /// give up, or it would take those slots for empty.
+    pub(crate) fn has_lost_slots(&self, acceptor: &Acceptor) -> bool {
+        acceptor.log().commit() < self.claimed
+    }
+
+    /// What to lead with, once there is a quorum in every live intent and nothing is missing.
+    pub(crate) fn conclude(
+        &mut self,
+        acceptor: &Acceptor,
+        port: &mut Port<'_>,
+    ) -> Option<(Inheritance, Origin)> {
+        if !self.has_quorums(acceptor, port) {
+            return None;
+        }
+        // Read now, not from its own promise: a copy may have come since, or a floor dropped it all.
+        let log = acceptor.log();
+        let first = log.commit().next();
+        log.from(first).for_each(|entry| self.report(entry.clone(), log.chosen()));
+        let Some(values) = self.values_to_adopt(first, port) else {
+            if !std::mem::replace(&mut self.fetching, true) {
+                port.send(self.longest.1, Message::Fetch { ballot: self.ballot });
+            }
+            return None;
+        };
+        if acceptor.intents().below(self.ballot).count() >= 3 {
+            port.probe(Probe::WonAcrossThreeIntents);
+        }
+        let (ballot, configuration) = (self.ballot, self.configuration.clone());
+        let origin =
+            Origin::Elected { asked: self.asked.len() as u32, voters: self.voters.clone() };
+        Some((Inheritance { ballot, configuration, chosen: self.longest.0, values }, origin))
+    }
+
+    /// Sends Prepare to the members of live intents not yet asked, and says if there were any.
+    fn expand(&mut self, acceptor: &Acceptor, port: &mut Port<'_>) -> bool {
+        let mut members = members_of(acceptor.intents().below(self.ballot));
+        members.retain(|member| !self.asked.contains(member));
+        for member in &members {
+            let (intents, commit) = (Box::new(acceptor.intents().clone()), acceptor.log().commit());
+            port.send(*member, Message::Prepare { ballot: self.ballot, intents, commit });
+        }
+        self.asked.extend(&members);
+        self.claimed = self.claimed.max(acceptor.log().commit());
+        !members.is_empty()
+    }
+
+    fn has_quorums(&self, acceptor: &Acceptor, port: &Port<'_>) -> bool {
+        let voted = |member| self.voters.contains(&member);
+        let has_quorum = |configuration: &Configuration| {
+            if port.makes(Mistake::ElectingOnOneGroup) {
+                return configuration.data_groups().any(|group| is_majority(group, voted));
+            }
+            configuration.is_election_quorum(voted)
+        };
+        voted(port.me()) && acceptor.intents().below(self.ballot).all(has_quorum)
+    }
+
+    fn report(&mut self, entry: Entry, chosen: Chosen) {
+        let Entry { slot, ballot, value } = entry;
+        let report = Report { committed: slot <= chosen.through, ballot, value };
+        if self.reports.get(&slot).is_none_or(|best| report > *best) {
+            self.reports.insert(slot, report);
+        }
+    }
+
+    /// The value for each slot from `first` on, or `None` if a committed one is only in a copy.
+    fn values_to_adopt(&self, first: Slot, port: &mut Port<'_>) -> Option<Vec<Bytes>> {
+        let chosen = self.longest.0;
+        let last = self.reports.last_key_value().map_or(Slot(0), |(slot, _)| *slot);
+        let slots = (first.0..=last.max(chosen.through).0).map(Slot);
+        let adopt = |slot| match self.reports.get(&slot) {
+            // The voter that holds the committed value may have applied and forgotten it, so the
+            // highest ballot reported is not enough here: it must be as high as the commit's.
+            report if slot <= chosen.through => report
+                .filter(|report| report.committed || report.ballot >= chosen.by)
+                .map(|report| report.value.clone()),
+            // The voters overlap every replication quorum, so if a value was committed one of them
+            // reported it, and every higher ballot has carried that same value since.
+            Some(report) => Some(report.value.clone()),
+            None => {
+                port.probe(Probe::FilledGap);
+                Some(Bytes::new())
+            }
+        };
+        slots.map(adopt).collect()
+    }
+}

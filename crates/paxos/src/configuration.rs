@@ -1,0 +1,118 @@
+//! Who votes in one ballot, and which sets of them are quorums.
+
+use std::fmt;
+use std::sync::Arc;
+
+use edgeward_topology::Tolerance;
+use serde::{Deserialize, Serialize};
+
+use crate::Member;
+
+/// A group of 2·f_d+1 members in each of 2·f_z+1 zones. The first f_z+1 groups hold data, and the
+/// rest are witnesses.
+#[derive(Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(try_from = "(u8, Arc<[Member]>)", into = "(u8, Arc<[Member]>)")]
+pub struct Configuration {
+    group_size: u8,
+    members: Arc<[Member]>,
+}
+
+impl Configuration {
+    /// A leader keeps its votes for a slot in one word, a bit for each data member.
+    pub const MAX_DATA_MEMBERS: usize = 64;
+
+    /// Panics unless there is an odd number of groups, of one odd size, with no node twice.
+    pub fn new(mut groups: Vec<Vec<Member>>) -> Self {
+        let group_size = groups[0].len();
+        assert!(groups.iter().all(|group| group.len() == group_size), "uneven groups");
+        // Sorted, so that equal configurations compare equal and their intents can merge.
+        groups.iter_mut().for_each(|group| group.sort_unstable());
+        Self::try_from((group_size as u8, groups.concat().into())).expect("a valid configuration")
+    }
+
+    /// The failures that it survives.
+    pub fn tolerance(&self) -> Tolerance {
+        Tolerance { f_d: self.group_size / 2, f_z: (self.groups().len() / 2) as u8 }
+    }
+
+    /// Every member: those that hold data, then the witnesses.
+    pub fn members(&self) -> &[Member] {
+        &self.members
+    }
+
+    /// The members that hold data.
+    pub fn data_members(&self) -> &[Member] {
+        &self.members[..self.tolerance().data_groups() * usize::from(self.group_size)]
+    }
+
+    /// Every group: those that hold data, then the witnesses.
+    pub fn groups(&self) -> std::slice::ChunksExact<'_, Member> {
+        self.members.chunks_exact(self.group_size.into())
+    }
+
+    /// The groups that hold data.
+    pub fn data_groups(&self) -> std::slice::ChunksExact<'_, Member> {
+        self.data_members().chunks_exact(self.group_size.into())
+    }
+
+    /// Whether `member` is one of those that hold data.
+    pub fn holds_data(&self, member: Member) -> bool {
+        self.data_members().contains(&member)
+    }
+
+    /// Whether the voters are a majority of every data group.
+    pub fn is_replication_quorum(&self, voted: impl Fn(Member) -> bool) -> bool {
+        self.data_groups().all(|group| is_majority(group, &voted))
+    }
+
+    /// The same, for voters given as one bit for each of [`Self::data_members`].
+    pub fn is_replication_quorum_of_bits(&self, bits: u64) -> bool {
+        let size = u32::from(self.group_size);
+        let group = |index: u32| (bits >> (index * size)) & ((1 << size) - 1);
+        (0..self.data_groups().len() as u32).all(|index| group(index).count_ones() > size / 2)
+    }
+
+    /// Whether the voters are a majority of each of any f_z+1 groups.
+    ///
+    /// Only f_z groups are witnesses, so such a set has a majority of some data group and meets
+    /// every replication quorum there. And two such sets share a group, so they meet each other.
+    pub fn is_election_quorum(&self, voted: impl Fn(Member) -> bool) -> bool {
+        let majorities = self.groups().filter(|group| is_majority(group, &voted)).count();
+        majorities >= self.tolerance().data_groups()
+    }
+}
+
+pub(crate) fn is_majority(group: &[Member], voted: impl Fn(Member) -> bool) -> bool {
+    group.iter().filter(|member| voted(**member)).count() > group.len() / 2
+}
+
+impl TryFrom<(u8, Arc<[Member]>)> for Configuration {
+    type Error = &'static str;
+
+    fn try_from((group_size, members): (u8, Arc<[Member]>)) -> Result<Self, Self::Error> {
+        let size = usize::from(group_size);
+        if size % 2 == 0 || members.len() % size != 0 || (members.len() / size) % 2 == 0 {
+            return Err("a configuration needs an odd number of groups of one odd size");
+        }
+        if (members.len() / size).div_ceil(2) * size > Self::MAX_DATA_MEMBERS {
+            return Err("a configuration has too many members");
+        }
+        let repeats = |at: usize| members[..at].iter().any(|other| other.node == members[at].node);
+        if (0..members.len()).any(repeats) {
+            return Err("a configuration names a node twice");
+        }
+        Ok(Self { group_size, members })
+    }
+}
+
+impl From<Configuration> for (u8, Arc<[Member]>) {
+    fn from(configuration: Configuration) -> Self {
+        (configuration.group_size, configuration.members)
+    }
+}
+
+impl fmt::Debug for Configuration {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.groups().try_for_each(|group| write!(f, "{group:?}"))
+    }
+}

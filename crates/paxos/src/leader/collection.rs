@@ -1,0 +1,126 @@
+//! The Collect rule: once the past is safe in this configuration, retire the intents before it.
+
+use super::{Leader, Reach};
+use crate::intents::members_of;
+use crate::outbox::Port;
+use crate::{Acceptor, Ballot, Floor, Intents, Member, Message, Mistake, Notice};
+
+/// The oldest leftovers beyond this are given up on. They find the floor when they next ask.
+const MAX_LEFTOVERS: usize = 48;
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(super) enum Collection {
+    /// The inherited slots are not yet on a replication quorum.
+    Replicating,
+    /// Switched off, to show what happens without.
+    Off,
+    /// The floor is raised, and these members have not said that they synced it.
+    Raising(Vec<Member>),
+    /// An election quorum has it, though these do not. The leftovers are being told.
+    Raised(Vec<Member>),
+}
+
+impl Leader {
+    /// Whether its floor is synced on an election quorum.
+    pub fn has_collected(&self) -> bool {
+        matches!(self.collection, Collection::Raised(_))
+    }
+
+    /// The present and past members that are still to be told of its floor.
+    pub fn untold<'a>(&'a self, acceptor: &'a Acceptor) -> impl Iterator<Item = Member> + 'a {
+        let (members, leftovers): (&[Member], &[Member]) = match &self.collection {
+            Collection::Replicating | Collection::Off => (&[], &[]),
+            Collection::Raising(members) => (members, &[]),
+            Collection::Raised(members) => (members, &acceptor.intents().floor().leftovers),
+        };
+        members.iter().chain(leftovers).copied()
+    }
+
+    pub(crate) fn stop_collecting(&mut self) {
+        if self.collection == Collection::Replicating {
+            self.collection = Collection::Off;
+        }
+    }
+
+    pub(super) fn collect_if_replicated(&mut self, acceptor: &mut Acceptor, port: &mut Port<'_>) {
+        // One commit in this ballot would not do. Members accept above holes, so older slots may
+        // still be only on the old configuration, which is about to drop them.
+        if self.collection != Collection::Replicating
+            || !self.has_quorum(|follower| follower.joined && follower.whole >= self.inherited)
+                && !port.makes(Mistake::CollectingAtFirstAccept)
+        {
+            return;
+        }
+        let intents = acceptor.intents();
+        let mut leftovers = intents.floor().leftovers.clone();
+        for member in members_of(intents.below(self.ballot)) {
+            if !leftovers.contains(&member) {
+                leftovers.push(member);
+            }
+        }
+        leftovers.retain(|member| !self.configuration.members().contains(member));
+        leftovers.drain(..leftovers.len().saturating_sub(MAX_LEFTOVERS));
+        let (configuration, charter) =
+            (self.configuration.clone(), intents.floor().charter.clone());
+        let floor = Floor { ballot: self.ballot, configuration, leftovers, charter };
+        acceptor.learn(&Intents::new(floor), port);
+        self.collection = Collection::Raising(self.configuration.members().to_vec());
+        self.untold(acceptor).for_each(|member| send_floor(member, acceptor, port));
+    }
+
+    pub(crate) fn handle_collected(
+        &mut self,
+        from: Member,
+        floor: Ballot,
+        acceptor: &mut Acceptor,
+        port: &mut Port<'_>,
+    ) {
+        if floor != self.ballot {
+            return;
+        }
+        self.cross_off(from, acceptor, port);
+        // The old members are told last, so that they are still of use if this configuration is
+        // lost before it knows that it is the floor.
+        if let Collection::Raising(untold) = &mut self.collection
+            && self.configuration.is_election_quorum(|member| !untold.contains(&member))
+        {
+            self.collection = Collection::Raised(std::mem::take(untold));
+            let leftovers = &acceptor.intents().floor().leftovers;
+            leftovers.iter().for_each(|member| send_floor(*member, acceptor, port));
+            port.notify(Notice::Collected);
+        }
+    }
+
+    pub(super) fn resend_floor(
+        &mut self,
+        acceptor: &mut Acceptor,
+        reach: &impl Fn(Member) -> Reach,
+        port: &mut Port<'_>,
+    ) {
+        for member in self.untold(acceptor).collect::<Vec<_>>() {
+            match reach(member) {
+                Reach::Up => send_floor(member, acceptor, port),
+                Reach::Gone if self.has_collected() => self.cross_off(member, acceptor, port),
+                Reach::Gone | Reach::Down => {}
+            }
+        }
+    }
+
+    fn cross_off(&mut self, told: Member, acceptor: &mut Acceptor, port: &mut Port<'_>) {
+        let (Collection::Raising(untold) | Collection::Raised(untold)) = &mut self.collection
+        else {
+            return;
+        };
+        untold.retain(|member| *member != told);
+        untold.shrink_to_fit();
+        if acceptor.intents().floor().leftovers.contains(&told) {
+            let mut floor = acceptor.intents().floor().clone();
+            floor.leftovers.retain(|member| *member != told);
+            acceptor.learn(&Intents::new(floor), port);
+        }
+    }
+}
+
+fn send_floor(to: Member, acceptor: &Acceptor, port: &mut Port<'_>) {
+    port.send(to, Message::Collect(Box::new(acceptor.intents().floor().clone())));
+}

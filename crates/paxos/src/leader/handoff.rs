@@ -1,0 +1,95 @@
+//! The Hand off rule: declare the next hop, then stop and send one message.
+
+use super::{Inheritance, Leader};
+use crate::intents::members_of;
+use crate::outbox::Port;
+use crate::{Acceptor, Ballot, Configuration, Handoff, Log, Member, Message, Mistake, Probe, Slot};
+
+/// The open hop, whose ballot is the leader's `last_hop`.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(super) struct Declaration {
+    heir: Member,
+    configuration: Configuration,
+    synced_by: Vec<Member>,
+}
+
+impl Leader {
+    /// Whether a declaration is waiting for its quorums.
+    pub fn is_declaring(&self) -> bool {
+        self.declaration.is_some()
+    }
+
+    pub(crate) fn declare(
+        &mut self,
+        heir: Member,
+        configuration: Configuration,
+        acceptor: &mut Acceptor,
+        port: &mut Port<'_>,
+    ) {
+        assert!(configuration.holds_data(heir), "an heir must hold data");
+        if self.declaration.is_some() {
+            port.probe(Probe::AbandonedHop);
+        }
+        // A hop has one heir and one configuration, so an abandoned number is never used again.
+        self.last_hop = self.last_hop.next_hop();
+        let intents = acceptor.intents().clone().with(self.last_hop, configuration.clone());
+        acceptor.handle_declare(port.me(), (self.ballot, self.last_hop, &intents), port);
+        self.declaration = Some(Box::new(Declaration { heir, configuration, synced_by: vec![] }));
+        self.resend_declaration(acceptor, port);
+    }
+
+    /// Returns the heir and its message once the declaration has its quorums. The caller must then
+    /// drop this leader, because the heir takes the next slot as its own.
+    pub(crate) fn handle_declared(
+        &mut self,
+        from: Member,
+        hop: Ballot,
+        acceptor: &mut Acceptor,
+        port: &mut Port<'_>,
+    ) -> Option<(Member, Handoff)> {
+        let declaration = self.declaration.as_mut().filter(|_| hop == self.last_hop)?;
+        if let Err(at) = declaration.synced_by.binary_search(&from) {
+            declaration.synced_by.insert(at, from);
+        }
+        let synced = |member| declaration.synced_by.contains(&member);
+        let has_quorum = |configuration: &Configuration| configuration.is_election_quorum(synced);
+        // Its own intent and those below. Abandoned hops never led, so they need no quorum.
+        let is_declared = acceptor.intents().below(self.ballot.next_hop()).all(has_quorum);
+        if !is_declared && !port.makes(Mistake::HandingOffUndeclared) {
+            return None;
+        }
+        let Declaration { heir, configuration, .. } = *self.declaration.take()?;
+        self.flush(acceptor, port);
+        let log = acceptor.log();
+        let held = self.follower(heir).map_or(Slot(0), |follower| follower.whole);
+        let first = log.from(held.next()).next().map_or(log.last().next(), |entry| entry.slot);
+        let values = log.from(first).map(|entry| entry.value.clone()).collect();
+        let (intents, chosen) = (acceptor.intents().clone(), log.chosen());
+        let from = self.ballot;
+        Some((heir, Handoff { from, ballot: hop, configuration, intents, chosen, first, values }))
+    }
+
+    pub(super) fn resend_declaration(&self, acceptor: &Acceptor, port: &mut Port<'_>) {
+        let Some(declaration) = &self.declaration else { return };
+        for member in members_of(acceptor.intents().below(self.ballot.next_hop())) {
+            if member != port.me() && !declaration.synced_by.contains(&member) {
+                let (ballot, hop) = (self.ballot, self.last_hop);
+                let intents = Box::new(acceptor.intents().clone());
+                port.send(member, Message::Declare { ballot, hop, intents });
+            }
+        }
+    }
+}
+
+/// Joins what the heir holds to the tail in the handoff, or gives `None` if there is a gap.
+pub(crate) fn inherit(handoff: Handoff, log: &Log) -> Option<Inheritance> {
+    let Handoff { from, ballot, configuration, chosen, first, values: tail, .. } = handoff;
+    let start = log.commit().next();
+    let own = (start.0..first.0).map(|slot| {
+        let entry = log.get(Slot(slot)).filter(|entry| entry.ballot == from)?;
+        Some(entry.value.clone())
+    });
+    let tail = tail.into_iter().skip(start.since(first)).map(Some);
+    let values = own.chain(tail).collect::<Option<_>>()?;
+    Some(Inheritance { ballot, configuration, chosen, values })
+}

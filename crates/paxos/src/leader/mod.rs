@@ -1,0 +1,205 @@
+//! A replica that leads. Each file adds one rule: replication, reads, handoff and collection.
+
+mod collection;
+mod handoff;
+mod reads;
+mod replication;
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+
+pub(crate) use handoff::inherit;
+pub use reads::ReadRound;
+
+use crate::outbox::Port;
+use crate::{Acceptor, Ballot, Chosen, Configuration, Member, Slot, Values};
+
+/// How much may be proposed and not yet committed.
+const WINDOW_SLOTS: usize = 16_384;
+const WINDOW_BYTES: usize = 8 << 20;
+
+/// What the owner knows about a member's health. It decides only whether to resend.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Reach {
+    /// Worth sending to.
+    Up,
+    /// Silent for now.
+    Down,
+    /// Its disk or its node is gone for good.
+    Gone,
+}
+
+/// What a new leader starts from, whether it was elected or handed off to.
+pub(crate) struct Inheritance {
+    pub(crate) ballot: Ballot,
+    pub(crate) configuration: Configuration,
+    pub(crate) chosen: Chosen,
+    /// For the slots after its own acceptor's committed prefix.
+    pub(crate) values: Vec<Bytes>,
+}
+
+/// The state of one term. It lives only in memory: a node that restarts leads nothing.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Leader {
+    ballot: Ballot,
+    configuration: Configuration,
+    /// The data members in the configuration's order, the leader among them, then any nodes that
+    /// are being warmed, whose answers count for nothing.
+    followers: Vec<Follower>,
+    /// What was known to be committed at the start.
+    chosen_at_start: Chosen,
+    /// The last slot that an earlier ballot may have committed.
+    inherited: Slot,
+    commit: Slot,
+    /// For each slot after `commit` that has been sent, a bit for each member that synced it.
+    votes: VecDeque<u64>,
+    /// Proposed since the last flush.
+    unsent: Values,
+    window_bytes: usize,
+    /// The last slot that had been sent when `resend` was last called.
+    overdue: Slot,
+    reads: reads::Reads,
+    collection: collection::Collection,
+    /// The last hop declared, or the leader's own ballot.
+    last_hop: Ballot,
+    declaration: Option<Box<handoff::Declaration>>,
+}
+
+/// How far one node has come in this ballot.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct Follower {
+    member: Member,
+    /// Whether it has answered, and so needs no introduction.
+    joined: bool,
+    /// Whether `whole` has grown since the last resend.
+    progressed: bool,
+    whole: Slot,
+    /// Just after the slots last sent to fill its hole.
+    mending_until: Slot,
+    confirmed: ReadRound,
+}
+
+impl Follower {
+    fn new(member: Member) -> Self {
+        let (whole, mending_until, confirmed) = Default::default();
+        Self { member, joined: false, progressed: false, whole, mending_until, confirmed }
+    }
+}
+
+impl Leader {
+    /// Its ballot.
+    pub fn ballot(&self) -> Ballot {
+        self.ballot
+    }
+
+    /// Where it replicates.
+    pub fn configuration(&self) -> &Configuration {
+        &self.configuration
+    }
+
+    /// Whether it has committed all that it inherited, so that its state is the newest there is.
+    pub fn is_current(&self) -> bool {
+        self.commit >= self.inherited
+    }
+
+    /// Whether the window has room for another proposal.
+    pub fn has_room(&self) -> bool {
+        self.votes.len() + self.unsent.len() < WINDOW_SLOTS && self.window_bytes < WINDOW_BYTES
+    }
+
+    /// Whether `member` has answered in this ballot.
+    pub fn has_joined(&self, member: Member) -> bool {
+        self.follower(member).is_some_and(|follower| follower.joined)
+    }
+
+    /// Whether `member` has answered, and holds every slot up to `slot`.
+    pub fn holds(&self, member: Member, slot: Slot) -> bool {
+        self.follower(member).is_some_and(|follower| follower.joined && follower.whole >= slot)
+    }
+
+    /// The last slot that an earlier ballot may have committed.
+    pub fn inherited(&self) -> Slot {
+        self.inherited
+    }
+
+    /// Whether anything is still owed by a member that is up, so that `resend` has a purpose.
+    pub fn is_waiting(&self, acceptor: &Acceptor, reach: &impl Fn(Member) -> Reach) -> bool {
+        let lags = |follower: &Follower| !follower.joined || follower.whole < self.last_sent();
+        self.followers.iter().any(|follower| lags(follower) && reach(follower.member) == Reach::Up)
+            || self.reads.is_waiting()
+            || self.declaration.is_some()
+            || self.untold(acceptor).any(|member| reach(member) != Reach::Down)
+    }
+
+    pub(crate) fn start(from: Inheritance, acceptor: &mut Acceptor, port: &mut Port<'_>) -> Self {
+        let Inheritance { ballot, configuration, chosen, values } = from;
+        let own = acceptor.log().chosen();
+        let followers = configuration.data_members().iter().copied().map(Follower::new).collect();
+        let mut leader = Self {
+            ballot,
+            configuration,
+            followers,
+            chosen_at_start: if chosen.through > own.through { chosen } else { own },
+            inherited: own.through.plus(values.len()),
+            commit: own.through,
+            votes: VecDeque::new(),
+            window_bytes: values.iter().map(Bytes::len).sum(),
+            unsent: values.into(),
+            overdue: Slot(0),
+            reads: reads::Reads::default(),
+            collection: collection::Collection::Replicating,
+            last_hop: ballot,
+            declaration: None,
+        };
+        // Sent even if there is nothing to propose: it introduces the ballot.
+        leader.send_unsent(acceptor, port);
+        leader.commit_through(leader.chosen_at_start, acceptor);
+        leader
+    }
+
+    pub(crate) fn propose(&mut self, value: Bytes) -> Slot {
+        self.window_bytes += value.len();
+        self.unsent.push(value);
+        self.last_sent().plus(self.unsent.len())
+    }
+
+    pub(crate) fn flush(&mut self, acceptor: &mut Acceptor, port: &mut Port<'_>) {
+        if !self.unsent.is_empty() {
+            self.send_unsent(acceptor, port);
+        }
+        self.flush_reads(port);
+    }
+
+    pub(crate) fn resend(
+        &mut self,
+        acceptor: &mut Acceptor,
+        reach: &impl Fn(Member) -> Reach,
+        port: &mut Port<'_>,
+    ) {
+        self.resend_slots(acceptor, reach, port);
+        self.resend_reads(port);
+        self.resend_declaration(acceptor, port);
+        self.resend_floor(acceptor, reach, port);
+    }
+
+    /// Gives back the room that a burst left.
+    pub(crate) fn shrink(&mut self) {
+        self.votes.shrink_to_fit();
+    }
+
+    fn last_sent(&self) -> Slot {
+        self.commit.plus(self.votes.len())
+    }
+
+    fn follower(&self, member: Member) -> Option<&Follower> {
+        self.followers.iter().find(|follower| follower.member == member)
+    }
+
+    /// Whether the followers that pass `test` include a replication quorum.
+    fn has_quorum(&self, test: impl Fn(&Follower) -> bool) -> bool {
+        let members = self.followers.iter().take(self.configuration.data_members().len());
+        let bits = members.enumerate().map(|(at, follower)| u64::from(test(follower)) << at);
+        self.configuration.is_replication_quorum_of_bits(bits.sum())
+    }
+}

@@ -1,0 +1,80 @@
+//! The Read rule: before answering, hear from a replication quorum that nobody has outbid us.
+
+use serde::{Deserialize, Serialize};
+
+use super::Leader;
+use crate::outbox::Port;
+use crate::{Ballot, Member, Message, Mistake};
+
+/// Numbers a leader's rounds of confirmation. All reads that arrive between two flushes share one.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct ReadRound(pub u64);
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub(super) struct Reads {
+    wanted: ReadRound,
+    sent: ReadRound,
+    confirmed: ReadRound,
+    /// What had been sent when `resend` was last called.
+    overdue: ReadRound,
+}
+
+impl Reads {
+    pub(super) fn is_waiting(&self) -> bool {
+        self.confirmed < self.wanted
+    }
+}
+
+impl Leader {
+    /// Whether a read that was given `round` may now be answered from the committed state.
+    pub fn may_read(&self, round: ReadRound) -> bool {
+        self.is_current() && self.reads.confirmed >= round
+    }
+
+    /// A round already sent will not do: it may have been confirmed before the read arrived.
+    pub(crate) fn begin_read(&mut self) -> ReadRound {
+        self.reads.wanted = ReadRound(self.reads.sent.0 + 1);
+        self.reads.wanted
+    }
+
+    pub(crate) fn handle_confirmed(&mut self, from: Member, ballot: Ballot, round: ReadRound) {
+        let follower = self.followers.iter_mut().find(|follower| follower.member == from);
+        let Some(follower) = follower.filter(|_| ballot == self.ballot) else { return };
+        follower.confirmed = follower.confirmed.max(round);
+        // A higher leader would have promises from an election quorum of this configuration, and
+        // that shares a member with any replication quorum.
+        if round > self.reads.confirmed && self.has_quorum(|follower| follower.confirmed >= round) {
+            self.reads.confirmed = round;
+        }
+    }
+
+    pub(super) fn flush_reads(&mut self, port: &mut Port<'_>) {
+        if self.reads.wanted > self.reads.sent {
+            self.reads.sent = self.reads.wanted;
+            // Its own acceptor has promised nothing higher, or it would no longer lead.
+            self.handle_confirmed(port.me(), self.ballot, self.reads.sent);
+            self.send_confirm(port);
+            if port.makes(Mistake::ReadingUnconfirmed) {
+                self.reads.confirmed = self.reads.sent;
+            }
+        }
+    }
+
+    pub(super) fn resend_reads(&mut self, port: &mut Port<'_>) {
+        if self.reads.confirmed < self.reads.overdue {
+            self.send_confirm(port);
+        }
+        self.reads.overdue = self.reads.sent;
+    }
+
+    fn send_confirm(&self, port: &mut Port<'_>) {
+        let (ballot, round, commit) = (self.ballot, self.reads.sent, self.commit);
+        for member in self.configuration.data_members() {
+            if *member != port.me() {
+                port.send(*member, Message::Confirm { ballot, round, commit });
+            }
+        }
+    }
+}

@@ -1,0 +1,171 @@
+//! The Accept rule: pipeline slots to the data members, count their votes, and fill their holes.
+
+use super::{Follower, Leader, Reach};
+use crate::outbox::Port;
+use crate::{
+    Accept, Acceptor, Ballot, Chosen, Introduction, Member, Message, Notice, Slot, Values,
+};
+
+/// How much is resent to one member at a time.
+const RESEND_BYTES: usize = 1 << 20;
+
+impl Leader {
+    pub(crate) fn handle_accepted(
+        &mut self,
+        from: Member,
+        (ballot, first, end, whole): (Ballot, Slot, Slot, Slot),
+        acceptor: &mut Acceptor,
+        port: &mut Port<'_>,
+    ) {
+        let at = self.followers.iter().position(|follower| follower.member == from);
+        let Some(at) = at.filter(|_| ballot == self.ballot) else { return };
+        let last = self.last_sent();
+        let follower = &mut self.followers[at];
+        let (was_joined, was_whole) = (follower.joined, follower.whole);
+        follower.joined = true;
+        follower.whole = was_whole.max(whole.min(last));
+        follower.progressed |= follower.whole > was_whole;
+        // A hole can be taken seriously at once after a first answer, a copy or a filling. At other
+        // times its slots may just be on their way, so it waits for `resend`.
+        let may_have_hole = !was_joined && whole.next() < first
+            || follower.progressed && (first == end || end == follower.mending_until);
+        let whole = follower.whole;
+
+        if at < self.configuration.data_members().len() {
+            self.count_votes(at, first, end);
+            self.count_votes(at, was_whole.next(), whole.next());
+            let is_quorum = |bits: &&u64| self.configuration.is_replication_quorum_of_bits(**bits);
+            let through = self.commit.plus(self.votes.iter().take_while(is_quorum).count());
+            self.commit_through(Chosen { through, by: ballot }, acceptor);
+        }
+        if may_have_hole && whole < self.commit && from != port.me() {
+            self.mend(at, acceptor, port);
+        }
+        acceptor.log.trim(self.held_by_all());
+        self.collect_if_replicated(acceptor, port);
+    }
+
+    /// Makes `members` the nodes that are sent everything although they do not vote.
+    pub(crate) fn warm(&mut self, members: &[Member], acceptor: &Acceptor, port: &mut Port<'_>) {
+        let mut warming = self.followers.split_off(self.configuration.data_members().len());
+        warming.retain(|follower| members.contains(&follower.member));
+        self.followers.append(&mut warming);
+        for member in members {
+            if self.follower(*member).is_none() {
+                self.followers.push(Follower::new(*member));
+                // It most likely has nothing, and asking first would cost a round trip.
+                self.mend(self.followers.len() - 1, acceptor, port);
+            }
+        }
+    }
+
+    pub(super) fn send_unsent(&mut self, acceptor: &mut Acceptor, port: &mut Port<'_>) {
+        let (first, values) = (self.last_sent().next(), std::mem::take(&mut self.unsent));
+        self.votes.resize(self.votes.len() + values.len(), 0);
+        let vote = acceptor.accept(self.ballot, first, values.clone(), self.chosen_at_start, port);
+        let me = port.me();
+        port.send(me, vote);
+        for follower in self.followers.iter().filter(|follower| follower.member != me) {
+            self.send_accept(follower, first, values.clone(), acceptor, port);
+        }
+    }
+
+    pub(super) fn commit_through(&mut self, chosen: Chosen, acceptor: &mut Acceptor) {
+        if chosen.through <= self.commit {
+            return;
+        }
+        let count = chosen.through.since(self.commit);
+        let committed = acceptor.log.from(self.commit.next()).take(count);
+        self.window_bytes -= committed.map(|entry| entry.value.len()).sum::<usize>();
+        self.votes.drain(..count);
+        self.commit = chosen.through;
+        acceptor.log.learn(chosen);
+        assert_eq!(acceptor.log.commit(), self.commit, "a leader holds all that it commits");
+    }
+
+    /// Resends to each member that has stood still since the last call with slots outstanding.
+    pub(super) fn resend_slots(
+        &mut self,
+        acceptor: &Acceptor,
+        reach: &impl Fn(Member) -> Reach,
+        port: &mut Port<'_>,
+    ) {
+        for at in 0..self.followers.len() {
+            let follower = &mut self.followers[at];
+            let progressed = std::mem::take(&mut follower.progressed);
+            let is_late = !follower.joined || !progressed && follower.whole < self.overdue;
+            if !is_late || follower.member == port.me() || reach(follower.member) != Reach::Up {
+                continue;
+            }
+            if follower.joined {
+                self.mend(at, acceptor, port);
+            } else {
+                self.send_unvoted(at, acceptor, port);
+            }
+        }
+        self.overdue = self.last_sent();
+    }
+
+    /// Sends a member what it lacks: as slots if they are still here, otherwise as a copy.
+    fn mend(&mut self, at: usize, acceptor: &Acceptor, port: &mut Port<'_>) {
+        let first = self.followers[at].whole.next();
+        if first > self.commit || acceptor.log.get(first).is_some() {
+            self.followers[at].mending_until = self.send_from(at, first, acceptor, port);
+        } else {
+            port.notify(Notice::CopyWanted { to: self.followers[at].member, ballot: self.ballot });
+            // Commits must not wait for the copy.
+            self.send_unvoted(at, acceptor, port);
+        }
+    }
+
+    fn send_unvoted(&self, at: usize, acceptor: &Acceptor, port: &mut Port<'_>) {
+        let bit = 1u64.checked_shl(at as u32).unwrap_or(0);
+        let voted = self.votes.iter().take_while(|bits| **bits & bit != 0).count();
+        if voted < self.votes.len() || !self.followers[at].joined {
+            self.send_from(at, self.commit.plus(voted).next(), acceptor, port);
+        }
+    }
+
+    /// Returns the slot after the last one sent.
+    fn send_from(&self, at: usize, first: Slot, acceptor: &Acceptor, port: &mut Port<'_>) -> Slot {
+        let mut bytes = 0;
+        let mut values = Values::new();
+        for entry in acceptor.log.from(first).take(self.last_sent().next().since(first)) {
+            values.push(entry.value.clone());
+            bytes += entry.value.len();
+            if bytes >= RESEND_BYTES {
+                break;
+            }
+        }
+        let end = first.plus(values.len());
+        self.send_accept(&self.followers[at], first, values, acceptor, port);
+        end
+    }
+
+    fn send_accept(
+        &self,
+        to: &Follower,
+        first: Slot,
+        values: Values,
+        acceptor: &Acceptor,
+        port: &mut Port<'_>,
+    ) {
+        let introduction = (!to.joined).then(|| {
+            let intents = acceptor.intents().clone();
+            Box::new(Introduction { intents, chosen: self.chosen_at_start })
+        });
+        let (ballot, commit, held_by_all) = (self.ballot, self.commit, self.held_by_all());
+        let accept = Accept { ballot, first, values, commit, held_by_all, introduction };
+        port.send(to.member, Message::Accept(accept));
+    }
+
+    fn count_votes(&mut self, at: usize, first: Slot, end: Slot) {
+        let end = end.since(self.commit.next()).min(self.votes.len());
+        let start = first.since(self.commit.next()).min(end);
+        self.votes.range_mut(start..end).for_each(|bits| *bits |= 1 << at);
+    }
+
+    fn held_by_all(&self) -> Slot {
+        self.followers.iter().map(|follower| follower.whole).min().unwrap_or_default()
+    }
+}

@@ -1,0 +1,209 @@
+//! The slots that one acceptor holds.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{Ballot, Slot};
+
+/// Applied entries are kept for members that lag, up to these limits. Beyond them a copy is
+/// cheaper than the memory, which a dead member would claim in every partition at once.
+const RETAINED_SLOTS: usize = 64;
+const RETAINED_BYTES: usize = 256 << 10;
+
+/// One accepted slot. An empty value fills a gap and means nothing.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "the names say it")]
+pub struct Entry {
+    pub slot: Slot,
+    pub ballot: Ballot,
+    pub value: Bytes,
+}
+
+/// The knowledge that every slot up to `through` was committed, in ballots no higher than `by`.
+///
+/// Once a value is committed, every higher ballot proposes it again. So whoever holds one of those
+/// slots from `by` or later holds the committed value, and need not be sent it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "described above")]
+pub struct Chosen {
+    pub through: Slot,
+    pub by: Ballot,
+}
+
+/// A committed prefix with no holes, and accepted slots above it, which may have holes.
+///
+/// The owner takes committed values out with [`crate::Replica::next_committed`], and from then on
+/// its state stands for them.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Log {
+    /// In order of slot.
+    entries: VecDeque<Entry>,
+    chosen: Chosen,
+    applied: Slot,
+    /// The highest ballot that has sent slots or a copy. All that is here counts as accepted in it.
+    stamp: Ballot,
+    /// Every slot up to here is committed, or accepted in `stamp`.
+    whole: Slot,
+    bytes: usize,
+}
+
+impl Log {
+    /// The end of the committed prefix.
+    pub fn commit(&self) -> Slot {
+        self.chosen.through
+    }
+
+    /// The committed prefix, with its ballot.
+    pub fn chosen(&self) -> Chosen {
+        self.chosen
+    }
+
+    /// The last slot that the owner has taken.
+    pub fn applied(&self) -> Slot {
+        self.applied
+    }
+
+    /// The highest ballot that has sent slots or a copy.
+    pub fn stamp(&self) -> Ballot {
+        self.stamp
+    }
+
+    /// The end of the stretch from the first slot that is committed or accepted in the stamp.
+    pub fn whole(&self) -> Slot {
+        self.whole
+    }
+
+    /// The highest slot held.
+    pub fn last(&self) -> Slot {
+        self.entries.back().map_or(self.commit(), |entry| entry.slot)
+    }
+
+    /// Whether it holds nothing at all.
+    pub fn is_empty(&self) -> bool {
+        self.last() == Slot(0)
+    }
+
+    /// The size of the values held.
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    /// The entry for `slot`, unless it was never accepted or has been applied and forgotten.
+    pub fn get(&self, slot: Slot) -> Option<&Entry> {
+        self.position(slot).ok().map(|at| &self.entries[at])
+    }
+
+    /// The entries from `slot` on.
+    pub fn from(&self, slot: Slot) -> impl Iterator<Item = &Entry> {
+        self.entries.range(self.position(slot).unwrap_or_else(|at| at)..)
+    }
+
+    pub(crate) fn accept(&mut self, ballot: Ballot, first: Slot, values: &[Bytes]) {
+        self.restamp(ballot);
+        for (offset, value) in values.iter().enumerate() {
+            let slot = first.plus(offset);
+            if slot <= self.commit() {
+                continue;
+            }
+            let entry = Entry { slot, ballot, value: value.clone() };
+            self.bytes += value.len();
+            match self.position(slot) {
+                Ok(at) => self.bytes -= std::mem::replace(&mut self.entries[at], entry).value.len(),
+                Err(at) => self.entries.insert(at, entry),
+            }
+        }
+        self.extend_whole();
+    }
+
+    /// Replaces everything up to `chosen.through` with a copy that the owner holds.
+    pub(crate) fn install(&mut self, ballot: Ballot, chosen: Chosen) {
+        self.restamp(ballot);
+        self.forget_through(chosen.through);
+        self.chosen = chosen;
+        self.applied = chosen.through;
+        self.extend_whole();
+    }
+
+    /// Extends the committed prefix as far as `chosen` vouches for the entries that are here.
+    pub(crate) fn learn(&mut self, chosen: Chosen) {
+        let mut through = self.commit();
+        while through < chosen.through
+            && self.get(through.next()).is_some_and(|entry| entry.ballot >= chosen.by)
+        {
+            through = through.next();
+        }
+        self.set_chosen(Chosen { through, by: chosen.by.max(self.chosen.by) });
+    }
+
+    /// Takes up what this same log knew before a restart.
+    pub(crate) fn set_chosen(&mut self, chosen: Chosen) {
+        if chosen.through > self.commit() {
+            self.chosen = chosen;
+            self.extend_whole();
+        }
+    }
+
+    pub(crate) fn next_committed(&mut self) -> Option<(Slot, Bytes)> {
+        if self.applied == self.commit() {
+            return None;
+        }
+        self.applied = self.applied.next();
+        let entry = self.get(self.applied).expect("the committed prefix has no holes");
+        Some((entry.slot, entry.value.clone()))
+    }
+
+    /// Forgets applied entries that every member holds, or that are too many to keep.
+    pub(crate) fn trim(&mut self, held_by_all: Slot) {
+        while let Some(front) = self.entries.front().map(|entry| entry.slot)
+            && front <= self.applied
+            && (front <= held_by_all
+                || self.applied.since(front) >= RETAINED_SLOTS
+                || self.bytes > RETAINED_BYTES)
+        {
+            self.forget_through(front);
+        }
+    }
+
+    /// Forgets every applied entry, and gives back the room.
+    pub(crate) fn shrink(&mut self) {
+        self.forget_through(self.applied);
+        self.entries.shrink_to_fit();
+    }
+
+    pub(crate) fn clear(&mut self) {
+        *self = Self { stamp: self.stamp, ..Self::default() };
+    }
+
+    fn forget_through(&mut self, slot: Slot) {
+        while let Some(entry) = self.entries.pop_front_if(|entry| entry.slot <= slot) {
+            self.bytes -= entry.value.len();
+        }
+    }
+
+    fn restamp(&mut self, ballot: Ballot) {
+        if ballot != self.stamp {
+            self.stamp = ballot;
+            self.whole = self.commit();
+        }
+    }
+
+    fn extend_whole(&mut self) {
+        self.whole = self.whole.max(self.commit());
+        while self.get(self.whole.next()).is_some_and(|entry| entry.ballot == self.stamp) {
+            self.whole = self.whole.next();
+        }
+    }
+
+    fn position(&self, slot: Slot) -> Result<usize, usize> {
+        // Holes are rare, so the slot is nearly always at its distance from the last.
+        let Some(last) = self.entries.back().filter(|last| last.slot >= slot) else {
+            return Err(self.entries.len());
+        };
+        match (self.entries.len() - 1).checked_sub(last.slot.since(slot)) {
+            Some(at) if self.entries[at].slot == slot => Ok(at),
+            _ => self.entries.binary_search_by_key(&slot, |entry| entry.slot),
+        }
+    }
+}

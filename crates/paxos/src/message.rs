@@ -1,0 +1,166 @@
+//! What replicas of one partition say to each other. Any message may be lost, repeated or late.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use crate::{Ballot, Chosen, Configuration, Entry, Floor, Intents, ReadRound, Slot};
+
+/// The values of consecutive slots. A quiet partition sends one at a time.
+pub type Values = SmallVec<[Bytes; 1]>;
+
+/// One message of the protocol.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "each variant describes its fields")]
+pub enum Message {
+    /// Leader to data member: accept these slots.
+    Accept(Accept),
+    /// The slots from `first` to just before `end` are synced, and so is everything up to `whole`.
+    Accepted { ballot: Ballot, first: Slot, end: Slot, whole: Slot },
+    /// Leader to data member: have you promised anything higher? Also brings the commit point.
+    Confirm { ballot: Ballot, round: ReadRound, commit: Slot },
+    /// Nothing higher was promised when that round arrived.
+    Confirmed { ballot: Ballot, round: ReadRound },
+    /// Candidate to member. `intents` includes the candidate's own, and `commit` is what it has.
+    Prepare { ballot: Ballot, intents: Box<Intents>, commit: Slot },
+    /// The answer to `Prepare`.
+    Promise(Box<Promise>),
+    /// Candidate to a member that has more committed slots: send me a copy.
+    Fetch { ballot: Ballot },
+    /// A committed prefix, as state.
+    Copy(Box<Copy>),
+    /// Leader to member: `intents` includes the one for `hop`, to which I may hand off.
+    Declare { ballot: Ballot, hop: Ballot, intents: Box<Intents> },
+    /// The intent for `hop` is synced.
+    Declared { hop: Ballot },
+    /// Leader to heir: I have stopped, and you lead.
+    Handoff(Box<Handoff>),
+    /// Leader to present and past members: this is the floor.
+    Collect(Box<Floor>),
+    /// That floor, or a higher one, is synced.
+    Collected { floor: Ballot },
+    /// The sender has promised a higher ballot than the one it was asked about.
+    Refused { promised: Ballot, floor: Box<Floor> },
+}
+
+/// Slots to accept.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Accept {
+    /// The leader's.
+    pub ballot: Ballot,
+    /// The slot of the first value.
+    pub first: Slot,
+    /// Possibly none.
+    pub values: Values,
+    /// The leader's commit point.
+    pub commit: Slot,
+    /// What every member holds, so that nobody need keep it for another.
+    pub held_by_all: Slot,
+    /// Sent until the member has answered in this ballot.
+    pub introduction: Option<Box<Introduction>>,
+}
+
+/// What a member must know before it takes part in a ballot.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Introduction {
+    /// The leader's floor and live intents, its own included.
+    pub intents: Intents,
+    /// What was committed when the ballot began to lead.
+    pub chosen: Chosen,
+}
+
+/// An acceptor's promise, with all that a candidate must learn from it.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Promise {
+    /// The candidate's.
+    pub ballot: Ballot,
+    /// The acceptor's floor and live intents.
+    pub intents: Intents,
+    /// Its committed prefix.
+    pub chosen: Chosen,
+    /// The entries that it still holds above the candidate's commit point.
+    pub entries: Vec<Entry>,
+}
+
+/// The state after a committed prefix. It is accepted like a slot: refused after a higher
+/// promise, and stamped with `ballot`.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Copy {
+    /// That of the leader who sends it, or of the candidate who asked for it.
+    pub ballot: Ballot,
+    /// The sender's floor and live intents.
+    pub intents: Intents,
+    /// The prefix.
+    pub chosen: Chosen,
+    /// The state. The protocol never looks inside.
+    pub image: Bytes,
+}
+
+/// The one message of a handoff.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Handoff {
+    /// The old leader's ballot.
+    pub from: Ballot,
+    /// The heir's.
+    pub ballot: Ballot,
+    /// The heir's configuration, as declared.
+    pub configuration: Configuration,
+    /// The old leader's floor and live intents, the heir's included.
+    pub intents: Intents,
+    /// What the old leader knew to be committed.
+    pub chosen: Chosen,
+    /// The slot of the first value. The heir holds those before it.
+    pub first: Slot,
+    /// The rest of the log.
+    pub values: Vec<Bytes>,
+}
+
+impl Message {
+    /// The floor that it brings, from which a node with no record of the partition can start one.
+    pub fn floor(&self) -> Option<&Floor> {
+        match self {
+            Self::Accept(accept) => Some(accept.introduction.as_ref()?.intents.floor()),
+            Self::Prepare { intents, .. } | Self::Declare { intents, .. } => Some(intents.floor()),
+            Self::Copy(copy) => Some(copy.intents.floor()),
+            Self::Handoff(handoff) => Some(handoff.intents.floor()),
+            Self::Collect(floor) => Some(floor),
+            Self::Accepted { .. }
+            | Self::Confirm { .. }
+            | Self::Confirmed { .. }
+            | Self::Promise(_)
+            | Self::Fetch { .. }
+            | Self::Declared { .. }
+            | Self::Collected { .. }
+            | Self::Refused { .. } => None,
+        }
+    }
+
+    /// Roughly its encoded size, for filling frames.
+    pub fn size(&self) -> usize {
+        fn sum<'a>(values: impl Iterator<Item = &'a Bytes>) -> usize {
+            values.map(|value| value.len() + 24).sum()
+        }
+        let values = match self {
+            Self::Accept(accept) => sum(accept.values.iter()),
+            Self::Promise(promise) => sum(promise.entries.iter().map(|entry| &entry.value)),
+            Self::Copy(copy) => copy.image.len(),
+            Self::Handoff(handoff) => sum(handoff.values.iter()),
+            _ => 0,
+        };
+        values + if self.floor().is_some() { 200 } else { 40 }
+    }
+
+    /// Whether it may leave before the sender's earlier writes are synced. Waiting is the rule,
+    /// and each exception needs an argument.
+    pub(crate) fn may_overtake_sync(&self) -> bool {
+        match self {
+            // A proposal vouches for nothing on the leader's disk, except that it will never take
+            // up this ballot again. The introduction waits for that, and is sent until answered.
+            Self::Accept(accept) => accept.introduction.is_none(),
+            // The promise in memory is never lower than the one on disk, so a crash cannot make
+            // "I promised nothing higher" untrue.
+            Self::Confirm { .. } | Self::Confirmed { .. } => true,
+            _ => false,
+        }
+    }
+}

@@ -1,0 +1,49 @@
+//! Known ways to get the protocol wrong, which tests plant to show that the checks can fail.
+
+/// A mistake that [`crate::Outbox`] makes its replicas commit. Planting one needs the `mistakes`
+/// feature; without it, every test for one is constant and compiles away.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Mistake {
+    /// A candidate ignores the intents that promises return.
+    NotExpanding,
+    /// The floor rises as soon as one member has accepted something, as in DPaxos.
+    CollectingAtFirstAccept,
+    /// A leader hands off with no quorum for its declaration.
+    HandingOffUndeclared,
+    /// An acceptor takes a declaration despite a higher promise.
+    DeclaringDespitePromise,
+    /// A past member drops its data even if that is newer than the floor.
+    CollectingNewerData,
+    /// A leader carries on after its handoff.
+    ProposingAfterHandoff,
+    /// A majority of one data group counts as an election quorum.
+    ElectingOnOneGroup,
+    /// Reads are answered with no confirmation.
+    ReadingUnconfirmed,
+    /// Intents with one configuration merge into their highest ballot.
+    MergingIntoHighestBallot,
+    /// An acceptor takes a copy despite a higher promise.
+    CopyingDespitePromise,
+    /// A copy keeps the ballot that committed it.
+    CopyKeepingOldBallot,
+    /// Votes leave before their sync.
+    VotingBeforeSync,
+}
+
+impl Mistake {
+    /// Every one of them.
+    pub const ALL: [Self; 12] = [
+        Self::NotExpanding,
+        Self::CollectingAtFirstAccept,
+        Self::HandingOffUndeclared,
+        Self::DeclaringDespitePromise,
+        Self::CollectingNewerData,
+        Self::ProposingAfterHandoff,
+        Self::ElectingOnOneGroup,
+        Self::ReadingUnconfirmed,
+        Self::MergingIntoHighestBallot,
+        Self::CopyingDespitePromise,
+        Self::CopyKeepingOldBallot,
+        Self::VotingBeforeSync,
+    ];
+}

@@ -1,0 +1,201 @@
+//! The only way out of the protocol, and the place where votes wait for their sync.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+
+use crate::{Ballot, Member, Message, Mistake, PartitionId, Record};
+
+/// Counts the records that an outbox has issued.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct WriteId(pub u64);
+
+/// A message that may be sent now. One to the node itself must be handed back to its replica.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[allow(missing_docs, reason = "the names say it")]
+pub struct Envelope {
+    pub to: Member,
+    pub partition: PartitionId,
+    pub message: Message,
+}
+
+/// Something that a replica's owner must act on, before it takes more committed values.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[allow(missing_docs, reason = "each variant describes its fields")]
+pub enum Notice {
+    /// The replica has begun to lead.
+    Leading(Origin),
+    /// The replica was leading or standing, and has met a higher ballot.
+    Outbid,
+    /// The replica has stopped leading, and sent the handoff.
+    HandedOff { heir: Member, ballot: Ballot },
+    /// The replica has taken part in `ballot`, which `leader` leads.
+    Following { leader: Member, ballot: Ballot },
+    /// The leader's floor is synced on an election quorum.
+    Collected,
+    /// `to` needs the state: pass it to [`crate::Replica::send_copy`].
+    CopyWanted { to: Member, ballot: Ballot },
+    /// The state must be replaced by this image.
+    Installed(Bytes),
+    /// The state must be thrown away.
+    Dropped,
+    /// A rare path was taken. Only the simulator cares.
+    Probe(Probe),
+}
+
+/// How a replica came to lead.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[allow(missing_docs, reason = "each variant describes its fields")]
+pub enum Origin {
+    /// It `asked` some members, and won with the promises of `voters`.
+    Elected { asked: u32, voters: Vec<Member> },
+    /// It took up a handoff, possibly from itself.
+    Heir { from: Member },
+}
+
+/// Rare states that a good test run reaches.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Probe {
+    /// A promise made a candidate ask more members.
+    Expanded,
+    /// A candidate won with quorums in three or more intents.
+    WonAcrossThreeIntents,
+    /// A candidate installed a copy during its election.
+    CopyDuringElection,
+    /// A new leader filled a gap in the log.
+    FilledGap,
+    /// A leader declared a hop while another was open.
+    AbandonedHop,
+    /// A handoff arrived again, or after a higher ballot.
+    StaleHandoff,
+    /// A member accepted slots above a hole.
+    AcceptedAboveHole,
+    /// A past member kept its data, because that was newer than the floor.
+    KeptNewerData,
+    /// A copy was refused for a higher promise.
+    RefusedCopy,
+    /// A declaration was refused for a higher promise.
+    RefusedDeclaration,
+}
+
+/// Collects what all of one node's replicas want done.
+///
+/// A message is held until every record issued before it is synced, the node's votes for itself
+/// included. The owner never sees an early vote, so it cannot send one.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Outbox {
+    me: Member,
+    issued: WriteId,
+    synced: WriteId,
+    records: VecDeque<(PartitionId, Record)>,
+    held: VecDeque<(WriteId, Envelope)>,
+    ready: VecDeque<Envelope>,
+    notices: VecDeque<Notice>,
+    #[cfg(feature = "mistakes")]
+    mistake: Option<Mistake>,
+}
+
+impl Outbox {
+    /// An empty outbox for the node that is `me`.
+    pub fn new(me: Member) -> Self {
+        Self {
+            me,
+            issued: WriteId(0),
+            synced: WriteId(0),
+            records: VecDeque::new(),
+            held: VecDeque::new(),
+            ready: VecDeque::new(),
+            notices: VecDeque::new(),
+            #[cfg(feature = "mistakes")]
+            mistake: None,
+        }
+    }
+
+    /// Makes every replica that uses this outbox commit a mistake.
+    #[cfg(feature = "mistakes")]
+    pub fn plant(&mut self, mistake: Mistake) {
+        self.mistake = Some(mistake);
+    }
+
+    /// The next record to append to the log.
+    pub fn poll_record(&mut self) -> Option<(PartitionId, Record)> {
+        self.records.pop_front()
+    }
+
+    /// The last record that [`Self::poll_record`] gave out.
+    pub fn polled(&self) -> WriteId {
+        WriteId(self.issued.0 - self.records.len() as u64)
+    }
+
+    /// Says that the records up to `through` are on disk.
+    pub fn handle_synced(&mut self, through: WriteId) {
+        assert!(through <= self.polled(), "a record cannot be synced before it is written");
+        self.synced = self.synced.max(through);
+    }
+
+    /// The next message that may be sent.
+    pub fn poll_send(&mut self) -> Option<Envelope> {
+        let released = self.held.pop_front_if(|(needs, _)| *needs <= self.synced);
+        released.map(|(_, envelope)| envelope).or_else(|| self.ready.pop_front())
+    }
+
+    /// The next notice from the replica that was called last.
+    pub fn poll_notice(&mut self) -> Option<Notice> {
+        self.notices.pop_front()
+    }
+
+    /// How many messages wait for a sync. The owner bounds this by taking no more input.
+    pub fn held(&self) -> usize {
+        self.held.len()
+    }
+
+    pub(crate) fn port(&mut self, partition: PartitionId) -> Port<'_> {
+        Port { partition, outbox: self }
+    }
+}
+
+/// An outbox, as one partition sees it.
+pub(crate) struct Port<'a> {
+    partition: PartitionId,
+    outbox: &'a mut Outbox,
+}
+
+impl Port<'_> {
+    pub(crate) fn me(&self) -> Member {
+        self.outbox.me
+    }
+
+    pub(crate) fn write(&mut self, record: Record) {
+        self.outbox.issued.0 += 1;
+        self.outbox.records.push_back((self.partition, record));
+    }
+
+    pub(crate) fn send(&mut self, to: Member, message: Message) {
+        let at_once = message.may_overtake_sync() || self.makes(Mistake::VotingBeforeSync);
+        let envelope = Envelope { to, partition: self.partition, message };
+        if at_once {
+            self.outbox.ready.push_back(envelope);
+        } else {
+            // Even a vote that changed nothing waits: it may repeat one whose write is under way.
+            self.outbox.held.push_back((self.outbox.issued, envelope));
+        }
+    }
+
+    pub(crate) fn notify(&mut self, notice: Notice) {
+        self.outbox.notices.push_back(notice);
+    }
+
+    pub(crate) fn probe(&mut self, probe: Probe) {
+        self.notify(Notice::Probe(probe));
+    }
+
+    #[cfg(feature = "mistakes")]
+    pub(crate) fn makes(&self, mistake: Mistake) -> bool {
+        self.outbox.mistake == Some(mistake)
+    }
+
+    #[cfg(not(feature = "mistakes"))]
+    pub(crate) fn makes(&self, _: Mistake) -> bool {
+        false
+    }
+}

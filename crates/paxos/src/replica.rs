@@ -1,0 +1,323 @@
+//! One node's part in one partition: always an acceptor, and at times a candidate or a leader.
+
+use bytes::Bytes;
+
+use crate::candidate::Candidate;
+use crate::leader::{Inheritance, inherit};
+use crate::outbox::Port;
+use crate::{
+    Acceptor, Ballot, Configuration, Copy, Floor, Handoff, Intents, Leader, Member, Message,
+    Mistake, Notice, Origin, Outbox, PartitionId, Probe, Reach, ReadRound, Record, Slot,
+};
+
+/// After any call that takes the outbox, the owner drains its notices, and only then takes
+/// committed values with [`Self::next_committed`]. Proposals and reads go out on [`Self::flush`].
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Replica {
+    id: PartitionId,
+    acceptor: Acceptor,
+    role: Role,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+enum Role {
+    Follower,
+    Candidate(Box<Candidate>),
+    Leader(Box<Leader>),
+    /// It has handed off, and keeps the message until it sees that the heir has taken it up.
+    Retired(Box<(Member, Handoff)>),
+}
+
+impl Replica {
+    /// An empty acceptor, for a partition of which the node has no record.
+    pub fn new(id: PartitionId, floor: Floor, outbox: &mut Outbox) -> Self {
+        outbox.port(id).write(Record::Learned(Box::new(Intents::new(floor.clone()))));
+        Self::restore(id, Acceptor::new(floor))
+    }
+
+    /// Carries on from a saved [`Self::acceptor`], beside the state for its applied slots.
+    pub fn restore(id: PartitionId, acceptor: Acceptor) -> Self {
+        Self { id, acceptor, role: Role::Follower }
+    }
+
+    /// Starts from a partition's first record, which is then to be replayed like the rest.
+    pub fn from_first_record(id: PartitionId, record: &Record) -> Option<Self> {
+        let Record::Learned(intents) = record else { return None };
+        Some(Self::restore(id, Acceptor::new(intents.floor().clone())))
+    }
+
+    /// Repeats a change from before a restart.
+    pub fn replay(&mut self, record: &Record) -> Option<Notice> {
+        self.acceptor.apply(record)
+    }
+
+    /// Finishes a replay. A crash may have come between a floor's record and the drop that it
+    /// called for, and an old generation's slots must not show up in the new.
+    pub fn finish_replay(&mut self, outbox: &mut Outbox) {
+        self.acceptor.drop_if_collected(&mut outbox.port(self.id));
+    }
+
+    /// Which partition.
+    pub fn id(&self) -> PartitionId {
+        self.id
+    }
+
+    /// The durable half.
+    pub fn acceptor(&self) -> &Acceptor {
+        &self.acceptor
+    }
+
+    /// The term, if it leads.
+    pub fn leader(&self) -> Option<&Leader> {
+        if let Role::Leader(leader) = &self.role { Some(leader) } else { None }
+    }
+
+    /// Whether it is standing.
+    pub fn is_candidate(&self) -> bool {
+        matches!(self.role, Role::Candidate(_))
+    }
+
+    /// Whether it has handed off, and not yet seen the heir lead.
+    pub fn is_retired(&self) -> bool {
+        matches!(self.role, Role::Retired(_))
+    }
+
+    /// The next committed value to apply.
+    pub fn next_committed(&mut self) -> Option<(Slot, Bytes)> {
+        self.acceptor.log.next_committed()
+    }
+
+    /// Forgets applied slots and frees spare room, before saving the acceptor.
+    pub fn shrink(&mut self) {
+        self.acceptor.log.shrink();
+        if let Role::Leader(leader) = &mut self.role {
+            leader.shrink();
+        }
+    }
+
+    /// Takes one message.
+    pub fn handle(&mut self, from: Member, message: Message, outbox: &mut Outbox) {
+        let port = &mut outbox.port(self.id);
+        let acceptor = &mut self.acceptor;
+        match (message, &mut self.role) {
+            (Message::Accept(accept), _) => acceptor.handle_accept(from, accept, port),
+            (Message::Accepted { ballot, first, end, whole }, Role::Leader(leader)) => {
+                leader.handle_accepted(from, (ballot, first, end, whole), acceptor, port);
+            }
+            (Message::Confirm { ballot, round, commit }, _) => {
+                acceptor.handle_confirm(from, (ballot, round, commit), port);
+            }
+            (Message::Confirmed { ballot, round }, Role::Leader(leader)) => {
+                leader.handle_confirmed(from, ballot, round);
+            }
+            (Message::Prepare { ballot, intents, commit }, _) => {
+                acceptor.handle_prepare(from, (ballot, &intents, commit), port);
+            }
+            (Message::Promise(promise), Role::Candidate(candidate)) => {
+                candidate.handle_promise(from, *promise, acceptor, port);
+            }
+            (Message::Fetch { ballot }, _) => acceptor.handle_fetch(from, ballot, port),
+            (Message::Copy(copy), _) => self.handle_copy(from, *copy, port),
+            (Message::Declare { ballot, hop, intents }, _) => {
+                acceptor.handle_declare(from, (ballot, hop, &intents), port);
+            }
+            (Message::Declared { hop }, Role::Leader(leader)) => {
+                if let Some((heir, handoff)) = leader.handle_declared(from, hop, acceptor, port) {
+                    self.hand_off(heir, handoff, port);
+                }
+            }
+            (Message::Handoff(handoff), _) => self.handle_handoff(from, *handoff, port),
+            (Message::Collect(floor), _) => acceptor.handle_collect(from, *floor, port),
+            (Message::Collected { floor }, Role::Leader(leader)) => {
+                leader.handle_collected(from, floor, acceptor, port);
+            }
+            (Message::Refused { promised, floor }, _) => {
+                acceptor.learn(&Intents::new(*floor), port);
+                self.yield_to(promised, port);
+            }
+            // An answer to a role that this replica no longer has.
+            _ => {}
+        }
+        self.settle_role(port);
+    }
+
+    /// Takes a floor and intents that were found some other way, as by a trial vote.
+    pub fn learn(&mut self, intents: &Intents, outbox: &mut Outbox) {
+        let port = &mut outbox.port(self.id);
+        self.acceptor.learn(intents, port);
+        self.settle_role(port);
+    }
+
+    /// Stands for election, above `rival` and every ballot that it knows of itself.
+    pub fn stand(&mut self, rival: Ballot, configuration: Configuration, outbox: &mut Outbox) {
+        let port = &mut outbox.port(self.id);
+        assert!(configuration.holds_data(port.me()), "a candidate must hold data");
+        let own = self.acceptor.promised().max(self.acceptor.intents().newest().0);
+        // Only a floor may bring a new generation, since this one's intents say nothing about it.
+        let highest = if rival.generation == own.generation { own.max(rival) } else { own };
+        let ballot = highest.next_round(port.me());
+        let candidate = Candidate::start(ballot, configuration, &mut self.acceptor, port);
+        self.role = Role::Candidate(Box::new(candidate));
+    }
+
+    /// Stops leading, standing or resending a handoff. That is always safe.
+    pub fn resign(&mut self) {
+        self.role = Role::Follower;
+    }
+
+    /// Gives `value` the next slot. Panics unless it leads.
+    pub fn propose(&mut self, value: Bytes) -> Slot {
+        self.leading().0.propose(value)
+    }
+
+    /// Starts a read, which may be answered once [`Leader::may_read`]. Panics unless it leads.
+    pub fn begin_read(&mut self) -> ReadRound {
+        self.leading().0.begin_read()
+    }
+
+    /// Sends the proposals and the round of confirmation gathered since the last flush.
+    pub fn flush(&mut self, outbox: &mut Outbox) {
+        if let Role::Leader(leader) = &mut self.role {
+            leader.flush(&mut self.acceptor, &mut outbox.port(self.id));
+        }
+    }
+
+    /// Keeps exactly these non-members up to date, ahead of a handoff. Panics unless it leads.
+    pub fn warm(&mut self, members: &[Member], outbox: &mut Outbox) {
+        let port = &mut outbox.port(self.id);
+        let (leader, acceptor) = self.leading();
+        leader.warm(members, acceptor, port);
+    }
+
+    /// Declares the next hop, abandoning any open one, and hands off as soon as it has the
+    /// quorums. An heir other than itself must be warm. Panics unless it leads.
+    pub fn declare(&mut self, heir: Member, configuration: Configuration, outbox: &mut Outbox) {
+        let port = &mut outbox.port(self.id);
+        let (leader, acceptor) = self.leading();
+        leader.declare(heir, configuration, acceptor, port);
+    }
+
+    /// Leaves the old intents live for this term. Panics unless it leads.
+    pub fn stop_collecting(&mut self) {
+        self.leading().0.stop_collecting();
+    }
+
+    /// Repeats whatever has gone unanswered. Call it every few round trips while something waits.
+    pub fn resend(&mut self, reach: &impl Fn(Member) -> Reach, outbox: &mut Outbox) {
+        let port = &mut outbox.port(self.id);
+        match &mut self.role {
+            Role::Follower => {}
+            Role::Candidate(candidate) => candidate.resend(&self.acceptor, port),
+            Role::Leader(leader) => leader.resend(&mut self.acceptor, reach, port),
+            Role::Retired(sent) => port.send(sent.0, Message::Handoff(Box::new(sent.1.clone()))),
+        }
+    }
+
+    /// Sends `image`, the state after every committed slot, in answer to [`Notice::CopyWanted`].
+    pub fn send_copy(&self, to: Member, ballot: Ballot, image: Bytes, outbox: &mut Outbox) {
+        let log = self.acceptor.log();
+        assert_eq!(log.applied(), log.commit(), "a copy is made with everything applied");
+        // With a higher promise, the state or the floor may be from that ballot's future.
+        if self.acceptor.promised() == ballot {
+            let (intents, chosen) = (self.acceptor.intents().clone(), log.chosen());
+            let copy = Box::new(Copy { ballot, intents, chosen, image });
+            outbox.port(self.id).send(to, Message::Copy(copy));
+        }
+    }
+
+    /// Drops the data of a warming that came to nothing. It does so only if no live intent makes
+    /// it a data member, for then no vote of its has been counted: each ballot brings its intent.
+    pub fn discard(&mut self, outbox: &mut Outbox) {
+        let port = &mut outbox.port(self.id);
+        let is_needed = self.acceptor.intents().live().any(|live| live.holds_data(port.me()));
+        if self.role == Role::Follower && !is_needed && !self.acceptor.log().is_empty() {
+            self.acceptor.change(Record::Dropped, port);
+        }
+    }
+
+    fn leading(&mut self) -> (&mut Leader, &mut Acceptor) {
+        let Role::Leader(leader) = &mut self.role else { panic!("{} is not led here", self.id) };
+        (leader, &mut self.acceptor)
+    }
+
+    fn handle_copy(&mut self, from: Member, copy: Copy, port: &mut Port<'_>) {
+        let ballot = copy.ballot;
+        // A copy that it fetched as a candidate, arriving late, must not move a leader's prefix.
+        if self.leader().is_some_and(|leader| leader.ballot() == ballot) {
+            return;
+        }
+        let is_fetched = ballot.candidate == port.me() && ballot.hop == 0;
+        if self.acceptor.handle_copy(from, copy, port) {
+            port.notify(match is_fetched {
+                true => Notice::Probe(Probe::CopyDuringElection),
+                false => Notice::Following { leader: from, ballot },
+            });
+        }
+    }
+
+    fn hand_off(&mut self, heir: Member, handoff: Handoff, port: &mut Port<'_>) {
+        if heir == port.me() {
+            return self.handle_handoff(heir, handoff, port);
+        }
+        port.send(heir, Message::Handoff(Box::new(handoff.clone())));
+        if !port.makes(Mistake::ProposingAfterHandoff) {
+            port.notify(Notice::HandedOff { heir, ballot: handoff.ballot });
+            self.role = Role::Retired(Box::new((heir, handoff)));
+        }
+    }
+
+    fn handle_handoff(&mut self, from: Member, handoff: Handoff, port: &mut Port<'_>) {
+        // Taking up a ballot promises it, and nothing is proposed before that is synced. So this
+        // test holds across restarts, and a repeated message cannot start the ballot twice.
+        if handoff.ballot <= self.acceptor.promised() {
+            self.acceptor.refuses(from, handoff.from, port);
+            return port.probe(Probe::StaleHandoff);
+        }
+        if !handoff.configuration.holds_data(port.me()) {
+            return;
+        }
+        self.acceptor.learn(&handoff.intents, port);
+        if let Some(inheritance) = inherit(handoff, self.acceptor.log()) {
+            if from != port.me() {
+                self.yield_to(inheritance.ballot, port);
+            }
+            self.lead(inheritance, Origin::Heir { from }, port);
+        }
+    }
+
+    fn lead(&mut self, inheritance: Inheritance, origin: Origin, port: &mut Port<'_>) {
+        let leader = Leader::start(inheritance, &mut self.acceptor, port);
+        self.role = Role::Leader(Box::new(leader));
+        port.notify(Notice::Leading(origin));
+    }
+
+    /// Steps down if its own acceptor has gone on to a higher ballot, or up if it has won.
+    fn settle_role(&mut self, port: &mut Port<'_>) {
+        self.yield_to(self.acceptor.promised(), port);
+        if let Role::Candidate(candidate) = &mut self.role
+            && let Some((inheritance, origin)) = candidate.conclude(&self.acceptor, port)
+        {
+            self.lead(inheritance, origin, port);
+        }
+    }
+
+    fn yield_to(&mut self, ballot: Ballot, port: &mut Port<'_>) {
+        let is_outbid = match &self.role {
+            Role::Follower => return,
+            Role::Candidate(candidate) => {
+                ballot > candidate.ballot || candidate.has_lost_slots(&self.acceptor)
+            }
+            Role::Leader(leader) => ballot > leader.ballot(),
+            Role::Retired(sent) => {
+                if ballot >= sent.1.ballot {
+                    self.role = Role::Follower;
+                }
+                return;
+            }
+        };
+        if is_outbid {
+            self.role = Role::Follower;
+            port.notify(Notice::Outbid);
+        }
+    }
+}
