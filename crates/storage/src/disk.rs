@@ -1,0 +1,144 @@
+//! Creating and opening a disk, and the checks between its log and its engine.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use bytes::Bytes;
+
+use crate::files::Files;
+use crate::label::{self, Life};
+use crate::log::{self, Layout, Scan};
+use crate::state::{Engine, Stamp, Tables};
+use crate::{Error, Label, Log, Lsn, Reader, Saver};
+
+/// An open disk. It stays locked until all three parts are dropped.
+pub struct Disk {
+    /// The commit log.
+    pub log: Log,
+    /// The writer of the state engine.
+    pub saver: Saver,
+    /// What the disk held.
+    pub recovered: Recovered,
+}
+
+/// What a disk held when it was opened. All of it is durable.
+pub struct Recovered {
+    /// Whose disk it is.
+    pub label: Label,
+    /// False if the files may be a copy or a restored backup. It stays false, across restarts,
+    /// until [`Log::adopt_files`] is called.
+    pub files_are_original: bool,
+    /// The saved state.
+    pub reader: Box<dyn Reader>,
+    /// Every record after the last checkpoint, in order.
+    pub records: Vec<(Lsn, Bytes)>,
+    /// The last record ever appended; the next batch comes after it.
+    pub last: Lsn,
+}
+
+/// How far the log and the engine have durably come. Each writes down the other's progress with
+/// its own data, so neither can be swapped for an older self unnoticed.
+#[derive(Default)]
+pub(crate) struct Progress {
+    synced: AtomicU64,
+    checkpoints: AtomicU64,
+}
+
+impl Progress {
+    pub(crate) fn synced(&self) -> Lsn {
+        Lsn(self.synced.load(Ordering::Acquire))
+    }
+
+    pub(crate) fn set_synced(&self, last: Lsn) {
+        self.synced.store(last.0, Ordering::Release);
+    }
+
+    pub(crate) fn checkpoints(&self) -> u64 {
+        self.checkpoints.load(Ordering::Acquire)
+    }
+
+    pub(crate) fn set_checkpoints(&self, count: u64) {
+        self.checkpoints.store(count, Ordering::Release);
+    }
+}
+
+/// Fills an empty directory and an empty engine. The caller makes this atomic.
+pub(crate) fn create(
+    files: &Arc<dyn Files>,
+    engine: Arc<dyn Engine>,
+    label: Label,
+    life: Life,
+    layout: Layout,
+) -> Result<(), Error> {
+    Tables::new(engine, life).create()?;
+    log::create(files, life, layout)?;
+    label::write(&**files, label, life)?;
+    files.set_original(true)
+}
+
+/// A disk that has been read and found whole, and not yet changed.
+pub(crate) struct Verified {
+    files: Arc<dyn Files>,
+    layout: Layout,
+    pub(crate) label: Label,
+    life: Life,
+    pub(crate) files_are_original: bool,
+    pub(crate) tables: Tables,
+    pub(crate) stamp: Stamp,
+    pub(crate) scan: Scan,
+}
+
+impl Verified {
+    /// Reads a disk. The engine is opened only once the label shows that the disk is `owner`'s.
+    pub(crate) fn read(
+        files: Arc<dyn Files>,
+        layout: Layout,
+        owner: Option<(u64, u16)>,
+        open_engine: impl FnOnce() -> Result<Arc<dyn Engine>, Error>,
+    ) -> Result<Self, Error> {
+        let (label, life) = label::read(&*files)?;
+        if let Some((cluster, node)) = owner {
+            label.check_owner(cluster, node)?;
+        }
+        let files_are_original = files.are_original()?;
+        let tables = Tables::new(open_engine()?, life);
+        let stamp = tables.verify()?;
+        let scan = Scan::read(&*files, life, layout.block, stamp.covers)?;
+        check_agreement(&stamp, &scan)?;
+        Ok(Self { files, layout, label, life, files_are_original, tables, stamp, scan })
+    }
+
+    /// Clears away what a crash left unfinished, and makes the disk writable.
+    pub(crate) fn resume(self) -> Result<Disk, Error> {
+        let Self { files, layout, label, life, files_are_original, tables, stamp, mut scan } = self;
+        // Writing erases some signs of a restore, so the verdict is recorded first.
+        files.set_original(files_are_original)?;
+        let progress = Arc::new(Progress::default());
+        progress.set_synced(scan.last);
+        progress.set_checkpoints(stamp.checkpoints);
+        let recovered = Recovered {
+            label,
+            files_are_original,
+            reader: Box::new(tables.clone()),
+            records: std::mem::take(&mut scan.records),
+            last: scan.last,
+        };
+        let log = Log::resume(files, life, layout, scan, Arc::clone(&progress))?;
+        Ok(Disk { log, saver: Saver::new(tables, stamp, progress), recovered })
+    }
+}
+
+fn check_agreement(stamp: &Stamp, scan: &Scan) -> Result<(), Error> {
+    let (Lsn(covers), Lsn(first), Lsn(last)) = (stamp.covers, scan.first, scan.last);
+    let problem = if first > covers + 1 {
+        format!("the engine covers records up to {covers}, but the log starts at {first}")
+    } else if stamp.synced > scan.last {
+        format!("the engine saw record {} synced, but the log ends at {last}", stamp.synced.0)
+    } else if scan.checkpoints > stamp.checkpoints {
+        let (seen, held) = (scan.checkpoints, stamp.checkpoints);
+        format!("the log saw checkpoint {seen}, but the engine is at checkpoint {held}")
+    } else {
+        return Ok(());
+    };
+    Err(Error::Damaged(problem))
+}

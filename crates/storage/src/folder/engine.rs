@@ -1,0 +1,224 @@
+//! The real state engine: one LSM tree, with large values kept apart from their keys.
+//!
+//! This is `lsm-tree`, the core of fjall, without fjall's journal: the commit log does that job
+//! already. Writes gather in memory, and reach the disk when the tree is flushed, which is atomic
+//! and happens only between two writes.
+
+use std::fs;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::path::Path;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::mpsc::{self, SyncSender};
+use std::sync::{Arc, OnceLock};
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+
+use bytes::{Buf, Bytes};
+use lsm_tree::compaction::Leveled;
+use lsm_tree::{
+    AbstractTree, AnyTree, Cache, Config, DescriptorTable, Guard, KvSeparationOptions, SeqNo,
+    SequenceNumberCounter,
+};
+use xxhash_rust::xxh3::xxh3_128;
+
+use super::{Lock, Options, sync_path};
+use crate::Error;
+use crate::state::{Engine, Visitor};
+
+/// Nobody reads the past, so reads see everything and compaction keeps only the newest values.
+const LATEST: SeqNo = SeqNo::MAX;
+const MAX_OPEN_FILES: usize = 256;
+const SEPARATE_FROM_BYTES: u32 = 1024;
+const TABLE_BYTES: u64 = 16 << 20;
+/// Writes wait for compaction once reads would have to search this many fresh tables.
+const MAX_FRESH_RUNS: usize = 24;
+
+pub(super) struct LsmEngine {
+    shared: Arc<Shared>,
+    sequence: SequenceNumberCounter,
+    compactor: Option<(SyncSender<()>, JoinHandle<()>)>,
+    _lock: Arc<Lock>,
+}
+
+struct Shared {
+    tree: AnyTree,
+    buffer_bytes: u64,
+    /// The size of the values deleted since space was last reclaimed.
+    garbage_bytes: AtomicU64,
+    /// Why compaction stopped, if it did.
+    failure: OnceLock<Error>,
+}
+
+impl LsmEngine {
+    /// Opens an engine that must exist.
+    pub(super) fn open(path: &Path, options: &Options, lock: Arc<Lock>) -> Result<Self, Error> {
+        check_manifest(path)?;
+        // The last process may have died just before it made its last flush durable.
+        sync_path(path)?;
+        Self::open_or_create(path, options, lock)
+    }
+
+    pub(super) fn open_or_create(
+        path: &Path,
+        options: &Options,
+        lock: Arc<Lock>,
+    ) -> Result<Self, Error> {
+        let sequence = SequenceNumberCounter::default();
+        let separation = KvSeparationOptions::default()
+            .separation_threshold(SEPARATE_FROM_BYTES)
+            .staleness_threshold(0.5)
+            .age_cutoff(1.0);
+        let config = Config::new(path, sequence.clone(), SequenceNumberCounter::default())
+            .use_cache(Arc::new(Cache::with_capacity_bytes(options.engine_cache_bytes)))
+            .use_descriptor_table(Some(Arc::new(DescriptorTable::new(MAX_OPEN_FILES))))
+            .with_kv_separation(Some(separation));
+        let tree = reading(|| config.open())?;
+        sequence.set(tree.get_highest_seqno().map_or(0, |highest| highest + 1));
+        let shared = Arc::new(Shared {
+            tree,
+            buffer_bytes: options.engine_buffer_bytes,
+            garbage_bytes: AtomicU64::new(0),
+            failure: OnceLock::new(),
+        });
+        let (wake, woken) = mpsc::sync_channel(1);
+        let worker = Arc::clone(&shared);
+        let compact = move || {
+            let error = woken.iter().find_map(|()| writing(|| worker.compact()).err());
+            error.into_iter().for_each(|error| drop(worker.failure.set(error)));
+        };
+        let thread = thread::Builder::new().name("compactor".into()).spawn(compact);
+        let thread = thread.map_err(|error| Error::io("start a thread", &error))?;
+        Ok(Self { shared, sequence, compactor: Some((wake, thread)), _lock: lock })
+    }
+
+    fn flush(&self) -> Result<(), Error> {
+        let Shared { tree, failure, .. } = &*self.shared;
+        writing(|| tree.flush_active_memtable(LATEST))?;
+        loop {
+            if let Some((wake, _)) = &self.compactor {
+                // If this fails, the compactor is due to wake anyway, or has left its failure.
+                let _ = wake.try_send(());
+            }
+            failure.get().cloned().map_or(Ok(()), Err)?;
+            if writing(|| Ok(tree.l0_run_count()))? < MAX_FRESH_RUNS {
+                return Ok(());
+            }
+            thread::sleep(Duration::from_millis(5));
+        }
+    }
+}
+
+impl Shared {
+    fn compact(&self) -> lsm_tree::Result<()> {
+        let strategy = Arc::new(Leveled::default().with_table_target_size(TABLE_BYTES));
+        loop {
+            // Levels are sized by their keys alone, so they would let dead values pile up.
+            let garbage = self.garbage_bytes.load(Ordering::Relaxed);
+            if garbage > (self.tree.disk_space() / 2).max(self.buffer_bytes) {
+                self.garbage_bytes.fetch_sub(garbage, Ordering::Relaxed);
+                // One pass finds out which values are dead; only the next frees their space.
+                self.tree.major_compact(TABLE_BYTES, LATEST)?;
+                self.tree.major_compact(TABLE_BYTES, LATEST)?;
+            }
+            let before = self.tree.current_version().id();
+            self.tree.compact(strategy.clone(), LATEST)?;
+            if self.tree.current_version().id() == before {
+                return Ok(());
+            }
+        }
+    }
+}
+
+impl Engine for LsmEngine {
+    fn get(&self, key: &[u8]) -> Result<Option<Bytes>, Error> {
+        Ok(reading(|| self.shared.tree.get(key, LATEST))?.map(Bytes::from))
+    }
+
+    fn scan(&self, prefix: &[u8], visit: &mut Visitor<'_>) -> Result<(), Error> {
+        let mut entries = reading(|| Ok(self.shared.tree.prefix(prefix, LATEST, None)))?;
+        // The visitor runs outside `reading`, because its panics are not damage.
+        while let Some((key, value)) =
+            reading(|| entries.next().map(Guard::into_inner).transpose())?
+        {
+            visit(&key, value.into())?;
+        }
+        Ok(())
+    }
+
+    fn keys(&self, prefix: &[u8]) -> Result<Vec<Vec<u8>>, Error> {
+        let tree = &self.shared.tree;
+        reading(|| tree.prefix(prefix, LATEST, None).map(|at| Ok(at.key()?.to_vec())).collect())
+    }
+
+    fn write(&self, changes: Vec<(Vec<u8>, Option<Bytes>)>, durable: bool) -> Result<(), Error> {
+        const MAX_KEY_BYTES: usize = u16::MAX as usize;
+        assert!(changes.iter().all(|(key, _)| key.len() <= MAX_KEY_BYTES), "a key is too long");
+        let Shared { tree, buffer_bytes, garbage_bytes, .. } = &*self.shared;
+        let sequence = self.sequence.next();
+        let buffered = reading(|| {
+            for (key, value) in changes {
+                if let Some(value) = value {
+                    tree.insert(key, value, sequence);
+                } else if let Some(size) = tree.size_of(&key, LATEST)? {
+                    garbage_bytes.fetch_add(size.into(), Ordering::Relaxed);
+                    tree.remove(key, sequence);
+                }
+            }
+            Ok(tree.active_memtable().size())
+        })?;
+        if durable || buffered >= *buffer_bytes { self.flush() } else { Ok(()) }
+    }
+}
+
+impl Drop for LsmEngine {
+    fn drop(&mut self) {
+        if let Some((wake, thread)) = self.compactor.take() {
+            drop(wake);
+            // The compactor catches the tree's panics and has none of its own.
+            let _ = thread.join();
+        }
+    }
+}
+
+/// Verifies the file that lists the tree's tables.
+///
+/// The tree stores a checksum of it but never compares it, and deletes the tables that it does not
+/// find listed. Without any such file, it would start afresh.
+fn check_manifest(path: &Path) -> Result<(), Error> {
+    let read = |name: &str| {
+        fs::read(path.join(name))
+            .map_err(|error| Error::unreadable(format_args!("the engine's file {name}"), &error))
+    };
+    let mut pointer = Bytes::from(read("current")?);
+    match (pointer.try_get_u64_le(), pointer.try_get_u128_le()) {
+        (Ok(id), Ok(checksum)) if xxh3_128(&read(&format!("v{id}"))?) == checksum => Ok(()),
+        _ => Err(Error::Damaged("the engine's manifest fails its checksum".into())),
+    }
+}
+
+fn reading<T>(call: impl FnOnce() -> lsm_tree::Result<T>) -> Result<T, Error> {
+    guarded(call, |error| Error::unreadable("the engine", error))
+}
+
+fn writing<T>(call: impl FnOnce() -> lsm_tree::Result<T>) -> Result<T, Error> {
+    // Compaction reads too. An error that did not come from the kernel is about what it read.
+    guarded(call, |error| match error.raw_os_error() {
+        Some(_) if error.kind() != std::io::ErrorKind::NotFound => {
+            Error::io("write the engine", error)
+        }
+        _ => Error::unreadable("the engine", error),
+    })
+}
+
+/// Calls into the tree, which meets some kinds of corruption with a panic.
+fn guarded<T>(
+    call: impl FnOnce() -> lsm_tree::Result<T>,
+    classify: impl FnOnce(&std::io::Error) -> Error,
+) -> Result<T, Error> {
+    match catch_unwind(AssertUnwindSafe(call)) {
+        Ok(Ok(value)) => Ok(value),
+        Ok(Err(lsm_tree::Error::Io(error))) => Err(classify(&error)),
+        Ok(Err(error)) => Err(Error::Damaged(format!("the engine reports {error:?}"))),
+        Err(_) => Err(Error::Damaged("the engine panicked over its files".into())),
+    }
+}

@@ -1,0 +1,131 @@
+//! A real directory behind the [`Files`] interface.
+
+use std::fs::{self, OpenOptions};
+use std::io::{self, Read, Write};
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use rustix::fs::{Advice, OFlags, fadvise};
+
+use super::{Lock, origin, sync_path};
+use crate::Error;
+use crate::files::{File, Files};
+
+/// New files are written and synced in pieces of this size, so that the log's own syncs never queue
+/// behind more.
+const PIECE_BYTES: u64 = 1 << 20;
+
+pub(super) struct Directory {
+    pub(super) path: PathBuf,
+    pub(super) direct_io: bool,
+    pub(super) _lock: Arc<Lock>,
+}
+
+impl Directory {
+    fn failed(&self, action: &str, name: &str, error: &io::Error) -> Error {
+        Error::io(format_args!("{action} {}", self.path.join(name).display()), error)
+    }
+}
+
+impl Files for Directory {
+    fn list(&self) -> Result<Vec<(String, u64)>, Error> {
+        let list = || -> io::Result<_> {
+            let mut files = Vec::new();
+            for entry in fs::read_dir(&self.path)? {
+                let entry = entry?;
+                let size = match entry.metadata() {
+                    // The segment supply has just renamed or deleted it.
+                    Err(error) if error.kind() == io::ErrorKind::NotFound => continue,
+                    metadata => metadata?.len(),
+                };
+                files.push((entry.file_name().to_string_lossy().into_owned(), size));
+            }
+            files.sort();
+            Ok(files)
+        };
+        list().map_err(|error| Error::unreadable(self.path.display(), &error))
+    }
+
+    fn read(&self, name: &str) -> Result<Vec<u8>, Error> {
+        let unreadable = |error| Error::unreadable(name, &error);
+        let mut file = fs::File::open(self.path.join(name)).map_err(unreadable)?;
+        file.sync_data().map_err(|error| self.failed("sync", name, &error))?;
+        // After a failed sync, the cache may show bytes that never reached the disk.
+        forget_cached(&file);
+        let mut bytes = Vec::new();
+        file.read_to_end(&mut bytes).map_err(unreadable)?;
+        forget_cached(&file);
+        Ok(bytes)
+    }
+
+    fn create(&self, name: &str, size: u64, fill: &dyn Fn(u64, &mut [u8])) -> Result<(), Error> {
+        let path = self.path.join(name);
+        let create = || {
+            let mut file = fs::File::create(&path)?;
+            let mut buffer = vec![0; size.min(PIECE_BYTES) as usize];
+            for offset in (0..size).step_by(PIECE_BYTES as usize) {
+                let piece = &mut buffer[..(size - offset).min(PIECE_BYTES) as usize];
+                fill(offset, piece);
+                file.write_all(piece)?;
+                file.sync_data()?;
+            }
+            forget_cached(&file);
+            Ok(())
+        };
+        create().map_err(|error| {
+            // On a full disk, half a file is worth giving back. If it stays, a start removes it.
+            let _ = fs::remove_file(&path);
+            self.failed("create", name, &error)
+        })
+    }
+
+    fn open(&self, name: &str) -> Result<Box<dyn File>, Error> {
+        let open = |flags: OFlags| {
+            let flags = (flags | OFlags::DSYNC).bits().cast_signed();
+            OpenOptions::new().write(true).custom_flags(flags).open(self.path.join(name))
+        };
+        let file = match open(if self.direct_io { OFlags::DIRECT } else { OFlags::empty() }) {
+            // This file system has no direct I/O.
+            Err(error) if error.kind() == io::ErrorKind::InvalidInput => open(OFlags::empty()),
+            file => file,
+        };
+        Ok(Box::new(SyncedFile(file.map_err(|error| self.failed("open", name, &error))?)))
+    }
+
+    fn rename(&self, from: &str, to: &str) -> Result<(), Error> {
+        let target = self.path.join(to);
+        fs::rename(self.path.join(from), &target).map_err(|e| self.failed("rename", from, &e))?;
+        origin::mark_as_ours(&target)
+    }
+
+    fn remove(&self, name: &str) -> Result<(), Error> {
+        fs::remove_file(self.path.join(name)).map_err(|error| self.failed("delete", name, &error))
+    }
+
+    fn sync_names(&self) -> Result<(), Error> {
+        sync_path(&self.path)
+    }
+
+    fn are_original(&self) -> Result<bool, Error> {
+        origin::holds(self)
+    }
+
+    fn set_original(&self, original: bool) -> Result<(), Error> {
+        if original { origin::record(self) } else { origin::revoke(self) }
+    }
+}
+
+/// A file opened with `O_DSYNC`, on which a write includes its own `fdatasync`.
+struct SyncedFile(fs::File);
+
+impl File for SyncedFile {
+    fn write_synced(&mut self, offset: u64, blocks: &[u8]) -> Result<(), Error> {
+        self.0.write_all_at(blocks, offset).map_err(|e| Error::io("write and sync the log", &e))
+    }
+}
+
+fn forget_cached(file: &fs::File) {
+    // This is advice, which a file system without a cache is free to refuse.
+    let _ = fadvise(file, 0, None, Advice::DontNeed);
+}

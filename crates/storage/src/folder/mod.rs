@@ -1,0 +1,267 @@
+//! Real disks, each in a node's data folder.
+//!
+//! ```text
+//! lock        held by the process that has the folder open
+//! used        says that the folder has held a disk
+//! disk/       the label, the log's segments and the engine
+//! remains-N/  disks that were set aside
+//! ```
+//! A disk appears and is set aside by one rename of its directory, so no crash leaves half of one.
+//! Other files in the folder are left alone.
+
+mod engine;
+mod files;
+mod origin;
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::{fs, io};
+
+use engine::LsmEngine;
+use files::Directory;
+use serde::Serialize;
+
+use crate::disk::{self, Verified};
+use crate::files::Files;
+use crate::label::Life;
+use crate::log::{BLOCK, Layout};
+use crate::{Disk, Error, Label, Summary};
+
+const DISK: &str = "disk";
+const DRAFT: &str = "disk.new";
+const ENGINE: &str = "engine";
+const REMAINS: &str = "remains-";
+const USED: &str = "used";
+
+/// How to run a disk. These may change from one start to the next.
+#[derive(Clone, Copy, Debug)]
+pub struct Options {
+    /// Whether the log bypasses the page cache, where the file system allows.
+    pub direct_io: bool,
+    /// The size to which the log's segments grow.
+    pub max_segment_bytes: u64,
+    /// Memory for the engine's cache of what it has read.
+    pub engine_cache_bytes: u64,
+    /// Memory for saves that the engine has not yet written.
+    pub engine_buffer_bytes: u64,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self {
+            direct_io: true,
+            max_segment_bytes: 8 << 20,
+            engine_cache_bytes: 4 << 20,
+            engine_buffer_bytes: 16 << 20,
+        }
+    }
+}
+
+impl Options {
+    fn layout(&self) -> Layout {
+        let max_segment = self.max_segment_bytes.max(1).next_multiple_of(BLOCK as u64);
+        let min_segment = max_segment.min(512 << 10);
+        Layout { block: BLOCK, min_segment, max_segment, background: true }
+    }
+}
+
+/// Creates a founding disk, with incarnation 0.
+///
+/// Such a disk votes at once although it is empty, so it is refused in a folder that ever held one.
+pub fn found(path: &Path, cluster: u64, node: u16) -> Result<(), Error> {
+    let folder = Folder::create(path)?;
+    if folder.has(DISK)? || folder.has(USED)? || !numbered_remains(path)?.is_empty() {
+        return Err(Error::Used(path.display().to_string()));
+    }
+    folder.create_disk(Label { cluster, node, incarnation: 0 }, &Options::default())?;
+    folder.mark_used()
+}
+
+/// Opens a node's disk. If there is none, creates an empty one with `fresh_incarnation`.
+///
+/// # Panics
+/// If `fresh_incarnation` is zero.
+pub fn open(
+    path: &Path,
+    cluster: u64,
+    node: u16,
+    fresh_incarnation: u32,
+    options: Options,
+) -> Result<Disk, Error> {
+    assert_ne!(fresh_incarnation, 0, "only `found` makes a founding disk");
+    let folder = Folder::create(path)?;
+    folder.mark_used()?;
+    if !folder.has(DISK)? {
+        folder.create_disk(Label { cluster, node, incarnation: fresh_incarnation }, &options)?;
+    }
+    // The last process may have died between renaming the disk and syncing its name.
+    sync_path(path)?;
+    folder.verify(Some((cluster, node)), &options)?.resume()
+}
+
+/// Checks every record and value of a stopped node's disk, and says what it holds.
+pub fn inspect(path: &Path) -> Result<Summary, Error> {
+    Summary::of(&Folder::with_disk(path)?.verify(None, &Options::default())?)
+}
+
+/// Renames a closed disk, so that the next [`open`] starts an empty one. Returns where it is now.
+pub fn set_aside(path: &Path) -> Result<PathBuf, Error> {
+    let folder = Folder::with_disk(path)?;
+    let number = numbered_remains(path)?.last().map_or(1, |(last, _)| last + 1);
+    let name = format!("{REMAINS}{number}");
+    folder.rename(DISK, &name)?;
+    Ok(path.join(name))
+}
+
+/// A disk that was set aside.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Remains {
+    /// Its directory.
+    pub path: PathBuf,
+    /// The size of its files.
+    pub bytes: u64,
+}
+
+/// Lists the disks that were set aside, oldest first. The folder may be in use.
+pub fn remains(path: &Path) -> Result<Vec<Remains>, Error> {
+    let measure = |(_, path): (u64, PathBuf)| {
+        Ok(Remains { bytes: tree_size(&path).map_err(failed("measure", &path))?, path })
+    };
+    numbered_remains(path)?.into_iter().map(measure).collect()
+}
+
+/// Deletes every disk that was set aside. The folder may be in use.
+pub fn delete_remains(path: &Path) -> Result<(), Error> {
+    let remains = numbered_remains(path)?;
+    remains
+        .iter()
+        .try_for_each(|(_, path)| fs::remove_dir_all(path).map_err(failed("delete", path)))
+}
+
+/// The room on a file system.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct Space {
+    /// What an ordinary user may still write.
+    pub free_bytes: u64,
+    /// Its whole size.
+    pub total_bytes: u64,
+}
+
+/// Measures the file system that holds a folder.
+pub fn space(path: &Path) -> Result<Space, Error> {
+    let stat = rustix::fs::statvfs(path).map_err(|errno| failed("measure", path)(errno.into()))?;
+    let (free_bytes, total_bytes) = (stat.f_bavail * stat.f_frsize, stat.f_blocks * stat.f_frsize);
+    Ok(Space { free_bytes, total_bytes })
+}
+
+/// The right to use a folder, which everything that can touch its files holds on to.
+struct Lock(fs::File);
+
+impl Drop for Lock {
+    fn drop(&mut self) {
+        // Closing would do, unless a child process has inherited the descriptor for a moment.
+        let _ = self.0.unlock();
+    }
+}
+
+/// A locked folder.
+struct Folder<'a> {
+    path: &'a Path,
+    lock: Arc<Lock>,
+}
+
+impl<'a> Folder<'a> {
+    fn create(path: &'a Path) -> Result<Self, Error> {
+        let absolute = std::path::absolute(path).map_err(failed("find", path))?;
+        let missing = absolute.ancestors().take_while(|ancestor| !ancestor.exists()).count();
+        fs::create_dir_all(path).map_err(failed("create", path))?;
+        absolute.ancestors().skip(1).take(missing).try_for_each(sync_path)?;
+        Self::lock(path)
+    }
+
+    fn with_disk(path: &'a Path) -> Result<Self, Error> {
+        if !fs::exists(path.join(DISK)).map_err(failed("look into", path))? {
+            return Err(Error::Missing(path.display().to_string()));
+        }
+        Self::lock(path)
+    }
+
+    fn lock(path: &'a Path) -> Result<Self, Error> {
+        let file = fs::File::create(path.join("lock")).map_err(failed("lock", path))?;
+        match file.try_lock() {
+            Ok(()) => Ok(Self { path, lock: Arc::new(Lock(file)) }),
+            Err(fs::TryLockError::WouldBlock) => Err(Error::Locked(path.display().to_string())),
+            Err(fs::TryLockError::Error(error)) => Err(failed("lock", path)(error)),
+        }
+    }
+
+    fn has(&self, name: &str) -> Result<bool, Error> {
+        fs::exists(self.path.join(name)).map_err(failed("look into", self.path))
+    }
+
+    fn mark_used(&self) -> Result<(), Error> {
+        if !self.has(USED)? {
+            fs::write(self.path.join(USED), []).map_err(failed("write to", self.path))?;
+            sync_path(self.path)?;
+        }
+        Ok(())
+    }
+
+    fn rename(&self, from: &str, to: &str) -> Result<(), Error> {
+        let from = self.path.join(from);
+        fs::rename(&from, self.path.join(to)).map_err(failed("rename", &from))?;
+        sync_path(self.path)
+    }
+
+    fn files(&self, name: &str, options: &Options) -> Arc<dyn Files> {
+        let (path, direct_io) = (self.path.join(name), options.direct_io);
+        Arc::new(Directory { path, direct_io, _lock: Arc::clone(&self.lock) })
+    }
+
+    fn create_disk(&self, label: Label, options: &Options) -> Result<(), Error> {
+        let draft = self.path.join(DRAFT);
+        if self.has(DRAFT)? {
+            fs::remove_dir_all(&draft).map_err(failed("delete", &draft))?;
+        }
+        fs::create_dir(&draft).map_err(failed("create", &draft))?;
+        let engine = LsmEngine::open_or_create(&draft.join(ENGINE), options, self.lock.clone())?;
+        let (files, life) = (self.files(DRAFT, options), Life(rand::random()));
+        disk::create(&files, Arc::new(engine), label, life, options.layout())?;
+        self.rename(DRAFT, DISK)
+    }
+
+    fn verify(&self, owner: Option<(u64, u16)>, options: &Options) -> Result<Verified, Error> {
+        let engine = self.path.join(DISK).join(ENGINE);
+        Verified::read(self.files(DISK, options), options.layout(), owner, || {
+            Ok(Arc::new(LsmEngine::open(&engine, options, Arc::clone(&self.lock))?))
+        })
+    }
+}
+
+fn numbered_remains(path: &Path) -> Result<Vec<(u64, PathBuf)>, Error> {
+    let mut remains = Vec::new();
+    for entry in fs::read_dir(path).map_err(failed("list", path))? {
+        let name = entry.map_err(failed("list", path))?.file_name();
+        let number = name.to_str().and_then(|name| name.strip_prefix(REMAINS)?.parse().ok());
+        remains.extend(number.map(|number| (number, path.join(name))));
+    }
+    remains.sort();
+    Ok(remains)
+}
+
+fn tree_size(path: &Path) -> io::Result<u64> {
+    let metadata = fs::symlink_metadata(path)?;
+    if !metadata.is_dir() {
+        return Ok(metadata.len());
+    }
+    fs::read_dir(path)?.map(|entry| tree_size(&entry?.path())).sum()
+}
+
+/// Syncs a file, or the names in a directory.
+fn sync_path(path: &Path) -> Result<(), Error> {
+    fs::File::open(path).and_then(|file| file.sync_all()).map_err(failed("sync", path))
+}
+
+fn failed(action: &str, path: &Path) -> impl FnOnce(io::Error) -> Error {
+    move |error| Error::io(format_args!("{action} {}", path.display()), &error)
+}

@@ -1,0 +1,100 @@
+//! Proof that a disk's files are the ones its node wrote, and not a copy or a restored backup.
+//!
+//! No program can choose a file's inode, birth time or change time, which gives two tests.
+//! - The `origin` file records those three for the label, which never changes. Copying the folder
+//!   fails this test, and so does restoring all its files in place.
+//! - A write sets a file's modification and change times alike, whereas a restore sets the first
+//!   back. So the two must be equal on every used segment. This catches a tool that skips unchanged
+//!   files such as the label, since it must keep modification times to know them.
+//!
+//! Changing the files' owner or mode also fails the tests, which errs on the safe side.
+
+use std::fs::{self, Metadata};
+use std::io::ErrorKind;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::time::UNIX_EPOCH;
+
+use rustix::fs::{Timespec, Timestamps, UTIME_NOW, futimens};
+
+use super::files::Directory;
+use crate::files::{Files, publish};
+use crate::log::Segment;
+use crate::{Error, label};
+
+const FILE: &str = "origin";
+
+pub(super) fn holds(directory: &Directory) -> Result<bool, Error> {
+    if !is_recorded(directory)? {
+        return Ok(false);
+    }
+    // A crash may have come between renaming the newest segment, which is unused, and marking it.
+    for path in segments(directory)?.iter().rev().skip(1) {
+        if !is_marked(&metadata(path)?) {
+            return Ok(false);
+        }
+    }
+    Ok(true)
+}
+
+pub(super) fn record(directory: &Directory) -> Result<(), Error> {
+    for path in segments(directory)? {
+        // A segment may be renamed meanwhile, and is then marked by that.
+        if fs::metadata(&path).is_ok_and(|metadata| !is_marked(&metadata)) {
+            mark_as_ours(&path).or_else(|error| if path.exists() { Err(error) } else { Ok(()) })?;
+        }
+    }
+    if is_recorded(directory)? {
+        return Ok(());
+    }
+    super::sync_path(&directory.path.join(label::FILE))?;
+    publish(directory, FILE, fingerprint(directory)?.as_bytes())
+}
+
+pub(super) fn revoke(directory: &Directory) -> Result<(), Error> {
+    if directory.path.join(FILE).exists() {
+        directory.remove(FILE)?;
+    }
+    directory.sync_names()
+}
+
+/// Durably makes a file's modification and change times equal, as a rename does not.
+pub(super) fn mark_as_ours(path: &Path) -> Result<(), Error> {
+    let now = Timespec { tv_sec: 0, tv_nsec: UTIME_NOW };
+    let mark = || {
+        let file = fs::File::open(path)?;
+        futimens(&file, &Timestamps { last_access: now, last_modification: now })?;
+        file.sync_all()
+    };
+    mark().map_err(|error| Error::io(format_args!("touch {}", path.display()), &error))
+}
+
+fn is_marked(file: &Metadata) -> bool {
+    (file.mtime(), file.mtime_nsec()) == (file.ctime(), file.ctime_nsec())
+}
+
+fn is_recorded(directory: &Directory) -> Result<bool, Error> {
+    match fs::read(directory.path.join(FILE)) {
+        Ok(recorded) => Ok(recorded == fingerprint(directory)?.as_bytes()),
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(false),
+        Err(error) => Err(Error::unreadable(FILE, &error)),
+    }
+}
+
+/// Leaves out the device, whose number may change at a reboot.
+fn fingerprint(directory: &Directory) -> Result<String, Error> {
+    let label = metadata(&directory.path.join(label::FILE))?;
+    let born = label.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+    let (inode, born) = (label.ino(), born.unwrap_or_default().as_nanos());
+    Ok(format!("inode {inode} born {born} changed {}.{:09}\n", label.ctime(), label.ctime_nsec()))
+}
+
+fn segments(directory: &Directory) -> Result<Vec<PathBuf>, Error> {
+    let files = directory.list()?.into_iter();
+    let segments = files.filter(|(name, size)| Segment::of_file(name, *size).is_some());
+    Ok(segments.map(|(name, _)| directory.path.join(name)).collect())
+}
+
+fn metadata(path: &Path) -> Result<Metadata, Error> {
+    fs::metadata(path).map_err(|error| Error::unreadable(path.display(), &error))
+}

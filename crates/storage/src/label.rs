@@ -1,0 +1,107 @@
+//! The label, which says whose disk this is and in which format. It is written once.
+
+use bytes::{Buf, BufMut};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::Error;
+use crate::files::{Files, publish};
+
+/// The format of the disks that this program writes and reads.
+pub const FORMAT_VERSION: u32 = 1;
+
+pub(crate) const FILE: &str = "label";
+const MAGIC: &[u8] = b"edgeward";
+
+/// Whose disk this is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Label {
+    /// The cluster's identity.
+    pub cluster: u64,
+    /// The node's number in that cluster.
+    pub node: u16,
+    /// Zero for a founding disk, and random for each later one.
+    pub incarnation: u32,
+}
+
+/// A random number drawn when a disk is created. It seeds every checksum, so that files from
+/// another disk, even one with the same [`Label`], never pass as this one's.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Life(pub(crate) u64);
+
+impl Label {
+    pub(crate) fn check_owner(self, cluster: u64, node: u16) -> Result<(), Error> {
+        if self.cluster != cluster {
+            return Err(Error::Foreign(format!("cluster {:x}, not {cluster:x}", self.cluster)));
+        }
+        if self.node != node {
+            return Err(Error::Foreign(format!("node {}, not node {node}", self.node)));
+        }
+        Ok(())
+    }
+}
+
+pub(crate) fn write(files: &dyn Files, label: Label, life: Life) -> Result<(), Error> {
+    publish(files, FILE, &encode(FORMAT_VERSION, label, life))
+}
+
+pub(crate) fn read(files: &dyn Files) -> Result<(Label, Life), Error> {
+    decode(&files.read(FILE)?)
+}
+
+fn encode(format: u32, label: Label, life: Life) -> Vec<u8> {
+    let mut out = MAGIC.to_vec();
+    out.put_u32_le(format);
+    out.put_u64_le(label.cluster);
+    out.put_u16_le(label.node);
+    out.put_u32_le(label.incarnation);
+    out.put_u64_le(life.0);
+    out.put_u64_le(xxh3_64(&out));
+    out
+}
+
+fn decode(bytes: &[u8]) -> Result<(Label, Life), Error> {
+    // Every format keeps the magic and the version in front and the checksum at the end. The
+    // checksum is tested first, so that a rotten version does not look like a newer one.
+    let damaged = || Error::Damaged("the label fails its checksum".into());
+    let (body, checksum) = bytes.split_last_chunk().ok_or_else(damaged)?;
+    if xxh3_64(body) != u64::from_le_bytes(*checksum) {
+        return Err(damaged());
+    }
+    let mut body = body.strip_prefix(MAGIC).ok_or_else(damaged)?;
+    let found = body.try_get_u32_le().map_err(|_| damaged())?;
+    if found != FORMAT_VERSION {
+        return Err(Error::Format { found, supported: FORMAT_VERSION });
+    }
+    let mut fields = || -> Result<_, bytes::TryGetError> {
+        let (cluster, node) = (body.try_get_u64_le()?, body.try_get_u16_le()?);
+        let label = Label { cluster, node, incarnation: body.try_get_u32_le()? };
+        Ok((label, Life(body.try_get_u64_le()?)))
+    };
+    fields().map_err(|_| damaged())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const LABEL: Label = Label { cluster: 7, node: 3, incarnation: 9 };
+
+    #[test]
+    fn a_newer_format_is_refused_and_not_called_damage() {
+        let error = decode(&encode(2, LABEL, Life(1))).unwrap_err();
+        assert_eq!(error, Error::Format { found: 2, supported: 1 });
+    }
+
+    #[test]
+    fn any_changed_or_missing_byte_is_damage() {
+        let good = encode(FORMAT_VERSION, LABEL, Life(1));
+        assert_eq!(decode(&good).unwrap().0, LABEL);
+        for at in 0..good.len() {
+            let mut bad = good.clone();
+            bad[at] ^= 3;
+            assert!(matches!(decode(&bad), Err(Error::Damaged(_))));
+            assert!(matches!(decode(&good[..at]), Err(Error::Damaged(_))));
+        }
+    }
+}

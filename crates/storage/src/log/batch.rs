@@ -1,0 +1,123 @@
+//! A batch of records: the unit of appending, which survives a crash wholly or not at all.
+
+use bytes::{Buf, BufMut, Bytes};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::{BLOCK, sector};
+
+const VERSION: u8 = 1;
+const HEADER: usize = 37;
+
+/// A record's number. It counts the records ever appended to a disk; the first is 1.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct Lsn(pub u64);
+
+/// Records on their way to the log.
+#[derive(Clone, Debug)]
+pub struct Batch {
+    pub(super) after: Lsn,
+    last: Lsn,
+    /// Room for the header, then each record behind its length. Empty until the first record.
+    bytes: Vec<u8>,
+}
+
+impl Batch {
+    /// An empty batch whose first record will follow `last`.
+    pub fn after(last: Lsn) -> Self {
+        Self { after: last, last, bytes: Vec::new() }
+    }
+
+    /// Adds one record, which `write` must append to the buffer, and returns its number.
+    pub fn push(&mut self, write: impl FnOnce(&mut Vec<u8>)) -> Lsn {
+        let start = self.bytes.len().max(HEADER) + size_of::<u32>();
+        self.bytes.resize(start, 0);
+        write(&mut self.bytes);
+        let length = self.bytes.len().checked_sub(start).and_then(|n| u32::try_from(n).ok());
+        let length = length.expect("a record is appended, and is under 4 GiB").to_le_bytes();
+        self.bytes[start - length.len()..start].copy_from_slice(&length);
+        self.last.0 += 1;
+        self.last
+    }
+
+    /// The number of the last record, or of the one before the batch if it is empty.
+    pub fn last(&self) -> Lsn {
+        self.last
+    }
+
+    /// The bytes that the records take in memory.
+    pub fn size(&self) -> usize {
+        self.bytes.len().saturating_sub(HEADER)
+    }
+
+    /// The bytes that the batch takes in a real log, where even the smallest fills a block.
+    pub fn size_on_disk(&self) -> usize {
+        sector::spread_size(self.bytes.len(), BLOCK)
+    }
+
+    /// Whether there is no record in it.
+    pub fn is_empty(&self) -> bool {
+        self.last == self.after
+    }
+
+    /// Fills in the header. Returns the bytes, and the size they are to take once spread out.
+    pub(super) fn encode(mut self, checkpoints: u64, block: usize) -> (Vec<u8>, usize) {
+        self.bytes.resize(self.bytes.len().max(HEADER), 0);
+        let span = sector::spread_size(self.bytes.len(), block);
+        let (mut header, records) = self.bytes.split_at_mut(HEADER);
+        header.put_u8(VERSION);
+        header.put_u32_le(u32::try_from(span).expect("a batch is under 4 GiB"));
+        header.put_u32_le(records.len() as u32);
+        header.put_u32_le((self.last.0 - self.after.0) as u32);
+        header.put_u64_le(self.after.0);
+        header.put_u64_le(checkpoints);
+        header.put_u64_le(xxh3_64(records));
+        (self.bytes, span)
+    }
+}
+
+/// The start of a stored batch.
+pub(super) struct Header {
+    /// The bytes of log that the batch takes, padding included.
+    pub(super) span: u64,
+    length: usize,
+    count: u32,
+    pub(super) after: Lsn,
+    /// How many checkpoints the engine had made durable when the batch was written.
+    pub(super) checkpoints: u64,
+    checksum: u64,
+}
+
+impl Header {
+    /// Reads the payload of a batch's first sector.
+    pub(super) fn decode(mut payload: &[u8]) -> Option<Self> {
+        (payload.get_u8() == VERSION).then(|| Self {
+            span: payload.get_u32_le().into(),
+            length: payload.get_u32_le() as usize,
+            count: payload.get_u32_le(),
+            after: Lsn(payload.get_u64_le()),
+            checkpoints: payload.get_u64_le(),
+            checksum: payload.get_u64_le(),
+        })
+    }
+
+    pub(super) fn last(&self) -> Lsn {
+        Lsn(self.after.0 + u64::from(self.count))
+    }
+
+    /// Splits the joined payloads of the batch's sectors into records.
+    pub(super) fn records(&self, payloads: &[u8]) -> Option<Vec<(Lsn, Bytes)>> {
+        let body = payloads.get(HEADER..HEADER + self.length)?;
+        if xxh3_64(body) != self.checksum {
+            return None;
+        }
+        let mut body = Bytes::copy_from_slice(body);
+        let record = |lsn| {
+            let length = body.try_get_u32_le().ok()? as usize;
+            (length <= body.len()).then(|| (Lsn(lsn), body.split_to(length)))
+        };
+        (self.after.0 + 1..=self.last().0).map(record).collect()
+    }
+}

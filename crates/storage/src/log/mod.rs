@@ -1,0 +1,210 @@
+//! The commit log: one stream of sectors, laid over segment files that are reused.
+//!
+//! Appending overwrites blocks that exist already, so a sync has no file metadata to write. Each
+//! batch starts a new block, so a block that holds synced records is never written again until its
+//! segment is cut.
+
+mod batch;
+mod scan;
+mod sector;
+mod segment;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+pub use batch::{Batch, Lsn};
+pub(crate) use scan::Scan;
+pub(crate) use segment::Segment;
+use segment::{Supply, Workshop};
+
+use crate::disk::Progress;
+use crate::files::{AlignedBuffer, File, Files};
+use crate::label::Life;
+use crate::{Checkpoint, Error};
+
+/// The most that a real disk or its page cache rewrites when asked to write less.
+pub(crate) const BLOCK: usize = 4096;
+
+/// The position of the first batch, which must differ from a blank sector's stamp.
+const ORIGIN: u64 = BLOCK as u64;
+
+/// How many segments are ready or on order beyond the one being written. Recovery relies on the
+/// first; the second is prepared while there is still a whole segment's time to do it.
+const SEGMENTS_AHEAD: usize = 2;
+
+/// The sizes of a log's parts.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Layout {
+    /// Batches and segments are multiples of this.
+    pub(crate) block: usize,
+    pub(crate) min_segment: u64,
+    pub(crate) max_segment: u64,
+    /// Whether segments are prepared on a thread of their own.
+    pub(crate) background: bool,
+}
+
+/// Writes a new log, which holds one empty batch.
+pub(crate) fn create(files: &Arc<dyn Files>, life: Life, layout: Layout) -> Result<(), Error> {
+    let mut workshop = Workshop::new(Arc::clone(files), life, ORIGIN);
+    let first = workshop.prepare(layout.min_segment)?;
+    workshop.prepare(layout.min_segment)?;
+    let (bytes, span) = Batch::after(Lsn(0)).encode(0, layout.block);
+    let mut buffer = AlignedBuffer::default();
+    let blocks = buffer.get(span);
+    sector::spread(life, ORIGIN, 0, &mut &bytes[..], blocks);
+    files.open(&first.name())?.write_synced(0, blocks)
+}
+
+/// The writer of the commit log.
+pub struct Log {
+    files: Arc<dyn Files>,
+    life: Life,
+    layout: Layout,
+    progress: Arc<Progress>,
+    /// Segments that are full, oldest first, each with the last record that has bytes in it.
+    full: VecDeque<(Segment, Lsn)>,
+    /// The segment that holds `end`, followed by the unused ones.
+    ahead: VecDeque<Segment>,
+    /// The first of `ahead`, once it is open.
+    file: Option<Box<dyn File>>,
+    supply: Supply,
+    /// Where the newest batch starts.
+    newest: u64,
+    /// Where the next batch will start.
+    end: u64,
+    buffer: AlignedBuffer,
+    failure: Option<Error>,
+}
+
+impl Log {
+    /// Writes and syncs a batch, and returns its last record's number.
+    ///
+    /// # Panics
+    /// If the batch does not follow the last one.
+    pub fn append(&mut self, batch: Batch) -> Result<Lsn, Error> {
+        self.failure.clone().map_or(Ok(()), Err)?;
+        assert_eq!(batch.after, self.progress.synced(), "a batch must follow the last one");
+        let last = batch.last();
+        if !batch.is_empty() {
+            // After a failed sync the kernel may drop the data and report the next sync as a
+            // success, so there is no retrying.
+            self.write(batch).inspect_err(|error| self.failure = Some(error.clone()))?;
+            self.progress.set_synced(last);
+        }
+        Ok(last)
+    }
+
+    /// Frees the segments that hold only records which the checkpoint covers.
+    pub fn cut(&mut self, checkpoint: Checkpoint) -> Result<(), Error> {
+        self.failure.clone().map_or(Ok(()), Err)?;
+        // What this round of the log needed is the best guess at what the next will.
+        let keep_bytes = self.full_bytes() + self.ahead.front().map_or(0, |next| next.size());
+        let unneeded = |(segment, last): &&(Segment, Lsn)| {
+            *last <= checkpoint.covers() && segment.end <= self.newest
+        };
+        let count = self.full.iter().take_while(unneeded).count();
+        let segments = self.full.drain(..count).map(|(segment, _)| segment).collect();
+        self.supply.retire(segments, keep_bytes);
+        Ok(())
+    }
+
+    /// Makes copied or restored files count as originals from now on. Call it once the node's
+    /// peers have confirmed that the disk is not behind its own past.
+    pub fn adopt_files(&mut self) -> Result<(), Error> {
+        self.files.set_original(true)
+    }
+
+    pub(crate) fn resume(
+        files: Arc<dyn Files>,
+        life: Life,
+        layout: Layout,
+        scan: Scan,
+        progress: Arc<Progress>,
+    ) -> Result<Self, Error> {
+        for name in &scan.leftovers {
+            files.remove(name)?;
+        }
+        // The last process may have died between naming a segment and syncing that name.
+        files.sync_names()?;
+        erase_debris(&*files, life, layout, &scan)?;
+        let Scan { segments, batches, newest: (newest, end), .. } = scan;
+        let (full, ahead) = segments.split_at(segments.partition_point(|s| s.end <= end));
+        let last_in = |segment: &Segment| batches[batches.partition_point(|b| b.0 < segment.end)].1;
+        let log_end = ahead.last().expect("a scanned log ends with an unused segment").end;
+        let workshop = Workshop::new(Arc::clone(&files), life, log_end);
+        Ok(Self {
+            files,
+            life,
+            layout,
+            progress,
+            full: full.iter().map(|segment| (*segment, last_in(segment))).collect(),
+            ahead: ahead.iter().copied().collect(),
+            file: None,
+            supply: Supply::start(workshop, layout)?,
+            newest,
+            end,
+            buffer: AlignedBuffer::default(),
+            failure: None,
+        })
+    }
+
+    /// One write and sync, or one for each segment that the batch reaches into.
+    fn write(&mut self, batch: Batch) -> Result<(), Error> {
+        let (start, last) = (self.end, batch.last());
+        let (bytes, span) = batch.encode(self.progress.checkpoints(), self.layout.block);
+        let (mut payloads, end) = (&bytes[..], start + span as u64);
+        while self.end < end {
+            let mut file = self.file.take().map_or_else(|| self.enter_segment(), Ok)?;
+            let segment = self.ahead[0];
+            let (offset, size) = (self.end - segment.start, end.min(segment.end) - self.end);
+            let blocks = self.buffer.get(size as usize);
+            sector::spread(self.life, start, offset, &mut payloads, blocks);
+            file.write_synced(offset, blocks)?;
+            self.end += size;
+            if self.end < segment.end {
+                self.file = Some(file);
+            } else {
+                self.ahead.pop_front();
+                self.full.push_back((segment, last));
+            }
+        }
+        self.newest = start;
+        self.buffer.trim();
+        Ok(())
+    }
+
+    /// Opens the next segment, once its successor exists.
+    fn enter_segment(&mut self) -> Result<Box<dyn File>, Error> {
+        // Segments grow with the log: a quiet node fills little space in advance, and a busy one
+        // changes segment seldom.
+        let size = (self.full_bytes() / 2).next_power_of_two();
+        let size = size.clamp(self.layout.min_segment, self.layout.max_segment);
+        while self.ahead.len() + self.supply.ordered() <= SEGMENTS_AHEAD {
+            self.supply.order(size);
+        }
+        if self.ahead.len() < 2 {
+            self.ahead.push_back(self.supply.take()?);
+        }
+        self.files.open(&self.ahead[0].name())
+    }
+
+    fn full_bytes(&self) -> u64 {
+        self.full.iter().map(|(segment, _)| segment.size()).sum()
+    }
+}
+
+/// Blanks what a torn batch left. The next batch will carry the same stamp, and if that tore too,
+/// the sectors of the two could add up to something that looks whole.
+fn erase_debris(files: &dyn Files, life: Life, layout: Layout, scan: &Scan) -> Result<(), Error> {
+    let (mut buffer, block) = (AlignedBuffer::default(), layout.block as u64);
+    for segment in &scan.segments {
+        let mut debris = scan.debris.iter().filter(|at| (segment.start..segment.end).contains(at));
+        let Some(first) = debris.next() else { continue };
+        let last = debris.next_back().unwrap_or(first);
+        let [from, to] = [first, last].map(|position| (position - segment.start) / block * block);
+        let blocks = buffer.get((to + block - from) as usize);
+        sector::blank(life, from, blocks);
+        files.open(&segment.name())?.write_synced(from, blocks)?;
+    }
+    Ok(())
+}

@@ -1,0 +1,185 @@
+//! Segments, the files of the log, and the supply that has them ready before they are needed.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::mpsc::{self, Receiver, Sender};
+use std::thread::{self, JoinHandle};
+
+use super::{Layout, sector};
+use crate::Error;
+use crate::files::Files;
+use crate::label::Life;
+
+const PREFIX: &str = "log-";
+pub(super) const DRAFT: &str = "segment.new";
+
+/// A file that holds the log's positions from `start` up to `end`, and is named after `start`.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Segment {
+    pub(super) start: u64,
+    pub(super) end: u64,
+}
+
+impl Segment {
+    /// The segment that a file is, if it is one.
+    pub(crate) fn of_file(name: &str, size: u64) -> Option<Self> {
+        let start = u64::from_str_radix(name.strip_prefix(PREFIX)?, 16).ok()?;
+        let segment = Self { start, end: start.checked_add(size)? };
+        (segment.name() == name).then_some(segment)
+    }
+
+    pub(super) fn name(self) -> String {
+        format!("{PREFIX}{:016x}", self.start)
+    }
+
+    pub(super) fn size(self) -> u64 {
+        self.end - self.start
+    }
+}
+
+/// Does the slow work on segments: filling new ones, and renaming or deleting old ones.
+pub(super) struct Workshop {
+    files: Arc<dyn Files>,
+    life: Life,
+    /// Where the next segment starts.
+    end: u64,
+    /// Segments that were cut, oldest first. They keep their names until they are reused.
+    spares: VecDeque<Segment>,
+}
+
+enum Job {
+    Prepare { size: u64 },
+    Retire { segments: Vec<Segment>, keep_bytes: u64 },
+}
+
+impl Workshop {
+    pub(super) fn new(files: Arc<dyn Files>, life: Life, end: u64) -> Self {
+        Self { files, life, end, spares: VecDeque::new() }
+    }
+
+    /// Durably adds a segment of about `size` bytes to the end of the log.
+    pub(super) fn prepare(&mut self, size: u64) -> Result<Segment, Error> {
+        let (name, size) = match self.take_spare(size / 4)? {
+            Some(spare) => (spare.name(), spare.size()),
+            None => {
+                let life = self.life;
+                self.files.create(DRAFT, size, &|at, piece| sector::blank(life, at, piece))?;
+                (DRAFT.to_owned(), size)
+            }
+        };
+        let segment = Segment { start: self.end, end: self.end + size };
+        self.files.rename(&name, &segment.name())?;
+        self.files.sync_names()?;
+        self.end = segment.end;
+        Ok(segment)
+    }
+
+    fn take_spare(&mut self, min_size: u64) -> Result<Option<Segment>, Error> {
+        while let Some(spare) = self.spares.pop_front() {
+            if spare.size() >= min_size {
+                return Ok(Some(spare));
+            }
+            self.files.remove(&spare.name())?;
+        }
+        Ok(None)
+    }
+
+    fn retire(&mut self, segments: Vec<Segment>, keep_bytes: u64) -> Result<(), Error> {
+        self.spares.extend(segments);
+        let mut bytes: u64 = self.spares.iter().map(|spare| spare.size()).sum();
+        while let Some(spare) = self.spares.pop_front_if(|_| bytes > keep_bytes) {
+            self.files.remove(&spare.name())?;
+            bytes -= spare.size();
+        }
+        Ok(())
+    }
+
+    /// Does a job and reports its result. Returns false after a failure, which ends all work.
+    fn work(&mut self, job: Job, results: &Sender<Result<Segment, Error>>) -> bool {
+        let result = match job {
+            Job::Prepare { size } => self.prepare(size).map(Some),
+            Job::Retire { segments, keep_bytes } => {
+                self.retire(segments, keep_bytes).map(|()| None)
+            }
+        };
+        let succeeded = result.is_ok();
+        result.transpose().is_none_or(|result| results.send(result).is_ok()) && succeeded
+    }
+}
+
+type Results = Sender<Result<Segment, Error>>;
+
+enum Worker {
+    /// Works at once, on the caller's thread, which keeps a simulation deterministic.
+    Inline(Workshop, Results),
+    Thread(Sender<Job>, JoinHandle<()>),
+    Stopped,
+}
+
+/// Orders segments from a [`Workshop`] and takes delivery, in order.
+pub(super) struct Supply {
+    worker: Worker,
+    results: Receiver<Result<Segment, Error>>,
+    ordered: usize,
+}
+
+impl Supply {
+    pub(super) fn start(mut workshop: Workshop, layout: Layout) -> Result<Self, Error> {
+        let (report, results) = mpsc::channel();
+        let worker = if layout.background {
+            let (jobs, inbox) = mpsc::channel();
+            let run = move || while inbox.recv().is_ok_and(|job| workshop.work(job, &report)) {};
+            let thread = thread::Builder::new().name("log-segments".into()).spawn(run);
+            Worker::Thread(jobs, thread.map_err(|error| Error::io("start a thread", &error))?)
+        } else {
+            Worker::Inline(workshop, report)
+        };
+        Ok(Self { worker, results, ordered: 0 })
+    }
+
+    /// How many segments have been ordered and not yet taken.
+    pub(super) fn ordered(&self) -> usize {
+        self.ordered
+    }
+
+    pub(super) fn order(&mut self, size: u64) {
+        self.ordered += 1;
+        self.submit(Job::Prepare { size });
+    }
+
+    /// Waits for the oldest order. An earlier failure of any job shows here.
+    pub(super) fn take(&mut self) -> Result<Segment, Error> {
+        self.ordered -= 1;
+        self.results.recv().expect("a worker reports its failure before it stops")
+    }
+
+    /// Gives back segments that were cut. Spares beyond `keep_bytes` are deleted.
+    pub(super) fn retire(&mut self, segments: Vec<Segment>, keep_bytes: u64) {
+        self.submit(Job::Retire { segments, keep_bytes });
+    }
+
+    fn submit(&mut self, job: Job) {
+        let working = match &mut self.worker {
+            Worker::Inline(workshop, results) => workshop.work(job, results),
+            Worker::Thread(jobs, _) => jobs.send(job).is_ok(),
+            Worker::Stopped => false,
+        };
+        if !working {
+            self.stop();
+        }
+    }
+
+    fn stop(&mut self) {
+        if let Worker::Thread(jobs, thread) = std::mem::replace(&mut self.worker, Worker::Stopped) {
+            drop(jobs);
+            // A panic there has been printed already, and `take` repeats it.
+            let _ = thread.join();
+        }
+    }
+}
+
+impl Drop for Supply {
+    fn drop(&mut self) {
+        self.stop();
+    }
+}

@@ -1,0 +1,283 @@
+//! A disk in memory, for simulations. It runs the real log, label and checksum code.
+//!
+//! A [`Drive`] stands for a node's data folder, and outlives the processes that open it. The same
+//! seed and the same calls give the same results.
+//!
+//! ```
+//! use edgeward_storage::{Batch, Lsn, simulated::Drive};
+//!
+//! let drive = Drive::new(1);
+//! drive.found(7, 0)?;
+//! let mut disk = drive.open(7, 0, 99)?;
+//! let mut batch = Batch::after(disk.recovered.last);
+//! batch.push(|out| out.extend(b"promise"));
+//! disk.log.append(batch)?;
+//! drive.lose_power();
+//! assert_eq!(drive.open(7, 0, 99)?.recovered.records, [(Lsn(1), "promise".into())]);
+//! # Ok::<(), edgeward_storage::Error>(())
+//! ```
+
+mod engine;
+mod files;
+
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use engine::Memory;
+use files::Directory;
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+
+use crate::disk::{self, Verified};
+use crate::files::{Files, SECTOR};
+use crate::label::Life;
+use crate::log::{Layout, Segment};
+use crate::{Disk, Error, Label, Summary};
+
+/// Tiny segments are cheap to make, and are filled, spanned and reused all the time.
+const LAYOUT: Layout =
+    Layout { block: SECTOR, min_segment: 4 << 10, max_segment: 16 << 10, background: false };
+
+const NAME: &str = "the simulated drive";
+
+/// A simulated data folder. A clone is another handle to it; [`Drive::snapshot`] makes a copy.
+#[derive(Clone)]
+pub struct Drive(Arc<Mutex<State>>);
+
+/// What a drive held at one moment.
+#[derive(Clone)]
+pub struct Snapshot(Contents);
+
+/// How an old state comes back.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Restore {
+    /// From a backup of the files, so that `files_are_original` is false.
+    CopiedFolder,
+    /// Underneath the file system, which leaves no trace on the disk.
+    BlockRollback,
+}
+
+#[derive(Clone, Default)]
+struct Contents {
+    directory: Directory,
+    engine: Memory,
+    was_used: bool,
+}
+
+struct State {
+    contents: Contents,
+    random: SmallRng,
+    /// Counts the processes that have died. Handles made before the last death no longer work.
+    deaths: u64,
+    steps_until_crash: Option<u32>,
+    is_full: bool,
+}
+
+impl Drive {
+    /// An empty drive.
+    pub fn new(seed: u64) -> Self {
+        Self(Arc::new(Mutex::new(State {
+            contents: Contents::default(),
+            random: SmallRng::seed_from_u64(seed),
+            deaths: 0,
+            steps_until_crash: None,
+            is_full: false,
+        })))
+    }
+
+    /// As [`folder::found`](crate::folder::found).
+    pub fn found(&self, cluster: u64, node: u16) -> Result<(), Error> {
+        if self.state().contents.was_used {
+            return Err(Error::Used(NAME.into()));
+        }
+        self.create(Label { cluster, node, incarnation: 0 })
+    }
+
+    /// As [`folder::open`](crate::folder::open). A process that still has it open is killed.
+    pub fn open(&self, cluster: u64, node: u16, fresh_incarnation: u32) -> Result<Disk, Error> {
+        assert_ne!(fresh_incarnation, 0, "only `found` makes a founding disk");
+        self.state().end_process();
+        if self.state().contents.directory.is_empty() {
+            self.create(Label { cluster, node, incarnation: fresh_incarnation })?;
+        }
+        self.verify(Some((cluster, node)))?.resume()
+    }
+
+    /// As [`folder::inspect`](crate::folder::inspect), but it leaves a running process alone.
+    pub fn inspect(&self) -> Result<Summary, Error> {
+        if self.state().contents.directory.is_empty() {
+            return Err(Error::Missing(NAME.into()));
+        }
+        let copy = Self::new(0);
+        copy.state().contents = self.snapshot().0;
+        Summary::of(&copy.verify(None)?)
+    }
+
+    /// As [`folder::set_aside`](crate::folder::set_aside), but the remains are not kept.
+    pub fn set_aside(&self) {
+        self.replace(Contents { was_used: true, ..Contents::default() });
+    }
+
+    /// Kills the process and swaps the drive for a blank one.
+    pub fn wipe(&self) {
+        self.replace(Contents::default());
+    }
+
+    /// Kills the process. The engine keeps a prefix of the saves that were not durable. What the
+    /// log wrote and did not sync stays, but a later power cut may still take it.
+    pub fn kill(&self) {
+        let mut state = self.state();
+        state.steps_until_crash = None;
+        state.end_process();
+    }
+
+    /// As [`Drive::kill`], and then each unsynced sector and file name is kept or lost.
+    pub fn lose_power(&self) {
+        self.kill();
+        let state = &mut *self.state();
+        state.contents.directory.lose_power(&mut state.random);
+    }
+
+    /// Lets `steps` more writes succeed, and kills the process in the middle of the next: that
+    /// call and all later ones fail with [`Error::Io`]. Most appends and all saves are one step.
+    ///
+    /// To tear a batch, call this with 0, append the batch, and then [`Drive::lose_power`].
+    pub fn crash_after(&self, steps: u32) {
+        self.state().steps_until_crash = Some(steps);
+    }
+
+    /// While a drive is full, saves fail, and so do appends once the log needs a new file.
+    pub fn set_full(&self, is_full: bool) {
+        self.state().is_full = is_full;
+    }
+
+    /// Copies the drive as it is now. The process carries on.
+    pub fn snapshot(&self) -> Snapshot {
+        Snapshot(self.state().contents.clone())
+    }
+
+    /// Kills the process and puts back an earlier state, as if power had been lost in it.
+    pub fn restore(&self, snapshot: &Snapshot, how: Restore) {
+        self.replace(snapshot.0.clone());
+        self.lose_power();
+        self.state().contents.directory.is_original &= how == Restore::BlockRollback;
+    }
+
+    /// Changes one random byte of the log, which may be in a part that is unused.
+    pub fn corrupt_log(&self) {
+        self.tamper_with_segment(|directory, name, random| flip(directory.file(name), random));
+    }
+
+    /// Shortens, zeroes part of, or deletes one random segment of the log. Kills the process.
+    pub fn mutilate_log(&self) {
+        self.kill();
+        self.tamper_with_segment(|directory, name, random| {
+            let file = directory.file(name);
+            let at = random.random_range(0..=file.len()) / SECTOR * SECTOR;
+            match random.random_range(0..3) {
+                0 => file.truncate(at),
+                1 => file[at..].fill(0),
+                _ => directory.remove(name),
+            }
+        });
+    }
+
+    /// Changes one random byte of one of the engine's values.
+    pub fn corrupt_engine(&self) {
+        let State { contents, random, .. } = &mut *self.state();
+        let entries = &mut contents.engine.entries;
+        let index = random.random_range(0..entries.len().max(1));
+        if let Some(value) = entries.values_mut().nth(index) {
+            let mut bytes = value.to_vec();
+            flip(&mut bytes, random);
+            *value = bytes.into();
+        }
+    }
+
+    fn tamper_with_segment(&self, tamper: impl FnOnce(&mut Directory, &str, &mut SmallRng)) {
+        let State { contents, random, .. } = &mut *self.state();
+        let mut files = contents.directory.list();
+        files.retain(|(name, size)| *size > 0 && Segment::of_file(name, *size).is_some());
+        if let Some((name, _)) = files.choose(random) {
+            tamper(&mut contents.directory, name, random);
+        }
+    }
+
+    /// Creation is atomic, as the rename makes it in a real folder.
+    fn create(&self, label: Label) -> Result<(), Error> {
+        let (process, life) = (Arc::new(self.process()), Life(self.state().random.random()));
+        let files: Arc<dyn Files> = process.clone();
+        let created = disk::create(&files, process, label, life, LAYOUT);
+        let contents = &mut self.state().contents;
+        match created {
+            Ok(()) => contents.was_used = true,
+            Err(_) => *contents = Contents { was_used: contents.was_used, ..Contents::default() },
+        }
+        created
+    }
+
+    fn verify(&self, owner: Option<(u64, u16)>) -> Result<Verified, Error> {
+        let process = Arc::new(self.process());
+        Verified::read(process.clone(), LAYOUT, owner, || Ok(process))
+    }
+
+    fn replace(&self, contents: Contents) {
+        self.kill();
+        self.state().contents = contents;
+    }
+
+    fn process(&self) -> Process {
+        Process { drive: self.clone(), born: self.state().deaths }
+    }
+
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.0.lock().expect("no thread panics while it uses the drive")
+    }
+}
+
+impl State {
+    fn end_process(&mut self) {
+        self.deaths += 1;
+        self.contents.engine.crash(&mut self.random);
+    }
+
+    /// Passes one point at which the process may die.
+    fn step(&mut self) -> Result<(), Error> {
+        let steps = self.steps_until_crash;
+        self.steps_until_crash = steps.and_then(|steps| steps.checked_sub(1));
+        if steps == Some(0) {
+            self.end_process();
+            return Err(dead());
+        }
+        Ok(())
+    }
+}
+
+/// One process's access to a drive, which ends when the process dies.
+#[derive(Clone)]
+struct Process {
+    drive: Drive,
+    born: u64,
+}
+
+impl Process {
+    fn access(&self) -> Result<MutexGuard<'_, State>, Error> {
+        let state = self.drive.state();
+        if state.deaths == self.born { Ok(state) } else { Err(dead()) }
+    }
+
+    /// Access for a change that a crash may come just before.
+    fn step(&self) -> Result<MutexGuard<'_, State>, Error> {
+        let mut state = self.access()?;
+        state.step()?;
+        Ok(state)
+    }
+}
+
+fn dead() -> Error {
+    Error::Io("the simulated process has crashed".into())
+}
+
+fn flip(bytes: &mut [u8], random: &mut impl Rng) {
+    bytes[random.random_range(0..bytes.len())] ^= random.random_range(1..=u8::MAX);
+}

@@ -1,0 +1,88 @@
+//! Writing state to the engine.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+
+use super::{Stamp, Table, Tables};
+use crate::disk::Progress;
+use crate::{Error, Lsn};
+
+/// One atomic change to the saved state.
+#[derive(Clone, Debug, Default)]
+pub struct Save {
+    /// The caller's name for it.
+    pub id: u64,
+    /// Values to set, or with `None` to delete. The last change to a key wins.
+    pub changes: Vec<(Table, Vec<u8>, Option<Bytes>)>,
+    /// Makes this save, and all before it, durable, and declares that the engine now holds the
+    /// effect of every record up to here. That record must be synced already.
+    pub covers: Option<Lsn>,
+}
+
+/// Proof that the engine durably holds the effect of the log's records up to some point.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Checkpoint(Lsn);
+
+impl Checkpoint {
+    /// The last record that is no longer needed.
+    pub fn covers(self) -> Lsn {
+        self.0
+    }
+}
+
+/// The writer of the state engine.
+pub struct Saver {
+    tables: Tables,
+    stamp: Stamp,
+    progress: Arc<Progress>,
+    failure: Option<Error>,
+}
+
+impl Saver {
+    pub(crate) fn new(tables: Tables, stamp: Stamp, progress: Arc<Progress>) -> Self {
+        Self { tables, stamp, progress, failure: None }
+    }
+
+    /// Applies a save. If it has `covers`, it is durable and yields a checkpoint. Of the saves
+    /// since the last checkpoint, any crash or stop keeps a prefix, perhaps an empty one.
+    ///
+    /// # Panics
+    /// If `covers` goes backwards, or beyond what the log has synced.
+    pub fn save(&mut self, save: Save) -> Result<Option<Checkpoint>, Error> {
+        self.failure.clone().map_or(Ok(()), Err)?;
+        let checkpoint = save.covers.map(Checkpoint);
+        self.write(save).inspect_err(|error| self.failure = Some(error.clone()))?;
+        Ok(checkpoint)
+    }
+
+    fn write(&mut self, save: Save) -> Result<(), Error> {
+        let mut stamp = Stamp { synced: self.progress.synced(), ..self.stamp };
+        if let Some(covers) = save.covers {
+            assert!(covers >= stamp.covers, "a checkpoint must not go backwards");
+            assert!(covers <= stamp.synced, "a checkpoint may cover only synced records");
+            stamp.covers = covers;
+            stamp.checkpoints += 1;
+        }
+        let mut latest = BTreeMap::new();
+        for (table, key, value) in save.changes {
+            latest.insert((table, key), value);
+        }
+        let mut changes = Vec::with_capacity(latest.len() + 1);
+        for ((table, key), value) in latest {
+            let key = table.key(&key);
+            let (stored, new) = value.map(|value| self.tables.wrap_value(&key, &value)).unzip();
+            if Table::TALLIED.contains(&table) {
+                let old = self.tables.read(&key)?.map_or(0, |(_, checksum)| checksum);
+                stamp.tally = stamp.tally.wrapping_sub(old).wrapping_add(new.unwrap_or(0));
+            }
+            changes.push((key, stored));
+        }
+        changes.push(self.tables.stamp_change(&stamp));
+        self.tables.engine.write(changes, save.covers.is_some())?;
+        self.stamp = stamp;
+        self.progress.set_checkpoints(stamp.checkpoints);
+        Ok(())
+    }
+}
