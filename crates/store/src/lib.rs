@@ -1,8 +1,51 @@
 //! What a partition holds: keys, transactions and request results. It knows nothing of
 //! replication: the same commands in the same order give the same state on every replica.
+//!
+//! A [`State`] is saved as a small **head** plus immutable **pages**, each named by the hash of its
+//! bytes. It does no I/O: it asks [`Pages`] for a page when it first needs it, and hands back new
+//! ones from [`State::seal`]. Where the pages are cut depends on when a replica sealed; nothing
+//! that a client can see does.
+//!
+//! ```
+//! use edgeward_store::*;
+//!
+//! let put = Action::Put { key: "gold".into(), value: "12".into(), ttl_ms: None };
+//! let write = Write::Transaction(Transaction { conditions: vec![], actions: vec![put] });
+//! let (id, clock) = (RequestId::new(1_000, 7), Clock { now_ms: 1_000, horizon_ms: 0 });
+//! let command = Command::Write { id, body: Body::encode(&write)?, clock }.encode();
+//!
+//! let mut pages = MemoryPages::default();
+//! let mut state = State::new(Version(0), 0);
+//! let first = state.apply(&command, &mut pages)?;
+//!
+//! let sealed = state.seal();
+//! pages.save(&sealed);
+//! let mut reopened = State::open(&sealed.head)?;
+//! assert_eq!(reopened.apply(&command, &mut pages)?, first, "a retry gets the first result");
+//! assert_eq!(reopened.version(), Version(1));
+//! # Ok::<(), Box<dyn std::error::Error>>(())
+//! ```
 
+mod body;
+mod codec;
+mod command;
+mod history;
+mod keys;
+mod large;
+mod leaf;
+pub mod limits;
 mod operation;
 mod outcome;
+mod page;
+mod paged;
+mod results;
+mod run;
+mod state;
+mod transaction;
 
+pub use body::Body;
+pub use command::{Clock, Command};
 pub use operation::*;
 pub use outcome::*;
+pub use page::{Damage, MemoryPages, PageId, Pages, Sealed};
+pub use state::State;

@@ -3,8 +3,15 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-/// Counts a partition's changes. Every write that changes a key raises it by exactly one, and it
-/// never goes back, not even when the partition is deleted and used again. Zero is "never written".
+use crate::{Rejection, limits};
+
+/// Counts a partition's changes. It never goes back, not even when the partition is deleted and
+/// used again. Zero is "never written".
+///
+/// It rises by exactly one for a transaction that passes its conditions and has a put, an add or a
+/// delete (even of an absent key), for [`Write::DeletePartition`], and for each step of expiry.
+/// Failed conditions, rejections, transactions that only read and [`Write::ExpirePartition`] leave
+/// it as it is.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]
@@ -82,6 +89,19 @@ pub enum Compare {
     GreaterOrEqual,
 }
 
+impl Compare {
+    pub(crate) fn holds<T: Ord + ?Sized>(self, stored: &T, given: &T) -> bool {
+        match self {
+            Self::Equal => stored == given,
+            Self::NotEqual => stored != given,
+            Self::Less => stored < given,
+            Self::LessOrEqual => stored <= given,
+            Self::Greater => stored > given,
+            Self::GreaterOrEqual => stored >= given,
+        }
+    }
+}
+
 /// One step of a transaction.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "the fields' names say it")]
@@ -90,7 +110,8 @@ pub enum Action {
     Put { key: Bytes, value: Bytes, ttl_ms: Option<u64> },
     /// Removes a key, if it is there.
     Delete { key: Bytes },
-    /// Adds to an integer, kept as decimal text. An absent key counts as zero.
+    /// Adds to an integer, kept as decimal text. An absent key counts as zero; a key that is there
+    /// keeps its expiry.
     Add { key: Bytes, delta: i64 },
     /// Reads a key.
     Get { key: Bytes },
@@ -102,24 +123,23 @@ pub enum Action {
 pub enum Read {
     /// One key.
     Get { key: Bytes },
-    /// Up to `limit` keys from `start` to just before `end`, in order.
+    /// Up to `limit` keys from `start` to just before `end`, in order. A page is also cut at
+    /// [`limits::MAX_SCAN_ITEMS`] and [`limits::MAX_SCAN_BYTES`]; a `limit` of zero sets no other.
     Scan { start: Bytes, end: Option<Bytes>, limit: u32 },
     /// What became of a write.
     Outcome(RequestId),
 }
 
-/// A [`Write`] that is within the limits, encoded once and then passed around as it is.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Body(Bytes);
-
-impl Body {
-    /// Checks and encodes a write.
-    pub fn encode(write: &Write) -> Result<Self, crate::Rejection> {
-        Ok(Self(postcard::to_stdvec(write).expect("writing to memory cannot fail").into()))
-    }
-
-    /// The encoded size in bytes.
-    pub fn size(&self) -> usize {
-        self.0.len()
+impl Read {
+    /// Checks the limits, so that a read can be refused before it is routed.
+    pub fn check(&self) -> Result<(), Rejection> {
+        match self {
+            Self::Get { key } => limits::check_key(key),
+            Self::Scan { start, end, .. } => {
+                limits::check_bound(start)?;
+                end.as_deref().map_or(Ok(()), limits::check_bound)
+            }
+            Self::Outcome(_) => Ok(()),
+        }
     }
 }

@@ -28,6 +28,13 @@ pub struct Written {
     pub results: Vec<ActionResult>,
 }
 
+impl Written {
+    /// What a lone put gives.
+    pub(crate) fn put(version: Version) -> Self {
+        Self { version, failed_condition: None, results: vec![ActionResult::Put] }
+    }
+}
+
 /// What one action of a transaction gave.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "one for each kind of action")]
@@ -64,7 +71,7 @@ pub enum Finding {
 pub struct Change {
     /// The version that the change made.
     pub version: Version,
-    /// In the order they happened.
+    /// In the order they happened. An add shows as a put; deleting an absent key does not show.
     pub edits: Vec<Edit>,
 }
 

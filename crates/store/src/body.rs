@@ -1,0 +1,147 @@
+//! A write as bytes, and a view of those bytes that borrows its keys and values.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::limits::{MAX_STEPS, MAX_TRANSACTION_BYTES, check_key, check_value};
+use crate::{Compare, Rejection, Version, Write};
+
+/// A [`Write`], encoded once and then passed around as it is.
+///
+/// One that was deserialised may hold anything, so replicas check it again as they apply it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Body(pub(crate) Bytes);
+
+impl Body {
+    /// Checks and encodes a write.
+    pub fn encode(write: &Write) -> Result<Self, Rejection> {
+        let size = postcard::experimental::serialized_size(write).expect("a write has a size");
+        let mut bytes = vec![0; size];
+        postcard::to_slice(write, &mut bytes).expect("a write fits its own size");
+        let body = Self(bytes.into());
+        body.check()?;
+        Ok(body)
+    }
+
+    /// Checks that it is a write within the limits, as it is if it came from [`Body::encode`].
+    pub fn check(&self) -> Result<(), Rejection> {
+        WriteView::parse(&self.0).map(drop)
+    }
+
+    /// The write that it holds.
+    pub fn decode(&self) -> Result<Write, Rejection> {
+        self.check()?;
+        whole(&self.0)
+    }
+
+    /// The encoded size in bytes.
+    pub fn size(&self) -> usize {
+        self.0.len()
+    }
+}
+
+/// A [`Write`]. These views mirror the public types variant for variant, and so share their format.
+#[derive(Deserialize)]
+pub(crate) enum WriteView<'a> {
+    Transaction {
+        #[serde(borrow)]
+        conditions: Vec<(&'a [u8], TestView<'a>)>,
+        actions: Vec<ActionView<'a>>,
+    },
+    DeletePartition,
+    ExpirePartition(Option<u64>),
+    /// A transaction that is one put and nothing else. Most are, and these need no lists.
+    #[serde(skip)]
+    Put(PutView<'a>),
+}
+
+#[derive(Deserialize)]
+pub(crate) enum TestView<'a> {
+    Exists,
+    Absent,
+    Version(Compare, Version),
+    Value(Compare, &'a [u8]),
+    Integer(Compare, i64),
+}
+
+#[derive(Deserialize)]
+pub(crate) enum ActionView<'a> {
+    Put(PutView<'a>),
+    Delete { key: &'a [u8] },
+    Add { key: &'a [u8], delta: i64 },
+    Get { key: &'a [u8] },
+}
+
+#[derive(Clone, Copy, Deserialize)]
+pub(crate) struct PutView<'a> {
+    pub(crate) key: &'a [u8],
+    pub(crate) value: &'a [u8],
+    pub(crate) ttl_ms: Option<u64>,
+}
+
+/// A transaction, of no conditions, and of one action, which is a put.
+const PLAIN_PUT: [u8; 4] = [0, 0, 1, 0];
+
+impl<'a> WriteView<'a> {
+    /// Accepts only a write that is within the limits.
+    pub(crate) fn parse(bytes: &'a [u8]) -> Result<Self, Rejection> {
+        let view = match bytes.strip_prefix(&PLAIN_PUT) {
+            Some(put) => Self::Put(whole(put)?),
+            None => whole(bytes)?,
+        };
+        match &view {
+            Self::Put(put) => put.check()?,
+            Self::Transaction { conditions, actions } => check_steps(conditions, actions)?,
+            Self::DeletePartition | Self::ExpirePartition(_) => {}
+        }
+        if bytes.len() > MAX_TRANSACTION_BYTES {
+            let (size, limit) = (bytes.len() as u64, MAX_TRANSACTION_BYTES as u64);
+            return Err(Rejection::TransactionTooLarge { size, limit });
+        }
+        Ok(view)
+    }
+}
+
+impl PutView<'_> {
+    fn check(&self) -> Result<(), Rejection> {
+        check_key(self.key)?;
+        check_value(self.value)
+    }
+
+    pub(crate) fn expires_at_ms(&self, now_ms: u64) -> Option<u64> {
+        self.ttl_ms.map(|ttl_ms| deadline_ms(now_ms, ttl_ms))
+    }
+}
+
+/// Stands for "no expiry" where the earliest of several is kept.
+pub(crate) const NEVER: u64 = u64::MAX;
+
+pub(crate) fn deadline_ms(now_ms: u64, ttl_ms: u64) -> u64 {
+    now_ms.saturating_add(ttl_ms).min(NEVER - 1)
+}
+
+fn check_steps(conditions: &[(&[u8], TestView)], actions: &[ActionView]) -> Result<(), Rejection> {
+    let steps = conditions.len() + actions.len();
+    if steps > MAX_STEPS {
+        return Err(Rejection::TooManySteps { steps: steps as u64, limit: MAX_STEPS as u64 });
+    }
+    for (key, test) in conditions {
+        check_key(key)?;
+        if let TestView::Value(_, value) = test {
+            check_value(value)?;
+        }
+    }
+    actions.iter().try_for_each(|action| match action {
+        ActionView::Put(put) => put.check(),
+        ActionView::Delete { key } | ActionView::Add { key, .. } | ActionView::Get { key } => {
+            check_key(key)
+        }
+    })
+}
+
+fn whole<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, Rejection> {
+    match postcard::take_from_bytes(bytes) {
+        Ok((value, [])) => Ok(value),
+        Ok(_) | Err(_) => Err(Rejection::Malformed),
+    }
+}

@@ -1,0 +1,101 @@
+//! What a slot of a partition's log holds.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::codec::Cursor;
+use crate::{Body, RequestId};
+
+/// The time, as the leader stamped it on a command. A state keeps the highest it has seen of each
+/// field, and knows no other clock.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Clock {
+    /// In milliseconds since 1970.
+    pub now_ms: u64,
+    /// Requests issued before this are never applied, so their results can be forgotten.
+    pub horizon_ms: u64,
+}
+
+/// One step of a partition's state.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[allow(missing_docs, reason = "the fields' names say it")]
+pub enum Command {
+    /// A client's write. What is due expires first.
+    Write { id: RequestId, body: Body, clock: Clock },
+    /// Expires what is due.
+    Tick(Clock),
+    /// Replaces the node's note, which means nothing to the store. It makes no new version.
+    Annotate(Bytes),
+    /// Somebody is watching: keep changes until the state's clock reaches this time.
+    KeepChanges { until_ms: u64 },
+}
+
+const WRITE: u8 = 1;
+const TICK: u8 = 2;
+const ANNOTATE: u8 = 3;
+const KEEP_CHANGES: u8 = 4;
+
+impl Command {
+    /// The bytes for [`crate::State::apply`]. They are never empty: empty bytes do nothing.
+    pub fn encode(&self) -> Bytes {
+        match self {
+            Self::Write { id, body, clock } => {
+                [&[WRITE][..], &clock.encode(), &id.0.to_le_bytes(), &body.0].concat()
+            }
+            Self::Tick(clock) => [&[TICK][..], &clock.encode()].concat(),
+            Self::Annotate(note) => [&[ANNOTATE][..], note].concat(),
+            Self::KeepChanges { until_ms } => {
+                [&[KEEP_CHANGES][..], &until_ms.to_le_bytes()].concat()
+            }
+        }
+        .into()
+    }
+
+    /// The reverse of [`Command::encode`], sharing `bytes`. `None` if they are empty or malformed.
+    pub fn decode(bytes: &Bytes) -> Option<Self> {
+        Some(match CommandView::parse(bytes)? {
+            CommandView::Write { id, body, clock } => {
+                Self::Write { id, body: Body(bytes.slice_ref(body)), clock }
+            }
+            CommandView::Tick(clock) => Self::Tick(clock),
+            CommandView::Annotate(note) => Self::Annotate(bytes.slice_ref(note)),
+            CommandView::KeepChanges { until_ms } => Self::KeepChanges { until_ms },
+        })
+    }
+}
+
+impl Clock {
+    fn encode(self) -> [u8; 16] {
+        (u128::from(self.horizon_ms) << 64 | u128::from(self.now_ms)).to_le_bytes()
+    }
+
+    fn decode(cursor: &mut Cursor) -> Option<Self> {
+        Some(Self { now_ms: cursor.u64()?, horizon_ms: cursor.u64()? })
+    }
+}
+
+/// A [`Command`] that borrows from its bytes.
+pub(crate) enum CommandView<'a> {
+    Write { id: RequestId, body: &'a [u8], clock: Clock },
+    Tick(Clock),
+    Annotate(&'a [u8]),
+    KeepChanges { until_ms: u64 },
+}
+
+impl<'a> CommandView<'a> {
+    pub(crate) fn parse(bytes: &'a [u8]) -> Option<Self> {
+        let mut cursor = Cursor(bytes);
+        let view = match cursor.byte()? {
+            WRITE => {
+                let clock = Clock::decode(&mut cursor)?;
+                let id = RequestId(cursor.u128()?);
+                return Some(Self::Write { id, body: cursor.0, clock });
+            }
+            ANNOTATE => return Some(Self::Annotate(cursor.0)),
+            TICK => Self::Tick(Clock::decode(&mut cursor)?),
+            KEEP_CHANGES => Self::KeepChanges { until_ms: cursor.u64()? },
+            _ => return None,
+        };
+        cursor.is_empty().then_some(view)
+    }
+}

@@ -1,0 +1,218 @@
+//! A watched partition's recent changes, one for each version.
+//!
+//! They are replicated state, so a watch can resume at any later leader. A partition that nobody
+//! watches has no history at all, and pays nothing for it.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+
+use crate::codec::{Cursor, Encode};
+use crate::limits::{MAX_CHANGES_BYTES, MAX_HISTORY_AGE_MS, MAX_HISTORY_BYTES};
+use crate::paged::{Content, Kind, Ledger, Paged, Pager, Sealer};
+use crate::{Change, Changes, Damage, Edit, PageId, Version};
+
+/// A chunk takes no more changes once it is this long.
+const CHUNK_BYTES: u64 = 16 << 10;
+
+const PUT: u8 = 0;
+const DELETED: u8 = 1;
+const EXPIRED: u8 = 2;
+const PARTITION_DELETED: u8 = 3;
+const PARTITION_EXPIRED: u8 = 4;
+
+/// The edits of one change, each a kind, a key and a value.
+#[derive(Default)]
+pub(crate) struct Edits(Vec<u8>);
+
+impl Edits {
+    pub(crate) fn put(&mut self, key: &[u8], value: &[u8]) {
+        self.push(PUT, key, value);
+    }
+
+    pub(crate) fn delete(&mut self, key: &[u8], expired: bool) {
+        self.push(if expired { EXPIRED } else { DELETED }, key, &[]);
+    }
+
+    pub(crate) fn delete_partition(&mut self, expired: bool) {
+        self.push(if expired { PARTITION_EXPIRED } else { PARTITION_DELETED }, &[], &[]);
+    }
+
+    fn push(&mut self, kind: u8, key: &[u8], value: &[u8]) {
+        self.0.reserve(key.len() + value.len() + 6);
+        self.0.push(kind);
+        self.0.string(key);
+        self.0.string(value);
+    }
+}
+
+/// Those of a change's edits that concern keys starting with `prefix`.
+fn decode_edits(bytes: &[u8], prefix: &[u8]) -> Option<Vec<Edit>> {
+    let (mut cursor, mut edits) = (Cursor(bytes), Vec::new());
+    let copy = Bytes::copy_from_slice;
+    while !cursor.is_empty() {
+        let (kind, key, value) = (cursor.byte()?, cursor.string()?, cursor.string()?);
+        edits.push(match kind {
+            PUT | DELETED | EXPIRED if !key.starts_with(prefix) => continue,
+            PUT => Edit::Put { key: copy(key), value: copy(value) },
+            DELETED | EXPIRED => Edit::Deleted { key: copy(key), expired: kind == EXPIRED },
+            PARTITION_DELETED => Edit::PartitionDeleted { expired: false },
+            PARTITION_EXPIRED => Edit::PartitionDeleted { expired: true },
+            _ => return None,
+        });
+    }
+    Some(edits)
+}
+
+/// Consecutive changes, each its version and then its edits.
+#[derive(Default)]
+struct Chunk(Vec<u8>);
+
+impl Content for Chunk {
+    const KIND: Kind = Kind::Chunk;
+
+    fn encode(&mut self, out: &mut Vec<u8>) {
+        out.extend_from_slice(&self.0);
+    }
+
+    fn decode(bytes: &[u8]) -> Option<Self> {
+        Some(Self(bytes.to_vec()))
+    }
+
+    fn memory(&self) -> usize {
+        self.0.capacity()
+    }
+}
+
+/// A chunk, and what is known of it without loading it.
+#[derive(Default)]
+struct Stretch {
+    last: Version,
+    last_at_ms: u64,
+    size: u64,
+    chunk: Paged<Chunk>,
+}
+
+/// Chunks are cut by size alone, never by a seal, so all replicas keep the same changes.
+pub(crate) struct History {
+    /// It is dropped when the state's clock gets here.
+    pub(crate) until_ms: u64,
+    /// It holds every change after this version.
+    oldest: Version,
+    size: u64,
+    stretches: VecDeque<Stretch>,
+}
+
+impl History {
+    pub(crate) fn new(version: Version) -> Self {
+        Self { until_ms: 0, oldest: version, size: 0, stretches: VecDeque::new() }
+    }
+
+    pub(crate) fn oldest(&self) -> Version {
+        self.oldest
+    }
+
+    pub(crate) fn record(
+        &mut self,
+        version: Version,
+        edits: &Edits,
+        now_ms: u64,
+        pager: &mut Pager,
+    ) -> Result<(), Damage> {
+        if self.stretches.back().is_none_or(|stretch| stretch.size >= CHUNK_BYTES) {
+            self.stretches.push_back(Stretch::default());
+        }
+        let stretch = self.stretches.back_mut().expect("one was just made sure of");
+        let size = stretch.chunk.edit(pager, |Chunk(bytes)| {
+            bytes.number(version.0);
+            bytes.string(&edits.0);
+            bytes.len() as u64
+        })?;
+        self.size += size - stretch.size;
+        (stretch.last, stretch.last_at_ms, stretch.size) = (version, now_ms, size);
+        while let Some(old) = self.stretches.pop_front_if(|old| {
+            self.size > MAX_HISTORY_BYTES || now_ms - old.last_at_ms > MAX_HISTORY_AGE_MS
+        }) {
+            self.oldest = old.last;
+            self.size -= old.size;
+            old.chunk.discard(pager.ledger);
+        }
+        Ok(())
+    }
+
+    /// The caller has checked that `after` is not before [`History::oldest`].
+    pub(crate) fn after(
+        &mut self,
+        after: Version,
+        prefix: &[u8],
+        pager: &mut Pager,
+    ) -> Result<Changes, Damage> {
+        let damage = || Damage("a change cannot be decoded".into());
+        let mut answer = Changes { changes: Vec::new(), through: after };
+        // What the prefix leaves out counts too, so that the work is bounded as well as the answer.
+        let mut examined = 0;
+        let first = self.stretches.partition_point(|stretch| stretch.last <= after);
+        for stretch in self.stretches.range_mut(first..) {
+            let mut cursor = Cursor(&stretch.chunk.load(pager)?.0);
+            while !cursor.is_empty() {
+                let version = Version(cursor.number().ok_or_else(damage)?);
+                let edits = cursor.string().ok_or_else(damage)?;
+                if version <= after {
+                    continue;
+                }
+                examined += edits.len() + size_of::<Change>();
+                if examined > MAX_CHANGES_BYTES && answer.through > after {
+                    return Ok(answer);
+                }
+                let edits = decode_edits(edits, prefix).ok_or_else(damage)?;
+                answer.changes.extend((!edits.is_empty()).then_some(Change { version, edits }));
+                answer.through = version;
+            }
+        }
+        Ok(answer)
+    }
+
+    pub(crate) fn discard(self, ledger: &mut Ledger) {
+        self.stretches.into_iter().for_each(|stretch| stretch.chunk.discard(ledger));
+    }
+
+    pub(crate) fn page_ids(&self) -> impl Iterator<Item = PageId> {
+        self.stretches.iter().filter_map(|stretch| stretch.chunk.id())
+    }
+
+    /// What the list takes; the ledger counts the chunks.
+    pub(crate) fn memory(&self) -> usize {
+        size_of::<Self>() + self.stretches.capacity() * size_of::<Stretch>()
+    }
+
+    pub(crate) fn shed(&mut self, ledger: &mut Ledger) {
+        self.stretches.iter_mut().for_each(|stretch| stretch.chunk.shed(ledger));
+    }
+
+    pub(crate) fn seal(&mut self, sealer: &mut Sealer) {
+        for number in [self.until_ms, self.oldest.0, self.stretches.len() as u64] {
+            sealer.head.number(number);
+        }
+        for stretch in &mut self.stretches {
+            for number in [stretch.last.0, stretch.last_at_ms, stretch.size] {
+                sealer.head.number(number);
+            }
+            stretch.chunk.seal(sealer, true);
+            // Only a watcher that has fallen behind looks at a finished chunk.
+            if stretch.size >= CHUNK_BYTES {
+                stretch.chunk.shed(sealer.ledger);
+            }
+        }
+    }
+
+    pub(crate) fn open(head: &mut Cursor, ledger: &mut Ledger) -> Option<Self> {
+        let (until_ms, oldest) = (head.number()?, Version(head.number()?));
+        let stretches: VecDeque<_> = head.list(|head| {
+            let (last, last_at_ms, size) =
+                (Version(head.number()?), head.number()?, head.number()?);
+            Some(Stretch { last, last_at_ms, size, chunk: Paged::open(head, ledger)? })
+        })?;
+        let size = stretches.iter().map(|stretch| stretch.size).sum();
+        Some(Self { until_ms, oldest, size, stretches })
+    }
+}

@@ -1,0 +1,307 @@
+//! A partition's ordered map: a flat list of leaves, which the head names one by one.
+
+use bytes::Bytes;
+use smallvec::{SmallVec, smallvec};
+
+use crate::body::NEVER;
+use crate::codec::{Cursor, Encode};
+use crate::large::LargeValues;
+use crate::leaf::{Displaced, Leaf, MAX_SMALL_VALUE_BYTES, Record, Value};
+use crate::limits::{KEY_OVERHEAD_BYTES, MAX_PARTITION_BYTES, MAX_SCAN_BYTES};
+use crate::paged::{Ledger, Paged, Pager, Sealer};
+use crate::{Damage, Finding, Item, PageId, Version};
+
+/// A leaf less full than this joins a neighbour, if together they are at most [`MERGED_FILL`].
+const SPARSE_FILL: usize = 20;
+const MERGED_FILL: usize = 75;
+
+/// A leaf, and what is known of it without loading it.
+struct Branch {
+    /// It holds the keys from here to the next branch's start. The first branch's is ignored.
+    start: Box<[u8]>,
+    /// The earliest expiry in the leaf. These are the only index that expiry has.
+    next_expiry_ms: u64,
+    leaf: Paged<Leaf>,
+}
+
+impl Default for Branch {
+    fn default() -> Self {
+        Self { start: Box::default(), next_expiry_ms: NEVER, leaf: Paged::default() }
+    }
+}
+
+/// A key's value with what goes with it, wherever that is held.
+#[derive(Clone, Copy)]
+pub(crate) struct Entry<'a> {
+    pub(crate) value: &'a [u8],
+    pub(crate) version: Version,
+    pub(crate) expires_at_ms: Option<u64>,
+}
+
+pub(crate) struct Keys {
+    /// Never empty. Most partitions have one.
+    branches: SmallVec<[Branch; 1]>,
+    large: LargeValues,
+    /// The bytes of all keys and values.
+    size: u64,
+    count: u64,
+    /// The earliest of the branches'.
+    next_expiry_ms: u64,
+}
+
+impl Default for Keys {
+    fn default() -> Self {
+        let branches = smallvec![Branch::default()];
+        Self { branches, large: LargeValues::default(), size: 0, count: 0, next_expiry_ms: NEVER }
+    }
+}
+
+/// What a key counts toward the partition's limit.
+pub(crate) fn weight(key: &[u8], value_size: usize) -> u64 {
+    (key.len() + value_size) as u64 + KEY_OVERHEAD_BYTES
+}
+
+impl Keys {
+    pub(crate) fn size(&self) -> u64 {
+        self.size
+    }
+
+    /// How much more [`weight`] the partition may take.
+    pub(crate) fn room(&self) -> u64 {
+        MAX_PARTITION_BYTES.saturating_sub(self.size + self.count * KEY_OVERHEAD_BYTES)
+    }
+
+    pub(crate) fn next_expiry_ms(&self) -> u64 {
+        self.next_expiry_ms
+    }
+
+    #[inline]
+    fn locate(&self, key: &[u8]) -> usize {
+        self.branches[1..].partition_point(|branch| *branch.start <= *key)
+    }
+
+    /// Reads no large value.
+    pub(crate) fn record(
+        &mut self,
+        key: &[u8],
+        pager: &mut Pager,
+    ) -> Result<Option<Record<'_>>, Damage> {
+        let index = self.locate(key);
+        Ok(self.branches[index].leaf.load(pager)?.get(key))
+    }
+
+    pub(crate) fn get(&mut self, key: &[u8], pager: &mut Pager) -> Result<Option<Item>, Damage> {
+        let index = self.locate(key);
+        let record = self.branches[index].leaf.load(pager)?.get(key);
+        record.map(|record| item(&record, &self.large, pager)).transpose()
+    }
+
+    pub(crate) fn scan(
+        &mut self,
+        start: &[u8],
+        end: Option<&[u8]>,
+        limit: usize,
+        pager: &mut Pager,
+    ) -> Result<Finding, Damage> {
+        let before_end = |key: &[u8]| end.is_none_or(|end| key < end);
+        let (mut items, mut size) = (Vec::new(), 0);
+        let first = self.locate(start);
+        for (index, branch) in self.branches.iter_mut().enumerate().skip(first) {
+            if index > first && !before_end(&branch.start) {
+                break;
+            }
+            let records = branch.leaf.load(pager)?.range(start);
+            for record in records.take_while(|record| before_end(record.key)) {
+                size += record.key.len() + record.value.size();
+                if items.len() == limit || size > MAX_SCAN_BYTES {
+                    let next = Some(Bytes::copy_from_slice(record.key));
+                    return Ok(Finding::Items { items, next });
+                }
+                items.push(item(&record, &self.large, pager)?);
+            }
+        }
+        Ok(Finding::Items { items, next: None })
+    }
+
+    /// The first `limit` keys that are due. They come in the keys' order, which is the same on
+    /// every replica however its leaves are cut.
+    pub(crate) fn due(
+        &mut self,
+        now_ms: u64,
+        limit: usize,
+        pager: &mut Pager,
+    ) -> Result<Vec<Vec<u8>>, Damage> {
+        let mut keys = Vec::new();
+        for branch in self.branches.iter_mut().filter(|branch| branch.next_expiry_ms <= now_ms) {
+            let records = branch.leaf.load(pager)?.range(&[]);
+            let due = records.filter(|record| record.expires_at_ms.is_some_and(|at| at <= now_ms));
+            keys.extend(due.take(limit - keys.len()).map(|record| record.key.to_vec()));
+            if keys.len() == limit {
+                break;
+            }
+        }
+        Ok(keys)
+    }
+
+    #[inline]
+    pub(crate) fn put(&mut self, key: &[u8], new: Entry, pager: &mut Pager) -> Result<(), Damage> {
+        let Entry { value, version, expires_at_ms } = new;
+        self.size += (key.len() + value.len()) as u64;
+        self.count += 1;
+        let value = match value.len() {
+            0..=MAX_SMALL_VALUE_BYTES => Value::Small(value),
+            size => Value::Large { id: self.large.insert(value, pager.ledger), size: size as u32 },
+        };
+        let record = Record { key, value, version, expires_at_ms };
+        let index = self.locate(key);
+        let branch = &mut self.branches[index];
+        let (old, overfull) =
+            branch.leaf.edit(pager, |leaf| (leaf.put(&record), leaf.is_overfull()))?;
+        if let Some(expires_at_ms) = expires_at_ms {
+            branch.next_expiry_ms = branch.next_expiry_ms.min(expires_at_ms);
+            self.next_expiry_ms = self.next_expiry_ms.min(expires_at_ms);
+        }
+        if let Some(old) = old {
+            self.forget(index, key, &old, pager)?;
+        }
+        if overfull { self.split(index, pager) } else { Ok(()) }
+    }
+
+    /// Returns whether the key was there.
+    pub(crate) fn remove(&mut self, key: &[u8], pager: &mut Pager) -> Result<bool, Damage> {
+        let index = self.locate(key);
+        let leaf = &mut self.branches[index].leaf;
+        if leaf.load(pager)?.get(key).is_none() {
+            return Ok(false);
+        }
+        let old = leaf.edit(pager, |leaf| leaf.remove(key))?.expect("it was just found");
+        self.forget(index, key, &old, pager)?;
+        self.merge_if_sparse(index, pager)?;
+        Ok(true)
+    }
+
+    /// Loads no page.
+    pub(crate) fn clear(&mut self, ledger: &mut Ledger) {
+        let Self { branches, mut large, .. } = std::mem::take(self);
+        for branch in branches {
+            ledger.memory -= branch.start.len();
+            branch.leaf.discard(ledger);
+        }
+        large.clear(ledger);
+        self.large = large;
+    }
+
+    /// Accounts for a record that has left the leaf at `index`.
+    #[inline]
+    fn forget(
+        &mut self,
+        index: usize,
+        key: &[u8],
+        old: &Displaced,
+        pager: &mut Pager,
+    ) -> Result<(), Damage> {
+        self.size -= (key.len() + old.value_size) as u64;
+        self.count -= 1;
+        if let Some(id) = old.page {
+            self.large.remove(id, pager.ledger);
+        }
+        let branch = &mut self.branches[index];
+        if let Some(old_ms) = old.expires_at_ms.filter(|&at| at == branch.next_expiry_ms) {
+            branch.next_expiry_ms = branch.leaf.load(pager)?.next_expiry_ms();
+            if old_ms == self.next_expiry_ms && old_ms != branch.next_expiry_ms {
+                self.next_expiry_ms = earliest_expiry_ms(&self.branches);
+            }
+        }
+        Ok(())
+    }
+
+    #[cold]
+    fn split(&mut self, index: usize, pager: &mut Pager) -> Result<(), Damage> {
+        let branch = &mut self.branches[index];
+        let (start, upper) = branch.leaf.edit(pager, Leaf::split)?;
+        branch.next_expiry_ms = branch.leaf.load(pager)?.next_expiry_ms();
+        pager.ledger.memory += start.len();
+        let next_expiry_ms = upper.next_expiry_ms();
+        let leaf = Paged::new(upper, pager.ledger);
+        self.branches.insert(index + 1, Branch { start, next_expiry_ms, leaf });
+        Ok(())
+    }
+
+    fn merge_if_sparse(&mut self, index: usize, pager: &mut Pager) -> Result<(), Damage> {
+        if self.branches.len() == 1 {
+            return Ok(());
+        }
+        let leaf = self.branches[index].leaf.load(pager)?;
+        let fill = leaf.fill();
+        if fill >= SPARSE_FILL {
+            return Ok(());
+        }
+        if !leaf.is_empty() {
+            let other = if index == 0 { 1 } else { index - 1 };
+            let [from, into] = self.branches.get_disjoint_mut([index, other]).expect("they differ");
+            if fill + into.leaf.load(pager)?.fill() > MERGED_FILL {
+                return Ok(());
+            }
+            let sparse = from.leaf.load(pager)?;
+            into.leaf.edit(pager, |leaf| leaf.absorb(sparse))?;
+            into.next_expiry_ms = into.next_expiry_ms.min(from.next_expiry_ms);
+        }
+        // Its range falls to the branch before it or, if it was the first, to the one after.
+        let branch = self.branches.remove(index);
+        pager.ledger.memory -= branch.start.len();
+        branch.leaf.discard(pager.ledger);
+        Ok(())
+    }
+
+    pub(crate) fn page_ids(&self) -> impl Iterator<Item = PageId> {
+        self.branches.iter().filter_map(|branch| branch.leaf.id()).chain(self.large.page_ids())
+    }
+
+    /// What the lists take; the ledger counts what they lead to.
+    pub(crate) fn memory(&self) -> usize {
+        let spilled = if self.branches.spilled() { self.branches.capacity() } else { 0 };
+        spilled * size_of::<Branch>() + self.large.memory()
+    }
+
+    pub(crate) fn shed(&mut self, ledger: &mut Ledger) {
+        self.branches.iter_mut().for_each(|branch| branch.leaf.shed(ledger));
+    }
+
+    pub(crate) fn seal(&mut self, sealer: &mut Sealer) {
+        sealer.head.number(self.size);
+        sealer.head.number(self.count);
+        sealer.head.number(self.branches.len() as u64);
+        let alone = self.branches.len() == 1;
+        for branch in &mut self.branches {
+            sealer.head.string(&branch.start);
+            sealer.head.number(branch.next_expiry_ms.wrapping_add(1)); // "Never" takes one byte.
+            branch.leaf.seal(sealer, alone);
+        }
+        self.large.seal(sealer);
+    }
+
+    pub(crate) fn open(head: &mut Cursor, ledger: &mut Ledger) -> Option<Self> {
+        let (size, count) = (head.number()?, head.number()?);
+        let branches: SmallVec<_> = head.list(|head| {
+            let start: Box<[u8]> = head.string()?.into();
+            ledger.memory += start.len();
+            let next_expiry_ms = head.number()?.wrapping_sub(1);
+            Some(Branch { start, next_expiry_ms, leaf: Paged::open(head, ledger)? })
+        })?;
+        let (large, next_expiry_ms) = (LargeValues::open(head)?, earliest_expiry_ms(&branches));
+        (!branches.is_empty()).then_some(Self { branches, large, size, count, next_expiry_ms })
+    }
+}
+
+fn earliest_expiry_ms(branches: &[Branch]) -> u64 {
+    branches.iter().map(|branch| branch.next_expiry_ms).min().unwrap_or(NEVER)
+}
+
+fn item(record: &Record, large: &LargeValues, pager: &mut Pager) -> Result<Item, Damage> {
+    let value = match record.value {
+        Value::Small(bytes) => Bytes::copy_from_slice(bytes),
+        Value::Large { id, .. } => large.get(id, pager)?,
+    };
+    let Record { key, version, expires_at_ms, .. } = *record;
+    Ok(Item { key: Bytes::copy_from_slice(key), value, version, expires_at_ms })
+}

@@ -1,0 +1,300 @@
+//! One page of keys.
+//!
+//! Most writes reach a partition that has left the processor's caches, so a leaf is laid out to
+//! miss as seldom as it can: a key is found by its hash in one short array, not by a binary search
+//! through the keys, and is overwritten where it lies. Order is restored only when it is needed.
+
+use crate::body::NEVER;
+use crate::codec::Cursor;
+use crate::limits::MAX_KEY_BYTES;
+use crate::paged::{Content, Kind};
+use crate::{PageId, Version};
+
+/// A longer value gets a page of its own.
+pub(crate) const MAX_SMALL_VALUE_BYTES: usize = 8 << 10;
+/// A leaf that grows past either of these is split.
+const MAX_BYTES: usize = 32 << 10;
+const MAX_RECORDS: usize = 512;
+
+/// Flags that share two bytes with the key's length.
+const EXPIRES: u16 = 1 << 15;
+const LARGE: u16 = 1 << 14;
+const _: () = assert!(MAX_KEY_BYTES < LARGE as usize);
+
+/// One key. Encoded as the key's length and flags (2 bytes), the value's length (4), the version
+/// (8), any expiry (8), the key, and then the value or the name of its page.
+#[derive(Clone, Copy)]
+pub(crate) struct Record<'a> {
+    pub(crate) key: &'a [u8],
+    pub(crate) value: Value<'a>,
+    pub(crate) version: Version,
+    pub(crate) expires_at_ms: Option<u64>,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) enum Value<'a> {
+    Small(&'a [u8]),
+    Large { id: PageId, size: u32 },
+}
+
+impl Value<'_> {
+    pub(crate) fn size(&self) -> usize {
+        match *self {
+            Self::Small(bytes) => bytes.len(),
+            Self::Large { size, .. } => size as usize,
+        }
+    }
+}
+
+/// What has to be accounted for when a record is replaced or removed.
+pub(crate) struct Displaced {
+    pub(crate) value_size: usize,
+    pub(crate) page: Option<PageId>,
+    pub(crate) expires_at_ms: Option<u64>,
+}
+
+impl<'a> Record<'a> {
+    #[inline]
+    fn decode(cursor: &mut Cursor<'a>) -> Option<Self> {
+        let flags = u16::from_le_bytes(cursor.array()?);
+        let size = u32::from_le_bytes(cursor.array()?);
+        let version = Version(cursor.u64()?);
+        let expires_at_ms = if flags & EXPIRES == 0 { None } else { Some(cursor.u64()?) };
+        let key = cursor.take(usize::from(flags & (LARGE - 1)))?;
+        let value = match flags & LARGE {
+            0 => Value::Small(cursor.take(size as usize)?),
+            _ => Value::Large { id: PageId(cursor.u128()?), size },
+        };
+        Some(Self { key, value, version, expires_at_ms })
+    }
+
+    #[inline]
+    fn encoded_size(&self) -> usize {
+        let value = match self.value {
+            Value::Small(bytes) => bytes.len(),
+            Value::Large { .. } => size_of::<PageId>(),
+        };
+        14 + self.expires_at_ms.map_or(0, |_| 8) + self.key.len() + value
+    }
+
+    #[inline]
+    fn encode(&self, mut out: &mut [u8]) {
+        let mut put = |bytes: &[u8]| {
+            out.split_off_mut(..bytes.len()).expect("room was made").copy_from_slice(bytes);
+        };
+        let large = if matches!(self.value, Value::Large { .. }) { LARGE } else { 0 };
+        let flags = self.key.len() as u16 | large | self.expires_at_ms.map_or(0, |_| EXPIRES);
+        put(&flags.to_le_bytes());
+        put(&(self.value.size() as u32).to_le_bytes());
+        put(&self.version.0.to_le_bytes());
+        if let Some(expires_at_ms) = self.expires_at_ms {
+            put(&expires_at_ms.to_le_bytes());
+        }
+        put(self.key);
+        match self.value {
+            Value::Small(bytes) => put(bytes),
+            Value::Large { id, .. } => put(&id.0.to_le_bytes()),
+        }
+    }
+
+    fn displaced(&self) -> Displaced {
+        let page = match self.value {
+            Value::Small(_) => None,
+            Value::Large { id, .. } => Some(id),
+        };
+        Displaced { value_size: self.value.size(), page, expires_at_ms: self.expires_at_ms }
+    }
+}
+
+/// Where a record starts, and a hash of its key.
+#[derive(Clone, Copy)]
+struct Pointer {
+    tag: u16,
+    offset: u16,
+}
+
+impl Pointer {
+    #[inline]
+    fn record(self, bytes: &[u8]) -> Record<'_> {
+        Record::decode(&mut Cursor(&bytes[self.offset.into()..])).expect("it points at a record")
+    }
+}
+
+fn tag(key: &[u8]) -> u16 {
+    xxhash_rust::xxh3::xxh3_64(key) as u16
+}
+
+/// Some neighbouring keys. Its page is their records, in order.
+#[derive(Default)]
+pub(crate) struct Leaf {
+    /// Records in any order, with dead ones between them.
+    bytes: Vec<u8>,
+    pointers: Vec<Pointer>,
+    /// How many of `bytes` are dead.
+    garbage: u32,
+    /// Whether `pointers` may be out of the keys' order.
+    shuffled: bool,
+}
+
+impl Leaf {
+    #[inline]
+    fn find(&self, key: &[u8], tag: u16) -> Option<(usize, Record<'_>)> {
+        let tagged = self.pointers.iter().enumerate().filter(|(_, pointer)| pointer.tag == tag);
+        tagged
+            .map(|(index, pointer)| (index, pointer.record(&self.bytes)))
+            .find(|(_, record)| record.key == key)
+    }
+
+    pub(crate) fn get(&self, key: &[u8]) -> Option<Record<'_>> {
+        self.find(key, tag(key)).map(|(_, record)| record)
+    }
+
+    #[inline]
+    pub(crate) fn put(&mut self, record: &Record) -> Option<Displaced> {
+        let (tag, size) = (tag(record.key), record.encoded_size());
+        let Some((index, old)) = self.find(record.key, tag) else {
+            let offset = self.append(record);
+            self.pointers.push(Pointer { tag, offset });
+            self.shuffled = true;
+            return None;
+        };
+        let (displaced, old_size) = (old.displaced(), old.encoded_size());
+        if size <= old_size {
+            record.encode(&mut self.bytes[self.pointers[index].offset.into()..]);
+            self.discard(old_size - size);
+        } else {
+            self.pointers[index].offset = self.append(record);
+            self.discard(old_size);
+        }
+        Some(displaced)
+    }
+
+    pub(crate) fn remove(&mut self, key: &[u8]) -> Option<Displaced> {
+        let (index, old) = self.find(key, tag(key))?;
+        let (displaced, size) = (old.displaced(), old.encoded_size());
+        self.pointers.remove(index);
+        self.discard(size);
+        Some(displaced)
+    }
+
+    fn append(&mut self, record: &Record) -> u16 {
+        let (offset, size) = (self.bytes.len(), record.encoded_size());
+        // Leaves are most of a node's memory, so they grow by a quarter and not by doubling.
+        if self.bytes.capacity() < offset + size {
+            self.bytes.reserve_exact(size + offset / 4);
+        }
+        self.bytes.resize(offset + size, 0);
+        record.encode(&mut self.bytes[offset..]);
+        offset.try_into().expect("a full leaf and its garbage are well under 64 KiB")
+    }
+
+    /// Counts dead bytes, and squeezes them out once they are half as many as the live ones.
+    #[inline]
+    fn discard(&mut self, size: usize) {
+        self.garbage += size as u32;
+        if self.garbage as usize > self.size() / 2 {
+            *self = self.copy(&self.pointers);
+        }
+    }
+
+    fn copy(&self, pointers: &[Pointer]) -> Self {
+        let size = pointers.iter().map(|&pointer| self.encoded(pointer).len()).sum();
+        let mut bytes = Vec::with_capacity(size);
+        let mut copy = |&pointer: &Pointer| {
+            let offset = bytes.len() as u16;
+            bytes.extend_from_slice(self.encoded(pointer));
+            Pointer { offset, ..pointer }
+        };
+        let pointers = pointers.iter().map(&mut copy).collect();
+        Self { bytes, pointers, garbage: 0, shuffled: self.shuffled }
+    }
+
+    fn encoded(&self, pointer: Pointer) -> &[u8] {
+        &self.bytes[pointer.offset.into()..][..pointer.record(&self.bytes).encoded_size()]
+    }
+
+    fn sort(&mut self) {
+        if std::mem::take(&mut self.shuffled) {
+            // This sort is quick on what is sorted but for its end.
+            self.pointers.sort_by_key(|pointer| pointer.record(&self.bytes).key);
+        }
+    }
+
+    /// The records from `start` on, in order.
+    pub(crate) fn range(&mut self, start: &[u8]) -> impl Iterator<Item = Record<'_>> {
+        self.sort();
+        let Self { bytes, pointers, .. } = &*self;
+        let first = pointers.partition_point(|pointer| pointer.record(bytes).key < start);
+        pointers[first..].iter().map(|pointer| pointer.record(bytes))
+    }
+
+    pub(crate) fn next_expiry_ms(&self) -> u64 {
+        let expiry = |pointer: &Pointer| pointer.record(&self.bytes).expires_at_ms;
+        self.pointers.iter().filter_map(expiry).min().unwrap_or(NEVER)
+    }
+
+    fn size(&self) -> usize {
+        self.bytes.len() - self.garbage as usize
+    }
+
+    /// How full it is, in hundredths.
+    pub(crate) fn fill(&self) -> usize {
+        (self.size() * 100 / MAX_BYTES).max(self.pointers.len() * 100 / MAX_RECORDS)
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.pointers.is_empty()
+    }
+
+    pub(crate) fn is_overfull(&self) -> bool {
+        self.size() > MAX_BYTES || self.pointers.len() > MAX_RECORDS
+    }
+
+    /// Gives up the upper half, and the shortest key that divides it from the lower.
+    pub(crate) fn split(&mut self) -> (Box<[u8]>, Self) {
+        self.sort();
+        let mut size = 0;
+        let lower = self.pointers.iter().take_while(|&&pointer| {
+            size += self.encoded(pointer).len();
+            size <= self.size() / 2
+        });
+        let (lower, upper) = self.pointers.split_at(lower.count().max(1));
+        let last = lower[lower.len() - 1].record(&self.bytes).key;
+        let first = upper[0].record(&self.bytes).key;
+        let shared = last.iter().zip(first).take_while(|(left, right)| left == right).count();
+        let divided = (first[..=shared].into(), self.copy(upper));
+        *self = self.copy(lower);
+        divided
+    }
+
+    pub(crate) fn absorb(&mut self, other: &Self) {
+        for pointer in &other.pointers {
+            self.put(&pointer.record(&other.bytes));
+        }
+    }
+}
+
+impl Content for Leaf {
+    const KIND: Kind = Kind::Leaf;
+
+    fn encode(&mut self, out: &mut Vec<u8>) {
+        self.sort();
+        for &pointer in &self.pointers {
+            out.extend_from_slice(self.encoded(pointer));
+        }
+    }
+
+    fn decode(bytes: &[u8]) -> Option<Self> {
+        let mut cursor = Cursor(bytes);
+        let mut pointers = Vec::new();
+        while !cursor.is_empty() {
+            let offset = (bytes.len() - cursor.0.len()).try_into().ok()?;
+            pointers.push(Pointer { tag: tag(Record::decode(&mut cursor)?.key), offset });
+        }
+        Some(Self { bytes: bytes.to_vec(), pointers, garbage: 0, shuffled: false })
+    }
+
+    fn memory(&self) -> usize {
+        self.bytes.capacity() + self.pointers.capacity() * size_of::<Pointer>()
+    }
+}

@@ -1,0 +1,54 @@
+//! How large things may be.
+//!
+//! Replicas check these as they apply the log, so every node of a cluster must agree on them.
+
+use crate::Rejection;
+
+/// The longest key. A key must not be empty.
+pub const MAX_KEY_BYTES: usize = 1024;
+/// The longest value.
+pub const MAX_VALUE_BYTES: usize = 1 << 20;
+/// The most conditions and actions, together, in one transaction.
+pub const MAX_STEPS: usize = 256;
+/// The longest encoded transaction.
+pub const MAX_TRANSACTION_BYTES: usize = 4 << 20;
+/// The most keys and values that a transaction's gets may return: any one key fits.
+pub const MAX_TRANSACTION_READ_BYTES: usize = MAX_KEY_BYTES + MAX_VALUE_BYTES;
+/// The most keys in one page of a scan.
+pub const MAX_SCAN_ITEMS: usize = 10_000;
+/// The most keys and values in one page of a scan: any one key fits.
+pub const MAX_SCAN_BYTES: usize = MAX_KEY_BYTES + MAX_VALUE_BYTES;
+/// The most that a partition may hold: its keys and values, plus [`KEY_OVERHEAD_BYTES`] a key.
+pub const MAX_PARTITION_BYTES: u64 = 256 << 20;
+/// What each key counts toward [`MAX_PARTITION_BYTES`], beyond its own bytes and its value's.
+pub const KEY_OVERHEAD_BYTES: u64 = 24;
+/// How far ahead of the partition's clock a request ID may have been issued.
+pub const MAX_ID_LEAD_MS: u64 = 60_000;
+/// The most keys that one command expires. No command can add more, so a backlog never grows.
+pub const MAX_EXPIRED_PER_STEP: usize = MAX_STEPS;
+/// One answer to a watcher looks at this much history, or at one change if that is larger.
+pub const MAX_CHANGES_BYTES: usize = 1 << 20;
+/// The most history that a watched partition keeps.
+pub const MAX_HISTORY_BYTES: u64 = 64 << 20;
+/// How long a watched partition keeps a change, if [`MAX_HISTORY_BYTES`] allows.
+pub const MAX_HISTORY_AGE_MS: u64 = 300_000;
+
+pub(crate) fn check_key(key: &[u8]) -> Result<(), Rejection> {
+    match key.len() {
+        0 => Err(Rejection::EmptyKey),
+        1..=MAX_KEY_BYTES => Ok(()),
+        size => Err(Rejection::KeyTooLarge { size: size as u64, limit: MAX_KEY_BYTES as u64 }),
+    }
+}
+
+/// A scan's bound may be empty, or one byte longer than a key, to say "just after this key".
+pub(crate) fn check_bound(bound: &[u8]) -> Result<(), Rejection> {
+    if bound.len() <= MAX_KEY_BYTES + 1 { Ok(()) } else { check_key(bound) }
+}
+
+pub(crate) fn check_value(value: &[u8]) -> Result<(), Rejection> {
+    match value.len() {
+        0..=MAX_VALUE_BYTES => Ok(()),
+        size => Err(Rejection::ValueTooLarge { size: size as u64, limit: MAX_VALUE_BYTES as u64 }),
+    }
+}

@@ -1,0 +1,148 @@
+//! The results of recent writes, which make a request take effect at most once.
+//!
+//! Runs divide the IDs into ranges, and so into spans of time. A new ID falls in the newest run; a
+//! sealed run is read and rewritten only for an ID that arrives late, and is dropped whole once the
+//! horizon has passed it. Whatever the clients' clocks say, a lookup reads one page at most.
+
+use crate::codec::{Cursor, Encode};
+use crate::paged::{Ledger, Paged, Pager, Sealer};
+use crate::run::{Outcome, Run};
+use crate::{Damage, PageId, RequestId};
+
+/// A run, and what is known of it without loading it.
+struct Span {
+    /// It holds the IDs from here to the next span's start. The oldest span's is ignored.
+    start: RequestId,
+    /// It holds no ID above this.
+    last: RequestId,
+    run: Paged<Run>,
+}
+
+impl Span {
+    fn empty(start: RequestId) -> Self {
+        Self { start, last: RequestId(0), run: Paged::default() }
+    }
+
+    fn seal(&mut self, sealer: &mut Sealer, may_inline: bool) {
+        sealer.head.extend_from_slice(&self.start.0.to_le_bytes());
+        sealer.head.extend_from_slice(&self.last.0.to_le_bytes());
+        self.run.seal(sealer, may_inline);
+        // Retries are rare, and results are far too many to keep in memory.
+        self.run.shed(sealer.ledger);
+    }
+
+    fn open(head: &mut Cursor, ledger: &mut Ledger) -> Option<Self> {
+        let (start, last) = (RequestId(head.u128()?), RequestId(head.u128()?));
+        Some(Self { start, last, run: Paged::open(head, ledger)? })
+    }
+}
+
+/// Holds every result from the horizon on. It may hold older ones too, and replicas differ in
+/// which, so callers must check the horizon first.
+pub(crate) struct Results {
+    /// Apart from the others, so that a usual write follows no pointer to reach it.
+    newest: Span,
+    older: Vec<Span>,
+}
+
+impl Default for Results {
+    fn default() -> Self {
+        Self { newest: Span::empty(RequestId(0)), older: Vec::new() }
+    }
+}
+
+impl Results {
+    /// The span for `id`, and its index among the older ones if it is not the newest.
+    #[inline]
+    fn locate(&mut self, id: RequestId) -> (&mut Span, Option<usize>) {
+        if id >= self.newest.start || self.older.is_empty() {
+            return (&mut self.newest, None);
+        }
+        let index = self.older[1..].partition_point(|span| span.start <= id);
+        (&mut self.older[index], Some(index))
+    }
+
+    /// The body's fingerprint and the outcome, if `id` is known.
+    #[inline]
+    pub(crate) fn get(
+        &mut self,
+        id: RequestId,
+        pager: &mut Pager,
+    ) -> Result<Option<(u64, Outcome)>, Damage> {
+        let (span, _) = self.locate(id);
+        if id > span.last { Ok(None) } else { span.run.load(pager)?.get(id) }
+    }
+
+    /// The caller has checked that `id` is new.
+    #[inline]
+    pub(crate) fn insert(
+        &mut self,
+        id: RequestId,
+        fingerprint: u64,
+        outcome: &Outcome,
+        pager: &mut Pager,
+    ) -> Result<(), Damage> {
+        if self.newest.run.id().is_some() && id > self.newest.last {
+            // Leave the sealed page as it is.
+            self.push(Span::empty(RequestId(self.newest.last.0 + 1)));
+        }
+        let (span, index) = self.locate(id);
+        span.last = span.last.max(id);
+        let split = span.run.edit(pager, |run| {
+            run.insert(id, fingerprint, outcome);
+            run.is_overfull().then(|| run.split())
+        })?;
+        if let Some((last, start, run)) = split {
+            let last = std::mem::replace(&mut span.last, last);
+            let upper = Span { start, last, run: Paged::new(run, pager.ledger) };
+            match index {
+                Some(index) => self.older.insert(index + 1, upper),
+                None => self.push(upper),
+            }
+        }
+        Ok(())
+    }
+
+    fn push(&mut self, span: Span) {
+        self.older.push(std::mem::replace(&mut self.newest, span));
+    }
+
+    /// Loads no page, and rewrites none.
+    fn forget_before(&mut self, horizon_ms: u64, ledger: &mut Ledger) {
+        let is_past = |span: &Span| span.last.issued_ms() < horizon_ms;
+        let past = self.older.iter().take_while(|span| is_past(span)).count();
+        self.older.drain(..past).for_each(|span| span.run.discard(ledger));
+        if self.older.is_empty() && is_past(&self.newest) {
+            std::mem::take(self).newest.run.discard(ledger);
+        }
+        let oldest = self.older.first_mut().unwrap_or(&mut self.newest);
+        oldest.run.edit_unsealed(ledger, |run| run.forget_before(horizon_ms));
+    }
+
+    pub(crate) fn page_ids(&self) -> impl Iterator<Item = PageId> {
+        self.older.iter().chain([&self.newest]).filter_map(|span| span.run.id())
+    }
+
+    /// What the list takes; the ledger counts the runs.
+    pub(crate) fn memory(&self) -> usize {
+        self.older.capacity() * size_of::<Span>()
+    }
+
+    pub(crate) fn shed(&mut self, ledger: &mut Ledger) {
+        self.older.iter_mut().chain([&mut self.newest]).for_each(|span| span.run.shed(ledger));
+    }
+
+    /// Also forgets results from before the horizon. Doing that here keeps it off the path of
+    /// writes, and nothing piles up, because whoever applies writes must seal to cut its log.
+    pub(crate) fn seal(&mut self, horizon_ms: u64, sealer: &mut Sealer) {
+        self.forget_before(horizon_ms, sealer.ledger);
+        self.newest.seal(sealer, true);
+        sealer.head.number(self.older.len() as u64);
+        self.older.iter_mut().for_each(|span| span.seal(sealer, false));
+    }
+
+    pub(crate) fn open(head: &mut Cursor, ledger: &mut Ledger) -> Option<Self> {
+        let newest = Span::open(head, ledger)?;
+        Some(Self { newest, older: head.list(|head| Span::open(head, ledger))? })
+    }
+}

@@ -1,0 +1,172 @@
+//! One page of request results, in the order of their IDs.
+
+use crate::codec::{Cursor, Encode};
+use crate::paged::{Content, Kind};
+use crate::{ActionResult, Damage, Rejection, RequestId, Version, Written};
+
+/// A run that grows past either of these is split.
+const MAX_RECEIPTS: usize = 1536;
+const MAX_DETAIL_BYTES: usize = 32 << 10;
+/// The bytes of an ID that follow its time.
+const RANDOM_BYTES: usize = 10;
+
+/// A write's result, as a retry must get it again.
+pub(crate) type Outcome = Result<Written, Rejection>;
+
+/// What is remembered of one write.
+#[derive(Clone, Copy)]
+struct Receipt {
+    id: RequestId,
+    /// A hash of the body, to notice an ID that is used again for another write.
+    fingerprint: u64,
+    /// The version that a lone put made. Or [`DETAILED`], with the offset (upper half) and length
+    /// (lower half) of any other outcome in the run's details.
+    outcome: u64,
+}
+
+const DETAILED: u64 = 1 << 63;
+
+#[derive(Default)]
+pub(crate) struct Run {
+    receipts: Vec<Receipt>,
+    details: Vec<u8>,
+}
+
+impl Run {
+    /// Where `id` is or belongs. That is nearly always close to the end, so it looks there first,
+    /// and then twice as far back each time.
+    #[inline]
+    fn position(&self, id: RequestId) -> usize {
+        let (mut end, mut stride) = (self.receipts.len(), 1);
+        while end >= stride && self.receipts[end - stride].id >= id {
+            end -= stride;
+            stride *= 2;
+        }
+        let start = (end + 1).saturating_sub(stride);
+        start + self.receipts[start..end].partition_point(|receipt| receipt.id < id)
+    }
+
+    /// The fingerprint and outcome recorded for `id`.
+    pub(crate) fn get(&self, id: RequestId) -> Result<Option<(u64, Outcome)>, Damage> {
+        let Some(receipt) = self.receipts.get(self.position(id)).filter(|found| found.id == id)
+        else {
+            return Ok(None);
+        };
+        let outcome = match self.detail(receipt) {
+            None => Ok(Written::put(Version(receipt.outcome))),
+            Some(detail) => postcard::from_bytes(detail)
+                .map_err(|_| Damage(format!("the result of {id:?} cannot be decoded")))?,
+        };
+        Ok(Some((receipt.fingerprint, outcome)))
+    }
+
+    /// The caller has checked that `id` is new.
+    #[inline]
+    pub(crate) fn insert(&mut self, id: RequestId, fingerprint: u64, outcome: &Outcome) {
+        let outcome = match outcome {
+            Ok(Written { version, failed_condition: None, results })
+                if matches!(results[..], [ActionResult::Put]) && version.0 < DETAILED =>
+            {
+                version.0
+            }
+            _ => self.add_detail(|details| {
+                postcard::to_io(outcome, details).expect("writing to memory cannot fail");
+            }),
+        };
+        self.receipts.insert(self.position(id), Receipt { id, fingerprint, outcome });
+    }
+
+    fn add_detail(&mut self, write: impl FnOnce(&mut Vec<u8>)) -> u64 {
+        let offset = self.details.len();
+        write(&mut self.details);
+        DETAILED | (offset as u64) << 32 | (self.details.len() - offset) as u64
+    }
+
+    fn detail(&self, receipt: &Receipt) -> Option<&[u8]> {
+        let place = receipt.outcome.checked_sub(DETAILED)?;
+        Some(&self.details[(place >> 32) as usize..][..place as u32 as usize])
+    }
+
+    fn copy(&self, receipts: &[Receipt]) -> Self {
+        let mut copy = Self { receipts: receipts.to_vec(), details: Vec::new() };
+        for (index, receipt) in receipts.iter().enumerate() {
+            if let Some(detail) = self.detail(receipt) {
+                copy.receipts[index].outcome = copy.add_detail(|details| details.extend(detail));
+            }
+        }
+        copy
+    }
+
+    pub(crate) fn is_overfull(&self) -> bool {
+        self.receipts.len() > MAX_RECEIPTS
+            || (self.details.len() > MAX_DETAIL_BYTES && self.receipts.len() > 1)
+    }
+
+    /// Gives up the newest third, where IDs are still arriving. Returns the last ID that it keeps
+    /// and the first that it does not.
+    pub(crate) fn split(&mut self) -> (RequestId, RequestId, Self) {
+        let (lower, upper) = self.receipts.split_at(self.receipts.len() * 2 / 3);
+        let divided = (lower[lower.len() - 1].id, upper[0].id, self.copy(upper));
+        *self = self.copy(lower);
+        divided
+    }
+
+    pub(crate) fn forget_before(&mut self, horizon_ms: u64) {
+        let old = self.receipts.partition_point(|receipt| receipt.id.issued_ms() < horizon_ms);
+        if old > 0 {
+            *self = self.copy(&self.receipts[old..]);
+        }
+    }
+}
+
+/// A receipt is its ID's time, as a step from the one before; the rest of its ID; its fingerprint;
+/// and then either the length of its detail and that detail, or zero and a step in version.
+impl Content for Run {
+    const KIND: Kind = Kind::Run;
+
+    fn encode(&mut self, out: &mut Vec<u8>) {
+        let (mut time_ms, mut version) = (0, 0);
+        for receipt in &self.receipts {
+            out.number(receipt.id.issued_ms() - time_ms);
+            time_ms = receipt.id.issued_ms();
+            out.extend_from_slice(&receipt.id.0.to_le_bytes()[..RANDOM_BYTES]);
+            out.extend_from_slice(&receipt.fingerprint.to_le_bytes());
+            if let Some(detail) = self.detail(receipt) {
+                out.string(detail);
+            } else {
+                // Versions step back as well as forth, so the sign goes in the lowest bit.
+                let step = receipt.outcome as i64 - version;
+                version += step;
+                out.string(&[]);
+                out.number((step << 1 ^ step >> 63) as u64);
+            }
+        }
+    }
+
+    fn decode(bytes: &[u8]) -> Option<Self> {
+        let (mut cursor, mut run) = (Cursor(bytes), Self::default());
+        let (mut time_ms, mut version) = (0_u64, 0_u64);
+        while !cursor.is_empty() {
+            time_ms = time_ms.checked_add(cursor.number()?)?;
+            let mut random = [0; 16];
+            random[..RANDOM_BYTES].copy_from_slice(cursor.take(RANDOM_BYTES)?);
+            let id = RequestId::new(time_ms, u128::from_le_bytes(random));
+            let fingerprint = cursor.u64()?;
+            let outcome = match cursor.string()? {
+                [] => {
+                    let step = cursor.number()?;
+                    version = version.wrapping_add(step >> 1 ^ (step & 1).wrapping_neg());
+                    (version < DETAILED).then_some(version)?
+                }
+                detail => run.add_detail(|details| details.extend(detail)),
+            };
+            run.receipts.push(Receipt { id, fingerprint, outcome });
+        }
+        run.receipts.shrink_to_fit();
+        Some(run)
+    }
+
+    fn memory(&self) -> usize {
+        self.receipts.capacity() * size_of::<Receipt>() + self.details.capacity()
+    }
+}

@@ -1,0 +1,206 @@
+//! One replica's copy of a partition, and the questions that it answers.
+
+mod apply;
+mod head;
+
+use bytes::Bytes;
+
+use crate::body::NEVER;
+use crate::history::History;
+use crate::keys::Keys;
+use crate::limits::MAX_SCAN_ITEMS;
+use crate::paged::{Ledger, Pager};
+use crate::results::Results;
+use crate::{Changes, Clock, Damage, Finding, Found, PageId, Pages, Read, Rejection, Version};
+
+/// A partition, as of some slot of its log.
+///
+/// Feed it committed commands with [`State::apply`], and [`State::seal`] it from time to time to
+/// get what must be saved. Every call must be given the pages of the last seal or open.
+pub struct State {
+    contents: Contents,
+    ledger: Ledger,
+    /// Whether a command met a damaged page, and so may be half applied.
+    torn: bool,
+}
+
+/// What all replicas agree on.
+struct Contents {
+    version: Version,
+    clock: Clock,
+    digest: u64,
+    /// When the whole partition expires.
+    expires_at_ms: u64,
+    deleted: bool,
+    keys: Keys,
+    results: Results,
+    /// Only while somebody is watching.
+    history: Option<Box<History>>,
+    note: Bytes,
+}
+
+impl State {
+    /// A partition with no keys, whose versions go on from `version` and which refuses request IDs
+    /// from before `horizon_ms`.
+    pub fn new(version: Version, horizon_ms: u64) -> Self {
+        let contents = Contents {
+            version,
+            clock: Clock { now_ms: 0, horizon_ms },
+            digest: 0,
+            expires_at_ms: NEVER,
+            deleted: false,
+            keys: Keys::default(),
+            results: Results::default(),
+            history: None,
+            note: Bytes::new(),
+        };
+        Self { contents, ledger: Ledger::default(), torn: false }
+    }
+
+    fn parts<'a>(
+        &'a mut self,
+        pages: &'a mut dyn Pages,
+    ) -> Result<(&'a mut Contents, Pager<'a>), Damage> {
+        if self.torn {
+            return Err(Damage("an earlier command met a damaged page".into()));
+        }
+        Ok((&mut self.contents, Pager { pages, ledger: &mut self.ledger }))
+    }
+
+    /// Answers a read. It looks at no clock: a key is there until a command has expired it.
+    pub fn read(
+        &mut self,
+        read: &Read,
+        pages: &mut dyn Pages,
+    ) -> Result<Result<Found, Rejection>, Damage> {
+        let (contents, mut pager) = self.parts(pages)?;
+        if let Err(rejection) = read.check() {
+            return Ok(Err(rejection));
+        }
+        let finding = match read {
+            Read::Get { key } => Finding::Item(contents.keys.get(key, &mut pager)?),
+            Read::Scan { start, end, limit } => {
+                let limit = match *limit as usize {
+                    limit @ 1..MAX_SCAN_ITEMS => limit,
+                    _ => MAX_SCAN_ITEMS,
+                };
+                contents.keys.scan(start, end.as_deref(), limit, &mut pager)?
+            }
+            Read::Outcome(id) if id.issued_ms() < contents.clock.horizon_ms => {
+                return Ok(Err(Rejection::RequestIdExpired));
+            }
+            Read::Outcome(id) => {
+                Finding::Outcome(contents.results.get(*id, &mut pager)?.map(|(_, outcome)| outcome))
+            }
+        };
+        Ok(Ok(Found { version: contents.version, finding }))
+    }
+
+    /// The changes after version `after` to keys that start with `prefix`. The answer is bounded,
+    /// so ask again until its `through` reaches [`State::version`].
+    ///
+    /// History begins at the version at which [`crate::Command::KeepChanges`] was applied.
+    pub fn changes(
+        &mut self,
+        after: Version,
+        prefix: &[u8],
+        pages: &mut dyn Pages,
+    ) -> Result<Result<Changes, Rejection>, Damage> {
+        let (contents, mut pager) = self.parts(pages)?;
+        let oldest = contents.history.as_ref().map_or(contents.version, |kept| kept.oldest());
+        Ok(match &mut contents.history {
+            _ if after < oldest => Err(Rejection::ChangesGone { oldest }),
+            Some(history) => Ok(history.after(after, prefix, &mut pager)?),
+            None => Ok(Changes { changes: Vec::new(), through: after }),
+        })
+    }
+
+    /// The pages that the head of the last seal or open names.
+    pub fn page_ids(&self) -> Vec<PageId> {
+        let Contents { keys, results, history, .. } = &self.contents;
+        let history = history.iter().flat_map(|history| history.page_ids());
+        let unchanged = keys.page_ids().chain(results.page_ids()).chain(history);
+        unchanged.chain(self.ledger.retired.iter().copied()).collect()
+    }
+
+    /// Forgets whatever it can load again.
+    pub fn shed(&mut self) {
+        self.contents.keys.shed(&mut self.ledger);
+        self.contents.results.shed(&mut self.ledger);
+        if let Some(history) = &mut self.contents.history {
+            history.shed(&mut self.ledger);
+        }
+    }
+
+    /// The version of the last change.
+    pub fn version(&self) -> Version {
+        self.contents.version
+    }
+
+    /// The bytes of all keys and values.
+    pub fn size(&self) -> u64 {
+        self.contents.keys.size()
+    }
+
+    /// About how many bytes of memory it takes, itself included.
+    pub fn memory(&self) -> usize {
+        let Contents { keys, results, history, note, .. } = &self.contents;
+        let history = history.as_ref().map_or(0, |history| history.memory());
+        let retired = self.ledger.retired.capacity() * size_of::<PageId>();
+        let lists = keys.memory() + results.memory() + history + retired;
+        size_of::<Self>() + lists + note.len() + self.ledger.memory
+    }
+
+    /// A hash of every command so far, and of the version and size that each one left. Replicas
+    /// at the same slot have the same, whenever each of them sealed.
+    pub fn digest(&self) -> u64 {
+        self.contents.digest
+    }
+
+    /// What the last [`crate::Command::Annotate`] held.
+    pub fn note(&self) -> &Bytes {
+        &self.contents.note
+    }
+
+    /// When a key or the partition is next due to expire, which takes a command with that time.
+    pub fn next_expiry_ms(&self) -> Option<u64> {
+        Some(self.contents.next_expiry_ms()).filter(|&at| at != NEVER)
+    }
+
+    /// Until when changes are kept, or zero if they are not.
+    pub fn changes_kept_until_ms(&self) -> u64 {
+        self.contents.history.as_ref().map_or(0, |history| history.until_ms)
+    }
+
+    /// The latest time that any command has carried.
+    pub fn now_ms(&self) -> u64 {
+        self.contents.clock.now_ms
+    }
+
+    /// Requests issued before this are never applied.
+    pub fn horizon_ms(&self) -> u64 {
+        self.contents.clock.horizon_ms
+    }
+
+    /// Whether the last change deleted the partition, or expired it.
+    pub fn is_deleted(&self) -> bool {
+        self.contents.deleted
+    }
+}
+
+impl Contents {
+    fn next_expiry_ms(&self) -> u64 {
+        self.expires_at_ms.min(self.keys.next_expiry_ms())
+    }
+}
+
+impl std::fmt::Debug for State {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        formatter
+            .debug_struct("State")
+            .field("version", &self.version())
+            .field("size", &self.size())
+            .field("digest", &self.digest())
+            .finish_non_exhaustive()
+    }
+}

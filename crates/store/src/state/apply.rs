@@ -1,0 +1,219 @@
+//! What each command does to a state.
+
+use bytes::Bytes;
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::{Contents, State};
+use crate::body::{ActionView, NEVER, PutView, TestView, WriteView, deadline_ms};
+use crate::command::CommandView;
+use crate::history::{Edits, History};
+use crate::keys::{Entry, weight};
+use crate::limits::{MAX_EXPIRED_PER_STEP, MAX_ID_LEAD_MS};
+use crate::paged::Pager;
+use crate::run::Outcome;
+use crate::transaction::{self, Effect, Plan};
+use crate::{Clock, Damage, Pages, Rejection, RequestId, Version, Written};
+
+/// An ID from the future is refused, and the refusal is recorded like any result: otherwise a copy
+/// of the request that is still on its way could be applied once the clock has caught up, after the
+/// client was told that it was not. A record stays until the horizon passes it, so beyond this lead,
+/// which no copy outlives, none is made.
+const MAX_RECORDED_LEAD_MS: u64 = 24 * 60 * 60 * 1000;
+
+impl State {
+    /// Applies the next command of the log, and returns its result if it is a write. Bytes that
+    /// are no command give [`Rejection::Malformed`], except that empty ones do nothing.
+    ///
+    /// After [`Damage`] the command may be half applied, so the state must be dropped. It refuses
+    /// every later command and read.
+    pub fn apply(
+        &mut self,
+        command: &Bytes,
+        pages: &mut dyn Pages,
+    ) -> Result<Option<Result<Written, Rejection>>, Damage> {
+        let (contents, mut pager) = self.parts(pages)?;
+        let result = contents.apply(command, &mut pager);
+        self.torn = result.is_err();
+        result
+    }
+}
+
+impl Contents {
+    fn apply(&mut self, command: &[u8], pager: &mut Pager) -> Result<Option<Outcome>, Damage> {
+        if command.is_empty() {
+            return Ok(None);
+        }
+        match CommandView::parse(command) {
+            None => return Ok(Some(Err(Rejection::Malformed))),
+            Some(CommandView::Write { id, body, clock }) => {
+                self.advance(clock, pager)?;
+                // The body is most of the command, and is hashed only once.
+                let fingerprint = xxh3_64(body);
+                let outcome = self.write_once(id, body, fingerprint, pager)?;
+                self.fold(fingerprint ^ xxh3_64(&command[..command.len() - body.len()]));
+                return Ok(Some(outcome));
+            }
+            Some(CommandView::Tick(clock)) => self.advance(clock, pager)?,
+            Some(CommandView::Annotate(note)) => self.note = Bytes::copy_from_slice(note),
+            Some(CommandView::KeepChanges { until_ms }) => self.keep_changes(until_ms),
+        }
+        self.fold(xxh3_64(command));
+        Ok(None)
+    }
+
+    fn fold(&mut self, command_hash: u64) {
+        let words = [self.digest, command_hash, self.version.0, self.keys.size()];
+        self.digest = xxh3_64(words.map(u64::to_le_bytes).as_flattened());
+    }
+
+    fn keep_changes(&mut self, until_ms: u64) {
+        if until_ms > self.clock.now_ms {
+            let history = self.history.get_or_insert_with(|| Box::new(History::new(self.version)));
+            history.until_ms = history.until_ms.max(until_ms);
+        }
+    }
+
+    /// Moves the clock on, and takes one step of expiry if anything is due.
+    fn advance(&mut self, clock: Clock, pager: &mut Pager) -> Result<(), Damage> {
+        let now_ms = self.clock.now_ms.max(clock.now_ms).min(NEVER - 1);
+        self.clock = Clock { now_ms, horizon_ms: self.clock.horizon_ms.max(clock.horizon_ms) };
+        if let Some(history) = self.history.take_if(|history| history.until_ms <= now_ms) {
+            history.discard(pager.ledger);
+        }
+        if self.expires_at_ms <= now_ms {
+            self.delete_partition(true, pager)
+        } else if self.keys.next_expiry_ms() <= now_ms {
+            self.expire_keys(pager)
+        } else {
+            Ok(())
+        }
+    }
+
+    #[cold]
+    fn expire_keys(&mut self, pager: &mut Pager) -> Result<(), Damage> {
+        let due = self.keys.due(self.clock.now_ms, MAX_EXPIRED_PER_STEP, pager)?;
+        for key in &due {
+            self.keys.remove(key, pager)?;
+        }
+        self.finish_change(pager, |edits| due.iter().for_each(|key| edits.delete(key, true)))
+    }
+
+    fn delete_partition(&mut self, expired: bool, pager: &mut Pager) -> Result<(), Damage> {
+        self.keys.clear(pager.ledger);
+        self.finish_change(pager, |edits| edits.delete_partition(expired))?;
+        (self.deleted, self.expires_at_ms) = (true, NEVER);
+        Ok(())
+    }
+
+    fn next_version(&self) -> Version {
+        Version(self.version.0 + 1)
+    }
+
+    /// Raises the version. Every change ends here, so the history has no gaps.
+    #[inline]
+    fn finish_change(
+        &mut self,
+        pager: &mut Pager,
+        describe: impl FnOnce(&mut Edits),
+    ) -> Result<(), Damage> {
+        (self.version, self.deleted) = (self.next_version(), false);
+        let Some(history) = &mut self.history else { return Ok(()) };
+        let mut edits = Edits::default();
+        describe(&mut edits);
+        history.record(self.version, &edits, self.clock.now_ms, pager)
+    }
+
+    fn write_once(
+        &mut self,
+        id: RequestId,
+        body: &[u8],
+        fingerprint: u64,
+        pager: &mut Pager,
+    ) -> Result<Outcome, Damage> {
+        // The horizon comes first, even if the result happens to be still here: another replica
+        // may have dropped it already.
+        if id.issued_ms() < self.clock.horizon_ms {
+            return Ok(Err(Rejection::RequestIdExpired));
+        }
+        if let Some((first, outcome)) = self.results.get(id, pager)? {
+            return Ok(if first == fingerprint {
+                outcome
+            } else {
+                Err(Rejection::RequestIdReused)
+            });
+        }
+        let outcome = match id.issued_ms().saturating_sub(self.clock.now_ms) {
+            0..=MAX_ID_LEAD_MS => self.write(body, pager)?,
+            lead_ms if lead_ms <= MAX_RECORDED_LEAD_MS => Err(Rejection::RequestIdFromFuture),
+            _ => return Ok(Err(Rejection::RequestIdFromFuture)),
+        };
+        self.results.insert(id, fingerprint, &outcome, pager)?;
+        Ok(outcome)
+    }
+
+    fn write(&mut self, body: &[u8], pager: &mut Pager) -> Result<Outcome, Damage> {
+        match WriteView::parse(body) {
+            Err(rejection) => return Ok(Err(rejection)),
+            Ok(WriteView::Put(put)) => return self.put(put, pager),
+            Ok(WriteView::Transaction { conditions, actions }) => {
+                return self.transact(&conditions, &actions, pager);
+            }
+            Ok(WriteView::DeletePartition) => self.delete_partition(false, pager)?,
+            Ok(WriteView::ExpirePartition(ttl_ms)) => {
+                self.expires_at_ms =
+                    ttl_ms.map_or(NEVER, |ttl| deadline_ms(self.clock.now_ms, ttl));
+            }
+        }
+        Ok(Ok(Written { version: self.version, failed_condition: None, results: Vec::new() }))
+    }
+
+    /// A lone put cannot fail while there is room for all of it, so it needs no plan.
+    fn put(&mut self, put: PutView, pager: &mut Pager) -> Result<Outcome, Damage> {
+        if weight(put.key, put.value.len()) > self.keys.room() {
+            return self.transact(&[], &[ActionView::Put(put)], pager);
+        }
+        let (version, expires_at_ms) = (self.next_version(), put.expires_at_ms(self.clock.now_ms));
+        self.keys.put(put.key, Entry { value: put.value, version, expires_at_ms }, pager)?;
+        self.finish_change(pager, |edits| edits.put(put.key, put.value))?;
+        Ok(Ok(Written::put(version)))
+    }
+
+    fn transact(
+        &mut self,
+        conditions: &[(&[u8], TestView)],
+        actions: &[ActionView],
+        pager: &mut Pager,
+    ) -> Result<Outcome, Damage> {
+        let failed_condition = transaction::failed_condition(conditions, &mut self.keys, pager)?;
+        if failed_condition.is_some() {
+            return Ok(Ok(Written {
+                version: self.version,
+                failed_condition,
+                results: Vec::new(),
+            }));
+        }
+        let (version, now_ms) = (self.next_version(), self.clock.now_ms);
+        let plan = match Plan::make(actions, version, now_ms, &mut self.keys, pager)? {
+            Ok(plan) => plan,
+            Err(rejection) => return Ok(Err(rejection)),
+        };
+        if !plan.effects.is_empty() {
+            self.carry_out(&plan.effects, pager)?;
+        }
+        Ok(Ok(Written { version: self.version, failed_condition: None, results: plan.results }))
+    }
+
+    fn carry_out(&mut self, effects: &[Effect], pager: &mut Pager) -> Result<(), Damage> {
+        let version = self.next_version();
+        let mut watched = self.history.is_some().then(Edits::default);
+        for &Effect { key, ref value, expires_at_ms } in effects {
+            if let Some(value) = value {
+                self.keys.put(key, Entry { value, version, expires_at_ms }, pager)?;
+                watched.iter_mut().for_each(|edits| edits.put(key, value));
+            } else if self.keys.remove(key, pager)? {
+                watched.iter_mut().for_each(|edits| edits.delete(key, false));
+            }
+        }
+        self.finish_change(pager, |edits| *edits = watched.unwrap_or_default())
+    }
+}

@@ -1,0 +1,89 @@
+//! The head: a format number, the state's own fields, its lists of pages, and a checksum.
+
+use bytes::Bytes;
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::{Contents, State};
+use crate::codec::{Cursor, Encode};
+use crate::history::History;
+use crate::keys::Keys;
+use crate::paged::{Ledger, Sealer};
+use crate::results::Results;
+use crate::{Clock, Damage, Sealed, Version};
+
+/// Covers the pages that a head names as well.
+const FORMAT: u8 = 1;
+
+impl State {
+    /// Writes out what has changed since the last seal or open. From then on, `Pages` must serve
+    /// the pages that were added.
+    ///
+    /// # Panics
+    /// If [`State::apply`] has returned [`Damage`]: half a command must never be saved.
+    pub fn seal(&mut self) -> Sealed {
+        assert!(!self.torn, "a state that met damage while applying a command cannot be sealed");
+        let head = Vec::with_capacity(256);
+        let mut sealer = Sealer { head, added: Vec::new(), ledger: &mut self.ledger };
+        sealer.head.push(FORMAT);
+        self.contents.seal(&mut sealer);
+        let checksum = xxh3_64(&sealer.head);
+        sealer.head.extend_from_slice(&checksum.to_le_bytes());
+        sealer.finish()
+    }
+
+    /// The state that was sealed with this head. It reads no page.
+    pub fn open(head: &[u8]) -> Result<Self, Damage> {
+        let checked = head
+            .split_last_chunk()
+            .filter(|(fields, checksum)| xxh3_64(fields) == u64::from_le_bytes(**checksum));
+        let Some(([format, fields @ ..], _)) = checked else {
+            return Err(Damage("the head fails its checksum".into()));
+        };
+        if *format != FORMAT {
+            return Err(Damage(format!(
+                "the head has format {format}, and only {FORMAT} is known"
+            )));
+        }
+        let (mut cursor, mut ledger) = (Cursor(fields), Ledger::default());
+        let contents = Contents::open(&mut cursor, &mut ledger)
+            .filter(|_| cursor.is_empty())
+            .ok_or_else(|| Damage("the head cannot be decoded".into()))?;
+        Ok(Self { contents, ledger, torn: false })
+    }
+}
+
+impl Contents {
+    fn seal(&mut self, sealer: &mut Sealer) {
+        let head = &mut sealer.head;
+        head.number(self.version.0);
+        head.number(self.clock.now_ms);
+        head.number(self.clock.horizon_ms);
+        head.extend_from_slice(&self.digest.to_le_bytes());
+        head.number(self.expires_at_ms.wrapping_add(1)); // "Never" takes one byte.
+        head.push(self.deleted.into());
+        head.string(&self.note);
+        self.keys.seal(sealer);
+        self.results.seal(self.clock.horizon_ms, sealer);
+        sealer.head.push(self.history.is_some().into());
+        if let Some(history) = &mut self.history {
+            history.seal(sealer);
+        }
+    }
+
+    fn open(head: &mut Cursor, ledger: &mut Ledger) -> Option<Self> {
+        Some(Self {
+            version: Version(head.number()?),
+            clock: Clock { now_ms: head.number()?, horizon_ms: head.number()? },
+            digest: head.u64()?,
+            expires_at_ms: head.number()?.wrapping_sub(1),
+            deleted: head.byte()? != 0,
+            note: Bytes::copy_from_slice(head.string()?),
+            keys: Keys::open(head, ledger)?,
+            results: Results::open(head, ledger)?,
+            history: match head.byte()? {
+                0 => None,
+                _ => Some(Box::new(History::open(head, ledger)?)),
+            },
+        })
+    }
+}

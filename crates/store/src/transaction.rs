@@ -1,0 +1,191 @@
+//! Works out what a transaction would do, without changing anything. Only a transaction that is
+//! certain to succeed is then carried out, so there is never anything to undo.
+
+use std::borrow::Cow;
+
+use bytes::Bytes;
+
+use crate::body::{ActionView, TestView};
+use crate::keys::{Keys, weight};
+use crate::leaf::Value;
+use crate::limits::{MAX_PARTITION_BYTES, MAX_TRANSACTION_READ_BYTES};
+use crate::paged::Pager;
+use crate::{ActionResult, Damage, Item, Rejection, Version};
+
+/// The longest text that counts as an integer: that of `i64::MIN`.
+const MAX_INTEGER_BYTES: usize = 20;
+
+/// One put, add or delete that is yet to be carried out.
+pub(crate) struct Effect<'a> {
+    pub(crate) key: &'a [u8],
+    /// `None` deletes.
+    pub(crate) value: Option<Cow<'a, [u8]>>,
+    pub(crate) expires_at_ms: Option<u64>,
+}
+
+/// What a transaction's actions come to.
+#[derive(Default)]
+pub(crate) struct Plan<'a> {
+    pub(crate) effects: Vec<Effect<'a>>,
+    pub(crate) results: Vec<ActionResult>,
+    /// The change in the partition's weight.
+    growth: i64,
+    read_bytes: usize,
+}
+
+/// The index of the first condition that does not hold.
+pub(crate) fn failed_condition(
+    conditions: &[(&[u8], TestView)],
+    keys: &mut Keys,
+    pager: &mut Pager,
+) -> Result<Option<u32>, Damage> {
+    for (index, (key, test)) in (0..).zip(conditions) {
+        let record = keys.record(key, pager)?;
+        let holds = match *test {
+            TestView::Exists => record.is_some(),
+            TestView::Absent => record.is_none(),
+            TestView::Version(compare, given) => {
+                compare.holds(&record.map_or(Version(0), |record| record.version), &given)
+            }
+            TestView::Integer(compare, given) => record
+                .map_or(Some(0), |record| integer(record.value))
+                .is_some_and(|stored| compare.holds(&stored, &given)),
+            TestView::Value(compare, given) => match record.map(|record| record.value) {
+                Some(Value::Small(stored)) => compare.holds(stored, given),
+                Some(Value::Large { .. }) => {
+                    keys.get(key, pager)?.is_some_and(|item| compare.holds(&item.value[..], given))
+                }
+                None => false,
+            },
+        };
+        if !holds {
+            return Ok(Some(index));
+        }
+    }
+    Ok(None)
+}
+
+impl<'a> Plan<'a> {
+    /// Plans `actions` as the change that would make `version`.
+    pub(crate) fn make(
+        actions: &[ActionView<'a>],
+        version: Version,
+        now_ms: u64,
+        keys: &mut Keys,
+        pager: &mut Pager,
+    ) -> Result<Result<Self, Rejection>, Damage> {
+        let mut plan = Self::default();
+        plan.results.reserve_exact(actions.len());
+        for (index, action) in (0..).zip(actions) {
+            let result = match *action {
+                ActionView::Put(put) => {
+                    let (value, expires_at_ms) =
+                        (Some(put.value.into()), put.expires_at_ms(now_ms));
+                    plan.stage(Effect { key: put.key, value, expires_at_ms }, keys, pager)?;
+                    Ok(ActionResult::Put)
+                }
+                ActionView::Delete { key } => {
+                    let effect = Effect { key, value: None, expires_at_ms: None };
+                    Ok(ActionResult::Deleted { existed: plan.stage(effect, keys, pager)? })
+                }
+                ActionView::Add { key, delta } => plan.add(index, key, delta, keys, pager)?,
+                ActionView::Get { key } => plan.get(key, version, keys, pager)?,
+            };
+            match result {
+                Ok(result) => plan.results.push(result),
+                Err(rejection) => return Ok(Err(rejection)),
+            }
+        }
+        if plan.growth > keys.room() as i64 {
+            return Ok(Err(Rejection::PartitionFull { limit: MAX_PARTITION_BYTES }));
+        }
+        Ok(Ok(plan))
+    }
+
+    fn staged(&self, key: &[u8]) -> Option<&Effect<'a>> {
+        self.effects.iter().rfind(|effect| effect.key == key)
+    }
+
+    /// A key's value and expiry after the actions so far.
+    fn current<'b>(
+        &'b self,
+        key: &[u8],
+        keys: &'b mut Keys,
+        pager: &mut Pager,
+    ) -> Result<Option<(Value<'b>, Option<u64>)>, Damage> {
+        Ok(match self.staged(key) {
+            Some(effect) => {
+                effect.value.as_deref().map(|value| (Value::Small(value), effect.expires_at_ms))
+            }
+            None => keys.record(key, pager)?.map(|record| (record.value, record.expires_at_ms)),
+        })
+    }
+
+    /// Returns whether the key was there.
+    fn stage(
+        &mut self,
+        effect: Effect<'a>,
+        keys: &mut Keys,
+        pager: &mut Pager,
+    ) -> Result<bool, Damage> {
+        let old = self.current(effect.key, keys, pager)?.map(|(value, _)| value.size());
+        let new = effect.value.as_ref().map(|value| value.len());
+        let weigh = |size: Option<usize>| size.map_or(0, |size| weight(effect.key, size) as i64);
+        self.growth += weigh(new) - weigh(old);
+        self.effects.push(effect);
+        Ok(old.is_some())
+    }
+
+    fn add(
+        &mut self,
+        action: u32,
+        key: &'a [u8],
+        delta: i64,
+        keys: &mut Keys,
+        pager: &mut Pager,
+    ) -> Result<Result<ActionResult, Rejection>, Damage> {
+        let (old, expires_at_ms) = self
+            .current(key, keys, pager)?
+            .map_or((Some(0), None), |(value, expires_at_ms)| (integer(value), expires_at_ms));
+        let Some(old) = old else { return Ok(Err(Rejection::NotAnInteger { action })) };
+        let Some(sum) = old.checked_add(delta) else {
+            return Ok(Err(Rejection::Overflow { action }));
+        };
+        let value = Some(sum.to_string().into_bytes().into());
+        self.stage(Effect { key, value, expires_at_ms }, keys, pager)?;
+        Ok(Ok(ActionResult::Added { sum }))
+    }
+
+    fn get(
+        &mut self,
+        key: &[u8],
+        version: Version,
+        keys: &mut Keys,
+        pager: &mut Pager,
+    ) -> Result<Result<ActionResult, Rejection>, Damage> {
+        let item = match self.staged(key) {
+            Some(effect) => effect.value.as_deref().map(|value| Item {
+                key: Bytes::copy_from_slice(key),
+                value: Bytes::copy_from_slice(value),
+                version,
+                expires_at_ms: effect.expires_at_ms,
+            }),
+            None => keys.get(key, pager)?,
+        };
+        self.read_bytes += item.as_ref().map_or(0, |item| item.key.len() + item.value.len());
+        if self.read_bytes > MAX_TRANSACTION_READ_BYTES {
+            let (size, limit) = (self.read_bytes as u64, MAX_TRANSACTION_READ_BYTES as u64);
+            return Ok(Err(Rejection::TransactionTooLarge { size, limit }));
+        }
+        Ok(Ok(ActionResult::Got(item)))
+    }
+}
+
+fn integer(value: Value) -> Option<i64> {
+    match value {
+        Value::Small(text) if text.len() <= MAX_INTEGER_BYTES => {
+            str::from_utf8(text).ok()?.parse().ok()
+        }
+        Value::Small(_) | Value::Large { .. } => None,
+    }
+}
