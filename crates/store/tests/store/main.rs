@@ -1,0 +1,9 @@
+//! The store, tested through its public interface alone.
+
+mod damage;
+mod limits;
+mod model;
+mod pages;
+mod random;
+mod replica;
+mod rules;

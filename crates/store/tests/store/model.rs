@@ -1,0 +1,206 @@
+//! The plainest store that could be right: no pages, and nothing ever forgotten.
+
+use std::cmp::Ordering;
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use edgeward_store::limits::*;
+use edgeward_store::*;
+
+use crate::replica::Outcome;
+
+#[derive(Default)]
+pub(crate) struct Model {
+    pub(crate) version: Version,
+    pub(crate) clock: Clock,
+    pub(crate) keys: BTreeMap<Bytes, Item>,
+    pub(crate) deleted: bool,
+    pub(crate) note: Bytes,
+    /// From which version, and until when.
+    pub(crate) watched: Option<(Version, u64)>,
+    pub(crate) changes: Vec<Change>,
+    expires_at_ms: Option<u64>,
+    results: BTreeMap<RequestId, (Body, Outcome)>,
+}
+
+impl Model {
+    pub(crate) fn apply(&mut self, command: &Command) -> Option<Outcome> {
+        match command {
+            Command::Write { id, body, clock } => {
+                self.tick(*clock);
+                return Some(self.write_once(*id, body));
+            }
+            Command::Tick(clock) => self.tick(*clock),
+            Command::Annotate(note) => self.note = note.clone(),
+            Command::KeepChanges { until_ms } if *until_ms > self.clock.now_ms => {
+                let (from, before_ms) = self.watched.unwrap_or((self.version, 0));
+                self.watched = Some((from, before_ms.max(*until_ms)));
+            }
+            Command::KeepChanges { .. } => {}
+        }
+        None
+    }
+
+    pub(crate) fn next_expiry_ms(&self) -> Option<u64> {
+        self.keys.values().filter_map(|item| item.expires_at_ms).chain(self.expires_at_ms).min()
+    }
+
+    pub(crate) fn read(&self, read: &Read) -> Result<Found, Rejection> {
+        let finding = match read {
+            Read::Get { key } => Finding::Item(self.keys.get(key).cloned()),
+            Read::Scan { start, end, limit } => {
+                let mut rest = (self.keys.values())
+                    .filter(|item| item.key >= start && end.iter().all(|end| item.key < end))
+                    .peekable();
+                let (mut items, mut size) = (Vec::new(), 0);
+                while let Some(item) = rest.next_if(|item| {
+                    size += item.key.len() + item.value.len();
+                    size <= MAX_SCAN_BYTES && (*limit == 0 || items.len() < *limit as usize)
+                }) {
+                    items.push(item.clone());
+                }
+                Finding::Items { items, next: rest.next().map(|item| item.key.clone()) }
+            }
+            Read::Outcome(id) if id.issued_ms() < self.clock.horizon_ms => {
+                return Err(Rejection::RequestIdExpired);
+            }
+            Read::Outcome(id) => Finding::Outcome(self.results.get(id).map(|kept| kept.1.clone())),
+        };
+        Ok(Found { version: self.version, finding })
+    }
+
+    fn tick(&mut self, clock: Clock) {
+        self.clock.now_ms = self.clock.now_ms.max(clock.now_ms);
+        self.clock.horizon_ms = self.clock.horizon_ms.max(clock.horizon_ms);
+        let now_ms = self.clock.now_ms;
+        self.watched = self.watched.filter(|&(_, until_ms)| until_ms > now_ms);
+        let is_due = |at_ms: Option<u64>| at_ms.is_some_and(|at_ms| at_ms <= now_ms);
+        if is_due(self.expires_at_ms) {
+            return self.delete_partition(true);
+        }
+        let due = self.keys.extract_if(.., |_, item| is_due(item.expires_at_ms));
+        let edits: Vec<_> = (due.take(MAX_EXPIRED_PER_STEP))
+            .map(|(key, _)| Edit::Deleted { key, expired: true })
+            .collect();
+        if !edits.is_empty() {
+            self.change(edits);
+        }
+    }
+
+    fn change(&mut self, edits: Vec<Edit>) {
+        (self.version.0, self.deleted) = (self.version.0 + 1, false);
+        self.changes.push(Change { version: self.version, edits });
+    }
+
+    fn delete_partition(&mut self, expired: bool) {
+        self.keys.clear();
+        self.change(vec![Edit::PartitionDeleted { expired }]);
+        (self.deleted, self.expires_at_ms) = (true, None);
+    }
+
+    fn write_once(&mut self, id: RequestId, body: &Body) -> Outcome {
+        if id.issued_ms() < self.clock.horizon_ms {
+            return Err(Rejection::RequestIdExpired);
+        }
+        if let Some((first, outcome)) = self.results.get(&id) {
+            return if first == body { outcome.clone() } else { Err(Rejection::RequestIdReused) };
+        }
+        let outcome = if id.issued_ms() > self.clock.now_ms + MAX_ID_LEAD_MS {
+            Err(Rejection::RequestIdFromFuture)
+        } else {
+            self.write(body.decode().expect("the body is valid"))
+        };
+        self.results.insert(id, (body.clone(), outcome.clone()));
+        outcome
+    }
+
+    fn write(&mut self, write: Write) -> Outcome {
+        let (mut failed_condition, mut results) = (None, Vec::new());
+        match write {
+            Write::DeletePartition => self.delete_partition(false),
+            Write::ExpirePartition(ttl) => {
+                self.expires_at_ms = ttl.map(|ttl| self.clock.now_ms + ttl);
+            }
+            Write::Transaction(Transaction { conditions, actions }) => {
+                let failed = conditions.iter().position(|condition| !self.holds(condition));
+                failed_condition = failed.map(|index| index as u32);
+                if failed.is_none() {
+                    results = self.act(&actions)?;
+                }
+            }
+        }
+        Ok(Written { version: self.version, failed_condition, results })
+    }
+
+    fn holds(&self, Condition { key, test }: &Condition) -> bool {
+        let item = self.keys.get(key);
+        let (compare, ordering) = match test {
+            Test::Exists => return item.is_some(),
+            Test::Absent => return item.is_none(),
+            Test::Version(compare, given) => {
+                (compare, Some(item.map_or(Version(0), |item| item.version).cmp(given)))
+            }
+            Test::Value(compare, given) => (compare, item.map(|item| item.value.cmp(given))),
+            Test::Integer(compare, given) => (compare, integer(item).map(|n| n.cmp(given))),
+        };
+        ordering.is_some_and(match compare {
+            Compare::Equal => Ordering::is_eq,
+            Compare::NotEqual => Ordering::is_ne,
+            Compare::Less => Ordering::is_lt,
+            Compare::LessOrEqual => Ordering::is_le,
+            Compare::Greater => Ordering::is_gt,
+            Compare::GreaterOrEqual => Ordering::is_ge,
+        })
+    }
+
+    /// Acts on a copy of the keys that it touches, which replaces them if all goes well.
+    fn act(&mut self, actions: &[Action]) -> Result<Vec<ActionResult>, Rejection> {
+        let version = Version(self.version.0 + 1);
+        let (mut copy, mut edits, mut results) = (BTreeMap::new(), Vec::new(), Vec::new());
+        for (index, action) in (0..).zip(actions) {
+            let (Action::Put { key, .. }
+            | Action::Delete { key }
+            | Action::Add { key, .. }
+            | Action::Get { key }) = action;
+            let slot = copy.entry(key).or_insert_with(|| self.keys.get(key).cloned());
+            let mut set = |value: Bytes, expires_at_ms| {
+                edits.push(Edit::Put { key: key.clone(), value: value.clone() });
+                Some(Item { key: key.clone(), value, version, expires_at_ms })
+            };
+            results.push(match action {
+                Action::Put { value, ttl_ms, .. } => {
+                    *slot = set(value.clone(), ttl_ms.map(|ttl| self.clock.now_ms + ttl));
+                    ActionResult::Put
+                }
+                Action::Add { delta, .. } => {
+                    let sum = integer(slot.as_ref())
+                        .ok_or(Rejection::NotAnInteger { action: index })?
+                        .checked_add(*delta)
+                        .ok_or(Rejection::Overflow { action: index })?;
+                    *slot = set(sum.to_string().into(), slot.take().and_then(|i| i.expires_at_ms));
+                    ActionResult::Added { sum }
+                }
+                Action::Delete { .. } => {
+                    let existed = slot.take().is_some();
+                    edits.extend(
+                        existed.then(|| Edit::Deleted { key: key.clone(), expired: false }),
+                    );
+                    ActionResult::Deleted { existed }
+                }
+                Action::Get { .. } => ActionResult::Got(slot.clone()),
+            });
+        }
+        for (key, item) in copy {
+            self.keys.remove(key);
+            self.keys.extend(item.map(|item| (key.clone(), item)));
+        }
+        if actions.iter().any(|action| !matches!(action, Action::Get { .. })) {
+            self.change(edits);
+        }
+        Ok(results)
+    }
+}
+
+fn integer(item: Option<&Item>) -> Option<i64> {
+    item.map_or(Some(0), |item| str::from_utf8(&item.value).ok()?.parse().ok())
+}
