@@ -31,7 +31,7 @@ impl Reason {
         match self {
             Self::Unspecified => Code::Unknown,
             Self::Overloaded | Self::TooManyWatches => Code::ResourceExhausted,
-            Self::NotServing | Self::Unavailable => Code::Unavailable,
+            Self::NotServing | Self::Unavailable | Self::Unreachable => Code::Unavailable,
             Self::TimedOut => Code::DeadlineExceeded,
             Self::BadToken | Self::TokenExpired | Self::TokenRevoked => Code::Unauthenticated,
             Self::Forbidden => Code::PermissionDenied,
@@ -73,7 +73,7 @@ impl From<Status> for Error {
         let trailer = status.metadata().get_bin(ERROR_TRAILER);
         let decoded = trailer.and_then(|trailer| Self::decode(trailer.to_bytes().ok()?).ok());
         decoded.unwrap_or_else(|| {
-            let mut error = Self::new(Reason::Unavailable, status.message());
+            let mut error = Self::new(Reason::Unreachable, status.message());
             error.set_fate(Fate::Unknown);
             error
         })

@@ -1,0 +1,126 @@
+//! A connection to a whole cluster.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use edgeward_api::{
+    Error, GetStatusRequest, Keyspace, ListKeyspacesRequest, NodeStatus, Reason, Topology, call,
+    cluster_client, reply,
+};
+use tonic::body::Body;
+use tower::util::BoxCloneService;
+
+use crate::dispatch::Pending;
+use crate::driver::Driver;
+use crate::{Builder, Partition, Stats};
+
+/// A longer timeout is cut to this, so that adding it to the time cannot overflow.
+const MAX_TIMEOUT: Duration = Duration::from_secs(24 * 60 * 60);
+
+/// The cluster service of one node, with the token attached.
+pub type ClusterClient = cluster_client::ClusterClient<
+    BoxCloneService<http::Request<Body>, http::Response<Body>, tonic::transport::Error>,
+>;
+
+/// A connection to a cluster, from one site. Cheap to clone, and meant to be shared: it batches
+/// everything that is sent to a node at about the same time.
+#[derive(Clone)]
+pub struct Client {
+    driver: Arc<Driver>,
+    timeout: Duration,
+}
+
+impl Client {
+    /// Begins with the `host:port` of a few nodes, any one of which is enough.
+    pub fn builder(seeds: impl IntoIterator<Item = impl Into<String>>) -> Builder {
+        Builder::new(seeds.into_iter().map(Into::into).collect())
+    }
+
+    pub(crate) fn new(driver: Driver, timeout: Duration) -> Self {
+        Self { driver: Arc::new(driver), timeout }
+    }
+
+    /// Names a partition, which need not exist.
+    pub fn partition(&self, keyspace: impl Into<String>, name: impl Into<Bytes>) -> Partition {
+        Partition::new(self.clone(), keyspace.into(), name.into())
+    }
+
+    /// Starts any request, with the same IDs and retries as [`Partition`]'s methods but without a
+    /// future. `done` is called exactly once, on one of the client's tasks or before this returns,
+    /// and must not block. Its `Ok` is never [`reply::Response::Error`].
+    pub fn start(
+        &self,
+        request: call::Request,
+        timeout: Duration,
+        done: impl FnOnce(Result<reply::Response, Error>) + Send + 'static,
+    ) {
+        let now = Instant::now();
+        let call = Pending::new(request, now + timeout.min(MAX_TIMEOUT), Box::new(done));
+        self.driver.shared.start(now, call);
+    }
+
+    /// Where this client is.
+    pub fn site(&self) -> &str {
+        &self.driver.shared.site
+    }
+
+    /// How long operations may take unless they say otherwise.
+    pub fn timeout(&self) -> Duration {
+        self.timeout
+    }
+
+    /// The zones, sites and nodes. The client follows changes by itself.
+    pub fn topology(&self) -> Arc<Topology> {
+        self.driver.shared.topology.borrow().clone()
+    }
+
+    /// Counts of retries, hedges and the like.
+    pub fn stats(&self) -> Stats {
+        self.driver.shared.with(|dispatcher| dispatcher.stats())
+    }
+
+    /// Replaces the token, such as before it expires. Calls under way are sent again with it.
+    pub fn set_token(&self, token: &str) -> Result<(), Error> {
+        self.driver.shared.dialer.set_token(token)?;
+        self.driver.shared.with(|dispatcher| dispatcher.reconnect(Instant::now()));
+        Ok(())
+    }
+
+    /// Connects to the cluster service of one node, or of the nearest that is serving.
+    pub async fn cluster(&self, node: Option<u32>) -> Result<ClusterClient, Error> {
+        let shared = &self.driver.shared;
+        let node = node.or_else(|| shared.with(|dispatcher| dispatcher.nearest()));
+        let node = node.unwrap_or_else(|| shared.topology.borrow().node);
+        let unknown = || Error::new(Reason::Malformed, format!("there is no node n{node}"));
+        shared.dialer.cluster(Some(node), &shared.address(node).ok_or_else(unknown)?).await
+    }
+
+    /// Asks one node how it is doing.
+    pub async fn status(&self, node: u32) -> Result<NodeStatus, Error> {
+        let ask =
+            async { Ok(self.cluster(Some(node)).await?.get_status(GetStatusRequest {}).await?) };
+        self.in_time(ask).await
+    }
+
+    /// The keyspaces that the token may read.
+    pub async fn keyspaces(&self) -> Result<Vec<Keyspace>, Error> {
+        let request = ListKeyspacesRequest {};
+        let ask = async { Ok(self.cluster(None).await?.list_keyspaces(request).await?) };
+        Ok(self.in_time(ask).await?.keyspaces)
+    }
+
+    /// Adds a keyspace. Repeating it with the same settings is harmless.
+    pub async fn create_keyspace(&self, keyspace: Keyspace) -> Result<Keyspace, Error> {
+        self.in_time(async { Ok(self.cluster(None).await?.create_keyspace(keyspace).await?) }).await
+    }
+
+    /// Puts this client's timeout on a call to [`Self::cluster`].
+    pub async fn in_time<T>(
+        &self,
+        call: impl Future<Output = Result<tonic::Response<T>, Error>>,
+    ) -> Result<T, Error> {
+        let late = |_| Error::new(Reason::TimedOut, "no answer came in time");
+        Ok(tokio::time::timeout(self.timeout, call).await.map_err(late)??.into_inner())
+    }
+}

@@ -1,0 +1,201 @@
+//! Reaches one node: the connector, TLS, and the token.
+
+use std::io;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use edgeward_api::{Error, GetTopologyRequest, Reason, Topology};
+use futures_util::FutureExt;
+use http::HeaderValue;
+use hyper_util::rt::TokioIo;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, ServerName};
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::TcpStream;
+use tokio_rustls::TlsConnector;
+use tonic::transport::Endpoint;
+use tower::ServiceExt;
+use tower::util::BoxCloneService;
+
+use crate::{BoxFuture, ClusterClient};
+
+/// Enough for a handshake and a question across the world, with a packet lost.
+const DIAL_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// A byte stream to a node.
+pub trait Io: AsyncRead + AsyncWrite + Send + Unpin + 'static {}
+
+impl<T: AsyncRead + AsyncWrite + Send + Unpin + 'static> Io for T {}
+
+/// Opens byte streams to nodes.
+pub trait Connector: Send + Sync + 'static {
+    /// Connects to `address`, a `host:port`. `node` is its number, or `None` for a seed.
+    fn connect(
+        &self,
+        node: Option<u32>,
+        address: &str,
+    ) -> BoxFuture<'static, io::Result<Box<dyn Io>>>;
+}
+
+/// The usual [`Connector`].
+#[derive(Clone, Copy, Debug)]
+pub struct Tcp;
+
+impl Connector for Tcp {
+    fn connect(
+        &self,
+        _: Option<u32>,
+        address: &str,
+    ) -> BoxFuture<'static, io::Result<Box<dyn Io>>> {
+        let connecting = TcpStream::connect(address.to_owned());
+        Box::pin(async move {
+            let stream = connecting.await?;
+            stream.set_nodelay(true)?;
+            Ok(Box::new(stream) as Box<dyn Io>)
+        })
+    }
+}
+
+pub(crate) enum Security {
+    Tls { ca_pem: Vec<u8> },
+    Plaintext,
+}
+
+#[derive(Clone)]
+pub(crate) struct Dialer {
+    connector: Arc<dyn Connector>,
+    tls: Option<TlsConnector>,
+    authorization: Arc<Mutex<HeaderValue>>,
+}
+
+impl Dialer {
+    pub(crate) fn new(
+        connector: Arc<dyn Connector>,
+        security: &Security,
+        token: &str,
+    ) -> Result<Self, Error> {
+        let tls = match security {
+            Security::Tls { ca_pem } => Some(tls_connector(ca_pem)?),
+            Security::Plaintext => None,
+        };
+        Ok(Self { connector, tls, authorization: Arc::new(Mutex::new(bearer(token)?)) })
+    }
+
+    pub(crate) fn set_token(&self, token: &str) -> Result<(), Error> {
+        *self.authorization.lock().expect("no holder panics") = bearer(token)?;
+        Ok(())
+    }
+
+    pub(crate) fn authorization(&self) -> HeaderValue {
+        self.authorization.lock().expect("no holder panics").clone()
+    }
+
+    pub(crate) fn uri(&self, address: &str, path: &str) -> String {
+        format!("{}://{address}{path}", if self.tls.is_some() { "https" } else { "http" })
+    }
+
+    pub(crate) async fn dial(&self, node: Option<u32>, address: &str) -> io::Result<Box<dyn Io>> {
+        let stream = self.connector.connect(node, address).await?;
+        let Some(tls) = &self.tls else { return Ok(stream) };
+        let host = address.rsplit_once(':').map_or(address, |(host, _)| host);
+        let host = host.trim_matches(['[', ']']).to_owned();
+        let name = ServerName::try_from(host).map_err(io::Error::other)?;
+        Ok(Box::new(tls.connect(name, stream).await?))
+    }
+
+    /// A connection of its own for the rare calls of the cluster service.
+    pub(crate) async fn cluster(
+        &self,
+        node: Option<u32>,
+        address: &str,
+    ) -> Result<ClusterClient, Error> {
+        let (dialer, target) = (self.clone(), address.to_owned());
+        let connector = tower::service_fn(move |_| {
+            let (dialer, target) = (dialer.clone(), target.clone());
+            async move { dialer.dial(node, &target).await.map(TokioIo::new) }
+        });
+        let endpoint = Endpoint::from_shared(format!("http://{address}"));
+        let endpoint = endpoint.map_err(|error| unreachable(address, &error))?;
+        let connecting = endpoint.connect_with_connector(connector);
+        let channel = match tokio::time::timeout(DIAL_TIMEOUT, connecting).await {
+            Ok(connected) => connected.map_err(|error| unreachable(address, &error))?,
+            Err(error) => return Err(unreachable(address, &error)),
+        };
+        let authorization = self.authorization();
+        let signed = channel.map_request(move |mut request: http::Request<_>| {
+            request.headers_mut().insert(http::header::AUTHORIZATION, authorization.clone());
+            request
+        });
+        let client = ClusterClient::new(BoxCloneService::new(signed));
+        Ok(client.max_decoding_message_size(edgeward_api::MAX_RESPONSE_BYTES))
+    }
+
+    /// Asks the nodes in order, without waiting long for a silent one, and takes the first answer.
+    pub(crate) async fn topology(
+        &self,
+        nodes: &[(Option<u32>, String)],
+    ) -> Result<Topology, Error> {
+        const STAGGER: Duration = Duration::from_millis(200);
+        let mut failure = Error::new(Reason::Unreachable, "give the address of at least one node");
+        let (mut asking, mut nodes) = (tokio::task::JoinSet::new(), nodes.iter().cloned());
+        loop {
+            if let Some((node, address)) = nodes.next() {
+                asking.spawn(self.clone().ask_topology(node, address).boxed());
+            }
+            let Ok(finished) = tokio::time::timeout(STAGGER, asking.join_next()).await else {
+                continue;
+            };
+            match finished.map(|joined| joined.expect("asking does not panic")) {
+                Some(Err(error)) if error.reason() == Reason::Unreachable => failure = error,
+                Some(answer) => return answer,
+                None => return Err(failure),
+            }
+        }
+    }
+
+    async fn ask_topology(self, node: Option<u32>, address: String) -> Result<Topology, Error> {
+        let mut cluster = self.cluster(node, &address).await?;
+        let asking = cluster.get_topology(GetTopologyRequest {});
+        match tokio::time::timeout(DIAL_TIMEOUT, asking).await {
+            Ok(Ok(response)) => Ok(response.into_inner()),
+            Ok(Err(status)) => match Error::from(status) {
+                error if error.reason() == Reason::Unreachable => {
+                    Err(unreachable(&address, &error))
+                }
+                error => Err(error),
+            },
+            Err(error) => Err(unreachable(&address, &error)),
+        }
+    }
+}
+
+/// Names the innermost cause, since the outer ones only say which library was passing by.
+pub(crate) fn unreachable(address: &str, mut cause: &dyn std::error::Error) -> Error {
+    while let Some(source) = cause.source() {
+        cause = source;
+    }
+    Error::new(Reason::Unreachable, format!("cannot reach {address}: {cause}"))
+}
+
+fn bearer(token: &str) -> Result<HeaderValue, Error> {
+    let value = HeaderValue::try_from(format!("Bearer {}", token.trim()));
+    let mut value = value.map_err(|_| Error::new(Reason::BadToken, "the token is not text"))?;
+    value.set_sensitive(true);
+    Ok(value)
+}
+
+fn tls_connector(ca_pem: &[u8]) -> Result<TlsConnector, Error> {
+    let mut roots = rustls::RootCertStore::empty();
+    roots.add_parsable_certificates(CertificateDer::pem_slice_iter(ca_pem).map_while(Result::ok));
+    if roots.is_empty() {
+        return Err(Error::new(Reason::Malformed, "the CA file holds no PEM certificate"));
+    }
+    let provider = Arc::new(rustls::crypto::ring::default_provider());
+    let mut config = rustls::ClientConfig::builder_with_provider(provider)
+        .with_safe_default_protocol_versions()
+        .expect("the provider supports them")
+        .with_root_certificates(roots)
+        .with_no_client_auth();
+    config.alpn_protocols = vec![b"h2".to_vec()];
+    Ok(Arc::new(config).into())
+}

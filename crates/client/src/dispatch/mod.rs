@@ -1,0 +1,448 @@
+//! Decides where and when each call is sent, sent again, or given up. It does no I/O and reads no
+//! clock: inputs are `start`, `handle_*` and `tick`, and outputs are `poll_*` and `take_*`.
+
+mod leaders;
+mod links;
+mod outbox;
+mod pending;
+mod pulse;
+#[cfg(test)]
+mod tests;
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::task::{Context, Poll};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use edgeward_api::{Error, Fate, MAX_REQUEST_BYTES, Reason, Reply, ReplyBatch, Topology, reply};
+use prost::Message;
+use rand::Rng;
+use slab::Slab;
+
+use self::leaders::Leaders;
+use self::links::{Link, Links, State};
+pub(crate) use self::links::{LinkId, Order};
+pub(crate) use self::pending::{Done, Pending};
+use self::pending::{Kind, MAX_PENDING, Tag};
+use self::pulse::{Stake, Suspicion};
+
+/// Ticks are frequent while calls are under way, so that no call needs a timer of its own.
+const BUSY_TICK: Duration = Duration::from_millis(2);
+const IDLE_TICK: Duration = Duration::from_millis(50);
+/// A tick later than this means that the client itself was held up.
+const TICK_LATENESS: Duration = Duration::from_millis(2);
+/// The least time between two searches for calls past their deadline.
+const SWEEP_GAP: Duration = Duration::from_millis(10);
+
+const BACKOFF_MIN: Duration = Duration::from_millis(4);
+const BACKOFF_MAX: Duration = Duration::from_millis(250);
+const OVERLOAD_BACKOFF_MIN: Duration = Duration::from_millis(20);
+/// A retry with less time left than this would mostly turn a clean failure into an unknown one.
+const SHORTEST_RETRY: Duration = Duration::from_millis(40);
+
+/// What a client has done since it connected.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Stats {
+    /// Operations started.
+    pub calls: u64,
+    /// Attempts sent because an earlier one failed, or its node was lost.
+    pub retries: u64,
+    /// Attempts sent around a stream that had stalled.
+    pub hedges: u64,
+    /// Overload refusals received.
+    pub overloads: u64,
+    /// Pings sent.
+    pub pings: u64,
+    /// Times that a node went silent.
+    pub silences: u64,
+}
+
+/// Allows extra attempts in proportion to successes, so that they cannot feed on themselves.
+struct Budget(f32);
+
+impl Budget {
+    const FULL: f32 = 200.0;
+    const PER_SUCCESS: f32 = 0.1;
+    const PER_SECOND: f32 = 20.0;
+
+    fn earn(&mut self, amount: f32) {
+        self.0 = (self.0 + amount).min(Self::FULL);
+    }
+
+    fn spend(&mut self) -> bool {
+        let allowed = self.0 >= 1.0;
+        self.0 -= f32::from(allowed);
+        allowed
+    }
+}
+
+pub(crate) struct Dispatcher {
+    calls: Slab<Pending>,
+    max_pending: usize,
+    links: Links,
+    leaders: Leaders,
+    /// When each call that is backing off goes again, with its index and serial.
+    backoffs: BinaryHeap<Reverse<(Instant, usize, u32)>>,
+    hedges: Budget,
+    overload_retries: Budget,
+    /// Why the last connection failed, for calls that never hear from a node.
+    trouble: Error,
+    /// The newest edition of the topology that a node has spoken of, and that node.
+    newest_edition: (u64, u32),
+    busy_until: Instant,
+    next_sweep: Option<Instant>,
+    last_tick: Instant,
+    next_tick: Instant,
+    finished: Vec<(Done, Result<reply::Response, Error>)>,
+    stats: Stats,
+}
+
+impl Dispatcher {
+    pub(crate) fn new(
+        now: Instant,
+        topology: &Topology,
+        site: &str,
+        max_pending: usize,
+    ) -> Result<Self, Error> {
+        let mut links = Links::new(now);
+        links.set_topology(now, topology, site)?;
+        Ok(Self {
+            calls: Slab::new(),
+            max_pending: max_pending.min(MAX_PENDING),
+            links,
+            leaders: Leaders::new(),
+            backoffs: BinaryHeap::new(),
+            hedges: Budget(Budget::FULL),
+            overload_retries: Budget(Budget::FULL),
+            trouble: Error::new(Reason::Unreachable, "no node is serving"),
+            newest_edition: (topology.edition, topology.node),
+            busy_until: now + IDLE_TICK,
+            next_sweep: None,
+            last_tick: now,
+            next_tick: now,
+            finished: Vec::new(),
+            stats: Stats::default(),
+        })
+    }
+
+    /// Returns whether [`Self::tick`] is now due sooner than it last said.
+    pub(crate) fn start(&mut self, now: Instant, mut call: Pending) -> bool {
+        self.stats.calls += 1;
+        if self.calls.len() >= self.max_pending {
+            let error = Error::new(Reason::Overloaded, "this client has too many calls under way");
+            self.finished.push(call.fail(&error));
+            return false;
+        }
+        call.serial = self.stats.calls as u32;
+        self.next_sweep = Some(self.next_sweep.map_or(call.deadline, |at| at.min(call.deadline)));
+        if call.kind != Kind::Watch {
+            self.busy_until = now + IDLE_TICK;
+        }
+        let index = self.calls.insert(call);
+        self.route(now, index);
+        let sooner = self.busy_until > now && self.next_tick > now + BUSY_TICK;
+        if sooner {
+            self.next_tick = now;
+        }
+        sooner
+    }
+
+    /// Anything came from the node, even part of a batch.
+    pub(crate) fn handle_heard(&mut self, now: Instant, id: LinkId, batch: Option<ReplyBatch>) {
+        let Some(link) = self.links.current(id) else { return };
+        let was_usable = link.is_usable();
+        let pong = batch.as_ref().is_some_and(|batch| batch.pong);
+        if let Some(batch) = batch {
+            link.avoid = batch.avoid;
+            self.links.handle_opened(now, id.node);
+            if batch.edition > self.newest_edition.0 {
+                self.newest_edition = (batch.edition, id.node);
+            }
+            batch.replies.into_iter().for_each(|reply| self.handle_reply(now, id.node, reply));
+        }
+        let link = self.links.get(id.node).expect("replies remove no link");
+        let stake = link.stake();
+        if let State::Open(pulse) = &mut link.state {
+            pulse.handle_heard(now, pong, stake);
+        }
+        if link.is_usable() && !was_usable {
+            for index in self.indexes(|call| call.parked) {
+                self.route(now, index);
+            }
+        }
+    }
+
+    pub(crate) fn handle_closed(&mut self, now: Instant, id: LinkId, error: Error) {
+        if self.links.current(id).is_none() {
+            return;
+        }
+        self.links.close(now, id.node);
+        self.evacuate(now, id.node);
+        if error.fate() == Fate::Refused && self.links.nearest_usable().is_none() {
+            // Such as an expired token, which no amount of waiting mends.
+            self.fail_where(|call| call.parked, &error);
+        }
+        self.trouble = error;
+    }
+
+    pub(crate) fn set_topology(
+        &mut self,
+        now: Instant,
+        topology: &Topology,
+        site: &str,
+    ) -> Result<(), Error> {
+        let ended = self.links.set_topology(now, topology, site)?;
+        ended.into_iter().for_each(|node| self.evacuate(now, node));
+        Ok(())
+    }
+
+    /// Replaces every stream, since each is bound to the token that opened it.
+    pub(crate) fn reconnect(&mut self, now: Instant) {
+        let nodes: Vec<_> = self.links.in_reach().collect();
+        nodes.iter().for_each(|node| self.links.close(now, *node));
+        nodes.iter().for_each(|node| self.evacuate(now, *node));
+    }
+
+    pub(crate) fn fail_all(&mut self, error: &Error) {
+        self.fail_where(|_| true, error);
+    }
+
+    /// Does whatever is due, and returns when to call it next.
+    pub(crate) fn tick(&mut self, now: Instant) -> Instant {
+        let absence = now.saturating_duration_since(self.next_tick + TICK_LATENESS);
+        let earned = (now - self.last_tick).as_secs_f32() * Budget::PER_SECOND;
+        self.hedges.earn(earned);
+        self.overload_retries.earn(earned);
+        if self.next_sweep.is_some_and(|at| now >= at) {
+            self.sweep(now);
+        }
+        for node in self.links.in_reach().collect::<Vec<_>>() {
+            self.check_pulse(now, node, absence);
+        }
+        self.links.maintain(now);
+        while let Some(&Reverse((_, index, serial))) =
+            self.backoffs.peek().filter(|Reverse((due, ..))| *due <= now)
+        {
+            self.backoffs.pop();
+            if self.calls.get(index).is_some_and(|call| call.serial == serial) {
+                self.stats.retries += 1;
+                self.route(now, index);
+            }
+        }
+        let adrift = !self.calls.is_empty() && self.links.nearest_usable().is_none();
+        let busy = now < self.busy_until || adrift || !self.backoffs.is_empty();
+        (self.last_tick, self.next_tick) = (now, now + if busy { BUSY_TICK } else { IDLE_TICK });
+        self.next_tick
+    }
+
+    /// What to write to a stream. It stays pending for an abandoned one, which is being closed.
+    pub(crate) fn poll_write(&mut self, id: LinkId, context: &Context<'_>) -> Poll<Bytes> {
+        self.links.current(id).map_or(Poll::Pending, |link| link.outbox.poll_take(context))
+    }
+
+    pub(crate) fn take_orders(&mut self) -> Vec<Order> {
+        std::mem::take(&mut self.links.orders)
+    }
+
+    pub(crate) fn take_finished(&mut self) -> Vec<(Done, Result<reply::Response, Error>)> {
+        std::mem::take(&mut self.finished)
+    }
+
+    pub(crate) fn newest_edition(&self) -> (u64, u32) {
+        self.newest_edition
+    }
+
+    /// The nearest node that is serving.
+    pub(crate) fn nearest(&self) -> Option<u32> {
+        self.links.choose(rand::random(), None, |_, _| true)
+    }
+
+    pub(crate) fn is_settled(&self) -> bool {
+        self.links.is_settled()
+    }
+
+    pub(crate) fn stats(&self) -> Stats {
+        self.stats
+    }
+
+    /// Sends a call that has no live attempt.
+    fn route(&mut self, now: Instant, index: usize) {
+        let call = &mut self.calls[index];
+        let (hash, shun, leader) = (call.hash, call.shun, self.leaders.get(call.hash));
+        let chosen = self.links.choose(hash, leader, |node, _| Some(node) != shun);
+        let chosen =
+            chosen.or_else(|| shun.and_then(|_| self.links.choose(hash, leader, |_, _| true)));
+        call.parked = chosen.is_none();
+        let Some(mut node) = chosen else { return };
+        if self.links.get(node).is_some_and(|link| link.suspicion() == Suspicion::Stalled) {
+            node = self.detour(index).unwrap_or(node);
+        }
+        self.send(now, index, node);
+    }
+
+    /// A way around a stalled stream, if the budget allows.
+    fn detour(&mut self, index: usize) -> Option<u32> {
+        let call = self.calls.get(index).filter(|call| call.may_hedge())?;
+        let is_clear = |node, link: &Link| link.suspicion() == Suspicion::None && !call.is_at(node);
+        let node = self.links.choose(call.hash, self.leaders.get(call.hash), is_clear)?;
+        self.hedges.spend().then(|| self.stats.hedges += 1)?;
+        Some(node)
+    }
+
+    fn send(&mut self, now: Instant, index: usize, node: u32) {
+        let call = &mut self.calls[index];
+        let link = self.links.get(node).expect("it has just been chosen");
+        let State::Open(pulse) = &mut link.state else {
+            unreachable!("only open links are chosen")
+        };
+        call.prepare(now, index, pulse.round_trip());
+        let size = call.call.encoded_len();
+        // The node would end the whole stream over a batch that is too large.
+        let refusal = if size > MAX_REQUEST_BYTES - 64 {
+            let message = format!("{size} bytes is over a request's limit of {MAX_REQUEST_BYTES}");
+            Error::new(Reason::RequestTooLarge, message)
+        } else if link.outbox.is_full() {
+            Error::new(Reason::Overloaded, "this client is sending faster than its node reads")
+        } else {
+            link.outbox.push_call(&call.call, size);
+            call.handle_sent(node);
+            let is_watch = call.kind == Kind::Watch;
+            pulse.handle_sent(now, size, if is_watch { Stake::Watches } else { Stake::Calls });
+            *if is_watch { &mut link.watches } else { &mut link.calls } += 1;
+            return;
+        };
+        if !call.is_live() {
+            let failed = self.remove(index).fail(&refusal);
+            self.finished.push(failed);
+        }
+    }
+
+    fn handle_reply(&mut self, now: Instant, node: u32, reply: Reply) {
+        let Tag { index, serial, attempt } = reply.tag.into();
+        let Some(call) = self.calls.get_mut(index).filter(|call| call.serial == serial) else {
+            return;
+        };
+        let response = reply.response.unwrap_or_else(|| {
+            reply::Response::Error(Error::new(Reason::Unspecified, "the node's reply is empty"))
+        });
+        if let Some(leader) = response.leader() {
+            self.leaders.set(call.hash, leader);
+        }
+        let awaited = call.handle_answered(node, attempt);
+        if awaited {
+            release(&mut self.links, node, call.kind);
+        }
+        match response {
+            reply::Response::Error(error) if awaited => self.handle_error(now, index, node, error),
+            reply::Response::Error(_) => {}
+            // Even from an abandoned attempt: they all have one request ID, and so one result.
+            response => {
+                self.hedges.earn(Budget::PER_SUCCESS);
+                self.overload_retries.earn(Budget::PER_SUCCESS);
+                let succeeded = self.remove(index).succeed(response);
+                self.finished.push(succeeded);
+            }
+        }
+    }
+
+    fn handle_error(&mut self, now: Instant, index: usize, node: u32, error: Error) {
+        let call = &mut self.calls[index];
+        let overloaded = error.reason() == Reason::Overloaded;
+        let is_final = error.fate() == Fate::Refused || error.reason() == Reason::RequestIdExpired;
+        self.stats.overloads += u64::from(overloaded);
+        call.handle_error(error);
+        if call.is_live() {
+            return;
+        }
+        // Another node would only forward to the same overloaded leader.
+        call.shun = (!overloaded).then_some(node);
+        let least = if overloaded { OVERLOAD_BACKOFF_MIN } else { BACKOFF_MIN };
+        let most = (least * (1 << call.failures.min(8))).min(BACKOFF_MAX);
+        let due = now + rand::rng().random_range(most / 2..=most);
+        let in_time = due + SHORTEST_RETRY < call.deadline;
+        if !is_final && in_time && (!overloaded || self.overload_retries.spend()) {
+            self.backoffs.push(Reverse((due, index, call.serial)));
+        } else {
+            let failed = self.remove(index).fail(&self.trouble);
+            self.finished.push(failed);
+        }
+    }
+
+    fn check_pulse(&mut self, now: Instant, node: u32, absence: Duration) {
+        let Some(link) = self.links.get(node) else { return };
+        if link.calls > 0 {
+            self.busy_until = now + IDLE_TICK;
+        }
+        let State::Open(pulse) = &mut link.state else { return };
+        if pulse.poll_ping(now) {
+            self.stats.pings += 1;
+            return link.outbox.push_ping();
+        }
+        match pulse.poll_suspicion(now, absence) {
+            None | Some(Suspicion::None) => {}
+            Some(Suspicion::Stalled) => {
+                for index in self.indexes(|call| call.is_at(node)) {
+                    if let Some(other) = self.detour(index) {
+                        self.send(now, index, other);
+                    }
+                }
+            }
+            Some(suspicion @ (Suspicion::Silent | Suspicion::Dead)) => {
+                self.trouble = Error::new(Reason::Unreachable, format!("n{node} went silent"));
+                match suspicion {
+                    Suspicion::Dead => self.links.close(now, node),
+                    _ => self.stats.silences += 1,
+                }
+                self.evacuate(now, node);
+            }
+        }
+    }
+
+    /// Sends a node's calls elsewhere, with the same request IDs.
+    fn evacuate(&mut self, now: Instant, node: u32) {
+        for index in self.indexes(|call| call.is_at(node)) {
+            let call = &mut self.calls[index];
+            if call.abandon(node) && !call.is_live() {
+                self.stats.retries += 1;
+                self.route(now, index);
+            }
+        }
+        if let Some(link) = self.links.get(node) {
+            (link.calls, link.watches) = (0, 0);
+        }
+    }
+
+    fn sweep(&mut self, now: Instant) {
+        let late = Error::new(Reason::TimedOut, "no answer came in time");
+        self.fail_where(|call| call.deadline <= now && call.is_live(), &late);
+        self.fail_where(|call| call.deadline <= now, &self.trouble.clone());
+        let next = self.calls.iter().map(|(_, call)| call.deadline).min();
+        self.next_sweep = next.map(|next| next.max(now + SWEEP_GAP));
+    }
+
+    fn fail_where(&mut self, test: impl Fn(&Pending) -> bool, otherwise: &Error) {
+        for index in self.indexes(test) {
+            let failed = self.remove(index).fail(otherwise);
+            self.finished.push(failed);
+        }
+    }
+
+    fn indexes(&self, test: impl Fn(&Pending) -> bool) -> Vec<usize> {
+        self.calls.iter().filter(|(_, call)| test(call)).map(|(index, _)| index).collect()
+    }
+
+    fn remove(&mut self, index: usize) -> Pending {
+        let call = self.calls.remove(index);
+        for (node, _) in call.live.iter().flatten() {
+            release(&mut self.links, *node, call.kind);
+        }
+        call
+    }
+}
+
+fn release(links: &mut Links, node: u32, kind: Kind) {
+    if let Some(link) = links.get(node) {
+        *if kind == Kind::Watch { &mut link.watches } else { &mut link.calls } -= 1;
+    }
+}

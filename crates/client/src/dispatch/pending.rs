@@ -1,0 +1,172 @@
+//! One call, from its start to its one result, and what its attempts allow it to claim.
+
+use std::time::{Duration, Instant};
+
+use edgeward_api::{Call, Error, Fate, Reason, RequestId, call, reply};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+/// Takes a call's result.
+pub(crate) type Done = Box<dyn FnOnce(Result<reply::Response, Error>) + Send>;
+
+/// A node that answers pings may still be cut off from its peers, so it gets only this long at
+/// first. The limit doubles with each failure.
+const FIRST_ATTEMPT: Duration = Duration::from_secs(1);
+/// Lets the node's own verdict, which says more than a timeout here would, arrive in time.
+const VERDICT_SLACK: Duration = Duration::from_millis(30);
+
+const INDEX_BITS: u32 = 24;
+pub(super) const MAX_PENDING: usize = 1 << INDEX_BITS;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Kind {
+    Read,
+    Write,
+    Watch,
+    /// Never hedged: a second copy of a move could overtake somebody else's later one.
+    Placement,
+}
+
+/// What goes in `Call.tag`.
+#[derive(Clone, Copy)]
+pub(super) struct Tag {
+    pub(super) index: usize,
+    /// Tells a call from earlier ones at the same index.
+    pub(super) serial: u32,
+    pub(super) attempt: u8,
+}
+
+impl From<u64> for Tag {
+    fn from(tag: u64) -> Self {
+        let index = tag as usize % MAX_PENDING;
+        Self { index, serial: (tag >> 32) as u32, attempt: (tag >> INDEX_BITS) as u8 }
+    }
+}
+
+pub(crate) struct Pending {
+    pub(super) call: Call,
+    pub(super) kind: Kind,
+    /// Of the partition's name.
+    pub(super) hash: u64,
+    pub(super) deadline: Instant,
+    pub(super) serial: u32,
+    /// The node and number of each attempt that awaits its answer. The second is a hedge.
+    pub(super) live: [Option<(u32, u8)>; 2],
+    /// It waits for any node to become usable.
+    pub(super) parked: bool,
+    pub(super) failures: u32,
+    /// The node to pass over next time, if there is another.
+    pub(super) shun: Option<u32>,
+    attempts: u8,
+    /// Some attempt may have been applied. Nothing but a success ends that doubt.
+    doubt: bool,
+    error: Option<Box<Error>>,
+    done: Done,
+}
+
+impl Pending {
+    pub(crate) fn new(mut request: call::Request, deadline: Instant, done: Done) -> Self {
+        use call::Request::{CreatePartition, Move, Pin, Watch};
+        let (keyspace, partition) = request.address();
+        let hash = xxh3_64_with_seed(partition, xxh3_64(keyspace.as_bytes()));
+        let kind = match &mut request {
+            Watch(_) => Kind::Watch,
+            CreatePartition(_) | Move(_) | Pin(_) => Kind::Placement,
+            other => other.request_id_mut().map_or(Kind::Read, |id| {
+                if id.is_empty() {
+                    *id = RequestId::generate().to_bytes();
+                }
+                Kind::Write
+            }),
+        };
+        Self {
+            call: Call { tag: 0, timeout_ms: 0, request: Some(request) },
+            kind,
+            hash,
+            deadline,
+            serial: 0,
+            live: [None; 2],
+            parked: false,
+            failures: 0,
+            shun: None,
+            attempts: 0,
+            doubt: false,
+            error: None,
+            done,
+        }
+    }
+
+    pub(super) fn may_hedge(&self) -> bool {
+        matches!(self.kind, Kind::Read | Kind::Write) && self.live.contains(&None)
+    }
+
+    pub(super) fn is_at(&self, node: u32) -> bool {
+        self.live.iter().flatten().any(|(at, _)| *at == node)
+    }
+
+    pub(super) fn is_live(&self) -> bool {
+        self.live != [None; 2]
+    }
+
+    /// Readies `call` for one more attempt.
+    pub(super) fn prepare(&mut self, now: Instant, index: usize, round_trip: Duration) {
+        let left = self.deadline.saturating_duration_since(now);
+        let mut timeout = left.saturating_sub(round_trip + VERDICT_SLACK).max(left * 3 / 4);
+        if matches!(self.kind, Kind::Read | Kind::Write) {
+            timeout = timeout.min(FIRST_ATTEMPT * (1 << self.failures.min(3)));
+        }
+        self.attempts = self.attempts.wrapping_add(1);
+        self.call.timeout_ms = timeout.as_millis().clamp(1, u32::MAX.into()) as u32;
+        self.call.tag =
+            u64::from(self.serial) << 32 | u64::from(self.attempts) << INDEX_BITS | index as u64;
+    }
+
+    pub(super) fn handle_sent(&mut self, node: u32) {
+        let free = self.live.iter_mut().find(|attempt| attempt.is_none());
+        *free.expect("a call has at most one hedge") = Some((node, self.attempts));
+    }
+
+    /// Whether the attempt was still awaited.
+    pub(super) fn handle_answered(&mut self, node: u32, attempt: u8) -> bool {
+        let live = self.live.iter_mut().find(|live| **live == Some((node, attempt)));
+        live.and_then(Option::take).is_some()
+    }
+
+    pub(super) fn handle_error(&mut self, error: Error) {
+        self.doubt |= error.fate() == Fate::Unknown;
+        self.failures += 1;
+        self.error = Some(Box::new(error));
+    }
+
+    /// Stops waiting for the attempt at `node`, which may yet be applied. Whether there was one.
+    pub(super) fn abandon(&mut self, node: u32) -> bool {
+        let live = self.live.iter_mut().find_map(|live| live.take_if(|(at, _)| *at == node));
+        self.doubt |= live.is_some();
+        live.is_some()
+    }
+
+    pub(super) fn succeed(
+        self,
+        response: reply::Response,
+    ) -> (Done, Result<reply::Response, Error>) {
+        (self.done, Ok(response))
+    }
+
+    /// Fails with the last error that a node gave, or else with `otherwise`.
+    pub(super) fn fail(mut self, otherwise: &Error) -> (Done, Result<reply::Response, Error>) {
+        let doubt = self.doubt || self.is_live();
+        let mut error = self.error.map_or_else(|| otherwise.clone(), |error| *error);
+        if doubt && matches!(self.kind, Kind::Write | Kind::Placement) {
+            if error.fate() != Fate::Unknown {
+                error.message += "; an attempt went unanswered, so the outcome is unknown";
+                error.set_fate(Fate::Unknown);
+            }
+            let id = self.call.request.as_mut().and_then(call::Request::request_id_mut);
+            if let Some(Ok(id)) = id.map(|id| RequestId::parse(id)) {
+                error.request_id = id.to_string();
+            }
+        } else if error.fate() == Fate::Unknown && error.reason() != Reason::RequestIdExpired {
+            error.set_fate(Fate::Retry);
+        }
+        (self.done, Err(error))
+    }
+}

@@ -1,0 +1,272 @@
+//! The dispatcher on a virtual clock, with scripted nodes.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
+use std::task::Waker;
+
+use bytes::BytesMut;
+use edgeward_api::{Call, CallBatch, PutRequest, WriteResponse, call, topology};
+
+use super::*;
+use crate::link::take_message;
+
+type Outcome = Arc<Mutex<Option<Result<reply::Response, Error>>>>;
+
+/// Zones 0, 1 and 2 hold nodes 0-3, 4-7 and 8-11, two to a site. The client is at the site of
+/// nodes 0 and 1, and zone 2 is nearer to it than zone 1.
+fn topology() -> Topology {
+    let node = |id| topology::Node { id, client_address: format!("n{id}"), draining: false };
+    let site = |id: u32| topology::Site {
+        name: format!("s{id}"),
+        nodes: vec![node(2 * id), node(2 * id + 1)],
+    };
+    let zone = |id: u32| topology::Zone {
+        sites: vec![site(2 * id), site(2 * id + 1)],
+        round_trips_ms: vec![2, 90, 40],
+        ..Default::default()
+    };
+    Topology { zones: (0..3).map(zone).collect(), ..Default::default() }
+}
+
+struct World {
+    now: Instant,
+    dispatcher: Dispatcher,
+    streams: BTreeMap<u32, LinkId>,
+    /// These take connections and calls, and say nothing.
+    silent: Vec<u32>,
+    /// What has been sent, and not yet taken by the test.
+    sent: Vec<(u32, Call)>,
+}
+
+impl World {
+    fn new() -> Self {
+        let now = Instant::now();
+        let dispatcher = Dispatcher::new(now, &topology(), "s0", 5000).unwrap();
+        let mut world = Self { now, dispatcher, streams: [].into(), silent: vec![], sent: vec![] };
+        world.run(10);
+        world
+    }
+
+    fn run(&mut self, milliseconds: u32) {
+        for _ in 0..milliseconds {
+            self.now += Duration::from_millis(1);
+            if self.now >= self.dispatcher.next_tick {
+                self.dispatcher.tick(self.now);
+            }
+            for order in self.dispatcher.take_orders() {
+                match order {
+                    Order::Close(node) => drop(self.streams.remove(&node)),
+                    Order::Open(id, _) => {
+                        self.streams.insert(id.node, id);
+                        self.say(id.node, ReplyBatch::default());
+                    }
+                }
+            }
+            self.streams.clone().into_values().for_each(|id| self.read(id));
+            self.dispatcher.take_finished().into_iter().for_each(|(done, result)| done(result));
+        }
+    }
+
+    fn read(&mut self, id: LinkId) {
+        let written = self.dispatcher.poll_write(id, &Context::from_waker(Waker::noop()));
+        let Poll::Ready(mut bytes) = written.map(BytesMut::from) else { return };
+        while let Some(batch) = take_message::<CallBatch>(&mut bytes).unwrap() {
+            self.sent.extend(batch.calls.into_iter().map(|call| (id.node, call)));
+            if batch.ping {
+                self.say(id.node, ReplyBatch { pong: true, ..Default::default() });
+            }
+        }
+    }
+
+    fn say(&mut self, node: u32, batch: ReplyBatch) {
+        if !self.silent.contains(&node) {
+            self.dispatcher.handle_heard(self.now, self.streams[&node], Some(batch));
+        }
+    }
+
+    fn put(&mut self) -> Outcome {
+        let put = call::Request::Put(PutRequest { partition: "p".into(), ..Default::default() });
+        let outcome = Outcome::default();
+        let slot = outcome.clone();
+        let done = Box::new(move |result| *slot.lock().unwrap() = Some(result));
+        self.dispatcher.start(self.now, Pending::new(put, self.now + Duration::from_secs(3), done));
+        outcome
+    }
+
+    /// The one attempt sent in that time.
+    fn attempt_within(&mut self, milliseconds: u32) -> (u32, Call) {
+        self.run(milliseconds);
+        assert_eq!(self.sent.len(), 1, "{:?}", self.sent);
+        self.sent.remove(0)
+    }
+
+    fn answer(&mut self, (node, call): &(u32, Call), result: Result<u32, Reason>) {
+        let response = Some(match result {
+            Ok(leader) => {
+                reply::Response::Write(WriteResponse { leader: Some(leader), ..Default::default() })
+            }
+            Err(reason) => reply::Response::Error(Error::new(reason, "scripted")),
+        });
+        let replies = vec![Reply { tag: call.tag, response }];
+        self.say(*node, ReplyBatch { replies, ..Default::default() });
+    }
+
+    /// Where the next write goes. Its answer names `leader`.
+    fn write(&mut self, leader: u32) -> u32 {
+        self.put();
+        let attempt = self.attempt_within(1);
+        self.answer(&attempt, Ok(leader));
+        attempt.0
+    }
+
+    fn failure(&mut self, outcome: &Outcome) -> (Reason, Fate) {
+        self.run(1);
+        let error = outcome.lock().unwrap().take().expect("it has not finished").unwrap_err();
+        assert_eq!(error.request_id.is_empty(), error.fate() != Fate::Unknown);
+        (error.reason(), error.fate())
+    }
+}
+
+#[test]
+fn calls_go_to_a_leader_in_the_zone_and_otherwise_to_the_site() {
+    let mut world = World::new();
+    assert_eq!(world.streams.keys().collect::<Vec<_>>(), [&0, &1, &2, &3]);
+    let forwarder = world.write(3);
+    assert!(forwarder < 2);
+    assert_eq!(world.write(8), 3);
+    assert_eq!(world.write(8), forwarder);
+}
+
+#[test]
+fn a_slow_call_on_a_live_node_is_left_alone() {
+    let mut world = World::new();
+    world.put();
+    world.attempt_within(900);
+    assert_eq!(world.dispatcher.stats().silences, 0);
+}
+
+#[test]
+fn a_stalled_stream_is_hedged_with_the_same_id() {
+    let mut world = World::new();
+    world.write(3);
+    world.silent = vec![3];
+    let outcome = world.put();
+    let (first, hedge) = (world.attempt_within(1), world.attempt_within(20));
+    assert_eq!((first.0, &first.1.request), (3, &hedge.1.request));
+    world.answer(&hedge, Ok(3));
+    world.run(1);
+    assert!(outcome.lock().unwrap().take().unwrap().is_ok());
+}
+
+#[test]
+fn a_silent_node_is_left_within_150_ms_and_used_again_when_it_returns() {
+    let mut world = World::new();
+    world.write(3);
+    (0..1000).for_each(|_| drop(world.put()));
+    world.run(100);
+    world.silent = vec![3];
+    world.sent.clear();
+    world.run(155);
+    assert_eq!(world.sent.len(), 1000, "each is sent once more, whether hedged or not");
+    std::mem::take(&mut world.sent).iter().for_each(|attempt| world.answer(attempt, Ok(3)));
+    assert_ne!(world.write(3), 3);
+    world.silent.clear();
+    world.run(3000);
+    assert_eq!(world.write(3), 3);
+}
+
+#[test]
+fn the_clients_own_pause_is_not_held_against_the_node() {
+    let mut world = World::new();
+    world.put();
+    world.silent = vec![world.attempt_within(1).0];
+    world.run(10);
+    world.now += Duration::from_millis(500);
+    world.run(1);
+    assert_eq!(world.dispatcher.stats().silences, 0);
+}
+
+#[test]
+fn a_dark_zone_is_left_for_the_nearest_until_it_returns() {
+    let mut world = World::new();
+    world.silent = vec![0, 1, 2, 3];
+    world.put();
+    world.run(700);
+    let last = world.sent.pop().unwrap();
+    assert!((8..12).contains(&last.0));
+    world.answer(&last, Ok(8));
+    (world.silent, world.sent) = (vec![], vec![]);
+    world.run(3000);
+    assert_eq!(world.streams.keys().collect::<Vec<_>>(), [&0, &1, &2, &3]);
+}
+
+#[test]
+fn doubt_outlives_later_refusals() {
+    for (first, fate) in [(Reason::NotServing, Fate::Refused), (Reason::TimedOut, Fate::Unknown)] {
+        let mut world = World::new();
+        let outcome = world.put();
+        let attempt = world.attempt_within(1);
+        world.answer(&attempt, Err(first));
+        let retry = world.attempt_within(15);
+        assert!(retry.0 != attempt.0 && retry.1.request == attempt.1.request);
+        world.answer(&retry, Err(Reason::Forbidden));
+        assert_eq!(world.failure(&outcome), (Reason::Forbidden, fate));
+    }
+}
+
+#[test]
+fn a_broken_stream_leaves_its_writes_in_doubt() {
+    let mut world = World::new();
+    let outcome = world.put();
+    let node = world.attempt_within(1).0;
+    let (id, reset) = (world.streams[&node], Error::new(Reason::Unreachable, "reset"));
+    world.dispatcher.handle_closed(world.now, id, reset);
+    let retry = world.attempt_within(1);
+    world.answer(&retry, Err(Reason::PartitionFull));
+    assert_eq!(world.failure(&outcome), (Reason::PartitionFull, Fate::Unknown));
+}
+
+#[test]
+fn a_deadline_is_unknown_only_if_something_was_sent() {
+    let mut world = World::new();
+    let sent = world.put();
+    world.run(3020);
+    assert_eq!(world.failure(&sent), (Reason::TimedOut, Fate::Unknown));
+
+    world.silent = (0..12).collect();
+    world.run(3000);
+    let unsent = world.put();
+    world.run(3020);
+    assert_eq!(world.failure(&unsent), (Reason::Unreachable, Fate::Retry));
+}
+
+#[test]
+fn overload_is_not_multiplied() {
+    let mut world = World::new();
+    let outcomes: Vec<_> = (0..4000).map(|_| world.put()).collect();
+    for _ in 0..3100 {
+        world.run(1);
+        for attempt in std::mem::take(&mut world.sent) {
+            world.answer(&attempt, Err(Reason::Overloaded));
+        }
+    }
+    assert!(world.dispatcher.stats().retries < 300);
+    for outcome in outcomes {
+        assert_eq!(world.failure(&outcome), (Reason::Overloaded, Fate::Retry));
+    }
+}
+
+#[test]
+fn calls_follow_a_new_topology() {
+    let mut world = World::new();
+    world.write(3);
+    world.put();
+    world.attempt_within(1);
+    let mut changed = topology();
+    changed.zones[0].sites[1].nodes[1].id = 12;
+    world.dispatcher.set_topology(world.now, &changed, "s0").unwrap();
+    let retry = world.attempt_within(10);
+    world.answer(&retry, Ok(12));
+    assert_eq!(world.write(12), 12);
+    assert!(!world.streams.contains_key(&3));
+}

@@ -1,0 +1,156 @@
+//! Runs the dispatcher on real time and real connections, and keeps its topology fresh.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::{Duration, Instant};
+
+use edgeward_api::{Error, Reason, Topology, topology};
+use tokio::sync::{Notify, watch};
+use tokio::task::{AbortHandle, JoinSet};
+
+use crate::dial::Dialer;
+use crate::dispatch::{Dispatcher, Order, Pending};
+use crate::link;
+
+/// How long `connect` waits for the zone's streams, so that first calls go the shortest way.
+const WARM_UP: Duration = Duration::from_millis(250);
+const TOPOLOGY_CHECK: Duration = Duration::from_millis(500);
+/// With no node in reach, the seeds are asked once in this many checks where the nodes have gone.
+const CHECKS_PER_SEARCH: u32 = 10;
+
+/// Owns a client's tasks. Dropping it ends them, and fails the calls under way.
+pub(crate) struct Driver {
+    pub(crate) shared: Arc<Shared>,
+    _tasks: JoinSet<()>,
+}
+
+/// What callers and tasks all touch.
+pub(crate) struct Shared {
+    pub(crate) dialer: Dialer,
+    pub(crate) site: String,
+    pub(crate) topology: watch::Sender<Arc<Topology>>,
+    dispatcher: Mutex<Dispatcher>,
+    tick_now: Notify,
+}
+
+impl Driver {
+    pub(crate) async fn start(
+        dialer: Dialer,
+        seeds: Vec<String>,
+        site: Option<String>,
+        max_pending: usize,
+    ) -> Result<Self, Error> {
+        let seeds: Vec<_> = seeds.into_iter().map(|address| (None, address)).collect();
+        let topology = dialer.topology(&seeds).await?;
+        let seed_site = || find(&topology, topology.node).map(|(site, _)| site.name.clone());
+        let site = site.or_else(seed_site).unwrap_or_default();
+        let started = Instant::now();
+        let dispatcher = Mutex::new(Dispatcher::new(started, &topology, &site, max_pending)?);
+        let topology = watch::Sender::new(Arc::new(topology));
+        let shared =
+            Arc::new(Shared { dialer, site, topology, dispatcher, tick_now: Notify::new() });
+        let mut tasks = JoinSet::new();
+        tasks.spawn(keep_time(shared.clone()));
+        tasks.spawn(follow_topology(shared.clone(), seeds));
+        while !shared.lock().is_settled() && started.elapsed() < WARM_UP {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+        Ok(Self { shared, _tasks: tasks })
+    }
+}
+
+impl Drop for Driver {
+    fn drop(&mut self) {
+        let error = Error::new(Reason::Unreachable, "the client was dropped");
+        self.shared.with(|dispatcher| dispatcher.fail_all(&error));
+    }
+}
+
+impl Shared {
+    pub(crate) fn start(&self, now: Instant, call: Pending) {
+        if self.with(|dispatcher| dispatcher.start(now, call)) {
+            self.tick_now.notify_one();
+        }
+    }
+
+    /// Hands out the results that `action` settled, once the lock is free for their next calls.
+    pub(crate) fn with<T>(&self, action: impl FnOnce(&mut Dispatcher) -> T) -> T {
+        let mut dispatcher = self.lock();
+        let value = action(&mut dispatcher);
+        let finished = dispatcher.take_finished();
+        drop(dispatcher);
+        for (done, result) in finished {
+            done(result);
+        }
+        value
+    }
+
+    pub(crate) fn address(&self, node: u32) -> Option<String> {
+        find(&self.topology.borrow(), node).map(|(_, node)| node.client_address.clone())
+    }
+
+    fn lock(&self) -> MutexGuard<'_, Dispatcher> {
+        // After a panic in a task, callers must still get their errors.
+        self.dispatcher.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+async fn keep_time(shared: Arc<Shared>) {
+    let (mut tasks, mut links) = (JoinSet::new(), BTreeMap::<u32, AbortHandle>::new());
+    loop {
+        let (next, orders) = shared.with(|it| (it.tick(Instant::now()), it.take_orders()));
+        for order in orders {
+            let replaced = match order {
+                Order::Close(node) => links.remove(&node),
+                Order::Open(id, address) => {
+                    let shared = shared.clone();
+                    let task = tasks.spawn(async move {
+                        let error = link::run(&shared, id, &address).await;
+                        tracing::debug!(node = id.node, %error, "a stream ended");
+                        shared.with(|it| it.handle_closed(Instant::now(), id, error));
+                    });
+                    links.insert(id.node, task)
+                }
+            };
+            replaced.inspect(AbortHandle::abort);
+        }
+        while tasks.try_join_next().is_some() {}
+        tokio::select! {
+            () = tokio::time::sleep_until(next.into()) => {}
+            () = shared.tick_now.notified() => {}
+        }
+    }
+}
+
+async fn follow_topology(shared: Arc<Shared>, seeds: Vec<(Option<u32>, String)>) {
+    let mut checks_adrift = 0;
+    loop {
+        tokio::time::sleep(TOPOLOGY_CHECK).await;
+        let known = shared.topology.borrow().edition;
+        let ((newest, holder), nearest) = shared.with(|it| (it.newest_edition(), it.nearest()));
+        checks_adrift = if nearest.is_some() { 0 } else { checks_adrift + 1 };
+        if newest <= known && checks_adrift % CHECKS_PER_SEARCH != CHECKS_PER_SEARCH - 1 {
+            continue;
+        }
+        let near = [Some(holder), nearest].into_iter().flatten();
+        let near = near.filter_map(|node| Some((Some(node), shared.address(node)?)));
+        let sources: Vec<_> = near.chain(seeds.iter().cloned()).collect();
+        match shared.dialer.topology(&sources).await {
+            Ok(topology) if topology.edition > known => {
+                let set =
+                    shared.with(|it| it.set_topology(Instant::now(), &topology, &shared.site));
+                if let Err(error) = set {
+                    tracing::warn!(%error, "keeping the old routes");
+                }
+                shared.topology.send_replace(Arc::new(topology));
+            }
+            Ok(_) => {}
+            Err(error) => tracing::debug!(%error, "cannot refresh the topology"),
+        }
+    }
+}
+
+fn find(topology: &Topology, id: u32) -> Option<(&topology::Site, &topology::Node)> {
+    let mut sites = topology.zones.iter().flat_map(|zone| &zone.sites);
+    sites.find_map(|site| Some((site, site.nodes.iter().find(|node| node.id == id)?)))
+}

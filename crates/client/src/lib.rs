@@ -1,0 +1,47 @@
+//! The Rust SDK.
+//!
+//! ```no_run
+//! use edgeward_client::{Client, Compare, Transaction};
+//!
+//! # async fn example(token: String, ca: Vec<u8>) -> Result<(), edgeward_client::Error> {
+//! let builder = Client::builder(["10.0.0.1:7400"]).token(token).ca_pem(ca).site("lisbon-1");
+//! let client = builder.connect().await?;
+//!
+//! let ada = client.partition("local", "player/ada");
+//! ada.put("gold", "100").await?;
+//! let buy = Transaction::new()
+//!     .if_integer("gold", Compare::GreaterOrEqual, 30)
+//!     .add("gold", -30)
+//!     .put("item/lantern", "lit");
+//! let bought = ada.transact(buy).await?.failed_condition.is_none();
+//! # Ok(()) }
+//! ```
+//!
+//! Every write gets a request ID, and is retried with it until its deadline. If it still fails,
+//! [`Error::fate`] covers all of its attempts: [`Fate::Retry`] and [`Fate::Refused`] mean that it
+//! was not applied and never will be, and [`Fate::Unknown`] that it applies once or never.
+//!
+//! `dispatch` decides where and when each call is sent, and does no I/O. `link` carries one
+//! node's stream, and `driver` joins the two. The other modules are the public face.
+
+mod builder;
+mod client;
+mod dial;
+mod dispatch;
+mod driver;
+mod link;
+mod partition;
+mod transaction;
+mod transfer;
+mod watch;
+
+pub use builder::Builder;
+pub use client::{Client, ClusterClient};
+pub use dial::{Connector, Io, Tcp};
+pub use dispatch::Stats;
+pub use edgeward_api::{self as api, Compare, Error, Fate, Reason, RequestId};
+pub use futures_util::future::BoxFuture;
+pub use partition::{Operation, Partition, Pending, Scan};
+pub use transaction::Transaction;
+pub use transfer::{Transfer, TransferError};
+pub use watch::{Snapshot, Watch};

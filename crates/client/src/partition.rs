@@ -1,0 +1,230 @@
+//! The operations on one partition.
+
+use std::fmt;
+use std::marker::PhantomData;
+use std::pin::Pin;
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+
+use bytes::Bytes;
+use edgeward_api::call::Request;
+use edgeward_api::{self as api, Error, Location, Reason, RequestId, WriteResponse, reply};
+use tokio::sync::oneshot;
+
+use crate::transaction::millis;
+use crate::{Client, Transaction};
+
+/// One partition: an ordered map of keys to versioned values.
+#[derive(Clone)]
+pub struct Partition {
+    client: Client,
+    keyspace: String,
+    name: Bytes,
+}
+
+/// A request that is sent when it is awaited, and that gives a `T`.
+#[must_use = "nothing is sent until it is awaited"]
+pub struct Operation<T> {
+    client: Client,
+    request: Request,
+    timeout: Duration,
+    response: PhantomData<fn() -> T>,
+}
+
+/// A request for one page of keys.
+pub type Scan = Operation<api::ScanResponse>;
+
+/// A request that has been sent. Dropping it does not take the request back.
+pub struct Pending<T> {
+    result: oneshot::Receiver<Result<reply::Response, Error>>,
+    _keep_running: Client,
+    response: PhantomData<fn() -> T>,
+}
+
+/// Builds the request of one kind for this partition, with the fields given.
+macro_rules! operation {
+    ($partition:ident, $kind:ident, $message:ident { $($field:ident $(: $value:expr)?),* }) => {{
+        let (keyspace, partition) = ($partition.keyspace.clone(), $partition.name.clone());
+        #[allow(clippy::needless_update, reason = "some requests have no other field")]
+        let message =
+            api::$message { keyspace, partition, $($field $(: $value)?,)* ..Default::default() };
+        Operation::new(&$partition.client, Request::$kind(message))
+    }};
+}
+
+impl Partition {
+    pub(crate) fn new(client: Client, keyspace: String, name: Bytes) -> Self {
+        Self { client, keyspace, name }
+    }
+
+    /// The client that it came from.
+    pub fn client(&self) -> &Client {
+        &self.client
+    }
+
+    /// Its keyspace's name.
+    pub fn keyspace(&self) -> &str {
+        &self.keyspace
+    }
+
+    /// Its name inside the keyspace.
+    pub fn name(&self) -> &Bytes {
+        &self.name
+    }
+
+    /// Reads one key.
+    pub fn get(&self, key: impl Into<Bytes>) -> Operation<api::GetResponse> {
+        operation!(self, Get, GetRequest { key: key.into() })
+    }
+
+    /// Reads one page of the keys with a prefix, which may be empty.
+    pub fn scan(&self, prefix: impl Into<Bytes>) -> Scan {
+        operation!(self, Scan, ScanRequest { prefix: prefix.into() })
+    }
+
+    /// Says what became of a write.
+    pub fn outcome(&self, id: RequestId) -> Operation<api::OutcomeResponse> {
+        operation!(self, Outcome, OutcomeRequest { request_id: id.to_bytes() })
+    }
+
+    /// Sets one key. Like every write, it creates the partition near this client if need be.
+    pub fn put(&self, key: impl Into<Bytes>, value: impl Into<Bytes>) -> Operation<WriteResponse> {
+        operation!(self, Put, PutRequest { key: key.into(), value: value.into() })
+    }
+
+    /// Sets one key, which is removed after `ttl`.
+    pub fn put_for(
+        &self,
+        key: impl Into<Bytes>,
+        value: impl Into<Bytes>,
+        ttl: Duration,
+    ) -> Operation<WriteResponse> {
+        let (key, value, ttl_ms) = (key.into(), value.into(), Some(millis(ttl)));
+        operation!(self, Put, PutRequest { key, value, ttl_ms })
+    }
+
+    /// Removes one key.
+    pub fn delete(&self, key: impl Into<Bytes>) -> Operation<WriteResponse> {
+        operation!(self, Delete, DeleteRequest { key: key.into() })
+    }
+
+    /// Runs a transaction.
+    pub fn transact(&self, transaction: Transaction) -> Operation<WriteResponse> {
+        let Transaction { conditions, actions } = transaction;
+        operation!(self, Transact, TransactRequest { conditions, actions })
+    }
+
+    /// Removes every key.
+    pub fn delete_partition(&self) -> Operation<WriteResponse> {
+        operation!(self, DeletePartition, DeletePartitionRequest {})
+    }
+
+    /// Deletes the partition after `ttl`. `None` cancels that.
+    pub fn expire(&self, ttl: Option<Duration>) -> Operation<WriteResponse> {
+        operation!(self, ExpirePartition, ExpirePartitionRequest { ttl_ms: ttl.map(millis) })
+    }
+
+    /// Creates the partition, led at `site`, unless it exists.
+    pub fn create(&self, site: impl Into<String>) -> Operation<Location> {
+        operation!(self, CreatePartition, CreatePartitionRequest { site: site.into() })
+    }
+
+    /// Says where the partition is.
+    pub fn locate(&self) -> Operation<Location> {
+        operation!(self, Locate, LocateRequest {})
+    }
+
+    /// Moves the leader to `site`, and answers once it has committed there.
+    pub fn move_to(&self, site: impl Into<String>) -> Operation<Location> {
+        operation!(self, Move, MoveRequest { site: site.into() })
+    }
+
+    /// Moves the leader to `site`, and keeps it there.
+    pub fn pin(&self, site: impl Into<String>) -> Operation<Location> {
+        operation!(self, Pin, PinRequest { site: Some(site.into()) })
+    }
+
+    /// Lets the leader follow its requests again.
+    pub fn unpin(&self) -> Operation<Location> {
+        operation!(self, Pin, PinRequest {})
+    }
+
+    /// One step of a watch.
+    pub(crate) fn changes(
+        &self,
+        prefix: Bytes,
+        after: Option<u64>,
+    ) -> Operation<api::WatchResponse> {
+        operation!(self, Watch, WatchRequest { prefix, after })
+    }
+}
+
+impl fmt::Debug for Partition {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}/{}", self.keyspace, self.name.escape_ascii())
+    }
+}
+
+impl<T> Operation<T> {
+    fn new(client: &Client, request: Request) -> Self {
+        Self { client: client.clone(), request, timeout: client.timeout(), response: PhantomData }
+    }
+
+    /// How long it may take, retries included.
+    pub fn timeout(self, timeout: Duration) -> Self {
+        Self { timeout, ..self }
+    }
+}
+
+impl Operation<WriteResponse> {
+    /// Uses this ID instead of a fresh one, such as to repeat a write whose outcome is unknown. If
+    /// this operation fails too, its fate speaks only of its own attempts.
+    pub fn request_id(mut self, id: RequestId) -> Self {
+        *self.request.request_id_mut().expect("only writes give a WriteResponse") = id.to_bytes();
+        self
+    }
+}
+
+impl Scan {
+    /// Begins at this key, such as the last page's `next`.
+    pub fn start(self, key: impl Into<Bytes>) -> Self {
+        self.with(|scan| scan.start = key.into())
+    }
+
+    /// Stops just before this key.
+    pub fn end(self, key: impl Into<Bytes>) -> Self {
+        self.with(|scan| scan.end = Some(key.into()))
+    }
+
+    /// The most keys in the page. 100 by default.
+    pub fn limit(self, limit: u32) -> Self {
+        self.with(|scan| scan.limit = limit)
+    }
+
+    fn with(mut self, change: impl FnOnce(&mut api::ScanRequest)) -> Self {
+        let Request::Scan(scan) = &mut self.request else { unreachable!("only scans give pages") };
+        change(scan);
+        self
+    }
+}
+
+impl<T: TryFrom<reply::Response, Error = Error>> IntoFuture for Operation<T> {
+    type Output = Result<T, Error>;
+    type IntoFuture = Pending<T>;
+
+    fn into_future(self) -> Pending<T> {
+        let (sender, result) = oneshot::channel();
+        self.client.start(self.request, self.timeout, |result| drop(sender.send(result)));
+        Pending { result, _keep_running: self.client, response: PhantomData }
+    }
+}
+
+impl<T: TryFrom<reply::Response, Error = Error>> Future for Pending<T> {
+    type Output = Result<T, Error>;
+
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
+        let lost = |_| Error::new(Reason::Unspecified, "another call's callback panicked");
+        let result = ready!(Pin::new(&mut self.result).poll(context)).map_err(lost)?;
+        Poll::Ready(result.and_then(T::try_from))
+    }
+}

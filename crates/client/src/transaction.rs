@@ -1,0 +1,98 @@
+//! Builds transactions.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use edgeward_api::condition::Test;
+use edgeward_api::{Action, Compare, Condition, action};
+
+/// If every condition holds, the actions happen in order, all or none.
+///
+/// A condition that fails is not an error: the response's `failed_condition` gives its index.
+#[derive(Clone, Debug, Default, PartialEq)]
+#[must_use]
+pub struct Transaction {
+    /// Checked against the state before the transaction.
+    pub conditions: Vec<Condition>,
+    /// Each sees the ones before it, and gives one of the response's `results`.
+    pub actions: Vec<Action>,
+}
+
+impl Transaction {
+    /// With no conditions and no actions.
+    pub fn new() -> Self {
+        Self::default()
+    }
+
+    /// Only if the key is there.
+    pub fn if_exists(self, key: impl Into<Bytes>) -> Self {
+        self.condition(key, Compare::Equal, Test::Exists(true))
+    }
+
+    /// Only if the key is not there.
+    pub fn if_absent(self, key: impl Into<Bytes>) -> Self {
+        self.condition(key, Compare::Equal, Test::Exists(false))
+    }
+
+    /// Compares the version that last wrote the key, which is zero if it is absent.
+    pub fn if_version(self, key: impl Into<Bytes>, compare: Compare, version: u64) -> Self {
+        self.condition(key, compare, Test::Version(version))
+    }
+
+    /// Compares the value, byte by byte. Fails if the key is absent.
+    pub fn if_value(
+        self,
+        key: impl Into<Bytes>,
+        compare: Compare,
+        value: impl Into<Bytes>,
+    ) -> Self {
+        self.condition(key, compare, Test::Value(value.into()))
+    }
+
+    /// Compares the value as decimal text, which is zero if the key is absent.
+    pub fn if_integer(self, key: impl Into<Bytes>, compare: Compare, integer: i64) -> Self {
+        self.condition(key, compare, Test::Integer(integer))
+    }
+
+    /// Sets a key.
+    pub fn put(self, key: impl Into<Bytes>, value: impl Into<Bytes>) -> Self {
+        let put = action::Put { key: key.into(), value: value.into(), ttl_ms: None };
+        self.action(action::Kind::Put(put))
+    }
+
+    /// Sets a key, which is removed after `ttl`.
+    pub fn put_for(self, key: impl Into<Bytes>, value: impl Into<Bytes>, ttl: Duration) -> Self {
+        let put = action::Put { key: key.into(), value: value.into(), ttl_ms: Some(millis(ttl)) };
+        self.action(action::Kind::Put(put))
+    }
+
+    /// Removes a key, if it is there.
+    pub fn delete(self, key: impl Into<Bytes>) -> Self {
+        self.action(action::Kind::Delete(action::Delete { key: key.into() }))
+    }
+
+    /// Adds to an integer, kept as decimal text. An absent key counts as zero.
+    pub fn add(self, key: impl Into<Bytes>, delta: i64) -> Self {
+        self.action(action::Kind::Add(action::Add { key: key.into(), delta }))
+    }
+
+    /// Reads a key.
+    pub fn get(self, key: impl Into<Bytes>) -> Self {
+        self.action(action::Kind::Get(action::Get { key: key.into() }))
+    }
+
+    fn condition(mut self, key: impl Into<Bytes>, compare: Compare, test: Test) -> Self {
+        let (key, compare) = (key.into(), compare.into());
+        self.conditions.push(Condition { key, compare, test: Some(test) });
+        self
+    }
+
+    fn action(mut self, kind: action::Kind) -> Self {
+        self.actions.push(Action { kind: Some(kind) });
+        self
+    }
+}
+
+pub(crate) fn millis(duration: Duration) -> u64 {
+    duration.as_millis().try_into().unwrap_or(u64::MAX)
+}

@@ -1,0 +1,136 @@
+//! Follows a partition's changes, and takes consistent snapshots to follow on from.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use edgeward_api::{Change, Error, Fate, Reason, WatchResponse, edit};
+use rand::Rng;
+
+use crate::{Partition, Pending};
+
+/// Longer than a node holds a step that has no changes.
+const STEP_TIMEOUT: Duration = Duration::from_secs(8);
+const PAUSE: Duration = Duration::from_millis(200);
+const PAGE_KEYS: u32 = 1000;
+const SNAPSHOT_TRIES: u32 = 3;
+
+/// Every change to the keys with a prefix: in order, once, with transactions whole.
+///
+/// Its only state is the version that it has reached, so moves, elections and lost connections
+/// cannot confuse it. It asks for more only while it is awaited, so a slow watcher holds nothing up.
+#[must_use]
+pub struct Watch {
+    partition: Partition,
+    prefix: Bytes,
+    through: Option<u64>,
+    step: Option<Pending<WatchResponse>>,
+}
+
+/// The keys with a prefix, as they were at one version.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Snapshot {
+    /// The partition's version.
+    pub version: u64,
+    /// Keys and their values.
+    pub items: BTreeMap<Bytes, Bytes>,
+}
+
+impl Partition {
+    /// Watches the keys with a prefix, which may be empty, from when it is first awaited.
+    pub fn watch(&self, prefix: impl Into<Bytes>) -> Watch {
+        Watch { partition: self.clone(), prefix: prefix.into(), through: None, step: None }
+    }
+
+    /// Reads all the keys with a prefix as of one version, however many pages that takes and
+    /// however busy the partition is.
+    pub async fn snapshot(&self, prefix: impl Into<Bytes>) -> Result<Snapshot, Error> {
+        let prefix = prefix.into();
+        for _ in 1..SNAPSHOT_TRIES {
+            match self.try_snapshot(&prefix).await {
+                // Asking for them has made the partition keep its changes for the next try.
+                Err(error) if error.reason() == Reason::ChangesGone => {}
+                result => return result,
+            }
+        }
+        self.try_snapshot(&prefix).await
+    }
+
+    async fn try_snapshot(&self, prefix: &Bytes) -> Result<Snapshot, Error> {
+        let (mut snapshot, mut first, mut last) = (Snapshot::default(), None, 0);
+        let mut next = Some(Bytes::new());
+        while let Some(start) = next {
+            let page = self.scan(prefix.clone()).start(start).limit(PAGE_KEYS).await?;
+            snapshot.items.extend(page.items.into_iter().map(|item| (item.key, item.value)));
+            (first, last, next) = (first.or(Some(page.version)), page.version, page.next);
+        }
+        // Each page is from some version between the first's and the last's. Edits set whole
+        // values, so replaying that stretch gives every key its last value, whichever page had it.
+        snapshot.version = first.unwrap_or(last);
+        while snapshot.version < last {
+            let step = self.changes(prefix.clone(), Some(snapshot.version)).await?;
+            step.changes.iter().for_each(|change| snapshot.apply(change));
+            snapshot.version = step.through;
+        }
+        Ok(snapshot)
+    }
+}
+
+impl Watch {
+    /// Begins just after this version, such as a [`Snapshot`]'s.
+    pub fn after(self, version: u64) -> Self {
+        Self { through: Some(version), step: None, ..self }
+    }
+
+    /// The version up to which everything has been given.
+    pub fn through(&self) -> Option<u64> {
+        self.through
+    }
+
+    /// The next changes, or a progress mark with none. It waits out every passing failure, and is
+    /// safe to cancel. After [`Reason::ChangesGone`], call [`Self::restart`].
+    pub async fn next(&mut self) -> Result<WatchResponse, Error> {
+        loop {
+            let step = self.step.get_or_insert_with(|| {
+                let step = self.partition.changes(self.prefix.clone(), self.through);
+                step.timeout(STEP_TIMEOUT).into_future()
+            });
+            let result = step.await;
+            self.step = None;
+            match result {
+                Ok(mut response) => {
+                    self.through = self.through.max(Some(response.through));
+                    response.through = self.through.unwrap_or_default();
+                    return Ok(response);
+                }
+                Err(error) if error.fate() == Fate::Refused => return Err(error),
+                Err(_) => {
+                    let pause = rand::rng().random_range(PAUSE / 2..=PAUSE);
+                    tokio::time::sleep(pause).await;
+                }
+            }
+        }
+    }
+
+    /// Takes a snapshot of the watched keys, and goes on from there.
+    pub async fn restart(&mut self) -> Result<Snapshot, Error> {
+        let partition = self.partition.clone();
+        let snapshot = partition.snapshot(self.prefix.clone()).await?;
+        (self.through, self.step) = (Some(snapshot.version), None);
+        Ok(snapshot)
+    }
+}
+
+impl Snapshot {
+    /// Brings it up to date with the next change from its watch.
+    pub fn apply(&mut self, change: &Change) {
+        for edit in &change.edits {
+            match edit.kind() {
+                edit::Kind::Put => drop(self.items.insert(edit.key.clone(), edit.value.clone())),
+                edit::Kind::Deleted => drop(self.items.remove(&edit.key)),
+                edit::Kind::PartitionDeleted => self.items.clear(),
+            }
+        }
+        self.version = change.version;
+    }
+}
