@@ -1,0 +1,196 @@
+//! The life of a real folder.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use edgeward_storage::folder::{self, Options};
+use edgeward_storage::{Disk, Error, Label, Lsn, Save, Table};
+use tempfile::TempDir;
+
+use crate::model::{CLUSTER, FRESH, Model, NODE};
+
+pub(crate) const SMALL: Options = Options {
+    direct_io: true,
+    max_segment_bytes: 32 << 10,
+    engine_cache_bytes: 1 << 20,
+    engine_buffer_bytes: 32 << 10,
+};
+
+pub(crate) fn open(path: &Path) -> Result<Disk, Error> {
+    folder::open(path, CLUSTER, NODE, FRESH, SMALL)
+}
+
+/// A closed folder that has seen some work.
+pub(crate) fn busy_folder(seed: u64, steps: usize) -> (TempDir, Model) {
+    let (home, mut model) = (TempDir::new().unwrap(), Model::new(seed, 40_000));
+    model.work(&mut open(home.path()).unwrap(), steps).unwrap();
+    (home, model)
+}
+
+/// Every file below a directory, in order.
+pub(crate) fn files(path: &Path) -> Vec<PathBuf> {
+    let mut entries: Vec<_> = fs::read_dir(path).unwrap().map(|at| at.unwrap().path()).collect();
+    entries.sort();
+    entries.into_iter().flat_map(|at| if at.is_dir() { files(&at) } else { vec![at] }).collect()
+}
+
+/// Makes `to` like `from` as a careful backup tool does: in place, keeping modification times, and
+/// leaving alone the files that look unchanged.
+pub(crate) fn mirror(from: &Path, to: &Path) {
+    let modified = |path: &Path| fs::metadata(path).and_then(|file| file.modified()).ok();
+    fs::create_dir_all(to).unwrap();
+    for source in files(from) {
+        let target = to.join(source.strip_prefix(from).unwrap());
+        if modified(&source) != modified(&target)
+            || fs::read(&source).ok() != fs::read(&target).ok()
+        {
+            fs::create_dir_all(target.parent().unwrap()).unwrap();
+            fs::copy(&source, &target).unwrap();
+            fs::File::open(&target).unwrap().set_modified(modified(&source).unwrap()).unwrap();
+        }
+    }
+    let is_extra = |file: &PathBuf| !from.join(file.strip_prefix(to).unwrap()).exists();
+    files(to).into_iter().filter(is_extra).for_each(|file| fs::remove_file(file).unwrap());
+}
+
+#[test]
+fn a_disk_keeps_its_contents_over_restarts_with_either_kind_of_io() {
+    let (home, mut model) = busy_folder(1, 0);
+    for round in 0..8 {
+        let options = Options { direct_io: round % 2 == 0, ..SMALL };
+        let mut disk = folder::open(home.path(), CLUSTER, NODE, round + 1, options).unwrap();
+        assert_eq!(disk.recovered.label.incarnation, FRESH);
+        assert!(disk.recovered.files_are_original);
+        model.check(&disk).unwrap();
+        model.work(&mut disk, 60).unwrap();
+    }
+}
+
+#[test]
+fn a_folder_founds_only_once() {
+    let home = TempDir::new().unwrap();
+    let path = &home.path().join("a/b");
+    let is_refused = || matches!(folder::found(path, CLUSTER, NODE), Err(Error::Used(_)));
+    folder::found(path, CLUSTER, NODE).unwrap();
+    assert!(is_refused());
+    let label = open(path).unwrap().recovered.label;
+    assert_eq!(label, Label { cluster: CLUSTER, node: NODE, incarnation: 0 });
+    folder::set_aside(path).unwrap();
+    folder::delete_remains(path).unwrap();
+    assert!(is_refused());
+    assert_eq!(open(path).unwrap().recovered.label.incarnation, FRESH);
+}
+
+#[test]
+fn a_creation_that_crashed_is_done_again() {
+    let (home, _) = busy_folder(1, 10);
+    fs::rename(home.path().join("disk"), home.path().join("disk.new")).unwrap();
+    assert_eq!(open(home.path()).unwrap().recovered.last, Lsn(0));
+}
+
+#[test]
+fn a_folder_is_locked_while_any_part_of_its_disk_lives() {
+    let (home, _) = busy_folder(1, 0);
+    let path = home.path();
+    let Disk { log, saver, recovered } = open(path).unwrap();
+    drop((log, saver));
+    assert!(matches!(open(path), Err(Error::Locked(_))));
+    assert!(matches!(folder::inspect(path), Err(Error::Locked(_))));
+    assert!(matches!(folder::set_aside(path), Err(Error::Locked(_))));
+    assert!(matches!(folder::found(path, CLUSTER, NODE), Err(Error::Locked(_))));
+    drop(recovered);
+    open(path).unwrap();
+}
+
+#[test]
+fn a_disk_of_another_node_or_cluster_is_refused() {
+    let (home, _) = busy_folder(1, 0);
+    let refusal = |cluster, node| {
+        folder::open(home.path(), cluster, node, FRESH, SMALL).err().unwrap().to_string()
+    };
+    assert!(refusal(8, NODE).starts_with("the disk belongs to cluster 7, not 8"));
+    assert!(refusal(CLUSTER, 4).starts_with("the disk belongs to node 3, not node 4"));
+}
+
+#[test]
+fn remains_are_kept_until_they_are_deleted() {
+    let (home, mut model) = busy_folder(1, 30);
+    let path = home.path();
+    let first = folder::set_aside(path).unwrap();
+    assert!(matches!(folder::inspect(path), Err(Error::Missing(_))));
+    assert_eq!(open(path).unwrap().recovered.last, Lsn(0));
+    let second = folder::set_aside(path).unwrap();
+    let listed = folder::remains(path).unwrap();
+    assert!(listed.iter().map(|remains| &remains.path).eq([&first, &second]));
+    assert!(listed[0].bytes > listed[1].bytes);
+    fs::rename(first, path.join("disk")).unwrap();
+    folder::delete_remains(path).unwrap();
+    assert_eq!(folder::remains(path).unwrap(), []);
+    model.check(&open(path).unwrap()).unwrap();
+}
+
+#[test]
+fn inspection_reports_what_was_saved() {
+    let (home, _) = busy_folder(1, 0);
+    let changes = vec![(Table::Pages, b"id".to_vec(), Some(Bytes::from(vec![1; 5000])))];
+    open(home.path()).unwrap().saver.save(Save { id: 1, changes, covers: Some(Lsn(0)) }).unwrap();
+    let expected = "\
+owner       node 3 of cluster 7, incarnation 99
+format      1
+files       original
+log         65536 bytes, up to record 0
+checkpoint  up to record 0
+heads       0 entries, 0 bytes
+pages       1 entries, 5002 bytes
+meta        0 entries, 0 bytes";
+    assert_eq!(folder::inspect(home.path()).unwrap().to_string(), expected);
+    let space = folder::space(home.path()).unwrap();
+    assert!(0 < space.free_bytes && space.free_bytes <= space.total_bytes);
+}
+
+#[test]
+fn copies_and_restores_are_noticed_until_adopted() {
+    let is_original = |path: &Path| open(path).unwrap().recovered.files_are_original;
+    let ((home, mut model), backup) = (busy_folder(1, 30), TempDir::new().unwrap());
+    mirror(home.path(), backup.path());
+    assert!(!folder::inspect(backup.path()).unwrap().files_are_original);
+    let mut disk = open(home.path()).unwrap();
+    model.check(&disk).unwrap();
+    model.append(&mut disk).unwrap();
+    drop(disk);
+    assert!(is_original(home.path()));
+    // File times may tick as seldom as every 10 ms.
+    std::thread::sleep(Duration::from_millis(25));
+    mirror(backup.path(), home.path());
+    assert!(!is_original(home.path()));
+    Model::new(0, 0).save(&mut open(home.path()).unwrap(), false).unwrap();
+    assert!(!is_original(home.path()));
+    open(home.path()).unwrap().log.adopt_files().unwrap();
+    assert!(is_original(home.path()));
+}
+
+#[test]
+fn deleted_pages_give_their_space_back() {
+    let (home, _) = busy_folder(1, 0);
+    let mut disk = open(home.path()).unwrap();
+    let mut save = |keys: Vec<u32>, value: Option<Bytes>| {
+        let change = |key: u32| (Table::Pages, key.to_be_bytes().to_vec(), value.clone());
+        let changes = keys.into_iter().map(change).collect();
+        disk.saver.save(Save { id: 0, changes, covers: Some(Lsn(0)) }).unwrap();
+    };
+    for round in 0..10 {
+        save((round * 100..round * 100 + 100).collect(), Some(vec![7; 10_000].into()));
+    }
+    // The survivors are scattered, so no file of values dies as a whole.
+    save((0..1000).filter(|key| key % 20 != 0).collect(), None);
+    let size = |file: &PathBuf| fs::metadata(file).map_or(0, |file| file.len());
+    let started = Instant::now();
+    while files(home.path()).iter().map(size).sum::<u64>() > 1_500_000 {
+        assert!(started.elapsed() < Duration::from_secs(120), "the space never came back");
+        std::thread::sleep(Duration::from_millis(10));
+    }
+    drop(disk);
+    assert_eq!(folder::inspect(home.path()).unwrap().pages.entries, 50);
+}

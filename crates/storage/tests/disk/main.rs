@@ -1,0 +1,6 @@
+//! Crashes and corruption, on simulated and on real disks, judged against one model.
+
+mod folder;
+mod folder_faults;
+mod model;
+mod simulated;

@@ -1,0 +1,145 @@
+//! The log and the checks around the engine, on the simulated drive.
+
+use edgeward_storage::simulated::{Drive, Restore};
+use edgeward_storage::{Batch, Disk, Error, Lsn, Save, Summary};
+use rand::Rng;
+
+use crate::model::{CLUSTER, FRESH, Model, NODE, seeds};
+
+fn open(drive: &Drive) -> Result<Disk, Error> {
+    drive.open(CLUSTER, NODE, FRESH)
+}
+
+fn busy_drive(seed: u64) -> (Drive, Disk, Model) {
+    let (drive, mut model) = (Drive::new(seed), Model::new(seed, 12_000));
+    let mut disk = open(&drive).unwrap();
+    model.work(&mut disk, (seed % 60) as usize).unwrap();
+    (drive, disk, model)
+}
+
+/// Crashes at any step, recovery's own included. Returns what each crash left.
+fn crash_repeatedly(seed: u64) -> Vec<Summary> {
+    println!("seed {seed}");
+    let (drive, mut model) = (Drive::new(seed), Model::new(seed, 12_000));
+    drive.found(CLUSTER, NODE).unwrap();
+    let round = |_| {
+        let horizon = if model.random.random() { 6 } else { 80 };
+        drive.crash_after(model.random.random_range(0..horizon));
+        let outcome = open(&drive).and_then(|mut disk| {
+            assert!(disk.recovered.files_are_original);
+            model.check(&disk)?;
+            model.work(&mut disk, 1000)
+        });
+        assert!(matches!(outcome, Err(Error::Io(_))), "only the crash may fail: {outcome:?}");
+        if model.random.random_bool(0.7) {
+            drive.lose_power()
+        } else {
+            drive.kill()
+        }
+        drive.inspect().expect("a crash is never damage")
+    };
+    let summaries = (0..20).map(round).collect();
+    model.check(&open(&drive).unwrap()).unwrap();
+    summaries
+}
+
+#[test]
+fn crashes_lose_nothing_confirmed_and_never_look_like_damage() {
+    let torn = seeds(500).flat_map(crash_repeatedly).filter(|left| left.torn_tail).count();
+    println!("{torn} torn tails");
+    assert!(torn > 100, "the crashes must really tear batches");
+}
+
+#[test]
+fn a_seed_decides_everything() {
+    assert_eq!(crash_repeatedly(1), crash_repeatedly(1));
+    assert_ne!(crash_repeatedly(1), crash_repeatedly(2));
+}
+
+#[test]
+fn corruption_is_harmless_or_reported() {
+    let mut reported = [0; 3];
+    for seed in seeds(5000) {
+        println!("seed {seed}");
+        let (drive, mut disk, mut model) = busy_drive(seed);
+        if model.random.random() {
+            drive.crash_after(0);
+            model.append(&mut disk).unwrap_err();
+        }
+        drive.lose_power();
+        let kind = model.random.random_range(0..3);
+        for _ in 0..model.random.random_range(1..4) {
+            [Drive::corrupt_log, Drive::mutilate_log, Drive::corrupt_engine][kind](&drive);
+        }
+        reported[kind] += u32::from(model.check_or_damaged(open(&drive)));
+    }
+    println!("reported: {reported:?}");
+    assert!(reported.iter().all(|count| *count > 100), "each fault must really do damage");
+}
+
+#[test]
+fn a_full_drive_refuses_writes_and_loses_nothing() {
+    for seed in seeds(200) {
+        let (drive, mut disk, mut model) = busy_drive(seed);
+        drive.set_full(true);
+        assert_eq!(model.work(&mut disk, 1000), Err(Error::Full));
+        model.check(&open(&drive).unwrap()).unwrap();
+        drive.set_full(false);
+        model.work(&mut open(&drive).unwrap(), 30).unwrap();
+        model.check(&open(&drive).unwrap()).unwrap();
+    }
+}
+
+#[test]
+fn a_failure_poisons_the_log_and_the_saver() {
+    let (drive, mut disk, mut model) = busy_drive(0);
+    drive.set_full(true);
+    assert_eq!((0..1000).try_for_each(|_| model.append(&mut disk)), Err(Error::Full));
+    assert_eq!(disk.saver.save(Save::default()), Err(Error::Full));
+    drive.set_full(false);
+    assert_eq!(model.append(&mut disk), Err(Error::Full));
+    assert_eq!(disk.saver.save(Save::default()), Err(Error::Full));
+}
+
+#[test]
+fn the_log_shrinks_after_a_burst() {
+    let (drive, mut disk, mut model) = busy_drive(0);
+    (0..500).for_each(|_| model.append(&mut disk).unwrap());
+    let burst = drive.inspect().unwrap();
+    for _ in 0..2 {
+        let save = Save { covers: Some(burst.last), ..Save::default() };
+        let checkpoint = disk.saver.save(save).unwrap().unwrap();
+        disk.log.cut(checkpoint).unwrap();
+    }
+    assert!(drive.inspect().unwrap().log_bytes < burst.log_bytes / 10);
+}
+
+#[test]
+fn a_copied_folder_is_noticed_until_adopted_and_a_block_rollback_is_not() {
+    let (drive, mut disk, mut model) = busy_drive(30);
+    let (snapshot, mut past) = (drive.snapshot(), model.clone());
+    model.work(&mut disk, 30).unwrap();
+    drive.restore(&snapshot, Restore::BlockRollback);
+    let disk = open(&drive).unwrap();
+    past.check(&disk).unwrap();
+    assert!(disk.recovered.files_are_original);
+    drive.restore(&snapshot, Restore::CopiedFolder);
+    assert!(!open(&drive).unwrap().recovered.files_are_original);
+    let mut disk = open(&drive).unwrap();
+    assert!(!disk.recovered.files_are_original);
+    disk.log.adopt_files().unwrap();
+    assert!(open(&drive).unwrap().recovered.files_are_original);
+}
+
+#[test]
+#[should_panic(expected = "only synced records")]
+fn a_checkpoint_cannot_run_ahead_of_the_log() {
+    let save = Save { covers: Some(Lsn(1)), ..Save::default() };
+    let _ = open(&Drive::new(0)).unwrap().saver.save(save);
+}
+
+#[test]
+#[should_panic(expected = "must follow the last one")]
+fn a_batch_cannot_skip_records() {
+    let _ = open(&Drive::new(0)).unwrap().log.append(Batch::after(Lsn(1)));
+}
