@@ -16,8 +16,16 @@ fn main() -> Result<(), Box<dyn Error>> {
     config.bytes(["."]).enable_type_names();
     // Replies are moved about by the million, and this is their one large and rare form.
     config.boxed(".edgeward.v1.Reply.response.location");
-    tonic_prost_build::configure()
-        .build_transport(false)
-        .compile_fds_with_config(descriptors, config)?;
+    let generator = || tonic_prost_build::configure().build_transport(false);
+    generator().build_server(false).compile_fds_with_config(descriptors.clone(), config)?;
+
+    // Servers get a pass of their own, because their codec must distrust what it reads.
+    fs::create_dir_all(out.join("servers"))?;
+    generator()
+        .build_client(false)
+        .codec_path("crate::codec::WaryCodec")
+        .extern_path(".edgeward.v1", "crate")
+        .out_dir(out.join("servers"))
+        .compile_fds(descriptors)?;
     Ok(())
 }

@@ -35,13 +35,12 @@ impl Reason {
             Self::TimedOut => Code::DeadlineExceeded,
             Self::BadToken | Self::TokenExpired | Self::TokenRevoked => Code::Unauthenticated,
             Self::Forbidden => Code::PermissionDenied,
-            Self::NoSuchKeyspace | Self::NoSuchPartition | Self::NoSuchSite | Self::NoSuchRoute => {
-                Code::NotFound
-            }
+            Self::NoSuchKeyspace | Self::NoSuchPartition | Self::NoSuchSite => Code::NotFound,
             Self::KeyspaceExists | Self::RequestIdReused => Code::AlreadyExists,
             Self::CannotPlace | Self::Pinned | Self::PartitionFull | Self::NotAnInteger => {
                 Code::FailedPrecondition
             }
+            Self::NoSuchRoute => Code::Unimplemented,
             Self::Overtaken => Code::Aborted,
             Self::Malformed
             | Self::BadName

@@ -1,6 +1,7 @@
 //! The public API, generated from `proto/edgeward/v1/edgeward.proto`, and the few conventions
 //! around it that clients and servers must share. It knows nothing of how requests are served.
 
+mod codec;
 mod error;
 pub mod json;
 mod request_id;
@@ -9,6 +10,7 @@ mod stream;
 #[allow(missing_docs, clippy::all, clippy::too_many_lines, reason = "generated")]
 mod generated {
     include!(concat!(env!("OUT_DIR"), "/edgeward.v1.rs"));
+    include!(concat!(env!("OUT_DIR"), "/servers/edgeward.v1.rs"));
 }
 
 pub use generated::*;
@@ -25,6 +27,10 @@ pub const ERROR_TRAILER: &str = "edgeward-error-bin";
 
 /// The largest message that a node takes, over gRPC or HTTP.
 pub const MAX_REQUEST_BYTES: usize = 8 << 20;
+
+/// The most entries that all the lists of one request may have together. An entry of two bytes can
+/// take hundreds once it is decoded, so the limit on bytes is not enough.
+pub const MAX_REQUEST_ENTRIES: usize = 1 << 16;
 
 /// The largest message that a node sends.
 pub const MAX_RESPONSE_BYTES: usize = 16 << 20;

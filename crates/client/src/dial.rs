@@ -190,6 +190,7 @@ fn tls_connector(ca_pem: &[u8]) -> Result<TlsConnector, Error> {
     if roots.is_empty() {
         return Err(Error::new(Reason::Malformed, "the CA file holds no PEM certificate"));
     }
+    #[allow(deprecated, reason = "ring has no post-quantum key exchange, but builds anywhere")]
     let provider = Arc::new(rustls::crypto::ring::default_provider());
     let mut config = rustls::ClientConfig::builder_with_provider(provider)
         .with_safe_default_protocol_versions()

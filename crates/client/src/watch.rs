@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use edgeward_api::{Change, Error, Fate, Reason, WatchResponse, edit};
+use edgeward_api::{Change, Error, Fate, WatchResponse, edit};
 use rand::Rng;
 
 use crate::{Partition, Pending};
@@ -13,7 +13,6 @@ use crate::{Partition, Pending};
 const STEP_TIMEOUT: Duration = Duration::from_secs(8);
 const PAUSE: Duration = Duration::from_millis(200);
 const PAGE_KEYS: u32 = 1000;
-const SNAPSHOT_TRIES: u32 = 3;
 
 /// Every change to the keys with a prefix: in order, once, with transactions whole.
 ///
@@ -46,17 +45,8 @@ impl Partition {
     /// however busy the partition is.
     pub async fn snapshot(&self, prefix: impl Into<Bytes>) -> Result<Snapshot, Error> {
         let prefix = prefix.into();
-        for _ in 1..SNAPSHOT_TRIES {
-            match self.try_snapshot(&prefix).await {
-                // Asking for them has made the partition keep its changes for the next try.
-                Err(error) if error.reason() == Reason::ChangesGone => {}
-                result => return result,
-            }
-        }
-        self.try_snapshot(&prefix).await
-    }
-
-    async fn try_snapshot(&self, prefix: &Bytes) -> Result<Snapshot, Error> {
+        // A partition keeps its changes only once somebody has asked for them.
+        self.changes(prefix.clone(), None).await?;
         let (mut snapshot, mut first, mut last) = (Snapshot::default(), None, 0);
         let mut next = Some(Bytes::new());
         while let Some(start) = next {
@@ -88,7 +78,7 @@ impl Watch {
     }
 
     /// The next changes, or a progress mark with none. It waits out every passing failure, and is
-    /// safe to cancel. After [`Reason::ChangesGone`], call [`Self::restart`].
+    /// safe to cancel. After [`crate::Reason::ChangesGone`], call [`Self::restart`].
     pub async fn next(&mut self) -> Result<WatchResponse, Error> {
         loop {
             let step = self.step.get_or_insert_with(|| {

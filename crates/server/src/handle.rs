@@ -199,6 +199,11 @@ impl Submission {
 }
 
 pub(crate) fn weight(request: &Request) -> usize {
+    BASE_WEIGHT + payload(request)
+}
+
+/// The bytes that a request carries.
+pub(crate) fn payload(request: &Request) -> usize {
     let own = match &request.operation {
         Operation::Write { body, .. } => body.size(),
         Operation::Read(Read::Get { key }) | Operation::Changes { prefix: key, .. } => key.len(),
@@ -207,7 +212,7 @@ pub(crate) fn weight(request: &Request) -> usize {
         }
         _ => 0,
     };
-    BASE_WEIGHT + request.address.name().len() + own
+    request.address.name().len() + own
 }
 
 #[cfg(test)]

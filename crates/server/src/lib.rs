@@ -1,5 +1,6 @@
 //! One node on real sockets, disks and time.
 
+pub mod frontend;
 mod handle;
 mod metrics;
 pub mod monitor;

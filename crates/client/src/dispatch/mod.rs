@@ -15,7 +15,7 @@ use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use edgeward_api::{Error, Fate, MAX_REQUEST_BYTES, Reason, Reply, ReplyBatch, Topology, reply};
+use edgeward_api::{Error, Fate, Reason, Reply, ReplyBatch, Topology, reply};
 use prost::Message;
 use rand::Rng;
 use slab::Slab;
@@ -298,10 +298,8 @@ impl Dispatcher {
         };
         call.prepare(now, index, pulse.round_trip());
         let size = call.call.encoded_len();
-        // The node would end the whole stream over a batch that is too large.
-        let refusal = if size > MAX_REQUEST_BYTES - 64 {
-            let message = format!("{size} bytes is over a request's limit of {MAX_REQUEST_BYTES}");
-            Error::new(Reason::RequestTooLarge, message)
+        let refusal = if let Some(error) = call.check_size(size) {
+            error
         } else if link.outbox.is_full() {
             Error::new(Reason::Overloaded, "this client is sending faster than its node reads")
         } else {

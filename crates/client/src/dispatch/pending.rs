@@ -2,7 +2,9 @@
 
 use std::time::{Duration, Instant};
 
-use edgeward_api::{Call, Error, Fate, Reason, RequestId, call, reply};
+use edgeward_api::{
+    Call, Error, Fate, MAX_REQUEST_BYTES, MAX_REQUEST_ENTRIES, Reason, RequestId, call, reply,
+};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 /// Takes a call's result.
@@ -13,6 +15,9 @@ pub(crate) type Done = Box<dyn FnOnce(Result<reply::Response, Error>) + Send>;
 const FIRST_ATTEMPT: Duration = Duration::from_secs(1);
 /// Lets the node's own verdict, which says more than a timeout here would, arrive in time.
 const VERDICT_SLACK: Duration = Duration::from_millis(30);
+
+/// Room for what a batch holds besides one large call.
+const BATCH_OVERHEAD: usize = 64;
 
 const INDEX_BITS: u32 = 24;
 pub(super) const MAX_PENDING: usize = 1 << INDEX_BITS;
@@ -118,6 +123,21 @@ impl Pending {
         self.call.timeout_ms = timeout.as_millis().clamp(1, u32::MAX.into()) as u32;
         self.call.tag =
             u64::from(self.serial) << 32 | u64::from(self.attempts) << INDEX_BITS | index as u64;
+    }
+
+    /// A node ends the whole stream over a batch that is too large, so none must be sent.
+    pub(super) fn check_size(&self, bytes: usize) -> Option<Error> {
+        let steps = match &self.call.request {
+            Some(call::Request::Transact(it)) => it.conditions.len() + it.actions.len(),
+            _ => 0,
+        };
+        if bytes + BATCH_OVERHEAD > MAX_REQUEST_BYTES {
+            let message = format!("{bytes} bytes is over a request's limit of {MAX_REQUEST_BYTES}");
+            return Some(Error::new(Reason::RequestTooLarge, message));
+        }
+        (steps + BATCH_OVERHEAD > MAX_REQUEST_ENTRIES).then(|| {
+            Error::new(Reason::TooManySteps, format!("{steps} conditions and actions are too many"))
+        })
     }
 
     pub(super) fn handle_sent(&mut self, node: u32) {

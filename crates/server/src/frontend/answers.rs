@@ -1,0 +1,206 @@
+//! Turns the node's responses into the API's.
+
+use edgeward_api::reply::Response as Reply;
+use edgeward_api::{self as api, Error, Fate, Reason};
+use edgeward_node::{self as node, Answer, Failure, Operation, Response};
+use edgeward_store::{self as store, ActionResult, Edit, Finding, Found, Rejection, RequestId};
+use edgeward_topology::{NodeId, Topology};
+
+/// As much of a request as its failure's wording depends on.
+#[derive(Clone, Copy)]
+pub(super) enum Asked {
+    Question,
+    Write(RequestId),
+    Placement,
+}
+
+impl Asked {
+    pub(super) fn of(operation: &Operation) -> Self {
+        match operation {
+            Operation::Write { id, .. } => Self::Write(*id),
+            Operation::Read(_) | Operation::Changes { .. } | Operation::Locate => Self::Question,
+            _ => Self::Placement,
+        }
+    }
+}
+
+pub(super) fn reply(asked: Asked, response: Response, topology: &Topology) -> Reply {
+    let leader = response.leader.map(number);
+    match response.result {
+        Ok(Answer::Written(it)) => Reply::Write(written(it, leader)),
+        Ok(Answer::Found(it)) => found(it, leader),
+        Ok(Answer::Changes(it)) => {
+            let changes = it.changes.into_iter().map(change).collect();
+            Reply::Watch(api::WatchResponse { through: it.through.0, leader, changes })
+        }
+        Ok(Answer::Located(it)) => Reply::Location(Box::new(location(*it, topology))),
+        Err(it) => {
+            let mut error = Error { leader, ..failure(&it) };
+            match asked {
+                Asked::Write(id) if error.fate() == Fate::Unknown => {
+                    error.request_id = api::RequestId(id.0).to_string();
+                }
+                Asked::Question if it == Failure::TimedOut => {
+                    error.message = "no answer came in time: try again".into();
+                    error.set_fate(Fate::Retry);
+                }
+                Asked::Placement if it == Failure::TimedOut => {
+                    error.message = "no answer came in time, but it may still happen".into();
+                }
+                _ => {}
+            }
+            Reply::Error(error)
+        }
+    }
+}
+
+pub(super) fn failure(failure: &Failure) -> Error {
+    let reason = match failure {
+        Failure::Overloaded => Reason::Overloaded,
+        Failure::NotServing => Reason::NotServing,
+        Failure::Unavailable(_) => Reason::Unavailable,
+        Failure::TimedOut => Reason::TimedOut,
+        Failure::NoSuchKeyspace(_) => Reason::NoSuchKeyspace,
+        Failure::NoSuchPartition => Reason::NoSuchPartition,
+        Failure::NoSuchSite(_) => Reason::NoSuchSite,
+        Failure::CannotPlace(_) => Reason::CannotPlace,
+        Failure::Overtaken(_) => Reason::Overtaken,
+        Failure::Pinned(_) => Reason::Pinned,
+        Failure::Rejected(it) => rejection(it).reason(),
+    };
+    let mut error = Error::new(reason, failure);
+    error.set_fate(match failure.fate() {
+        node::Fate::Retry => Fate::Retry,
+        node::Fate::Refused => Fate::Refused,
+        node::Fate::Unknown => Fate::Unknown,
+    });
+    error
+}
+
+pub(super) fn rejection(rejection: &Rejection) -> Error {
+    let reason = match rejection {
+        Rejection::EmptyKey => Reason::EmptyKey,
+        Rejection::KeyTooLarge { .. } => Reason::KeyTooLarge,
+        Rejection::ValueTooLarge { .. } => Reason::ValueTooLarge,
+        Rejection::TooManySteps { .. } => Reason::TooManySteps,
+        Rejection::TransactionTooLarge { .. } => Reason::TransactionTooLarge,
+        Rejection::PartitionFull { .. } => Reason::PartitionFull,
+        Rejection::NotAnInteger { .. } => Reason::NotAnInteger,
+        Rejection::Overflow { .. } => Reason::Overflow,
+        Rejection::Malformed => Reason::Malformed,
+        Rejection::RequestIdReused => Reason::RequestIdReused,
+        Rejection::RequestIdFromFuture => Reason::RequestIdFromFuture,
+        Rejection::RequestIdExpired => Reason::RequestIdExpired,
+        Rejection::ChangesGone { .. } => Reason::ChangesGone,
+    };
+    Error::new(reason, rejection)
+}
+
+pub(super) fn number(node: NodeId) -> u32 {
+    node.0.into()
+}
+
+/// The names of a node's site and zone, or empty ones if this node has not heard of it yet.
+pub(super) fn place(node: NodeId, topology: &Topology) -> (String, String) {
+    let names = |node: &edgeward_topology::Node| {
+        (topology.site(node.site).name.clone(), topology.zone(node.zone).name.clone())
+    };
+    topology.node(node).map(names).unwrap_or_default()
+}
+
+fn item(item: store::Item) -> api::Item {
+    let store::Item { key, value, version, expires_at_ms } = item;
+    api::Item { key, value, version: version.0, expires_at_ms }
+}
+
+fn written(written: store::Written, leader: Option<u32>) -> api::WriteResponse {
+    use api::action_result::{Got, Kind};
+    let result = |result| api::ActionResult {
+        kind: match result {
+            ActionResult::Put => None,
+            ActionResult::Deleted { existed } => Some(Kind::Existed(existed)),
+            ActionResult::Added { sum } => Some(Kind::Sum(sum)),
+            ActionResult::Got(got) => Some(Kind::Got(Got { item: got.map(item) })),
+        },
+    };
+    let store::Written { version, failed_condition, results } = written;
+    let results = results.into_iter().map(result).collect();
+    api::WriteResponse { version: version.0, leader, failed_condition, results }
+}
+
+fn found(found: Found, leader: Option<u32>) -> Reply {
+    use api::outcome_response::Outcome;
+    let version = found.version.0;
+    match found.finding {
+        Finding::Item(it) => Reply::Get(api::GetResponse { version, leader, item: it.map(item) }),
+        Finding::Items { items, next } => {
+            let items = items.into_iter().map(item).collect();
+            Reply::Scan(api::ScanResponse { version, leader, items, next })
+        }
+        Finding::Outcome(outcome) => {
+            let outcome = outcome.map(|outcome| match outcome {
+                Ok(it) => Outcome::Written(written(it, leader)),
+                Err(it) => Outcome::Rejected(rejection(&it)),
+            });
+            Reply::Outcome(api::OutcomeResponse { version, leader, outcome })
+        }
+    }
+}
+
+fn change(change: store::Change) -> api::Change {
+    use api::edit::Kind;
+    let edit = |edit| {
+        let (kind, key, value, expired) = match edit {
+            Edit::Put { key, value } => (Kind::Put, key, value, false),
+            Edit::Deleted { key, expired } => (Kind::Deleted, key, Default::default(), expired),
+            Edit::PartitionDeleted { expired } => {
+                (Kind::PartitionDeleted, Default::default(), Default::default(), expired)
+            }
+        };
+        api::Edit { kind: kind.into(), key, value, expired }
+    };
+    api::Change { version: change.version.0, edits: change.edits.into_iter().map(edit).collect() }
+}
+
+fn location(location: node::Location, topology: &Topology) -> api::Location {
+    let group =
+        |nodes: Vec<_>| api::intent::Group { nodes: nodes.into_iter().map(number).collect() };
+    let intent = |intent: node::IntentView| api::Intent {
+        ballot: Some(ballot(intent.ballot)),
+        data_groups: intent.data_groups.into_iter().map(group).collect(),
+        witness_groups: intent.witness_groups.into_iter().map(group).collect(),
+    };
+    let (site, zone) = place(location.leader, topology);
+    api::Location {
+        version: location.version.0,
+        leader: number(location.leader),
+        site,
+        zone,
+        bytes: location.bytes,
+        ballot: Some(ballot(location.ballot)),
+        live_intents: location.live_intents.into_iter().map(intent).collect(),
+        election_zones: location.election_zones,
+        whole: location.whole,
+        pinned: location.pinned,
+        moves: location.moves.iter().map(move_record).collect(),
+    }
+}
+
+fn ballot(ballot: node::Ballot) -> api::Ballot {
+    let node::Ballot { generation, round, candidate, hop } = ballot;
+    api::Ballot { generation, round, candidate: number(candidate.node), hop }
+}
+
+fn move_record(record: &node::MoveRecord) -> api::MoveRecord {
+    use api::move_record::Cause;
+    let cause = match record.reason {
+        node::Reason::Asked => Cause::Asked,
+        node::Reason::Followed => Cause::Followed,
+        node::Reason::Balanced => Cause::Balanced,
+        node::Reason::Drained => Cause::Drained,
+        node::Reason::Repaired => Cause::Repaired,
+        node::Reason::Elected => Cause::Elected,
+    };
+    let (from, to) = (number(record.from), number(record.to));
+    api::MoveRecord { unix_ms: record.unix_ms, from, to, cause: cause.into() }
+}

@@ -1,0 +1,96 @@
+//! Changes the catalog, which is one key of the root partition.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use edgeward_api::{Error, Fate, Reason};
+use edgeward_node::{Address, Answer, CATALOG_KEY, Catalog, Failure, Operation, Request};
+use edgeward_store::{
+    Action, Body, Compare, Condition, Finding, Found, Read, RequestId, Test, Transaction, Version,
+    Write,
+};
+use tokio::time::Instant;
+
+use super::answers;
+use crate::NodeHandle;
+
+const PAUSE: Duration = Duration::from_millis(50);
+/// How long to wait for the new edition to reach this node, so that its next answer shows it.
+const SPREAD_TIME: Duration = Duration::from_secs(2);
+
+/// Applies `change` to the newest catalog and saves the result, unless nothing changed.
+///
+/// It starts over if somebody else gets in first, or if it cannot tell whether it was saved, so
+/// `change` must accept a catalog in which its work is already done.
+pub async fn change_catalog(
+    handle: &NodeHandle,
+    timeout: Duration,
+    change: impl Fn(&mut Catalog) -> Result<(), Error>,
+) -> Result<Catalog, Error> {
+    let (deadline, mut doubt) = (Instant::now() + timeout, false);
+    let catalog = loop {
+        let mut error = match try_change(handle, deadline, &change).await {
+            Ok(catalog) => break catalog,
+            Err(error) => error,
+        };
+        doubt |= error.fate() == Fate::Unknown;
+        if error.fate() == Fate::Refused || Instant::now() + 2 * PAUSE >= deadline {
+            if doubt {
+                error.set_fate(Fate::Unknown);
+            }
+            return Err(error);
+        }
+        tokio::time::sleep(PAUSE).await;
+    };
+    let mut local = handle.watch_catalog();
+    let spread = local.wait_for(|local| local.edition >= catalog.edition);
+    let _ = tokio::time::timeout_at(deadline.min(Instant::now() + SPREAD_TIME), spread).await;
+    Ok(catalog)
+}
+
+async fn try_change(
+    handle: &NodeHandle,
+    deadline: Instant,
+    change: &impl Fn(&mut Catalog) -> Result<(), Error>,
+) -> Result<Catalog, Error> {
+    let key = Bytes::from_static(CATALOG_KEY);
+    let answer =
+        ask_root(handle, deadline, Operation::Read(Read::Get { key: key.clone() })).await?;
+    let (old, version) = match answer {
+        Answer::Found(Found { finding: Finding::Item(Some(item)), .. }) => {
+            let unreadable = || Error::new(Reason::Malformed, "this node cannot read the catalog");
+            (Catalog::decode(&item.value).ok_or_else(unreadable)?, item.version)
+        }
+        _ => (Catalog::founding(handle.catalog().topology.clone()), Version(0)),
+    };
+    let mut new = old.clone();
+    change(&mut new)?;
+    if new == old {
+        return Ok(old);
+    }
+    new.edition += 1;
+    let write = Write::Transaction(Transaction {
+        conditions: vec![Condition {
+            key: key.clone(),
+            test: Test::Version(Compare::Equal, version),
+        }],
+        actions: vec![Action::Put { key, value: new.encode(), ttl_ms: None }],
+    });
+    let body = Body::encode(&write).map_err(|it| answers::rejection(&it))?;
+    let id = RequestId::new(handle.unix_ms(), rand::random());
+    match ask_root(handle, deadline, Operation::Write { id, body }).await? {
+        Answer::Written(written) if written.failed_condition.is_none() => Ok(new),
+        _ => Err(answers::failure(&Failure::Overloaded)),
+    }
+}
+
+async fn ask_root(
+    handle: &NodeHandle,
+    deadline: Instant,
+    operation: Operation,
+) -> Result<Answer, Error> {
+    let left = deadline.saturating_duration_since(Instant::now());
+    let timeout_ms = left.as_millis().try_into().unwrap_or(u32::MAX);
+    let request = Request { address: Address::root(), origin: handle.me(), timeout_ms, operation };
+    handle.call(request).await.result.map_err(|failure| answers::failure(&failure))
+}

@@ -1,0 +1,218 @@
+//! The cluster service: the topology, keyspaces, tokens and this node's status.
+
+use edgeward_api::cluster_server::Cluster;
+use edgeward_api::{self as api, Access, Error, Reason};
+use edgeward_node::{Catalog, Census, Keyspace, Phase, Totals};
+use edgeward_topology::{NodeId, NodeState, Tolerance, Zone};
+use tonic::{Request, Response, Status};
+
+use super::answers::{number, place};
+use super::caller::Caller;
+use super::data::timeout;
+use super::requests::check_keyspace_name;
+use super::{Grant, TokenKey, change_catalog, token};
+use crate::NodeHandle;
+
+const MAX_KEYSPACES: usize = 1000;
+/// Shorter than a client's retries would make their outcomes unknown. Longer would fill memory.
+const RESULT_TTLS_MS: std::ops::RangeInclusive<u64> = 1000..=24 * 60 * 60 * 1000;
+
+pub(super) struct Service {
+    pub(super) key: TokenKey,
+}
+
+type Answer<T> = Result<Response<T>, Status>;
+
+#[tonic::async_trait]
+impl Cluster for Service {
+    async fn get_topology(
+        &self,
+        request: Request<api::GetTopologyRequest>,
+    ) -> Answer<api::Topology> {
+        let handle = &Caller::of(&request).handle;
+        Ok(Response::new(topology(&handle.catalog(), handle.me())))
+    }
+
+    async fn get_status(&self, request: Request<api::GetStatusRequest>) -> Answer<api::NodeStatus> {
+        Ok(Response::new(status(&Caller::of(&request).handle)))
+    }
+
+    async fn list_keyspaces(
+        &self,
+        request: Request<api::ListKeyspacesRequest>,
+    ) -> Answer<api::ListKeyspacesResponse> {
+        let caller = Caller::of(&request);
+        let catalog = caller.handle.catalog();
+        let all = catalog.keyspaces.iter().map(|(name, keyspace)| describe(name, keyspace));
+        let readable = all.filter(|it| caller.grant.allows(Access::Read, Some(&it.name)).is_ok());
+        Ok(Response::new(api::ListKeyspacesResponse { keyspaces: readable.collect() }))
+    }
+
+    async fn create_keyspace(&self, request: Request<api::Keyspace>) -> Answer<api::Keyspace> {
+        let (caller, name) = (Caller::of(&request), &request.get_ref().name);
+        caller.admin(Some(name), &format!("create keyspace {name:.64}"))?;
+        let keyspace = keyspace(request.get_ref())?;
+        let add = |catalog: &mut Catalog| add_keyspace(catalog, name, &keyspace);
+        change_catalog(&caller.handle, timeout(&request), add).await?;
+        Ok(Response::new(describe(name, &keyspace)))
+    }
+
+    async fn create_token(&self, request: Request<api::CreateTokenRequest>) -> Answer<api::Token> {
+        let caller = Caller::of(&request);
+        caller.admin(None, "create token")?;
+        let grant = Grant::new(request.into_inner(), caller.handle.unix_ms())?;
+        let grant = grant.issued_by(&caller.grant);
+        tracing::info!(token = grant.id(), ?grant, "issued a token");
+        Ok(Response::new(self.key.sign(&grant)))
+    }
+
+    async fn revoke_token(
+        &self,
+        request: Request<api::RevokeTokenRequest>,
+    ) -> Answer<api::RevokeTokenResponse> {
+        let (caller, id) = (Caller::of(&request), &request.get_ref().id);
+        // The ID is logged only once it has proved not to be a secret that was given by mistake.
+        caller.admin(None, "revoke token")?;
+        let revoke = |catalog: &mut Catalog| token::revoke(catalog, id, caller.handle.unix_ms());
+        change_catalog(&caller.handle, timeout(&request), revoke).await?;
+        tracing::info!(token = id, "revoked a token");
+        Ok(Response::new(api::RevokeTokenResponse {}))
+    }
+}
+
+fn keyspace(given: &api::Keyspace) -> Result<Keyspace, Error> {
+    check_keyspace_name(&given.name)?;
+    let small = |count: u32| {
+        u8::try_from(count)
+            .map_err(|_| Error::new(Reason::CannotPlace, "f_d or f_z is far too large"))
+    };
+    let mut keyspace = Keyspace::new(Tolerance { f_d: small(given.f_d)?, f_z: small(given.f_z)? });
+    if given.result_ttl_ms != 0 {
+        keyspace.result_ttl_ms = given.result_ttl_ms;
+    }
+    if !RESULT_TTLS_MS.contains(&keyspace.result_ttl_ms) {
+        return Err(Error::new(
+            Reason::Malformed,
+            "results are kept for between a second and a day",
+        ));
+    }
+    keyspace.zones.clone_from(&given.zones);
+    keyspace.zones.sort();
+    keyspace.zones.dedup();
+    Ok(keyspace)
+}
+
+fn add_keyspace(catalog: &mut Catalog, name: &str, keyspace: &Keyspace) -> Result<(), Error> {
+    if let Some(existing) = catalog.keyspaces.get(name) {
+        let message =
+            format!("keyspace {name} exists with other settings, which cannot be changed");
+        return (existing == keyspace)
+            .then_some(())
+            .ok_or(Error::new(Reason::KeyspaceExists, message));
+    }
+    let topology = &catalog.topology;
+    if let Some(zone) = keyspace.zones.iter().find(|zone| topology.zone_named(zone).is_none()) {
+        return Err(Error::new(Reason::CannotPlace, format!("there is no zone named {zone:.64}")));
+    }
+    let holds = topology.check_holds(keyspace.tolerance, |zone| keyspace.allows(zone));
+    holds.map_err(|error| Error::new(Reason::CannotPlace, error))?;
+    if catalog.keyspaces.len() >= MAX_KEYSPACES {
+        let message = format!("a cluster has at most {MAX_KEYSPACES} keyspaces");
+        return Err(Error::new(Reason::PartitionFull, message));
+    }
+    catalog.keyspaces.insert(name.to_owned(), keyspace.clone());
+    Ok(())
+}
+
+fn describe(name: &str, keyspace: &Keyspace) -> api::Keyspace {
+    api::Keyspace {
+        name: name.to_owned(),
+        f_d: keyspace.tolerance.f_d.into(),
+        f_z: keyspace.tolerance.f_z.into(),
+        result_ttl_ms: keyspace.result_ttl_ms,
+        zones: keyspace.zones.clone(),
+    }
+}
+
+fn topology(catalog: &Catalog, me: NodeId) -> api::Topology {
+    let topology = &catalog.topology;
+    let node = |node: &edgeward_topology::Node| api::topology::Node {
+        id: number(node.id),
+        client_address: node.client_address.clone(),
+        draining: node.state == NodeState::Draining,
+    };
+    let site = |site: &edgeward_topology::Site| api::topology::Site {
+        name: site.name.clone(),
+        nodes: site.nodes.iter().filter_map(|id| topology.node(*id)).map(node).collect(),
+    };
+    let zone = |zone: &Zone| api::topology::Zone {
+        name: zone.name.clone(),
+        sites: zone.sites.iter().map(|id| site(topology.site(*id))).collect(),
+        round_trips_ms: (topology.zones().iter())
+            .map(|to| topology.round_trip(zone.id, to.id).as_millis() as u32)
+            .collect(),
+        position: topology.file().zones[zone.id.index()]
+            .position
+            .map(Vec::from)
+            .unwrap_or_default(),
+    };
+    api::Topology {
+        cluster: topology.file().cluster.clone(),
+        edition: catalog.edition,
+        zones: topology.zones().iter().map(zone).collect(),
+        node: number(me),
+    }
+}
+
+/// Copies the fields of the same name.
+macro_rules! mirror {
+    ($from:expr => $message:ident { $($field:ident),* $(; $other:ident: $value:expr)? }) => {
+        api::$message { $($field: $from.$field,)* $($other: $value)? }
+    };
+}
+
+fn status(handle: &NodeHandle) -> api::NodeStatus {
+    use api::node_status::{Peer, Phase as Shown};
+    let (catalog, counts) = (handle.catalog(), handle.counts());
+    let (site, zone) = place(handle.me(), &catalog.topology);
+    let events = Some(mirror!(counts => EventCounts {
+        elections, first_elections, election_messages, election_zones, election_zones_max,
+        collections, peers_lost; takeovers: counts.handoffs
+    }));
+    let (node, edition) = (number(handle.me()), catalog.edition);
+    let known = api::NodeStatus { node, site, zone, events, edition, ..Default::default() };
+    let Some(status) = handle.status() else {
+        return api::NodeStatus { phase: Shown::Opening.into(), ..known };
+    };
+    let (phase, phase_detail) = match &status.phase {
+        Phase::Checking => (Shown::Checking, String::new()),
+        Phase::Serving => (Shown::Serving, String::new()),
+        Phase::Leaving => (Shown::Leaving, String::new()),
+        Phase::Left => (Shown::Left, String::new()),
+        Phase::Untrusted(why) => (Shown::Untrusted, why.clone()),
+    };
+    api::NodeStatus {
+        incarnation: status.member.incarnation.0,
+        phase: phase.into(),
+        phase_detail,
+        disk_stalled: status.disk_stalled,
+        peers: status.peers.iter().map(|&(node, up)| Peer { node: number(node), up }).collect(),
+        census: Some(census(&status.census)),
+        totals: Some(totals(&status.totals)),
+        ..known
+    }
+}
+
+fn census(census: &Census) -> api::Census {
+    mirror!(census => Census {
+        leading, replicas, witnessing, tombstones, leaderless, short_of_replicas, live_intents,
+        live_intents_max, cached_bytes
+    })
+}
+
+fn totals(totals: &Totals) -> api::Totals {
+    mirror!(totals => Totals {
+        writes, reads, forwards, redirects, directory_requests, overloads, frames, beats,
+        copied_bytes
+    })
+}

@@ -1,0 +1,172 @@
+//! The data service. Each unary call is the stream's request of the same kind, served by itself.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use edgeward_api::call::Request as Call;
+use edgeward_api::create_partitions_response::Creation;
+use edgeward_api::data_server::Data;
+use edgeward_api::{self as api, Access, Error, Fate, Location, Reason, WriteResponse, reply};
+use futures_util::StreamExt;
+use futures_util::stream::BoxStream;
+use tonic::{Request, Response, Status, Streaming};
+
+use super::caller::{Caller, DEFAULT_TIMEOUT};
+use super::{answers, requests, stream};
+
+const MAX_CREATIONS: usize = 1000;
+/// The node's verdict says more than the client's own timeout would, so it must arrive first.
+const VERDICT_SLACK: Duration = Duration::from_millis(200);
+const WATCH_PAUSE: Duration = Duration::from_millis(100);
+
+pub(super) struct Service;
+
+type Answer<T> = Result<Response<T>, Status>;
+
+#[tonic::async_trait]
+impl Data for Service {
+    async fn get(&self, request: Request<api::GetRequest>) -> Answer<api::GetResponse> {
+        unary(request, Call::Get).await
+    }
+
+    async fn scan(&self, request: Request<api::ScanRequest>) -> Answer<api::ScanResponse> {
+        unary(request, Call::Scan).await
+    }
+
+    async fn outcome(&self, request: Request<api::OutcomeRequest>) -> Answer<api::OutcomeResponse> {
+        unary(request, Call::Outcome).await
+    }
+
+    async fn locate(&self, request: Request<api::LocateRequest>) -> Answer<Location> {
+        unary(request, Call::Locate).await
+    }
+
+    async fn put(&self, request: Request<api::PutRequest>) -> Answer<WriteResponse> {
+        unary(request, Call::Put).await
+    }
+
+    async fn delete(&self, request: Request<api::DeleteRequest>) -> Answer<WriteResponse> {
+        unary(request, Call::Delete).await
+    }
+
+    async fn transact(&self, request: Request<api::TransactRequest>) -> Answer<WriteResponse> {
+        unary(request, Call::Transact).await
+    }
+
+    async fn delete_partition(
+        &self,
+        request: Request<api::DeletePartitionRequest>,
+    ) -> Answer<WriteResponse> {
+        unary(request, Call::DeletePartition).await
+    }
+
+    async fn expire_partition(
+        &self,
+        request: Request<api::ExpirePartitionRequest>,
+    ) -> Answer<WriteResponse> {
+        unary(request, Call::ExpirePartition).await
+    }
+
+    async fn r#move(&self, request: Request<api::MoveRequest>) -> Answer<Location> {
+        unary(request, Call::Move).await
+    }
+
+    async fn pin(&self, request: Request<api::PinRequest>) -> Answer<Location> {
+        unary(request, Call::Pin).await
+    }
+
+    async fn create_partitions(
+        &self,
+        request: Request<api::CreatePartitionsRequest>,
+    ) -> Answer<api::CreatePartitionsResponse> {
+        let (caller, timeout) = (Caller::of(&request), timeout(&request));
+        let api::CreatePartitionsRequest { keyspace, partitions, site } = request.into_inner();
+        caller.grant.allows(Access::Write, Some(&keyspace))?;
+        requests::check_keyspace_name(&keyspace)?;
+        let site = requests::site(site)?;
+        if partitions.len() > MAX_CREATIONS {
+            let message = format!("one request creates at most {MAX_CREATIONS} partitions");
+            return Err(Error::new(Reason::RequestTooLarge, message).into());
+        }
+        let create = async |partition: bytes::Bytes| {
+            let (keyspace, site) = (keyspace.clone(), site.clone());
+            let one = api::CreatePartitionRequest { keyspace, partition: partition.clone(), site };
+            let result = caller.call::<Location>(Call::CreatePartition(one), timeout).await;
+            let leader = result.as_ref().ok().map(|location| location.leader);
+            Creation { partition, leader, error: result.err() }
+        };
+        let creations = futures_util::future::join_all(partitions.into_iter().map(create)).await;
+        Ok(Response::new(api::CreatePartitionsResponse { creations }))
+    }
+
+    type WatchStream = BoxStream<'static, Result<api::WatchResponse, Status>>;
+
+    async fn watch(&self, request: Request<api::WatchRequest>) -> Answer<Self::WatchStream> {
+        // A step is taken only when the client has room for it, so a slow watcher queues nothing.
+        let start = (Caller::of(&request), request.into_inner());
+        let steps = futures_util::stream::try_unfold(start, async |(caller, mut watch)| {
+            let response = watch_step(&caller, &watch).await?;
+            watch.after = Some(response.through);
+            Ok(Some((response, (caller, watch))))
+        });
+        Ok(Response::new(steps.boxed()))
+    }
+
+    type StreamStream = stream::Replies;
+
+    async fn stream(&self, request: Request<Streaming<api::CallBatch>>) -> Answer<stream::Replies> {
+        Ok(Response::new(stream::open(Caller::of(&request), request.into_inner())))
+    }
+}
+
+async fn unary<M, T>(request: Request<M>, kind: fn(M) -> Call) -> Answer<T>
+where
+    T: TryFrom<reply::Response, Error = Error>,
+{
+    let (caller, timeout) = (Caller::of(&request), timeout(&request));
+    Ok(Response::new(caller.call(kind(request.into_inner()), timeout).await?))
+}
+
+/// Waits out elections and overload. Only trouble with this very node is left to the client.
+async fn watch_step(
+    caller: &Arc<Caller>,
+    watch: &api::WatchRequest,
+) -> Result<api::WatchResponse, Error> {
+    let step = async {
+        loop {
+            caller.check_token(&caller.handle.catalog())?;
+            match caller.call(Call::Watch(watch.clone()), DEFAULT_TIMEOUT).await {
+                Err(error) if is_passing(&error) => tokio::time::sleep(WATCH_PAUSE).await,
+                result => return result,
+            }
+        }
+    };
+    tokio::select! {
+        result = step => result,
+        () = caller.handle.stopping() => Err(answers::failure(&edgeward_node::Failure::NotServing)),
+    }
+}
+
+fn is_passing(error: &Error) -> bool {
+    error.fate() == Fate::Retry
+        && !matches!(error.reason(), Reason::NotServing | Reason::TooManyWatches)
+}
+
+/// How long the node may try, given the call's gRPC deadline.
+pub(super) fn timeout<T>(request: &Request<T>) -> Duration {
+    let header = request.metadata().get("grpc-timeout").and_then(|value| value.to_str().ok());
+    let deadline = header.and_then(|text| {
+        let (digits, unit) = text.split_at_checked(text.len().checked_sub(1)?)?;
+        let unit = match unit {
+            "H" => Duration::from_secs(3600),
+            "M" => Duration::from_secs(60),
+            "S" => Duration::from_secs(1),
+            "m" => Duration::from_millis(1),
+            "u" => Duration::from_micros(1),
+            "n" => Duration::from_nanos(1),
+            _ => return None,
+        };
+        unit.checked_mul(digits.parse().ok()?)
+    });
+    deadline.map_or(DEFAULT_TIMEOUT, |deadline| deadline - VERDICT_SLACK.min(deadline / 10))
+}

@@ -1,0 +1,279 @@
+//! The API as HTTP and JSON. Each request becomes a gRPC call inside the process.
+//!
+//! `/v1/create-keyspace` is `CreateKeyspace`, and so on for every method but the batched stream.
+//! Fields come from the JSON body and the query string. `/v1/kv/...` is a shorthand for keys.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Router;
+use axum::body::Body;
+use axum::extract::{Request, State};
+use axum::http::{Method, StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use axum::routing::{any, get};
+use bytes::Bytes;
+use edgeward_api::{
+    Error, MAX_REQUEST_BYTES, MAX_REQUEST_ENTRIES, MAX_RESPONSE_BYTES, Reason, json,
+};
+use futures_util::{StreamExt, stream};
+use heck::ToKebabCase;
+use percent_encoding::percent_decode_str;
+use prost_reflect::{DynamicMessage, MessageDescriptor, MethodDescriptor};
+use serde_json::{Map, Value as Json, json};
+use tonic::codec::{Codec, DecodeBuf, Decoder};
+use tonic::{Code, Status, Streaming};
+use tonic_prost::ProstEncoder;
+
+use super::caller::Caller;
+use super::gate::{no_such_route, too_large};
+
+/// The methods that change nothing, and so take GET as well as POST, begin with one of these.
+const QUESTIONS: [&str; 6] = ["Get", "List", "Locate", "Outcome", "Scan", "Watch"];
+
+type Fields = Map<String, Json>;
+
+pub(super) fn routes(grpc: Router) -> Router {
+    Router::new()
+        .route("/v1", get(index))
+        .route("/v1/{method}", any(by_method))
+        .route("/v1/kv/{keyspace}/{partition}", any(by_key))
+        .route("/v1/kv/{keyspace}/{partition}/{*key}", any(by_key))
+        .with_state(grpc)
+}
+
+pub(super) fn failure(error: &Error) -> Response {
+    let status = match (error.reason(), error.reason().code()) {
+        (Reason::RequestTooLarge | Reason::ValueTooLarge | Reason::TransactionTooLarge, _) => {
+            StatusCode::PAYLOAD_TOO_LARGE
+        }
+        (Reason::ChangesGone | Reason::RequestIdExpired, _) => StatusCode::GONE,
+        (_, Code::InvalidArgument) => StatusCode::BAD_REQUEST,
+        (_, Code::Unauthenticated) => StatusCode::UNAUTHORIZED,
+        (_, Code::PermissionDenied) => StatusCode::FORBIDDEN,
+        (_, Code::NotFound | Code::Unimplemented) => StatusCode::NOT_FOUND,
+        (_, Code::AlreadyExists | Code::Aborted | Code::FailedPrecondition | Code::OutOfRange) => {
+            StatusCode::CONFLICT
+        }
+        (_, Code::ResourceExhausted) => StatusCode::TOO_MANY_REQUESTS,
+        (_, Code::Unavailable) => StatusCode::SERVICE_UNAVAILABLE,
+        (_, Code::DeadlineExceeded) => StatusCode::GATEWAY_TIMEOUT,
+        _ => StatusCode::INTERNAL_SERVER_ERROR,
+    };
+    answer(status, &error_json(error))
+}
+
+async fn index() -> Response {
+    let route = |method: MethodDescriptor| {
+        let fields: Vec<_> = method.input().fields().map(|field| field.name().to_owned()).collect();
+        let verb = if is_question(&method) { "GET or POST" } else { "POST" };
+        (format!("{verb} /v1/{}", method.name().to_kebab_case()), json!(fields))
+    };
+    let mut routes: Fields = methods().map(route).collect();
+    routes.insert("GET, PUT or DELETE /v1/kv/{keyspace}/{partition}/{key}".into(), json!([]));
+    routes.insert("GET /v1/kv/{keyspace}/{partition}".into(), json!([]));
+    answer(StatusCode::OK, &routes.into())
+}
+
+async fn by_method(State(grpc): State<Router>, request: Request) -> Response {
+    let name = request.uri().path().trim_start_matches("/v1/");
+    let takes_verb = |method: &MethodDescriptor| {
+        request.method() == Method::POST || request.method() == Method::GET && is_question(method)
+    };
+    let Some(method) = method_named(name).filter(takes_verb) else {
+        return no_such_route(request).await;
+    };
+    let serve = async {
+        let (mut call, body) = Call::read(request).await?;
+        call.fields.extend(parse(&body)?);
+        let mut messages = call.make(grpc, &method).await?;
+        // An error that comes before the first message can still have its status code.
+        let first = json::write_message(&first(&mut messages).await?);
+        Ok(if method.is_server_streaming() {
+            lines(first, messages)
+        } else {
+            answer(StatusCode::OK, &first)
+        })
+    };
+    serve.await.unwrap_or_else(|error| failure(&error))
+}
+
+async fn by_key(State(grpc): State<Router>, request: Request) -> Response {
+    let path = request.uri().path().splitn(6, '/').skip(3);
+    let named =
+        ["keyspace", "partition", "key"].into_iter().map(String::from).zip(path.map(unescape));
+    let named: Fields = named.collect();
+    let name = match (request.method(), named.contains_key("key")) {
+        (&Method::GET, false) => "scan",
+        (&Method::GET, true) => "get",
+        (&Method::PUT, true) => "put",
+        (&Method::DELETE, true) => "delete",
+        _ => return no_such_route(request).await,
+    };
+    let serve = async {
+        let (mut call, body) = Call::read(request).await?;
+        let is_raw = name == "get" && call.fields.remove("raw").is_some();
+        call.fields.extend(named);
+        if name == "put" {
+            call.fields.insert("value".into(), json::write_bytes(&body));
+        }
+        let method = method_named(name).expect("the API has these four");
+        let message = first(&mut call.make(grpc, &method).await?).await?;
+        let got =
+            message.transcode_to::<edgeward_api::GetResponse>().ok().filter(|_| name == "get");
+        Ok(match got.map(|got| got.item) {
+            Some(Some(item)) if is_raw => item.value.into_response(),
+            Some(None) => answer(StatusCode::NOT_FOUND, &json::write_message(&message)),
+            _ => answer(StatusCode::OK, &json::write_message(&message)),
+        })
+    };
+    serve.await.unwrap_or_else(|error| failure(&error))
+}
+
+/// A gRPC call in the making.
+struct Call {
+    caller: Arc<Caller>,
+    fields: Fields,
+}
+
+impl Call {
+    /// Takes the query string's fields, and returns the body beside them.
+    async fn read(request: Request) -> Result<(Self, Bytes), Error> {
+        let (mut head, body) = request.into_parts();
+        let caller = head.extensions.remove().expect("every route is behind the gate");
+        let query = head.uri.query().unwrap_or_default().replace('+', " ");
+        let pairs = query.split('&').filter(|pair| !pair.is_empty());
+        let pairs = pairs.map(|pair| pair.split_once('=').unwrap_or((pair, "")));
+        let fields = pairs.map(|(name, value)| (name.to_owned(), unescape(value))).collect();
+        let body =
+            axum::body::to_bytes(body, MAX_REQUEST_BYTES).await.map_err(|error| {
+                match error.into_inner().is::<http_body_util::LengthLimitError>() {
+                    true => too_large(),
+                    false => Error::new(Reason::Malformed, "the request's body was cut short"),
+                }
+            })?;
+        Ok((Self { caller, fields }, body))
+    }
+
+    async fn make(
+        mut self,
+        grpc: Router,
+        method: &MethodDescriptor,
+    ) -> Result<Streaming<DynamicMessage>, Error> {
+        let timeout = self.fields.remove("timeout_ms");
+        let message = json::read_message(&method.input(), &self.fields.into())?;
+        let mut request = tonic::Request::new(message);
+        request.extensions_mut().insert(self.caller);
+        if let Some(timeout) = timeout {
+            let millis = timeout.as_str().map_or(timeout.to_string().parse(), str::parse::<u32>);
+            let malformed =
+                |_| Error::new(Reason::Malformed, "timeout_ms: expected a 32-bit count");
+            request.set_timeout(Duration::from_millis(millis.map_err(malformed)?.into()));
+        }
+        let path = format!("/{}/{}", method.parent_service().full_name(), method.name());
+        let path = path.try_into().expect("protobuf's names are valid in a path");
+        let mut client =
+            tonic::client::Grpc::new(grpc).max_decoding_message_size(MAX_RESPONSE_BYTES);
+        Ok(client
+            .server_streaming(request, path, DynamicCodec(method.output()))
+            .await?
+            .into_inner())
+    }
+}
+
+fn methods() -> impl Iterator<Item = MethodDescriptor> {
+    let all = json::descriptors().services().flat_map(|it| it.methods().collect::<Vec<_>>());
+    all.filter(|method| !method.is_client_streaming())
+}
+
+fn method_named(name: &str) -> Option<MethodDescriptor> {
+    methods().find(|method| method.name().to_kebab_case() == name)
+}
+
+fn is_question(method: &MethodDescriptor) -> bool {
+    QUESTIONS.iter().any(|start| method.name().starts_with(start))
+}
+
+fn unescape(text: &str) -> Json {
+    json::write_bytes(&percent_decode_str(text).collect::<Vec<_>>())
+}
+
+fn parse(body: &[u8]) -> Result<Fields, Error> {
+    if body.trim_ascii().is_empty() {
+        return Ok(Fields::new());
+    }
+    if count_entries(body) > MAX_REQUEST_ENTRIES {
+        let message = format!("the body has over {MAX_REQUEST_ENTRIES} fields and list entries");
+        return Err(Error::new(Reason::RequestTooLarge, message));
+    }
+    serde_json::from_slice(body).map_err(|error| {
+        Error::new(
+            Reason::Malformed,
+            format!("the body is not a JSON object: {:.200}", error.to_string()),
+        )
+    })
+}
+
+/// Bounds what parsing would allocate, by counting the punctuation outside strings.
+fn count_entries(json: &[u8]) -> usize {
+    let (mut entries, mut is_quoted, mut is_escaped) = (0, false, false);
+    for byte in json {
+        is_quoted ^= *byte == b'"' && !is_escaped;
+        is_escaped = *byte == b'\\' && !is_escaped;
+        entries += usize::from(!is_quoted && matches!(byte, b',' | b'[' | b'{'));
+    }
+    entries
+}
+
+async fn first(messages: &mut Streaming<DynamicMessage>) -> Result<DynamicMessage, Error> {
+    messages.message().await?.ok_or_else(|| Error::new(Reason::Unspecified, "there was no answer"))
+}
+
+fn answer(status: StatusCode, json: &Json) -> Response {
+    (status, [(header::CONTENT_TYPE, "application/json")], format!("{json}\n")).into_response()
+}
+
+/// One line for each message, and a last one for the error that ends them.
+fn lines(first: Json, rest: Streaming<DynamicMessage>) -> Response {
+    let rest = rest.map(|message| match message {
+        Ok(message) => json::write_message(&message),
+        Err(status) => error_json(&status.into()),
+    });
+    let lines =
+        stream::iter([first]).chain(rest).map(|json| Ok::<_, Infallible>(format!("{json}\n")));
+    ([(header::CONTENT_TYPE, "application/x-ndjson")], Body::from_stream(lines)).into_response()
+}
+
+fn error_json(error: &Error) -> Json {
+    json!({ "error": json::to_json(error) })
+}
+
+/// Reads responses of a type that is known only at run time.
+#[derive(Clone)]
+struct DynamicCodec(MessageDescriptor);
+
+impl Codec for DynamicCodec {
+    type Encode = DynamicMessage;
+    type Decode = DynamicMessage;
+    type Encoder = ProstEncoder<DynamicMessage>;
+    type Decoder = Self;
+
+    fn encoder(&mut self) -> Self::Encoder {
+        ProstEncoder::new(Default::default())
+    }
+
+    fn decoder(&mut self) -> Self {
+        self.clone()
+    }
+}
+
+impl Decoder for DynamicCodec {
+    type Item = DynamicMessage;
+    type Error = Status;
+
+    fn decode(&mut self, buffer: &mut DecodeBuf<'_>) -> Result<Option<DynamicMessage>, Status> {
+        let decoded = DynamicMessage::decode(self.0.clone(), buffer);
+        Ok(Some(decoded.expect("this process has just encoded it")))
+    }
+}

@@ -1,0 +1,121 @@
+//! What clients talk to: gRPC and HTTP/JSON on one port.
+//!
+//! Every request passes the `gate`, which checks its token and makes it a `Caller`. `data`,
+//! `stream` and `cluster` are the gRPC services. `http` only translates JSON into calls to those,
+//! so a method that is added to the `.proto` gets its HTTP route, and its checks, by itself.
+
+mod answers;
+mod caller;
+mod catalog;
+mod cluster;
+mod data;
+mod gate;
+mod health;
+mod http;
+mod quota;
+mod requests;
+mod stream;
+mod token;
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Router;
+use edgeward_api::cluster_server::ClusterServer;
+use edgeward_api::data_server::DataServer;
+use edgeward_api::{DESCRIPTORS, MAX_REQUEST_BYTES};
+use hyper::body::Incoming;
+use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use hyper_util::server::conn::auto;
+use tokio::io::{AsyncRead, AsyncWrite};
+use tonic::service::Routes;
+use tonic_health::pb::health_server::HealthServer;
+use tower::ServiceExt;
+
+pub use self::catalog::change_catalog;
+use self::gate::{Connection, Gate};
+use self::quota::{Pools, Quota};
+pub use self::token::{Grant, TokenKey};
+use crate::{NodeHandle, monitor};
+
+/// A connection that shows no valid token for this long gives its place up.
+const STRANGER_TIME: Duration = Duration::from_secs(30);
+/// How long a connection that is being closed has to finish what it owes.
+const CLOSING_TIME: Duration = Duration::from_secs(5);
+const MAX_STREAMS: u32 = 1024;
+const WINDOW_BYTES: u32 = 4 << 20;
+const MAX_FRAME_BYTES: u32 = 1 << 20;
+
+/// Serves clients' connections to one node.
+#[derive(Clone)]
+pub struct Frontend {
+    handle: NodeHandle,
+    router: Router,
+    pools: Arc<Pools>,
+}
+
+impl Frontend {
+    /// Lets in the holders of tokens that were signed with `token_key`.
+    pub fn new(handle: NodeHandle, token_key: [u8; 32]) -> Self {
+        let key = TokenKey::new(token_key);
+        let reflection = || {
+            tonic_reflection::server::Builder::configure()
+                .register_encoded_file_descriptor_set(DESCRIPTORS)
+                .register_encoded_file_descriptor_set(tonic_health::pb::FILE_DESCRIPTOR_SET)
+        };
+        let data = DataServer::new(data::Service).max_decoding_message_size(MAX_REQUEST_BYTES);
+        let grpc = Routes::new(data)
+            .add_service(ClusterServer::new(cluster::Service { key: key.clone() }))
+            .add_service(reflection().build_v1().expect("the build checked the descriptors"))
+            .add_service(reflection().build_v1alpha().expect("the build checked the descriptors"))
+            .into_axum_router()
+            .layer(axum::middleware::map_response(gate::explain_status));
+        let guarded = http::routes(grpc.clone()).merge(grpc).fallback(gate::no_such_route);
+        let gate = Gate { handle: handle.clone(), key };
+        let guarded = guarded.layer(axum::middleware::from_fn_with_state(gate, gate::admit));
+        // Load balancers and monitoring have no token, and these tell them nothing about the data.
+        let health = HealthServer::new(health::Service(handle.clone()));
+        let open = monitor::routes(handle.clone()).route_service(health::PATHS, health);
+        Self { handle, router: open.merge(guarded), pools: Arc::default() }
+    }
+
+    /// Serves one connection, in HTTP/2 or HTTP/1.1, until it ends or the node stops.
+    pub async fn serve(
+        self,
+        stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+        remote: SocketAddr,
+    ) {
+        let connection = Arc::new(Connection::new(remote, Quota::new(self.pools)));
+        let service = hyper::service::service_fn(|mut request: hyper::Request<Incoming>| {
+            request.extensions_mut().insert(connection.clone());
+            self.router.clone().oneshot(request)
+        });
+        let mut builder = auto::Builder::new(TokioExecutor::new());
+        builder.http1().timer(TokioTimer::new());
+        builder
+            .http2()
+            .timer(TokioTimer::new())
+            .max_concurrent_streams(MAX_STREAMS)
+            .initial_stream_window_size(WINDOW_BYTES)
+            .initial_connection_window_size(2 * WINDOW_BYTES)
+            .max_frame_size(MAX_FRAME_BYTES);
+        let mut serving = std::pin::pin!(builder.serve_connection(TokioIo::new(stream), service));
+        let unwelcome = async {
+            tokio::time::sleep(STRANGER_TIME).await;
+            if connection.has_shown_token() {
+                std::future::pending::<()>().await;
+            }
+        };
+        tokio::select! {
+            biased;
+            ended = &mut serving => {
+                return ended.unwrap_or_else(|error| tracing::debug!(%remote, %error, "lost a client"));
+            }
+            () = self.handle.stopping() => {}
+            () = unwelcome => {}
+        }
+        serving.as_mut().graceful_shutdown();
+        let _ = tokio::time::timeout(CLOSING_TIME, serving).await;
+    }
+}

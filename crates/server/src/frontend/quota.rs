@@ -1,0 +1,111 @@
+//! Shares a node's room for unfinished work among its connections.
+//!
+//! A connection may hold twice what is left free, as ports do in a switch's shared buffer. One
+//! alone gets two thirds of a pool. Greedy ones squeeze each other, and always leave room for a
+//! modest one, with nobody counting them.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+
+use edgeward_api::{Error, Reason};
+
+const SHARE: usize = 2;
+/// Pools count in units of about this much memory. A small request is one.
+const UNIT_BYTES: usize = 1024;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Pool {
+    /// Requests that the node has not answered.
+    Calls,
+    /// Apart, because they wait by design and must not crowd calls out.
+    Watches,
+    /// Large replies that a client has not read.
+    Replies,
+}
+
+impl Pool {
+    fn capacity(self) -> usize {
+        match self {
+            Self::Calls | Self::Watches => 48 << 10,
+            Self::Replies => 192 << 10,
+        }
+    }
+
+    fn refusal(self) -> Error {
+        match self {
+            Self::Calls => {
+                Error::new(Reason::Overloaded, "too many requests are under way: slow down")
+            }
+            Self::Watches => Error::new(Reason::TooManyWatches, "too many watches are open"),
+            Self::Replies => {
+                Error::new(Reason::Overloaded, "too many replies are waiting to be read")
+            }
+        }
+    }
+}
+
+/// What is in use, for each [`Pool`].
+#[derive(Default)]
+pub(super) struct Pools([AtomicUsize; 3]);
+
+/// One connection's use of the pools. Whatever it still holds is freed when it is dropped.
+pub(super) struct Quota {
+    all: Arc<Pools>,
+    own: Pools,
+}
+
+/// Room that has been taken. It is a plain value, since a stream holds thousands.
+#[derive(Clone, Copy)]
+#[must_use]
+pub(super) struct Room {
+    pool: Pool,
+    units: usize,
+}
+
+impl Quota {
+    pub(super) fn new(all: Arc<Pools>) -> Self {
+        Self { all, own: Pools::default() }
+    }
+
+    pub(super) fn take(&self, pool: Pool, bytes: usize) -> Result<Room, Error> {
+        let (all, own) = (&self.all.0[pool as usize], &self.own.0[pool as usize]);
+        let (free, units) =
+            (pool.capacity().saturating_sub(all.load(Relaxed)), 1 + bytes / UNIT_BYTES);
+        if own.load(Relaxed) + units > SHARE * free {
+            return Err(pool.refusal());
+        }
+        all.fetch_add(units, Relaxed);
+        own.fetch_add(units, Relaxed);
+        Ok(Room { pool, units })
+    }
+
+    pub(super) fn give_back(&self, room: Room) {
+        self.all.0[room.pool as usize].fetch_sub(room.units, Relaxed);
+        self.own.0[room.pool as usize].fetch_sub(room.units, Relaxed);
+    }
+}
+
+impl Drop for Quota {
+    fn drop(&mut self) {
+        for (all, own) in self.all.0.iter().zip(&self.own.0) {
+            all.fetch_sub(own.load(Relaxed), Relaxed);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn greedy_connections_leave_room_for_a_modest_one() {
+        let pools = Arc::new(Pools::default());
+        let greedy: Vec<_> = (0..20).map(|_| Quota::new(pools.clone())).collect();
+        while greedy.iter().filter(|quota| quota.take(Pool::Calls, 200).is_ok()).count() > 0 {}
+        let fill = |quota: &Quota| (0..).take_while(|_| quota.take(Pool::Calls, 0).is_ok()).count();
+        assert!(fill(&Quota::new(pools.clone())) > 500);
+        drop(greedy);
+        assert_eq!(fill(&Quota::new(pools)), 32 << 10);
+    }
+}

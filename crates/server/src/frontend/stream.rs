@@ -1,0 +1,175 @@
+//! Serves one batched stream: a batch in is one submission to the node, and whatever the node has
+//! answered by the time the socket is ready is one batch out.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use edgeward_api::{Call, CallBatch, Error, Fate, Reason, Reply, ReplyBatch, reply};
+use edgeward_node::{Request, Response};
+use prost::Message;
+use slab::Slab;
+use tokio::sync::mpsc;
+use tokio_stream::wrappers::ReceiverStream;
+use tonic::{Code, Status, Streaming};
+
+use super::caller::{Admitted, Caller, DEFAULT_TIMEOUT, Keyspaces};
+use super::gate::too_large;
+use super::quota::{Pool, Room};
+use crate::ReplySink;
+
+/// A batch is ended once it passes this size.
+const BATCH_BYTES: usize = 256 << 10;
+/// With this many replies unread, no more calls are read, and flow control stops the client.
+const MAX_UNREAD: usize = 8192;
+/// Replies from this size up need room of their own while they wait.
+const LARGE_REPLY_BYTES: usize = 2048;
+
+pub(super) type Replies = ReceiverStream<Result<ReplyBatch, Status>>;
+
+pub(super) fn open(caller: Arc<Caller>, inbound: Streaming<CallBatch>) -> Replies {
+    let (outbound, replies) = mpsc::channel(1);
+    let (sink, responses) = mpsc::unbounded_channel();
+    let session = Session {
+        caller,
+        sink,
+        keyspaces: Keyspaces::default(),
+        unanswered: Slab::new(),
+        unread: VecDeque::new(),
+        owes_batch: true,
+        owes_pong: false,
+    };
+    // A task of its own, since the node's answers must be taken even while the client reads none.
+    tokio::spawn(session.run(inbound, responses, outbound));
+    ReceiverStream::new(replies)
+}
+
+struct Session {
+    caller: Arc<Caller>,
+    sink: ReplySink,
+    keyspaces: Keyspaces,
+    /// The client's tag for each of the node's, which need not be unique.
+    unanswered: Slab<(u64, Admitted)>,
+    /// With their sizes.
+    unread: VecDeque<(Reply, usize, Option<Room>)>,
+    owes_batch: bool,
+    owes_pong: bool,
+}
+
+impl Session {
+    async fn run(
+        mut self,
+        mut inbound: Streaming<CallBatch>,
+        mut responses: mpsc::UnboundedReceiver<(u64, Response)>,
+        outbound: mpsc::Sender<Result<ReplyBatch, Status>>,
+    ) {
+        let handle = self.caller.handle.clone();
+        let mut stopping = std::pin::pin!(handle.stopping());
+        let (mut answered, mut ending) = (Vec::new(), None);
+        while ending.is_none() || self.has_output() || !self.unanswered.is_empty() {
+            let is_open = ending.is_none();
+            tokio::select! {
+                biased;
+                _ = responses.recv_many(&mut answered, usize::MAX) => self.take(&mut answered),
+                slot = outbound.reserve(), if self.has_output() => {
+                    let batch = self.batch(!is_open);
+                    match slot {
+                        Ok(slot) => slot.send(Ok(batch)),
+                        // The room that calls hold is given back only as the node answers them.
+                        Err(_) => ending = Some(Ok(())),
+                    }
+                }
+                received = inbound.message(), if is_open && self.unread.len() < MAX_UNREAD => {
+                    match received {
+                        Ok(Some(batch)) => self.submit(batch),
+                        Ok(None) => ending = Some(Ok(())),
+                        Err(status) => ending = Some(Err(explain(status))),
+                    }
+                }
+                () = &mut stopping, if is_open => (ending, self.owes_batch) = (Some(Ok(())), true),
+            }
+        }
+        if let Some(Err(status)) = ending {
+            let _ = outbound.send(Err(status)).await;
+        }
+    }
+
+    fn has_output(&self) -> bool {
+        self.owes_batch || self.owes_pong || !self.unread.is_empty()
+    }
+
+    fn submit(&mut self, batch: CallBatch) {
+        self.owes_pong |= batch.ping;
+        if batch.calls.is_empty() {
+            return;
+        }
+        let token = self.caller.check_token(&self.caller.handle.catalog());
+        let mut requests = Vec::with_capacity(batch.calls.len());
+        for call in batch.calls {
+            let tag = call.tag;
+            match token.clone().and_then(|()| self.admit(call)) {
+                Ok((admitted, request)) => {
+                    requests.push((self.unanswered.insert((tag, admitted)) as u64, request));
+                }
+                Err(error) => self.refuse(tag, error),
+            }
+        }
+        if !requests.is_empty() {
+            self.caller.handle.submit(requests, &self.sink);
+        }
+    }
+
+    fn admit(&mut self, call: Call) -> Result<(Admitted, Request), Error> {
+        let empty =
+            || Error::new(Reason::Malformed, "the call has no request that this node knows");
+        let timeout = match call.timeout_ms {
+            0 => DEFAULT_TIMEOUT,
+            given => Duration::from_millis(given.into()),
+        };
+        self.caller.admit(call.request.ok_or_else(empty)?, timeout, &mut self.keyspaces)
+    }
+
+    fn take(&mut self, answered: &mut Vec<(u64, Response)>) {
+        let catalog = self.caller.handle.catalog();
+        for (ticket, response) in answered.drain(..) {
+            let (tag, admitted) = self.unanswered.remove(ticket as usize);
+            let reply =
+                Reply { tag, response: Some(self.caller.finish(admitted, response, &catalog)) };
+            let (size, quota) = (reply.encoded_len(), &self.caller.connection.quota);
+            match (size >= LARGE_REPLY_BYTES).then(|| quota.take(Pool::Replies, size)).transpose() {
+                Ok(room) => self.unread.push_back((reply, size, room)),
+                Err(mut error) => {
+                    if admitted.changes_things() {
+                        error.set_fate(Fate::Unknown);
+                    }
+                    self.refuse(tag, error);
+                }
+            }
+        }
+    }
+
+    fn refuse(&mut self, tag: u64, error: Error) {
+        let reply = Reply { tag, response: Some(reply::Response::Error(error)) };
+        let size = reply.encoded_len();
+        self.unread.push_back((reply, size, None));
+    }
+
+    fn batch(&mut self, is_ending: bool) -> ReplyBatch {
+        let (mut replies, mut bytes) = (Vec::with_capacity(self.unread.len().min(1024)), 0);
+        while bytes < BATCH_BYTES
+            && let Some((reply, size, room)) = self.unread.pop_front()
+        {
+            room.into_iter().for_each(|room| self.caller.connection.quota.give_back(room));
+            replies.push(reply);
+            bytes += size;
+        }
+        let (handle, pong) = (&self.caller.handle, self.owes_pong);
+        (self.owes_batch, self.owes_pong) = (false, false);
+        let (edition, avoid) = (handle.catalog().edition, is_ending || !handle.is_ready());
+        ReplyBatch { replies, edition, avoid, pong }
+    }
+}
+
+fn explain(status: Status) -> Status {
+    if status.code() == Code::OutOfRange { too_large().into() } else { status }
+}
