@@ -13,6 +13,10 @@ use edgeward_store::*;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
+/// The allocator that nodes use.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 const WRITES: u32 = 4_000_000;
 const WRITES_PER_CHECKPOINT: u32 = 1_000_000;
 const BATCH: u32 = 250;
