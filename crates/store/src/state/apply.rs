@@ -46,6 +46,10 @@ impl Contents {
         match CommandView::parse(command) {
             None => return Ok(Some(Err(Rejection::Malformed))),
             Some(CommandView::Write { id, body, clock }) => {
+                // The state has usually left the processor's caches. Asking for what the write
+                // will need, all at once, makes its misses overlap.
+                self.keys.prefetch();
+                self.results.prefetch();
                 self.advance(clock, pager)?;
                 // The body is most of the command, and is hashed only once.
                 let fingerprint = xxh3_64(body);
