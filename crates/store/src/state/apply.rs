@@ -36,6 +36,16 @@ impl State {
         self.torn = result.is_err();
         result
     }
+
+    /// Starts fetching into the processor's cache what any write will need. Calling it for each of
+    /// a batch of partitions, before applying to any, makes their cache misses overlap.
+    #[inline]
+    pub fn prefetch(&self) {
+        let Contents { version, clock, keys, results, history, .. } = &self.contents;
+        std::hint::black_box((*version, *clock, history.is_some(), keys.size(), self.torn));
+        keys.prefetch();
+        results.prefetch();
+    }
 }
 
 impl Contents {
@@ -46,10 +56,6 @@ impl Contents {
         match CommandView::parse(command) {
             None => return Ok(Some(Err(Rejection::Malformed))),
             Some(CommandView::Write { id, body, clock }) => {
-                // The state has usually left the processor's caches. Asking for what the write
-                // will need, all at once, makes its misses overlap.
-                self.keys.prefetch();
-                self.results.prefetch();
                 self.advance(clock, pager)?;
                 // The body is most of the command, and is hashed only once.
                 let fingerprint = xxh3_64(body);
