@@ -109,7 +109,6 @@ impl Bench {
             batch.push((partition, self.command(key, self.scenario.write)));
         }
         let start = Instant::now();
-        batch.iter().for_each(|(partition, _)| self.partitions[*partition].0.prefetch());
         for (partition, command) in &batch {
             let (state, pages) = &mut self.partitions[*partition];
             assert!(matches!(black_box(state.apply(command, pages)?), Some(Ok(_))));

@@ -76,13 +76,6 @@ impl Keys {
     }
 
     #[inline]
-    pub(crate) fn prefetch(&self) {
-        if let [only] = &self.branches[..] {
-            only.leaf.peek().prefetch();
-        }
-    }
-
-    #[inline]
     fn locate(&self, key: &[u8]) -> usize {
         self.branches[1..].partition_point(|branch| *branch.start <= *key)
     }

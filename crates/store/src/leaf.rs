@@ -145,14 +145,6 @@ impl Leaf {
             .find(|(_, record)| record.key == key)
     }
 
-    /// Starts fetching the pointers into the processor's cache.
-    #[inline]
-    pub(crate) fn prefetch(&self) {
-        for pointer in self.pointers.iter().step_by(64 / size_of::<Pointer>()).take(4) {
-            std::hint::black_box(pointer.tag);
-        }
-    }
-
     pub(crate) fn get(&self, key: &[u8]) -> Option<Record<'_>> {
         self.find(key, tag(key)).map(|(_, record)| record)
     }

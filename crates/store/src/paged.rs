@@ -107,11 +107,6 @@ impl<T: Content> Paged<T> {
         (self.place != Place::Memory).then_some(self.id)
     }
 
-    /// The content if it is in memory, and otherwise the default.
-    pub(crate) fn peek(&self) -> &T {
-        &self.content
-    }
-
     /// The caller may rearrange the content, as [`Content::encode`] may.
     #[inline]
     pub(crate) fn load(&mut self, pager: &mut Pager) -> Result<&mut T, Damage> {

@@ -62,11 +62,6 @@ impl Results {
         (&mut self.older[index], Some(index))
     }
 
-    #[inline]
-    pub(crate) fn prefetch(&self) {
-        self.newest.run.peek().prefetch();
-    }
-
     /// The body's fingerprint and the outcome, if `id` is known.
     #[inline]
     pub(crate) fn get(

@@ -46,12 +46,6 @@ impl Run {
         start + self.receipts[start..end].partition_point(|receipt| receipt.id < id)
     }
 
-    /// Starts fetching the newest receipt into the processor's cache.
-    #[inline]
-    pub(crate) fn prefetch(&self) {
-        std::hint::black_box(self.receipts.last().map(|receipt| receipt.fingerprint));
-    }
-
     /// The fingerprint and outcome recorded for `id`.
     pub(crate) fn get(&self, id: RequestId) -> Result<Option<(u64, Outcome)>, Damage> {
         let Some(receipt) = self.receipts.get(self.position(id)).filter(|found| found.id == id)

@@ -36,16 +36,6 @@ impl State {
         self.torn = result.is_err();
         result
     }
-
-    /// Starts fetching into the processor's cache what any write will need. Calling it for each of
-    /// a batch of partitions, before applying to any, makes their cache misses overlap.
-    #[inline]
-    pub fn prefetch(&self) {
-        let Contents { version, clock, keys, results, history, .. } = &self.contents;
-        std::hint::black_box((*version, *clock, history.is_some(), keys.size(), self.torn));
-        keys.prefetch();
-        results.prefetch();
-    }
 }
 
 impl Contents {
