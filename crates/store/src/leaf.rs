@@ -139,11 +139,6 @@ pub(crate) struct Leaf {
 impl Leaf {
     #[inline]
     fn find(&self, key: &[u8], tag: u16) -> Option<(usize, Record<'_>)> {
-        if !self.shuffled {
-            let key_of = |pointer: &Pointer| pointer.record(&self.bytes).key;
-            let index = self.pointers.binary_search_by_key(&key, key_of).ok()?;
-            return Some((index, self.pointers[index].record(&self.bytes)));
-        }
         let tagged = self.pointers.iter().enumerate().filter(|(_, pointer)| pointer.tag == tag);
         tagged
             .map(|(index, pointer)| (index, pointer.record(&self.bytes)))
