@@ -16,7 +16,10 @@ pub struct PageId(#[serde(with = "postcard::fixint::le")] pub u128);
 impl PageId {
     /// The name of the page that holds `bytes`.
     pub fn of(bytes: &[u8]) -> Self {
-        Self(xxhash_rust::xxh3::xxh3_128(bytes))
+        // Players choose most of these bytes. With a hash that they could make collide, they could
+        // give two pages one name, and so damage the partition on every replica at once.
+        let hash = blake3::hash(bytes);
+        Self(u128::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes")))
     }
 }
 
