@@ -25,7 +25,7 @@ fn main() -> Result {
             .into_iter()
             .try_for_each(|size| appends(home.path(), 1, size, Duration::ZERO)),
         "nodes" => appends(home.path(), 54, 1_000, Duration::from_millis(2)),
-        "heads" => heads(home.path()),
+        "heads" => [300, 1_500].into_iter().try_for_each(|size| heads(home.path(), size)),
         "pages" => pages(home.path()),
         "simulated" => simulated(),
         _ => Err("measure one of: log, nodes, heads, pages, simulated".into()),
@@ -115,16 +115,17 @@ fn appends(home: &Path, nodes: usize, size: usize, pause: Duration) -> Result {
 }
 
 /// Saves 200,000 heads twice over, in scattered order, and starts from them.
-fn heads(home: &Path) -> Result {
+fn heads(home: &Path, size: usize) -> Result {
+    let home = &home.join(size.to_string());
     let (mut disk, cpu) = (open(home, Options::default())?, cpu_seconds());
     for round in 0..40u64 {
         let key = |n: u64| (n % 200_000).wrapping_mul(0x9e37_79b9_7f4a_7c15).to_be_bytes().to_vec();
-        let change = |n| (Table::Heads, key(round * 10_000 + n), Some(noise(300)));
+        let change = |n| (Table::Heads, key(round * 10_000 + n), Some(noise(size)));
         let changes = (0..10_000).map(change).collect();
         disk.saver.save(Save { id: round, changes, covers: Some(Lsn(0)) })?;
     }
     drop(disk);
-    println!("{:.1} us CPU per saved head", (cpu_seconds() - cpu) * 1e6 / 400_000.0);
+    println!("{:.1} us CPU per saved head of {size} B", (cpu_seconds() - cpu) * 1e6 / 400_000.0);
     let (started, mut count) = (Instant::now(), 0);
     let disk = open(home, Options::default())?;
     let opened = started.elapsed();

@@ -20,7 +20,7 @@ pub struct Summary {
     pub checkpoint: Lsn,
     /// The last record in the log.
     pub last: Lsn,
-    /// Whether a crash left an unfinished batch, which the next start will cut.
+    /// Whether an unfinished batch, or rot in unused space, follows. The next start erases it.
     pub torn_tail: bool,
     /// The size of the log's files.
     pub log_bytes: u64,

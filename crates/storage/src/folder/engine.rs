@@ -15,6 +15,7 @@ use std::time::Duration;
 
 use bytes::{Buf, Bytes};
 use lsm_tree::compaction::Leveled;
+use lsm_tree::config::PinningPolicy;
 use lsm_tree::{
     AbstractTree, AnyTree, Cache, Config, DescriptorTable, Guard, KvSeparationOptions, SeqNo,
     SequenceNumberCounter,
@@ -43,7 +44,7 @@ pub(super) struct LsmEngine {
 struct Shared {
     tree: AnyTree,
     buffer_bytes: u64,
-    /// The size of the values deleted since space was last reclaimed.
+    /// The size of the values deleted or replaced since space was last reclaimed.
     garbage_bytes: AtomicU64,
     /// Why compaction stopped, if it did.
     failure: OnceLock<Error>,
@@ -71,6 +72,10 @@ impl LsmEngine {
         let config = Config::new(path, sequence.clone(), SequenceNumberCounter::default())
             .use_cache(Arc::new(Cache::with_capacity_bytes(options.engine_cache_bytes)))
             .use_descriptor_table(Some(Arc::new(DescriptorTable::new(MAX_OPEN_FILES))))
+            // These are small, but too large for a shard of the cache: unpinned, every lookup
+            // would read and hash them anew.
+            .filter_block_pinning_policy(PinningPolicy::all(true))
+            .index_block_pinning_policy(PinningPolicy::all(true))
             .with_kv_separation(Some(separation));
         let tree = reading(|| config.open())?;
         sequence.set(tree.get_highest_seqno().map_or(0, |highest| highest + 1));
@@ -157,12 +162,15 @@ impl Engine for LsmEngine {
         let sequence = self.sequence.next();
         let buffered = reading(|| {
             for (key, value) in changes {
-                if let Some(value) = value {
-                    tree.insert(key, value, sequence);
-                } else if let Some(size) = tree.size_of(&key, LATEST)? {
-                    garbage_bytes.fetch_add(size.into(), Ordering::Relaxed);
-                    tree.remove(key, sequence);
+                // Ordinary compaction keeps up with small values that are overwritten.
+                if value.as_ref().is_none_or(|new| new.len() >= SEPARATE_FROM_BYTES as usize) {
+                    let dead = tree.size_of(&key, LATEST)?.unwrap_or(0);
+                    garbage_bytes.fetch_add(dead.into(), Ordering::Relaxed);
                 }
+                match value {
+                    Some(value) => tree.insert(key, value, sequence),
+                    None => tree.remove(key, sequence),
+                };
             }
             Ok(tree.active_memtable().size())
         })?;

@@ -32,7 +32,7 @@ use crate::disk::{self, Verified};
 use crate::files::{Files, SECTOR};
 use crate::label::Life;
 use crate::log::{Layout, Segment};
-use crate::{Disk, Error, Label, Summary};
+use crate::{Disk, Error, Label, Summary, Table};
 
 /// Tiny segments are cheap to make, and are filled, spanned and reused all the time.
 const LAYOUT: Layout =
@@ -191,6 +191,17 @@ impl Drive {
             let mut bytes = value.to_vec();
             flip(&mut bytes, random);
             *value = bytes.into();
+        }
+    }
+
+    /// Kills the process, and makes the engine silently lose one entry that is not a page.
+    pub fn mutilate_engine(&self) {
+        self.kill();
+        let State { contents, random, .. } = &mut *self.state();
+        let entries = &mut contents.engine.entries;
+        let keys: Vec<_> = entries.keys().filter(|key| key[0] != Table::Pages as u8).collect();
+        if let Some(key) = keys.choose(random).map(|key| key.to_vec()) {
+            entries.remove(&key);
         }
     }
 

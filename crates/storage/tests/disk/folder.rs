@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -169,6 +170,41 @@ fn copies_and_restores_are_noticed_until_adopted() {
     assert!(!is_original(home.path()));
     open(home.path()).unwrap().log.adopt_files().unwrap();
     assert!(is_original(home.path()));
+}
+
+#[test]
+fn a_reader_sees_every_finished_save_while_the_engine_compacts() {
+    const SAVES: u32 = 400;
+    const LIFETIME: u32 = 50;
+    let (home, _) = busy_folder(1, 0);
+    let Disk { mut saver, recovered, .. } = open(home.path()).unwrap();
+    let key = |number: u32| number.to_be_bytes().to_vec();
+    let page = |number: u32| Bytes::from(key(number).repeat(2000));
+    let finished = AtomicU32::new(0);
+    std::thread::scope(|scope| {
+        let writer = scope.spawn(|| {
+            for number in 1..=SAVES {
+                let changes = vec![
+                    (Table::Heads, vec![], Some(key(number).into())),
+                    (Table::Pages, key(number), Some(page(number))),
+                    (Table::Pages, key(number.saturating_sub(LIFETIME)), None),
+                ];
+                saver.save(Save { changes, ..Save::default() }).unwrap();
+                finished.store(number, Ordering::SeqCst);
+            }
+        });
+        while !writer.is_finished() {
+            let seen = finished.load(Ordering::SeqCst);
+            let head = recovered.reader.get(Table::Heads, &[]).unwrap();
+            assert!(seen == 0 || head.unwrap() >= key(seen));
+            for number in seen.saturating_sub(LIFETIME) + 1..=seen {
+                match recovered.reader.get(Table::Pages, &key(number)).unwrap() {
+                    Some(found) => assert_eq!(found, page(number)),
+                    None => assert!(finished.load(Ordering::SeqCst) + 1 >= number + LIFETIME),
+                }
+            }
+        }
+    });
 }
 
 #[test]

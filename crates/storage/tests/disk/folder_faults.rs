@@ -141,6 +141,18 @@ fn a_log_and_an_engine_that_do_not_belong_together_are_damage() {
     assert!(matches!(folder::inspect(home.path()), Err(Error::Damaged(_))));
 }
 
+#[test]
+fn running_out_of_space_is_reported_as_full_and_loses_nothing() {
+    let (home, mut model) = busy_folder(0, 0);
+    let mut disk = open(home.path()).unwrap();
+    std::os::unix::fs::symlink("/dev/full", home.path().join("disk/segment.new")).unwrap();
+    assert_eq!((0..100).try_for_each(|_| model.append(&mut disk)), Err(Error::Full));
+    drop(disk);
+    let mut disk = open(home.path()).unwrap();
+    model.check(&disk).unwrap();
+    model.work(&mut disk, 30).unwrap();
+}
+
 fn numbered(lsn: u64) -> Bytes {
     lsn.to_le_bytes().repeat(1 + (lsn * 997 % 3000) as usize).into()
 }

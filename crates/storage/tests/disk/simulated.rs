@@ -78,6 +78,15 @@ fn corruption_is_harmless_or_reported() {
 }
 
 #[test]
+fn an_entry_that_the_engine_loses_is_missed() {
+    for seed in seeds(200) {
+        let (drive, _, _) = busy_drive(seed);
+        drive.mutilate_engine();
+        assert!(matches!(open(&drive), Err(Error::Damaged(_))), "seed {seed}");
+    }
+}
+
+#[test]
 fn a_full_drive_refuses_writes_and_loses_nothing() {
     for seed in seeds(200) {
         let (drive, mut disk, mut model) = busy_drive(seed);
