@@ -1,6 +1,7 @@
 //! Measures the log and the engine on the disk that holds a scratch folder.
 //!
-//! `cargo run --release -p edgeward-storage --example measure -- FOLDER [log|nodes|heads|pages|simulated]`
+//! `cargo run --release -p edgeward-storage --example measure -- FOLDER WHAT`, where `WHAT` is
+//! `log`, `nodes`, `heads`, `pages`, `reads` or `simulated`.
 
 use std::collections::VecDeque;
 use std::error::Error;
@@ -27,8 +28,9 @@ fn main() -> Result {
         "nodes" => appends(home.path(), 54, 1_000, Duration::from_millis(2)),
         "heads" => [300, 1_500].into_iter().try_for_each(|size| heads(home.path(), size)),
         "pages" => pages(home.path()),
+        "reads" => reads(home.path()),
         "simulated" => simulated(),
-        _ => Err("measure one of: log, nodes, heads, pages, simulated".into()),
+        _ => Err("measure one of: log, nodes, heads, pages, reads, simulated".into()),
     }
 }
 
@@ -169,6 +171,32 @@ fn pages(home: &Path) -> Result {
         peak / 1_000_000u64,
         own("status", "VmHWM:")? / 1024,
     );
+    Ok(())
+}
+
+/// Reads a page every millisecond, while a checkpoint of 1 MB is written every 100 ms.
+fn reads(home: &Path) -> Result {
+    let Disk { mut saver, recovered, .. } = open(home, Options::default())?;
+    let page = noise(10_000);
+    let mut checkpoint = move |round: u64| {
+        let key = |n: u64| (round * 100 + n).to_be_bytes().to_vec();
+        let changes = (0..100).map(|n| (Table::Pages, key(n), Some(page.clone()))).collect();
+        let saved = saver.save(Save { id: round, changes, covers: Some(Lsn(0)) });
+        thread::sleep(Duration::from_millis(100));
+        saved.map(drop)
+    };
+    checkpoint(0)?;
+    let (writer, mut times) = (thread::spawn(move || (1..80).try_for_each(checkpoint)), Vec::new());
+    while !writer.is_finished() {
+        let (key, before) = (rand::random_range(0..100u64).to_be_bytes(), Instant::now());
+        recovered.reader.get(Table::Pages, &key)?.ok_or("a page is missing")?;
+        times.push(before.elapsed());
+        thread::sleep(Duration::from_millis(1));
+    }
+    writer.join().expect("the writer does not panic")?;
+    times.sort();
+    let [p50, p99, max] = [50, 99, 100].map(|percent| times[(times.len() - 1) * percent / 100]);
+    println!("{} reads: p50 {p50:.1?}, p99 {p99:.1?}, max {max:.1?}", times.len());
     Ok(())
 }
 

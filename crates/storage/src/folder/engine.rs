@@ -88,8 +88,9 @@ impl LsmEngine {
         let (wake, woken) = mpsc::sync_channel(1);
         let worker = Arc::clone(&shared);
         let compact = move || {
-            let error = woken.iter().find_map(|()| writing(|| worker.compact()).err());
-            error.into_iter().for_each(|error| drop(worker.failure.set(error)));
+            if let Err(error) = woken.iter().try_for_each(|()| writing(|| worker.compact())) {
+                worker.failure.get_or_init(|| error);
+            }
         };
         let thread = thread::Builder::new().name("compactor".into()).spawn(compact);
         let thread = thread.map_err(|error| Error::io("start a thread", &error))?;
@@ -99,6 +100,8 @@ impl LsmEngine {
     fn flush(&self) -> Result<(), Error> {
         let Shared { tree, failure, .. } = &*self.shared;
         writing(|| tree.flush_active_memtable(LATEST))?;
+        // The tree syncs a new file of values but not its name, which not every file system forgives.
+        sync_path(&tree.tree_config().path.join("blobs"))?;
         loop {
             if let Some((wake, _)) = &self.compactor {
                 // If this fails, the compactor is due to wake anyway, or has left its failure.

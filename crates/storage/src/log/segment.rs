@@ -95,7 +95,7 @@ impl Workshop {
     }
 
     /// Does a job and reports its result. Returns false after a failure, which ends all work.
-    fn work(&mut self, job: Job, results: &Sender<Result<Segment, Error>>) -> bool {
+    fn work(&mut self, job: Job, results: &Results) -> bool {
         let result = match job {
             Job::Prepare { size } => self.prepare(size).map(Some),
             Job::Retire { segments, keep_bytes } => {

@@ -1,5 +1,7 @@
 //! Crashes and corruption, on simulated and on real disks, judged against one model.
 
+#![cfg(test)]
+
 mod folder;
 mod folder_faults;
 mod model;

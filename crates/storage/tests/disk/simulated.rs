@@ -32,9 +32,9 @@ fn crash_repeatedly(seed: u64) -> Vec<Summary> {
         });
         assert!(matches!(outcome, Err(Error::Io(_))), "only the crash may fail: {outcome:?}");
         if model.random.random_bool(0.7) {
-            drive.lose_power()
+            drive.lose_power();
         } else {
-            drive.kill()
+            drive.kill();
         }
         drive.inspect().expect("a crash is never damage")
     };
