@@ -182,8 +182,9 @@ pub enum Effect {
 }
 
 impl Effect {
+    /// Even deleting a key that is not there makes a version.
     pub(crate) fn is_change(self) -> bool {
-        matches!(self, Self::Put | Self::Added { .. } | Self::Deleted { existed: true })
+        !matches!(self, Self::Got(_))
     }
 }
 

@@ -59,23 +59,24 @@ impl Replay<'_> {
         while self.version + 1 < version {
             self.fill_gap(deadline_us)?;
         }
-        let deleter = |step: &Step| {
-            step.write() == Some(&Write::DeletePartition) && step.invoked_us <= deadline_us
-        };
-        let mut readers = group;
-        if self.version < version {
-            if group[0].makes {
-                readers = &group[1..];
-                self.version = version;
-                self.compare(&group[0])?;
-                self.note_acknowledged(group[0].record);
-            } else if group.iter().any(deleter) {
-                self.delete_partition();
-            } else {
-                self.fill_gap(deadline_us)?;
+        let readers = match group {
+            [maker, ..] if maker.makes && version == 0 => {
+                return Err(Breach(Kind::WrongAnswer, format!("{maker} made version 0")));
             }
-        } else if group[0].makes {
-            return Err(Breach(Kind::WrongAnswer, format!("{} made version 0", group[0])));
+            [maker, readers @ ..] if maker.makes => {
+                if maker.write() == Some(&Write::DeletePartition) {
+                    self.delete_partition();
+                } else {
+                    self.version = version;
+                    self.compare(maker)?;
+                    self.note_acknowledged(maker.record);
+                }
+                readers
+            }
+            readers => readers,
+        };
+        if self.version < version {
+            self.fill_gap(deadline_us)?;
         }
         readers.iter().try_for_each(|step| self.compare(step))
     }
@@ -130,14 +131,11 @@ impl Replay<'_> {
         let result = match &step.record.operation {
             Operation::Get { key, item, .. } => self.compare_item(*key, *item),
             Operation::Scan(scan) => self.compare_scan(scan),
-            Operation::Write { write, outcome: Outcome::Written(written), .. } => match write {
-                Write::Transaction { conditions, actions } => {
-                    self.compare_transaction(conditions, actions, written)
-                }
-                Write::DeletePartition => {
-                    self.compare_scan(&Scan { keys: 0..Key::MAX, version: 0, items: Vec::new() })
-                }
-            },
+            Operation::Write {
+                write: Write::Transaction { conditions, actions },
+                outcome: Outcome::Written(written),
+                ..
+            } => self.compare_transaction(conditions, actions, written),
             Operation::Write { .. } | Operation::Delivery(_) | Operation::Silence => Ok(()),
         };
         result.map_err(|expected| Breach(Kind::WrongAnswer, format!("{expected}, but {step}")))

@@ -83,9 +83,9 @@ impl<'a> Timeline<'a> {
         if let Some((other, _)) = acknowledged.find(|other| other.1 != written) {
             return Err(Breach(Kind::AppliedTwice, format!("{record:?}, and then {other:?}")));
         }
-        // Deleting a partition that is already empty need not make a version, and its answer does
-        // not tell. It is placed as a reader, and the replay promotes it if nobody else made that.
-        let makes = written.effects.iter().any(|effect| effect.is_change());
+        let deletes_all =
+            matches!(record.operation, Operation::Write { write: Write::DeletePartition, .. });
+        let makes = deletes_all || written.effects.iter().any(|effect| effect.is_change());
         self.answered.push(Step { record, invoked_us, version: written.version, makes });
         Ok(())
     }

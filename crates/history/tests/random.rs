@@ -69,7 +69,7 @@ impl Honest {
                 }
             }
         }
-        self.version += u64::from(self.items != before);
+        self.version += u64::from(failed_condition.is_none());
         Written { version: self.version, failed_condition, effects }
     }
 
