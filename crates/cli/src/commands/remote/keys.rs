@@ -1,0 +1,242 @@
+//! `edgeward get`, `put`, `del`, `scan`, `watch` and `expire`.
+
+use std::ffi::OsString;
+use std::fmt::Write;
+use std::io::{IsTerminal, Read};
+use std::time::Duration;
+
+use anyhow::Result;
+use edgeward_client::api::action_result::Kind;
+use edgeward_client::api::{Change, Edit, ScanResponse, WriteResponse, edit};
+use edgeward_client::{Operation, RequestId};
+
+use super::output::{Output, printable, relative_time};
+use super::{Run, Target, bytes};
+use crate::connection::Options;
+
+const PAGE_KEYS: u32 = 1000;
+
+#[derive(clap::Args)]
+pub(super) struct Once {
+    /// Repeat an earlier write safely: a UUIDv7, or MILLISECONDS-TEXT
+    #[arg(long, value_name = "ID")]
+    request_id: Option<RequestId>,
+}
+
+impl Once {
+    pub(super) async fn write(&self, write: Operation<WriteResponse>) -> Result<WriteResponse> {
+        Ok(write.request_id(self.request_id.unwrap_or_else(RequestId::generate)).await?)
+    }
+}
+
+#[derive(clap::Args)]
+pub(crate) struct Get {
+    #[command(flatten)]
+    target: Target,
+    key: OsString,
+    /// Print the value's bytes as they are, with no newline
+    #[arg(long, conflicts_with = "json")]
+    raw: bool,
+}
+
+impl Run for Get {
+    async fn run(self, options: &Options, output: &mut Output) -> Result<bool> {
+        let (partition, key) = (self.target.open(options).await?, bytes(self.key));
+        let found = partition.get(key.clone()).await?;
+        match &found.item {
+            _ if output.is_json => output.show(&found, "")?,
+            Some(item) if self.raw => output.raw(&item.value)?,
+            Some(item) if std::io::stdout().is_terminal() => output.line(printable(&item.value))?,
+            Some(item) => output.raw(&[&item.value[..], b"\n"].concat())?,
+            None => eprintln!("{partition:?} has no key {}", printable(&key)),
+        }
+        Ok(found.item.is_some())
+    }
+}
+
+#[derive(clap::Args)]
+pub(crate) struct Put {
+    #[command(flatten)]
+    target: Target,
+    key: OsString,
+    /// The value, or - to read it from standard input
+    #[arg(allow_negative_numbers = true)]
+    value: OsString,
+    /// Remove the key after this long, such as 90s
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    ttl: Option<Duration>,
+    #[command(flatten)]
+    once: Once,
+}
+
+impl Run for Put {
+    async fn run(self, options: &Options, output: &mut Output) -> Result<bool> {
+        let (key, mut value) = (bytes(self.key), bytes(self.value));
+        if value == "-" {
+            let mut input = Vec::new();
+            std::io::stdin().read_to_end(&mut input)?;
+            value = input.into();
+        }
+        let partition = self.target.open(options).await?;
+        let put = match self.ttl {
+            Some(ttl) => partition.put_for(key, value, ttl),
+            None => partition.put(key, value),
+        };
+        let written = self.once.write(put).await?;
+        output.show(&written, &format!("Saved, at version {}.", written.version))?;
+        Ok(true)
+    }
+}
+
+#[derive(clap::Args)]
+pub(crate) struct Del {
+    #[command(flatten)]
+    target: Target,
+    #[arg(required_unless_present = "all")]
+    key: Option<OsString>,
+    /// Delete the whole partition
+    #[arg(long, conflicts_with = "key")]
+    all: bool,
+    #[command(flatten)]
+    once: Once,
+}
+
+impl Run for Del {
+    async fn run(self, options: &Options, output: &mut Output) -> Result<bool> {
+        let partition = self.target.open(options).await?;
+        let delete = match self.key {
+            Some(key) => partition.delete(bytes(key)),
+            None => partition.delete_partition(),
+        };
+        let written = self.once.write(delete).await?;
+        let text = match written.results.first().and_then(|result| result.kind.as_ref()) {
+            Some(Kind::Existed(false)) => "There was no such key.".to_owned(),
+            _ => format!("Deleted, at version {}.", written.version),
+        };
+        output.show(&written, &text)?;
+        Ok(true)
+    }
+}
+
+#[derive(clap::Args)]
+pub(crate) struct Expire {
+    #[command(flatten)]
+    target: Target,
+    /// When to delete it, such as 10m
+    #[arg(value_name = "DURATION", value_parser = humantime::parse_duration, required_unless_present = "never")]
+    after: Option<Duration>,
+    /// Cancel an earlier expiry
+    #[arg(long, conflicts_with = "after")]
+    never: bool,
+    #[command(flatten)]
+    once: Once,
+}
+
+impl Run for Expire {
+    async fn run(self, options: &Options, output: &mut Output) -> Result<bool> {
+        let written = self.once.write(self.target.open(options).await?.expire(self.after)).await?;
+        let when = |after| format!("It will be deleted in {}.", humantime::format_duration(after));
+        output.show(&written, &self.after.map_or("It will not expire.".into(), when))?;
+        Ok(true)
+    }
+}
+
+#[derive(clap::Args)]
+pub(crate) struct Scan {
+    #[command(flatten)]
+    target: Target,
+    /// Only keys that begin with this
+    prefix: Option<OsString>,
+    /// The first key
+    #[arg(long, value_name = "KEY")]
+    start: Option<OsString>,
+    /// Stop just before this key
+    #[arg(long, value_name = "KEY")]
+    end: Option<OsString>,
+    /// The most keys to list
+    #[arg(long, default_value_t = 1000, value_parser = clap::value_parser!(u32).range(1..))]
+    limit: u32,
+}
+
+impl Run for Scan {
+    async fn run(self, options: &Options, output: &mut Output) -> Result<bool> {
+        let partition = self.target.open(options).await?;
+        let [prefix, start] = [self.prefix, self.start].map(|it| bytes(it.unwrap_or_default()));
+        let mut all = ScanResponse { next: Some(start), ..ScanResponse::default() };
+        while let (Some(start), left @ 1..) = (all.next.clone(), self.limit - all.items.len() as u32) {
+            let mut scan = partition.scan(prefix.clone()).start(start).limit(left.min(PAGE_KEYS));
+            if let Some(end) = self.end.clone() {
+                scan = scan.end(bytes(end));
+            }
+            let mut page = scan.await?;
+            all.items.append(&mut page.items);
+            all = ScanResponse { items: all.items, ..page };
+        }
+        let mut text = "KEY\tVERSION\tEXPIRES\tVALUE\n".to_owned();
+        for item in &all.items {
+            let (key, value) = (printable(&item.key), printable(&item.value));
+            let expires = item.expires_at_ms.map_or("never".into(), relative_time);
+            writeln!(text, "{key}\t{}\t{expires}\t{value}", item.version)?;
+        }
+        if let Some(next) = &all.next {
+            writeln!(text, "There is more, from --start {}", printable(next))?;
+        }
+        output.show(&all, &text)?;
+        Ok(true)
+    }
+}
+
+#[derive(clap::Args)]
+pub(crate) struct Watch {
+    #[command(flatten)]
+    target: Target,
+    /// Only keys that begin with this
+    prefix: Option<OsString>,
+    /// Begin just after this version [default: now]
+    #[arg(long, value_name = "VERSION")]
+    after: Option<u64>,
+    /// Begin with the keys that are there now
+    #[arg(long, conflicts_with = "after")]
+    snapshot: bool,
+    /// Stop after this many changes
+    #[arg(long)]
+    count: Option<usize>,
+}
+
+impl Run for Watch {
+    async fn run(self, options: &Options, output: &mut Output) -> Result<bool> {
+        let partition = self.target.open(options).await?;
+        let mut watch = partition.watch(bytes(self.prefix.unwrap_or_default()));
+        if let Some(version) = self.after {
+            watch = watch.after(version);
+        } else if self.snapshot {
+            let snapshot = watch.restart().await?;
+            let put = |(key, value)| Edit { key, value, ..Edit::default() };
+            let edits = snapshot.items.into_iter().map(put).collect();
+            show_change(&Change { version: snapshot.version, edits }, output)?;
+        } else {
+            eprintln!("Watching {partition:?} after version {}.", watch.next().await?.through);
+        }
+        let mut left = self.count.unwrap_or(usize::MAX);
+        while left > 0 {
+            for change in watch.next().await?.changes.iter().take(left) {
+                show_change(change, output)?;
+                left -= 1;
+            }
+        }
+        Ok(true)
+    }
+}
+
+fn show_change(change: &Change, output: &mut Output) -> Result<()> {
+    let line = |edit: &Edit| {
+        let (key, gone) = (printable(&edit.key), if edit.expired { "expired" } else { "deleted" });
+        let what = match edit.kind() {
+            edit::Kind::Put => format!("{key} = {}", printable(&edit.value)),
+            edit::Kind::Deleted => format!("{key} {gone}"),
+            edit::Kind::PartitionDeleted => format!("(the partition {gone})"),
+        };
+        format!("{}\t{what}\n", change.version)
+    };
+    output.show(change, &change.edits.iter().map(line).collect::<String>())
+}

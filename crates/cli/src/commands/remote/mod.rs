@@ -1,0 +1,132 @@
+//! The commands that talk to a running cluster.
+
+mod keys;
+mod keyspace;
+mod output;
+mod placement;
+mod status;
+mod token;
+mod txn;
+
+use std::ffi::OsString;
+use std::os::unix::ffi::OsStringExt;
+use std::process::ExitCode;
+
+use anyhow::Result;
+use bytes::Bytes;
+use edgeward_client::{Error, Fate, Partition};
+use serde_json::json;
+
+use self::output::Output;
+use crate::connection::{Options, advice};
+
+/// The key is absent, a condition failed, or `status --check` found a problem.
+const EXIT_NO: u8 = 3;
+/// A write may or may not have been applied.
+const EXIT_UNKNOWN: u8 = 4;
+
+#[derive(clap::Subcommand)]
+pub(crate) enum Command {
+    /// Read a key. Exits with 3 if it is absent
+    Get(Remote<keys::Get>),
+    /// Set a key
+    Put(Remote<keys::Put>),
+    /// Delete a key, or a whole partition
+    Del(Remote<keys::Del>),
+    /// List a partition's keys in order
+    Scan(Remote<keys::Scan>),
+    /// Change several keys at once, if conditions hold. Exits with 3 if one does not
+    Txn(Remote<txn::Txn>),
+    /// Print a partition's changes as they happen
+    Watch(Remote<keys::Watch>),
+    /// Delete a partition after a while, or cancel that
+    Expire(Remote<keys::Expire>),
+    /// Show a partition's leader, replicas, intents and recent moves
+    Where(Remote<placement::Where>),
+    /// Move a partition's leader to a site
+    Move(Remote<placement::Move>),
+    /// Move a partition's leader to a site, and keep it there
+    Pin(Remote<placement::Pin>),
+    /// Let a pinned partition follow its requests again
+    Unpin(Remote<placement::Unpin>),
+    /// List or create keyspaces
+    Keyspace(Remote<keyspace::Args>),
+    /// Create or revoke tokens
+    Token(Remote<token::Args>),
+    /// Show every node, what is wrong, and what to do about it
+    Status(Remote<status::Args>),
+}
+
+/// A command's own arguments, and those that say where the cluster is.
+#[derive(clap::Args)]
+pub(crate) struct Remote<T: clap::Args> {
+    #[command(flatten)]
+    args: T,
+    #[command(flatten)]
+    options: Options,
+}
+
+/// What a command does once its arguments are read.
+trait Run: clap::Args {
+    /// Returns whether the answer was yes.
+    async fn run(self, options: &Options, output: &mut Output) -> Result<bool>;
+}
+
+pub(crate) fn run(command: Command) -> Result<ExitCode> {
+    match command {
+        Command::Get(remote) => execute(remote),
+        Command::Put(remote) => execute(remote),
+        Command::Del(remote) => execute(remote),
+        Command::Scan(remote) => execute(remote),
+        Command::Txn(remote) => execute(remote),
+        Command::Watch(remote) => execute(remote),
+        Command::Expire(remote) => execute(remote),
+        Command::Where(remote) => execute(remote),
+        Command::Move(remote) => execute(remote),
+        Command::Pin(remote) => execute(remote),
+        Command::Unpin(remote) => execute(remote),
+        Command::Keyspace(remote) => execute(remote),
+        Command::Token(remote) => execute(remote),
+        Command::Status(remote) => execute(remote),
+    }
+}
+
+fn execute(Remote { args, options }: Remote<impl Run>) -> Result<ExitCode> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let mut output = Output::new(options.json);
+    let error = match runtime.block_on(args.run(&options, &mut output)) {
+        Ok(yes) => return Ok(if yes { ExitCode::SUCCESS } else { EXIT_NO.into() }),
+        // Whoever was reading, such as `head`, has seen enough.
+        Err(error) if error.is::<output::Closed>() => return Ok(ExitCode::SUCCESS),
+        Err(error) => error.downcast::<Error>()?,
+    };
+    if options.json {
+        output.line(json!({ "error": edgeward_client::api::json::to_json(&error) }))?;
+    }
+    eprintln!("error: {error}");
+    advice(&error).inspect(|advice| eprintln!("hint: {advice}"));
+    Ok(if error.fate() == Fate::Unknown { EXIT_UNKNOWN.into() } else { ExitCode::FAILURE })
+}
+
+/// The partition that a command is about.
+#[derive(clap::Args)]
+pub(crate) struct Target {
+    /// Such as local/alice
+    #[arg(value_name = "KEYSPACE/PARTITION", value_parser = parse_address)]
+    partition: (String, String),
+}
+
+impl Target {
+    async fn open(self, options: &Options) -> Result<Partition> {
+        Ok(options.connect().await?.partition(self.partition.0, self.partition.1))
+    }
+}
+
+fn parse_address(text: &str) -> Result<(String, String), String> {
+    let (keyspace, name) = text.split_once('/').ok_or(format!("name its keyspace too, as in local/{text}"))?;
+    Ok((keyspace.into(), name.into()))
+}
+
+fn bytes(argument: OsString) -> Bytes {
+    argument.into_vec().into()
+}

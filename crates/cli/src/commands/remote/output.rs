@@ -1,0 +1,63 @@
+//! Prints answers: tables for people, and JSON for scripts.
+
+use std::fmt::Display;
+use std::io::{self, Write};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use anyhow::Result;
+use edgeward_client::api::json;
+use tabwriter::TabWriter;
+
+/// Standard output's reader has gone.
+#[derive(Debug, thiserror::Error)]
+#[error("standard output is closed")]
+pub(super) struct Closed;
+
+pub(super) struct Output {
+    pub(super) is_json: bool,
+    stdout: io::Stdout,
+}
+
+impl Output {
+    pub(super) fn new(is_json: bool) -> Self {
+        Self { is_json, stdout: io::stdout() }
+    }
+
+    /// Prints `message` as JSON if that was asked for, and otherwise `text`, whose tabs line up.
+    pub(super) fn show<M: prost::Message + prost::Name>(&mut self, message: &M, text: &str) -> Result<()> {
+        if self.is_json { self.line(json::to_json(message)) } else { self.table(text) }
+    }
+
+    pub(super) fn table(&mut self, text: &str) -> Result<()> {
+        let mut table = TabWriter::new(Vec::new());
+        text.lines().try_for_each(|line| writeln!(table, "{}", line.trim_end_matches('\t')))?;
+        self.raw(&table.into_inner()?)
+    }
+
+    pub(super) fn line(&mut self, line: impl Display) -> Result<()> {
+        self.raw(format!("{line}\n").as_bytes())
+    }
+
+    pub(super) fn raw(&mut self, bytes: &[u8]) -> Result<()> {
+        match self.stdout.write_all(bytes).and_then(|()| self.stdout.flush()) {
+            Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Err(Closed.into()),
+            written => Ok(written?),
+        }
+    }
+}
+
+/// Stored bytes on one line, with nothing in them that a terminal would obey.
+pub(super) fn printable(bytes: &[u8]) -> String {
+    match str::from_utf8(bytes) {
+        Ok(text) if !text.contains(char::is_control) => text.to_owned(),
+        _ => bytes.escape_ascii().to_string(),
+    }
+}
+
+/// Such as `in 5s` or `2m 3s ago`.
+pub(super) fn relative_time(unix_ms: u64) -> String {
+    let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
+    let then = Duration::from_millis(unix_ms);
+    let gap = humantime::format_duration(Duration::from_secs(now.abs_diff(then).as_secs()));
+    if then > now { format!("in {gap}") } else { format!("{gap} ago") }
+}

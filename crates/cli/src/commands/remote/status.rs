@@ -1,0 +1,191 @@
+//! `edgeward status`. It asks each node by itself, so it needs no quorum.
+
+use std::collections::BTreeMap;
+use std::fmt::Write;
+use std::time::Duration;
+
+use anyhow::Result;
+use edgeward_client::api::node_status::Phase;
+use edgeward_client::api::{Census, NodeStatus, Topology, json, topology};
+use edgeward_client::{Client, Error, Reason};
+use futures_util::{StreamExt, stream};
+use serde_json::json;
+
+use super::Run;
+use super::output::Output;
+use crate::connection::Options;
+
+const PATIENCE: Duration = Duration::from_secs(2);
+const ASKED_AT_ONCE: usize = 200;
+/// A larger cluster is shown by zone.
+const MAX_LISTED_NODES: usize = 60;
+const MAX_NAMED_NODES: usize = 8;
+
+#[derive(clap::Args)]
+pub(crate) struct Args {
+    /// List every node, however many there are
+    #[arg(long)]
+    all: bool,
+    /// Exit with 3 if anything is wrong
+    #[arg(long)]
+    check: bool,
+}
+
+struct Report<'a> {
+    zone: &'a str,
+    site: &'a str,
+    node: &'a topology::Node,
+    status: Result<NodeStatus, Error>,
+}
+
+impl Run for Args {
+    async fn run(self, options: &Options, output: &mut Output) -> Result<bool> {
+        let client = options.connect().await?;
+        let topology = client.topology();
+        let reports = ask_all(&client, &topology).await;
+        let problems = problems(&reports);
+        if output.is_json {
+            let nodes: Vec<_> = reports.iter().map(Report::to_json).collect();
+            output.line(json!({ "cluster": topology.cluster, "nodes": nodes, "problems": problems }))?;
+        } else {
+            let by_node = self.all || reports.len() <= MAX_LISTED_NODES;
+            output.table(&if by_node { node_table(&reports)? } else { zone_table(&reports)? })?;
+            output.line(match &problems[..] {
+                [] => format!("\nAll {} nodes of {} are serving.", reports.len(), topology.cluster),
+                _ => problems.iter().map(|problem| format!("\n! {problem}")).collect(),
+            })?;
+        }
+        Ok(!self.check || problems.is_empty())
+    }
+}
+
+async fn ask_all<'a>(client: &Client, topology: &'a Topology) -> Vec<Report<'a>> {
+    let sites = topology.zones.iter().flat_map(|zone| zone.sites.iter().map(move |site| (zone, site)));
+    let nodes = sites.flat_map(|(zone, site)| site.nodes.iter().map(move |node| (zone, site, node)));
+    let asking = stream::iter(nodes).map(|(zone, site, node)| async move {
+        let status = tokio::time::timeout(PATIENCE, client.status(node.id)).await;
+        let status = status.unwrap_or_else(|_| Err(Error::new(Reason::Unreachable, "it is silent")));
+        Report { zone: &zone.name, site: &site.name, node, status }
+    });
+    asking.buffered(ASKED_AT_ONCE).collect().await
+}
+
+impl Report<'_> {
+    fn state(&self) -> String {
+        match &self.status {
+            Err(_) => "no answer".into(),
+            Ok(status) if status.disk_stalled => "disk stalled".into(),
+            Ok(_) if self.node.draining && self.is_serving() => "draining".into(),
+            Ok(status) => format!("{:?}", status.phase()).to_lowercase(),
+        }
+    }
+
+    fn is_serving(&self) -> bool {
+        self.status.as_ref().is_ok_and(|it| it.phase() == Phase::Serving && !it.disk_stalled)
+    }
+
+    fn census(&self) -> Census {
+        self.status.as_ref().ok().and_then(|status| status.census).unwrap_or_default()
+    }
+
+    fn to_json(&self) -> serde_json::Value {
+        json!({
+            "node": self.node.id, "zone": self.zone, "site": self.site,
+            "address": self.node.client_address, "state": self.state(),
+            "status": self.status.as_ref().ok().map(json::to_json),
+            "error": self.status.as_ref().err().map(json::to_json),
+        })
+    }
+
+    /// What is wrong with this node, and what to do.
+    fn trouble(&self) -> Option<&'static str> {
+        let Ok(status) = &self.status else {
+            return Some("no answer. Check the process, its log, and the way to its address.");
+        };
+        Some(match status.phase() {
+            _ if status.disk_stalled => "the disk has stalled, so others took over. Check the device.",
+            Phase::Serving => return None,
+            Phase::Opening => "opening the disk. If that lasts, check for free space.",
+            Phase::Checking => "asking peers whether the disk is current. Start those that are down.",
+            Phase::Leaving | Phase::Left => "stopping, as asked.",
+            Phase::Untrusted => "the disk was old or damaged. It is set aside and refilled; see the log.",
+            Phase::Unspecified => "in a state that this command does not know. Upgrade it.",
+        })
+    }
+}
+
+fn node_table(reports: &[Report]) -> Result<String> {
+    let mut text = "ZONE\tSITE\tNODE\tADDRESS\tSTATE\tLEADS\tREPLICAS\tWRITES\tREADS\n".to_owned();
+    for report in reports {
+        let Report { zone, site, node, .. } = report;
+        write!(text, "{zone}\t{site}\tn{}\t{}\t{}\t", node.id, node.client_address, report.state())?;
+        match (report.census(), report.status.as_ref().ok().and_then(|status| status.totals)) {
+            (Census { leading, replicas, .. }, Some(totals)) => {
+                writeln!(text, "{leading}\t{replicas}\t{}\t{}", totals.writes, totals.reads)?;
+            }
+            _ => writeln!(text, "-\t-\t-\t-")?,
+        }
+    }
+    Ok(text)
+}
+
+fn zone_table(reports: &[Report]) -> Result<String> {
+    let mut text = "ZONE\tSERVING\tLEADS\tREPLICAS\n".to_owned();
+    for zone in reports.chunk_by(|a, b| a.zone == b.zone) {
+        let serving = zone.iter().filter(|report| report.is_serving()).count();
+        let (leading, replicas) = (sum(zone, |it| it.leading), sum(zone, |it| it.replicas));
+        writeln!(text, "{}\t{serving} of {}\t{leading}\t{replicas}", zone[0].zone, zone.len())?;
+    }
+    Ok(text)
+}
+
+fn sum(reports: &[Report], field: impl Fn(Census) -> u64) -> u64 {
+    reports.iter().map(|report| field(report.census())).sum()
+}
+
+/// Worst first.
+fn problems(reports: &[Report]) -> Vec<String> {
+    let mut problems = Vec::new();
+    for zone in reports.chunk_by(|a, b| a.zone == b.zone) {
+        let (name, serving) = (zone[0].zone, zone.iter().filter(|it| it.is_serving()).count());
+        if 2 * serving <= zone.len() {
+            problems.push(format!(
+                "Zone {name} has {serving} of {} nodes serving. Its `local` partitions that lack a \
+                 majority refuse requests until their nodes are back: keep those disks.",
+                zone.len()
+            ));
+        }
+    }
+    let mut troubles = BTreeMap::<_, Vec<_>>::new();
+    for report in reports {
+        if let Some(trouble) = report.trouble() {
+            troubles.entry(trouble).or_default().push(report.node.id);
+        }
+    }
+    let serving: Vec<_> = reports.iter().filter(|it| it.is_serving()).map(|it| it.node.id).collect();
+    for status in reports.iter().filter_map(|report| report.status.as_ref().ok()) {
+        if status.peers.iter().any(|peer| !peer.up && serving.contains(&peer.node)) {
+            let trouble = "cannot hear peers that are serving. Check the network and certificates.";
+            troubles.entry(trouble).or_default().push(status.node);
+        }
+    }
+    problems.extend(troubles.iter().map(|(trouble, nodes)| format!("{}: {trouble}", names(nodes))));
+    if let count @ 1.. = sum(reports, |census| census.leaderless) {
+        problems.push(format!("{count} replicas have no leader. They elect one once a quorum is up."));
+    }
+    if let count @ 1.. = sum(reports, |census| census.short_of_replicas) {
+        problems.push(format!(
+            "{count} partitions are short of replicas. They mend by themselves, if their zones have \
+             enough nodes up. Until then, stop no other node."
+        ));
+    }
+    problems
+}
+
+fn names(nodes: &[u32]) -> String {
+    let named: Vec<_> = nodes.iter().take(MAX_NAMED_NODES).map(|node| format!("n{node}")).collect();
+    match nodes.len() - named.len() {
+        0 => named.join(", "),
+        more => format!("{} and {more} more", named.join(", ")),
+    }
+}

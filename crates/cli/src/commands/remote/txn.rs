@@ -1,0 +1,100 @@
+//! `edgeward txn`, and its little language.
+
+use std::fmt::Write;
+
+use anyhow::Result;
+use edgeward_client::api::action_result::Kind;
+use edgeward_client::{Compare, Transaction};
+
+use super::keys::Once;
+use super::output::{Output, printable};
+use super::{Run, Target};
+use crate::connection::Options;
+
+const CONDITIONS: &str = "'exists KEY', 'absent KEY', 'KEY >= INTEGER', 'value KEY = TEXT' or \
+                          'version KEY = NUMBER', with any of = != < <= > >=";
+const ACTIONS: &str = "'put KEY VALUE', 'del KEY', 'add KEY INTEGER' or 'get KEY'";
+
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  edgeward txn local/alice --if 'gold >= 30' 'add gold -30' 'put lantern lit'")]
+pub(crate) struct Txn {
+    #[command(flatten)]
+    target: Target,
+    #[arg(long = "if", value_name = "CONDITION", value_parser = condition, help = CONDITIONS)]
+    conditions: Vec<Step>,
+    #[arg(value_name = "ACTION", value_parser = action, required = true, help = ACTIONS)]
+    actions: Vec<Step>,
+    #[command(flatten)]
+    once: Once,
+}
+
+/// One condition or action, as it was typed and as a transaction of its own.
+#[derive(Clone)]
+struct Step(String, Transaction);
+
+impl Run for Txn {
+    async fn run(self, options: &Options, output: &mut Output) -> Result<bool> {
+        let transaction = Transaction {
+            conditions: self.conditions.iter().flat_map(|step| step.1.conditions.clone()).collect(),
+            actions: self.actions.iter().flat_map(|step| step.1.actions.clone()).collect(),
+        };
+        let written = self.once.write(self.target.open(options).await?.transact(transaction)).await?;
+        let failed = written.failed_condition.and_then(|index| self.conditions.get(index as usize));
+        let mut text = match failed {
+            Some(Step(condition, _)) => format!("Nothing was changed: '{condition}' does not hold.\n"),
+            None => format!("Done, at version {}.\n", written.version),
+        };
+        for (Step(action, _), result) in self.actions.iter().zip(&written.results) {
+            let result = match &result.kind {
+                None => "saved".to_owned(),
+                Some(Kind::Existed(existed)) => if *existed { "deleted" } else { "(absent)" }.into(),
+                Some(Kind::Sum(sum)) => sum.to_string(),
+                Some(Kind::Got(got)) => got.item.as_ref().map_or("(absent)".into(), |it| printable(&it.value)),
+            };
+            writeln!(text, "  {action}\t{result}")?;
+        }
+        output.show(&written, &text)?;
+        Ok(written.failed_condition.is_none())
+    }
+}
+
+fn condition(text: &str) -> Result<Step, String> {
+    let parse = || {
+        let (empty, words) = (Transaction::new(), text.splitn(4, ' ').collect::<Vec<_>>());
+        Some(match words[..] {
+            ["exists", key] => empty.if_exists(key.to_owned()),
+            ["absent", key] => empty.if_absent(key.to_owned()),
+            ["value", key, sign, value] => empty.if_value(key.to_owned(), compare(sign)?, value.to_owned()),
+            ["version", key, sign, number] => empty.if_version(key.to_owned(), compare(sign)?, number.parse().ok()?),
+            [key, sign, number] => empty.if_integer(key.to_owned(), compare(sign)?, number.parse().ok()?),
+            _ => return None,
+        })
+    };
+    parse().map(|step| Step(text.into(), step)).ok_or_else(|| format!("expected {CONDITIONS}"))
+}
+
+fn action(text: &str) -> Result<Step, String> {
+    let parse = || {
+        let (empty, words) = (Transaction::new(), text.splitn(3, ' ').collect::<Vec<_>>());
+        Some(match words[..] {
+            ["put", key, value] => empty.put(key.to_owned(), value.to_owned()),
+            ["del", key] => empty.delete(key.to_owned()),
+            ["add", key, delta] => empty.add(key.to_owned(), delta.parse().ok()?),
+            ["get", key] => empty.get(key.to_owned()),
+            _ => return None,
+        })
+    };
+    parse().map(|step| Step(text.into(), step)).ok_or_else(|| format!("expected {ACTIONS}"))
+}
+
+fn compare(sign: &str) -> Option<Compare> {
+    Some(match sign {
+        "=" | "==" => Compare::Equal,
+        "!=" => Compare::NotEqual,
+        "<" => Compare::Less,
+        "<=" => Compare::LessOrEqual,
+        ">" => Compare::Greater,
+        ">=" => Compare::GreaterOrEqual,
+        _ => return None,
+    })
+}
