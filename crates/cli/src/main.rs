@@ -22,6 +22,8 @@ struct Cli {
 enum Command {
     /// Make a certificate authority, a token key and node certificates
     Certs(commands::certs::Args),
+    /// Run experiments on clusters of real processes, and check what clients saw
+    Lab(commands::lab::Args),
     /// Print completions for a shell
     Completions(commands::completions::Args),
 }
@@ -40,6 +42,7 @@ fn main() -> ExitCode {
 fn run(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Certs(args) => commands::certs::run(args),
+        Command::Lab(args) => commands::lab::run(args),
         Command::Completions(args) => commands::completions::run(&args, Cli::command()),
     }
 }

@@ -38,7 +38,7 @@ mod watch;
 pub use builder::Builder;
 pub use client::{Client, ClusterClient};
 pub use dial::{Connector, Io, Tcp};
-pub use dispatch::Stats;
+pub use dispatch::{Stats, went_unanswered};
 pub use edgeward_api::{self as api, Compare, Error, Fate, Reason, RequestId};
 pub use futures_util::future::BoxFuture;
 pub use partition::{Operation, Partition, Pending, Scan};

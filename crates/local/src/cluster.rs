@@ -19,7 +19,7 @@ use crate::addresses::{metrics_address, random_host};
 use crate::launcher::Launcher;
 
 const POLL: Duration = Duration::from_millis(20);
-const CERTIFICATE_DAYS: u32 = 365;
+pub(crate) const CERTIFICATE_DAYS: u32 = 365;
 
 /// What cluster to run.
 #[derive(Clone, Debug)]

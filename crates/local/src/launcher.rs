@@ -12,12 +12,13 @@ use rustix::thread::{CpuSet, sched_setaffinity};
 type Order = (Command, mpsc::Sender<io::Result<Child>>);
 
 /// The kernel kills a child when the *thread* that started it ends, so one thread starts them all.
-pub(crate) struct Launcher {
+pub struct Launcher {
     orders: mpsc::Sender<Order>,
 }
 
 impl Launcher {
-    pub(crate) fn new() -> io::Result<Self> {
+    /// Its processes are killed when it is dropped.
+    pub fn new() -> io::Result<Self> {
         let (orders, queue) = mpsc::channel::<Order>();
         thread::Builder::new().name("launcher".into()).spawn(move || {
             for (mut command, reply) in queue {
@@ -27,8 +28,9 @@ impl Launcher {
         Ok(Self { orders })
     }
 
+    /// Starts a process, confined to `cores` unless there are none.
     #[allow(unsafe_code, reason = "only code between fork and exec can set these")]
-    pub(crate) fn launch(&self, mut command: Command, cores: &[usize]) -> io::Result<Child> {
+    pub fn launch(&self, mut command: Command, cores: &[usize]) -> io::Result<Child> {
         let parent = getpid();
         let mut set = CpuSet::new();
         cores.iter().for_each(|core| set.set(*core));

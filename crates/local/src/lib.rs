@@ -6,6 +6,9 @@
 mod addresses;
 mod cluster;
 mod launcher;
+mod secrets;
 
 pub use addresses::loopback_addresses;
 pub use cluster::{Cluster, Spec};
+pub use launcher::Launcher;
+pub use secrets::{credentials, make_secrets};

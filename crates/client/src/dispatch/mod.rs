@@ -41,6 +41,13 @@ const OVERLOAD_BACKOFF_MIN: Duration = Duration::from_millis(20);
 /// A retry with less time left than this would mostly turn a clean failure into an unknown one.
 const SHORTEST_RETRY: Duration = Duration::from_millis(40);
 
+const NO_ANSWER: &str = "no answer came in time";
+
+/// Whether a call failed with no word from any node, not even that its time was up.
+pub fn went_unanswered(error: &Error) -> bool {
+    error.reason() == Reason::Unreachable || error.message == NO_ANSWER
+}
+
 /// What a client has done since it connected.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Stats {
@@ -412,7 +419,7 @@ impl Dispatcher {
     }
 
     fn sweep(&mut self, now: Instant) {
-        let late = Error::new(Reason::TimedOut, "no answer came in time");
+        let late = Error::new(Reason::TimedOut, NO_ANSWER);
         self.fail_where(|call| call.deadline <= now && call.is_live(), &late);
         self.fail_where(|call| call.deadline <= now, &self.trouble.clone());
         let next = self.calls.iter().map(|(_, call)| call.deadline).min();

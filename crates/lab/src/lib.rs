@@ -1,0 +1,27 @@
+//! Experiments on clusters of real processes: load, faults, history checks and reports.
+//!
+//! A `scenario` and a seed give a `plan`. The `load` plays it through the public SDK, while
+//! `machine` does the faults and watches the processes. What they measure is a `tally`; what the
+//! clients saw is checked as a history; and both end up in a `report`. A run on many machines is
+//! the same on each, with an `exchange` of data between its stages.
+//!
+//! The lab knows nothing of a node but its API, its metrics and its process.
+
+mod clock;
+mod etcd;
+mod exchange;
+mod load;
+mod machine;
+mod map;
+mod plan;
+mod report;
+mod run;
+mod scenario;
+mod setting;
+mod steps;
+mod tally;
+
+pub use map::Host;
+pub use report::{Report, merge};
+pub use run::{RunOptions, run};
+pub use setting::{Setting, make_secrets, serve_nodes};

@@ -1,0 +1,213 @@
+//! The open loop: everything that a driver does is sent when it is due, whatever is outstanding.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::rc::Rc;
+use std::time::Duration;
+
+use anyhow::Result;
+use edgeward_link::Alarm;
+use rand::distr::weighted::WeightedIndex;
+use rand::prelude::*;
+use rand_distr::Exp1;
+use tokio::task::JoinSet;
+
+use super::driver::{Driver, Errand};
+use super::meter::Sent;
+use super::{moves, outage, watch, workload};
+use crate::plan::{MoveKind, micros};
+
+/// A request is failed unsent if a driver has this many tasks, so that memory stays bounded.
+const TASKS_MAX: usize = 100_000;
+/// A driver that has fallen behind lets answers in after this many events.
+const BURST_MAX: usize = 256;
+/// How long a write with an unknown outcome is sent again. Its result is kept for twice as long.
+const RESOLVE_PATIENCE: Duration = Duration::from_secs(60);
+/// A racing move is asked for this long after its rival.
+const RIVAL_LEAD_US: u64 = 1000;
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Event {
+    /// By the stay's place in the driver's list, as is a watch.
+    Request(u32),
+    Watch(u32),
+    Visit,
+    /// By the partition, and the move's place in its list.
+    Move(u32, u32),
+    Rival(u32),
+}
+
+struct Agenda {
+    driver: Rc<Driver>,
+    events: BinaryHeap<Reverse<(u64, Event)>>,
+    tasks: JoinSet<()>,
+    /// The requests that a partition's players send for each write in the plan.
+    requests_per_write: f64,
+    /// Which partitions visitors choose, and how many of them come a second.
+    visits: Option<(WeightedIndex<f64>, f64)>,
+}
+
+/// Plays a driver's part of the plan, at `factor` times its rate, and waits for every answer.
+pub(crate) async fn play(driver: Rc<Driver>, factor: f64) -> Result<()> {
+    let (clock, mut alarm) = (driver.desk.run_clock.get(), Alarm::new()?);
+    let mut agenda = Agenda::new(&driver, factor);
+    let probe = |index| tokio::task::spawn_local(outage::probe(Rc::clone(&driver), index));
+    let probes: Vec<_> = (0..driver.plan.outages.len()).map(probe).collect();
+    while let Some(&Reverse((due_us, _))) = agenda.events.peek() {
+        clock.wait(&mut alarm, due_us).await;
+        let now_us = clock.now_us();
+        for _ in 0..BURST_MAX {
+            let Some(&Reverse((due_us, event))) = agenda.events.peek() else { break };
+            if due_us > now_us {
+                break;
+            }
+            agenda.events.pop();
+            agenda.handle(event, due_us, now_us);
+        }
+        while let Some(result) = agenda.tasks.try_join_next() {
+            result?;
+        }
+        if agenda.events.peek().is_some_and(|next| next.0.0 <= now_us) {
+            tokio::task::yield_now().await;
+        }
+    }
+    while let Some(result) = agenda.tasks.join_next().await {
+        result?;
+    }
+    for probe in probes {
+        probe.await??;
+    }
+    Ok(())
+}
+
+/// The time from one arrival of a Poisson process to the next.
+pub(crate) fn poisson_gap_us(per_s: f64, rng: &mut SmallRng) -> u64 {
+    (rng.sample::<f64, _>(Exp1) / per_s * 1e6).round() as u64
+}
+
+impl Agenda {
+    fn new(driver: &Rc<Driver>, factor: f64) -> Self {
+        let (plan, load) = (&driver.plan, &driver.plan.scenario.load);
+        let zones = plan.topology.zones().len() as f64;
+        let visitor_share = if zones > 1.0 { load.visitor_share } else { 0.0 };
+        let requests_per_write = factor * (1.0 + load.reads_per_write);
+        // A visitor who draws a partition of its own zone is dropped, so more are drawn.
+        let drivers = (plan.topology.sites().len() * load.clients_per_site) as f64;
+        let visits_per_s = load.writes_per_s * requests_per_write * visitor_share / drivers * zones
+            / (zones - 1.0);
+        let rates = plan.partitions.iter().map(|partition| partition.writes_per_s);
+        let visits = (visitor_share > 0.0).then(|| WeightedIndex::new(rates).ok()).flatten();
+        let mut agenda = Self {
+            driver: Rc::clone(driver),
+            events: BinaryHeap::new(),
+            tasks: JoinSet::new(),
+            requests_per_write: requests_per_write * (1.0 - visitor_share),
+            visits: visits.map(|choice| (choice, visits_per_s)),
+        };
+        agenda.repeat(Event::Visit, 0);
+        for (index, stay) in (0..).zip(&driver.stays) {
+            agenda.repeat(Event::Request(index), stay.during.start);
+            if load.watch && plan.partition(stay.partition).writes_per_s > 0.0 {
+                // Those that begin with the run are spread over the first half of its warm-up.
+                let first_us = plan.measured.start / 2 * u64::from(index % 100) / 100;
+                let at_us = if stay.during.start == 0 { first_us } else { stay.during.start };
+                agenda.events.push(Reverse((at_us, Event::Watch(index))));
+            }
+        }
+        for number in plan.numbers() {
+            for (index, step) in (0..).zip(&plan.partition(number).moves) {
+                if driver.serves(number, step.to) {
+                    agenda.events.push(Reverse((step.at_us, Event::Move(number, index))));
+                }
+                if matches!(step.kind, MoveKind::Racing { rival } if driver.serves(number, rival)) {
+                    let at_us = step.at_us.saturating_sub(RIVAL_LEAD_US);
+                    agenda.events.push(Reverse((at_us, Event::Rival(number))));
+                }
+            }
+        }
+        agenda
+    }
+
+    /// Schedules the next of a stream of requests, unless the stream has ended.
+    fn repeat(&mut self, event: Event, after_us: u64) {
+        let plan = &self.driver.plan;
+        let (per_s, end_us) = match (event, &self.visits) {
+            (Event::Request(index), _) => {
+                let stay = &self.driver.stays[index as usize];
+                let writes_per_s = plan.partition(stay.partition).writes_per_s;
+                (writes_per_s * self.requests_per_write, stay.during.end)
+            }
+            (Event::Visit, Some((_, per_s))) => (*per_s, plan.measured.end),
+            _ => return,
+        };
+        let due_us =
+            after_us.saturating_add(poisson_gap_us(per_s, &mut self.driver.rng.borrow_mut()));
+        if per_s > 0.0 && due_us < end_us {
+            self.events.push(Reverse((due_us, event)));
+        }
+    }
+
+    fn handle(&mut self, event: Event, due_us: u64, now_us: u64) {
+        self.repeat(event, due_us);
+        let driver = Rc::clone(&self.driver);
+        match event {
+            Event::Request(index) => {
+                self.send(driver.stays[index as usize].partition, false, due_us, now_us);
+            }
+            Event::Visit => {
+                let (plan, (choice, _)) = (&driver.plan, self.visits.as_ref().expect("it is due"));
+                let number = choice.sample(&mut driver.rng.borrow_mut()) as u32;
+                let home = plan.partition(number).home_at(due_us);
+                let dark = plan.is_dark(home, due_us) || plan.is_dark(driver.site, due_us);
+                if plan.zone_of(home) != plan.zone_of(driver.site) && !dark {
+                    self.send(number, true, due_us, now_us);
+                }
+            }
+            Event::Watch(index) => _ = self.tasks.spawn_local(watch::watch(driver, index as usize)),
+            Event::Move(number, index) => {
+                let step = driver.plan.partition(number).moves[index as usize];
+                self.tasks.spawn_local(moves::make(driver, number, step));
+            }
+            Event::Rival(number) => _ = self.tasks.spawn_local(moves::rival(driver, number)),
+        }
+    }
+
+    fn send(&mut self, number: u32, is_visit: bool, due_us: u64, now_us: u64) {
+        let (plan, load) = (&self.driver.plan, &self.driver.plan.scenario.load);
+        let rng = &mut *self.driver.rng.borrow_mut();
+        let ramp = (2.0 * due_us as f64 / plan.measured.end as f64).min(1.0);
+        if rng.random::<f64>() >= load.ramp_from + (1.0 - load.ramp_from) * ramp {
+            return;
+        }
+        let is_write = rng.random_bool(1.0 / (1.0 + load.reads_per_write));
+        let sent = Sent { number, due_us, is_write, is_visit };
+        if self.tasks.len() >= TASKS_MAX || now_us - due_us > micros(load.deadline_s) {
+            self.driver.meter_lateness(&sent);
+            return self.driver.meter(&sent, false);
+        }
+        let driver = Rc::clone(&self.driver);
+        if is_write {
+            let errand = Errand::new(number, workload::write(plan, number, rng));
+            self.tasks.spawn_local(write(driver, sent, errand));
+        } else {
+            let query = workload::read(plan, number, rng);
+            self.tasks.spawn_local(async move {
+                driver.meter_lateness(&sent);
+                let answer = driver.read(number, &query).await;
+                driver.meter(&sent, answer.is_some());
+            });
+        }
+    }
+}
+
+async fn write(driver: Rc<Driver>, sent: Sent, mut errand: Errand) {
+    driver.meter_lateness(&sent);
+    let response = driver.write(&mut errand, driver.deadline()).await;
+    driver.meter(&sent, response.is_some());
+    match response {
+        Some(response) => watch::expect(&driver, &sent, &response),
+        // It has failed, but learning its outcome makes the history's check exact.
+        None if errand.in_doubt => _ = Box::pin(driver.insist(&mut errand, RESOLVE_PATIENCE)).await,
+        None => {}
+    }
+}

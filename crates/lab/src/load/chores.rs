@@ -1,0 +1,122 @@
+//! What is done to every partition before the load and after it.
+
+use std::rc::Rc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use edgeward_api::{CreatePartitionRequest, Fate, call::Request};
+use edgeward_history::Key;
+use futures_util::{StreamExt, TryStreamExt, stream};
+
+use super::driver::{Driver, Errand, RETRY_PAUSE};
+use super::wire;
+use super::workload::{self, Draft, Query};
+use crate::plan::Class;
+use crate::tally::Worst;
+
+/// How many partitions the whole cluster works on at once, and the least that one client does.
+const AT_ONCE: usize = 8192;
+const AT_ONCE_PER_CLIENT_MIN: usize = 128;
+const FILLS_AT_ONCE_PER_PARTITION: usize = 4;
+const SET_UP_PATIENCE: Duration = Duration::from_secs(90);
+/// A partition that takes no write for this long after the faults have ended is unavailable.
+const HEAL_PATIENCE: Duration = Duration::from_secs(30);
+const PAGE_KEYS: u32 = 1000;
+
+/// Creates the partitions whose players begin at this site, and fills them.
+pub(crate) async fn set_up(driver: Rc<Driver>) -> Result<()> {
+    for_each_partition(&driver, 0, async |number| {
+        create(&driver, number)
+            .await
+            .with_context(|| format!("cannot create partition {number}"))?;
+        let drafts = workload::fill(&driver.plan, number, &mut driver.rng.borrow_mut());
+        let fill = async |draft| {
+            let response = driver.insist(&mut Errand::new(number, draft), SET_UP_PATIENCE).await;
+            let errors = || driver.desk.tally.borrow().errors.clone();
+            response.map(drop).with_context(|| format!("cannot fill {number}: {:?}", errors()))
+        };
+        stream::iter(drafts)
+            .map(Ok)
+            .try_for_each_concurrent(FILLS_AT_ONCE_PER_PARTITION, fill)
+            .await
+    })
+    .await
+}
+
+async fn create(driver: &Driver, number: u32) -> Result<()> {
+    let give_up = Instant::now() + SET_UP_PATIENCE;
+    loop {
+        let (keyspace, partition) = wire::address(&driver.plan, number);
+        let site = driver.plan.topology.site(driver.site).name.clone();
+        let request =
+            Request::CreatePartition(CreatePartitionRequest { keyspace, partition, site });
+        match driver.place(number, request, driver.deadline()).await {
+            Err(error) if error.fate() != Fate::Refused && Instant::now() < give_up => {
+                tokio::time::sleep(RETRY_PAUSE).await;
+            }
+            result => return Ok(result.map(drop)?),
+        }
+    }
+}
+
+/// Counts the partitions that take no write although every fault is over.
+pub(crate) async fn probe_after_heal(driver: Rc<Driver>) -> Result<()> {
+    let give_up = Instant::now() + HEAL_PATIENCE;
+    for_each_partition(&driver, u64::MAX, async |number| {
+        let patience = give_up.saturating_duration_since(Instant::now()).max(RETRY_PAUSE);
+        if driver.insist(&mut Errand::new(number, Draft::probe()), patience).await.is_none() {
+            driver.desk.tally.borrow_mut().unavailable_after_heal += 1;
+        }
+        Ok(())
+    })
+    .await
+}
+
+/// Reads every key. The history's check notices a partition for which that fails.
+pub(crate) async fn read_back(driver: Rc<Driver>) -> Result<()> {
+    let give_up = Instant::now() + HEAL_PATIENCE;
+    for_each_partition(&driver, u64::MAX, async |number| {
+        let mut start = 0;
+        while start < Key::MAX {
+            let query = Query::Scan { keys: start..Key::MAX, limit: PAGE_KEYS };
+            match driver.read(number, &query).await {
+                Some(next) if next > start => start = next,
+                None if Instant::now() < give_up => tokio::time::sleep(RETRY_PAUSE).await,
+                _ => break,
+            }
+        }
+        Ok(())
+    })
+    .await
+}
+
+/// Looks how far each partition's quorums have crept.
+pub(crate) async fn inspect_settled(driver: Rc<Driver>) -> Result<()> {
+    for_each_partition(&driver, u64::MAX, async |number| {
+        let location = driver.locate(number, HEAL_PATIENCE).await;
+        let counts = location.map(|it| [it.live_intents.len(), it.election_zones.len()]);
+        let [intents, zones] = counts.map_or([u64::MAX; 2], |counts| counts.map(|it| it as u64));
+        let mut tally = driver.desk.tally.borrow_mut();
+        tally.note_worst(Worst::SettledLiveIntents, intents);
+        tally.note_worst(Worst::SettledElectionZones, zones);
+        if driver.plan.partition(number).class == Class::Local {
+            tally.note_worst(Worst::SettledLocalElectionZones, zones);
+        }
+        Ok(())
+    })
+    .await
+}
+
+/// Does a chore for the partitions whose players this driver has at `at_us`, the biggest first.
+async fn for_each_partition(
+    driver: &Driver,
+    at_us: u64,
+    chore: impl AsyncFn(u32) -> Result<()>,
+) -> Result<()> {
+    let plan = &driver.plan;
+    let is_ours = |&number: &u32| driver.serves(number, plan.partition(number).home_at(at_us));
+    let mut numbers: Vec<_> = plan.numbers().filter(is_ours).collect();
+    numbers.sort_by_key(|&number| plan.partition(number).fill_bytes.is_none());
+    let at_once = (AT_ONCE * numbers.len() / plan.partitions.len()).max(AT_ONCE_PER_CLIENT_MIN);
+    stream::iter(numbers).map(Ok).try_for_each_concurrent(at_once, |number| chore(number)).await
+}

@@ -1,0 +1,200 @@
+//! One game server's client, which records everything that it sends and gets back.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::io;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use edgeward_api::{self as api, Fate, RequestId, call::Request, reply::Response};
+use edgeward_client::{Client, went_unanswered};
+use edgeward_history::{Operation, Outcome, Record, Recorder};
+use edgeward_topology::SiteId;
+use rand::rngs::SmallRng;
+
+use super::watch::Watcher;
+use super::wire;
+use super::workload::{Draft, Query};
+use crate::clock::Clock;
+use crate::plan::{Plan, Stay};
+use crate::tally::Tally;
+
+/// The SDK backs off by itself. This only keeps a failure that it gives at once from spinning.
+pub(super) const RETRY_PAUSE: Duration = Duration::from_millis(20);
+
+/// What the drivers of one thread share.
+pub(crate) struct Desk {
+    pub(super) machine: u16,
+    /// For the history.
+    pub(super) clock: Clock,
+    /// For the plan: it reads zero as the load begins.
+    pub(super) run_clock: Cell<Clock>,
+    pub(super) tally: RefCell<Tally>,
+    pub(super) recorder: RefCell<Recorder>,
+    /// The first failure to record, after which the history proves nothing.
+    pub(super) trouble: RefCell<Option<io::Error>>,
+}
+
+pub(crate) struct Driver {
+    pub(super) plan: Arc<Plan>,
+    pub(super) site: SiteId,
+    /// Which of its site's clients this is.
+    pub(super) lane: usize,
+    pub(super) client: Client,
+    pub(super) desk: Rc<Desk>,
+    /// The players that it serves.
+    pub(super) stays: Vec<Stay>,
+    pub(super) watchers: RefCell<BTreeMap<u32, Rc<Watcher>>>,
+    pub(super) rng: RefCell<SmallRng>,
+}
+
+/// A write, over all the attempts at it.
+pub(super) struct Errand {
+    number: u32,
+    draft: Draft,
+    id: RequestId,
+    /// Whether an attempt may have been applied unseen.
+    pub(super) in_doubt: bool,
+    /// Whether trying again can help.
+    hopeful: bool,
+}
+
+impl Errand {
+    pub(super) fn new(number: u32, draft: Draft) -> Self {
+        Self { number, draft, id: RequestId::generate(), in_doubt: false, hopeful: true }
+    }
+}
+
+impl Driver {
+    /// Since the load began.
+    pub(super) fn now_us(&self) -> u64 {
+        self.desk.run_clock.get().now_us()
+    }
+
+    pub(super) fn deadline(&self) -> Duration {
+        Duration::from_secs_f64(self.plan.scenario.load.deadline_s)
+    }
+
+    /// Whether this is the client that acts for a partition at `site`.
+    pub(super) fn serves(&self, number: u32, site: SiteId) -> bool {
+        site == self.site && lane_of(&self.plan, number) == self.lane
+    }
+
+    /// One attempt, within which the SDK may retry.
+    pub(super) async fn write(
+        &self,
+        errand: &mut Errand,
+        timeout: Duration,
+    ) -> Option<api::WriteResponse> {
+        let request = errand.draft.request(wire::address(&self.plan, errand.number), errand.id);
+        let invoked_us = self.desk.clock.now_us();
+        let (outcome, response) = match self.call(errand.number, request, timeout).await {
+            Ok(Response::Write(done)) => (Outcome::Written(wire::written(&done)), Some(done)),
+            Ok(other) => panic!("a write was answered with {other:?}"),
+            Err(error) => {
+                let unknown = error.fate() == Fate::Unknown;
+                errand.in_doubt |= unknown;
+                errand.hopeful = error.fate() != Fate::Refused
+                    && error.reason() != api::Reason::RequestIdExpired;
+                (if unknown { Outcome::Unknown } else { Outcome::Refused }, None)
+            }
+        };
+        let (id, write) = (errand.id.0 as u64, errand.draft.recorded());
+        self.record(errand.number, invoked_us, Operation::Write { id, write, outcome });
+        response
+    }
+
+    /// Tries a write again and again, under one request ID.
+    pub(super) async fn insist(
+        &self,
+        errand: &mut Errand,
+        patience: Duration,
+    ) -> Option<api::WriteResponse> {
+        let end = Instant::now() + patience;
+        while errand.hopeful && Instant::now() < end {
+            if let Some(response) = self.write(errand, self.deadline()).await {
+                return Some(response);
+            }
+            tokio::time::sleep(RETRY_PAUSE).await;
+        }
+        None
+    }
+
+    /// Gives the key at which a scan goes on, as `Key::MAX` or the end asked for if it does not.
+    pub(super) async fn read(&self, number: u32, query: &Query) -> Option<u32> {
+        let request = query.request(wire::address(&self.plan, number));
+        let invoked_us = self.desk.clock.now_us();
+        let (next, operation) =
+            match (query, self.call(number, request, self.deadline()).await.ok()?) {
+                (&Query::Get(key), Response::Get(got)) => {
+                    let item = got.item.as_ref().map(wire::item);
+                    (key, Operation::Get { key, version: got.version, item })
+                }
+                (Query::Scan { keys, .. }, Response::Scan(page)) => {
+                    let scan = wire::scan(keys, &page);
+                    (scan.keys.end, Operation::Scan(scan))
+                }
+                (_, other) => panic!("{query:?} was answered with {other:?}"),
+            };
+        self.record(number, invoked_us, operation);
+        Some(next)
+    }
+
+    pub(super) async fn locate(&self, number: u32, timeout: Duration) -> Option<api::Location> {
+        let (keyspace, partition) = wire::address(&self.plan, number);
+        let request = Request::Locate(api::LocateRequest { keyspace, partition });
+        self.place(number, request, timeout).await.ok()
+    }
+
+    /// Any request that is answered with a location.
+    pub(super) async fn place(
+        &self,
+        number: u32,
+        request: Request,
+        timeout: Duration,
+    ) -> Result<api::Location, api::Error> {
+        match self.call(number, request, timeout).await? {
+            Response::Location(location) => Ok(*location),
+            other => panic!("expected a location, and got {other:?}"),
+        }
+    }
+
+    async fn call(
+        &self,
+        number: u32,
+        request: Request,
+        timeout: Duration,
+    ) -> Result<Response, api::Error> {
+        let invoked_us = self.desk.clock.now_us();
+        let (done, answer) = tokio::sync::oneshot::channel();
+        self.client.start(request, timeout, |result| _ = done.send(result));
+        let result = answer.await.expect("the SDK answers every call");
+        if let Err(error) = &result {
+            self.note_error(error);
+            if went_unanswered(error) && timeout >= self.deadline() {
+                self.record(number, invoked_us, Operation::Silence);
+            }
+        }
+        result
+    }
+
+    pub(super) fn note_error(&self, error: &api::Error) {
+        let reason = format!("{:?}", error.reason());
+        let mut tally = self.desk.tally.borrow_mut();
+        tally.errors.entry(reason).or_insert_with(|| (0, error.message.clone())).0 += 1;
+    }
+
+    pub(super) fn record(&self, partition: u32, invoked_us: u64, operation: Operation) {
+        let (clock, returned_us) = (self.desk.machine, self.desk.clock.now_us());
+        let record = Record { partition, clock, invoked_us, returned_us, operation };
+        if let Err(error) = self.desk.recorder.borrow_mut().record(&record) {
+            self.desk.trouble.borrow_mut().get_or_insert(error);
+        }
+    }
+}
+
+/// Neighbouring numbers go to different sites, so the lane is taken from what is left over.
+pub(super) fn lane_of(plan: &Plan, number: u32) -> usize {
+    number as usize / plan.topology.sites().len() % plan.scenario.load.clients_per_site
+}

@@ -1,0 +1,117 @@
+//! Which figures a request counts toward. That depends on the plan alone: where the workload put
+//! the players, and never where a leader happened to be.
+
+use super::driver::Driver;
+use crate::plan::{Class, MoveKind, Plan, SECOND_US};
+use crate::tally::{Count, Measure, Series, Tally};
+
+/// How long after a move its partition's writes count toward the move's figures.
+const AFTER_MOVE_US: u64 = 2 * SECOND_US;
+/// How long after an outage begins, and after it ends, other writes count as bystanders.
+const BYSTANDER_US: u64 = 5 * SECOND_US;
+const BINS_MAX: u64 = 120;
+
+/// One request of the load.
+pub(super) struct Sent {
+    pub(super) number: u32,
+    pub(super) due_us: u64,
+    pub(super) is_write: bool,
+    pub(super) is_visit: bool,
+}
+
+/// The width of a bin of the latency plots.
+pub(crate) fn bin_us(end_us: u64) -> u64 {
+    end_us.div_ceil(BINS_MAX).next_multiple_of(SECOND_US)
+}
+
+pub(super) fn second(at_us: u64) -> usize {
+    (at_us / SECOND_US) as usize
+}
+
+impl Driver {
+    pub(super) fn meter_lateness(&self, sent: &Sent) {
+        if self.plan.steady.contains(&sent.due_us) {
+            let lateness_us = self.now_us() - sent.due_us;
+            self.desk.tally.borrow_mut().time(Measure::Lateness, Some(lateness_us));
+        }
+    }
+
+    /// Counts a request that has just been answered, or has failed.
+    pub(super) fn meter(&self, sent: &Sent, answered: bool) {
+        let (plan, now_us) = (&self.plan, self.now_us());
+        let tally = &mut *self.desk.tally.borrow_mut();
+        let latency = answered.then(|| now_us - sent.due_us);
+        match (answered, sent.is_write) {
+            (true, true) => tally.count(Count::Writes, second(now_us), 1),
+            (true, false) => tally.count(Count::Reads, second(now_us), 1),
+            (false, _) => tally.count(Count::FailedRequests, second(sent.due_us), 1),
+        }
+        let series = series(plan, sent);
+        if matches!(series, Series::LocalWrite | Series::LocalRead | Series::RegionalWrite) {
+            let bin = sent.due_us / bin_us(plan.measured.end);
+            tally.time(Measure::Binned(series, bin as u16), latency);
+        }
+        if series == Series::LocalWrite {
+            meter_bystander(plan, sent, latency, tally);
+        }
+        if !plan.steady.contains(&sent.due_us) {
+            return;
+        }
+        tally.time(Measure::Steady(series), latency);
+        if series == Series::LocalWrite {
+            tally.time(Measure::Site(self.site.0), latency);
+            meter_after_move(plan, sent, latency, tally);
+        }
+        let zone = plan.zone_of(self.site);
+        if series == Series::RegionalWrite
+            && let Some(other) = plan.nearest_live_zone(zone, sent.due_us)
+        {
+            tally.time(
+                Measure::RegionalWriteOverRtt,
+                less(latency, plan.round_trip_us(zone, other)),
+            );
+        }
+    }
+}
+
+fn series(plan: &Plan, sent: &Sent) -> Series {
+    match (sent.is_visit, plan.partition(sent.number).class, sent.is_write) {
+        (true, _, true) => Series::VisitorWrite,
+        (true, _, false) => Series::VisitorRead,
+        (false, Class::Local, true) => Series::LocalWrite,
+        (false, Class::Local, false) => Series::LocalRead,
+        (false, Class::Regional, true) => Series::RegionalWrite,
+        (false, Class::Regional, false) => Series::RegionalRead,
+    }
+}
+
+fn meter_after_move(plan: &Plan, sent: &Sent, latency: Option<u64>, tally: &mut Tally) {
+    let partition = plan.partition(sent.number);
+    let Some(step) = partition.last_move(sent.due_us) else { return };
+    if sent.due_us - step.at_us >= AFTER_MOVE_US || !partition.is_small_and_local() {
+        return;
+    }
+    let (from, to) = (plan.zone_of(step.from), plan.zone_of(step.to));
+    if matches!(step.kind, MoveKind::Racing { .. }) {
+        tally.time(Measure::RacingMoveWrite, latency);
+    } else if from == to {
+        tally.time(Measure::NearMoveWrite, latency);
+    } else {
+        tally.time(Measure::FarMoveWriteOverRtt, less(latency, plan.round_trip_us(from, to)));
+    }
+}
+
+fn meter_bystander(plan: &Plan, sent: &Sent, latency: Option<u64>, tally: &mut Tally) {
+    for (index, outage) in (0..).zip(&plan.outages) {
+        let soon_after = |at_us: u64| (at_us..at_us + BYSTANDER_US).contains(&sent.due_us);
+        if (soon_after(outage.during.start) || soon_after(outage.during.end))
+            && plan.zone_of(plan.partition(sent.number).home_at(sent.due_us)) != outage.zone(plan)
+        {
+            tally.time(Measure::Bystander(index), latency);
+        }
+    }
+}
+
+fn less(latency: Option<u64>, round_trip_us: u64) -> Option<u64> {
+    latency.map(|latency| latency.saturating_sub(round_trip_us))
+}

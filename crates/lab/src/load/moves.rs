@@ -1,0 +1,111 @@
+//! Asks for moves, or waits for them to be noticed, and times them.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use edgeward_api::{self as api, Reason, call::Request};
+
+use super::driver::Driver;
+use super::meter::second;
+use super::wire;
+use crate::plan::{FOLLOW_LIMIT_US, Move, MoveKind, SECOND_US};
+use crate::tally::{Count, Measure};
+
+/// Long enough to copy a big partition at a pace that spares its neighbours.
+const MOVE_PATIENCE: Duration = Duration::from_secs(30);
+/// How often the lab looks whether a leader has followed, and so the error of that time.
+const FOLLOW_POLL: Duration = Duration::from_millis(250);
+const COLLECT_LIMIT_US: u64 = 10 * SECOND_US;
+
+/// Run by the client at the site that the players have moved to.
+pub(super) async fn make(driver: Rc<Driver>, number: u32, step: Move) {
+    if step.kind == MoveKind::Unasked {
+        return await_follow(&driver, number, &step).await;
+    }
+    let plan = &driver.plan;
+    let result = ask(&driver, number).await;
+    let is_racing = matches!(step.kind, MoveKind::Racing { .. });
+    let completed = match &result {
+        Ok(location) => is_racing || is_here(&driver, location),
+        Err(error) => is_racing && error.reason() == Reason::Overtaken,
+    };
+    let duration = count(&driver, &step, completed);
+    let (from, to) = (plan.zone_of(step.from), plan.zone_of(step.to));
+    let (measure, duration) = match duration {
+        _ if is_racing => (Measure::RacingMove, duration),
+        _ if !plan.partition(number).is_small_and_local() => (Measure::OtherMove, duration),
+        _ if from == to => (Measure::NearMove, duration),
+        _ => (Measure::FarMoveRtts, duration.map(|us| us * 1000 / plan.round_trip_us(from, to))),
+    };
+    if plan.steady.contains(&step.at_us) {
+        driver.desk.tally.borrow_mut().time(measure, duration);
+    }
+    if let (true, Ok(location)) = (plan.scenario.moves.tour, result) {
+        let duration = await_collection(&driver, number, location).await;
+        driver.desk.tally.borrow_mut().time(Measure::Collect, duration);
+    }
+}
+
+/// Asks for a partition whose players are about to go elsewhere. Either answer is right.
+pub(super) async fn rival(driver: Rc<Driver>, number: u32) {
+    ask(&driver, number).await.ok();
+}
+
+async fn ask(driver: &Driver, number: u32) -> Result<api::Location, api::Error> {
+    let (keyspace, partition) = wire::address(&driver.plan, number);
+    let site = driver.plan.topology.site(driver.site).name.clone();
+    let request = Request::Move(api::MoveRequest { keyspace, partition, site });
+    driver.place(number, request, MOVE_PATIENCE).await
+}
+
+async fn await_follow(driver: &Driver, number: u32, step: &Move) {
+    let (plan, limit_us) = (&driver.plan, step.at_us + FOLLOW_LIMIT_US);
+    let mut followed = false;
+    while !followed && driver.now_us() < limit_us.min(plan.measured.end) {
+        tokio::time::sleep(FOLLOW_POLL).await;
+        let location = driver.locate(number, driver.deadline()).await;
+        followed = location.is_some_and(|location| is_here(driver, &location));
+    }
+    if followed || limit_us <= plan.measured.end {
+        let duration = count(driver, step, followed);
+        // Timing the last moves too would count only the quick ones among them.
+        if plan.steady.start <= step.at_us && limit_us <= plan.steady.end {
+            driver.desk.tally.borrow_mut().time(Measure::Follow, duration);
+        }
+    }
+}
+
+/// From the new leader's answer until no intent older than its own is live.
+async fn await_collection(driver: &Driver, number: u32, moved: api::Location) -> Option<u64> {
+    let order =
+        |ballot: Option<api::Ballot>| ballot.map(|b| (b.generation, b.round, b.candidate, b.hop));
+    let (since_us, ballot) = (driver.now_us(), order(moved.ballot));
+    let mut location = Some(moved);
+    loop {
+        let waited_us = driver.now_us() - since_us;
+        let oldest = location.and_then(|it| order(it.live_intents.first()?.ballot));
+        if oldest.is_some() && oldest >= ballot {
+            return Some(waited_us);
+        }
+        if waited_us > COLLECT_LIMIT_US {
+            return None;
+        }
+        tokio::time::sleep(Duration::from_micros(20_000.max(waited_us / 8))).await;
+        location = driver.locate(number, driver.deadline()).await;
+    }
+}
+
+fn is_here(driver: &Driver, location: &api::Location) -> bool {
+    location.site == driver.plan.topology.site(driver.site).name
+}
+
+/// Counts a move that has just ended, and gives how long it took.
+fn count(driver: &Driver, step: &Move, completed: bool) -> Option<u64> {
+    let (now_us, mut tally) = (driver.now_us(), driver.desk.tally.borrow_mut());
+    if completed {
+        tally.count(Count::Moves, second(now_us), 1);
+    } else {
+        tally.count(Count::FailedMoves, second(step.at_us), 1);
+    }
+    completed.then(|| now_us - step.at_us)
+}

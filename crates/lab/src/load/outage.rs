@@ -1,0 +1,150 @@
+//! Times the recovery from an outage: finds out just beforehand which partitions it will hit, and
+//! then writes to each of them, from the nearest live site, until that is acknowledged.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use edgeward_api::Location;
+use edgeward_link::Alarm;
+use edgeward_topology::NodeId;
+use futures_util::{StreamExt, stream};
+use tokio::task::JoinSet;
+
+use super::driver::{Driver, Errand};
+use super::workload::Draft;
+use crate::plan::{Class, FOLLOW_LIMIT_US, HOT, Outage, SECOND_US, Scope};
+use crate::tally::Measure;
+
+/// The survey begins this long before the outage.
+const SURVEY_US: u64 = 3 * SECOND_US;
+const LOCATES_AT_ONCE: usize = 256;
+/// The probes leave this long after the fault, which counts against the recovery. Any sooner, and
+/// one could slip through before every process has applied the cut.
+const GRACE_US: u64 = 10_000;
+const PROBE_PATIENCE: Duration = Duration::from_secs(60);
+/// The lab looks at the repair this often, which keeps its own questions from slowing it.
+const REPAIR_POLL: Duration = Duration::from_secs(2);
+
+/// What an outage will do to one partition.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Hit {
+    /// It loses a member, but can go on.
+    Weakens,
+    /// It loses its leader, or a zone that its commits need.
+    Stops,
+}
+
+pub(super) async fn probe(driver: Rc<Driver>, index: usize) -> Result<()> {
+    let (clock, mut alarm) = (driver.desk.run_clock.get(), Alarm::new()?);
+    let (plan, outage) = (&driver.plan, &driver.plan.outages[index]);
+    clock.wait(&mut alarm, outage.during.start.saturating_sub(SURVEY_US)).await;
+    if outage.scope == Scope::BusiestNode {
+        let location = driver.locate(HOT, driver.deadline()).await;
+        let leader = location.context("cannot find the busiest node")?.leader;
+        outage.busiest_node.get_or_init(|| NodeId(leader as u16));
+    }
+    let hits = survey(&driver, outage).await;
+
+    clock.wait(&mut alarm, outage.during.start + GRACE_US).await;
+    let mut tasks = JoinSet::new();
+    for &(number, _) in hits.iter().filter(|(_, hit)| *hit == Hit::Stops) {
+        tasks.spawn_local(recover(Rc::clone(&driver), index, number, false));
+    }
+    if matches!(outage.scope, Scope::Zone(_)) {
+        let numbers = hits.into_iter().map(|(number, _)| number).collect();
+        tasks.spawn_local(await_repair(Rc::clone(&driver), index, numbers));
+        clock.wait(&mut alarm, outage.during.end).await;
+        for number in plan.numbers().filter(|_| outage.darkens(driver.site, &plan.topology)) {
+            let partition = plan.partition(number);
+            let home = partition.home_at(outage.during.start);
+            if partition.class == Class::Local && driver.serves(number, home) {
+                tasks.spawn_local(recover(Rc::clone(&driver), index, number, true));
+            }
+        }
+    }
+    tasks.join_all().await;
+    Ok(())
+}
+
+async fn survey(driver: &Driver, outage: &Outage) -> Vec<(u32, Hit)> {
+    let (plan, at_us) = (&driver.plan, outage.during.start);
+    let may_be_hit = |&number: &u32| {
+        let partition = plan.partition(number);
+        let was_there = |at_us| plan.zone_of(partition.home_at(at_us)) == outage.zone(plan);
+        let exposed = match outage.scope {
+            Scope::Zone(_) => partition.class == Class::Regional,
+            _ => was_there(at_us) || was_there(at_us.saturating_sub(FOLLOW_LIMIT_US)),
+        };
+        exposed && driver.serves(number, plan.nearest_live_site(number, at_us))
+    };
+    let look = async |number| {
+        let left = driver.desk.run_clock.get().until(at_us);
+        let location = if left.is_zero() { None } else { driver.locate(number, left).await };
+        // Where the survey was too late, or a move comes after it, the plan must say.
+        let (partition, now_us) = (plan.partition(number), driver.now_us());
+        let unsure = location.is_none() || partition.home_at(now_us) != partition.home_at(at_us);
+        if unsure && outage.darkens(partition.home_at(at_us), &plan.topology) {
+            return Some((number, Hit::Stops));
+        }
+        Some((number, hit(driver, outage, &location?)?))
+    };
+    let looks = stream::iter(plan.numbers().filter(may_be_hit)).map(look);
+    looks.buffer_unordered(LOCATES_AT_ONCE).filter_map(async |hit| hit).collect().await
+}
+
+fn hit(driver: &Driver, outage: &Outage, location: &Location) -> Option<Hit> {
+    let lost = |node: &u32| outage.takes(NodeId(*node as u16), &driver.plan.topology);
+    let intents = || location.live_intents.iter();
+    let mut data = intents().flat_map(|intent| &intent.data_groups);
+    let all = intents().flat_map(|intent| intent.data_groups.iter().chain(&intent.witness_groups));
+    if lost(&location.leader) || data.any(|group| group.nodes.iter().all(lost)) {
+        return Some(Hit::Stops);
+    }
+    all.flat_map(|group| &group.nodes).any(lost).then_some(Hit::Weakens)
+}
+
+/// A partition that was dark with its zone is timed from the zone's return.
+async fn recover(driver: Rc<Driver>, index: usize, number: u32, was_dark: bool) {
+    let outage = &driver.plan.outages[index];
+    let acknowledged = loop {
+        let response =
+            driver.insist(&mut Errand::new(number, Draft::probe()), PROBE_PATIENCE).await;
+        let lost = |leader| outage.takes(NodeId(leader as u16), &driver.plan.topology);
+        let slipped_through = response.as_ref().and_then(|it| it.leader).is_some_and(lost);
+        if !slipped_through || driver.now_us() >= outage.during.end {
+            break response.is_some();
+        }
+    };
+    let (measure, since_us) = if was_dark {
+        (Measure::DarkRecovery(index as u8), outage.during.end)
+    } else {
+        (Measure::Recovery(index as u8), outage.during.start)
+    };
+    let duration = acknowledged.then(|| driver.now_us() - since_us);
+    driver.desk.tally.borrow_mut().time(measure, duration);
+}
+
+/// A partition is repaired when its members are all up and filled, and none is in the lost zone.
+async fn await_repair(driver: Rc<Driver>, index: usize, mut numbers: Vec<u32>) {
+    let (outage, measure) = (&driver.plan.outages[index], Measure::Repair(index as u8));
+    let still_short = async |number| {
+        let location = driver.locate(number, driver.deadline()).await;
+        let is_back = driver.now_us() >= outage.during.end;
+        if location.is_some_and(|it| it.whole && (is_back || hit(&driver, outage, &it).is_none())) {
+            let duration = driver.now_us() - outage.during.start;
+            driver.desk.tally.borrow_mut().time(measure, Some(duration));
+            return None;
+        }
+        Some(number)
+    };
+    tokio::time::sleep(2 * REPAIR_POLL).await;
+    while !numbers.is_empty() && driver.now_us() < driver.plan.measured.end {
+        tokio::time::sleep(REPAIR_POLL).await;
+        let looks = stream::iter(numbers).map(&still_short).buffer_unordered(LOCATES_AT_ONCE);
+        numbers = looks.filter_map(async |number| number).collect().await;
+    }
+    for _ in numbers {
+        driver.desk.tally.borrow_mut().time(measure, None);
+    }
+}

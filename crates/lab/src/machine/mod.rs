@@ -1,0 +1,10 @@
+//! This machine's nodes, seen from outside: their processes, their disks and their metrics.
+
+mod disk;
+mod process;
+mod sampler;
+mod warden;
+
+pub(crate) use process::{allowed_cores, pin_thread, raise_file_limit, usage};
+pub(crate) use sampler::sample;
+pub(crate) use warden::Warden;

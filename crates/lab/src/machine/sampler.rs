@@ -1,0 +1,111 @@
+//! Reads each node's CPU, memory and counters, once a second.
+
+use std::collections::BTreeMap;
+use std::thread;
+
+use edgeward_local::Cluster;
+use edgeward_topology::NodeId;
+
+use super::{disk, usage};
+use crate::clock::Clock;
+use crate::plan::SECOND_US;
+use crate::tally::{Count, Tally};
+
+/// Nodes are asked for their metrics this far apart, so that asking makes no burst of its own.
+const STAGGER_US: u64 = 5000;
+
+const COUNTERS: [(Count, &str); 7] = [
+    (Count::Elections, "edgeward_elections_total"),
+    (Count::ElectionMessages, "edgeward_election_messages_total"),
+    (Count::ElectionZones, "edgeward_election_zones_sum"),
+    (Count::Takeovers, "edgeward_moves_total"),
+    (Count::Forwards, "edgeward_forwards_total"),
+    (Count::Frames, "edgeward_frames_total"),
+    (Count::CopiedBytes, "edgeward_copied_bytes_total"),
+];
+
+const LEVELS: [(Count, &str); 4] = [
+    (Count::Replicas, "edgeward_partitions_held"),
+    (Count::Leading, "edgeward_partitions_leading"),
+    (Count::LiveIntents, "edgeward_live_intents"),
+    (Count::ShortOfReplicas, "edgeward_partitions_short_of_replicas"),
+];
+
+/// Samples from zero on `clock` until `end_us`. Each node has a thread, since it may be frozen.
+pub(crate) fn sample(cluster: Option<&Cluster>, clock: Clock, end_us: u64) -> Tally {
+    thread::scope(|scope| {
+        let nodes = cluster.iter().flat_map(|&it| it.nodes().iter().map(move |&node| (it, node)));
+        let threads: Vec<_> = (nodes.zip(0..))
+            .map(|((cluster, node), turn)| {
+                let clock = clock.from(turn * STAGGER_US % SECOND_US);
+                scope.spawn(move || each_second(clock, end_us, |it| it.read_node(cluster, node)))
+            })
+            .collect();
+        let own = each_second(clock, end_us, Sampler::read_lab);
+        threads.into_iter().map(|it| it.join().expect("it does not panic")).fold(own, Tally::merge)
+    })
+}
+
+fn each_second(clock: Clock, end_us: u64, read: impl Fn(&mut Sampler)) -> Tally {
+    let (mut sampler, mut next_us) = (Sampler::default(), 0);
+    while next_us <= end_us {
+        thread::sleep(clock.until(next_us));
+        sampler.second = (next_us / SECOND_US).checked_sub(1).map(|second| second as usize);
+        read(&mut sampler);
+        next_us = (next_us + SECOND_US).max(clock.now_us() / SECOND_US * SECOND_US);
+    }
+    sampler.tally
+}
+
+#[derive(Default)]
+struct Sampler {
+    /// The one that has just ended. The first reading only sets the counters' starting points.
+    second: Option<usize>,
+    pid: Option<u32>,
+    last: BTreeMap<Count, u64>,
+    tally: Tally,
+}
+
+impl Sampler {
+    fn read_lab(&mut self) {
+        if let Some(usage) = usage(std::process::id()) {
+            self.counter(Count::LabCpuUs, usage.cpu_us);
+        }
+    }
+
+    fn read_node(&mut self, cluster: &Cluster, node: NodeId) {
+        let pid = cluster.pid(node);
+        if std::mem::replace(&mut self.pid, pid) != pid {
+            self.last.clear();
+        }
+        let Some(usage) = pid.and_then(usage) else { return };
+        self.counter(Count::ServerCpuUs, usage.cpu_us);
+        self.level(Count::RssBytes, usage.rss_bytes);
+        self.level(Count::DiskBytes, disk::used_bytes(&cluster.data_folder(node)));
+        let Ok(text) = cluster.metrics(node) else { return };
+        for (count, name) in COUNTERS {
+            self.counter(count, total(&text, name));
+        }
+        for (count, name) in LEVELS {
+            self.level(count, total(&text, name));
+        }
+    }
+
+    fn counter(&mut self, count: Count, value: u64) {
+        let last = self.last.insert(count, value).unwrap_or(0);
+        self.level(count, value.saturating_sub(last));
+    }
+
+    fn level(&mut self, count: Count, value: u64) {
+        if let Some(second) = self.second {
+            self.tally.count(count, second, value);
+        }
+    }
+}
+
+/// A series, summed over its labels.
+fn total(metrics: &str, name: &str) -> u64 {
+    let rests = metrics.lines().filter_map(|line| line.strip_prefix(name));
+    let values = rests.filter(|rest| rest.starts_with([' ', '{']));
+    values.filter_map(|rest| rest.rsplit(' ').next()?.parse::<f64>().ok()).sum::<f64>() as u64
+}

@@ -1,0 +1,201 @@
+//! Everything that a run will do, drawn from its seed before it begins.
+//!
+//! Every machine draws the same plan and plays its own part of it, so none has to tell another
+//! what to do. Times are microseconds since the load began.
+
+mod chaos;
+mod faults;
+mod moves;
+mod population;
+#[cfg(test)]
+mod tests;
+
+use std::ops::Range;
+
+use anyhow::Result;
+use edgeward_link::Rules;
+use edgeward_topology::{SiteId, Tolerance, Topology, ZoneId};
+use rand::prelude::*;
+
+pub(crate) use faults::{Episode, Harm, Meddling, Outage, Scope};
+pub(crate) use moves::{FOLLOW_LIMIT_US, Move, MoveKind};
+pub(crate) use population::{Class, HOT, Partition};
+
+use crate::scenario::{FaultKind, Scenario};
+
+pub(crate) const SECOND_US: u64 = 1_000_000;
+
+/// How long after a fault has ended a request may still go unanswered because of it.
+const AFTERMATH_US: u64 = 5 * SECOND_US;
+
+pub(crate) struct Plan {
+    pub(crate) scenario: Scenario,
+    pub(crate) seed: u64,
+    pub(crate) topology: Topology,
+    /// A partition's number is its place here.
+    pub(crate) partitions: Vec<Partition>,
+    pub(crate) episodes: Vec<Episode>,
+    pub(crate) outages: Vec<Outage>,
+    /// From the end of the warm-up to the end of the load.
+    pub(crate) measured: Range<u64>,
+    /// The part of that before the first fault whose own figures are reported apart.
+    pub(crate) steady: Range<u64>,
+}
+
+/// A time during which a partition's players are at one site.
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) struct Stay {
+    pub(crate) partition: u32,
+    pub(crate) site: SiteId,
+    pub(crate) during: Range<u64>,
+}
+
+pub(crate) fn micros(seconds: f64) -> u64 {
+    (seconds * 1e6) as u64
+}
+
+impl Plan {
+    pub(crate) fn draw(scenario: Scenario, seed: u64, topology: Topology) -> Result<Self> {
+        topology.check_holds(Tolerance::LOCAL, |_| true)?;
+        if scenario.partitions.regional_share > 0.0 || scenario.partitions.doomed > 0 {
+            topology.check_holds(Tolerance::REGIONAL, |_| true)?;
+        }
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let measured = micros(scenario.warm_up_s)..micros(scenario.warm_up_s + scenario.duration_s);
+        let (partitions, pull) = population::draw(&scenario, &topology, rng);
+        let (episodes, outages) = faults::draw(&scenario, &topology, &measured, rng);
+        let steady = steady(&scenario, &measured);
+        let mut plan =
+            Self { scenario, seed, topology, partitions, episodes, outages, measured, steady };
+        moves::draw(&mut plan, &pull, rng);
+        Ok(plan)
+    }
+
+    pub(crate) fn partition(&self, number: u32) -> &Partition {
+        &self.partitions[number as usize]
+    }
+
+    pub(crate) fn numbers(&self) -> Range<u32> {
+        0..self.partitions.len() as u32
+    }
+
+    pub(crate) fn zone_of(&self, site: SiteId) -> ZoneId {
+        self.topology.site(site).zone
+    }
+
+    /// The round trip between two zones, as injected, or as the map has it if nothing is.
+    pub(crate) fn round_trip_us(&self, a: ZoneId, b: ZoneId) -> u64 {
+        let factor = Some(self.scenario.network.delay_factor).filter(|&factor| factor > 0.0);
+        self.topology.round_trip(a, b).mul_f64(factor.unwrap_or(1.0)).as_micros() as u64
+    }
+
+    pub(crate) fn nearest_live_zone(&self, zone: ZoneId, at_us: u64) -> Option<ZoneId> {
+        let is_dark = |zone| self.outages_at(at_us).any(|outage| outage.scope == Scope::Zone(zone));
+        let mut neighbours = self.topology.zone(zone).neighbours.iter().copied();
+        neighbours.find(|&other| other != zone && !is_dark(other))
+    }
+
+    pub(crate) fn is_dark(&self, site: SiteId, at_us: u64) -> bool {
+        self.outages_at(at_us).any(|outage| outage.darkens(site, &self.topology))
+    }
+
+    fn outages_at(&self, at_us: u64) -> impl Iterator<Item = &Outage> {
+        self.outages.iter().filter(move |outage| outage.during.contains(&at_us))
+    }
+
+    /// The live site nearest to a partition's players. Of equals, each partition has its own.
+    pub(crate) fn nearest_live_site(&self, number: u32, at_us: u64) -> SiteId {
+        let home = self.partition(number).home_at(at_us);
+        if !self.is_dark(home, at_us) {
+            return home;
+        }
+        let zone = self.zone_of(home);
+        let choice =
+            [zone].into_iter().chain(self.nearest_live_zone(zone, at_us)).find_map(|zone| {
+                let sites = self.topology.zone(zone).sites.iter().copied();
+                let live: Vec<_> = sites.filter(|&site| !self.is_dark(site, at_us)).collect();
+                live.get(number as usize % live.len().max(1)).copied()
+            });
+        choice.unwrap_or(home)
+    }
+
+    /// Where a partition's requests come from, over the whole run. The players of a dark site turn
+    /// to the nearest live one, unless their partition is `local` to a dark zone: those wait.
+    pub(crate) fn stays(&self, number: u32) -> Vec<Stay> {
+        let partition = self.partition(number);
+        let mut times = vec![0, self.measured.end];
+        times.extend(partition.moves.iter().map(|step| step.at_us));
+        times.extend(self.outages.iter().flat_map(|it| [it.during.start, it.during.end]));
+        times.sort_unstable();
+        times.dedup();
+        let mut stays = Vec::<Stay>::new();
+        for pair in times.windows(2) {
+            let site = self.nearest_live_site(number, pair[0]);
+            let abroad = self.zone_of(site) != self.zone_of(partition.home_at(pair[0]));
+            match stays.last_mut() {
+                _ if abroad && partition.class == Class::Local => {}
+                Some(last) if last.site == site && last.during.end == pair[0] => {
+                    last.during.end = pair[1];
+                }
+                _ => stays.push(Stay { partition: number, site, during: pair[0]..pair[1] }),
+            }
+        }
+        stays
+    }
+
+    /// The state of the links and the nodes' machines.
+    pub(crate) fn rules_at(&self, at_us: u64) -> Rules {
+        let mut rules = self.rules_without_faults();
+        for episode in self.episodes.iter().filter(|episode| episode.during.contains(&at_us)) {
+            match &episode.harm {
+                Harm::Cuts(cuts) => rules.cuts.extend_from_slice(cuts),
+                Harm::Ailing(nodes, faults) => {
+                    rules.nodes.extend(nodes.iter().map(|&n| (n, *faults)));
+                }
+                Harm::Down(..) | Harm::Paused(_) | Harm::Copied(_) | Harm::Restarted(_) => {}
+            }
+        }
+        for outage in self.outages_at(at_us) {
+            outage.silence(&self.topology, &mut rules);
+        }
+        rules
+    }
+
+    pub(crate) fn rules_without_faults(&self) -> Rules {
+        let network = &self.scenario.network;
+        Rules {
+            delay_scale: network.delay_factor,
+            zone_round_trip_us: micros(network.zone_round_trip_ms * network.delay_factor / 1e3),
+            jitter_us: micros(network.jitter_ms / 1e3),
+            zone_loss: network.zone_loss,
+            far_loss: network.far_loss,
+            ..Rules::harmless()
+        }
+    }
+
+    /// The times at which no fault excuses a request's going unanswered.
+    pub(crate) fn calm(&self) -> Vec<Range<u64>> {
+        let episodes = self.episodes.iter().map(|episode| episode.during.clone());
+        let mut faults: Vec<_> =
+            episodes.chain(self.outages.iter().map(|outage| outage.during.clone())).collect();
+        faults.sort_by_key(|during| during.start);
+        let (mut calm, mut since) = (Vec::new(), 0);
+        for during in faults {
+            if since < during.start {
+                calm.push(since..during.start);
+            }
+            since = since.max(during.end + AFTERMATH_US);
+        }
+        calm.push(since..u64::MAX);
+        calm
+    }
+}
+
+fn steady(scenario: &Scenario, measured: &Range<u64>) -> Range<u64> {
+    let recurring = [FaultKind::RollingRestart, FaultKind::KillCandidates, FaultKind::Chaos];
+    let apart = scenario.faults.iter().filter(|it| it.from > 0.0 && !recurring.contains(&it.kind));
+    // Requests that are in flight when a fault strikes belong to the fault.
+    let ends =
+        apart.map(|fault| faults::moment(fault.from, measured).saturating_sub(SECOND_US / 2));
+    measured.start..ends.fold(measured.end, u64::min).max(measured.start + 1)
+}

@@ -1,0 +1,97 @@
+//! The plans of the real scenario files have the shape that the workload's description promises.
+
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
+
+use super::*;
+use crate::map;
+
+fn folder() -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios")
+}
+
+fn plan_of(path: &Path, seed: u64) -> Plan {
+    let scenario = Scenario::read(path, &[]).unwrap();
+    let topology = map::topology_on(&scenario.cluster, &["localhost".parse().unwrap()]).unwrap();
+    Plan::draw(scenario, seed, topology).unwrap()
+}
+
+fn plan(name: &str) -> Plan {
+    plan_of(&folder().join(name).with_extension("toml"), 1)
+}
+
+#[track_caller]
+fn assert_near(actual: f64, expected: f64, tolerance: f64) {
+    assert!((actual / expected - 1.0).abs() <= tolerance, "{actual} is not near {expected}");
+}
+
+#[test]
+fn every_scenario_gives_every_machine_the_same_plan() {
+    for entry in folder().read_dir().unwrap() {
+        let path = entry.unwrap().path();
+        let (ours, theirs) = (plan_of(&path, 5), plan_of(&path, 5));
+        assert_eq!(path.file_stem().unwrap(), ours.scenario.name.as_str());
+        assert!(ours.partitions == theirs.partitions && ours.episodes == theirs.episodes);
+        for episode in &ours.episodes {
+            ours.rules_at(episode.during.start).check(&ours.topology).unwrap();
+        }
+    }
+}
+
+#[test]
+fn the_city_keeps_its_skew_through_a_rush_hour() {
+    let plan = plan("rush-hour");
+    let mut rates: Vec<_> = plan.partitions.iter().map(|it| it.writes_per_s).collect();
+    rates.sort_by(|a, b| b.total_cmp(a));
+    assert_eq!(rates[0], 5000.0);
+    assert_near(rates.iter().sum(), 50_000.0, 0.001);
+    assert_near(rates[..225].iter().sum(), 12_500.0, 0.01);
+    for at_us in [0, plan.measured.end] {
+        let at_first_site = plan.partitions[1..].iter().filter(|it| it.home_at(at_us) == SiteId(0));
+        let load = 5000.0 + at_first_site.map(|it| it.writes_per_s).sum::<f64>();
+        assert_near(load, 3.0 * 50_000.0 / 18.0, 0.1);
+    }
+}
+
+#[test]
+fn a_rush_hour_has_all_its_moves_in_their_shares() {
+    let plan = plan("rush-hour");
+    let moves: Vec<_> = plan.partitions.iter().flat_map(|it| &it.moves).collect();
+    let share = |test: &dyn Fn(&Move) -> bool| {
+        moves.iter().filter(|step| test(step)).count() as f64 / moves.len() as f64
+    };
+    assert_near(moves.len() as f64 / (plan.measured.end as f64 / 60e6), 30_000.0, 0.001);
+    assert_near(share(&|step| plan.zone_of(step.from) != plan.zone_of(step.to)), 0.1, 0.1);
+    assert_near(share(&|step| step.kind == MoveKind::Unasked), 0.2, 0.1);
+    assert_near(share(&|step| matches!(step.kind, MoveKind::Racing { .. })), 0.05, 0.1);
+}
+
+#[test]
+fn a_tour_takes_in_every_zone() {
+    let plan = plan("creep");
+    for partition in &plan.partitions {
+        let zones: BTreeSet<_> = partition.moves.iter().map(|step| plan.zone_of(step.to)).collect();
+        assert_eq!(zones.len(), 24);
+        assert!(partition.moves.iter().all(|step| plan.measured.contains(&step.at_us)));
+    }
+}
+
+#[test]
+fn no_requests_come_from_a_dark_zone_and_regional_players_go_on() {
+    let plan = plan("zone-loss");
+    let at_us = plan.outages[0].during.start;
+    for number in plan.numbers() {
+        let stay = plan.stays(number).into_iter().find(|stay| stay.during.contains(&at_us));
+        let partition = plan.partition(number);
+        let waits =
+            partition.class == Class::Local && plan.is_dark(partition.home_at(at_us), at_us);
+        assert_eq!(stay.map(|stay| plan.is_dark(stay.site, at_us)), (!waits).then_some(false));
+    }
+}
+
+#[test]
+fn chaos_deals_every_kind_of_trouble() {
+    let plan = plan("chaos");
+    let kinds: BTreeSet<_> = plan.episodes.iter().map(|it| it.label.split(' ').next()).collect();
+    assert_eq!(kinds.len(), 14);
+}

@@ -1,0 +1,212 @@
+//! The named numbers of a report. `docs/lab.md` says what each means.
+
+use std::fmt;
+
+use super::{Summary, shown, whole_seconds};
+use crate::plan::SECOND_US;
+use crate::scenario::{Scenario, Target};
+use crate::tally::{Count, Measure, Series, Worst};
+
+const MS: f64 = 1e3;
+const S: f64 = 1e6;
+
+/// Each figure's name, what it is a quantile of, and its unit.
+const QUANTILES: [(&str, Measure, f64, f64); 25] = [
+    ("local_write_p50_ms", Measure::Steady(Series::LocalWrite), 0.5, MS),
+    ("local_write_p99_ms", Measure::Steady(Series::LocalWrite), 0.99, MS),
+    ("local_write_p999_ms", Measure::Steady(Series::LocalWrite), 0.999, MS),
+    ("local_read_p50_ms", Measure::Steady(Series::LocalRead), 0.5, MS),
+    ("local_read_p99_ms", Measure::Steady(Series::LocalRead), 0.99, MS),
+    ("regional_write_p99_ms", Measure::Steady(Series::RegionalWrite), 0.99, MS),
+    ("regional_write_p99_over_rtt_ms", Measure::RegionalWriteOverRtt, 0.99, MS),
+    ("regional_read_p99_ms", Measure::Steady(Series::RegionalRead), 0.99, MS),
+    ("visitor_write_p99_ms", Measure::Steady(Series::VisitorWrite), 0.99, MS),
+    ("visitor_read_p99_ms", Measure::Steady(Series::VisitorRead), 0.99, MS),
+    ("near_move_write_p99_ms", Measure::NearMoveWrite, 0.99, MS),
+    ("far_move_write_p99_over_rtt_ms", Measure::FarMoveWriteOverRtt, 0.99, MS),
+    ("racing_move_write_p99_ms", Measure::RacingMoveWrite, 0.99, MS),
+    ("near_move_p50_ms", Measure::NearMove, 0.5, MS),
+    ("near_move_p99_ms", Measure::NearMove, 0.99, MS),
+    ("far_move_p50_rtts", Measure::FarMoveRtts, 0.5, 1e3),
+    ("far_move_p99_rtts", Measure::FarMoveRtts, 0.99, 1e3),
+    ("other_move_p99_ms", Measure::OtherMove, 0.99, MS),
+    ("racing_move_p99_ms", Measure::RacingMove, 0.99, MS),
+    ("follow_p50_s", Measure::Follow, 0.5, S),
+    ("follow_p99_s", Measure::Follow, 0.99, S),
+    ("collect_p99_ms", Measure::Collect, 0.99, MS),
+    ("watch_p99_ms", Measure::Watch, 0.99, MS),
+    ("restart_to_serving_s", Measure::Restart, 1.0, S),
+    ("lab_lateness_p99_ms", Measure::Lateness, 0.99, MS),
+];
+
+const WORSTS: [(&str, Worst, f64); 6] = [
+    ("settled_live_intents_max", Worst::SettledLiveIntents, 1.0),
+    ("settled_election_zones_max", Worst::SettledElectionZones, 1.0),
+    ("settled_local_election_zones_max", Worst::SettledLocalElectionZones, 1.0),
+    ("set_up_s", Worst::SetUpUs, S),
+    ("clock_error_ms", Worst::ClockErrorUs, MS),
+    ("fault_lateness_max_ms", Worst::FaultLatenessUs, MS),
+];
+
+/// In the order that they are shown. What was not measured is left out.
+#[derive(Default)]
+pub(super) struct Figures(Vec<(String, f64)>);
+
+pub(super) struct Judged<'a> {
+    pub(super) name: &'a str,
+    pub(super) target: &'a Target,
+    pub(super) value: Option<f64>,
+}
+
+impl Figures {
+    pub(super) fn of(summary: &Summary) -> Self {
+        let (mut figures, tally) = (Self::default(), &summary.tally);
+        figures.add_load(summary);
+        for (name, measure, quantile, unit) in QUANTILES {
+            figures.add(name, tally.quantile(measure, quantile).map(|it| it / unit));
+        }
+        let sites = tally.durations.iter().filter(|(it, _)| matches!(it, Measure::Site(_)));
+        figures
+            .add("worst_site_p99_ms", sites.map(|(_, it)| it.quantile(0.99) / MS).reduce(f64::max));
+        figures.add_outages(summary);
+        figures.add_capacity(summary);
+        figures.add_costs(summary);
+        for (name, worst, unit) in WORSTS {
+            let finite = |&value: &u64| if value < u64::MAX { value as f64 } else { f64::INFINITY };
+            figures.add(name, tally.worst.get(&worst).map(|value| finite(value) / unit));
+        }
+        figures.add_checks(summary);
+        figures
+    }
+
+    pub(super) fn get(&self, name: &str) -> Option<f64> {
+        self.iter().find(|figure| figure.0 == name).map(|figure| figure.1)
+    }
+
+    pub(super) fn iter(&self) -> impl Iterator<Item = (&str, f64)> {
+        self.0.iter().map(|(name, value)| (name.as_str(), *value))
+    }
+
+    pub(super) fn judge<'a>(&self, scenario: &'a Scenario) -> Vec<Judged<'a>> {
+        let judge =
+            |(name, target): (&'a String, _)| Judged { name, target, value: self.get(name) };
+        scenario.targets.iter().map(judge).collect()
+    }
+
+    fn add(&mut self, name: &str, value: impl Into<Option<f64>>) {
+        self.0.extend(value.into().map(|value| (name.to_owned(), value)));
+    }
+
+    fn add_load(&mut self, summary: &Summary) {
+        let (tally, steady) = (&summary.tally, whole_seconds(&summary.steady));
+        let measured = (summary.measured.start / SECOND_US) as usize..usize::MAX;
+        self.add("nodes", summary.nodes as f64);
+        self.add("partitions", summary.verdict.partitions as f64);
+        self.add("steady_s", steady.len() as f64);
+        self.add("writes_per_s", tally.mean(Count::Writes, steady.clone()));
+        self.add("reads_per_s", tally.mean(Count::Reads, steady.clone()));
+        self.add("moves_per_min", 60.0 * tally.mean(Count::Moves, steady.clone()));
+        self.add("failed_requests", tally.sum(Count::FailedRequests, measured.clone()));
+        self.add("failed_moves", tally.sum(Count::FailedMoves, measured));
+        self.add("elections", tally.sum(Count::Elections, 0..steady.end));
+    }
+
+    /// The last outage's figures have plain names, and earlier ones' begin with what was lost.
+    fn add_outages(&mut self, summary: &Summary) {
+        let tally = &summary.tally;
+        for (index, (scope, during)) in (0..).zip(&summary.outages) {
+            let is_last = usize::from(index) + 1 == summary.outages.len();
+            let prefix = if is_last { String::new() } else { format!("{scope}_") };
+            let mut add = |name: &str, value| self.add(&format!("{prefix}{name}"), value);
+            let size = |measure| tally.durations.get(&measure).map(|it| it.len() as f64);
+            let time =
+                |measure, quantile, unit| tally.quantile(measure, quantile).map(|it| it / unit);
+            add("affected_partitions", size(Measure::Recovery(index)));
+            add("recovery_p50_ms", time(Measure::Recovery(index), 0.5, MS));
+            add("recovery_p99_ms", time(Measure::Recovery(index), 0.99, MS));
+            add("recovery_max_ms", time(Measure::Recovery(index), 1.0, MS));
+            add("dark_partitions", size(Measure::DarkRecovery(index)));
+            add("dark_recovery_p99_ms", time(Measure::DarkRecovery(index), 0.99, MS));
+            add("bystander_p99_ms", time(Measure::Bystander(index), 0.99, MS));
+            add("repair_s", time(Measure::Repair(index), 1.0, S));
+            let seconds = whole_seconds(&(during.start.saturating_sub(SECOND_US)..during.end));
+            let sum = |count| tally.sum(count, seconds.clone());
+            add("outage_elections", Some(sum(Count::Elections)));
+            add(
+                "messages_per_election",
+                ratio(sum(Count::ElectionMessages), sum(Count::Elections)),
+            );
+            add("zones_per_election", ratio(sum(Count::ElectionZones), sum(Count::Elections)));
+        }
+    }
+
+    fn add_capacity(&mut self, summary: &Summary) {
+        let Some(climb) = &summary.climb else { return };
+        self.add("sustained_writes_per_s", climb.sustained_per_s);
+        self.add("max_writes_per_s", climb.max_per_s());
+        let overloaded = climb.steps.last().map_or(0.0, |step| step.writes_per_s);
+        self.add("overloaded_share_of_max", ratio(overloaded, climb.max_per_s()));
+        let Some((_, etcd)) = &summary.etcd else { return };
+        self.add("etcd_max_writes_per_s", etcd.max_per_s());
+        self.add("etcd_sustained_writes_per_s", etcd.sustained_per_s);
+        let at_max = etcd.steps.iter().find(|step| step.writes_per_s == etcd.max_per_s());
+        self.add("etcd_cpu_us_per_write", at_max.map(|step| step.server_cpu_us_per_write));
+        self.add("sustained_over_etcd", ratio(climb.sustained_per_s, etcd.max_per_s()));
+    }
+
+    fn add_costs(&mut self, summary: &Summary) {
+        let mean = |count| summary.tally.mean(count, whole_seconds(&summary.steady));
+        let (cpu_us, writes) = (mean(Count::ServerCpuUs), mean(Count::Writes));
+        self.add("server_cpu_us_per_write", ratio(cpu_us, writes).unwrap_or(0.0));
+        self.add("server_cores", cpu_us / S);
+        self.add("lab_cores", mean(Count::LabCpuUs) / S);
+        if summary.scenario.load.writes_per_s == 0.0 {
+            self.add("idle_cpu_percent_per_node", 100.0 * cpu_us / S / summary.nodes as f64);
+        }
+        self.add("rss_mb_per_node", mean(Count::RssBytes) / 1e6 / summary.nodes as f64);
+        self.add("rss_bytes_per_replica", ratio(mean(Count::RssBytes), mean(Count::Replicas)));
+        self.add("disk_mb_per_node", mean(Count::DiskBytes) / 1e6 / summary.nodes as f64);
+        self.add("frames_per_write", ratio(mean(Count::Frames), writes));
+        let requests = writes + mean(Count::Reads);
+        self.add("forwarded_percent", ratio(100.0 * mean(Count::Forwards), requests));
+        self.add("handoffs_per_min", 60.0 * mean(Count::Takeovers));
+        self.add("copied_mb_per_s", mean(Count::CopiedBytes) / 1e6);
+    }
+
+    fn add_checks(&mut self, summary: &Summary) {
+        let verdict = &summary.verdict;
+        let counts = [
+            ("checked_ops", verdict.operations),
+            ("unknown_writes", verdict.unknown_writes),
+            ("doubtful_versions", verdict.doubtful_versions),
+            ("porcupine_ops", verdict.porcupine_operations),
+            ("porcupine_undecided_partitions", verdict.porcupine_undecided),
+            ("unavailable_after_heal", summary.tally.unavailable_after_heal),
+            ("violations", summary.violation_count()),
+        ];
+        for (name, count) in counts {
+            self.add(name, count as f64);
+        }
+    }
+}
+
+fn ratio(amount: f64, of: f64) -> Option<f64> {
+    (of > 0.0).then(|| amount / of)
+}
+
+impl Judged<'_> {
+    pub(super) fn is_met(&self) -> bool {
+        self.value.is_some_and(|value| self.target.is_met(value))
+    }
+
+    pub(super) fn shown_value(&self) -> String {
+        self.value.map_or("not measured".into(), shown)
+    }
+}
+
+impl fmt::Display for Judged<'_> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (word, target) = (if self.is_met() { "met" } else { "MISSED" }, self.target.clone());
+        write!(f, "{word:6}  {:34} {:>12}  {}", self.name, self.shown_value(), String::from(target))
+    }
+}

@@ -1,0 +1,145 @@
+//! What a run leaves behind: `report.html` for people, `report.json` for programs, and
+//! `summary.bin`, from which both can be made again, for one machine or for many.
+
+mod figures;
+mod page;
+mod plot;
+mod summary;
+
+use std::fs;
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use serde_json::{Map, Value, json};
+
+use crate::plan::SECOND_US;
+use crate::steps::Climb;
+use figures::Figures;
+pub(crate) use summary::Summary;
+
+const SUMMARY_FILE: &str = "summary.bin";
+
+/// Stands for an infinite time, which JSON lacks. `null` would compare as small in some tools.
+const INFINITE: f64 = 1e99;
+
+/// The figures that the last line always has, besides those with targets.
+const HEADLINE: [&str; 8] = [
+    "nodes",
+    "partitions",
+    "writes_per_s",
+    "moves_per_min",
+    "server_cpu_us_per_write",
+    "local_write_p99_ms",
+    "sustained_writes_per_s",
+    "etcd_max_writes_per_s",
+];
+
+/// A report in brief.
+#[derive(Clone, Debug)]
+pub struct Report {
+    /// Whether the checks passed. Targets may still have been missed.
+    pub passed: bool,
+    /// The targets, met or missed, and the violations, a line each.
+    pub details: Vec<String>,
+    /// The main figures, on one line.
+    pub headline: String,
+}
+
+/// Adds up the summaries of all the machines of one run, found in or below `folders`, and writes
+/// the report on the whole to `out`.
+pub fn merge(folders: &[PathBuf], out: &Path) -> Result<Report> {
+    let mut parts = Vec::new();
+    for entry in folders.iter().flat_map(walkdir::WalkDir::new) {
+        let path = entry?.into_path();
+        if path.ends_with(SUMMARY_FILE) {
+            let summary = postcard::from_bytes::<Summary>(&fs::read(&path)?);
+            parts.push(summary.with_context(|| format!("cannot read {}", path.display()))?);
+        }
+    }
+    ensure!(!parts.is_empty(), "there is no {SUMMARY_FILE} in those folders");
+    fs::create_dir_all(out)?;
+    render(&Summary::merge(parts)?, out)
+}
+
+pub(crate) fn write(summary: &Summary, out: &Path) -> Result<Report> {
+    fs::write(out.join(SUMMARY_FILE), postcard::to_stdvec(summary)?)?;
+    render(summary, out)
+}
+
+/// The seconds that lie wholly inside a time, or the one that it begins in if none does.
+pub(crate) fn whole_seconds(during: &Range<u64>) -> Range<usize> {
+    let [first, end] = [during.start.div_ceil(SECOND_US), during.end / SECOND_US];
+    let first = if first < end { first } else { during.start / SECOND_US };
+    first as usize..end.max(first + 1) as usize
+}
+
+fn render(summary: &Summary, out: &Path) -> Result<Report> {
+    let figures = Figures::of(summary);
+    fs::write(out.join("report.json"), format!("{:#}\n", to_json(summary, &figures)))?;
+    fs::write(out.join("report.html"), page::render(summary, &figures))?;
+
+    let targets = figures.judge(&summary.scenario);
+    let mut details: Vec<_> = targets.iter().map(ToString::to_string).collect();
+    details.extend(summary.violations().map(|violation| format!("VIOLATION {violation}")));
+    let names = HEADLINE.into_iter().chain(targets.iter().map(|target| target.name));
+    let mut names: Vec<_> = names.filter(|&name| name != "violations").collect();
+    names.extend(["checked_ops", "violations"]);
+    let mut headline =
+        format!("{} {}", summary.title(), if summary.passed() { "passed:" } else { "FAILED:" });
+    for (index, name) in names.iter().enumerate() {
+        if let (Some(value), false) = (figures.get(name), names[..index].contains(name)) {
+            headline += &format!(" {name}={}", shown(value));
+        }
+    }
+    Ok(Report { passed: summary.passed(), details, headline })
+}
+
+fn to_json(summary: &Summary, figures: &Figures) -> Value {
+    let targets = figures.judge(&summary.scenario).into_iter().map(|judged| {
+        let entry = json!({ "target": judged.target, "met": judged.is_met() });
+        (judged.name.to_owned(), entry)
+    });
+    let steps = |climb: &Climb| {
+        let mut steps = climb.steps.clone();
+        for time in steps.iter_mut().flat_map(|step| [&mut step.p50_ms, &mut step.p99_ms]) {
+            *time = rounded(*time);
+        }
+        steps
+    };
+    let errors =
+        summary.tally.errors.iter().map(|(reason, (count, _))| (reason.clone(), json!(count)));
+    json!({
+        "scenario": summary.scenario.name,
+        "seed": summary.seed,
+        "passed": summary.passed(),
+        "figures": figures.iter().map(|(name, value)| (name.into(), number(value))).collect::<Map<_, _>>(),
+        "targets": targets.collect::<Map<_, _>>(),
+        "violations": summary.violations().collect::<Vec<_>>(),
+        "errors": errors.collect::<Map<_, _>>(),
+        "machines": summary.machines,
+        "machines_reported": summary.reported,
+        "cores": summary.cores,
+        "processor": summary.processor,
+        "steps": summary.climb.as_ref().map(steps),
+        "etcd": summary.etcd.as_ref().map(|(version, climb)| json!({ "version": version, "steps": steps(climb) })),
+        "settings": summary.scenario,
+    })
+}
+
+fn number(value: f64) -> Value {
+    match rounded(value) {
+        whole if whole.fract() == 0.0 && whole < INFINITE => json!(whole as u64),
+        other => json!(other),
+    }
+}
+
+fn rounded(value: f64) -> f64 {
+    let scale = if value >= 1000.0 { 1.0 } else { 100.0 };
+    ((value * scale).round() / scale).min(INFINITE)
+}
+
+/// A figure as people should see it.
+fn shown(value: f64) -> String {
+    if value < INFINITE { rounded(value).to_string() } else { "inf".into() }
+}

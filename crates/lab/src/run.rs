@@ -1,0 +1,373 @@
+//! One machine's part of a run, from starting its nodes to its report.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, Instant, SystemTime};
+use std::{fs, mem, thread};
+
+use anyhow::{Context, Result, ensure};
+use edgeward_history::{Archive, Rules, Sampling, Verdict};
+use edgeward_link::Shaper;
+use edgeward_local::Cluster;
+use edgeward_topology::SiteId;
+
+use crate::clock::Clock;
+use crate::exchange::{Exchange, Round};
+use crate::load::{self, Access, Crew};
+use crate::machine::{self, Warden};
+use crate::plan::{Plan, SECOND_US};
+use crate::report::{self, Report, Summary};
+use crate::scenario::{Mix, Steps};
+use crate::setting::{Setting, first_rules};
+use crate::steps::Climb;
+use crate::tally::{Count, Measure, Series, Tally, Worst};
+use crate::{etcd, scenario};
+
+const READY_PATIENCE: Duration = Duration::from_secs(120);
+/// After a tour, how long the partitions have to settle before their intents are counted.
+const SETTLING: Duration = Duration::from_secs(5);
+/// The checker holds a shard in memory on each core.
+const RECORDS_PER_SHARD: f64 = 500_000.0;
+const PROGRESS_US: u64 = 5 * SECOND_US;
+
+/// How to run an experiment.
+#[derive(Clone, Debug)]
+pub struct RunOptions {
+    /// Which, and where.
+    pub setting: Setting,
+    /// Everything that is drawn at random is drawn from this.
+    pub seed: u64,
+    /// Where the report goes.
+    pub out: PathBuf,
+    /// An empty folder for the nodes' disks and the history, which the caller removes.
+    pub scratch: PathBuf,
+    /// The load begins no earlier than this, and no earlier than every machine is ready.
+    pub start_at: Option<SystemTime>,
+    /// The least that the checks allow for two machines' clocks to disagree. More is allowed if
+    /// more is measured.
+    pub clock_uncertainty: Duration,
+    /// The hosts' nodes are run by [`crate::serve_nodes`], and this machine makes all the load.
+    pub external_nodes: bool,
+}
+
+struct Run<'a> {
+    options: &'a RunOptions,
+    plan: Arc<Plan>,
+    exchange: Exchange,
+    clock: Clock,
+    clock_error_us: u64,
+    archive: Arc<Archive>,
+    cluster: Option<Cluster>,
+    shaper: Option<Shaper>,
+    summary: Summary,
+}
+
+/// Runs this machine's part, and writes its report. With several machines, [`crate::merge`] then
+/// gives the report on the whole.
+pub fn run(options: &RunOptions) -> Result<Report> {
+    machine::raise_file_limit()?;
+    fs::create_dir_all(&options.out).context("cannot make the folder for the report")?;
+    let mut run = Run::open(options)?;
+    let result = run.perform();
+    if let (Some(cluster), true) = (&run.cluster, result.is_err() || !run.summary.passed()) {
+        keep_logs(cluster, &options.out)?;
+        Warden::crashes(cluster).iter().for_each(|crash| eprintln!("{crash}"));
+    }
+    result?;
+    report::write(&run.summary, &options.out)
+}
+
+impl<'a> Run<'a> {
+    fn open(options: &'a RunOptions) -> Result<Self> {
+        let setting = &options.setting;
+        let plan = Arc::new(setting.plan(options.seed)?);
+        let hosts = if options.external_nodes { &[][..] } else { &setting.hosts };
+        let machines = hosts.len().max(1);
+        let shared = machines > 1 || options.external_nodes;
+        ensure!(!shared || setting.secrets.is_some(), "give --secrets: see `edgeward lab secrets`");
+        ensure!(machines == 1 || plan.scenario.steps.is_none(), "steps need a single machine");
+        ensure!(
+            !options.external_nodes || (plan.scenario.faults.is_empty() && setting.machine == 0),
+            "with external nodes the lab does no faults, and has no index: add --set faults=[]"
+        );
+        let run_key = format!("{:?} {} {hosts:?}", plan.scenario, plan.seed);
+        let run_key = xxhash_rust::xxh3::xxh3_64(run_key.as_bytes());
+        let exchange = Exchange::open(hosts, setting.machine, run_key)?;
+        exchange.swap(Round::Present, |_| Ok(Vec::new()))?;
+        let (clock, clock_error_us) = exchange.first_clock()?;
+        let archive = Archive::create(options.scratch.join("history"), shards(&plan, machines))?;
+        let shaper = first_rules(&plan).map(|rules| Shaper::new(plan.topology.clone(), rules));
+        let summary = Summary::new(&plan, run_key, setting.machine, machines)?;
+        let cluster = None;
+        Ok(Self {
+            options,
+            plan,
+            exchange,
+            clock,
+            clock_error_us,
+            archive,
+            cluster,
+            shaper,
+            summary,
+        })
+    }
+
+    fn perform(&mut self) -> Result<()> {
+        let plan = Arc::clone(&self.plan);
+        let began = Instant::now();
+        let (crew, node_cores) = self.start()?;
+        say(began, &format!("creating {} partitions", plan.partitions.len()));
+        crew.each(load::set_up)?;
+        crew.tally(mem::take)?;
+        let set_up_us = began.elapsed().as_micros() as u64;
+
+        say(began, "starting the load");
+        let origin_us = self.agree_on_start()?;
+        self.summary.tally = match &plan.scenario.steps {
+            Some(steps) => self.climb(&crew, steps)?,
+            None => self.play(&crew, origin_us, 1.0)?,
+        };
+        self.summary.tally.note_worst(Worst::SetUpUs, set_up_us);
+
+        say(began, "reading everything back");
+        let uncertainty_us = self.wind_down(&crew)?;
+        drop(crew);
+        say(began, "checking the history");
+        self.swap_histories()?;
+        if let Some(cluster) = &self.cluster {
+            self.summary.incidents.extend(Warden::crashes(cluster));
+            cluster.kill_all()?;
+        }
+        self.summary.verdict = self.check(origin_us, uncertainty_us)?;
+        say(began, &format!("checked {} operations", self.summary.verdict.operations));
+
+        if let Some(steps) = plan.scenario.steps.as_ref().filter(|steps| steps.etcd) {
+            self.compare_with_etcd(steps, &node_cores)?;
+        }
+        Ok(())
+    }
+
+    /// Starts the nodes and connects the clients. Also gives the cores that each node is pinned to.
+    fn start(&mut self) -> Result<(Crew, Vec<Vec<usize>>)> {
+        let (setting, plan) = (&self.options.setting, &self.plan);
+        let mut sites: Vec<SiteId> = plan.topology.sites().iter().map(|site| site.id).collect();
+        let folder = self.options.scratch.join("cluster");
+        let secrets = setting.secrets.clone().unwrap_or_else(|| folder.join("secrets"));
+        let mut node_cores = Vec::new();
+        if !self.options.external_nodes {
+            sites = setting.sites(&plan.topology);
+            let spec = setting.spec(plan, &folder)?;
+            node_cores.extend(spec.cores.values().cloned());
+            let cluster = self.cluster.insert(Cluster::create(spec)?);
+            eprintln!(
+                "{}, seed {}: {} nodes here",
+                plan.scenario.name,
+                plan.seed,
+                cluster.nodes().len()
+            );
+            cluster.start_all()?;
+            cluster.wait_ready(READY_PATIENCE)?;
+        }
+        let (cores, threads) = load_cores(&plan.scenario.load, &node_cores)?;
+        let (token, ca_pem) = edgeward_local::credentials(&secrets)?;
+        let access = Access {
+            plan: Arc::clone(plan),
+            machine: setting.machine as u16,
+            clock: self.clock,
+            archive: Arc::clone(&self.archive),
+            shaper: self.shaper.clone(),
+            token,
+            ca_pem,
+            cores,
+        };
+        Ok((Crew::start(&access, &sites, threads)?, node_cores))
+    }
+
+    fn agree_on_start(&self) -> Result<u64> {
+        // The last machine's word must reach all the others in time.
+        let lead = Duration::from_millis(500) * (1 + 2 * self.summary.machines.ilog2());
+        let asked = self.options.start_at.and_then(|at| at.duration_since(SystemTime::now()).ok());
+        let wait_us = asked.unwrap_or_default().max(lead).as_micros() as u64;
+        self.exchange.max(Round::Filled, self.clock.now_us() + wait_us)
+    }
+
+    /// Plays the plan once: its load at `factor` times the rate, and its faults.
+    fn play(&mut self, crew: &Crew, origin_us: u64, factor: f64) -> Result<Tally> {
+        let (plan, cluster, clock) =
+            (&*self.plan, self.cluster.as_ref(), self.clock.from(origin_us));
+        let warden =
+            cluster.map(|cluster| Warden { plan, cluster, shaper: self.shaper.as_ref(), clock });
+        crew.begin_at(origin_us)?;
+        let (tally, incidents) = thread::scope(|scope| {
+            let sampler = scope.spawn(|| machine::sample(cluster, clock, plan.measured.end));
+            let warden = warden.map(|warden| scope.spawn(move || warden.run()));
+            if plan.scenario.steps.is_none() {
+                scope.spawn(|| show_progress(plan, crew, clock));
+            }
+            crew.each(move |driver| load::play(driver, factor))?;
+            let faults = warden.map(|warden| warden.join().expect("it does not panic"));
+            let (tally, incidents) = faults.transpose()?.unwrap_or_default();
+            anyhow::Ok((tally.merge(sampler.join().expect("it does not panic")), incidents))
+        })?;
+        self.summary.incidents.extend(incidents);
+        Ok(tally.merge(crew.tally(mem::take)?))
+    }
+
+    fn climb(&mut self, crew: &Crew, steps: &Steps) -> Result<Tally> {
+        let (first, seconds) =
+            (self.plan.scenario.load.writes_per_s, report::whole_seconds(&self.plan.steady));
+        let offer = |rate| self.play(crew, self.clock.now_us() + SECOND_US / 2, rate / first);
+        let (climb, best) = Climb::run(steps, first, &seconds, offer)?;
+        self.summary.climb = Some(climb);
+        Ok(best)
+    }
+
+    /// Probes and reads back every partition. Gives how far two machines' clocks may have disagreed.
+    fn wind_down(&mut self, crew: &Crew) -> Result<u64> {
+        let scenario = &self.plan.scenario;
+        self.exchange.swap(Round::Healed, |_| Ok(Vec::new()))?;
+        if !scenario.faults.is_empty() || self.options.external_nodes {
+            crew.each(load::probe_after_heal)?;
+        }
+        // If the clock has drifted steadily, it was never further off than at one end of the run.
+        let (clock, error_us) = self.exchange.first_clock()?;
+        let error_us =
+            (error_us + clock.offset_us.abs_diff(self.clock.offset_us)).max(self.clock_error_us);
+        let error_us = self.exchange.max(Round::Quiet, error_us)?;
+        let stated_us = self.options.clock_uncertainty.as_micros() as u64;
+        let uncertainty_us =
+            if self.summary.machines > 1 { stated_us.max(2 * error_us) } else { 0 };
+        // Only after this is a read known to follow every machine's writes.
+        thread::sleep(Duration::from_micros(2 * uncertainty_us));
+        crew.each(load::read_back)?;
+        if scenario.moves.tour {
+            thread::sleep(SETTLING);
+            crew.each(load::inspect_settled)?;
+        }
+        crew.flush()?;
+        self.summary.tally = mem::take(&mut self.summary.tally).merge(crew.tally(mem::take)?);
+        self.summary.tally.note_worst(Worst::ClockErrorUs, error_us);
+        Ok(uncertainty_us)
+    }
+
+    /// The shards that a machine checks.
+    fn shards_of(&self, machine: usize) -> Vec<usize> {
+        (machine..self.archive.shards()).step_by(self.summary.machines).collect()
+    }
+
+    fn swap_histories(&self) -> Result<()> {
+        let export = |machine| {
+            let shards =
+                self.shards_of(machine).into_iter().map(|shard| self.archive.export(shard));
+            Ok(postcard::to_stdvec(&shards.collect::<Result<Vec<_>, _>>()?)?)
+        };
+        for message in self.exchange.swap(Round::History, export)? {
+            let shards: Vec<&[u8]> = postcard::from_bytes(&message)?;
+            for (shard, records) in self.shards_of(self.summary.machine).into_iter().zip(shards) {
+                self.archive.append(shard, records)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn check(&self, origin_us: u64, clock_uncertainty_us: u64) -> Result<Verdict> {
+        // The lab cannot know when others cut external nodes off.
+        let calm = self.plan.calm().into_iter().filter(|_| !self.options.external_nodes);
+        let rules = Rules {
+            clock_uncertainty_us,
+            read_back: true,
+            inventory: (self.plan.scenario.load.mix == Mix::Game).then_some(load::INVENTORY),
+            calm_us: calm
+                .map(|it| origin_us + it.start..origin_us.saturating_add(it.end))
+                .collect(),
+            sampling: Some(Sampling {
+                one_in: (self.plan.partitions.len() / 500).clamp(1, 50) as u32,
+                operations_max: 5000,
+                patience: Duration::from_secs(1),
+            }),
+        };
+        Ok(self.archive.check(&self.shards_of(self.summary.machine), &rules)?)
+    }
+
+    fn compare_with_etcd(&mut self, steps: &Steps, node_cores: &[Vec<usize>]) -> Result<()> {
+        let Some(version) = etcd::version() else {
+            eprintln!(
+                "etcd is not installed, so there is no comparison: apt-get install etcd-server"
+            );
+            return Ok(());
+        };
+        eprintln!("{version}");
+        let (cores, threads) = load_cores(&self.plan.scenario.load, node_cores)?;
+        let folder = self.options.scratch.join("etcd");
+        let climb = etcd::climb(&self.plan, steps, &folder, node_cores, (&cores, threads.min(8)))?;
+        self.summary.etcd = Some((version, climb));
+        Ok(())
+    }
+}
+
+/// A multiple of the number of machines, and enough to keep each shard small.
+fn shards(plan: &Plan, machines: usize) -> usize {
+    let load = &plan.scenario.load;
+    let records = load.writes_per_s * (1.0 + load.reads_per_write) * plan.measured.end as f64 / 1e6;
+    let least = if plan.scenario.steps.is_some() { 256 } else { 32 };
+    ((records / RECORDS_PER_SHARD) as usize).clamp(least, 1024).next_multiple_of(machines)
+}
+
+/// The cores that the load is pinned to, if the nodes are pinned, and how many threads it has.
+fn load_cores(load: &scenario::Load, node_cores: &[Vec<usize>]) -> Result<(Vec<usize>, usize)> {
+    let mut cores = machine::allowed_cores()?;
+    let mut threads = cores.len().div_ceil(5);
+    if node_cores.is_empty() {
+        cores.clear();
+    } else {
+        cores.retain(|core| !node_cores.iter().any(|taken| taken.contains(core)));
+        threads = cores.len();
+    }
+    Ok((cores, if load.threads > 0 { load.threads } else { threads }))
+}
+
+fn show_progress(plan: &Plan, crew: &Crew, clock: Clock) -> Result<()> {
+    let bin_us = load::bin_us(plan.measured.end);
+    for at_us in (0..plan.measured.end).step_by(PROGRESS_US as usize).skip(1) {
+        thread::sleep(clock.until(at_us));
+        let measure =
+            Measure::Binned(Series::LocalWrite, (at_us / bin_us).saturating_sub(2) as u16);
+        let tally = crew.tally(move |tally| Tally {
+            durations: tally
+                .durations
+                .get(&measure)
+                .map(|it| (measure, it.clone()))
+                .into_iter()
+                .collect(),
+            counts: tally.counts.clone(),
+            ..Tally::default()
+        })?;
+        let seconds = report::whole_seconds(&(at_us - PROGRESS_US..at_us));
+        let [writes, reads, moves] =
+            [Count::Writes, Count::Reads, Count::Moves].map(|it| tally.mean(it, seconds.clone()));
+        let [p50, p99] = [0.5, 0.99].map(|it| tally.quantile(measure, it).unwrap_or(0.0) / 1e3);
+        eprintln!(
+            "{:5} s  {writes:7.0} writes/s  {reads:7.0} reads/s  {:6.0} moves/min  \
+             local p50 {p50:.1} p99 {p99:.1} ms  {} failed",
+            at_us / SECOND_US,
+            moves * 60.0,
+            tally.sum(Count::FailedRequests, 0..seconds.end),
+        );
+    }
+    Ok(())
+}
+
+fn say(began: Instant, what: &str) {
+    eprintln!("[{:6.1} s] {what}", began.elapsed().as_secs_f64());
+}
+
+/// The disks are about to be removed, and the logs may be all that explains a failure.
+fn keep_logs(cluster: &Cluster, out: &Path) -> Result<()> {
+    let folder = out.join("logs");
+    fs::create_dir_all(&folder)?;
+    for &node in cluster.nodes().iter().filter(|&&node| cluster.log_path(node).exists()) {
+        fs::copy(cluster.log_path(node), folder.join(format!("{node}.log")))?;
+    }
+    eprintln!("The nodes' logs are in {}.", folder.display());
+    Ok(())
+}

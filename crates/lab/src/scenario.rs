@@ -1,0 +1,363 @@
+//! A scenario file: what to run, what to do to it, and what to expect.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+
+use anyhow::{Context, Result, bail, ensure};
+use serde::{Deserialize, Serialize};
+
+/// One experiment. Whatever a file leaves out is as in the city at peak.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub(crate) struct Scenario {
+    pub(crate) name: String,
+    pub(crate) description: String,
+    /// How long the load is measured, or each step of it.
+    pub(crate) duration_s: f64,
+    /// How long it runs before that.
+    pub(crate) warm_up_s: f64,
+    pub(crate) cluster: Cluster,
+    pub(crate) network: Network,
+    pub(crate) partitions: Partitions,
+    pub(crate) load: Load,
+    pub(crate) moves: Moves,
+    pub(crate) faults: Vec<Fault>,
+    /// If present, the rate is stepped up from `load.writes_per_s` until the cluster falls behind.
+    pub(crate) steps: Option<Steps>,
+    /// By the name of the figure.
+    pub(crate) targets: BTreeMap<String, Target>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub(crate) struct Cluster {
+    /// The first so many zones of the map.
+    pub(crate) zones: usize,
+    pub(crate) sites_per_zone: usize,
+    /// Sites take these sizes in turn.
+    pub(crate) nodes_per_site: Vec<usize>,
+    /// Pins each node to so many cores of its own, and the load to the rest. Zero pins nothing.
+    pub(crate) cores_per_node: usize,
+    /// More flags for `edgeward node`.
+    pub(crate) node_args: Vec<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub(crate) struct Network {
+    /// Multiplies every injected delay. Zero leaves them to the real network.
+    pub(crate) delay_factor: f64,
+    pub(crate) zone_round_trip_ms: f64,
+    pub(crate) jitter_ms: f64,
+    pub(crate) zone_loss: f64,
+    pub(crate) far_loss: f64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub(crate) struct Partitions {
+    pub(crate) count: usize,
+    pub(crate) regional_share: f64,
+    /// More `regional` partitions, with no load, led in the zone that a zone's outage takes.
+    pub(crate) doomed: usize,
+    /// How many keys the median partition has, besides its inventory and counters.
+    pub(crate) median_keys: u32,
+    /// How many partitions are big, and how big.
+    pub(crate) big: usize,
+    pub(crate) big_mb: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub(crate) struct Load {
+    pub(crate) mix: Mix,
+    pub(crate) writes_per_s: f64,
+    pub(crate) reads_per_write: f64,
+    /// The hot partition's part of `writes_per_s`.
+    pub(crate) hot_writes_per_s: f64,
+    pub(crate) visitor_share: f64,
+    /// The load begins at this share of its rate, and reaches all of it half way through.
+    pub(crate) ramp_from: f64,
+    /// Whether the players of each partition watch it.
+    pub(crate) watch: bool,
+    /// When a request is given up as failed.
+    pub(crate) deadline_s: f64,
+    pub(crate) clients_per_site: usize,
+    /// For each machine. Zero takes a fifth of its cores, or all that pinned nodes leave.
+    pub(crate) threads: usize,
+}
+
+/// What the requests look like.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub(crate) enum Mix {
+    /// Lanternfall's, with all its skew.
+    Game,
+    /// Puts of 200 bytes, spread evenly over partitions of one size.
+    Puts,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub(crate) struct Moves {
+    pub(crate) per_min: f64,
+    pub(crate) far_share: f64,
+    pub(crate) racing_share: f64,
+    pub(crate) unasked_share: f64,
+    /// Instead of the above, every partition is moved through every zone once.
+    pub(crate) tour: bool,
+}
+
+/// Something that goes wrong between two points of the run, each given as a share of its duration
+/// so that a run can be shortened. Zero is the start of the warm-up.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Fault {
+    pub(crate) kind: FaultKind,
+    pub(crate) from: f64,
+    pub(crate) until: f64,
+    /// For the kinds that repeat: the mean time between two.
+    #[serde(default = "default_gap_s")]
+    pub(crate) gap_s: f64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub(crate) enum FaultKind {
+    /// The node that leads the busiest partition goes silent.
+    NodeOutage,
+    /// The busiest site goes silent.
+    SiteOutage,
+    /// The zone of the doomed partitions goes silent.
+    ZoneOutage,
+    /// One node is killed, and started again.
+    Kill,
+    /// The same for one node in each zone but that of the doomed partitions.
+    KillOnePerOtherZone,
+    /// Every node is killed at once.
+    KillAll,
+    /// Every node in turn is stopped gently and started again.
+    RollingRestart,
+    /// Again and again, a node is killed, and then a neighbour that is standing in its place.
+    KillCandidates,
+    /// Every kind of fault, at random and overlapping.
+    Chaos,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Steps {
+    /// Each step's rate over the one before.
+    pub(crate) factor: f64,
+    /// A rate is sustained while the writes' p99 is under this.
+    pub(crate) p99_ms: f64,
+    /// Whether etcd is then given the same, if it is installed.
+    pub(crate) etcd: bool,
+}
+
+/// A bound on a figure, written like `"< 15"`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub(crate) struct Target {
+    relation: String,
+    pub(crate) bound: f64,
+}
+
+impl Scenario {
+    /// Reads a file, and applies settings like `load.writes_per_s=1000` on top.
+    pub(crate) fn read(path: &Path, settings: &[String]) -> Result<Self> {
+        let text = std::fs::read_to_string(path).map_err(anyhow::Error::from);
+        let scenario = text.and_then(|text| Self::parse(&text, settings));
+        scenario.with_context(|| format!("cannot use the scenario {}", path.display()))
+    }
+
+    pub(crate) fn parse(text: &str, settings: &[String]) -> Result<Self> {
+        let mut table: toml::Table = text.parse()?;
+        for setting in settings {
+            apply(&mut table, setting).with_context(|| format!("in --set {setting}"))?;
+        }
+        let scenario: Self = table.try_into()?;
+        scenario.validate()?;
+        Ok(scenario)
+    }
+
+    fn validate(&self) -> Result<()> {
+        let Self { cluster, partitions, load, moves, .. } = self;
+        let zones = crate::map::ZONES;
+        ensure!((1..=zones).contains(&cluster.zones), "cluster.zones must be 1 to {zones}");
+        let sizes = &cluster.nodes_per_site;
+        ensure!(
+            cluster.sites_per_zone > 0 && !sizes.is_empty() && !sizes.contains(&0),
+            "every zone needs a site, and every site a node"
+        );
+        ensure!(self.duration_s > 0.0 && self.warm_up_s >= 0.0, "the duration must be positive");
+        ensure!(partitions.count > partitions.big, "partitions.count must exceed partitions.big");
+        ensure!(partitions.median_keys > 0, "partitions.median_keys must be positive");
+        ensure!(load.clients_per_site > 0, "load.clients_per_site must be positive");
+        ensure!(load.deadline_s > 0.0, "load.deadline_s must be positive");
+        ensure!(load.reads_per_write >= 0.0 && moves.per_min >= 0.0, "rates cannot be negative");
+        ensure!(
+            (0.0..=load.writes_per_s).contains(&load.hot_writes_per_s),
+            "load.hot_writes_per_s is part of load.writes_per_s, and cannot be more"
+        );
+        let shares = [partitions.regional_share, load.visitor_share, load.ramp_from];
+        let shares = shares.into_iter().chain([moves.far_share, moves.racing_share]);
+        ensure!(
+            shares.chain([moves.unasked_share]).all(|share| (0.0..=1.0).contains(&share)),
+            "shares must be between 0 and 1"
+        );
+        for Fault { from, until, gap_s, kind } in &self.faults {
+            ensure!(
+                0.0 <= *from && from <= until && *until <= 1.0 && *gap_s > 0.0,
+                "a fault needs 0 <= from <= until <= 1, and a positive gap_s"
+            );
+            ensure!(
+                *kind != FaultKind::ZoneOutage || cluster.zones > 2,
+                "too few zones to lose one"
+            );
+            let alone = *kind == FaultKind::SiteOutage && cluster.sites_per_zone < 2;
+            ensure!(!alone, "too few sites to lose one");
+        }
+        if let Some(steps) = &self.steps {
+            ensure!(steps.factor > 1.0 && load.writes_per_s > 0.0, "the steps must rise");
+            ensure!(self.faults.is_empty(), "a scenario with steps cannot have faults");
+        }
+        Ok(())
+    }
+}
+
+fn apply(mut table: &mut toml::Table, setting: &str) -> Result<()> {
+    let (path, text) = setting.split_once('=').context("expected KEY=VALUE")?;
+    let mut names: Vec<_> = path.trim().split('.').collect();
+    let last = names.pop().expect("split gives at least one piece");
+    for name in names {
+        let entry = table.entry(name).or_insert_with(|| toml::Table::new().into());
+        table = entry.as_table_mut().with_context(|| format!("{name} is not a section"))?;
+    }
+    table.insert(last.into(), text.trim().parse().unwrap_or_else(|_| text.into()));
+    Ok(())
+}
+
+fn default_gap_s() -> f64 {
+    2.0
+}
+
+impl Target {
+    pub(crate) fn is_met(&self, value: f64) -> bool {
+        match self.relation.as_str() {
+            "<" => value < self.bound,
+            "<=" => value <= self.bound,
+            ">=" => value >= self.bound,
+            _ => value == self.bound,
+        }
+    }
+}
+
+impl TryFrom<String> for Target {
+    type Error = anyhow::Error;
+
+    fn try_from(text: String) -> Result<Self> {
+        let Some((relation @ ("<" | "<=" | "=" | ">="), bound)) = text.split_once(' ') else {
+            bail!("a target is <, <=, = or >=, a space, and a number");
+        };
+        Ok(Self { relation: relation.into(), bound: bound.parse()? })
+    }
+}
+
+impl From<Target> for String {
+    fn from(target: Target) -> Self {
+        format!("{} {}", target.relation, target.bound)
+    }
+}
+
+impl Default for Scenario {
+    fn default() -> Self {
+        Self {
+            name: "unnamed".into(),
+            description: String::new(),
+            duration_s: 60.0,
+            warm_up_s: 5.0,
+            cluster: Cluster::default(),
+            network: Network::default(),
+            partitions: Partitions::default(),
+            load: Load::default(),
+            moves: Moves::default(),
+            faults: Vec::new(),
+            steps: None,
+            targets: BTreeMap::new(),
+        }
+    }
+}
+
+impl Default for Cluster {
+    fn default() -> Self {
+        let (nodes_per_site, node_args) = (vec![3], Vec::new());
+        Self { zones: 6, sites_per_zone: 3, nodes_per_site, cores_per_node: 0, node_args }
+    }
+}
+
+impl Default for Network {
+    fn default() -> Self {
+        let (zone_loss, far_loss) = (0.0001, 0.001);
+        Self { delay_factor: 1.0, zone_round_trip_ms: 2.0, jitter_ms: 0.0, zone_loss, far_loss }
+    }
+}
+
+impl Default for Partitions {
+    fn default() -> Self {
+        Self { count: 22_500, regional_share: 0.25, doomed: 0, median_keys: 26, big: 3, big_mb: 55 }
+    }
+}
+
+impl Default for Load {
+    fn default() -> Self {
+        Self {
+            mix: Mix::Game,
+            writes_per_s: 50_000.0,
+            reads_per_write: 1.0,
+            hot_writes_per_s: 5000.0,
+            visitor_share: 0.02,
+            ramp_from: 1.0,
+            watch: false,
+            deadline_s: 5.0,
+            clients_per_site: 1,
+            threads: 0,
+        }
+    }
+}
+
+impl Default for Moves {
+    fn default() -> Self {
+        Self {
+            per_min: 1700.0,
+            far_share: 0.1,
+            racing_share: 0.05,
+            unasked_share: 0.2,
+            tour: false,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn with(setting: &str) -> Result<Scenario> {
+        Scenario::parse("[load]\nwatch = true", &[setting.into()])
+    }
+
+    #[test]
+    fn a_setting_changes_one_value_and_keeps_its_neighbours() {
+        let load = with("load.writes_per_s=9000").unwrap().load;
+        assert_eq!((load.writes_per_s, load.watch), (9000.0, true));
+        assert_eq!(with("load.mix=puts").unwrap().load.mix, Mix::Puts);
+        assert_eq!(with("cluster.node_args=['--strict']").unwrap().cluster.node_args, ["--strict"]);
+    }
+
+    #[test]
+    fn slips_are_refused() {
+        for setting in ["load.write_per_s=1", "cluster.zones=25", "load", "targets.x=about 3"] {
+            assert!(with(setting).is_err(), "{setting}");
+        }
+    }
+}

@@ -1,0 +1,115 @@
+//! Which experiment is meant, and which of its machines this is.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Result, bail, ensure};
+use edgeward_link::Rules;
+use edgeward_local::{Cluster, Spec};
+use edgeward_topology::{NodeId, SiteId, Topology};
+
+use crate::machine::{Warden, allowed_cores};
+use crate::plan::Plan;
+use crate::scenario::Scenario;
+use crate::{Host, map};
+
+/// What every command of an experiment is told. All but `machine` is the same on every machine.
+#[derive(Clone, Debug, Default)]
+pub struct Setting {
+    /// The scenario file.
+    pub scenario: PathBuf,
+    /// Changes to it, each like `load.writes_per_s=1000`.
+    pub overrides: Vec<String>,
+    /// The machines. With none, everything runs on a loopback address of this one.
+    pub hosts: Vec<Host>,
+    /// This machine's place among `hosts`.
+    pub machine: usize,
+    /// A folder from [`make_secrets`]. One machine that runs its own nodes needs none.
+    pub secrets: Option<PathBuf>,
+    /// The `edgeward` binary that the nodes run.
+    pub binary: PathBuf,
+}
+
+/// Writes the certificates and keys that the machines of an experiment must share.
+pub fn make_secrets(setting: &Setting, folder: &Path) -> Result<()> {
+    let topology = setting.read()?.1;
+    edgeward_local::make_secrets(&topology, folder)
+}
+
+/// Runs this machine's nodes in `folder` until they end, for a load that runs elsewhere. The first
+/// start in a folder founds their disks, and later ones take them up again.
+pub fn serve_nodes(setting: &Setting, folder: &Path) -> Result<()> {
+    ensure!(setting.secrets.is_some(), "give --hosts and --secrets, as for the load");
+    let plan = setting.plan(0)?;
+    let cluster = Cluster::create(setting.spec(&plan, folder)?)?;
+    cluster.start_all()?;
+    eprintln!("Running {} node(s) in {}.", cluster.nodes().len(), folder.display());
+    loop {
+        std::thread::sleep(Duration::from_secs(1));
+        if let Some(crash) = Warden::crashes(&cluster).first() {
+            bail!("{crash}");
+        }
+    }
+}
+
+impl Setting {
+    pub(crate) fn plan(&self, seed: u64) -> Result<Plan> {
+        let (scenario, topology) = self.read()?;
+        Plan::draw(scenario, seed, topology)
+    }
+
+    fn read(&self) -> Result<(Scenario, Topology)> {
+        ensure!(self.machine < self.machines(), "--index must be below the number of hosts");
+        let scenario = Scenario::read(&self.scenario, &self.overrides)?;
+        let topology = if self.hosts.is_empty() {
+            let (address, mut nodes) = (edgeward_local::loopback_addresses(), 0..);
+            map::topology(&scenario.cluster, |_| Ok(address(NodeId(nodes.next().unwrap_or(0)))))?
+        } else {
+            map::topology_on(&scenario.cluster, &self.hosts)?
+        };
+        Ok((scenario, topology))
+    }
+
+    pub(crate) fn machines(&self) -> usize {
+        self.hosts.len().max(1)
+    }
+
+    pub(crate) fn sites(&self, topology: &Topology) -> Vec<SiteId> {
+        let is_ours =
+            |&site: &SiteId| map::machine_of(site, topology, self.machines()) == self.machine;
+        topology.sites().iter().map(|site| site.id).filter(is_ours).collect()
+    }
+
+    pub(crate) fn spec(&self, plan: &Plan, folder: &Path) -> Result<Spec> {
+        let sites = self.sites(&plan.topology);
+        let nodes = sites.iter().flat_map(|&site| &plan.topology.site(site).nodes);
+        let nodes: Vec<_> = nodes.copied().collect();
+        let mut cores = BTreeMap::new();
+        if let each @ 1.. = plan.scenario.cluster.cores_per_node {
+            let allowed = allowed_cores()?;
+            ensure!(
+                allowed.len() > each * nodes.len(),
+                "{} nodes of {each} cores leave none of this machine's {} for the load: \
+                 lower cluster.cores_per_node",
+                nodes.len(),
+                allowed.len()
+            );
+            cores.extend(nodes.iter().copied().zip(allowed.chunks(each).map(<[_]>::to_vec)));
+        }
+        Ok(Spec {
+            here: Some(nodes),
+            secrets: self.secrets.clone(),
+            rules: first_rules(plan),
+            node_args: plan.scenario.cluster.node_args.clone(),
+            cores,
+            ..Spec::new(&self.binary, folder, plan.topology.clone())
+        })
+    }
+}
+
+/// `None` if nothing is ever injected, so that the nodes run exactly as in production.
+pub(crate) fn first_rules(plan: &Plan) -> Option<Rules> {
+    let rules = plan.rules_without_faults();
+    (rules != Rules::harmless() || !plan.scenario.faults.is_empty()).then_some(rules)
+}

@@ -1,0 +1,221 @@
+//! What a run measures, in a form that adds up across threads and machines.
+
+use std::collections::BTreeMap;
+
+use hdrhistogram::Histogram;
+use hdrhistogram::serialization::{Serializer as _, V2Serializer};
+use serde::{Deserialize, Serialize};
+
+/// A kind of duration, in microseconds unless it says otherwise.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Measure {
+    /// Requests that were due while the run was steady.
+    Steady(Series),
+    /// Requests that were due in one bin of the plots.
+    Binned(Series, u16),
+    /// `local` writes by the players at one site.
+    Site(u16),
+    RegionalWriteOverRtt,
+    NearMoveWrite,
+    FarMoveWriteOverRtt,
+    RacingMoveWrite,
+    NearMove,
+    /// In thousandths of the two zones' round trip.
+    FarMoveRtts,
+    /// Moves of big or `regional` partitions.
+    OtherMove,
+    RacingMove,
+    Follow,
+    Collect,
+    Watch,
+    /// By the outage's place in the plan.
+    Recovery(u8),
+    DarkRecovery(u8),
+    Repair(u8),
+    Bystander(u8),
+    Restart,
+    /// How long after they were due the lab sent its requests.
+    Lateness,
+}
+
+/// A kind of request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Series {
+    LocalWrite,
+    LocalRead,
+    RegionalWrite,
+    RegionalRead,
+    VisitorWrite,
+    VisitorRead,
+}
+
+/// Something that is counted second by second.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Count {
+    /// Acknowledged in that second, as are reads and moves.
+    Writes,
+    Reads,
+    Moves,
+    /// Due in that second, as are failed moves.
+    FailedRequests,
+    FailedMoves,
+    ServerCpuUs,
+    LabCpuUs,
+    Elections,
+    ElectionMessages,
+    ElectionZones,
+    Takeovers,
+    Forwards,
+    Frames,
+    CopiedBytes,
+    /// This and the rest are levels, summed over the nodes.
+    RssBytes,
+    DiskBytes,
+    Replicas,
+    Leading,
+    LiveIntents,
+    ShortOfReplicas,
+}
+
+/// Something of which only the worst matters.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Worst {
+    SettledLiveIntents,
+    SettledElectionZones,
+    SettledLocalElectionZones,
+    SetUpUs,
+    ClockErrorUs,
+    FaultLatenessUs,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Tally {
+    pub(crate) durations: BTreeMap<Measure, Durations>,
+    pub(crate) counts: BTreeMap<Count, Vec<u64>>,
+    pub(crate) worst: BTreeMap<Worst, u64>,
+    pub(crate) unavailable_after_heal: u64,
+    /// How many requests failed for each reason, and one of the messages.
+    pub(crate) errors: BTreeMap<String, (u64, String)>,
+}
+
+/// A distribution, to within 1%, in which a failure counts as infinitely slow.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(try_from = "(Vec<u8>, u64)", into = "(Vec<u8>, u64)")]
+pub(crate) struct Durations {
+    finite: Histogram<u64>,
+    failures: u64,
+}
+
+impl Tally {
+    /// `None` is a failure.
+    pub(crate) fn time(&mut self, measure: Measure, duration: Option<u64>) {
+        self.durations.entry(measure).or_default().add(duration);
+    }
+
+    pub(crate) fn count(&mut self, count: Count, second: usize, amount: u64) {
+        let seconds = self.counts.entry(count).or_default();
+        seconds.resize(seconds.len().max(second + 1), 0);
+        seconds[second] += amount;
+    }
+
+    pub(crate) fn note_worst(&mut self, worst: Worst, value: u64) {
+        let slot = self.worst.entry(worst).or_default();
+        *slot = value.max(*slot);
+    }
+
+    pub(crate) fn merge(mut self, other: Self) -> Self {
+        for (measure, theirs) in other.durations {
+            let ours = self.durations.entry(measure).or_default();
+            ours.finite.add(&theirs.finite).expect("the histogram grows as needed");
+            ours.failures += theirs.failures;
+        }
+        for (count, seconds) in other.counts {
+            (0..).zip(seconds).for_each(|(second, amount)| self.count(count, second, amount));
+        }
+        other.worst.into_iter().for_each(|(worst, value)| self.note_worst(worst, value));
+        for (reason, (count, message)) in other.errors {
+            self.errors.entry(reason).or_insert((0, message)).0 += count;
+        }
+        self.unavailable_after_heal += other.unavailable_after_heal;
+        self
+    }
+
+    pub(crate) fn quantile(&self, measure: Measure, quantile: f64) -> Option<f64> {
+        self.durations.get(&measure).map(|durations| durations.quantile(quantile))
+    }
+
+    pub(crate) fn sum(&self, count: Count, seconds: std::ops::Range<usize>) -> f64 {
+        let all = self.counts.get(&count).into_iter().flatten();
+        all.take(seconds.end).skip(seconds.start).sum::<u64>() as f64
+    }
+
+    /// For each second.
+    pub(crate) fn mean(&self, count: Count, seconds: std::ops::Range<usize>) -> f64 {
+        self.sum(count, seconds.clone()) / seconds.len().max(1) as f64
+    }
+}
+
+impl Durations {
+    pub(crate) fn add(&mut self, duration: Option<u64>) {
+        match duration {
+            Some(duration) => self.finite.record(duration).expect("the histogram grows as needed"),
+            None => self.failures += 1,
+        }
+    }
+
+    pub(crate) fn len(&self) -> u64 {
+        self.finite.len() + self.failures
+    }
+
+    /// Rounded up.
+    pub(crate) fn quantile(&self, quantile: f64) -> f64 {
+        let rank = (quantile * self.len() as f64).ceil().max(1.0);
+        if rank > self.finite.len() as f64 {
+            return f64::INFINITY;
+        }
+        self.finite.value_at_quantile((rank - 0.5) / self.finite.len() as f64) as f64
+    }
+}
+
+impl Default for Durations {
+    fn default() -> Self {
+        Self { finite: Histogram::new(2).expect("two digits are allowed"), failures: 0 }
+    }
+}
+
+impl From<Durations> for (Vec<u8>, u64) {
+    fn from(durations: Durations) -> Self {
+        let mut bytes = Vec::new();
+        let result = V2Serializer::new().serialize(&durations.finite, &mut bytes);
+        result.expect("writing to memory cannot fail");
+        (bytes, durations.failures)
+    }
+}
+
+impl TryFrom<(Vec<u8>, u64)> for Durations {
+    type Error = hdrhistogram::serialization::DeserializeError;
+
+    fn try_from((bytes, failures): (Vec<u8>, u64)) -> Result<Self, Self::Error> {
+        let mut deserializer = hdrhistogram::serialization::Deserializer::new();
+        let mut finite: Histogram<u64> = deserializer.deserialize(&mut &bytes[..])?;
+        finite.auto(true);
+        Ok(Self { finite, failures })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn failures_are_infinitely_slow_wherever_they_were_counted() {
+        let (mut here, mut there) = (Tally::default(), Tally::default());
+        (1..=98).for_each(|duration| here.time(Measure::Watch, Some(duration)));
+        (0..2).for_each(|_| there.time(Measure::Watch, None));
+        let sent = postcard::to_stdvec(&here).unwrap();
+        let all = there.merge(postcard::from_bytes(&sent).unwrap());
+        assert_eq!(all.quantile(Measure::Watch, 0.5), Some(50.0));
+        assert_eq!(all.quantile(Measure::Watch, 0.98), Some(98.0));
+        assert_eq!(all.quantile(Measure::Watch, 0.99), Some(f64::INFINITY));
+    }
+}
