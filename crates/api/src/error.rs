@@ -30,7 +30,9 @@ impl Reason {
     pub fn code(self) -> Code {
         match self {
             Self::Unspecified => Code::Unknown,
-            Self::Overloaded | Self::TooManyWatches => Code::ResourceExhausted,
+            Self::Overloaded | Self::TooManyWatches | Self::TooManyConnections => {
+                Code::ResourceExhausted
+            }
             Self::NotServing | Self::Unavailable | Self::Unreachable => Code::Unavailable,
             Self::TimedOut => Code::DeadlineExceeded,
             Self::BadToken | Self::TokenExpired | Self::TokenRevoked => Code::Unauthenticated,

@@ -1,20 +1,24 @@
 //! How commands find a cluster, and what they tell people when it says no.
 
-use std::fs::{self, DirBuilder, File};
-use std::io::Write;
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::fs;
 use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use edgeward_client::{Client, Error, Fate, Reason};
-use serde::{Deserialize, Serialize};
+use edgeward_local::Demo;
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Connection")]
 pub(crate) struct Options {
     /// One or more nodes [default: those of the running demo]
-    #[arg(long, env = "EDGEWARD_ADDRESS", value_name = "HOST:PORT", value_delimiter = ',', global = true)]
+    #[arg(
+        long,
+        env = "EDGEWARD_ADDRESS",
+        value_name = "HOST:PORT",
+        value_delimiter = ',',
+        global = true
+    )]
     address: Vec<String>,
     /// The cluster's CA certificate
     #[arg(long, env = "EDGEWARD_CA", value_name = "FILE", global = true)]
@@ -36,27 +40,24 @@ pub(crate) struct Options {
     pub(crate) json: bool,
 }
 
-/// What a running demo leaves for the other commands. It holds a token, so its file is private.
-#[derive(PartialEq, Serialize, Deserialize)]
-pub(crate) struct Demo {
-    pub(crate) addresses: Vec<String>,
-    pub(crate) ca: PathBuf,
-    pub(crate) token: String,
-}
-
 impl Options {
     pub(crate) async fn connect(&self) -> Result<Client> {
-        let (mut addresses, mut ca, mut token) = (self.address.clone(), self.ca.clone(), self.token.clone());
+        let (mut addresses, mut ca, mut token) =
+            (self.address.clone(), self.ca.clone(), self.token.clone());
         // The demo's token must never go to an address that is not the demo's.
         if addresses.is_empty() {
-            let demo = Demo::find().context("no cluster is known: run `edgeward demo`, or give --address")?;
-            (addresses, ca, token) = (demo.addresses, ca.or(Some(demo.ca)), token.or(Some(demo.token)));
+            let demo = Demo::find()
+                .context("no cluster is known: run `edgeward demo`, or give --address")?;
+            (addresses, ca, token) =
+                (demo.addresses, ca.or(Some(demo.ca)), token.or(Some(demo.token)));
         }
-        let token = token.context("a token is needed: set EDGEWARD_TOKEN (see `edgeward token create`)")?;
+        let token =
+            token.context("a token is needed: set EDGEWARD_TOKEN (see `edgeward token create`)")?;
         let mut builder = Client::builder(addresses).token(token).timeout(self.timeout);
         builder = match ca {
             _ if self.plaintext => builder.plaintext(),
-            Some(ca) => builder.ca_pem(fs::read(&ca).with_context(|| format!("cannot read {}", ca.display()))?),
+            Some(ca) => builder
+                .ca_pem(fs::read(&ca).with_context(|| format!("cannot read {}", ca.display()))?),
             None => bail!("give the cluster's ca.pem with --ca, or use --plaintext"),
         };
         if let Some(site) = &self.site {
@@ -68,41 +69,19 @@ impl Options {
     }
 }
 
-impl Demo {
-    /// Makes this the demo that commands use, until the result is dropped.
-    pub(crate) fn announce(self) -> Result<impl Drop> {
-        let path = Self::path().context("there is no home folder")?;
-        DirBuilder::new().recursive(true).mode(0o700).create(path.parent().expect("it has one"))?;
-        let mut file = File::options().write(true).create(true).truncate(true).mode(0o600).open(&path)?;
-        file.write_all(&serde_json::to_vec(&self)?)?;
-        Ok(scopeguard::guard(self, move |demo| {
-            // A later demo may have taken over.
-            if Self::find() == Some(demo) {
-                fs::remove_file(path).ok();
-            }
-        }))
-    }
-
-    fn find() -> Option<Self> {
-        serde_json::from_slice(&fs::read(Self::path()?).ok()?).ok()
-    }
-
-    fn path() -> Option<PathBuf> {
-        let state = std::env::var_os("XDG_STATE_HOME").map(PathBuf::from);
-        let state = state.or_else(|| Some(std::env::home_dir()?.join(".local/state")))?;
-        Some(state.join("edgeward/demo.json"))
-    }
-}
-
 /// What to do about an error, beyond what its message says.
 pub(crate) fn advice(error: &Error) -> Option<String> {
     let advice = match error.reason() {
         Reason::RequestIdExpired => "read the keys to see whether it was applied",
         _ if !error.request_id.is_empty() => {
             let id = &error.request_id;
-            return Some(format!("it may have been applied; to be sure, repeat it with --request-id {id}"));
+            return Some(format!(
+                "it may have been applied; to be sure, repeat it with --request-id {id}"
+            ));
         }
-        Reason::Unreachable => "check that the cluster runs, and that --address and --ca are its own",
+        Reason::Unreachable => {
+            "check that the cluster runs, and that --address and --ca are its own"
+        }
         Reason::Unavailable | Reason::NotServing | Reason::TimedOut => {
             "try again; `edgeward status` shows what is down"
         }

@@ -1,6 +1,7 @@
 //! The `edgeward` command. Each subcommand has a file in `commands`.
 
 mod commands;
+mod connection;
 mod topology_file;
 
 use std::process::ExitCode;
@@ -20,6 +21,8 @@ struct Cli {
 
 #[derive(Subcommand)]
 enum Command {
+    #[command(flatten)]
+    Remote(commands::remote::Command),
     /// Make a certificate authority, a token key and node certificates
     Certs(commands::certs::Args),
     /// Run experiments on clusters of real processes, and check what clients saw
@@ -30,7 +33,7 @@ enum Command {
 
 fn main() -> ExitCode {
     match run(Cli::parse().command) {
-        Ok(()) => ExitCode::SUCCESS,
+        Ok(code) => code,
         Err(error) => {
             eprintln!("error: {error:#}");
             ExitCode::FAILURE
@@ -39,10 +42,12 @@ fn main() -> ExitCode {
 }
 
 /// There is no runtime yet: a command that needs one starts the kind that suits it.
-fn run(command: Command) -> anyhow::Result<()> {
-    match command {
+fn run(command: Command) -> anyhow::Result<ExitCode> {
+    let done = match command {
+        Command::Remote(command) => return commands::remote::run(command),
         Command::Certs(args) => commands::certs::run(args),
         Command::Lab(args) => commands::lab::run(args),
         Command::Completions(args) => commands::completions::run(&args, Cli::command()),
-    }
+    };
+    done.map(|()| ExitCode::SUCCESS)
 }

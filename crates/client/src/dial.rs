@@ -4,7 +4,7 @@ use std::io;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use edgeward_api::{Error, GetTopologyRequest, Reason, Topology};
+use edgeward_api::{Error, Fate, GetTopologyRequest, Reason, Topology};
 use futures_util::FutureExt;
 use http::HeaderValue;
 use hyper_util::rt::TokioIo;
@@ -146,7 +146,7 @@ impl Dialer {
                 continue;
             };
             match finished.map(|joined| joined.expect("asking does not panic")) {
-                Some(Err(error)) if error.reason() == Reason::Unreachable => failure = error,
+                Some(Err(error)) if error.fate() != Fate::Refused => failure = error,
                 Some(answer) => return answer,
                 None => return Err(failure),
             }

@@ -5,10 +5,12 @@
 
 mod addresses;
 mod cluster;
+mod demo;
 mod launcher;
 mod secrets;
 
 pub use addresses::loopback_addresses;
 pub use cluster::{Cluster, Spec};
+pub use demo::Demo;
 pub use launcher::Launcher;
 pub use secrets::{credentials, make_secrets};

@@ -3,3 +3,4 @@
 pub(crate) mod certs;
 pub(crate) mod completions;
 pub(crate) mod lab;
+pub(crate) mod remote;

@@ -94,7 +94,7 @@ fn identify(gate: Gate, request: &mut Request) -> Result<Caller, Error> {
     Ok(caller)
 }
 
-fn refuse(headers: &HeaderMap, error: Error) -> Response {
+pub(super) fn refuse(headers: &HeaderMap, error: Error) -> Response {
     let kind = headers.get(header::CONTENT_TYPE);
     if kind.is_some_and(|kind| kind.as_bytes().starts_with(b"application/grpc")) {
         Status::from(error).into_http()

@@ -17,6 +17,7 @@ mod requests;
 mod stream;
 mod token;
 
+use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -24,7 +25,7 @@ use std::time::Duration;
 use axum::Router;
 use edgeward_api::cluster_server::ClusterServer;
 use edgeward_api::data_server::DataServer;
-use edgeward_api::{DESCRIPTORS, MAX_REQUEST_BYTES};
+use edgeward_api::{DESCRIPTORS, Error, MAX_REQUEST_BYTES, Reason};
 use hyper::body::Incoming;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::server::conn::auto;
@@ -43,6 +44,7 @@ use crate::{NodeHandle, monitor};
 const STRANGER_TIME: Duration = Duration::from_secs(30);
 /// How long a connection that is being closed has to finish what it owes.
 const CLOSING_TIME: Duration = Duration::from_secs(5);
+const REFUSING_TIME: Duration = Duration::from_secs(1);
 const MAX_STREAMS: u32 = 1024;
 const WINDOW_BYTES: u32 = 4 << 20;
 const MAX_FRAME_BYTES: u32 = 1 << 20;
@@ -117,5 +119,18 @@ impl Frontend {
         }
         serving.as_mut().graceful_shutdown();
         let _ = tokio::time::timeout(CLOSING_TIME, serving).await;
+    }
+
+    /// Tells a client that there is no room for its connection, whatever it asks, and closes it.
+    pub async fn refuse(self, stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static) {
+        let service = hyper::service::service_fn(async |request: hyper::Request<Incoming>| {
+            let message = "this node has all the connections that it takes: try another";
+            let error = Error::new(Reason::TooManyConnections, message);
+            Ok::<_, Infallible>(gate::refuse(request.headers(), error))
+        });
+        let mut builder = auto::Builder::new(TokioExecutor::new());
+        builder.http1().keep_alive(false);
+        let serving = builder.serve_connection(TokioIo::new(stream), service);
+        let _ = tokio::time::timeout(REFUSING_TIME, serving).await;
     }
 }

@@ -163,7 +163,9 @@ impl Run for Scan {
         let partition = self.target.open(options).await?;
         let [prefix, start] = [self.prefix, self.start].map(|it| bytes(it.unwrap_or_default()));
         let mut all = ScanResponse { next: Some(start), ..ScanResponse::default() };
-        while let (Some(start), left @ 1..) = (all.next.clone(), self.limit - all.items.len() as u32) {
+        while let (Some(start), left @ 1..) =
+            (all.next.clone(), self.limit - all.items.len() as u32)
+        {
             let mut scan = partition.scan(prefix.clone()).start(start).limit(left.min(PAGE_KEYS));
             if let Some(end) = self.end.clone() {
                 scan = scan.end(bytes(end));

@@ -44,7 +44,8 @@ impl Run for Args {
         let client = options.connect().await?;
         if let Some(Action::Create { name, f_d, f_z, result_ttl, zones }) = self.action {
             let result_ttl_ms = result_ttl.as_millis().try_into()?;
-            let keyspace = Keyspace { name, f_d: f_d.into(), f_z: f_z.into(), result_ttl_ms, zones };
+            let keyspace =
+                Keyspace { name, f_d: f_d.into(), f_z: f_z.into(), result_ttl_ms, zones };
             let keyspace = client.create_keyspace(keyspace).await?;
             output.show(&keyspace, &format!("{HEADING}{}", row(&keyspace)))?;
         } else {

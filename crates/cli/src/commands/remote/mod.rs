@@ -59,6 +59,7 @@ pub(crate) enum Command {
 
 /// A command's own arguments, and those that say where the cluster is.
 #[derive(clap::Args)]
+#[group(skip)]
 pub(crate) struct Remote<T: clap::Args> {
     #[command(flatten)]
     args: T,
@@ -123,7 +124,8 @@ impl Target {
 }
 
 fn parse_address(text: &str) -> Result<(String, String), String> {
-    let (keyspace, name) = text.split_once('/').ok_or(format!("name its keyspace too, as in local/{text}"))?;
+    let (keyspace, name) =
+        text.split_once('/').ok_or(format!("name its keyspace too, as in local/{text}"))?;
     Ok((keyspace.into(), name.into()))
 }
 

@@ -24,7 +24,11 @@ impl Output {
     }
 
     /// Prints `message` as JSON if that was asked for, and otherwise `text`, whose tabs line up.
-    pub(super) fn show<M: prost::Message + prost::Name>(&mut self, message: &M, text: &str) -> Result<()> {
+    pub(super) fn show<M: prost::Message + prost::Name>(
+        &mut self,
+        message: &M,
+        text: &str,
+    ) -> Result<()> {
         if self.is_json { self.line(json::to_json(message)) } else { self.table(text) }
     }
 

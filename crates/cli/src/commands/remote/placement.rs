@@ -85,7 +85,8 @@ fn describe(location: &Location, topology: &Topology) -> Result<String> {
         writeln!(text, "pinned to\t{site}")?;
     }
     writeln!(text, "contents\t{} bytes, at version {}", location.bytes, location.version)?;
-    let health = if location.whole { "all up, and up to date" } else { "some are down, or catching up" };
+    let health =
+        if location.whole { "all up, and up to date" } else { "some are down, or catching up" };
     writeln!(text, "replicas\t{health}")?;
     writeln!(text, "an election needs\t{}", location.election_zones.join(", "))?;
     for intent in &location.live_intents {
@@ -102,7 +103,12 @@ fn describe(location: &Location, topology: &Topology) -> Result<String> {
     Ok(text)
 }
 
-fn describe_intent(text: &mut String, intent: &Intent, location: &Location, topology: &Topology) -> Result<()> {
+fn describe_intent(
+    text: &mut String,
+    intent: &Intent,
+    location: &Location,
+    topology: &Topology,
+) -> Result<()> {
     let order = |ballot: Option<edgeward_client::api::Ballot>| {
         let ballot = ballot.unwrap_or_default();
         (ballot.generation, ballot.round, ballot.candidate, ballot.hop)

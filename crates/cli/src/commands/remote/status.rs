@@ -46,7 +46,9 @@ impl Run for Args {
         let problems = problems(&reports);
         if output.is_json {
             let nodes: Vec<_> = reports.iter().map(Report::to_json).collect();
-            output.line(json!({ "cluster": topology.cluster, "nodes": nodes, "problems": problems }))?;
+            output.line(
+                json!({ "cluster": topology.cluster, "nodes": nodes, "problems": problems }),
+            )?;
         } else {
             let by_node = self.all || reports.len() <= MAX_LISTED_NODES;
             output.table(&if by_node { node_table(&reports)? } else { zone_table(&reports)? })?;
@@ -60,11 +62,14 @@ impl Run for Args {
 }
 
 async fn ask_all<'a>(client: &Client, topology: &'a Topology) -> Vec<Report<'a>> {
-    let sites = topology.zones.iter().flat_map(|zone| zone.sites.iter().map(move |site| (zone, site)));
-    let nodes = sites.flat_map(|(zone, site)| site.nodes.iter().map(move |node| (zone, site, node)));
+    let sites =
+        topology.zones.iter().flat_map(|zone| zone.sites.iter().map(move |site| (zone, site)));
+    let nodes =
+        sites.flat_map(|(zone, site)| site.nodes.iter().map(move |node| (zone, site, node)));
     let asking = stream::iter(nodes).map(|(zone, site, node)| async move {
         let status = tokio::time::timeout(PATIENCE, client.status(node.id)).await;
-        let status = status.unwrap_or_else(|_| Err(Error::new(Reason::Unreachable, "it is silent")));
+        let status =
+            status.unwrap_or_else(|_| Err(Error::new(Reason::Unreachable, "it is silent")));
         Report { zone: &zone.name, site: &site.name, node, status }
     });
     asking.buffered(ASKED_AT_ONCE).collect().await
@@ -103,12 +108,18 @@ impl Report<'_> {
             return Some("no answer. Check the process, its log, and the way to its address.");
         };
         Some(match status.phase() {
-            _ if status.disk_stalled => "the disk has stalled, so others took over. Check the device.",
+            _ if status.disk_stalled => {
+                "the disk has stalled, so others took over. Check the device."
+            }
             Phase::Serving => return None,
             Phase::Opening => "opening the disk. If that lasts, check for free space.",
-            Phase::Checking => "asking peers whether the disk is current. Start those that are down.",
+            Phase::Checking => {
+                "asking peers whether the disk is current. Start those that are down."
+            }
             Phase::Leaving | Phase::Left => "stopping, as asked.",
-            Phase::Untrusted => "the disk was old or damaged. It is set aside and refilled; see the log.",
+            Phase::Untrusted => {
+                "the disk was old or damaged. It is set aside and refilled; see the log."
+            }
             Phase::Unspecified => "in a state that this command does not know. Upgrade it.",
         })
     }
@@ -118,7 +129,13 @@ fn node_table(reports: &[Report]) -> Result<String> {
     let mut text = "ZONE\tSITE\tNODE\tADDRESS\tSTATE\tLEADS\tREPLICAS\tWRITES\tREADS\n".to_owned();
     for report in reports {
         let Report { zone, site, node, .. } = report;
-        write!(text, "{zone}\t{site}\tn{}\t{}\t{}\t", node.id, node.client_address, report.state())?;
+        write!(
+            text,
+            "{zone}\t{site}\tn{}\t{}\t{}\t",
+            node.id,
+            node.client_address,
+            report.state()
+        )?;
         match (report.census(), report.status.as_ref().ok().and_then(|status| status.totals)) {
             (Census { leading, replicas, .. }, Some(totals)) => {
                 writeln!(text, "{leading}\t{replicas}\t{}\t{}", totals.writes, totals.reads)?;
@@ -162,7 +179,8 @@ fn problems(reports: &[Report]) -> Vec<String> {
             troubles.entry(trouble).or_default().push(report.node.id);
         }
     }
-    let serving: Vec<_> = reports.iter().filter(|it| it.is_serving()).map(|it| it.node.id).collect();
+    let serving: Vec<_> =
+        reports.iter().filter(|it| it.is_serving()).map(|it| it.node.id).collect();
     for status in reports.iter().filter_map(|report| report.status.as_ref().ok()) {
         if status.peers.iter().any(|peer| !peer.up && serving.contains(&peer.node)) {
             let trouble = "cannot hear peers that are serving. Check the network and certificates.";
@@ -171,7 +189,8 @@ fn problems(reports: &[Report]) -> Vec<String> {
     }
     problems.extend(troubles.iter().map(|(trouble, nodes)| format!("{}: {trouble}", names(nodes))));
     if let count @ 1.. = sum(reports, |census| census.leaderless) {
-        problems.push(format!("{count} replicas have no leader. They elect one once a quorum is up."));
+        problems
+            .push(format!("{count} replicas have no leader. They elect one once a quorum is up."));
     }
     if let count @ 1.. = sum(reports, |census| census.short_of_replicas) {
         problems.push(format!(

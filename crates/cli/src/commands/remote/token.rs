@@ -90,6 +90,8 @@ impl Create {
             return Ok(TokenKey::new(Secrets::new(folder).token_key()?).issue(request)?);
         }
         let client = options.connect().await?;
-        Ok(client.in_time(async { Ok(client.cluster(None).await?.create_token(request).await?) }).await?)
+        Ok(client
+            .in_time(async { Ok(client.cluster(None).await?.create_token(request).await?) })
+            .await?)
     }
 }

@@ -16,7 +16,9 @@ const CONDITIONS: &str = "'exists KEY', 'absent KEY', 'KEY >= INTEGER', 'value K
 const ACTIONS: &str = "'put KEY VALUE', 'del KEY', 'add KEY INTEGER' or 'get KEY'";
 
 #[derive(clap::Args)]
-#[command(after_help = "Example:\n  edgeward txn local/alice --if 'gold >= 30' 'add gold -30' 'put lantern lit'")]
+#[command(
+    after_help = "Example:\n  edgeward txn local/alice --if 'gold >= 30' 'add gold -30' 'put lantern lit'"
+)]
 pub(crate) struct Txn {
     #[command(flatten)]
     target: Target,
@@ -38,18 +40,25 @@ impl Run for Txn {
             conditions: self.conditions.iter().flat_map(|step| step.1.conditions.clone()).collect(),
             actions: self.actions.iter().flat_map(|step| step.1.actions.clone()).collect(),
         };
-        let written = self.once.write(self.target.open(options).await?.transact(transaction)).await?;
+        let written =
+            self.once.write(self.target.open(options).await?.transact(transaction)).await?;
         let failed = written.failed_condition.and_then(|index| self.conditions.get(index as usize));
         let mut text = match failed {
-            Some(Step(condition, _)) => format!("Nothing was changed: '{condition}' does not hold.\n"),
+            Some(Step(condition, _)) => {
+                format!("Nothing was changed: '{condition}' does not hold.\n")
+            }
             None => format!("Done, at version {}.\n", written.version),
         };
         for (Step(action, _), result) in self.actions.iter().zip(&written.results) {
             let result = match &result.kind {
                 None => "saved".to_owned(),
-                Some(Kind::Existed(existed)) => if *existed { "deleted" } else { "(absent)" }.into(),
+                Some(Kind::Existed(existed)) => {
+                    if *existed { "deleted" } else { "(absent)" }.into()
+                }
                 Some(Kind::Sum(sum)) => sum.to_string(),
-                Some(Kind::Got(got)) => got.item.as_ref().map_or("(absent)".into(), |it| printable(&it.value)),
+                Some(Kind::Got(got)) => {
+                    got.item.as_ref().map_or("(absent)".into(), |it| printable(&it.value))
+                }
             };
             writeln!(text, "  {action}\t{result}")?;
         }
@@ -64,9 +73,15 @@ fn condition(text: &str) -> Result<Step, String> {
         Some(match words[..] {
             ["exists", key] => empty.if_exists(key.to_owned()),
             ["absent", key] => empty.if_absent(key.to_owned()),
-            ["value", key, sign, value] => empty.if_value(key.to_owned(), compare(sign)?, value.to_owned()),
-            ["version", key, sign, number] => empty.if_version(key.to_owned(), compare(sign)?, number.parse().ok()?),
-            [key, sign, number] => empty.if_integer(key.to_owned(), compare(sign)?, number.parse().ok()?),
+            ["value", key, sign, value] => {
+                empty.if_value(key.to_owned(), compare(sign)?, value.to_owned())
+            }
+            ["version", key, sign, number] => {
+                empty.if_version(key.to_owned(), compare(sign)?, number.parse().ok()?)
+            }
+            [key, sign, number] => {
+                empty.if_integer(key.to_owned(), compare(sign)?, number.parse().ok()?)
+            }
             _ => return None,
         })
     };

@@ -1,0 +1,139 @@
+//! Who gets in. The routes are read from the `.proto`, so a new one cannot be left out.
+
+use std::time::Duration;
+
+use edgeward_api::{Access, Reason, RevokeTokenRequest, json};
+use edgeward_server::frontend::TokenKey;
+use heck::ToKebabCase;
+use prost::Message;
+use prost_reflect::MethodDescriptor;
+
+use crate::support::{Server, error_of, frame, token};
+
+/// The only methods that any good token may call. Each is about the cluster, not about data.
+const FOR_ANY_TOKEN: [&str; 4] = ["GetTopology", "GetStatus", "ListKeyspaces", "Stream"];
+const FOR_READERS: [&str; 5] = ["Get", "Scan", "Outcome", "Locate", "Watch"];
+
+fn methods() -> Vec<MethodDescriptor> {
+    json::descriptors().services().flat_map(|it| it.methods().collect::<Vec<_>>()).collect()
+}
+
+/// The verb, path and body of every way to call a method about keyspace `local`.
+fn routes(method: &MethodDescriptor) -> Vec<(&'static str, String, Vec<u8>)> {
+    let fields = [("keyspace", "local"), ("name", "local"), ("partition", "p")].into_iter();
+    let fields = fields.filter(|(name, _)| method.input().get_field_by_name(name).is_some());
+    let body = serde_json::Value::from_iter(fields);
+    let message = json::read_message(&method.input(), &body).unwrap().encode_to_vec();
+    let grpc = format!("/{}/{}", method.parent_service().full_name(), method.name());
+    let mut routes = vec![("POST", grpc, frame(&message))];
+    if !method.is_client_streaming() {
+        routes.push((
+            "POST",
+            format!("/v1/{}", method.name().to_kebab_case()),
+            body.to_string().into(),
+        ));
+    }
+    match method.name() {
+        "Scan" => routes.push(("GET", "/v1/kv/local/p".into(), vec![])),
+        "Get" => routes.push(("GET", "/v1/kv/local/p/k".into(), vec![])),
+        "Put" => routes.push(("PUT", "/v1/kv/local/p/k".into(), vec![])),
+        "Delete" => routes.push(("DELETE", "/v1/kv/local/p/k".into(), vec![])),
+        _ => {}
+    }
+    routes
+}
+
+async fn revoke(server: &Server, id: String) {
+    let mut cluster = server.client().await.cluster(None).await.unwrap();
+    cluster.revoke_token(RevokeTokenRequest { id }).await.unwrap();
+}
+
+#[tokio::test]
+async fn every_route_refuses_a_missing_foreign_expired_or_revoked_token() {
+    let server = Server::start().await;
+    let (expired, revoked) = (token(Access::Admin, &[], 1), token(Access::Admin, &[], 0));
+    revoke(&server, revoked.id).await;
+    tokio::time::sleep(Duration::from_millis(2)).await;
+    let others = [
+        ("POST", "/grpc.reflection.v1.ServerReflection/ServerReflectionInfo"),
+        ("POST", "/grpc.reflection.v1alpha.ServerReflection/ServerReflectionInfo"),
+        ("GET", "/v1"),
+        ("GET", "/v1/unknown"),
+    ];
+    let others = others.map(|(verb, path)| (verb, path.to_owned(), vec![]));
+    for (verb, path, body) in methods().iter().flat_map(routes).chain(others) {
+        for (token, reason) in [
+            ("", Reason::BadToken),
+            (&TokenKey::new([2; 32]).admin_token(), Reason::BadToken),
+            (&expired.secret, Reason::TokenExpired),
+            (&revoked.secret, Reason::TokenRevoked),
+        ] {
+            let error = error_of(server.send(verb, &path, token, body.clone()).await).await;
+            assert_eq!(error.map(|error| error.reason()), Some(reason), "{verb} {path}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn every_route_refuses_too_small_a_token() {
+    let server = Server::start().await;
+    for method in methods().iter().filter(|method| !FOR_ANY_TOKEN.contains(&method.name())) {
+        let mut too_small = vec![token(Access::Admin, &["regional"], 0)];
+        if !FOR_READERS.contains(&method.name()) {
+            too_small.push(token(Access::Read, &[], 0));
+        }
+        if method.parent_service().name() != "Data" {
+            too_small.push(token(Access::Write, &[], 0));
+        }
+        for (verb, path, body) in routes(method) {
+            for token in &too_small {
+                let error =
+                    error_of(server.send(verb, &path, &token.secret, body.clone()).await).await;
+                assert_eq!(error.map(|error| error.reason()), Some(Reason::Forbidden), "{path}");
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn an_open_stream_checks_every_call() {
+    let server = Server::start().await;
+    let reader = token(Access::Read, &["local"], 0);
+    let client = server.client_with(&reader.secret).await;
+    let (local, regional) = (client.partition("local", "p"), client.partition("regional", "p"));
+    local.get("k").await.unwrap();
+    assert_eq!(local.put("k", "v").await.unwrap_err().reason(), Reason::Forbidden);
+    assert_eq!(local.move_to("z0-s0").await.unwrap_err().reason(), Reason::Forbidden);
+    assert_eq!(regional.get("k").await.unwrap_err().reason(), Reason::Forbidden);
+    assert_eq!(client.keyspaces().await.unwrap().len(), 1);
+
+    revoke(&server, reader.id).await;
+    assert_eq!(local.get("k").await.unwrap_err().reason(), Reason::TokenRevoked);
+    client.set_token(&server.token).unwrap();
+    regional.put("k", "v").await.unwrap();
+}
+
+#[tokio::test]
+async fn not_even_an_admin_reaches_the_system_keyspace() {
+    let root =
+        Server::start().await.client().await.partition(edgeward_node::SYSTEM_KEYSPACE, "root");
+    assert_eq!(root.get("catalog").await.unwrap_err().reason(), Reason::BadName);
+    assert_eq!(root.delete_partition().await.unwrap_err().reason(), Reason::BadName);
+}
+
+#[tokio::test]
+async fn a_token_cannot_issue_one_that_outlives_it() {
+    let (server, issuer) = (Server::start().await, token(Access::Admin, &[], 600_000));
+    let mut cluster = server.client_with(&issuer.secret).await.cluster(None).await.unwrap();
+    let request = edgeward_api::CreateTokenRequest { subject: "heir".into(), ..Default::default() };
+    let issued = cluster.create_token(request).await.unwrap().into_inner();
+    assert_eq!(issued.expires_at_ms, issuer.expires_at_ms);
+}
+
+#[tokio::test]
+async fn health_needs_no_token() {
+    let server = Server::start().await;
+    assert_eq!(server.send("GET", "/readyz", "", "").await.status(), 200);
+    let check = server.send("POST", "/grpc.health.v1.Health/Check", "", frame(&[])).await;
+    assert_eq!(error_of(check).await, None);
+}

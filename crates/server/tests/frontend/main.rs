@@ -1,0 +1,10 @@
+//! The frontend and the SDK, over real sockets, with a stand-in for the node behind them.
+
+#![allow(clippy::unwrap_used, reason = "helpers of tests are tests too")]
+
+mod access;
+mod bad_input;
+mod http;
+mod overload;
+mod sdk;
+mod support;

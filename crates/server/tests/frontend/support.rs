@@ -1,0 +1,190 @@
+//! A frontend whose node keeps real partition state in memory, and replicates nothing.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use edgeward_api::{Access, CreateTokenRequest, ERROR_TRAILER, Error, Token};
+use edgeward_client::Client;
+use edgeward_node::{
+    Address, Answer, CATALOG_KEY, Catalog, Failure, Member, Operation, PartitionId, Phase, Request,
+    Response, Status,
+};
+use edgeward_server::frontend::{Frontend, TokenKey};
+use edgeward_server::{NodeHandle, NodePort, ReplySink};
+use edgeward_store::{Changes, Clock, Command, Finding, MemoryPages, Read, State, Version};
+use edgeward_topology::{NodeId, Topology, TopologyFile};
+use http_body_util::{BodyExt, Full};
+use hyper::body::Incoming;
+use hyper_util::rt::{TokioExecutor, TokioIo};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::watch;
+
+const KEY: [u8; 32] = [1; 32];
+
+pub(crate) struct Server {
+    pub(crate) address: String,
+    pub(crate) token: String,
+    /// While this is set, the node leaves its requests waiting.
+    pub(crate) stalled: watch::Sender<bool>,
+}
+
+impl Server {
+    /// One zone of three nodes, all of them this one.
+    pub(crate) async fn start() -> Self {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        let file = TopologyFile::grid([1, 1, 3], |_, _| 0, |_| (String::new(), address.clone()));
+        let catalog = Arc::new(Catalog::founding(Topology::new(file).unwrap()));
+        let (handle, port) = NodeHandle::new(NodeId(0), catalog);
+        port.publish_status(Some(Status {
+            member: Member::founding(NodeId(0)),
+            phase: Phase::Serving,
+            disk_stalled: false,
+            peers: Vec::new(),
+            census: Default::default(),
+            totals: Default::default(),
+        }));
+        let (frontend, stalled) = (Frontend::new(handle.clone(), KEY), watch::Sender::new(false));
+        let node = StandIn { handle, port, states: BTreeMap::new(), waiting: Vec::new() };
+        tokio::spawn(node.run(stalled.subscribe()));
+        tokio::spawn(async move {
+            while let Ok((stream, remote)) = listener.accept().await {
+                stream.set_nodelay(true).unwrap();
+                tokio::spawn(frontend.clone().serve(stream, remote));
+            }
+        });
+        Self { address, token: TokenKey::new(KEY).admin_token(), stalled }
+    }
+
+    pub(crate) async fn client(&self) -> Client {
+        self.client_with(&self.token).await
+    }
+
+    pub(crate) async fn client_with(&self, token: &str) -> Client {
+        let builder = Client::builder([&self.address]).plaintext().token(token);
+        builder.timeout(Duration::from_secs(60)).connect().await.unwrap()
+    }
+
+    /// One request over HTTP/2, as gRPC if its path is a gRPC method's.
+    pub(crate) async fn send(
+        &self,
+        verb: &str,
+        path: &str,
+        token: &str,
+        body: impl Into<Bytes>,
+    ) -> hyper::Response<Incoming> {
+        let stream = TokioIo::new(TcpStream::connect(&self.address).await.unwrap());
+        let handshake = hyper::client::conn::http2::handshake(TokioExecutor::new(), stream);
+        let (mut sender, connection) = handshake.await.unwrap();
+        tokio::spawn(connection);
+        let mut request = hyper::Request::builder().method(verb).uri(format!("http://node{path}"));
+        if !path.starts_with("/v1") {
+            request = request.header("content-type", "application/grpc");
+        }
+        if !token.is_empty() {
+            request = request.header("authorization", format!("Bearer {token}"));
+        }
+        sender.send_request(request.body(Full::new(body.into())).unwrap()).await.unwrap()
+    }
+
+    /// The status code and the body, with the admin's token.
+    pub(crate) async fn http(
+        &self,
+        verb: &str,
+        path: &str,
+        body: impl Into<Bytes>,
+    ) -> (u16, serde_json::Value) {
+        let response = self.send(verb, path, &self.token, body).await;
+        let status = response.status().as_u16();
+        let body = response.collect().await.unwrap().to_bytes();
+        (status, serde_json::from_slice(&body).unwrap())
+    }
+}
+
+pub(crate) fn token(access: Access, keyspaces: &[&str], ttl_ms: u64) -> Token {
+    let keyspaces = keyspaces.iter().map(|name| (*name).to_owned()).collect();
+    let request =
+        CreateTokenRequest { subject: "test".into(), access: access.into(), keyspaces, ttl_ms };
+    TokenKey::new(KEY).issue(request).unwrap()
+}
+
+/// A message in gRPC's framing.
+pub(crate) fn frame(message: &[u8]) -> Vec<u8> {
+    [&[0], &(message.len() as u32).to_be_bytes()[..], message].concat()
+}
+
+/// The structured error that a response of either protocol ends with, if any.
+pub(crate) async fn error_of(response: hyper::Response<Incoming>) -> Option<Error> {
+    let (head, body) = response.into_parts();
+    let body = body.collect().await.unwrap();
+    if let Some(status) = tonic::Status::from_header_map(body.trailers().unwrap_or(&head.headers)) {
+        assert_eq!(
+            status.code() != tonic::Code::Ok,
+            status.metadata().contains_key(ERROR_TRAILER),
+            "{status}"
+        );
+        return (status.code() != tonic::Code::Ok).then(|| status.into());
+    }
+    let json: serde_json::Value = serde_json::from_slice(&body.to_bytes()).ok()?;
+    Some(edgeward_api::json::from_json(json.get("error")?).unwrap())
+}
+
+struct StandIn {
+    handle: NodeHandle,
+    port: NodePort,
+    states: BTreeMap<PartitionId, State>,
+    waiting: Vec<(u64, Request, ReplySink)>,
+}
+
+impl StandIn {
+    async fn run(mut self, mut stalled: watch::Receiver<bool>) {
+        while let Some(submission) = self.port.submissions.recv().await {
+            // A test that has dropped the switch has no use for it.
+            drop(stalled.wait_for(|stalled| !stalled).await);
+            let new =
+                submission.requests.into_iter().map(|(tag, it)| (tag, it, submission.sink.clone()));
+            for (tag, request, sink) in new.chain(std::mem::take(&mut self.waiting)) {
+                match self.answer(&request) {
+                    Some(result) => {
+                        drop(sink.send((tag, Response { leader: Some(NodeId(0)), result })));
+                    }
+                    None => self.waiting.push((tag, request, sink)),
+                }
+            }
+        }
+    }
+
+    fn answer(&mut self, request: &Request) -> Option<Result<Answer, Failure>> {
+        let state =
+            self.states.entry(request.address.id()).or_insert_with(|| State::new(Version(0), 0));
+        let pages = &mut MemoryPages::default();
+        let answer = match request.operation.clone() {
+            Operation::Write { id, body } => {
+                let clock = Clock { now_ms: self.handle.unix_ms(), horizon_ms: 0 };
+                let written = state.apply(&Command::Write { id, body, clock }.encode(), pages);
+                let catalog = state.read(&Read::Get { key: CATALOG_KEY.into() }, pages);
+                if let Finding::Item(Some(item)) = catalog.unwrap().unwrap().finding
+                    && request.address == Address::root()
+                {
+                    self.port.publish_catalog(&Arc::new(Catalog::decode(&item.value).unwrap()));
+                }
+                written.unwrap().unwrap().map(Answer::Written)
+            }
+            Operation::Read(read) => state.read(&read, pages).unwrap().map(Answer::Found),
+            Operation::Changes { after, prefix } => {
+                state.apply(&Command::KeepChanges { until_ms: u64::MAX }.encode(), pages).unwrap();
+                match state.version() {
+                    present if after == present => return None,
+                    through if after > through => {
+                        Ok(Answer::Changes(Changes { changes: vec![], through }))
+                    }
+                    _ => state.changes(after, &prefix, pages).unwrap().map(Answer::Changes),
+                }
+            }
+            _ => return Some(Err(Failure::NoSuchPartition)),
+        };
+        Some(answer.map_err(Failure::Rejected))
+    }
+}
