@@ -89,6 +89,17 @@ fn equal_large_values_do_not_share_a_page() {
 }
 
 #[test]
+fn a_large_value_takes_its_page_with_it() {
+    let mut replica = Replica::new();
+    let large = |key, ttl_ms| Action::Put { key: text(key), value: vec![1; 9000].into(), ttl_ms };
+    replica.act([large("a", None), large("a", None), large("b", None), large("c", Some(1))]);
+    assert_eq!(replica.seal().added.len(), 3);
+    replica.act([put("a", "small"), delete("b")]);
+    replica.tick(1);
+    assert_eq!((replica.seal().removed.len(), replica.pages.reads), (3, 0));
+}
+
+#[test]
 fn results_in_order_are_written_once_and_dropped_unread() {
     let mut replica = Replica::new();
     let mut written = 0;
