@@ -1,5 +1,6 @@
 //! What every node knows about the whole cluster.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
@@ -16,7 +17,7 @@ pub const SYSTEM_KEYSPACE: &str = "_system";
 /// every node by itself.
 pub const CATALOG_KEY: &[u8] = b"catalog";
 
-const DEFAULT_RESULT_TTL_MS: u64 = 120_000;
+pub(crate) const DEFAULT_RESULT_TTL_MS: u64 = 120_000;
 
 /// The topology and the keyspaces. The root partition holds the truth, and every node a copy.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -64,6 +65,19 @@ impl Catalog {
         Self { edition: 0, topology, keyspaces, extras: BTreeMap::new() }
     }
 
+    /// The keyspace of that name, the system's included.
+    pub(crate) fn keyspace(&self, name: &str) -> Option<Cow<'_, Keyspace>> {
+        if name != SYSTEM_KEYSPACE {
+            return self.keyspaces.get(name).map(Cow::Borrowed);
+        }
+        // The directory must survive whatever any keyspace does, as far as the topology allows.
+        let tolerances = || self.keyspaces.values().map(|keyspace| keyspace.tolerance);
+        let most = |field: fn(Tolerance) -> u8| tolerances().map(field).max().unwrap_or(0);
+        let wanted = Tolerance { f_d: most(|it| it.f_d), f_z: most(|it| it.f_z) };
+        let holds = |tolerance| self.topology.check_holds(tolerance, |_| true).is_ok();
+        Some(Cow::Owned(Keyspace::new(best_tolerance(wanted, holds))))
+    }
+
     /// The value for [`CATALOG_KEY`].
     pub fn encode(&self) -> Bytes {
         postcard::to_stdvec(self).expect("writing to memory cannot fail").into()
@@ -73,4 +87,12 @@ impl Catalog {
     pub fn decode(bytes: &[u8]) -> Option<Self> {
         postcard::from_bytes(bytes).ok()
     }
+}
+
+/// The most of `wanted` that `holds`. Surviving a node comes first, then zones, then more nodes.
+pub(crate) fn best_tolerance(wanted: Tolerance, holds: impl Fn(Tolerance) -> bool) -> Tolerance {
+    let all =
+        (0..=wanted.f_d).flat_map(|f_d| (0..=wanted.f_z).map(move |f_z| Tolerance { f_d, f_z }));
+    let best = all.filter(|it| holds(*it)).max_by_key(|it| (it.f_d.min(1), it.f_z, it.f_d));
+    best.unwrap_or(Tolerance { f_d: 0, f_z: 0 })
 }

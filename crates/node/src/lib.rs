@@ -1,12 +1,42 @@
 //! Many partitions as one deterministic state machine, with no I/O.
+//!
+//! `paxos` says what is safe; this crate decides when to do it. Start at [`Node`]. Below it:
+//!
+//! - `routing` gets a request to its partition's leader, wherever that is;
+//! - `partition` serves it there, and fails over, moves and repairs the partition;
+//! - `placement` says where a partition should be;
+//! - `peers` knows who is alive, and batches what is said to each;
+//! - `disk` turns changes into log records and saves, and reads them back.
 
+mod boot;
 mod catalog;
+mod charter;
+mod context;
+mod disk;
+mod frame;
+mod jobs;
+mod node;
+mod pacer;
+mod partition;
+mod partitions;
+mod peers;
+mod placement;
 mod report;
 mod request;
+mod routing;
+mod settings;
+mod sweep;
 mod time;
+mod upkeep;
 
-pub use catalog::*;
+pub use catalog::{CATALOG_KEY, Catalog, Keyspace, SYSTEM_KEYSPACE};
 pub use edgeward_paxos::{Ballot, Incarnation, Member, PartitionId};
-pub use report::*;
-pub use request::*;
-pub use time::*;
+pub use frame::{Frame, FrameError, Lane, MAX_FRAME_BYTES, WIRE_VERSION};
+pub use node::Node;
+pub use report::{Census, Event, Phase, Status, Totals, Trace};
+pub use request::{
+    Address, Answer, Failure, Fate, IntentView, Location, MoveRecord, Operation, Reason, Request,
+    Response, Ticket,
+};
+pub use settings::Settings;
+pub use time::{Instant, Now};

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use edgeward_paxos::{Ballot, Member, PartitionId};
+use bytes::Bytes;
+use edgeward_paxos::{Ballot, Member, PartitionId, Probe, Record, Slot};
+use edgeward_storage::Lsn;
 use edgeward_topology::NodeId;
 
 use crate::Reason;
@@ -101,4 +103,16 @@ pub struct Totals {
     pub beats: u64,
     /// Bytes of state copied to other nodes.
     pub copied_bytes: u64,
+}
+
+/// A step that only a simulator wants to see. See [`crate::Settings::trace`].
+#[derive(Clone, Debug)]
+#[allow(missing_docs, reason = "the fields' names say it")]
+pub enum Trace {
+    /// A record was put in the log's next batch.
+    Wrote { lsn: Lsn, partition: PartitionId, record: Record },
+    /// A slot was applied.
+    Committed { partition: PartitionId, generation: u32, slot: Slot, value: Bytes },
+    /// The protocol took a rare path.
+    Probe(Probe),
 }

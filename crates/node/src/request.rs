@@ -232,3 +232,17 @@ impl Failure {
         }
     }
 }
+
+impl Request {
+    /// Roughly its size in memory or on the wire.
+    pub(crate) fn size(&self) -> usize {
+        200 + if let Operation::Write { body, .. } = &self.operation { body.size() } else { 0 }
+    }
+}
+
+impl Response {
+    /// Roughly its size on the wire.
+    pub(crate) fn size(&self) -> usize {
+        postcard::experimental::serialized_size(&self.result).unwrap_or_default()
+    }
+}

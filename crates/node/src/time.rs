@@ -31,3 +31,13 @@ impl Sub for Instant {
         Duration::from_micros(self.0.saturating_sub(earlier.0))
     }
 }
+
+impl Instant {
+    /// Later than any timer.
+    pub(crate) const NEVER: Self = Self(u64::MAX);
+}
+
+/// For the many constants that are a number of milliseconds.
+pub(crate) const fn ms(milliseconds: u64) -> Duration {
+    Duration::from_millis(milliseconds)
+}

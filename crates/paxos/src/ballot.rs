@@ -12,6 +12,19 @@ pub struct PartitionId(
     #[serde(with = "postcard::fixint::le")] pub u64,
 );
 
+impl PartitionId {
+    /// As a key.
+    pub fn to_bytes(self) -> [u8; 16] {
+        (u128::from(self.0) << 64 | u128::from(self.1)).to_be_bytes()
+    }
+
+    /// Reads what [`Self::to_bytes`] gave.
+    pub fn from_bytes(bytes: [u8; 16]) -> Self {
+        let number = u128::from_be_bytes(bytes);
+        Self((number >> 64) as u64, number as u64)
+    }
+}
+
 /// One life of a node's disk. A disk that may have forgotten something gets a new one.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,

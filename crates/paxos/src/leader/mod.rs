@@ -108,9 +108,9 @@ impl Leader {
         self.votes.len() + self.unsent.len() < WINDOW_SLOTS && self.window_bytes < WINDOW_BYTES
     }
 
-    /// Whether `member` has answered in this ballot.
-    pub fn has_joined(&self, member: Member) -> bool {
-        self.follower(member).is_some_and(|follower| follower.joined)
+    /// Whether it sends its slots to `member`, as a data member or to warm it.
+    pub fn sends_to(&self, member: Member) -> bool {
+        self.follower(member).is_some()
     }
 
     /// Whether `member` has answered, and holds every slot up to `slot`.

@@ -1,0 +1,95 @@
+//! A restarted node asks its peers whether its disk is as new as they remember, before it votes.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use edgeward_topology::NodeId;
+
+use crate::context::Context;
+use crate::frame::{Lane, Pace, Parcel, Position};
+use crate::time::ms;
+use crate::{Instant, Phase};
+
+/// How long silent witnesses are waited for.
+const PATIENCE: Duration = ms(1500);
+const ASK_EVERY: Duration = ms(100);
+/// Once the node has gone on without them.
+const ASK_LATE_EVERY: Duration = ms(2000);
+
+/// The check of one start.
+pub(crate) struct BootCheck {
+    /// What the disk held.
+    found: Position,
+    files_are_original: bool,
+    /// The witnesses that have not answered. They are asked even after the node has gone on, so
+    /// that a rollback which only they saw is at least found when they return.
+    silent: BTreeSet<NodeId>,
+    started: Instant,
+    ask_at: Instant,
+    passed: bool,
+}
+
+impl BootCheck {
+    pub(crate) fn new(
+        found: Position,
+        files_are_original: bool,
+        witnesses: BTreeSet<NodeId>,
+        now: Instant,
+    ) -> Self {
+        let silent = witnesses;
+        Self { found, files_are_original, silent, started: now, ask_at: now, passed: false }
+    }
+
+    pub(crate) fn handle_witness(&mut self, from: NodeId, seen: Position, cx: &mut Context) {
+        self.silent.remove(&from);
+        if seen.boot > self.found.boot || seen.synced > self.found.synced {
+            cx.distrust(format!(
+                "{from} saw this disk at boot {} and record {}, but it holds only boot {} and \
+                 record {}: it is an old copy",
+                seen.boot, seen.synced.0, self.found.boot, self.found.synced.0
+            ));
+        }
+    }
+
+    /// Asks, and raises the boot count once the check has passed.
+    pub(crate) fn advance(&mut self, cx: &mut Context) {
+        let now = cx.now();
+        if !self.silent.is_empty() && now >= self.ask_at {
+            self.ask_at = now + if self.passed { ASK_LATE_EVERY } else { ASK_EVERY };
+            let topology = &cx.catalog.topology;
+            let is_present = |node: &NodeId| {
+                topology.node(*node).is_none_or(|it| topology.site(it.site).nodes.contains(node))
+            };
+            self.silent.retain(is_present);
+            for node in &self.silent {
+                cx.peers.watch(*node, Pace::Slow, now);
+                cx.peers.send(*node, Lane::Commit, Parcel::WitnessWanted);
+            }
+        }
+        if !self.passed && cx.phase == Phase::Checking && self.may_pass(cx) {
+            self.passed = true;
+            cx.journal.raise_boot();
+        }
+    }
+
+    pub(crate) fn has_passed(&self) -> bool {
+        self.passed
+    }
+
+    /// Whether the new boot count is on disk, so that the node may vote.
+    pub(crate) fn is_done(&self, cx: &Context) -> bool {
+        self.passed && cx.journal.position().boot > self.found.boot
+    }
+
+    fn may_pass(&self, cx: &Context) -> bool {
+        let zone = &cx.catalog.topology.zone(cx.zone).nodes;
+        let agreeing = zone.iter().filter(|node| !self.silent.contains(node)).count();
+        // What this leaves is a rollback below the file system that no reachable node witnessed.
+        // It cannot be told from an honest restart; docs/guarantees.md says what it costs.
+        let may_go_alone = !cx.settings.strict
+            && self.files_are_original
+            && agreeing > zone.len() / 2
+            && cx.now() - self.started >= PATIENCE;
+        self.silent.is_empty() || may_go_alone
+    }
+}

@@ -1,0 +1,48 @@
+//! What a partition is, fixed when the directory creates it and carried in every floor.
+
+use bytes::Bytes;
+use edgeward_paxos::Floor;
+use edgeward_store::{State, Version};
+use serde::{Deserialize, Serialize};
+
+use crate::Address;
+
+/// A partition's names, and where its generation's state begins.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Charter<'a> {
+    pub(crate) keyspace: &'a str,
+    pub(crate) name: &'a [u8],
+    /// Versions carry on from the generation before.
+    pub(crate) version: Version,
+    /// Request IDs from before this may have been applied by an earlier generation.
+    pub(crate) horizon_ms: u64,
+}
+
+impl<'a> Charter<'a> {
+    /// For a name that has never been used.
+    pub(crate) fn new(address: &'a Address) -> Self {
+        let (keyspace, name) = (address.keyspace(), address.name());
+        Self { keyspace, name, version: Version(0), horizon_ms: 0 }
+    }
+
+    /// Frames are checked for this when they are decoded, so a floor always has one.
+    pub(crate) fn of(floor: &'a Floor) -> Self {
+        Self::decode(&floor.charter).expect("a floor's charter is well formed")
+    }
+
+    pub(crate) fn decode(bytes: &'a [u8]) -> Option<Self> {
+        postcard::from_bytes(bytes).ok()
+    }
+
+    pub(crate) fn encode(&self) -> Bytes {
+        postcard::to_stdvec(self).expect("writing to memory cannot fail").into_boxed_slice().into()
+    }
+
+    pub(crate) fn address(&self) -> Address {
+        Address::new(self.keyspace.into(), Bytes::copy_from_slice(self.name))
+    }
+
+    pub(crate) fn first_state(&self) -> State {
+        State::new(self.version, self.horizon_ms)
+    }
+}

@@ -1,0 +1,239 @@
+//! What a node's partitions share: its clock, its peers, its disk, and its queues of work.
+
+use std::cmp::Reverse;
+use std::collections::{BinaryHeap, VecDeque};
+use std::sync::Arc;
+
+use edgeward_paxos::{Member, Outbox};
+use edgeward_storage::Reader;
+use edgeward_store::Damage;
+use edgeward_topology::{NodeId, SiteId, ZoneId};
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+
+use crate::disk::{Journal, LogRecord, Shelf};
+use crate::frame::{Hint, Lane, Outcome, Parcel, Position, Reply};
+use crate::jobs::{Asker, JobKey, Jobs};
+use crate::pacer::Pacer;
+use crate::partitions::Index;
+use crate::peers::{Peers, Witnessed};
+use crate::time::ms;
+use crate::{
+    Answer, Catalog, Event, Failure, Fate, Instant, Now, Phase, Response, Settings, Totals, Trace,
+};
+
+/// Events beyond this are dropped, if the driver does not take them.
+const MAX_EVENTS: usize = 1 << 18;
+
+pub(crate) struct Context {
+    pub(crate) settings: Settings,
+    pub(crate) me: Member,
+    pub(crate) site: SiteId,
+    pub(crate) zone: ZoneId,
+    pub(crate) phase: Phase,
+    pub(crate) clock: Now,
+    pub(crate) rng: SmallRng,
+    pub(crate) catalog: Arc<Catalog>,
+
+    pub(crate) peers: Peers,
+    pub(crate) witnessed: Witnessed,
+    pub(crate) outbox: Outbox,
+    pub(crate) journal: Journal,
+    pub(crate) shelf: Shelf,
+    pub(crate) jobs: Jobs,
+
+    /// A partition is in each of these lists at most once, so the table's size bounds them.
+    pub(crate) dirty: Vec<Index>,
+    pub(crate) unflushed: Vec<Index>,
+    pub(crate) copying: VecDeque<Index>,
+    pub(crate) to_repair: VecDeque<Index>,
+    /// Holds only partitions with something under way.
+    pub(crate) timers: BinaryHeap<Reverse<(Instant, Index)>>,
+    /// What partitions want the router to do.
+    pub(crate) chores: VecDeque<(Chore, Index)>,
+
+    pub(crate) elections: Pacer,
+    pub(crate) copies: Pacer,
+    /// How many partitions are led here.
+    pub(crate) terms: u32,
+    /// How many of them are on a move or repair that nobody is waiting for.
+    pub(crate) background_plans: u32,
+    pub(crate) cached_bytes: usize,
+    /// Whether some partition has changed its role since the last sweep began.
+    pub(crate) census_is_stale: bool,
+    /// Whether the catalog has changed since the node last acted on that.
+    pub(crate) catalog_is_new: bool,
+
+    pub(crate) totals: Totals,
+    pub(crate) events: VecDeque<Event>,
+    pub(crate) traces: VecDeque<Trace>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Chore {
+    /// Tell the directory where the partition is.
+    Publish,
+    /// Ask the directory, because the members that it knows of do not answer.
+    Inquire,
+}
+
+impl Context {
+    pub(crate) fn new(
+        settings: Settings,
+        me: Member,
+        catalog: Catalog,
+        reader: Box<dyn Reader>,
+        (seed, clock): (u64, Now),
+    ) -> Self {
+        let catalog = Arc::new(catalog);
+        let mut cx = Self {
+            settings,
+            me,
+            site: SiteId::default(),
+            zone: ZoneId::default(),
+            phase: Phase::Checking,
+            clock,
+            rng: SmallRng::seed_from_u64(seed),
+            catalog: catalog.clone(),
+            peers: Peers::new(me, clock),
+            witnessed: Witnessed::default(),
+            outbox: Outbox::new(me),
+            journal: Journal::new(Position::default()),
+            shelf: Shelf::new(reader),
+            jobs: Jobs::default(),
+            dirty: Vec::new(),
+            unflushed: Vec::new(),
+            copying: VecDeque::new(),
+            to_repair: VecDeque::new(),
+            timers: BinaryHeap::new(),
+            chores: VecDeque::new(),
+            elections: Pacer::new(ms(50)),
+            copies: Pacer::new(ms(20)),
+            terms: 0,
+            background_plans: 0,
+            cached_bytes: 0,
+            census_is_stale: true,
+            catalog_is_new: false,
+            totals: Totals::default(),
+            events: VecDeque::new(),
+            traces: VecDeque::new(),
+        };
+        cx.use_catalog(catalog);
+        cx
+    }
+
+    pub(crate) fn now(&self) -> Instant {
+        self.clock.instant
+    }
+
+    /// Milliseconds since 1970, as most of the peers have it.
+    pub(crate) fn agreed_ms(&self) -> u64 {
+        self.peers.agreed_ms(self.now())
+    }
+
+    pub(crate) fn zone_of(&self, node: NodeId) -> Option<ZoneId> {
+        self.catalog.topology.node(node).map(|node| node.zone)
+    }
+
+    pub(crate) fn site_of(&self, node: NodeId) -> Option<SiteId> {
+        self.catalog.topology.node(node).map(|node| node.site)
+    }
+
+    /// Whether a zone seems to have gone as a whole, so that its unwatched nodes are suspect too.
+    pub(crate) fn is_dark(&self, zone: ZoneId) -> bool {
+        zone != self.zone
+            && self.peers.are_dark(&self.catalog.topology.zone(zone).nodes, self.now())
+    }
+
+    pub(crate) fn send(&mut self, to: NodeId, parcel: Parcel) {
+        self.peers.send(to, Lane::Commit, parcel);
+    }
+
+    pub(crate) fn report(&mut self, event: Event) {
+        if self.events.len() < MAX_EVENTS {
+            self.events.push_back(event);
+        }
+    }
+
+    pub(crate) fn trace(&mut self, trace: impl FnOnce() -> Trace) {
+        if self.settings.trace {
+            self.traces.push_back(trace());
+        }
+    }
+
+    /// Stops the node for good: nothing that it holds may be served or voted with any more.
+    pub(crate) fn distrust(&mut self, why: String) {
+        if !self.is_untrusted() {
+            self.phase = Phase::Untrusted(why);
+        }
+    }
+
+    pub(crate) fn is_untrusted(&self) -> bool {
+        matches!(self.phase, Phase::Untrusted(_))
+    }
+
+    /// Passes on what was read from the disk, unless it was damaged.
+    pub(crate) fn intact<T>(&mut self, read: Result<T, Damage>) -> Option<T> {
+        read.map_err(|damage| self.distrust(damage.to_string())).ok()
+    }
+
+    /// Takes up a catalog if it is newer, and remembers it.
+    pub(crate) fn adopt_catalog(&mut self, catalog: Catalog) {
+        if catalog.edition > self.catalog.edition && catalog.topology.node(self.me.node).is_some() {
+            self.journal.push(&LogRecord::Catalog(catalog.encode()));
+            self.use_catalog(Arc::new(catalog));
+            self.report(Event::CatalogChanged);
+        }
+    }
+
+    pub(crate) fn use_catalog(&mut self, catalog: Arc<Catalog>) {
+        let me = catalog.topology.node(self.me.node).expect("a node is in its own topology");
+        (self.site, self.zone) = (me.site, me.zone);
+        self.peers.set_topology(&catalog.topology);
+        (self.catalog, self.catalog_is_new) = (catalog, true);
+    }
+
+    /// Ends a job, with this node as the partition's leader.
+    pub(crate) fn answer(&mut self, key: JobKey, result: Result<Answer, Failure>) {
+        self.finish(key, Response { leader: Some(self.me.node), result });
+    }
+
+    pub(crate) fn fail(&mut self, key: JobKey, failure: Failure) {
+        self.finish(key, Response { leader: None, result: Err(failure) });
+    }
+
+    pub(crate) fn finish(&mut self, key: JobKey, mut response: Response) {
+        let Some(job) = self.jobs.remove(key) else { return };
+        if let Err(failure) = &mut response.result {
+            // Only the partition's own verdict holds for every attempt. Any other failure says
+            // nothing about an attempt that is still out there.
+            let is_verdict = matches!(failure, Failure::Rejected(_));
+            if job.is_write() && job.doubts > 0 && !is_verdict && failure.fate() != Fate::Unknown {
+                *failure = Failure::TimedOut;
+            }
+            self.totals.overloads += u64::from(*failure == Failure::Overloaded);
+        }
+        self.respond(job.asker, response);
+    }
+
+    pub(crate) fn respond(&mut self, asker: Asker, response: Response) {
+        match asker {
+            Asker::Client(ticket) => self.jobs.responses.push_back((ticket, response)),
+            Asker::Errand(errand, id) => self.jobs.errands_done.push_back((errand, id, response)),
+            Asker::Peer { node, life, job, .. } => {
+                let outcome = Outcome::Done(response);
+                self.send(node, Parcel::Reply(Box::new(Reply { life, job, outcome })));
+            }
+        }
+    }
+
+    /// Hands a peer's request back to it.
+    pub(crate) fn redirect(&mut self, key: JobKey, hint: Option<Hint>) {
+        let Some(done) = self.jobs.remove(key) else { return };
+        let Asker::Peer { node, life, job, .. } = done.asker else {
+            unreachable!("only peers are redirected");
+        };
+        let outcome = Outcome::Redirect { hint, proposed: done.doubts > 0 };
+        self.send(node, Parcel::Reply(Box::new(Reply { life, job, outcome })));
+    }
+}

@@ -1,0 +1,91 @@
+//! Saves the changed partitions a few at a time, so that the log can be cut without a pause.
+
+use std::time::Duration;
+
+use edgeward_storage::Lsn;
+
+use super::{Facts, Key, encode};
+use crate::Instant;
+use crate::context::Context;
+use crate::partitions::{Index, Partitions};
+use crate::time::ms;
+
+/// A round also starts after this long, or once the log has been still for a while, so that a
+/// restart has little to replay.
+const LONGEST_GAP: Duration = ms(120_000);
+const STILL_FOR: Duration = ms(5000);
+/// How fast a round goes at the least, in bytes a microsecond. It also keeps up with the log.
+const LEAST_PACE: u64 = 12;
+/// The most that one flush saves, since requests wait meanwhile.
+const STEP_BYTES: u64 = 128 << 10;
+/// Saving waits while the engine is this far behind.
+const MAX_UNSAVED_BYTES: usize = 32 << 20;
+
+#[derive(Default)]
+pub(crate) struct Checkpointer {
+    round: Option<Round>,
+    /// When the last round began, and how much log had been written by then.
+    began: (Instant, u64),
+    /// How much it saved.
+    last_size: u64,
+    /// The log's position, and since when it has stood there.
+    still: (Lsn, Instant),
+}
+
+struct Round {
+    covers: Lsn,
+    remaining: Vec<Index>,
+    saved_before: u64,
+}
+
+impl Checkpointer {
+    /// Takes one step, and says whether it would like to take another at once.
+    pub(crate) fn advance(&mut self, partitions: &mut Partitions, cx: &mut Context) -> bool {
+        if self.round.is_none() && self.is_due(cx) {
+            self.began = (cx.now(), cx.journal.bytes_written());
+            let (covers, remaining) = (cx.journal.last(), std::mem::take(&mut cx.dirty));
+            self.round = Some(Round { covers, remaining, saved_before: cx.shelf.bytes_written() });
+        }
+        let Some(round) = &mut self.round else { return false };
+        let logged = cx.journal.bytes_written() - self.began.1;
+        let allowed = (cx.now() - self.began.0).as_micros() as u64 * LEAST_PACE + logged;
+        let allowed = round.saved_before + allowed;
+        let stop = allowed.min(cx.shelf.bytes_written() + STEP_BYTES);
+        // Waiting for a whole step's worth keeps saves few and large.
+        if allowed < cx.shelf.bytes_written() + STEP_BYTES
+            || cx.shelf.unsaved_bytes() > MAX_UNSAVED_BYTES
+        {
+            return false;
+        }
+        while cx.shelf.bytes_written() < stop {
+            let Some(index) = round.remaining.pop() else {
+                self.last_size = cx.shelf.bytes_written() - round.saved_before;
+                finish(round.covers, cx);
+                self.round = None;
+                return false;
+            };
+            partitions[index].checkpoint(cx);
+        }
+        true
+    }
+
+    fn is_due(&mut self, cx: &Context) -> bool {
+        let (now, synced) = (cx.now(), cx.journal.position().synced);
+        if synced != self.still.0 {
+            self.still = (synced, now);
+        }
+        // A round rewrites what has changed however little that is, so with many busy partitions
+        // it pays to let the log grow: the engine then writes a fraction of what the log does.
+        let least = cx.settings.checkpoint_bytes as u64;
+        let threshold = (4 * self.last_size).clamp(least, 8 * least);
+        let is_time = now - self.began.0 > LONGEST_GAP || now - self.still.1 > STILL_FOR;
+        cx.journal.bytes_written() - self.began.1 > threshold || is_time && !cx.dirty.is_empty()
+    }
+}
+
+fn finish(covers: Lsn, cx: &mut Context) {
+    let (boot, witnessed) = (cx.journal.boot_pushed(), cx.witnessed.all());
+    let facts = Facts { boot, witnessed, catalog: cx.catalog.encode() };
+    cx.shelf.set(Key::Facts, Some(encode(&facts)));
+    cx.shelf.close(cx.journal.last(), Some(covers));
+}

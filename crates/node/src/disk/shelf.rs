@@ -1,0 +1,148 @@
+//! The state engine as the node sees it: writes take effect at once, and reach the disk later.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use edgeward_paxos::PartitionId;
+use edgeward_storage::{Lsn, Reader, Save, Table};
+use edgeward_store::{Damage, PageId, Pages};
+use rustc_hash::FxHashMap;
+
+/// What is kept in the engine.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) enum Key {
+    Row(PartitionId),
+    Head(PartitionId),
+    Page(PartitionId, PageId),
+    Facts,
+}
+
+pub(crate) struct Shelf {
+    reader: Box<dyn Reader>,
+    /// Changes that the engine does not show yet, with the save that has each.
+    unsaved: FxHashMap<Key, (u64, Option<Bytes>)>,
+    /// Oldest first. The last is being filled.
+    saves: VecDeque<Pending>,
+    /// How many of those the driver has taken.
+    taken: usize,
+    unsaved_bytes: usize,
+    bytes_written: u64,
+}
+
+#[derive(Default)]
+struct Pending {
+    id: u64,
+    changes: Vec<(Key, Option<Bytes>)>,
+    /// The log must be synced this far first. An engine ahead of the log would, after a crash,
+    /// claim to include records whose numbers are about to be used again.
+    after: Lsn,
+    covers: Option<Lsn>,
+}
+
+/// One partition's pages.
+pub(crate) struct PagesOf<'a>(&'a Shelf, PartitionId);
+
+impl Shelf {
+    pub(crate) fn new(reader: Box<dyn Reader>) -> Self {
+        let saves = VecDeque::from([Pending { id: 1, ..Pending::default() }]);
+        let unsaved = FxHashMap::default();
+        Self { reader, unsaved, saves, taken: 0, unsaved_bytes: 0, bytes_written: 0 }
+    }
+
+    pub(crate) fn reader(&self) -> &dyn Reader {
+        &*self.reader
+    }
+
+    /// Reads something that must be there.
+    pub(crate) fn get(&self, key: Key) -> Result<Bytes, Damage> {
+        let value = match self.unsaved.get(&key) {
+            Some((_, value)) => value.clone(),
+            None => {
+                let (table, bytes) = key.encode();
+                self.reader.get(table, &bytes).map_err(|error| Damage(error.to_string()))?
+            }
+        };
+        value.ok_or_else(|| Damage(format!("{key:?} is missing from the state engine")))
+    }
+
+    pub(crate) fn pages(&self, partition: PartitionId) -> PagesOf<'_> {
+        PagesOf(self, partition)
+    }
+
+    /// Puts, or deletes with `None`. Changes between two calls of `close` are saved atomically.
+    pub(crate) fn set(&mut self, key: Key, value: Option<Bytes>) {
+        self.unsaved_bytes += size(&value);
+        self.bytes_written += size(&value) as u64;
+        let open = self.saves.back_mut().expect("one save is always open");
+        self.unsaved.insert(key, (open.id, value.clone()));
+        open.changes.push((key, value));
+    }
+
+    /// Ends the open save, which includes the effect of records up to `after` at most.
+    pub(crate) fn close(&mut self, after: Lsn, covers: Option<Lsn>) {
+        let open = self.saves.back_mut().expect("one save is always open");
+        if !open.changes.is_empty() {
+            (open.after, open.covers) = (after, covers);
+            let id = open.id + 1;
+            self.saves.push_back(Pending { id, ..Pending::default() });
+        }
+    }
+
+    pub(crate) fn poll_save(&mut self, synced: Lsn) -> Option<Save> {
+        let is_closed = self.taken + 1 < self.saves.len();
+        let next = self.saves.get(self.taken).filter(|save| is_closed && save.after <= synced)?;
+        self.taken += 1;
+        let changes = next.changes.iter().map(|(key, value)| {
+            let (table, bytes) = key.encode();
+            (table, bytes, value.clone())
+        });
+        Some(Save { id: next.id, changes: changes.collect(), covers: next.covers })
+    }
+
+    pub(crate) fn handle_saved(&mut self, id: u64) {
+        while self.taken > 0
+            && let Some(save) = self.saves.pop_front_if(|save| save.id <= id)
+        {
+            self.taken -= 1;
+            for (key, value) in save.changes {
+                self.unsaved_bytes -= size(&value);
+                if self.unsaved.get(&key).is_some_and(|(latest, _)| *latest == save.id) {
+                    self.unsaved.remove(&key);
+                }
+            }
+        }
+        if self.unsaved.is_empty() {
+            self.unsaved.shrink_to(1024);
+        }
+    }
+
+    pub(crate) fn unsaved_bytes(&self) -> usize {
+        self.unsaved_bytes
+    }
+
+    pub(crate) fn bytes_written(&self) -> u64 {
+        self.bytes_written
+    }
+}
+
+impl Pages for PagesOf<'_> {
+    fn read(&mut self, id: PageId) -> Result<Bytes, Damage> {
+        self.0.get(Key::Page(self.1, id))
+    }
+}
+
+impl Key {
+    pub(crate) fn encode(self) -> (Table, Vec<u8>) {
+        let bytes = |id: PartitionId| id.to_bytes().to_vec();
+        match self {
+            Self::Row(id) => (Table::Heads, bytes(id)),
+            Self::Head(id) => (Table::Pages, bytes(id)),
+            Self::Page(id, page) => (Table::Pages, [id.to_bytes(), page.0.to_be_bytes()].concat()),
+            Self::Facts => (Table::Meta, b"facts".to_vec()),
+        }
+    }
+}
+
+fn size(value: &Option<Bytes>) -> usize {
+    100 + value.as_ref().map_or(0, Bytes::len)
+}

@@ -1,0 +1,281 @@
+//! What nodes send each other: one frame carries the messages of any number of partitions.
+
+use bytes::Bytes;
+use edgeward_paxos::{Ballot, Configuration, Copy, Floor, Intents, Member, Message, PartitionId};
+use edgeward_storage::Lsn;
+use edgeward_store::PageId;
+use edgeward_topology::NodeId;
+use serde::{Deserialize, Serialize};
+
+use crate::charter::Charter;
+use crate::{Catalog, Reason, Request, Response};
+
+/// Raised whenever a frame's encoding changes.
+pub const WIRE_VERSION: u16 = 1;
+
+/// No frame is larger. Most are cut at a megabyte, but one message is never split.
+pub const MAX_FRAME_BYTES: usize = 64 << 20;
+
+/// Which connection a frame should take, so that commits never queue behind a copy.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Lane {
+    /// Small and urgent.
+    Commit,
+    /// Copies.
+    Bulk,
+}
+
+/// One batch from one node to another. It may be lost, repeated or late without harm.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Frame {
+    pub(crate) header: Header,
+    pub(crate) parcels: Vec<Parcel>,
+}
+
+/// Why bytes are not a frame.
+#[derive(Debug, thiserror::Error)]
+#[error("malformed frame: {0}")]
+pub struct FrameError(String);
+
+/// What every frame says about its sender. A frame with nothing else is a beat.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Header {
+    pub(crate) from: Member,
+    /// Drawn at random when the process starts.
+    pub(crate) life: u32,
+    pub(crate) position: Position,
+    /// Counts this life's frames to this peer in the commit lane. Zero in the bulk lane.
+    pub(crate) sequence: u64,
+    pub(crate) health: Health,
+    /// How often it wants to hear from the receiver.
+    pub(crate) wants: Pace,
+    /// Set if it has been waiting to hear from the receiver in vain.
+    pub(crate) deaf: bool,
+    pub(crate) unix_ms: u64,
+    pub(crate) edition: u64,
+    pub(crate) load: Load,
+}
+
+/// How far a disk has come. An honest disk never goes back.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Position {
+    pub(crate) boot: u32,
+    pub(crate) synced: Lsn,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Health {
+    Well,
+    /// It still votes, but must not be given anything new.
+    Leaving,
+    /// It is checking its disk, or its disk is stalled or full: as good as dead.
+    Unwell,
+}
+
+/// How closely one node watches another.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Pace {
+    #[default]
+    None,
+    Slow,
+    Fast,
+}
+
+/// How busy a node is as a leader.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Load {
+    pub(crate) partitions: u32,
+    pub(crate) requests_per_second: u32,
+}
+
+/// One thing inside a frame.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Parcel {
+    Paxos(PartitionId, Message),
+    Failover(PartitionId, Box<Poll>),
+    Transfer(PartitionId, Box<Transfer>),
+    /// Travels beside a handoff, with what the heir would like to know but can do without.
+    Baton(PartitionId, Box<Baton>),
+    Forward(Box<Forward>),
+    Reply(Box<Reply>),
+    /// Where is this partition?
+    Where(PartitionId),
+    /// The answer to `Where`.
+    There(PartitionId, Option<Box<Hint>>),
+    /// To a registrar: the partition is now here.
+    Register(PartitionId, Box<Hint>),
+    /// How far had my disk come before this life?
+    WitnessWanted,
+    /// The answer, for the asker's life.
+    Witness {
+        life: u32,
+        position: Position,
+    },
+    CatalogWanted,
+    Catalog(Box<Catalog>),
+}
+
+/// A trial vote, which changes nothing on disk.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Poll {
+    /// I do not lead this partition, and know of nobody alive who does. Do you?
+    Question { trial: u32, promised: Ballot, intents: Intents },
+    /// With no intents if the voter has no record.
+    Answer(Vote),
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Vote {
+    pub(crate) trial: u32,
+    pub(crate) promised: Ballot,
+    pub(crate) intents: Option<Intents>,
+    /// A leader that the voter is, or has just heard from.
+    pub(crate) leader: Option<Claim>,
+    /// From a leader: whether it is keeping the asker up to date.
+    pub(crate) is_following: bool,
+}
+
+/// That a member leads a ballot, for as long as it is in this boot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Claim {
+    pub(crate) member: Member,
+    pub(crate) boot: u32,
+    pub(crate) ballot: Ballot,
+}
+
+/// The steps of a copy. The receiver pulls what it lacks, so a copy can resume.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Transfer {
+    /// The head, with all the pages if they are few.
+    Offer {
+        copy: Copy,
+        pages: Vec<Bytes>,
+    },
+    Want(Vec<PageId>),
+    Pages(Vec<Bytes>),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Baton {
+    pub(crate) reason: Reason,
+    pub(crate) mixing: f32,
+}
+
+/// A request on its way to a leader.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Forward {
+    pub(crate) job: u64,
+    pub(crate) request: Request,
+    /// The ballot of the hint that was followed. A receiver that is behind it waits a little.
+    pub(crate) ballot: Ballot,
+    /// Whether the receiver should pass it on, because the sender cannot reach the leader.
+    pub(crate) relay: bool,
+    /// A first floor, of which the members may not have heard.
+    pub(crate) floor: Option<Box<Floor>>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Reply {
+    /// The asker's life, since job numbers start again in each.
+    pub(crate) life: u32,
+    pub(crate) job: u64,
+    pub(crate) outcome: Outcome,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Outcome {
+    Done(Response),
+    /// Ask elsewhere. `proposed` says that this attempt may be applied nonetheless.
+    Redirect {
+        hint: Option<Hint>,
+        proposed: bool,
+    },
+}
+
+/// Where a partition was at some ballot. Hints never decide safety.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Hint {
+    pub(crate) ballot: Ballot,
+    pub(crate) leader: Option<NodeId>,
+    pub(crate) configuration: Configuration,
+    /// Whether the source is kept up to date. A tombstone is not.
+    pub(crate) fresh: bool,
+}
+
+impl Frame {
+    /// The sender, which the transport must hold against its certificate.
+    pub fn from(&self) -> NodeId {
+        self.header.from.node
+    }
+
+    /// Whether it carries nothing but the news that its sender is alive.
+    pub fn is_beat(&self) -> bool {
+        self.parcels.is_empty()
+    }
+
+    /// The protocol's messages in it, for traces.
+    pub fn messages(&self) -> impl Iterator<Item = (PartitionId, &Message)> {
+        self.parcels.iter().filter_map(|parcel| match parcel {
+            Parcel::Paxos(partition, message) => Some((*partition, message)),
+            _ => None,
+        })
+    }
+
+    /// Appends the encoding to `out`.
+    pub fn encode(&self, out: &mut Vec<u8>) {
+        postcard::to_io(self, out).expect("writing to memory cannot fail");
+    }
+
+    /// Reads what [`Self::encode`] wrote.
+    pub fn decode(bytes: &[u8]) -> Result<Self, FrameError> {
+        let (frame, rest): (Self, _) =
+            postcard::take_from_bytes(bytes).map_err(|error| FrameError(error.to_string()))?;
+        if !rest.is_empty() {
+            return Err(FrameError(format!("{} bytes after its end", rest.len())));
+        }
+        let mut floors = frame.parcels.iter().filter_map(Parcel::floor);
+        if floors.any(|floor| Charter::decode(&floor.charter).is_none()) {
+            return Err(FrameError("a floor with no charter".into()));
+        }
+        Ok(frame)
+    }
+}
+
+impl Parcel {
+    /// Roughly its encoded size.
+    pub(crate) fn size(&self) -> usize {
+        let sum = |pages: &[Bytes]| pages.iter().map(Bytes::len).sum::<usize>();
+        match self {
+            Self::Paxos(_, message) => message.size(),
+            Self::Transfer(_, transfer) => match &**transfer {
+                Transfer::Offer { copy, pages } => copy.image.len() + sum(pages),
+                Transfer::Want(pages) => 20 * pages.len(),
+                Transfer::Pages(pages) => sum(pages),
+            },
+            Self::Forward(forward) => forward.request.size(),
+            Self::Reply(reply) => match &reply.outcome {
+                Outcome::Done(response) => response.size(),
+                Outcome::Redirect { .. } => 100,
+            },
+            _ => 200,
+        }
+    }
+
+    fn floor(&self) -> Option<&Floor> {
+        match self {
+            Self::Paxos(_, Message::Promise(promise)) => Some(promise.intents.floor()),
+            Self::Paxos(_, Message::Refused { floor, .. }) => Some(floor),
+            Self::Paxos(_, message) => message.floor(),
+            Self::Failover(_, poll) => match &**poll {
+                Poll::Question { intents, .. } => Some(intents.floor()),
+                Poll::Answer(vote) => vote.intents.as_ref().map(Intents::floor),
+            },
+            Self::Transfer(_, transfer) => match &**transfer {
+                Transfer::Offer { copy, .. } => Some(copy.intents.floor()),
+                Transfer::Want(_) | Transfer::Pages(_) => None,
+            },
+            Self::Forward(forward) => forward.floor.as_deref(),
+            _ => None,
+        }
+    }
+}

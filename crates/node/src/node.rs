@@ -1,0 +1,366 @@
+//! The node's inputs and outputs, and the order in which a flush does its work.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use edgeward_paxos::{Envelope, Incarnation, Member, Message, PartitionId, Reach, Replica};
+use edgeward_storage::{Batch, Error, Lsn, Recovered, Save};
+use edgeward_topology::{NodeId, Topology};
+use rand::Rng;
+
+use crate::boot::BootCheck;
+use crate::context::Context;
+use crate::disk::{LogRecord, recover};
+use crate::frame::{Forward, Header, Health, Pace, Parcel, Poll, Transfer, Vote};
+use crate::jobs::Asker;
+use crate::partition::Partition;
+use crate::partitions::Partitions;
+use crate::peers::Arrival;
+use crate::routing::{Router, founding_floors};
+use crate::upkeep::Upkeep;
+use crate::{
+    Catalog, Event, Failure, Frame, Instant, Lane, Now, Phase, Request, Response, Settings, Status,
+    Ticket, Trace,
+};
+
+/// Requests are refused while this much waits for the log, or for the state engine.
+const MAX_LOG_BACKLOG: usize = 32 << 20;
+const MAX_ENGINE_BACKLOG: usize = 512 << 20;
+
+/// One node of the cluster.
+///
+/// Its driver calls any number of `handle_*` methods, then [`Self::flush`], then each `poll_*`
+/// until it gives `None`; and flushes again by [`Self::next_deadline`] at the latest. The more
+/// input there is between two flushes, the fewer frames and syncs it costs.
+pub struct Node {
+    cx: Context,
+    partitions: Partitions,
+    router: Router,
+    upkeep: Upkeep,
+    boot_check: BootCheck,
+    life: u32,
+}
+
+impl Node {
+    /// Starts from what is on disk. `topology` is used until the root partition has a newer one.
+    ///
+    /// Panics if `settings.me` is not in the topology.
+    pub fn start(
+        settings: Settings,
+        topology: Topology,
+        recovered: Recovered,
+        seed: u64,
+        now: Now,
+    ) -> Result<Self, Error> {
+        let Recovered { label, files_are_original, reader, records, last } = recovered;
+        let me = Member { node: settings.me, incarnation: Incarnation(label.incarnation) };
+        let mut cx = Context::new(settings, me, Catalog::founding(topology), reader, (seed, now));
+        let mut partitions = recover(records, last, &mut cx)?;
+        for (id, floor) in founding_floors(&cx.catalog.topology) {
+            if floor.configuration.members().contains(&me) {
+                partitions.learn(id, &floor, &mut cx);
+            }
+        }
+        // A disk with a new incarnation has no past to be behind.
+        let is_new =
+            last == Lsn(0) && me.incarnation != Incarnation::FOUNDING && files_are_original;
+        let witnesses = if is_new { BTreeSet::new() } else { witnesses(&partitions, &cx) };
+        let found = cx.journal.position();
+        let boot_check = BootCheck::new(found, files_are_original, witnesses, now.instant);
+        let life = cx.rng.random();
+        let (router, upkeep) = (Router::new(life), Upkeep::new(now.instant));
+        Ok(Self { cx, partitions, router, upkeep, boot_check, life })
+    }
+
+    /// Takes a frame from a peer.
+    pub fn handle_frame(&mut self, now: Now, frame: Frame) {
+        self.cx.clock = now;
+        let Frame { header, parcels } = frame;
+        let arrival = self.cx.peers.handle_header(&header, now);
+        // Before anything in the frame is counted: a vote must not be relied on unwitnessed.
+        if self.cx.witnessed.see(&header) {
+            self.cx.journal.push(&LogRecord::Witnessed(self.cx.witnessed.take_unsaved()));
+        }
+        if arrival == Arrival::Ignored || self.cx.is_untrusted() {
+            return;
+        }
+        if header.edition > self.cx.catalog.edition {
+            self.upkeep.want_catalog(header.from.node, &mut self.cx);
+        }
+        for parcel in parcels {
+            self.handle_parcel(&header, arrival, parcel);
+        }
+    }
+
+    /// Takes a client's request, which [`Self::poll_response`] will answer exactly once.
+    pub fn handle_request(&mut self, now: Now, ticket: Ticket, request: Request) {
+        self.cx.clock = now;
+        match self.refusal() {
+            Some(failure) => self.refuse(Asker::Client(ticket), failure),
+            None => {
+                let job = self.cx.jobs.insert(Asker::Client(ticket), request, now.instant);
+                self.router.route(job, &mut self.partitions, &mut self.cx);
+            }
+        }
+    }
+
+    /// Says that the batches up to `through` are on disk.
+    pub fn handle_synced(&mut self, now: Now, through: Lsn) {
+        self.cx.clock = now;
+        if let Some(write) = self.cx.journal.handle_synced(through) {
+            self.cx.outbox.handle_synced(write);
+        }
+    }
+
+    /// Says that the state engine shows the saves up to `id`.
+    pub fn handle_saved(&mut self, now: Now, id: u64) {
+        self.cx.clock = now;
+        self.cx.shelf.handle_saved(id);
+    }
+
+    /// While its disk is nearly full, the node steps aside as if it were dead.
+    pub fn set_disk_low(&mut self, is_low: bool) {
+        self.upkeep.disk_is_low = is_low;
+    }
+
+    /// Starts handing off what it leads. The phase becomes [`Phase::Left`] when that is done.
+    pub fn leave(&mut self, now: Now) {
+        self.cx.clock = now;
+        self.upkeep.leave(&mut self.cx);
+    }
+
+    /// Runs the timers that are due, and turns all that has gathered into frames.
+    pub fn flush(&mut self, now: Now) {
+        self.cx.clock = now;
+        self.boot_check.advance(&mut self.cx);
+        if self.cx.phase == Phase::Checking && self.boot_check.is_done(&self.cx) {
+            self.cx.phase = Phase::Serving;
+        }
+        self.upkeep.run(&mut self.partitions, &mut self.router, &mut self.cx);
+        while !self.cx.is_untrusted() && self.do_queued_work() {}
+        self.cx.shelf.close(self.cx.journal.last(), None);
+        let header = self.header();
+        self.cx.peers.seal_frames(header, now.instant, &mut self.cx.totals);
+    }
+
+    /// When [`Self::flush`] must next be called, even with no input.
+    pub fn next_deadline(&self) -> Instant {
+        self.upkeep.next_deadline(&self.cx)
+    }
+
+    /// The next frame to send.
+    pub fn poll_frame(&mut self) -> Option<(NodeId, Lane, Frame)> {
+        self.cx.peers.poll_frame().filter(|_| !self.cx.is_untrusted())
+    }
+
+    /// The next answer to a client.
+    pub fn poll_response(&mut self) -> Option<(Ticket, Response)> {
+        if self.cx.is_untrusted() && self.cx.jobs.responses.is_empty() {
+            let jobs = self.cx.jobs.select(|_| true);
+            jobs.into_iter().for_each(|job| self.cx.fail(job, Failure::NotServing));
+        }
+        self.cx.jobs.responses.pop_front()
+    }
+
+    /// Everything to append to the log. Calling this only while the log is idle is group commit.
+    pub fn poll_batch(&mut self) -> Option<Batch> {
+        // A disk that wrote before its check, and then restarted, could outgrow what it had lost.
+        if !self.boot_check.has_passed() {
+            return None;
+        }
+        self.cx.journal.take_batch(self.cx.outbox.polled(), self.cx.now())
+    }
+
+    /// The next save for the state engine. Saves must be made in order.
+    pub fn poll_save(&mut self) -> Option<Save> {
+        self.cx.shelf.poll_save(self.cx.journal.synced()).filter(|_| !self.cx.is_untrusted())
+    }
+
+    /// The next thing worth logging or counting.
+    pub fn poll_event(&mut self) -> Option<Event> {
+        self.cx.events.pop_front()
+    }
+
+    /// The next step, if [`Settings::trace`] is set.
+    pub fn poll_trace(&mut self) -> Option<Trace> {
+        self.cx.traces.pop_front()
+    }
+
+    /// Where it is in its life.
+    pub fn phase(&self) -> &Phase {
+        &self.cx.phase
+    }
+
+    /// The newest catalog that it knows.
+    pub fn catalog(&self) -> &Arc<Catalog> {
+        &self.cx.catalog
+    }
+
+    /// Its view of itself.
+    pub fn status(&self) -> Status {
+        let mut census = self.upkeep.census().clone();
+        (census.leading, census.cached_bytes) = (self.cx.terms.into(), self.cx.cached_bytes as u64);
+        Status {
+            member: self.cx.me,
+            phase: self.cx.phase.clone(),
+            disk_stalled: self.upkeep.disk_is_stalled(),
+            peers: self.cx.peers.watched().collect(),
+            census,
+            totals: self.cx.totals.clone(),
+        }
+    }
+
+    /// Its part in one partition, for checks.
+    pub fn replica(&self, id: PartitionId) -> Option<&Replica> {
+        self.partitions.get(id).map(Partition::replica)
+    }
+
+    /// Its part in every partition that it has a record of, for checks.
+    pub fn replicas(&self) -> impl Iterator<Item = &Replica> {
+        self.partitions.iter().map(Partition::replica)
+    }
+
+    /// Makes its replicas commit a mistake, to show that a check can fail.
+    #[cfg(feature = "mistakes")]
+    pub fn plant(&mut self, mistake: edgeward_paxos::Mistake) {
+        self.cx.outbox.plant(mistake);
+    }
+
+    fn handle_parcel(&mut self, header: &Header, arrival: Arrival, parcel: Parcel) {
+        let (from, cx) = (header.from, &mut self.cx);
+        match parcel {
+            Parcel::WitnessWanted => {
+                let (life, position) = (header.life, cx.witnessed.before(from, header.life));
+                cx.send(from.node, Parcel::Witness { life, position });
+            }
+            Parcel::Witness { life, position } if life == self.life => {
+                self.boot_check.handle_witness(from.node, position, cx);
+            }
+            Parcel::Witness { .. } => {}
+            Parcel::CatalogWanted => {
+                let catalog = Box::new(Catalog::clone(&cx.catalog));
+                cx.peers.send(from.node, Lane::Bulk, Parcel::Catalog(catalog));
+            }
+            Parcel::Catalog(catalog) => cx.adopt_catalog(*catalog),
+            // Served twice, a request could be refused once and applied once.
+            Parcel::Forward(_) | Parcel::Reply(_) if arrival == Arrival::Repeated => {}
+            Parcel::Forward(forward) => self.handle_forward(header, *forward),
+            Parcel::Reply(reply) => self.router.handle_reply(from.node, *reply, cx),
+            Parcel::Register(id, hint) => self.router.handle_register(id, *hint, cx),
+            Parcel::There(id, hint) => self.router.handle_there(id, hint.map(|it| *it), cx),
+            // An unchecked or stalled disk must not vote, and a log that is behind must not grow.
+            _ if self.upkeep.health() == Health::Unwell => {}
+            _ if cx.is_untrusted() || cx.journal.backlog() > 4 * MAX_LOG_BACKLOG => {}
+            Parcel::Where(id) => self.router.handle_where(from.node, id, &self.partitions, cx),
+            Parcel::Paxos(id, message) => self.handle_message(from, id, message),
+            Parcel::Failover(id, poll) => match (self.partitions.get_mut(id), *poll) {
+                (Some(partition), poll) => partition.handle_poll(from, poll, cx),
+                (None, Poll::Question { trial, .. }) => {
+                    let answer = Poll::Answer(Vote { trial, ..Vote::default() });
+                    cx.send(from.node, Parcel::Failover(id, Box::new(answer)));
+                }
+                (None, Poll::Answer(_)) => {}
+            },
+            Parcel::Transfer(id, transfer) => {
+                let floor = match &*transfer {
+                    Transfer::Offer { copy, .. } => Some(copy.intents.floor()),
+                    Transfer::Want(_) | Transfer::Pages(_) => None,
+                };
+                if let Some(index) = self.partitions.find_or_add(id, floor, cx) {
+                    self.partitions[index].handle_transfer(from, *transfer, cx);
+                }
+            }
+            Parcel::Baton(id, baton) => {
+                if let Some(partition) = self.partitions.get_mut(id) {
+                    partition.handle_baton(*baton, cx);
+                }
+            }
+        }
+    }
+
+    fn handle_message(&mut self, from: Member, id: PartitionId, message: Message) {
+        // A copy counts only once its pages are here, so it must come as an offer.
+        if !matches!(message, Message::Copy(_))
+            && let Some(index) = self.partitions.find_or_add(id, message.floor(), &mut self.cx)
+        {
+            self.partitions[index].handle_message(from, message, &mut self.cx);
+        }
+    }
+
+    fn handle_forward(&mut self, header: &Header, forward: Forward) {
+        let Forward { job, request, ballot, relay, floor } = forward;
+        let asker = Asker::Peer { node: header.from.node, life: header.life, job, relay };
+        if let Some(failure) = self.refusal() {
+            return self.refuse(asker, failure);
+        }
+        if let Some(floor) = floor {
+            self.partitions.learn(request.address.id(), &floor, &mut self.cx);
+        }
+        let key = self.cx.jobs.insert(asker, request, self.cx.now());
+        self.cx.jobs.get_mut(key).expect("just added").heard_of = ballot;
+        self.router.route(key, &mut self.partitions, &mut self.cx);
+    }
+
+    fn refusal(&self) -> Option<Failure> {
+        let cx = &self.cx;
+        if !self.upkeep.takes_requests(cx) {
+            return Some(Failure::NotServing);
+        }
+        let is_behind =
+            cx.journal.backlog() > MAX_LOG_BACKLOG || cx.shelf.unsaved_bytes() > MAX_ENGINE_BACKLOG;
+        (is_behind || !cx.jobs.has_room()).then_some(Failure::Overloaded)
+    }
+
+    fn refuse(&mut self, asker: Asker, failure: Failure) {
+        self.cx.totals.overloads += u64::from(failure == Failure::Overloaded);
+        self.cx.respond(asker, Response { leader: None, result: Err(failure) });
+    }
+
+    /// Empties each queue once, and says whether there was anything, since one may fill another.
+    fn do_queued_work(&mut self) -> bool {
+        let mut worked = self.router.do_queued_work(&mut self.partitions, &mut self.cx);
+        while let Some(index) = self.cx.unflushed.pop() {
+            self.partitions[index].flush(&mut self.cx);
+            worked = true;
+        }
+        while let Some(Envelope { to, partition, message }) = self.cx.outbox.poll_send() {
+            match message {
+                _ if to == self.cx.me => self.handle_message(to, partition, message),
+                _ if self.cx.peers.reach(to) == Reach::Gone => {}
+                Message::Copy(copy) => {
+                    let partition = self.partitions.get_mut(partition).expect("it sent a copy");
+                    partition.offer(to, *copy, &mut self.cx);
+                }
+                message => self.cx.send(to.node, Parcel::Paxos(partition, message)),
+            }
+            worked = true;
+        }
+        worked
+    }
+
+    fn header(&self) -> Header {
+        Header {
+            from: self.cx.me,
+            life: self.life,
+            position: self.cx.journal.position(),
+            sequence: 0,
+            health: self.upkeep.health(),
+            wants: Pace::None,
+            deaf: false,
+            unix_ms: self.cx.clock.unix_ms,
+            edition: self.cx.catalog.edition,
+            load: self.upkeep.load(&self.cx),
+        }
+    }
+}
+
+/// The node's zone, and every node that it shares a partition with.
+fn witnesses(partitions: &Partitions, cx: &Context) -> BTreeSet<NodeId> {
+    let mut nodes: BTreeSet<_> = cx.catalog.topology.zone(cx.zone).nodes.iter().copied().collect();
+    let live = partitions.iter().flat_map(|it| it.replica().acceptor().intents().live());
+    for configuration in live.filter(|it| it.members().contains(&cx.me)) {
+        nodes.extend(configuration.members().iter().map(|member| member.node));
+    }
+    nodes.remove(&cx.me.node);
+    nodes
+}

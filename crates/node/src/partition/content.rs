@@ -1,0 +1,217 @@
+//! A partition's state: applying commands to it, saving it, evicting it, and getting it back.
+
+use std::sync::LazyLock;
+
+use bytes::Bytes;
+use edgeward_paxos::{Notice, PartitionId, Replica, Slot};
+use edgeward_storage::Lsn;
+use edgeward_store::{Damage, Finding, Pages, Read, State};
+
+use super::Partition;
+use crate::context::Context;
+use crate::disk::{Key, LogRecord, Row, encode};
+use crate::partitions::Index;
+use crate::{Address, CATALOG_KEY, Catalog, Trace};
+
+static ROOT: LazyLock<PartitionId> = LazyLock::new(|| Address::root().id());
+
+/// The state after the applied slots.
+#[derive(Default)]
+pub(super) struct Content {
+    state: Option<Box<State>>,
+    /// Whether the engine has a head.
+    has_head: bool,
+    /// Whether the state differs from that head.
+    changed: bool,
+    /// Whether it was used since the evictor last came by.
+    used: bool,
+    /// Its share of the cache.
+    bytes: u32,
+}
+
+impl Partition {
+    pub(crate) fn from_row(index: Index, id: PartitionId, row: Row) -> Self {
+        let has_head = row.acceptor.log().applied() > Slot(0);
+        let mut partition = Self::new(index, Replica::restore(id, row.acceptor));
+        (partition.through, partition.claim) = (row.through, row.leader);
+        partition.content.has_head = has_head;
+        partition.add_spare_pages(row.spare);
+        partition
+    }
+
+    pub(crate) fn replay(&mut self, lsn: Lsn, record: LogRecord, cx: &mut Context) {
+        if lsn <= self.through {
+            return;
+        }
+        self.through = lsn;
+        self.mark_unsaved(cx);
+        match record {
+            LogRecord::Paxos(_, record) => match self.replica.replay(&record) {
+                Some(Notice::Installed(image)) => self.replace_content(Some(&image), cx),
+                Some(Notice::Dropped) => self.replace_content(None, cx),
+                _ => self.apply_committed(cx),
+            },
+            LogRecord::Page(_, page) => _ = self.shelve_page(page, cx),
+            LogRecord::Following(_, claim) => self.claim = Some(claim),
+            LogRecord::Boot(_) | LogRecord::Witnessed(_) | LogRecord::Catalog(_) => {}
+        }
+    }
+
+    pub(crate) fn finish_replay(&mut self, cx: &mut Context) {
+        self.replica.finish_replay(&mut cx.outbox);
+        self.absorb(cx);
+        self.replica.shrink();
+        if self.transfers.is_some() {
+            self.wake(cx.now(), cx);
+        }
+    }
+
+    /// Its turn in a round of saving.
+    pub(crate) fn checkpoint(&mut self, cx: &mut Context) {
+        self.in_dirty = false;
+        self.save(cx);
+    }
+
+    /// Returns whether it freed anything.
+    pub(crate) fn evict_if_unused(&mut self, cx: &mut Context) -> bool {
+        if self.content.state.is_none() || std::mem::take(&mut self.content.used) {
+            return false;
+        }
+        self.save(cx);
+        self.content.state = None;
+        self.account(cx);
+        true
+    }
+
+    /// Gives back the memory of a partition that has gone quiet.
+    pub(super) fn tidy(&mut self, cx: &mut Context) {
+        if !self.is_unsaved && self.evict_if_unused(cx) {
+            self.shrink_term();
+        }
+    }
+
+    /// Runs `action` on the state, loading it if need be. `None` means that the disk is damaged,
+    /// and the node is stopping.
+    pub(super) fn with_state<T>(
+        &mut self,
+        cx: &mut Context,
+        action: impl FnOnce(&mut State, &mut dyn Pages) -> Result<T, Damage>,
+    ) -> Option<T> {
+        if cx.is_untrusted() {
+            return None;
+        }
+        if self.replica.acceptor().log().applied() == Slot(0) {
+            self.content.state = Some(Box::new(self.charter().first_state()));
+        } else if self.content.state.is_none() {
+            self.content.state = Some(self.load(cx)?);
+        }
+        self.content.used = true;
+        let state = self.content.state.as_mut().expect("just loaded");
+        let result = action(state, &mut cx.shelf.pages(self.replica.id()));
+        self.account(cx);
+        cx.intact(result)
+    }
+
+    pub(super) fn apply_committed(&mut self, cx: &mut Context) {
+        let mut applied = false;
+        while let Some((slot, value)) = self.replica.next_committed() {
+            let (partition, generation) = (self.id(), self.intents().floor().ballot.generation);
+            cx.trace(|| Trace::Committed { partition, generation, slot, value: value.clone() });
+            if slot == Slot(1) {
+                self.content.state = Some(Box::new(self.charter().first_state()));
+            }
+            let result = self.with_state(cx, |state, pages| state.apply(&value, pages));
+            if let Some(result) = result.flatten().filter(|_| self.is_leading()) {
+                self.answer_write(slot, result, cx);
+            }
+            applied = true;
+        }
+        if applied {
+            self.content.changed = true;
+            self.mark_unsaved(cx);
+            self.note_applied(cx);
+            self.read_catalog_if_root(cx);
+        }
+    }
+
+    /// Throws the state away, for a copy's head or for nothing.
+    pub(super) fn replace_content(&mut self, head: Option<&Bytes>, cx: &mut Context) {
+        let old =
+            self.content.state.take().or_else(|| self.content.has_head.then(|| self.load(cx))?);
+        self.add_spare_pages(old.map(|old| old.page_ids()).unwrap_or_default());
+        self.cancel_outgoing_copies();
+        self.content.state = head.and_then(|head| cx.intact(State::open(head))).map(Box::new);
+        self.content.changed = true;
+        self.account(cx);
+        self.wake(cx.now(), cx);
+    }
+
+    /// Hands the partition to the engine, and returns the head if that was sealed afresh.
+    pub(super) fn save(&mut self, cx: &mut Context) -> Option<Bytes> {
+        if !std::mem::take(&mut self.is_unsaved) || cx.is_untrusted() {
+            return None;
+        }
+        let head = self.save_state(cx);
+        self.delete_spare_pages(cx);
+        self.replica.shrink();
+        let acceptor = self.replica.acceptor().clone();
+        let row =
+            Row { through: self.through, acceptor, leader: self.claim, spare: self.spare_pages() };
+        cx.shelf.set(Key::Row(self.id()), Some(encode(&row)));
+        head
+    }
+
+    fn save_state(&mut self, cx: &mut Context) -> Option<Bytes> {
+        let id = self.id();
+        if self.replica.acceptor().log().applied() == Slot(0) {
+            if std::mem::take(&mut self.content.has_head) {
+                cx.shelf.set(Key::Head(id), None);
+            }
+            (self.content.state, self.content.changed) = (None, false);
+            self.account(cx);
+            return None;
+        }
+        if !std::mem::take(&mut self.content.changed) {
+            return None;
+        }
+        let sealed = self.content.state.as_mut().expect("changed state is never evicted").seal();
+        for (page, bytes) in sealed.added {
+            cx.shelf.set(Key::Page(id, page), Some(bytes));
+        }
+        if self.is_copying() {
+            self.add_spare_pages(sealed.removed);
+        } else {
+            sealed.removed.into_iter().for_each(|page| cx.shelf.set(Key::Page(id, page), None));
+        }
+        cx.shelf.set(Key::Head(id), Some(sealed.head.clone()));
+        self.content.has_head = true;
+        self.account(cx);
+        Some(sealed.head)
+    }
+
+    fn load(&self, cx: &mut Context) -> Option<Box<State>> {
+        let state = cx.shelf.get(Key::Head(self.id())).and_then(|head| State::open(&head));
+        cx.intact(state).map(Box::new)
+    }
+
+    fn account(&mut self, cx: &mut Context) {
+        let bytes = self.content.state.as_ref().map_or(0, |state| state.memory());
+        let bytes = u32::try_from(bytes).unwrap_or(u32::MAX);
+        cx.cached_bytes = cx.cached_bytes + bytes as usize - self.content.bytes as usize;
+        self.content.bytes = bytes;
+    }
+
+    fn read_catalog_if_root(&mut self, cx: &mut Context) {
+        // During a replay the log cannot be written, and has the catalog in a record of its own.
+        if self.id() != *ROOT || cx.phase == crate::Phase::Checking {
+            return;
+        }
+        let read = Read::Get { key: Bytes::from_static(CATALOG_KEY) };
+        if let Some(Ok(found)) = self.with_state(cx, |state, pages| state.read(&read, pages))
+            && let Finding::Item(Some(item)) = found.finding
+            && let Some(catalog) = Catalog::decode(&item.value)
+        {
+            cx.adopt_catalog(catalog);
+        }
+    }
+}

@@ -1,0 +1,149 @@
+//! Requests about a partition rather than its keys: create, locate, move and pin.
+//!
+//! They take turns, in the order in which they reach the leader, so of two racing moves the later
+//! wins. A move is answered by the heir, once it has committed the record of its arrival.
+
+use edgeward_paxos::{Ballot, Configuration};
+use edgeward_store::Command;
+use edgeward_topology::{SiteId, ZoneId};
+use serde::{Deserialize, Serialize};
+
+use super::Partition;
+use crate::context::Context;
+use crate::disk::encode;
+use crate::jobs::JobKey;
+use crate::{Answer, Failure, IntentView, Location, MoveRecord, Operation, Reason};
+
+const MOVES_KEPT: usize = 8;
+
+/// What leaders keep in the partition's state for those who come after them.
+#[derive(Default, Serialize, Deserialize)]
+struct Note {
+    pinned: Option<String>,
+    moves: Vec<MoveRecord>,
+}
+
+impl Partition {
+    pub(super) fn run_controls(&mut self, cx: &mut Context) {
+        while self.is_leading() && self.may_command() && !self.leader().is_declaring() {
+            let Some(mut note) = self.note(cx) else { return };
+            let pinned = note.pinned.as_ref().and_then(|it| cx.catalog.topology.site_named(it));
+            self.term().pinned = pinned.map(|site| site.id);
+            if !std::mem::replace(&mut self.term().is_informed, true) {
+                self.note_expiry(cx);
+                self.review_soon(cx);
+            }
+            if let Some((from, reason)) = self.term().arrival.take() {
+                note.moves.push(MoveRecord {
+                    unix_ms: cx.agreed_ms(),
+                    from,
+                    to: cx.me.node,
+                    reason,
+                });
+                note.moves.drain(..note.moves.len().saturating_sub(MOVES_KEPT));
+                return self.command(&Command::Annotate(encode(&note)), cx);
+            }
+            let Some(key) = self.term().controls.pop_front() else { return };
+            if let Err(failure) = self.run_control(key, note, cx) {
+                cx.answer(key, Err(failure));
+            }
+        }
+    }
+
+    pub(super) fn location(&mut self, cx: &mut Context) -> Option<Box<Location>> {
+        let Note { pinned, moves } = self.note(cx)?;
+        let (version, bytes) =
+            self.with_state(cx, |state, _| Ok((state.version(), state.size())))?;
+        let (floor, above) = (self.intents().floor(), self.intents().above());
+        let above = above.iter().map(|intent| view(intent.highest, &intent.configuration));
+        let mut live_intents: Vec<_> =
+            above.chain([view(floor.ballot, &floor.configuration)]).collect();
+        live_intents.sort_by_key(|intent| intent.ballot);
+        let name = |zone| cx.catalog.topology.zone(zone).name.clone();
+        Some(Box::new(Location {
+            version,
+            bytes,
+            leader: cx.me.node,
+            live_intents,
+            ballot: self.leader().ballot(),
+            election_zones: self.election_zones(cx).into_iter().map(name).collect(),
+            whole: self.is_whole(cx),
+            pinned,
+            moves,
+        }))
+    }
+
+    fn run_control(
+        &mut self,
+        key: JobKey,
+        mut note: Note,
+        cx: &mut Context,
+    ) -> Result<(), Failure> {
+        let Some(job) = cx.jobs.get(key) else { return Ok(()) };
+        let (site, pin) = match job.request.operation.clone() {
+            Operation::Move { site } => match &note.pinned {
+                Some(pinned) if *pinned != site => return Err(Failure::Pinned(pinned.clone())),
+                _ => (Some(site), note.pinned.clone()),
+            },
+            Operation::Pin { site } => (site.clone(), site),
+            _ => (None, note.pinned.clone()),
+        };
+        if let Some(name) = site {
+            let site = cx.catalog.topology.site_named(&name).ok_or(Failure::NoSuchSite(name))?.id;
+            if site != cx.site {
+                return self.move_as_asked(site, key, cx);
+            }
+            self.overtake_plan(site, cx);
+        }
+        if pin != note.pinned {
+            note.pinned = pin;
+            self.command(&Command::Annotate(encode(&note)), cx);
+            self.term().controls.push_front(key);
+        } else if let Some(location) = self.location(cx) {
+            cx.answer(key, Ok(Answer::Located(location)));
+        }
+        Ok(())
+    }
+
+    fn move_as_asked(
+        &mut self,
+        site: SiteId,
+        key: JobKey,
+        cx: &mut Context,
+    ) -> Result<(), Failure> {
+        self.overtake_plan(site, cx);
+        if self.term().plan.is_none() {
+            let heir = self.placer(cx)?.heir_at(site)?;
+            self.start_plan(heir, Reason::Asked, cx);
+        }
+        match &mut self.term().plan {
+            Some(plan) => plan.add_asker(key),
+            None => return Err(Failure::Unavailable("too few nodes are up there".into())),
+        }
+        Ok(())
+    }
+
+    fn note(&mut self, cx: &mut Context) -> Option<Note> {
+        self.with_state(cx, |state, _| Ok(postcard::from_bytes(state.note()).unwrap_or_default()))
+    }
+
+    /// For each live intent, the nearest f_z+1 of its zones.
+    fn election_zones(&self, cx: &Context) -> Vec<ZoneId> {
+        let mut all = Vec::new();
+        for live in self.intents().live() {
+            let mut zones: Vec<_> = live.groups().filter_map(|it| cx.zone_of(it[0].node)).collect();
+            zones.sort_by_key(|zone| cx.catalog.topology.round_trip(cx.zone, *zone));
+            all.extend(zones.into_iter().take(live.tolerance().data_groups()));
+        }
+        all.sort_unstable();
+        all.dedup();
+        all
+    }
+}
+
+fn view(ballot: Ballot, configuration: &Configuration) -> IntentView {
+    let groups = configuration.groups().map(|group| group.iter().map(|it| it.node).collect());
+    let mut data_groups: Vec<_> = groups.collect();
+    let witness_groups = data_groups.split_off(configuration.tolerance().data_groups());
+    IntentView { ballot, data_groups, witness_groups }
+}

@@ -1,0 +1,257 @@
+//! One partition on one node: its replica, its state, and whatever it has under way.
+//!
+//! A settled partition is only a replica and a note of who leads it. The rest is boxed, and exists
+//! only while it is needed: a [`Term`] while leading, a [`Vigil`] while something is amiss, and
+//! [`Transfers`] during a copy.
+
+mod content;
+mod controls;
+mod copies;
+mod failover;
+mod moves;
+mod serve;
+mod term;
+mod watch;
+
+use std::cmp::Reverse;
+
+use edgeward_paxos::{Intents, Member, Message, Notice, PartitionId, Replica};
+use edgeward_storage::Lsn;
+use edgeward_topology::NodeId;
+
+use content::Content;
+use copies::Transfers;
+use failover::Vigil;
+use term::Term;
+pub(crate) use watch::WATCH_WAIT;
+
+use crate::charter::Charter;
+use crate::context::Context;
+use crate::disk::LogRecord;
+use crate::frame::{Claim, Hint};
+use crate::partitions::Index;
+use crate::sweep::Purpose;
+use crate::{Census, Instant, Trace};
+
+pub(crate) struct Partition {
+    index: Index,
+    replica: Replica,
+    content: Content,
+    /// Who was last known to lead.
+    claim: Option<Claim>,
+    term: Option<Box<Term>>,
+    vigil: Option<Box<Vigil>>,
+    transfers: Option<Box<Transfers>>,
+    /// Its last record in the log.
+    through: Lsn,
+    /// When its timer fires. Entries in the heap for any other time are void.
+    due: Instant,
+    /// Whether it has changed since it was saved.
+    is_unsaved: bool,
+    /// Whether it is in the context's list of that name.
+    in_dirty: bool,
+    in_unflushed: bool,
+}
+
+impl Partition {
+    pub(crate) fn new(index: Index, replica: Replica) -> Self {
+        Self {
+            index,
+            replica,
+            content: Content::default(),
+            claim: None,
+            term: None,
+            vigil: None,
+            transfers: None,
+            through: Lsn(0),
+            due: Instant::NEVER,
+            is_unsaved: false,
+            in_dirty: false,
+            in_unflushed: false,
+        }
+    }
+
+    pub(crate) fn replica(&self) -> &Replica {
+        &self.replica
+    }
+
+    pub(crate) fn is_leading(&self) -> bool {
+        self.term.is_some()
+    }
+
+    pub(crate) fn handle_message(&mut self, from: Member, message: Message, cx: &mut Context) {
+        // The stream of commits and reads changes nothing that a follower would have to mind.
+        let is_routine = match &message {
+            Message::Accept(accept) => accept.introduction.is_none(),
+            Message::Accepted { .. } | Message::Confirm { .. } | Message::Confirmed { .. } => true,
+            _ => false,
+        };
+        self.replica.handle(from, message, &mut cx.outbox);
+        self.absorb(cx);
+        if !is_routine {
+            self.mind(cx);
+        }
+    }
+
+    pub(crate) fn learn(&mut self, intents: &Intents, cx: &mut Context) {
+        self.replica.learn(intents, &mut cx.outbox);
+        self.absorb(cx);
+        self.mind(cx);
+    }
+
+    pub(crate) fn handle_timer(&mut self, at: Instant, cx: &mut Context) {
+        if at == self.due {
+            self.due = Instant::NEVER;
+            self.tend_transfers(cx);
+            self.tend_term(cx);
+            self.mind(cx);
+        }
+    }
+
+    /// Sends what has been proposed or read since the last flush.
+    pub(crate) fn flush(&mut self, cx: &mut Context) {
+        self.in_unflushed = false;
+        self.replica.flush(&mut cx.outbox);
+        self.absorb(cx);
+        self.make_urgent_offers(cx);
+        self.expect_answers(cx);
+    }
+
+    /// One visit of a sweep.
+    pub(crate) fn survey(&mut self, purpose: &Purpose, census: &mut Census, cx: &mut Context) {
+        let floor = &self.intents().floor().configuration;
+        if self.holds_data(cx) {
+            census.replicas += 1;
+        } else if floor.members().contains(&cx.me) {
+            census.witnessing += 1;
+        } else {
+            census.tombstones += 1;
+        }
+        if self.is_leading() {
+            self.survey_term(purpose, census, cx);
+        } else {
+            self.survey_leader(census, cx);
+        }
+        if purpose.tidy {
+            self.tidy(cx);
+        }
+    }
+
+    /// Where the partition is, as far as this node knows.
+    pub(crate) fn hint(&self, cx: &Context) -> Hint {
+        let (intents, promised) = (self.intents(), self.replica.acceptor().promised());
+        let claim = self.claim.filter(|claim| claim.ballot >= promised);
+        let ballot = claim.map_or(promised, |claim| claim.ballot);
+        let ours = intents.above().iter().find(|it| (it.lowest..=it.highest).contains(&ballot));
+        let configuration = ours.map_or(&intents.floor().configuration, |it| &it.configuration);
+        let is_told = intents.live().any(|live| live.members().contains(&cx.me));
+        let leader = claim.map(|claim| claim.member.node);
+        // A claim of its own is from a term that has ended, unless it still leads.
+        let leader = leader.filter(|node| *node != cx.me.node || self.is_leading());
+        Hint { ballot, leader, configuration: configuration.clone(), fresh: is_told }
+    }
+
+    /// Acts on all that the replica has put out. Called after every call that gives it the outbox.
+    pub(crate) fn absorb(&mut self, cx: &mut Context) {
+        self.take_output(cx);
+        self.apply_committed(cx);
+        if self.is_leading() {
+            self.advance_term(cx);
+        }
+    }
+
+    fn id(&self) -> PartitionId {
+        self.replica.id()
+    }
+
+    fn intents(&self) -> &Intents {
+        self.replica.acceptor().intents()
+    }
+
+    fn charter(&self) -> Charter<'_> {
+        Charter::of(self.intents().floor())
+    }
+
+    /// Whether some live intent makes this node a data member.
+    fn holds_data(&self, cx: &Context) -> bool {
+        self.intents().live().any(|live| live.holds_data(cx.me))
+    }
+
+    /// The first half of `absorb`, which is enough after a call that commits nothing.
+    fn take_output(&mut self, cx: &mut Context) {
+        while let Some((partition, record)) = cx.outbox.poll_record() {
+            assert_eq!(partition, self.id(), "another replica's output was left in the outbox");
+            let lsn = Lsn(cx.journal.last().0 + 1);
+            cx.trace(|| Trace::Wrote { lsn, partition, record: record.clone() });
+            self.log(&LogRecord::Paxos(partition, record), cx);
+        }
+        while let Some(notice) = cx.outbox.poll_notice() {
+            self.handle_notice(notice, cx);
+        }
+    }
+
+    fn log(&mut self, record: &LogRecord, cx: &mut Context) {
+        self.through = cx.journal.push(record);
+        self.mark_unsaved(cx);
+    }
+
+    fn mark_unsaved(&mut self, cx: &mut Context) {
+        self.is_unsaved = true;
+        if !std::mem::replace(&mut self.in_dirty, true) {
+            cx.dirty.push(self.index);
+        }
+    }
+
+    /// Handlers here must not call the replica with the outbox, or they would meet the notices
+    /// that are still to come. What follows from a notice is done by `advance_term` and `mind`.
+    fn handle_notice(&mut self, notice: Notice, cx: &mut Context) {
+        cx.census_is_stale |= !matches!(notice, Notice::Probe(_) | Notice::CopyWanted { .. });
+        match notice {
+            Notice::Leading(origin) => self.begin_term(&origin, cx),
+            Notice::Outbid => {
+                self.end_term(cx);
+                self.wake(cx.now(), cx);
+            }
+            Notice::HandedOff { heir, ballot } => {
+                self.pass_baton(heir.node, cx);
+                self.end_term(cx);
+                self.set_claim(heir, ballot, cx);
+                self.tell_old_registrars(heir.node, cx);
+            }
+            Notice::Following { leader, ballot } => self.set_claim(leader, ballot, cx),
+            Notice::Collected => self.note_collected(cx),
+            Notice::CopyWanted { to, ballot } => self.want_copy(to, ballot, cx),
+            Notice::Installed(image) => self.replace_content(Some(&image), cx),
+            Notice::Dropped => self.replace_content(None, cx),
+            Notice::Probe(probe) => cx.trace(|| Trace::Probe(probe)),
+        }
+    }
+
+    fn set_claim(&mut self, member: Member, ballot: edgeward_paxos::Ballot, cx: &mut Context) {
+        let boot = boot_of(member.node, cx).unwrap_or_default();
+        let claim = Claim { member, boot, ballot };
+        if self.claim != Some(claim) && self.claim.is_none_or(|known| known.ballot <= ballot) {
+            self.claim = Some(claim);
+            self.log(&LogRecord::Following(self.id(), claim), cx);
+            self.watch_leader(cx);
+        }
+    }
+
+    /// Makes sure that the timer fires by `at`.
+    fn wake(&mut self, at: Instant, cx: &mut Context) {
+        if at < self.due {
+            self.due = at;
+            cx.timers.push(Reverse((at, self.index)));
+        }
+    }
+
+    fn flush_soon(&mut self, cx: &mut Context) {
+        if !std::mem::replace(&mut self.in_unflushed, true) {
+            cx.unflushed.push(self.index);
+        }
+    }
+}
+
+fn boot_of(node: NodeId, cx: &Context) -> Option<u32> {
+    if node == cx.me.node { Some(cx.journal.position().boot) } else { cx.peers.boot(node) }
+}

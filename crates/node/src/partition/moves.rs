@@ -1,0 +1,315 @@
+//! Every change of leader or members that a leader makes itself: warm, declare, hand off.
+//!
+//! A move, a repair and a drain differ only in who the heir is. A rescue skips the warming,
+//! because commits are blocked until it is done.
+
+use std::time::Duration;
+
+use edgeward_paxos::{Configuration, Member, Slot};
+use edgeward_topology::{NodeId, SiteId};
+
+use super::Partition;
+use crate::context::Context;
+use crate::frame::Pace;
+use crate::jobs::JobKey;
+use crate::placement::{Placer, regroup};
+use crate::time::ms;
+use crate::{Failure, Instant, Phase, Reason};
+
+/// How often a plan is held against what is known of the peers.
+const REPLAN_EVERY: Duration = ms(40);
+/// For the warming, besides a second for each megabyte.
+const WARM_WITHIN: Duration = ms(20_000);
+const DECLARE_WITHIN: Duration = ms(1000);
+/// A leader that cannot commit for this long makes way, in case another node can.
+const RESIGN_AFTER: Duration = ms(1000);
+/// No partition is moved for balance until it has stayed this long.
+const BALANCE_DWELL: Duration = ms(10_000);
+
+pub(super) struct Plan {
+    pub(super) reason: Reason,
+    heir: NodeId,
+    configuration: Configuration,
+    /// What a node must hold to count as warm. It is sent the rest as it comes.
+    target: Slot,
+    askers: Vec<JobKey>,
+    /// Whether it counts against the node's limit.
+    is_background: bool,
+    replan_at: Instant,
+    deadline: Instant,
+}
+
+impl Plan {
+    pub(super) fn add_asker(&mut self, job: JobKey) {
+        self.askers.push(job);
+    }
+}
+
+impl Partition {
+    /// Its turn in the node's queue of repairs.
+    pub(crate) fn start_repair(&mut self, cx: &mut Context) {
+        let Some(term) = &mut self.term else { return };
+        term.in_repair_queue = false;
+        if term.plan.is_some() || term.stuck_since != Instant::NEVER {
+            return;
+        }
+        let (pinned, Ok(placer)) = (term.pinned, self.placer(cx)) else { return };
+        let pinned = pinned.filter(|site| *site != cx.site);
+        let plan = if placer.must_leave() {
+            placer.successor().map(|heir| (heir, Reason::Drained))
+        } else if let Some(heir) = pinned.and_then(|site| placer.heir_at(site).ok()) {
+            Some((heir, Reason::Asked))
+        } else {
+            let better = placer.configure(cx.me.node);
+            let is_better = better.is_some_and(|it| it != *self.leader().configuration());
+            // An abandoned hop is collected only by a later one.
+            (is_better || self.has_abandoned_hop()).then_some((cx.me.node, Reason::Repaired))
+        };
+        if let Some((heir, reason)) = plan {
+            self.start_plan(heir, reason, cx);
+        }
+    }
+
+    /// Its requests a second, if it may be moved for balance.
+    pub(crate) fn rate_if_movable(&self, cx: &Context) -> Option<f32> {
+        let term = self.term.as_ref()?;
+        let is_free = term.plan.is_none() && term.pinned.is_none() && !term.is_system;
+        (is_free && cx.now() - term.since > BALANCE_DWELL).then(|| term.demand.rate(cx.now()))
+    }
+
+    pub(crate) fn start_plan(&mut self, heir: NodeId, reason: Reason, cx: &mut Context) {
+        let Some(configuration) = self.placer(cx).ok().and_then(|it| it.configure(heir)) else {
+            return;
+        };
+        let megabytes = self.with_state(cx, |state, _| Ok(state.size() >> 20)).unwrap_or(0);
+        let deadline = cx.now() + WARM_WITHIN + Duration::from_secs(megabytes);
+        self.set_plan(heir, reason, configuration, deadline, cx);
+        self.warm(cx);
+    }
+
+    pub(super) fn placer<'a>(&'a self, cx: &'a Context) -> Result<Placer<'a>, Failure> {
+        Placer::new(cx, self.id(), self.charter().keyspace, Some(self.leader().configuration()))
+    }
+
+    /// Counts a request, and follows the requests if they have gone elsewhere.
+    pub(super) fn note_request(&mut self, origin: NodeId, cx: &mut Context) {
+        let Some(site) = cx.site_of(origin).filter(|_| cx.settings.follow) else { return };
+        let term = self.term();
+        let Some(better) = term.demand.record(site, cx) else { return };
+        if term.is_informed && term.plan.is_none() && term.pinned.is_none() && !term.is_system {
+            let heir = self.placer(cx).and_then(|placer| placer.heir_at(better));
+            if let Some(heir) = heir.ok().filter(|heir| !crate::placement::is_full(*heir, cx)) {
+                self.start_plan(heir, Reason::Followed, cx);
+            }
+        }
+    }
+
+    /// Whether a client or an election waits for the copies that are being made.
+    pub(super) fn is_copy_awaited(&self) -> bool {
+        let Some(term) = &self.term else { return true };
+        term.plan.as_ref().is_some_and(|it| matches!(it.reason, Reason::Asked | Reason::Followed))
+    }
+
+    /// Cancels the plan, unless it leads to `site` anyway.
+    pub(super) fn overtake_plan(&mut self, site: SiteId, cx: &mut Context) {
+        let Some(plan) = &self.term().plan else { return };
+        if cx.site_of(plan.heir) != Some(site) {
+            self.cancel_plan(&Failure::Overtaken(cx.catalog.topology.site(site).name.clone()), cx);
+        }
+    }
+
+    /// Those who asked for it go on to the heir, or start again.
+    pub(super) fn end_plan(&mut self, cx: &mut Context) -> Option<Box<Plan>> {
+        let mut plan = self.term.as_mut()?.plan.take()?;
+        cx.background_plans -= u32::from(plan.is_background);
+        cx.jobs.unrouted.extend(plan.askers.drain(..));
+        Some(plan)
+    }
+
+    pub(super) fn declare_if_warm(&mut self, cx: &mut Context) {
+        let leader = self.replica.leader().expect("it leads");
+        let Some(plan) = self.term.as_ref().and_then(|term| term.plan.as_ref()) else { return };
+        // Waiting for the floor keeps a partition at two live intents, however fast it is moved.
+        let has_settled =
+            if cx.settings.collect { leader.has_collected() } else { leader.is_current() };
+        if leader.is_declaring() || !has_settled {
+            return;
+        }
+        let is_warm = |member| leader.holds(member, plan.target) && cx.peers.is_up(member);
+        // An intent blocks elections if its nodes vanish, so each must have answered or be known
+        // as a silent minority. A repair exists for its new members, so it waits for them all.
+        let is_decided = |member: &Member| {
+            let must_be_warm = plan.heir == cx.me.node && plan.configuration.holds_data(*member);
+            !cx.peers.is_undecided(member.node)
+                && (!must_be_warm || is_warm(*member) || !cx.peers.is_up(*member))
+        };
+        let heir = cx.peers.member(plan.heir);
+        if is_warm(heir)
+            && plan.configuration.holds_data(heir)
+            && plan.configuration.is_replication_quorum(is_warm)
+            && plan.configuration.members().iter().all(is_decided)
+        {
+            self.declare(cx);
+        }
+    }
+
+    pub(super) fn tend_plan(&mut self, cx: &mut Context) {
+        let now = cx.now();
+        let is_declaring = self.leader().is_declaring();
+        let Some(plan) = &mut self.term().plan else { return };
+        let (heir, is_late) = (plan.heir, now >= plan.deadline);
+        if now < plan.replan_at {
+            let at = plan.replan_at;
+            return self.wake(at, cx);
+        }
+        plan.replan_at = now + REPLAN_EVERY;
+        plan.askers.retain(|job| cx.jobs.contains(*job));
+        self.wake(now + REPLAN_EVERY, cx);
+        let has_failed = is_late || !cx.peers.is_node_up(heir);
+        if is_declaring {
+            if has_failed {
+                self.rescue(cx);
+            }
+            return;
+        }
+        let configuration = self.placer(cx).ok().and_then(|placer| placer.configure(heir));
+        match configuration.filter(|_| !has_failed) {
+            Some(configuration) => {
+                self.term().plan.as_mut().expect("checked above").configuration = configuration;
+                self.warm(cx);
+            }
+            None => {
+                let failure = Failure::Unavailable("the new site's nodes do not answer".into());
+                self.cancel_plan(&failure, cx);
+                self.review_soon(cx);
+            }
+        }
+    }
+
+    /// Checks that the configuration still works, and that it is still the right one.
+    pub(super) fn review(&mut self, cx: &mut Context) {
+        let is_up = |member| cx.peers.is_up(member);
+        let own = self.leader().ballot();
+        let (newest, _) = self.intents().newest();
+        if newest > own && !newest.same_round(own) {
+            // Somebody's candidacy left an intent that only a higher ballot can collect.
+            return self.stand_again(newest, cx);
+        }
+        if self.leader().configuration().is_replication_quorum(is_up) {
+            self.term().stuck_since = Instant::NEVER;
+            return self.review_soon(cx);
+        }
+        let can_rescue =
+            self.intents().below(own.next_hop()).all(|it| it.is_election_quorum(is_up))
+                && regroup(self.leader().configuration(), is_up, cx).is_some();
+        if can_rescue {
+            self.term().stuck_since = Instant::NEVER;
+            let is_rescuing = self.leader().is_declaring()
+                && self
+                    .term
+                    .as_ref()
+                    .and_then(|it| it.plan.as_ref())
+                    .is_some_and(|plan| plan.configuration.is_replication_quorum(is_up));
+            if !is_rescuing {
+                self.rescue(cx);
+            }
+            return;
+        }
+        let since = self.term().stuck_since.min(cx.now());
+        self.term().stuck_since = since;
+        match cx.now() - since >= RESIGN_AFTER {
+            true => self.resign(cx),
+            false => self.wake(since + RESIGN_AFTER, cx),
+        }
+    }
+
+    /// Queues it for a closer look, if a glance finds anything to improve.
+    pub(super) fn review_soon(&mut self, cx: &mut Context) {
+        let Some(term) = &self.term else { return };
+        let is_due = !term.in_repair_queue
+            && term.plan.is_none()
+            && (term.pinned.is_some_and(|site| site != cx.site)
+                || self.has_abandoned_hop()
+                || self.placer(cx).is_ok_and(|placer| placer.may_improve()));
+        if is_due {
+            self.term().in_repair_queue = true;
+            cx.to_repair.push_back(self.index);
+        }
+    }
+
+    fn has_abandoned_hop(&self) -> bool {
+        !self.leader().is_declaring() && self.intents().newest().0 > self.leader().ballot()
+    }
+
+    /// Hands off to itself at once, with the groups that are alive as the data groups. This also
+    /// abandons an open hop.
+    fn rescue(&mut self, cx: &mut Context) {
+        let current = self.leader().configuration();
+        let regrouped = regroup(current, |member| cx.peers.is_up(member), cx);
+        let configuration = regrouped.unwrap_or_else(|| current.clone());
+        self.end_plan(cx);
+        self.set_plan(cx.me.node, Reason::Repaired, configuration, Instant::NEVER, cx);
+        self.declare(cx);
+    }
+
+    fn set_plan(
+        &mut self,
+        heir: NodeId,
+        reason: Reason,
+        configuration: Configuration,
+        deadline: Instant,
+        cx: &mut Context,
+    ) {
+        // A node that is stopping hands off to members, with no copy, and has no time to lose.
+        let is_background = !matches!(reason, Reason::Asked | Reason::Followed)
+            && deadline != Instant::NEVER
+            && cx.phase != Phase::Leaving;
+        cx.background_plans += u32::from(is_background);
+        let (target, replan_at) = (self.replica.acceptor().log().commit(), cx.now() + REPLAN_EVERY);
+        let askers = Vec::new();
+        let plan = Plan {
+            reason,
+            heir,
+            configuration,
+            target,
+            askers,
+            is_background,
+            replan_at,
+            deadline,
+        };
+        assert!(self.term().plan.replace(Box::new(plan)).is_none(), "one plan at a time");
+        self.wake(replan_at, cx);
+    }
+
+    fn cancel_plan(&mut self, failure: &Failure, cx: &mut Context) {
+        let askers = self.term().plan.as_mut().map(|plan| std::mem::take(&mut plan.askers));
+        askers.into_iter().flatten().for_each(|job| cx.answer(job, Err(failure.clone())));
+        self.end_plan(cx);
+        self.replica.warm(&[], &mut cx.outbox);
+    }
+
+    fn warm(&mut self, cx: &mut Context) {
+        let configuration =
+            &self.term.as_ref().and_then(|it| it.plan.as_ref()).expect("planned").configuration;
+        for member in configuration.members() {
+            if configuration.holds_data(*member) || cx.peers.is_undecided(member.node) {
+                cx.peers.watch(member.node, Pace::Fast, cx.now());
+            }
+        }
+        let mut members = configuration.data_members().to_vec();
+        members.retain(|member| cx.peers.is_up(*member));
+        self.replica.warm(&members, &mut cx.outbox);
+        self.take_output(cx);
+        self.flush_soon(cx);
+    }
+
+    fn declare(&mut self, cx: &mut Context) {
+        let round_trip = cx.peers.furthest(self.leader().configuration().members());
+        let plan = self.term().plan.as_mut().expect("planned");
+        plan.deadline = cx.now() + DECLARE_WITHIN + round_trip * 4;
+        let (heir, configuration) = (cx.peers.member(plan.heir), plan.configuration.clone());
+        self.replica.declare(heir, configuration, &mut cx.outbox);
+        self.take_output(cx);
+        self.flush_soon(cx);
+    }
+}

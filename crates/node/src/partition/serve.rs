@@ -1,0 +1,103 @@
+//! A leader's main job: writes and reads.
+
+use edgeward_paxos::Slot;
+use edgeward_store::{Clock, Command, Rejection, Written};
+
+use super::Partition;
+use crate::catalog::DEFAULT_RESULT_TTL_MS;
+use crate::context::Context;
+use crate::jobs::JobKey;
+use crate::{Answer, Failure, Instant, Operation};
+
+/// One partition may not take more than its share of a node's jobs.
+const MAX_QUEUED: usize = 16_384;
+
+impl Partition {
+    /// Takes a job for a partition that this node leads.
+    pub(crate) fn serve(&mut self, key: JobKey, cx: &mut Context) {
+        let has_room = self.leader().has_room();
+        let term = self.term();
+        // Refused before it is proposed, a write is known not to have been applied.
+        if term.stuck_since != Instant::NEVER {
+            return cx.fail(key, self.unavailable(cx));
+        }
+        if !has_room || term.reads.len() + term.controls.len() + term.watchers.len() > MAX_QUEUED {
+            return cx.answer(key, Err(Failure::Overloaded));
+        }
+        let agreed_ms = cx.agreed_ms();
+        let Some(job) = cx.jobs.get_mut(key) else { return };
+        let origin = job.request.origin;
+        match &job.request.operation {
+            Operation::Write { id, body } => {
+                let keyspace = cx.catalog.keyspaces.get(&**job.request.address.keyspace());
+                let ttl_ms = keyspace.map_or(DEFAULT_RESULT_TTL_MS, |it| it.result_ttl_ms);
+                let clock =
+                    Clock { now_ms: agreed_ms, horizon_ms: agreed_ms.saturating_sub(ttl_ms) };
+                let command = Command::Write { id: *id, body: body.clone(), clock };
+                job.doubts += 1;
+                let slot = self.replica.propose(command.encode());
+                self.term().writes.push_back((slot, key));
+                self.note_request(origin, cx);
+            }
+            Operation::Read(_) => {
+                let round = self.replica.begin_read();
+                self.term().reads.push_back((round, key));
+                self.note_request(origin, cx);
+            }
+            // Confirmed like a read, so that a deposed leader does not describe itself.
+            Operation::Locate => {
+                let round = self.replica.begin_read();
+                self.term().reads.push_back((round, key));
+            }
+            Operation::Changes { .. } => return self.add_watcher(key, cx),
+            Operation::Create { .. } | Operation::Move { .. } | Operation::Pin { .. } => {
+                self.term().controls.push_back(key);
+            }
+        }
+        self.flush_soon(cx);
+    }
+
+    /// Proposes a command of the leader's own.
+    pub(super) fn command(&mut self, command: &Command, cx: &mut Context) {
+        self.term().own_command = self.replica.propose(command.encode());
+        self.flush_soon(cx);
+    }
+
+    /// Whether the state is current and has the leader's own commands, so that it can base another
+    /// on what it sees there.
+    pub(super) fn may_command(&mut self) -> bool {
+        let applied = self.replica.acceptor().log().applied();
+        self.leader().is_current() && self.term().own_command <= applied
+    }
+
+    pub(super) fn answer_write(
+        &mut self,
+        slot: Slot,
+        result: Result<Written, Rejection>,
+        cx: &mut Context,
+    ) {
+        // A term ends before another ballot's value can be applied, so this slot holds that write.
+        if let Some((_, job)) = self.term().writes.pop_front_if(|(waiting, _)| *waiting == slot) {
+            cx.totals.writes += 1;
+            cx.answer(job, result.map(Answer::Written).map_err(Failure::Rejected));
+        }
+    }
+
+    pub(super) fn answer_reads(&mut self, cx: &mut Context) {
+        while let Some(&(round, key)) = self.term().reads.front()
+            && self.leader().may_read(round)
+        {
+            self.term().reads.pop_front();
+            let result = match cx.jobs.get(key).map(|job| job.request.operation.clone()) {
+                Some(Operation::Read(read)) => {
+                    cx.totals.reads += 1;
+                    let found = self.with_state(cx, |state, pages| state.read(&read, pages));
+                    found.map(|found| found.map(Answer::Found).map_err(Failure::Rejected))
+                }
+                Some(_) => self.location(cx).map(|location| Ok(Answer::Located(location))),
+                None => None,
+            };
+            result.into_iter().for_each(|result| cx.answer(key, result));
+        }
+    }
+}

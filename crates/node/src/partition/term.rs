@@ -1,0 +1,311 @@
+//! A stretch of leadership: how it begins and ends, and what the leader keeps an eye on.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use edgeward_paxos::{Ballot, Leader, Origin, Reach, ReadRound, Slot};
+use edgeward_topology::{NodeId, SiteId};
+
+use super::Partition;
+use super::moves::Plan;
+use crate::context::{Chore, Context};
+use crate::frame::{Baton, Pace, Parcel};
+use crate::jobs::JobKey;
+use crate::placement::Demand;
+use crate::routing::registrars;
+use crate::sweep::Purpose;
+use crate::time::ms;
+use crate::{Census, Event, Instant, Reason, SYSTEM_KEYSPACE};
+
+/// Unanswered messages are repeated after this, plus two round trips, and less often as it goes on.
+const RESEND_AFTER: Duration = ms(60);
+/// After an election or a repair the directory's hint is still of use, and the node is busy.
+const PUBLISH_AFTER: Duration = ms(2000);
+const PUBLISH_AGAIN_AFTER: Duration = ms(5000);
+
+/// What a leader keeps besides the protocol's own state. It outlasts handoffs to itself.
+pub(super) struct Term {
+    pub(super) since: Instant,
+    ballot_since: Instant,
+    pub(super) writes: VecDeque<(Slot, JobKey)>,
+    pub(super) reads: VecDeque<(ReadRound, JobKey)>,
+    /// Moves, pins and the like, which take their turn.
+    pub(super) controls: VecDeque<JobKey>,
+    /// Each with the time at which it is answered even if nothing has changed.
+    pub(super) watchers: Vec<(Instant, JobKey)>,
+    pub(super) plan: Option<Box<Plan>>,
+    pub(super) demand: Demand,
+
+    /// How it came to lead, until that is written in the partition's note.
+    pub(super) arrival: Option<(NodeId, Reason)>,
+    /// Whether it has looked at the state since it became current.
+    pub(super) is_informed: bool,
+    pub(super) pinned: Option<SiteId>,
+    pub(super) is_system: bool,
+    /// The last of its own commands, which must be applied before it makes up another.
+    pub(super) own_command: Slot,
+    /// When something in the state expires, by the agreed clock.
+    pub(super) expiry_ms: u64,
+
+    /// Since when it has had no way to commit.
+    pub(super) stuck_since: Instant,
+    pub(super) in_repair_queue: bool,
+    resend_at: Instant,
+    /// How many resends in a row have seen nothing committed.
+    resends: u8,
+    publish_at: Instant,
+}
+
+impl Term {
+    fn new(now: Instant, is_system: bool) -> Self {
+        Self {
+            since: now,
+            ballot_since: now,
+            writes: VecDeque::new(),
+            reads: VecDeque::new(),
+            controls: VecDeque::new(),
+            watchers: Vec::new(),
+            plan: None,
+            demand: Demand::new(now),
+            arrival: None,
+            is_informed: false,
+            pinned: None,
+            is_system,
+            own_command: Slot(0),
+            expiry_ms: u64::MAX,
+            stuck_since: Instant::NEVER,
+            in_repair_queue: false,
+            resend_at: Instant::NEVER,
+            resends: 0,
+            publish_at: Instant::NEVER,
+        }
+    }
+
+    pub(super) fn note_progress(&mut self) {
+        self.resends = 0;
+    }
+}
+
+impl Partition {
+    pub(crate) fn note_published(&mut self, ballot: Ballot) {
+        if let Some(term) =
+            self.term.as_mut().filter(|_| ballot == self.replica.acceptor().promised())
+        {
+            term.publish_at = Instant::NEVER;
+        }
+    }
+
+    pub(super) fn term(&mut self) -> &mut Term {
+        self.term.as_mut().expect("it leads")
+    }
+
+    pub(super) fn leader(&self) -> &Leader {
+        self.replica.leader().expect("it leads")
+    }
+
+    pub(super) fn begin_term(&mut self, origin: &Origin, cx: &mut Context) {
+        let (partition, ballot, now) = (self.id(), self.leader().ballot(), cx.now());
+        let before = self.claim.map(|claim| claim.member.node);
+        let (baton, parked) = self.end_vigil();
+        cx.jobs.unrouted.extend(parked);
+        let own_reason = self.end_plan(cx).map(|plan| plan.reason);
+        if self.term.is_none() {
+            self.term = Some(Box::new(Term::new(now, self.charter().keyspace == SYSTEM_KEYSPACE)));
+            cx.terms += 1;
+        }
+        let term = self.term.as_mut().expect("just made");
+        // Rounds of confirmation are numbered afresh in each ballot.
+        cx.jobs.unrouted.extend(term.reads.drain(..).map(|(_, job)| job));
+        (term.ballot_since, term.resends, term.publish_at) = (now, 0, Instant::NEVER);
+        match origin {
+            Origin::Elected { asked, voters } => {
+                let first = before.is_none() && ballot.round == 1;
+                term.arrival = before.map(|from| (from, Reason::Elected));
+                let mut zones: Vec<_> = voters.iter().map(|voter| cx.zone_of(voter.node)).collect();
+                zones.sort_unstable();
+                zones.dedup();
+                // A question and a Prepare to each of the others, and their answers.
+                let (zones, messages) = (zones.len() as u32, 4 * (asked - 1));
+                cx.report(Event::Elected { partition, ballot, first, zones, messages });
+            }
+            Origin::Heir { from } => {
+                let reason = baton.as_ref().map(|baton| baton.reason).or(own_reason);
+                let (from, reason) = (from.node, reason.unwrap_or(Reason::Repaired));
+                if from != cx.me.node {
+                    term.arrival = Some((from, reason));
+                    baton.inspect(|baton| term.demand.set_mixing(baton.mixing));
+                }
+                cx.report(Event::TookOver { partition, ballot, from, reason });
+            }
+        }
+        if !cx.settings.collect {
+            self.replica.stop_collecting();
+        }
+        self.set_claim(cx.me, ballot, cx);
+        self.watch_members(cx);
+        self.register(|_| true, cx);
+        self.flush_soon(cx);
+    }
+
+    /// Hands every job back to the router. The writes among them may still be committed by the
+    /// next leader, and their request IDs make that harmless.
+    pub(super) fn end_term(&mut self, cx: &mut Context) {
+        self.end_plan(cx);
+        let Some(term) = self.term.take() else { return };
+        cx.terms -= 1;
+        cx.census_is_stale = true;
+        cx.jobs.unrouted.extend(term.writes.iter().map(|(_, job)| job));
+        cx.jobs.unrouted.extend(term.reads.iter().map(|(_, job)| job));
+        cx.jobs.unrouted.extend(term.watchers.iter().map(|(_, job)| job));
+        cx.jobs.unrouted.extend(term.controls);
+    }
+
+    pub(super) fn resign(&mut self, cx: &mut Context) {
+        self.replica.resign();
+        self.end_term(cx);
+        self.wake(cx.now(), cx);
+    }
+
+    /// Does whatever a commit or a vote has made possible.
+    pub(super) fn advance_term(&mut self, cx: &mut Context) {
+        self.answer_reads(cx);
+        let term = self.term();
+        if !term.is_informed || !term.controls.is_empty() {
+            self.run_controls(cx);
+        }
+        if self.term.as_ref().is_some_and(|term| term.plan.is_some()) {
+            self.declare_if_warm(cx);
+        }
+    }
+
+    pub(super) fn note_collected(&mut self, cx: &mut Context) {
+        let (partition, ballot) = (self.id(), self.leader().ballot());
+        let term = self.term();
+        let was_handed = term.since == term.ballot_since && ballot.hop > 0;
+        cx.report(Event::Collected { partition, after: cx.now() - term.ballot_since });
+        // The directory made the first configuration itself.
+        if (ballot.round, ballot.hop) != (1, 0) {
+            term.publish_at = cx.now() + if was_handed { Duration::ZERO } else { PUBLISH_AFTER };
+        }
+        self.wake(cx.now(), cx);
+        self.review_soon(cx);
+    }
+
+    /// Sets the timer for a resend, after something was sent.
+    pub(super) fn expect_answers(&mut self, cx: &mut Context) {
+        if self.term.as_ref().is_some_and(|term| term.resend_at == Instant::NEVER) {
+            let round_trip = cx.peers.furthest(self.leader().configuration().data_members());
+            let term = self.term();
+            term.resend_at =
+                cx.now() + (RESEND_AFTER + round_trip * 2) * (1 << term.resends.min(4));
+            let at = term.resend_at;
+            self.wake(at, cx);
+        }
+    }
+
+    pub(super) fn tend_term(&mut self, cx: &mut Context) {
+        let now = cx.now();
+        if self.term.as_ref().is_some_and(|term| term.resend_at <= now) {
+            self.resend(cx);
+        }
+        if self.term.as_ref().is_some_and(|term| term.publish_at <= now) {
+            self.term().publish_at = now + PUBLISH_AGAIN_AFTER;
+            cx.chores.push_back((Chore::Publish, self.index));
+        }
+        if self.is_leading() {
+            self.tend_watchers(cx);
+            self.tend_expiry(cx);
+            self.tend_plan(cx);
+        }
+        if self.term.as_ref().is_some_and(|term| term.stuck_since != Instant::NEVER) {
+            self.review(cx);
+        }
+        if let Some(term) = &self.term {
+            self.wake(term.resend_at.min(term.publish_at), cx);
+        }
+    }
+
+    pub(super) fn survey_term(&mut self, purpose: &Purpose, census: &mut Census, cx: &mut Context) {
+        let intents = self.intents().live().count() as u64;
+        census.live_intents += intents;
+        census.live_intents_max = census.live_intents_max.max(intents);
+        census.short_of_replicas += u64::from(!self.is_whole(cx));
+        self.watch_members(cx);
+        if purpose.register_all || !purpose.register_with.is_empty() {
+            self.register(|node| purpose.register_all || purpose.register_with.contains(&node), cx);
+        }
+        if self.is_waiting(cx) {
+            self.expect_answers(cx);
+        }
+        self.review(cx);
+    }
+
+    /// Whether every member is up, and each that holds data has all that was inherited.
+    pub(super) fn is_whole(&self, cx: &Context) -> bool {
+        let (leader, configuration) = (self.leader(), self.leader().configuration());
+        configuration.members().iter().all(|member| cx.peers.is_up(*member))
+            && configuration.data_members().iter().all(|it| leader.holds(*it, leader.inherited()))
+    }
+
+    pub(super) fn shrink_term(&mut self) {
+        if let Some(term) = &mut self.term {
+            term.writes.shrink_to_fit();
+            term.reads.shrink_to_fit();
+            term.controls.shrink_to_fit();
+            term.watchers.shrink_to_fit();
+        }
+    }
+
+    pub(super) fn pass_baton(&mut self, heir: NodeId, cx: &mut Context) {
+        let term = self.term();
+        let reason = term.plan.as_ref().map_or(Reason::Repaired, |plan| plan.reason);
+        let baton = Box::new(Baton { reason, mixing: term.demand.mixing() });
+        cx.send(heir, Parcel::Baton(self.id(), baton));
+    }
+
+    /// Lets this zone's registrars pass askers on to the new zone, and forget the partition.
+    pub(super) fn tell_old_registrars(&mut self, heir: NodeId, cx: &mut Context) {
+        if cx.zone_of(heir) != Some(cx.zone) {
+            for node in registrars(&cx.catalog.topology, cx.zone, self.id()) {
+                cx.send(node, Parcel::Register(self.id(), Box::new(self.hint(cx))));
+            }
+        }
+    }
+
+    fn register(&self, is_due: impl Fn(NodeId) -> bool, cx: &mut Context) {
+        let members = self.leader().configuration().data_members();
+        for node in registrars(&cx.catalog.topology, cx.zone, self.id()) {
+            // A member knows already.
+            if is_due(node) && !members.contains(&cx.peers.member(node)) {
+                cx.send(node, Parcel::Register(self.id(), Box::new(self.hint(cx))));
+            }
+        }
+    }
+
+    fn watch_members(&self, cx: &mut Context) {
+        let (leader, now) = (self.leader(), cx.now());
+        for member in leader.configuration().data_members() {
+            cx.peers.watch(member.node, Pace::Fast, now);
+        }
+        let others = self.intents().live().flat_map(|live| live.members().iter().copied());
+        for member in others.chain(leader.untold(self.replica.acceptor())) {
+            cx.peers.watch(member.node, Pace::Slow, now);
+        }
+    }
+
+    fn is_waiting(&self, cx: &Context) -> bool {
+        self.leader().is_waiting(self.replica.acceptor(), &|member| cx.peers.reach(member))
+    }
+
+    fn resend(&mut self, cx: &mut Context) {
+        self.term().resend_at = Instant::NEVER;
+        if !self.is_waiting(cx) {
+            return self.term().note_progress();
+        }
+        let reach = |member| -> Reach { cx.peers.reach(member) };
+        self.replica.resend(&reach, &mut cx.outbox);
+        self.term().resends = self.term().resends.saturating_add(1);
+        self.absorb(cx);
+        self.expect_answers(cx);
+    }
+}

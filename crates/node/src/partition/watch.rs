@@ -1,0 +1,117 @@
+//! Watchers and expiry: the two things that a leader does because its state has changed.
+//!
+//! A watcher is a request that waits. It pulls committed changes out of the replicated state, so it
+//! can carry on at any later leader, and a slow one holds nothing up.
+
+use std::time::Duration;
+
+use edgeward_store::{Clock, Command};
+
+use super::Partition;
+use crate::context::Context;
+use crate::jobs::JobKey;
+use crate::time::ms;
+use crate::{Answer, Failure, Instant, Operation};
+
+/// How long a watcher waits for a change before it is answered with none.
+pub(crate) const WATCH_WAIT: Duration = ms(5000);
+/// Changes are kept this long after a watcher was last seen, and at least half of it.
+const KEEP_CHANGES_MS: u64 = 120_000;
+
+impl Partition {
+    pub(super) fn add_watcher(&mut self, key: JobKey, cx: &mut Context) {
+        let Some(job) = cx.jobs.get(key) else { return };
+        let until = cx.now() + WATCH_WAIT.min((job.deadline - cx.now()) * 3 / 4);
+        if !self.answer_watcher(key, false, cx) {
+            self.term().watchers.push((until, key));
+            self.wake(until, cx);
+        }
+        self.keep_changes(cx);
+    }
+
+    /// Called after slots were applied.
+    pub(super) fn note_applied(&mut self, cx: &mut Context) {
+        let Some(term) = &mut self.term else { return };
+        term.note_progress();
+        if !term.watchers.is_empty() {
+            self.answer_watchers(Instant(0), cx);
+            self.keep_changes(cx);
+        }
+        self.note_expiry(cx);
+    }
+
+    pub(super) fn tend_watchers(&mut self, cx: &mut Context) {
+        let first = |partition: &mut Self| partition.term().watchers.iter().map(|it| it.0).min();
+        if first(self).is_some_and(|until| until <= cx.now()) {
+            self.answer_watchers(cx.now(), cx);
+            self.keep_changes(cx);
+        }
+        if let Some(until) = first(self) {
+            self.wake(until.max(cx.now() + ms(20)), cx);
+        }
+    }
+
+    pub(super) fn note_expiry(&mut self, cx: &mut Context) {
+        let expiry = self.with_state(cx, |state, _| Ok(state.next_expiry_ms())).flatten();
+        self.term().expiry_ms = expiry.unwrap_or(u64::MAX);
+        if let Some(expiry_ms) = expiry {
+            // Looked at again within a minute, in case the clocks are set meanwhile.
+            let wait = ms(expiry_ms.saturating_sub(cx.agreed_ms()).min(60_000));
+            self.wake(cx.now() + wait, cx);
+        }
+    }
+
+    /// Expiry goes through the log, so that replicas agree on it whatever their clocks say.
+    pub(super) fn tend_expiry(&mut self, cx: &mut Context) {
+        let (expiry_ms, now_ms) = (self.term().expiry_ms, cx.agreed_ms());
+        if expiry_ms > now_ms {
+            if expiry_ms != u64::MAX {
+                self.wake(cx.now() + ms((expiry_ms - now_ms).min(60_000)), cx);
+            }
+        } else if self.may_command() {
+            self.command(&Command::Tick(Clock { now_ms, horizon_ms: 0 }), cx);
+        }
+    }
+
+    /// Answers those that have news, and those whose wait ended by `now`.
+    fn answer_watchers(&mut self, now: Instant, cx: &mut Context) {
+        let mut watchers = std::mem::take(&mut self.term().watchers);
+        watchers.retain(|(until, key)| !self.answer_watcher(*key, *until <= now, cx));
+        self.term().watchers = watchers;
+    }
+
+    /// Returns whether the job is done with.
+    fn answer_watcher(&mut self, key: JobKey, even_if_empty: bool, cx: &mut Context) -> bool {
+        let operation = cx.jobs.get(key).map(|job| job.request.operation.clone());
+        let Some(Operation::Changes { after, prefix }) = operation else { return true };
+        if !self.leader().is_current() {
+            return false;
+        }
+        let changes = self.with_state(cx, |state, pages| {
+            let changes = state.changes(after, &prefix, pages)?;
+            // A long stretch without a match is progress too: it is not looked through again.
+            let is_news = |it: &edgeward_store::Changes| {
+                !it.changes.is_empty()
+                    || it.through < state.version()
+                    || it.through.0 > after.0 + 64
+            };
+            Ok((even_if_empty || changes.as_ref().map_or(true, is_news)).then_some(changes))
+        });
+        let Some(changes) = changes.flatten() else { return false };
+        cx.answer(key, changes.map(Answer::Changes).map_err(Failure::Rejected));
+        true
+    }
+
+    fn keep_changes(&mut self, cx: &mut Context) {
+        let agreed_ms = cx.agreed_ms();
+        let times = self.with_state(cx, |state, _| {
+            Ok((state.now_ms().max(agreed_ms), state.changes_kept_until_ms()))
+        });
+        if let Some((now_ms, kept_until_ms)) = times
+            && kept_until_ms < now_ms + KEEP_CHANGES_MS / 2
+            && self.may_command()
+        {
+            self.command(&Command::KeepChanges { until_ms: now_ms + KEEP_CHANGES_MS }, cx);
+        }
+    }
+}

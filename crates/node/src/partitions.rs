@@ -1,0 +1,95 @@
+//! The table of every partition that this node has a record of.
+
+use edgeward_paxos::{Floor, Intents, PartitionId, Replica};
+use rustc_hash::FxHashMap;
+
+use crate::context::Context;
+use crate::partition::Partition;
+
+/// Chunks keep the table from being copied as it grows, which would be a pause.
+const CHUNK: usize = 256;
+
+/// A partition's place in the table. Records are never removed, so it stays valid.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Index(pub(crate) u32);
+
+#[derive(Default)]
+pub(crate) struct Partitions {
+    chunks: Vec<Vec<Partition>>,
+    by_id: FxHashMap<PartitionId, Index>,
+}
+
+impl Partitions {
+    pub(crate) fn len(&self) -> usize {
+        self.by_id.len()
+    }
+
+    pub(crate) fn indexes(&self) -> impl Iterator<Item = Index> + use<> {
+        (0..self.len() as u32).map(Index)
+    }
+
+    pub(crate) fn iter(&self) -> impl Iterator<Item = &Partition> {
+        self.chunks.iter().flatten()
+    }
+
+    pub(crate) fn find(&self, id: PartitionId) -> Option<Index> {
+        self.by_id.get(&id).copied()
+    }
+
+    pub(crate) fn get(&self, id: PartitionId) -> Option<&Partition> {
+        self.find(id).map(|index| &self[index])
+    }
+
+    pub(crate) fn get_mut(&mut self, id: PartitionId) -> Option<&mut Partition> {
+        self.find(id).map(|index| &mut self[index])
+    }
+
+    /// A node with no record of a partition takes part as an empty acceptor, given a floor.
+    pub(crate) fn find_or_add(
+        &mut self,
+        id: PartitionId,
+        floor: Option<&Floor>,
+        cx: &mut Context,
+    ) -> Option<Index> {
+        self.find(id).or_else(|| {
+            let replica = Replica::new(id, floor?.clone(), &mut cx.outbox);
+            let index = self.insert(id, |index| Partition::new(index, replica));
+            self[index].absorb(cx);
+            Some(index)
+        })
+    }
+
+    /// Takes a floor that came from outside the protocol.
+    pub(crate) fn learn(&mut self, id: PartitionId, floor: &Floor, cx: &mut Context) {
+        let index = self.find_or_add(id, Some(floor), cx).expect("there is a floor");
+        self[index].learn(&Intents::new(floor.clone()), cx);
+    }
+
+    pub(crate) fn insert(
+        &mut self,
+        id: PartitionId,
+        make: impl FnOnce(Index) -> Partition,
+    ) -> Index {
+        let index = Index(self.len() as u32);
+        if self.len().is_multiple_of(CHUNK) {
+            self.chunks.push(Vec::new());
+        }
+        self.chunks.last_mut().expect("a chunk was just added").push(make(index));
+        assert!(self.by_id.insert(id, index).is_none(), "{id} was added twice");
+        index
+    }
+}
+
+impl std::ops::Index<Index> for Partitions {
+    type Output = Partition;
+
+    fn index(&self, Index(at): Index) -> &Partition {
+        &self.chunks[at as usize / CHUNK][at as usize % CHUNK]
+    }
+}
+
+impl std::ops::IndexMut<Index> for Partitions {
+    fn index_mut(&mut self, Index(at): Index) -> &mut Partition {
+        &mut self.chunks[at as usize / CHUNK][at as usize % CHUNK]
+    }
+}

@@ -1,0 +1,315 @@
+//! Other nodes: who is alive, what is waiting to be said to each, and what time they think it is.
+//!
+//! Liveness is kept for pairs of nodes and never for partitions, so a quiet partition costs
+//! nothing. It only decides when to act; a wrong verdict costs time, never safety.
+
+mod peer;
+mod witness;
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use edgeward_paxos::{Member, Reach};
+use edgeward_topology::{NodeId, NodeState, Topology};
+
+use peer::{Peer, Verdict};
+pub(crate) use witness::{Sighting, Witnessed};
+
+use crate::frame::{Frame, Header, Health, Lane, Load, Pace, Parcel};
+use crate::{Instant, Now, Totals};
+
+/// Frames are cut at about this size.
+const FRAME_BYTES: usize = 1 << 20;
+
+/// What a frame's header turned out to be.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Arrival {
+    New,
+    /// It may have been seen before, so its requests must not be served again.
+    Repeated,
+    /// From a disk that the node no longer has, or from a node that is not in the cluster.
+    Ignored,
+}
+
+/// A peer that went down, came up, or restarted.
+#[derive(Clone, Copy)]
+pub(crate) struct PeerChange {
+    pub(crate) node: NodeId,
+    pub(crate) up: bool,
+}
+
+pub(crate) struct Peers {
+    me: Member,
+    /// By node number. Filled when a node is first dealt with.
+    table: Vec<Option<Box<Peer>>>,
+    /// Those that we watch, or that watch us.
+    in_touch: Vec<NodeId>,
+    /// Those with something to send.
+    queued: Vec<NodeId>,
+    changes: Vec<PeerChange>,
+    frames: VecDeque<(NodeId, Lane, Frame)>,
+    /// Added to the monotonic clock, gives the time that most nodes agree on.
+    clock_base_ms: i64,
+}
+
+impl Peers {
+    pub(crate) fn new(me: Member, now: Now) -> Self {
+        let (table, in_touch, queued, changes, frames) = Default::default();
+        Self { me, table, in_touch, queued, changes, frames, clock_base_ms: clock_base_ms(now) }
+    }
+
+    /// Takes in the topology, after a start or a change.
+    pub(crate) fn set_topology(&mut self, topology: &Topology) {
+        let home = topology.node(self.me.node).expect("a node is in its own topology").zone;
+        for node in topology.nodes().filter(|node| node.id != self.me.node) {
+            self.table.resize_with(self.table.len().max(node.id.index() + 1), || None);
+            let peer = self.table[node.id.index()].get_or_insert_with(|| Peer::new(node.id).into());
+            peer.round_trip = topology.round_trip(home, node.zone);
+            peer.near = node.zone == home;
+            peer.removed = node.state == NodeState::Removed;
+        }
+    }
+
+    /// Optimistic: a node that is not being watched counts as up.
+    pub(crate) fn reach(&self, member: Member) -> Reach {
+        match self.get(member.node) {
+            None if member == self.me => Reach::Up,
+            None if member.node == self.me.node => Reach::Gone,
+            None => Reach::Down,
+            Some(peer) if peer.removed || peer.was_heard() && peer.member != member => Reach::Gone,
+            Some(peer) if peer.verdict == Verdict::Down => Reach::Down,
+            Some(_) => Reach::Up,
+        }
+    }
+
+    pub(crate) fn is_up(&self, member: Member) -> bool {
+        self.reach(member) == Reach::Up
+    }
+
+    /// Whether the node is up with whatever disk, as far as is known.
+    pub(crate) fn is_node_up(&self, node: NodeId) -> bool {
+        self.is_up(self.member(node))
+    }
+
+    /// Whether it is known to be up, and willing to take on more.
+    pub(crate) fn is_confirmed(&self, member: Member) -> bool {
+        let is_confirmed = |peer: &Peer| peer.member == member && peer.verdict == Verdict::Up;
+        member == self.me
+            || self.get(member.node).is_some_and(is_confirmed) && !self.is_leaving(member.node)
+    }
+
+    pub(crate) fn is_leaving(&self, node: NodeId) -> bool {
+        self.get(node).is_some_and(|peer| peer.health == Health::Leaving)
+    }
+
+    /// Whether it was heard from so lately that nobody should yet suspect it.
+    pub(crate) fn was_just_heard(&self, node: NodeId, now: Instant) -> bool {
+        self.get(node).is_some_and(|peer| peer.was_just_heard(now))
+    }
+
+    /// Whether it has been neither heard from nor given up on.
+    pub(crate) fn is_undecided(&self, node: NodeId) -> bool {
+        self.get(node).is_some_and(|peer| peer.verdict == Verdict::Unknown && !peer.removed)
+    }
+
+    /// Whether several of these are down, and none has just been heard from.
+    pub(crate) fn are_dark(&self, nodes: &[NodeId], now: Instant) -> bool {
+        let peers = || nodes.iter().filter_map(|node| self.get(*node));
+        peers().filter(|peer| peer.verdict == Verdict::Down).count() >= 2
+            && !peers().any(|peer| peer.was_just_heard(now))
+    }
+
+    /// How long it has been down, or `None` if it is not.
+    pub(crate) fn down_for(&self, node: NodeId, now: Instant) -> Option<Duration> {
+        let peer = self.get(node).filter(|peer| peer.verdict == Verdict::Down)?;
+        Some(now - peer.verdict_since)
+    }
+
+    /// Whether it came back from being down less than `span` ago.
+    pub(crate) fn just_returned(&self, node: NodeId, span: Duration, now: Instant) -> bool {
+        self.get(node).is_some_and(|peer| peer.returned && now - peer.verdict_since < span)
+    }
+
+    /// The node with the disk that it was last seen to have, or else its founding one.
+    pub(crate) fn member(&self, node: NodeId) -> Member {
+        match self.get(node) {
+            None if node == self.me.node => self.me,
+            None => Member::founding(node),
+            Some(peer) => peer.member,
+        }
+    }
+
+    /// Its boot count, if it has been heard from.
+    pub(crate) fn boot(&self, node: NodeId) -> Option<u32> {
+        self.get(node).filter(|peer| peer.was_heard()).map(|peer| peer.boot)
+    }
+
+    pub(crate) fn load(&self, node: NodeId) -> Load {
+        self.get(node).map(|peer| peer.load).unwrap_or_default()
+    }
+
+    pub(crate) fn round_trip(&self, node: NodeId) -> Duration {
+        self.get(node).map(|peer| peer.round_trip).unwrap_or_default()
+    }
+
+    /// The longest round trip to any of `members`.
+    pub(crate) fn furthest(&self, members: &[Member]) -> Duration {
+        members.iter().map(|member| self.round_trip(member.node)).max().unwrap_or_default()
+    }
+
+    /// The peers that are watched, and whether each is up.
+    pub(crate) fn watched(&self) -> impl Iterator<Item = (NodeId, bool)> {
+        let peers = self.in_touch.iter().filter_map(|node| self.get(*node));
+        let watched = peers.filter(|peer| peer.wanted != Pace::None);
+        watched.map(|peer| (peer.member.node, peer.verdict != Verdict::Down))
+    }
+
+    /// Milliseconds since 1970 by the median clock, which one wrong clock cannot push ahead.
+    pub(crate) fn agreed_ms(&self, now: Instant) -> u64 {
+        (self.clock_base_ms + (now.0 / 1000) as i64).max(0) as u64
+    }
+
+    /// Watches `node` at least this closely, until two sweeps have passed without another call.
+    pub(crate) fn watch(&mut self, node: NodeId, pace: Pace, now: Instant) {
+        let Some(Some(peer)) = self.table.get_mut(node.index()) else { return };
+        if !peer.removed && peer.watch(pace, now) {
+            self.keep_in_touch(node);
+            self.queue_beat(node);
+        }
+    }
+
+    /// Relaxes the watch on peers that no partition has asked for lately.
+    pub(crate) fn end_sweep(&mut self) {
+        for node in &self.in_touch {
+            self.table[node.index()].as_mut().expect("in touch").relax();
+        }
+    }
+
+    pub(crate) fn send(&mut self, to: NodeId, lane: Lane, parcel: Parcel) {
+        let Some(Some(peer)) = self.table.get_mut(to.index()) else { return };
+        if !peer.removed {
+            peer.queues[lane as usize].push(parcel);
+            self.queue_beat(to);
+        }
+    }
+
+    pub(crate) fn handle_header(&mut self, header: &Header, now: Now) -> Arrival {
+        let node = header.from.node;
+        let Some(Some(peer)) = self.table.get_mut(node.index()) else { return Arrival::Ignored };
+        let before = (peer.verdict, peer.member, peer.boot, peer.asked, peer.deaf_to_it());
+        let arrival = peer.hear(header, now.instant);
+        if arrival == Arrival::Ignored {
+            return arrival;
+        }
+        let (verdict, member, boot, asked, was_deaf) = before;
+        let must_answer = peer.asked > asked || was_deaf;
+        if (verdict, member, boot) != (peer.verdict, peer.member, peer.boot) {
+            self.changes.push(PeerChange { node, up: peer.verdict != Verdict::Down });
+            self.agree_on_time(now);
+        }
+        if must_answer {
+            self.keep_in_touch(node);
+            self.queue_beat(node);
+        }
+        arrival
+    }
+
+    /// Judges who has gone silent, and queues the beats that are due.
+    pub(crate) fn tick(&mut self, now: Now, may_judge: bool) {
+        for at in 0..self.in_touch.len() {
+            let node = self.in_touch[at];
+            let peer = self.table[node.index()].as_mut().expect("in touch");
+            if may_judge && peer.judge(now.instant) {
+                self.changes.push(PeerChange { node, up: false });
+            }
+            if peer.is_beat_due(now.instant) {
+                self.queue_beat(node);
+            }
+        }
+        let table = &mut self.table;
+        self.in_touch
+            .retain(|node| table[node.index()].as_mut().expect("in touch").stay_in_touch());
+        self.agree_on_time(now);
+    }
+
+    /// Tells every peer in touch at once, after a change in this node's health.
+    pub(crate) fn announce(&mut self) {
+        self.in_touch.clone().into_iter().for_each(|node| self.queue_beat(node));
+    }
+
+    pub(crate) fn take_changes(&mut self) -> Vec<PeerChange> {
+        std::mem::take(&mut self.changes)
+    }
+
+    /// Turns everything queued into frames. `header` has the fields that are the same for all.
+    pub(crate) fn seal_frames(&mut self, header: Header, now: Instant, totals: &mut Totals) {
+        for node in self.queued.drain(..) {
+            let peer = self.table[node.index()].as_mut().expect("queued");
+            for lane in [Lane::Commit, Lane::Bulk] {
+                let mut parcels = std::mem::take(&mut peer.queues[lane as usize]);
+                if parcels.is_empty() && lane == Lane::Bulk {
+                    continue;
+                }
+                totals.beats += u64::from(parcels.is_empty());
+                loop {
+                    let rest = parcels.split_off(fitting(&parcels));
+                    let header = peer.address(header, lane, now);
+                    self.frames.push_back((node, lane, Frame { header, parcels }));
+                    totals.frames += 1;
+                    parcels = rest;
+                    if parcels.is_empty() {
+                        break;
+                    }
+                }
+            }
+        }
+    }
+
+    pub(crate) fn poll_frame(&mut self) -> Option<(NodeId, Lane, Frame)> {
+        self.frames.pop_front()
+    }
+
+    fn get(&self, node: NodeId) -> Option<&Peer> {
+        self.table.get(node.index())?.as_deref()
+    }
+
+    fn queue_beat(&mut self, node: NodeId) {
+        let peer = self.table[node.index()].as_mut().expect("a known peer");
+        if !std::mem::replace(&mut peer.queued, true) {
+            self.queued.push(node);
+        }
+    }
+
+    fn keep_in_touch(&mut self, node: NodeId) {
+        let peer = self.table[node.index()].as_mut().expect("a known peer");
+        if !std::mem::replace(&mut peer.in_touch, true) {
+            self.in_touch.push(node);
+        }
+    }
+
+    fn agree_on_time(&mut self, now: Now) {
+        let peers = self.in_touch.iter().filter_map(|node| self.get(*node));
+        let heard = peers.filter(|peer| peer.verdict == Verdict::Up);
+        let mut bases: Vec<_> = heard.map(|peer| peer.clock_base_ms).collect();
+        // With nobody to compare with, a jump of its own clock is not believed.
+        if !bases.is_empty() || self.in_touch.is_empty() {
+            bases.push(clock_base_ms(now));
+            let lower_middle = (bases.len() - 1) / 2;
+            self.clock_base_ms = *bases.select_nth_unstable(lower_middle).1;
+        }
+    }
+}
+
+fn clock_base_ms(now: Now) -> i64 {
+    now.unix_ms.min(1 << 48) as i64 - (now.instant.0 / 1000) as i64
+}
+
+/// How many of the parcels go in the next frame.
+fn fitting(parcels: &[Parcel]) -> usize {
+    let mut bytes = 0;
+    let is_last = |parcel: &Parcel| {
+        bytes += parcel.size();
+        bytes >= FRAME_BYTES
+    };
+    parcels.iter().position(is_last).map_or(parcels.len(), |last| last + 1)
+}

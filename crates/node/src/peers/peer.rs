@@ -1,0 +1,229 @@
+//! What is known about one other node.
+
+use std::time::Duration;
+
+use edgeward_paxos::Member;
+use edgeward_topology::NodeId;
+
+use super::{Arrival, clock_base_ms};
+use crate::frame::{Header, Health, Lane, Load, Pace, Parcel};
+use crate::time::ms;
+use crate::{Instant, Now};
+
+/// How often a beat is sent on an idle link, and how long a silence means death. A little under a
+/// whole number of ticks, so that a tick that comes early does not skip a beat.
+const NEAR: (Duration, Duration) = (ms(35), ms(140));
+const FAR: (Duration, Duration) = (ms(75), ms(320));
+const SLOW: (Duration, Duration) = (ms(990), ms(3500));
+/// Allowed for a first connection, besides its round trips.
+const CONNECTING: Duration = ms(500);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Verdict {
+    /// Not watched, or not for long enough.
+    Unknown,
+    Up,
+    Down,
+}
+
+pub(super) struct Peer {
+    pub(super) member: Member,
+    pub(super) boot: u32,
+    pub(super) health: Health,
+    pub(super) load: Load,
+    pub(super) clock_base_ms: i64,
+    pub(super) round_trip: Duration,
+    /// Whether it is in this node's zone.
+    pub(super) near: bool,
+    pub(super) removed: bool,
+
+    pub(super) verdict: Verdict,
+    pub(super) verdict_since: Instant,
+    /// Whether the verdict is up, and was down before.
+    pub(super) returned: bool,
+    heard_at: Option<Instant>,
+    /// Silence before this is not held against it, because it had not been asked to speak.
+    excused_until: Instant,
+    silent: bool,
+
+    /// How closely we watch it, and the most asked for in this sweep and the last.
+    pub(super) wanted: Pace,
+    wanted_lately: [Pace; 2],
+    /// How closely it watches us.
+    pub(super) asked: Pace,
+    pub(super) in_touch: bool,
+
+    life: u32,
+    /// The highest sequence number heard, and a bit for each of the 64 up to it.
+    heard: (u64, u64),
+    sent: u64,
+    sent_at: Instant,
+    pub(super) queued: bool,
+    pub(super) queues: [Vec<Parcel>; 2],
+}
+
+impl Peer {
+    pub(super) fn new(node: NodeId) -> Self {
+        Self {
+            member: Member::founding(node),
+            boot: 0,
+            health: Health::Well,
+            load: Load::default(),
+            clock_base_ms: 0,
+            round_trip: Duration::ZERO,
+            near: false,
+            removed: false,
+            verdict: Verdict::Unknown,
+            verdict_since: Instant(0),
+            returned: false,
+            heard_at: None,
+            excused_until: Instant(0),
+            silent: false,
+            wanted: Pace::None,
+            wanted_lately: [Pace::None; 2],
+            asked: Pace::None,
+            in_touch: false,
+            life: 0,
+            heard: (0, 0),
+            sent: 0,
+            sent_at: Instant(0),
+            queued: false,
+            queues: Default::default(),
+        }
+    }
+
+    pub(super) fn was_heard(&self) -> bool {
+        self.heard_at.is_some()
+    }
+
+    pub(super) fn was_just_heard(&self, now: Instant) -> bool {
+        let timeout = self.timing(Pace::Fast).1;
+        self.verdict == Verdict::Up && self.heard_at.is_some_and(|at| now - at < timeout * 2 / 3)
+    }
+
+    pub(super) fn deaf_to_it(&self) -> bool {
+        self.silent
+    }
+
+    /// Returns whether the watch became closer, which the peer must be told.
+    pub(super) fn watch(&mut self, pace: Pace, now: Instant) -> bool {
+        self.wanted_lately[0] = self.wanted_lately[0].max(pace);
+        if pace <= self.wanted {
+            return false;
+        }
+        let connecting = if self.verdict == Verdict::Up { Duration::ZERO } else { CONNECTING };
+        let trips = if self.verdict == Verdict::Up { 1 } else { 4 };
+        self.excused_until = now + connecting + self.round_trip * trips;
+        self.wanted = pace;
+        true
+    }
+
+    pub(super) fn relax(&mut self) {
+        let [this_sweep, last_sweep] = self.wanted_lately;
+        self.wanted = if self.removed { Pace::None } else { this_sweep.max(last_sweep) };
+        self.wanted_lately = [Pace::None, this_sweep];
+        if self.wanted == Pace::None {
+            (self.verdict, self.silent) = (Verdict::Unknown, false);
+        }
+    }
+
+    pub(super) fn stay_in_touch(&mut self) -> bool {
+        self.in_touch = self.wanted.max(self.asked) != Pace::None;
+        self.in_touch
+    }
+
+    pub(super) fn hear(&mut self, header: &Header, now: Instant) -> Arrival {
+        if self.removed {
+            return Arrival::Ignored;
+        }
+        if !self.was_heard() || (header.from, header.life) != (self.member, self.life) {
+            // A higher boot count proves a restart. Otherwise there is no telling a late frame from
+            // a new process, so the one that is speaking keeps the name until it falls silent.
+            let restarted = header.from == self.member && header.position.boot > self.boot;
+            if !restarted && self.heard_at.is_some_and(|at| now - at < NEAR.1) {
+                return Arrival::Ignored;
+            }
+            (self.member, self.life, self.heard) = (header.from, header.life, (0, 0));
+            (self.boot, self.asked) = (header.position.boot, Pace::None);
+        }
+        self.heard_at = Some(now);
+        let is_newest = header.sequence > self.heard.0;
+        if is_newest {
+            (self.boot, self.health, self.load) =
+                (header.position.boot, header.health, header.load);
+            self.clock_base_ms = clock_base_ms(Now { instant: now, unix_ms: header.unix_ms });
+            (self.asked, self.silent) = (header.wants, false);
+            // A link that works only one way is of no use.
+            let is_up = header.health != Health::Unwell && !header.deaf;
+            if self.wanted != Pace::None {
+                self.pronounce(if is_up { Verdict::Up } else { Verdict::Down }, now);
+            }
+        }
+        self.note_sequence(header.sequence)
+    }
+
+    /// Returns whether it has just been found to be down.
+    pub(super) fn judge(&mut self, now: Instant) -> bool {
+        let last = self.heard_at.unwrap_or_default();
+        if now - last > SLOW.1 {
+            self.asked = Pace::None;
+        }
+        let silence = now - last.max(self.excused_until);
+        if self.wanted == Pace::None || silence <= self.timing(self.wanted).1 {
+            return false;
+        }
+        self.silent = true;
+        self.pronounce(Verdict::Down, now)
+    }
+
+    pub(super) fn is_beat_due(&self, now: Instant) -> bool {
+        // Asking to be told often takes only a rare reminder, unless there has been no answer.
+        let reminder = match (self.wanted, self.verdict) {
+            (Pace::Fast, Verdict::Unknown | Verdict::Down) => Pace::Fast,
+            (wanted, _) => wanted.min(Pace::Slow),
+        };
+        let pace = self.asked.max(reminder);
+        pace != Pace::None && now - self.sent_at >= self.timing(pace).0
+    }
+
+    /// Fills in the header's fields that are about this peer.
+    pub(super) fn address(&mut self, header: Header, lane: Lane, now: Instant) -> Header {
+        let sequence = match lane {
+            Lane::Bulk => 0,
+            Lane::Commit => {
+                (self.sent, self.sent_at, self.queued) = (self.sent + 1, now, false);
+                self.sent
+            }
+        };
+        Header { sequence, wants: self.wanted, deaf: self.silent, ..header }
+    }
+
+    fn timing(&self, pace: Pace) -> (Duration, Duration) {
+        match pace {
+            Pace::Fast if self.near => NEAR,
+            Pace::Fast => FAR,
+            Pace::Slow | Pace::None => SLOW,
+        }
+    }
+
+    fn pronounce(&mut self, verdict: Verdict, now: Instant) -> bool {
+        let is_news = verdict != self.verdict;
+        if is_news {
+            self.returned = self.verdict == Verdict::Down;
+            (self.verdict, self.verdict_since) = (verdict, now);
+        }
+        is_news
+    }
+
+    fn note_sequence(&mut self, sequence: u64) -> Arrival {
+        let shifted = |bits: u64, by: u64| if by < 64 { bits << by } else { 0 };
+        let (highest, bits) = self.heard;
+        if sequence > highest {
+            self.heard = (sequence, shifted(bits, sequence - highest) | 1);
+            return Arrival::New;
+        }
+        let bit = shifted(1, highest - sequence);
+        self.heard.1 |= bit;
+        if sequence == 0 || bit == 0 || bits & bit != 0 { Arrival::Repeated } else { Arrival::New }
+    }
+}

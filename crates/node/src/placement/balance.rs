@@ -1,0 +1,92 @@
+//! Spreads a crowded node's leaders over its site, and a full site's over its zone.
+
+use edgeward_topology::NodeId;
+
+use crate::context::Context;
+use crate::frame::Load;
+use crate::partitions::{Index, Partitions};
+use crate::{Instant, Reason};
+
+/// A node sheds only if it has this much more than the other, as a ratio and as a number.
+const RATIO: f32 = 1.5;
+const LEAST_RATE_GAP: f32 = 1000.0;
+const LEAST_COUNT_GAP: u32 = 32;
+const MOVES_PER_SECOND: usize = 32;
+const LOOKS_PER_SECOND: usize = 2048;
+
+#[derive(Default)]
+pub(crate) struct Balancer {
+    rate: f32,
+    /// When it last measured, and how many requests had been served by then.
+    measured: (Instant, u64),
+    /// Where the search for partitions to shed goes on.
+    hand: u32,
+}
+
+impl Balancer {
+    pub(crate) fn load(&self, cx: &Context) -> Load {
+        Load { partitions: cx.terms, requests_per_second: self.rate as u32 }
+    }
+
+    pub(crate) fn measure(&mut self, cx: &Context) {
+        let served = cx.totals.writes + cx.totals.reads;
+        let (then, served_then) = std::mem::replace(&mut self.measured, (cx.now(), served));
+        let rate = (served - served_then) as f32 / (cx.now() - then).as_secs_f32().max(0.001);
+        self.rate += (rate - self.rate) / 3.0;
+    }
+
+    /// Called once a second.
+    pub(crate) fn shed(&mut self, partitions: &mut Partitions, cx: &mut Context) {
+        let Some((heir, mut rate_to_shed, mut count_to_shed)) = self.choose_heir(cx) else {
+            return;
+        };
+        for _ in 0..partitions.len().min(LOOKS_PER_SECOND) {
+            if count_to_shed == 0 {
+                return;
+            }
+            self.hand = (self.hand + 1) % partitions.len() as u32;
+            let partition = &mut partitions[Index(self.hand)];
+            if let Some(rate) = partition.rate_if_movable(cx).filter(|rate| *rate <= rate_to_shed) {
+                partition.start_plan(heir, Reason::Balanced, cx);
+                (rate_to_shed, count_to_shed) = (rate_to_shed - rate, count_to_shed - 1);
+            }
+        }
+    }
+
+    /// Who to shed to, and at most how many requests a second and how many partitions. Each step
+    /// closes only part of the gap, because loads are known late and others may be shedding too.
+    fn choose_heir(&self, cx: &Context) -> Option<(NodeId, f32, usize)> {
+        let topology = &cx.catalog.topology;
+        let rate = |node: &NodeId| cx.peers.load(*node).requests_per_second;
+        let is_usable = |node: &NodeId| {
+            *node != cx.me.node
+                && topology.is_active(*node)
+                && cx.peers.is_confirmed(cx.peers.member(*node))
+                && !cx.peers.just_returned(*node, super::SETTLE, cx.now())
+        };
+        let site = || topology.site(cx.site).nodes.iter().copied().filter(is_usable);
+        let zone = || topology.zone(cx.zone).nodes.iter().copied().filter(is_usable);
+        let is_site_full =
+            self.rate > cx.settings.full_rate as f32 && site().all(|node| is_full(node, cx));
+        let idlest = if is_site_full { zone().min_by_key(rate) } else { site().min_by_key(rate) }?;
+        let gap = self.rate - rate(&idlest) as f32;
+        if gap > LEAST_RATE_GAP && self.rate > RATIO * rate(&idlest) as f32 {
+            return Some((idlest, gap / 8.0, MOVES_PER_SECOND));
+        }
+        // By count only toward a node that is no busier, or the two rules would undo each other.
+        let count = |node: &NodeId| cx.peers.load(*node).partitions;
+        let emptiest = site().filter(|node| rate(node) as f32 <= self.rate).min_by_key(count)?;
+        let gap = cx.terms.saturating_sub(count(&emptiest));
+        let is_crowded = gap > LEAST_COUNT_GAP && cx.terms as f32 > RATIO * count(&emptiest) as f32;
+        is_crowded.then_some((
+            emptiest,
+            LEAST_RATE_GAP / 8.0,
+            MOVES_PER_SECOND.min(gap as usize / 8),
+        ))
+    }
+}
+
+/// Whether a node is too near its limit to be given more.
+pub(crate) fn is_full(node: NodeId, cx: &Context) -> bool {
+    cx.peers.load(node).requests_per_second > cx.settings.full_rate / 4 * 3
+}

@@ -1,0 +1,250 @@
+//! Chooses configurations and heirs, keeping as many of the present members as it can.
+
+use std::borrow::Cow;
+use std::time::Duration;
+
+use edgeward_paxos::{Configuration, Member, PartitionId, Reach};
+use edgeward_topology::{NodeId, SiteId, Topology, ZoneId};
+
+use super::teams::preference;
+use crate::context::Context;
+use crate::time::ms;
+use crate::{Failure, Keyspace, Phase};
+
+/// A node that has come back must stay up this long before data is moved back to it.
+pub(crate) const SETTLE: Duration = ms(3000);
+
+/// Places one partition, by what one node knows.
+pub(crate) struct Placer<'a> {
+    cx: &'a Context,
+    topology: &'a Topology,
+    id: PartitionId,
+    keyspace: Cow<'a, Keyspace>,
+    current: Option<&'a Configuration>,
+}
+
+impl<'a> Placer<'a> {
+    pub(crate) fn new(
+        cx: &'a Context,
+        id: PartitionId,
+        keyspace: &str,
+        current: Option<&'a Configuration>,
+    ) -> Result<Self, Failure> {
+        let found = cx.catalog.keyspace(keyspace);
+        let keyspace = found.ok_or_else(|| Failure::NoSuchKeyspace(keyspace.into()))?;
+        Ok(Self { cx, topology: &cx.catalog.topology, id, keyspace, current })
+    }
+
+    /// The node that should lead at `site`: a member if there is one, so that nothing is copied.
+    pub(crate) fn heir_at(&self, site: SiteId) -> Result<NodeId, Failure> {
+        let site = self.topology.site(site);
+        let tolerance = self.keyspace.tolerance;
+        if !self.allows(site.zone) {
+            let zone = &self.topology.zone(site.zone).name;
+            let why = format!("zone {zone} is too small for {tolerance}, or not the keyspace's");
+            return Err(Failure::CannotPlace(why));
+        }
+        let holds = self.topology.check_holds(tolerance, |zone| self.keyspace.allows(zone));
+        holds.map_err(|error| Failure::CannotPlace(error.to_string()))?;
+        let usable = self.rotated(&site.nodes).filter(|node| self.is_usable(*node));
+        let heir =
+            usable.min_by_key(|node| (super::is_full(*node, self.cx), !self.holds_data(*node)));
+        heir.filter(|_| !self.cx.is_dark(site.zone))
+            .ok_or_else(|| Failure::Unavailable(format!("no node at {} is up", site.name)))
+    }
+
+    /// The node that should lead as near to `site` as the keyspace and the failures allow.
+    pub(crate) fn heir_near(&self, site: SiteId) -> Result<NodeId, Failure> {
+        let home = self.topology.zone(self.topology.site(site).zone);
+        let zones = [&home.id].into_iter().chain(&home.neighbours);
+        let sites = zones.flat_map(|zone| self.rotated(&self.topology.zone(*zone).sites));
+        self.heir_at(site).or_else(|failure| {
+            sites.into_iter().find_map(|site| self.heir_at(site).ok()).ok_or(failure)
+        })
+    }
+
+    /// Whether this node should no longer lead the partition.
+    pub(crate) fn must_leave(&self) -> bool {
+        self.cx.phase == Phase::Leaving
+            || !self.topology.is_active(self.cx.me.node)
+            || !self.allows(self.cx.zone)
+    }
+
+    /// Who should take over from this node.
+    pub(crate) fn successor(&self) -> Option<NodeId> {
+        let members =
+            successors(self.current?, self.id, Some(self.cx.me)).map(|member| member.node);
+        let mut near = members.filter(|node| self.cx.zone_of(*node) == Some(self.cx.zone));
+        // A node that is only restarting stays a member, and has no time for a copy.
+        let member = near.find(|node| self.holds_data(*node) && self.is_usable(*node));
+        let member = member.filter(|_| self.cx.phase == Phase::Leaving);
+        member.or_else(|| self.heir_near(self.cx.site).ok())
+    }
+
+    /// A quick test that is true whenever `configure` might find something better.
+    pub(crate) fn may_improve(&self) -> bool {
+        let Some(current) = self.current else { return true };
+        let home = self.topology.zone(self.cx.zone);
+        let nearest = home.neighbours.iter().filter(|zone| self.allows(**zone));
+        let distance = |zone| self.topology.round_trip(home.id, zone);
+        let is_too_far = |(group, best): (&[Member], &ZoneId)| {
+            let zone = self.cx.zone_of(group[0].node);
+            zone.is_none_or(|zone| !self.allows(zone) || distance(zone) > distance(*best))
+        };
+        let site = |member: &Member| self.cx.site_of(member.node);
+        let shares_site = |group: &[Member]| {
+            (1..group.len()).any(|at| group[..at].iter().any(|it| site(it) == site(&group[at])))
+        };
+        self.must_leave()
+            || current.tolerance() != self.keyspace.tolerance
+            || !current.members().iter().all(|member| self.may_keep(*member))
+            || current.groups().any(shares_site)
+            || current.groups().skip(1).zip(nearest).any(is_too_far)
+    }
+
+    /// The best configuration for `heir` to lead: its own zone, and the nearest that are alive.
+    pub(crate) fn configure(&self, heir: NodeId) -> Option<Configuration> {
+        let tolerance = self.keyspace.tolerance;
+        let home = self.topology.zone(self.topology.node(heir)?.zone);
+        let mut groups = vec![self.group(home.id, heir).filter(|group| self.is_alive(group))?];
+        let mut zones: Vec<_> =
+            home.neighbours.iter().copied().filter(|it| self.allows(*it)).collect();
+        // Between zones equally far, the order stays as it is, or they would swap for ever.
+        zones.sort_by_key(|zone| (self.topology.round_trip(home.id, *zone), self.rank_of(*zone)));
+        let mut silent = Vec::new();
+        for zone in zones {
+            if groups.len() == tolerance.groups() {
+                break;
+            }
+            let Some(group) = self.group(zone, heir) else { continue };
+            let is_witness = groups.len() >= tolerance.data_groups();
+            let is_only_away = is_witness && self.is_current(&group);
+            let is_alive = self.is_alive(&group) && !self.cx.is_dark(zone);
+            if is_alive || is_only_away { groups.push(group) } else { silent.push(group) }
+        }
+        if groups.len() < tolerance.data_groups() {
+            return None;
+        }
+        // With too few zones alive, the witnesses are silent ones, the present ones if possible.
+        silent.sort_by_key(|group| self.cx.zone_of(group[0].node).map(|zone| self.rank_of(zone)));
+        groups.extend(silent.into_iter().take(tolerance.groups() - groups.len()));
+        (groups.len() == tolerance.groups()).then(|| Configuration::new(groups))
+    }
+
+    fn group(&self, zone: ZoneId, heir: NodeId) -> Option<Vec<Member>> {
+        let (peers, size) = (&self.cx.peers, self.keyspace.tolerance.group_size());
+        let in_zone = |node| self.cx.zone_of(node) == Some(zone);
+        let members = self.current.iter().flat_map(|current| current.members());
+        let mut present: Vec<_> = members.copied().filter(|it| in_zone(it.node)).collect();
+        present.sort_by_key(|member| (!peers.is_up(*member), *member != self.cx.me));
+        let kept = || present.iter().copied().filter(|member| self.may_keep(*member));
+        let order = preference(self.topology, heir, zone, size);
+        let all = || order.iter().map(|node| peers.member(*node));
+        let is_new_and_settled = |member: &Member| {
+            self.is_usable(member.node)
+                && !(self.current.is_some()
+                    && peers.just_returned(member.node, SETTLE, self.cx.now()))
+        };
+        let usable = || kept().chain(all().filter(is_new_and_settled));
+        let silent = present.iter().copied().filter(|member| peers.reach(*member) != Reach::Gone);
+        let silent = silent.chain(all()).filter(|member| self.topology.is_active(member.node));
+
+        let mut group: Vec<_> = in_zone(heir).then(|| peers.member(heir)).into_iter().collect();
+        let first_choices = usable().map(|member| (member, true));
+        let last_resorts = usable().chain(silent).map(|member| (member, false));
+        for (member, needs_own_site) in first_choices.chain(last_resorts) {
+            let site = self.cx.site_of(member.node);
+            let clashes = |other: &Member| {
+                other.node == member.node || needs_own_site && self.cx.site_of(other.node) == site
+            };
+            if group.len() < size && !group.iter().any(clashes) {
+                group.push(member);
+            }
+        }
+        (group.len() == size).then_some(group)
+    }
+
+    fn allows(&self, zone: ZoneId) -> bool {
+        self.keyspace.allows(self.topology.zone(zone))
+            && self.topology.zone_holds(zone, self.keyspace.tolerance)
+    }
+
+    /// A short outage must not set off a copy.
+    fn may_keep(&self, member: Member) -> bool {
+        let down_for = self.cx.peers.down_for(member.node, self.cx.now());
+        self.topology.is_active(member.node)
+            && self.cx.peers.reach(member) != Reach::Gone
+            && down_for.is_none_or(|down_for| down_for < self.cx.settings.repair_after)
+    }
+
+    fn is_usable(&self, node: NodeId) -> bool {
+        let is_leaving = node == self.cx.me.node && self.cx.phase == Phase::Leaving;
+        self.topology.is_active(node)
+            && self.cx.peers.is_node_up(node)
+            && !self.cx.peers.is_leaving(node)
+            && !is_leaving
+    }
+
+    /// Whether most of it is up, and has been for a while if it is new.
+    fn is_alive(&self, group: &[Member]) -> bool {
+        let is_steady = |member: &Member| {
+            self.current.is_none_or(|current| current.holds_data(*member))
+                || !self.cx.peers.just_returned(member.node, SETTLE, self.cx.now())
+        };
+        group.iter().filter(|it| self.cx.peers.is_up(**it) && is_steady(it)).count()
+            > group.len() / 2
+    }
+
+    fn is_current(&self, group: &[Member]) -> bool {
+        let is_kept =
+            |it: &Member| self.current.is_some_and(|current| current.members().contains(it));
+        group.iter().all(|member| is_kept(member) && self.may_keep(*member))
+    }
+
+    fn holds_data(&self, node: NodeId) -> bool {
+        self.current.is_some_and(|current| current.holds_data(self.cx.peers.member(node)))
+    }
+
+    /// The zone's place in the present configuration.
+    fn rank_of(&self, zone: ZoneId) -> usize {
+        let mut groups = self.current.into_iter().flat_map(Configuration::groups);
+        groups.position(|group| self.cx.zone_of(group[0].node) == Some(zone)).unwrap_or(usize::MAX)
+    }
+
+    fn rotated<T: Copy>(&self, items: &'a [T]) -> impl Iterator<Item = T> + use<'a, T> {
+        rotated(items, self.id.0)
+    }
+}
+
+/// The same groups in a new order, for when there is no time to find others: this node's first,
+/// then those that are alive. `None` if too few are.
+pub(crate) fn regroup(
+    current: &Configuration,
+    is_alive: impl Fn(Member) -> bool,
+    cx: &Context,
+) -> Option<Configuration> {
+    let is_alive =
+        |group: &[Member]| group.iter().filter(|it| is_alive(**it)).count() > group.len() / 2;
+    let mut groups: Vec<_> = current.groups().collect();
+    // The sort is stable, so groups that hold data stay ahead of witnesses.
+    groups.sort_by_key(|group| (!group.contains(&cx.me), !is_alive(group)));
+    let can_commit =
+        groups[..current.tolerance().data_groups()].iter().all(|group| is_alive(group));
+    can_commit.then(|| Configuration::new(groups.into_iter().map(<[Member]>::to_vec).collect()))
+}
+
+/// The data members in the order in which they stand. It differs between partitions, so that a
+/// dead node's load is shared, and the last leader comes last.
+pub(crate) fn successors(
+    configuration: &Configuration,
+    id: PartitionId,
+    last_leader: Option<Member>,
+) -> impl Iterator<Item = Member> {
+    let members = configuration.data_groups().flat_map(move |group| rotated(group, id.1));
+    members.filter(move |member| Some(*member) != last_leader).chain(last_leader)
+}
+
+fn rotated<T: Copy>(items: &[T], hash: u64) -> impl Iterator<Item = T> + use<'_, T> {
+    let (first, second) = items.split_at((hash >> 16) as usize % items.len().max(1));
+    second.iter().chain(first).copied()
+}

@@ -1,0 +1,46 @@
+//! Groups are drawn from a few fixed teams in each zone, so that a node has few peers, and each
+//! frame and each sync carries many partitions.
+
+use edgeward_topology::{NodeId, Tolerance, Topology, ZoneId};
+
+/// How many of the nearest zones a node has partners in.
+const PARTNER_ZONES: usize = 3;
+
+/// A zone's nodes in an order where neighbours are on different sites. Cut into stretches of a
+/// group's size, it gives the teams.
+fn interleaved(topology: &Topology, zone: ZoneId) -> Vec<NodeId> {
+    let sites = || topology.zone(zone).sites.iter().map(|site| &topology.site(*site).nodes);
+    let deepest = sites().map(Vec::len).max().unwrap_or(0);
+    (0..deepest).flat_map(|at| sites().filter_map(move |nodes| nodes.get(at).copied())).collect()
+}
+
+/// All of a zone's nodes, starting with the team of `leader`, or the team that is paired with it.
+pub(super) fn preference(
+    topology: &Topology,
+    leader: NodeId,
+    zone: ZoneId,
+    group_size: usize,
+) -> Vec<NodeId> {
+    let home =
+        topology.node(leader).map(|node| interleaved(topology, node.zone)).unwrap_or_default();
+    let team = home.iter().position(|node| *node == leader).unwrap_or(0) / group_size;
+    let mut nodes = interleaved(topology, zone);
+    let start = (team * group_size) % nodes.len().max(1);
+    nodes.rotate_left(start);
+    nodes
+}
+
+/// The teams paired with this node's in the nearest zones, and in the next zone of the list. That
+/// last makes one ring of all zones, so that news reaches even those that are nobody's neighbour.
+pub(crate) fn partners(topology: &Topology, me: NodeId) -> Vec<NodeId> {
+    let home = topology.node(me).expect("a node is in its own topology").zone;
+    let size = Tolerance::REGIONAL.group_size();
+    let nearest = topology.zone(home).neighbours.iter().copied().take(PARTNER_ZONES);
+    let mut partners: Vec<_> = nearest
+        .flat_map(|zone| preference(topology, me, zone, size).into_iter().take(size))
+        .collect();
+    let later = topology.zones().iter().cycle().skip(home.index() + 1).take(topology.zones().len());
+    let next = later.filter(|zone| !zone.nodes.is_empty()).take(1);
+    partners.extend(next.map(|zone| zone.nodes[me.index() % zone.nodes.len()]));
+    partners
+}

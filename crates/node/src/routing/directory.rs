@@ -1,0 +1,137 @@
+//! The directory: ordinary partitions that map each partition's ID to a floor.
+//!
+//! It alone creates a partition, by a conditional put of its first floor. After that it holds only
+//! hints. The root partition does the same for the directory's own partitions.
+
+use bytes::Bytes;
+use edgeward_paxos::{Ballot, Configuration, Floor, Member, PartitionId};
+use edgeward_store::{Action, Body, Compare, Condition, Read, RequestId, Test, Transaction, Write};
+use edgeward_topology::{NodeId, Tolerance, Topology};
+use rand::Rng;
+use serde::{Deserialize, Serialize};
+
+use crate::catalog::best_tolerance;
+use crate::charter::Charter;
+use crate::context::Context;
+use crate::frame::Hint;
+use crate::jobs::{Asker, Errand};
+use crate::{Address, Operation, Request, SYSTEM_KEYSPACE};
+
+const ERRAND_TIMEOUT_MS: u32 = 3000;
+/// An entry starts with its ballot in big-endian, so that a condition can compare two.
+const BALLOT_BYTES: usize = 18;
+
+/// What the directory holds for one partition.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Entry {
+    pub(super) floor: Floor,
+    /// Who led, or for a first floor, who should.
+    pub(super) leader: NodeId,
+}
+
+impl Entry {
+    pub(super) fn decode(value: &[u8]) -> Option<Self> {
+        let entry: Self = postcard::from_bytes(value.get(BALLOT_BYTES..)?).ok()?;
+        Charter::decode(&entry.floor.charter).is_some().then_some(entry)
+    }
+
+    pub(super) fn hint(&self) -> Hint {
+        let (ballot, configuration) = (self.floor.ballot, self.floor.configuration.clone());
+        Hint { ballot, leader: Some(self.leader), configuration, fresh: true }
+    }
+
+    fn encode(&self) -> Bytes {
+        let Ballot { generation, round, candidate, hop } = self.floor.ballot;
+        let mut bytes = [generation.to_be_bytes(), round.to_be_bytes()].concat();
+        bytes.extend(candidate.node.0.to_be_bytes());
+        bytes.extend([candidate.incarnation.0.to_be_bytes(), hop.to_be_bytes()].concat());
+        postcard::to_extend(self, bytes).expect("writing to memory cannot fail").into()
+    }
+}
+
+pub(super) fn look_up(errand: Errand, address: &Address, cx: &mut Context) {
+    let key = key(address.id());
+    send(errand, address, Operation::Read(Read::Get { key }), cx);
+}
+
+pub(super) fn create(address: &Address, entry: &Entry, cx: &mut Context) {
+    let operation = put_if(address, Some(Test::Absent), entry, cx);
+    send(Errand::Create, address, operation, cx);
+}
+
+pub(super) fn publish(address: &Address, entry: &Entry, cx: &mut Context) {
+    // The directory's own partitions have no entry until they first move. An old hint may then
+    // overwrite a newer one, which costs a redirect until the next is published.
+    let is_system = **address.keyspace() == *SYSTEM_KEYSPACE;
+    let test = (!is_system).then(|| Test::Value(Compare::Less, entry.encode()));
+    let operation = put_if(address, test, entry, cx);
+    send(Errand::Publish(entry.floor.ballot), address, operation, cx);
+}
+
+/// The partition that holds this one's entry. The root has none.
+pub(super) fn home(address: &Address, topology: &Topology) -> Option<Address> {
+    if **address.keyspace() == *SYSTEM_KEYSPACE {
+        return Some(Address::root()).filter(|root| root != address);
+    }
+    let partitions = u64::from(topology.file().directory_partitions);
+    Some(Address::directory((address.id().1 % partitions) as u16))
+}
+
+/// The first floors of the root and the directory, which every node works out alike.
+///
+/// They depend only on what [`Topology::cluster_id`] sums up, so not on the order of the file, on
+/// round trips, or on nodes that were added or removed later. Their first leaders improve on them.
+pub(crate) fn founding_floors(topology: &Topology) -> Vec<(PartitionId, Floor)> {
+    let mut zones: Vec<_> = topology.zones().iter().collect();
+    zones.sort_by_key(|zone| &zone.name);
+    let founders = |zone| {
+        let nodes: Vec<_> = topology.nodes().filter(|it| it.zone == zone && !it.added).collect();
+        let depth = |at: usize| nodes[..at].iter().filter(|it| it.site == nodes[at].site).count();
+        let mut order: Vec<_> = (0..nodes.len()).map(|at| (depth(at), nodes[at].id)).collect();
+        order.sort_unstable();
+        order.into_iter().map(|(_, node)| Member::founding(node)).collect::<Vec<_>>()
+    };
+    let mut zones: Vec<_> = zones.into_iter().map(|zone| founders(zone.id)).collect();
+    let count = |it: Tolerance| zones.iter().filter(|zone| zone.len() >= it.group_size()).count();
+    let tolerance = best_tolerance(Tolerance::REGIONAL, |it| count(it) >= it.groups());
+    zones.retain(|zone| zone.len() >= tolerance.group_size());
+
+    let directory = (0..topology.file().directory_partitions).map(Address::directory);
+    let addresses = [Address::root()].into_iter().chain(directory).enumerate();
+    let floors = addresses.filter(|_| !zones.is_empty()).map(|(number, address)| {
+        let group = |offset| {
+            let zone: &Vec<_> = &zones[(number + offset) % zones.len()];
+            let start = number / zones.len() * tolerance.group_size();
+            zone.iter().copied().cycle().skip(start).take(tolerance.group_size()).collect()
+        };
+        let configuration = Configuration::new((0..tolerance.groups()).map(group).collect());
+        (address.id(), first_floor(&address, configuration))
+    });
+    floors.collect()
+}
+
+pub(super) fn first_floor(address: &Address, configuration: Configuration) -> Floor {
+    let charter = Charter::new(address).encode();
+    Floor { ballot: Ballot::origin(0), configuration, leftovers: Vec::new(), charter }
+}
+
+fn key(id: PartitionId) -> Bytes {
+    Bytes::copy_from_slice(&id.to_bytes())
+}
+
+fn put_if(address: &Address, test: Option<Test>, entry: &Entry, cx: &mut Context) -> Operation {
+    let key = key(address.id());
+    let conditions = test.map(|test| Condition { key: key.clone(), test }).into_iter().collect();
+    let actions = vec![Action::Put { key, value: entry.encode(), ttl_ms: None }];
+    let write = Write::Transaction(Transaction { conditions, actions });
+    let body = Body::encode(&write).expect("an entry is within the limits");
+    Operation::Write { id: RequestId::new(cx.agreed_ms(), cx.rng.random()), body }
+}
+
+fn send(errand: Errand, about: &Address, operation: Operation, cx: &mut Context) {
+    let Some(address) = home(about, &cx.catalog.topology) else { return };
+    let request = Request { address, origin: cx.me.node, timeout_ms: ERRAND_TIMEOUT_MS, operation };
+    let job = cx.jobs.insert(Asker::Errand(errand, about.id()), request, cx.now());
+    cx.jobs.unrouted.push_back(job);
+    cx.totals.directory_requests += 1;
+}

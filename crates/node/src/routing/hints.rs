@@ -1,0 +1,98 @@
+//! What a node remembers about partitions that it has no part in.
+
+use edgeward_paxos::{Floor, PartitionId};
+use edgeward_topology::{NodeId, Topology, ZoneId};
+use rustc_hash::FxHashMap;
+
+use crate::frame::Hint;
+
+/// The cache holds at most twice this.
+const GENERATION: usize = 14_000;
+/// Beyond this a registrar's entries are only cached, and the directory is asked more often.
+const MAX_REGISTERED: usize = 1 << 20;
+
+#[derive(Default)]
+pub(super) struct Hints {
+    /// The partitions led in this zone whose registrar this node is. Leaders tell it again when
+    /// it restarts, so this need not be saved.
+    registered: FxHashMap<PartitionId, Hint>,
+    /// When the first is full it becomes the second, and the second is forgotten.
+    cached: [FxHashMap<PartitionId, Cached>; 2],
+}
+
+struct Cached {
+    hint: Hint,
+    /// For a partition that has had no leader yet, whose members may not know that it exists.
+    first_floor: Option<Box<Floor>>,
+}
+
+impl Hints {
+    pub(super) fn get(&mut self, id: PartitionId) -> Option<&Hint> {
+        if let Some(older) = self.cached[1].remove(&id) {
+            self.put(id, older);
+        }
+        let cached = self.cached[0].get(&id).map(|cached| &cached.hint);
+        cached.into_iter().chain(self.registered.get(&id)).max_by_key(|hint| hint.ballot)
+    }
+
+    pub(super) fn first_floor(&self, id: PartitionId) -> Option<&Floor> {
+        self.cached[0].get(&id)?.first_floor.as_deref()
+    }
+
+    pub(super) fn insert(&mut self, id: PartitionId, hint: Hint) {
+        if self.get(id).is_none_or(|known| known.ballot <= hint.ballot) {
+            let first_floor = self.cached[0].remove(&id).and_then(|known| known.first_floor);
+            let first_floor = first_floor.filter(|floor| floor.ballot == hint.ballot);
+            self.put(id, Cached { hint, first_floor });
+        }
+    }
+
+    pub(super) fn set_first_floor(&mut self, id: PartitionId, floor: Floor) {
+        if let Some(cached) = self.cached[0].get_mut(&id) {
+            cached.first_floor = Some(Box::new(floor));
+        }
+    }
+
+    pub(super) fn set_leader(&mut self, id: PartitionId, leader: NodeId) {
+        if let Some(cached) = self.cached[0].get_mut(&id) {
+            (cached.hint.leader, cached.first_floor) = (Some(leader), None);
+        }
+    }
+
+    /// Forgets a cached hint that led nowhere. A registration is only ever replaced by a newer one:
+    /// a zone that is cut off has no other way to find the partition.
+    pub(super) fn remove(&mut self, id: PartitionId) {
+        self.cached.iter_mut().for_each(|generation| _ = generation.remove(&id));
+    }
+
+    pub(super) fn register(&mut self, id: PartitionId, hint: Hint, is_here: bool) {
+        if self.registered.get(&id).is_some_and(|known| known.ballot > hint.ballot) {
+            return;
+        }
+        self.registered.remove(&id);
+        if is_here && self.registered.len() < MAX_REGISTERED {
+            self.registered.insert(id, hint);
+        } else {
+            self.insert(id, hint);
+        }
+    }
+
+    fn put(&mut self, id: PartitionId, cached: Cached) {
+        if self.cached[0].len() >= GENERATION {
+            self.cached[1] = std::mem::take(&mut self.cached[0]);
+        }
+        self.cached[0].insert(id, cached);
+    }
+}
+
+/// The two nodes of a zone that know whether a partition is led there, on different sites if it
+/// has more than one.
+pub(crate) fn registrars(topology: &Topology, zone: ZoneId, id: PartitionId) -> [NodeId; 2] {
+    let nodes = &topology.zone(zone).nodes;
+    let site = |node: NodeId| topology.node(node).map(|node| node.site);
+    let at = |hash: u64| (hash % nodes.len() as u64) as usize;
+    let first = nodes[at(id.0 >> 40)];
+    let others = || nodes.iter().copied().cycle().skip(at(id.1 >> 40)).take(nodes.len());
+    let second = others().find(|node| site(*node) != site(first));
+    [first, second.or_else(|| others().find(|node| *node != first)).unwrap_or(first)]
+}

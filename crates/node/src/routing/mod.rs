@@ -1,0 +1,291 @@
+//! Gets each request to its partition's leader.
+//!
+//! The node that a client asked stays in charge: others either serve the request or send it back
+//! with a hint, so a stale hint costs one redirect and never a chain. With no good hint, it
+//! searches: first its own zone's registrars, then the directory, which may be far away.
+
+mod directory;
+mod hints;
+mod search;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use edgeward_paxos::{Configuration, Floor, PartitionId};
+use edgeward_topology::NodeId;
+use slotmap::{Key, KeyData};
+
+pub(crate) use directory::founding_floors;
+use hints::Hints;
+pub(crate) use hints::registrars;
+use search::Search;
+
+use crate::context::Context;
+use crate::frame::{Forward, Hint, Outcome, Pace, Parcel, Reply};
+use crate::jobs::{Asker, Job, JobKey, Place};
+use crate::partition::WATCH_WAIT;
+use crate::partitions::Partitions;
+use crate::time::ms;
+use crate::{Failure, Instant, Operation, Response, SYSTEM_KEYSPACE};
+
+/// A forward with no answer after this, plus three round trips, is tried by another way.
+const STALL: Duration = ms(250);
+/// The pause before going round the same nodes again.
+const REST: Duration = ms(40);
+/// Moves can take long, and are only asked for again in case the request was lost.
+const CONTROL_STALL: Duration = ms(1000);
+
+pub(crate) struct Router {
+    life: u32,
+    hints: Hints,
+    searches: BTreeMap<PartitionId, Search>,
+}
+
+impl Router {
+    pub(crate) fn new(life: u32) -> Self {
+        Self { life, hints: Hints::default(), searches: BTreeMap::new() }
+    }
+
+    /// Serves the job here, holds it, passes it on, or hands it back.
+    pub(crate) fn route(&mut self, key: JobKey, partitions: &mut Partitions, cx: &mut Context) {
+        let Some(job) = cx.jobs.get_mut(key) else { return };
+        job.place = Place::Held;
+        let id = job.request.address.id();
+        let mut partition = partitions.get_mut(id);
+        if let Some(partition) = partition.as_mut().filter(|partition| partition.is_leading()) {
+            return partition.serve(key, cx);
+        }
+        let keyspace = job.request.address.keyspace();
+        if !cx.catalog.keyspaces.contains_key(&**keyspace) && **keyspace != *SYSTEM_KEYSPACE {
+            let failure = Failure::NoSuchKeyspace(keyspace.to_string());
+            return cx.fail(key, failure);
+        }
+        let cached = self.hints.get(id).cloned();
+        if let Some(cached) = cached.as_ref().filter(|hint| hint.leader == Some(cx.me.node)) {
+            job.heard_of = job.heard_of.max(cached.ballot);
+        }
+        let (heard_of, has_waited, may_forward) = (job.heard_of, job.has_waited, job.may_forward());
+        let own = partition.as_ref().map(|partition| partition.hint(cx));
+        let own_ballot = own.as_ref().map(|hint| hint.ballot);
+        let is_elsewhere =
+            |hint: &Hint| Some(hint.ballot) > own_ballot && hint.leader != Some(cx.me.node);
+        let elsewhere = cached.clone().filter(is_elsewhere);
+        let is_behind = Some(heard_of) > own_ballot && !has_waited;
+        if elsewhere.is_none() && partition.is_some_and(|it| it.park(key, is_behind, cx)) {
+            return;
+        }
+        if !may_forward {
+            let hint = elsewhere.map(|hint| Hint { fresh: false, ..hint }).or(own);
+            return cx.redirect(key, hint);
+        }
+        // A tombstone is followed only once a search has found nothing newer, and has cached it.
+        let cached = cached.filter(|hint| Some(hint.ballot) >= own_ballot);
+        match elsewhere.or(own.clone().filter(|hint| hint.fresh)).or(cached) {
+            Some(hint) => self.follow(key, &hint, cx),
+            None => self.search(key, own, cx),
+        }
+    }
+
+    pub(crate) fn handle_reply(&mut self, from: NodeId, reply: Reply, cx: &mut Context) {
+        let key = JobKey::from(KeyData::from_ffi(reply.job));
+        let Some(job) = cx.jobs.get_mut(key).filter(|_| reply.life == self.life) else { return };
+        let id = job.request.address.id();
+        let is_latest = matches!(job.place, Place::Forwarded { to, .. } if to == from);
+        match reply.outcome {
+            Outcome::Done(Response { result: Err(failure), leader }) if !is_final(&failure) => {
+                job.doubts = job.doubts.saturating_sub(u32::from(failure != Failure::TimedOut));
+                // Another node may be in better shape, but nothing mends overload or a lost quorum.
+                if is_latest && matches!(failure, Failure::NotServing | Failure::TimedOut) {
+                    job.misses += 1;
+                    cx.jobs.unrouted.push_back(key);
+                    cx.jobs.get_mut(key).expect("still here").place = Place::Held;
+                } else if is_latest {
+                    cx.finish(key, Response { result: Err(failure), leader });
+                }
+            }
+            Outcome::Done(response) => {
+                job.doubts = job.doubts.saturating_sub(1);
+                response.leader.inspect(|leader| self.hints.set_leader(id, *leader));
+                cx.finish(key, response);
+            }
+            Outcome::Redirect { hint, proposed } => {
+                job.doubts = job.doubts.saturating_sub(u32::from(!proposed));
+                if is_latest {
+                    cx.totals.redirects += 1;
+                    self.handle_redirect(key, hint, cx);
+                }
+            }
+        }
+    }
+
+    pub(crate) fn handle_register(&mut self, id: PartitionId, hint: Hint, cx: &Context) {
+        let is_here = hint.leader.and_then(|leader| cx.zone_of(leader)) == Some(cx.zone);
+        self.hints.register(id, hint, is_here);
+    }
+
+    pub(crate) fn handle_where(
+        &mut self,
+        from: NodeId,
+        id: PartitionId,
+        partitions: &Partitions,
+        cx: &mut Context,
+    ) {
+        let own = partitions.get(id).map(|partition| partition.hint(cx));
+        let known = self.hints.get(id).cloned().into_iter().chain(own);
+        cx.send(from, Parcel::There(id, known.max_by_key(|hint| hint.ballot).map(Box::new)));
+    }
+
+    /// Routes again all that waits for a node that has gone silent, or for its zone.
+    pub(crate) fn leave_peer(&mut self, node: NodeId, cx: &mut Context) {
+        let dark = cx.zone_of(node).filter(|zone| cx.is_dark(*zone));
+        let is_lost = |to| to == node || dark.is_some() && cx.zone_of(to) == dark;
+        for key in
+            cx.jobs.select(|job| matches!(job.place, Place::Forwarded { to, .. } if is_lost(to)))
+        {
+            cx.jobs.get_mut(key).expect("just found").place = Place::Held;
+            cx.jobs.unrouted.push_back(key);
+        }
+    }
+
+    /// Fails the jobs whose time would be up by `next_tick`, and moves on those that have stalled.
+    pub(crate) fn tick(&mut self, next_tick: Instant, cx: &mut Context) {
+        let now = cx.now();
+        let is_due = |job: &Job| match job.place {
+            _ if job.deadline < next_tick => true,
+            Place::Forwarded { until, .. } | Place::Resting { until } => until <= now,
+            Place::Held => false,
+        };
+        for key in cx.jobs.select(is_due) {
+            let job = cx.jobs.get_mut(key).expect("just found");
+            if job.deadline < next_tick {
+                cx.fail(key, Failure::Unavailable("none was found in time".into()));
+                continue;
+            }
+            if let Place::Forwarded { to, .. } = std::mem::replace(&mut job.place, Place::Held) {
+                job.misses += 1;
+                // So that later requests know better, if it is really gone.
+                cx.peers.watch(to, Pace::Fast, now);
+            }
+            cx.jobs.unrouted.push_back(key);
+        }
+        self.tick_searches(cx);
+    }
+
+    /// Says whether there was any.
+    pub(crate) fn do_queued_work(&mut self, partitions: &mut Partitions, cx: &mut Context) -> bool {
+        let mut worked = false;
+        loop {
+            if let Some(key) = cx.jobs.unrouted.pop_front() {
+                self.route(key, partitions, cx);
+            } else if let Some((errand, id, response)) = cx.jobs.errands_done.pop_front() {
+                self.handle_errand(errand, id, response, partitions, cx);
+            } else if let Some((chore, index)) = cx.chores.pop_front() {
+                self.do_chore(chore, &partitions[index], cx);
+            } else {
+                return worked;
+            }
+            worked = true;
+        }
+    }
+
+    fn handle_redirect(&mut self, key: JobKey, hint: Option<Hint>, cx: &mut Context) {
+        let job = cx.jobs.get_mut(key).expect("the caller has just seen it");
+        job.place = Place::Held;
+        let id = job.request.address.id();
+        match hint {
+            Some(hint) if hint.fresh && hint.ballot > job.heard_of => {
+                job.misses = 0;
+                self.hints.insert(id, hint);
+                cx.jobs.unrouted.push_back(key);
+            }
+            // Nothing new, so the next member is tried.
+            Some(hint) if hint.ballot <= job.heard_of => {
+                job.misses += 1;
+                hint.leader.filter(|_| hint.fresh).inspect(|it| self.hints.set_leader(id, *it));
+                job.place = Place::Resting { until: cx.clock.instant };
+            }
+            None => {
+                job.misses += 1;
+                cx.jobs.unrouted.push_back(key);
+            }
+            pointer => {
+                self.hints.remove(id);
+                self.search(key, pointer, cx);
+            }
+        }
+    }
+
+    /// Forwards to the hint's leader or, failing that, to one of its members after another.
+    fn follow(&mut self, key: JobKey, hint: &Hint, cx: &mut Context) {
+        let members = hint.configuration.data_members().iter();
+        let members = members.filter(|it| cx.peers.is_up(**it)).map(|member| member.node);
+        let mut targets: Vec<_> = members.filter(|node| Some(*node) != hint.leader).collect();
+        targets.sort_by_key(|node| cx.peers.round_trip(*node));
+        targets.splice(..0, hint.leader.filter(|leader| cx.peers.is_node_up(*leader)));
+        targets.retain(|node| *node != cx.me.node);
+        targets.sort_by_cached_key(|node| cx.zone_of(*node).is_none_or(|zone| cx.is_dark(zone)));
+
+        let job = cx.jobs.get_mut(key).expect("the caller has just seen it");
+        job.heard_of = hint.ballot;
+        let id = job.request.address.id();
+        if let Some(to) = targets.get(job.misses as usize) {
+            // One relay at most, so that two nodes cannot pass a request to and fro.
+            let relay = Some(*to) != hint.leader && !matches!(job.asker, Asker::Peer { .. });
+            let floor = self.hints.first_floor(id).filter(|floor| floor.ballot == hint.ballot);
+            return forward(key, *to, relay, floor.cloned(), cx);
+        }
+        if job.searches > 0 && targets.is_empty() {
+            return cx.fail(key, unavailable([&hint.configuration].into_iter(), cx));
+        }
+        self.hints.remove(id);
+        job.misses = 0;
+        if job.searches >= 2 && job.searches.is_multiple_of(2) {
+            (job.searches, job.place) =
+                (job.searches + 1, Place::Resting { until: cx.clock.instant + REST });
+        } else {
+            self.search(key, Some(hint.clone()), cx);
+        }
+    }
+}
+
+/// A retryable failure that names the zones in which too few members can be reached.
+pub(crate) fn unavailable<'a>(
+    configurations: impl Iterator<Item = &'a Configuration>,
+    cx: &Context,
+) -> Failure {
+    let groups = configurations.flat_map(Configuration::groups);
+    let lost =
+        groups.filter(|it| it.iter().filter(|it| cx.peers.is_up(**it)).count() <= it.len() / 2);
+    let zones = lost.filter_map(|group| cx.zone_of(group[0].node));
+    let mut names: Vec<_> =
+        zones.map(|zone| cx.catalog.topology.zone(zone).name.as_str()).collect();
+    names.sort_unstable();
+    names.dedup();
+    Failure::Unavailable(match names.is_empty() {
+        true => "its members have not elected one yet".into(),
+        false => format!("too few of its members in zone {} can be reached", names.join(" and ")),
+    })
+}
+
+fn forward(key: JobKey, to: NodeId, relay: bool, floor: Option<Floor>, cx: &mut Context) {
+    let (now, round_trip) = (cx.now(), cx.peers.round_trip(to));
+    let job = cx.jobs.get_mut(key).expect("the caller has just seen it");
+    let stall = match job.request.operation {
+        Operation::Write { .. } | Operation::Read(_) | Operation::Locate => STALL,
+        Operation::Changes { .. } => STALL + WATCH_WAIT,
+        Operation::Create { .. } | Operation::Move { .. } | Operation::Pin { .. } => CONTROL_STALL,
+    };
+    // Patience grows, or a slow leader would be sent each request many times.
+    let until = now + (stall + round_trip * 3) * (1 + job.doubts.min(8));
+    (job.place, job.doubts) = (Place::Forwarded { to, until }, job.doubts + 1);
+    let mut request = job.request.clone();
+    request.timeout_ms = (job.deadline - now).saturating_sub(round_trip).as_millis() as u32;
+    let (job, ballot, floor) = (key.data().as_ffi(), job.heard_of, floor.map(Box::new));
+    cx.totals.forwards += 1;
+    cx.send(to, Parcel::Forward(Box::new(Forward { job, request, ballot, relay, floor })));
+}
+
+/// Whether asking again could not change the answer.
+fn is_final(failure: &Failure) -> bool {
+    matches!(failure, Failure::Rejected(_)) || failure.fate() == crate::Fate::Refused
+}

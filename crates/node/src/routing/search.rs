@@ -1,0 +1,342 @@
+//! Finds a partition for which there is no good hint, and creates it if it does not exist.
+
+use std::time::Duration;
+
+use edgeward_paxos::PartitionId;
+use edgeward_store::{Finding, Found, Read, Version};
+use edgeward_topology::NodeId;
+use rand::seq::IndexedRandom;
+
+use super::directory::{self, Entry};
+use super::{Router, forward, founding_floors, registrars};
+use crate::context::{Chore, Context};
+use crate::frame::{Hint, Pace, Parcel};
+use crate::jobs::{Asker, Errand, JobKey};
+use crate::partition::Partition;
+use crate::partitions::Partitions;
+use crate::placement::Placer;
+use crate::time::ms;
+use crate::{Address, Answer, Failure, Instant, Operation, Response, SYSTEM_KEYSPACE};
+
+const ZONE_WITHIN: Duration = ms(30);
+const RETRY_AFTER: Duration = ms(40);
+/// Nothing points to the root, so once its trail is lost, this many nodes are asked at random.
+const ROOT_ASKED: usize = 24;
+const ROOT_WITHIN: Duration = ms(400);
+
+pub(super) struct Search {
+    address: Address,
+    stage: Stage,
+    /// The jobs that were here when the directory was last asked. Only they may be told that the
+    /// partition does not exist: it may have been created before a later one came.
+    asking: Vec<JobKey>,
+    waiting: Vec<JobKey>,
+    /// The best that is known, for when nothing newer is found.
+    pointer: Option<Hint>,
+}
+
+enum Stage {
+    Zone { unanswered: usize, until: Instant },
+    Looking,
+    Creating(Box<Entry>),
+    Resting { until: Instant, is_absent: bool },
+}
+
+impl Router {
+    pub(crate) fn handle_there(&mut self, id: PartitionId, hint: Option<Hint>, cx: &mut Context) {
+        let Some(search) = self.searches.get_mut(&id) else { return };
+        let Stage::Zone { unanswered, .. } = &mut search.stage else { return };
+        *unanswered = unanswered.saturating_sub(1);
+        let is_done = *unanswered == 0;
+        let known = search.pointer.as_ref().map(|pointer| pointer.ballot);
+        match hint.filter(|hint| Some(hint.ballot) >= known) {
+            Some(hint) if hint.fresh && hint.ballot.round > 0 => return self.found(id, hint, cx),
+            Some(pointer) => search.pointer = Some(pointer),
+            None => {}
+        }
+        if is_done {
+            self.ask_directory(id, cx);
+        }
+    }
+
+    pub(super) fn search(&mut self, key: JobKey, pointer: Option<Hint>, cx: &mut Context) {
+        let job = cx.jobs.get_mut(key).expect("the caller has just seen it");
+        (job.searches, job.misses) = (job.searches + 1, 0);
+        let (address, id) = (job.request.address.clone(), job.request.address.id());
+        let is_first = job.searches == 1;
+        let is_create = matches!(job.request.operation, Operation::Create { .. });
+        if let Some(search) = self.searches.get_mut(&id) {
+            search.waiting.push(key);
+            let pointers = search.pointer.take().into_iter().chain(pointer);
+            search.pointer = pointers.max_by_key(|pointer| pointer.ballot);
+            return;
+        }
+        let is_unknown = pointer.is_none();
+        let (stage, asking) = (Stage::Looking, Vec::new());
+        self.searches.insert(
+            id,
+            Search { address: address.clone(), stage, asking, waiting: vec![key], pointer },
+        );
+        match is_first {
+            true if is_create && is_unknown => self.create(id, cx),
+            // Every node can work out where these began, and most are still there.
+            true if is_unknown && **address.keyspace() == *SYSTEM_KEYSPACE => self.give_up(id, cx),
+            _ if address == Address::root() => {
+                let nodes: Vec<_> = cx.catalog.topology.nodes().map(|node| node.id).collect();
+                let nodes: Vec<_> =
+                    nodes.choose_multiple(&mut cx.rng, ROOT_ASKED).copied().collect();
+                self.ask_nodes(id, &nodes, ROOT_WITHIN, cx);
+            }
+            true => {
+                self.ask_nodes(id, &registrars(&cx.catalog.topology, cx.zone, id), ZONE_WITHIN, cx)
+            }
+            false => self.ask_directory(id, cx),
+        }
+    }
+
+    pub(super) fn tick_searches(&mut self, cx: &mut Context) {
+        let due = self.searches.iter().filter_map(|(id, search)| match search.stage {
+            Stage::Zone { until, .. } if until <= cx.now() => Some((*id, false)),
+            Stage::Resting { until, is_absent } if until <= cx.now() => Some((*id, is_absent)),
+            _ => None,
+        });
+        for (id, is_absent) in due.collect::<Vec<_>>() {
+            if is_absent { self.create(id, cx) } else { self.ask_directory(id, cx) }
+        }
+    }
+
+    pub(super) fn do_chore(&mut self, chore: Chore, partition: &Partition, cx: &mut Context) {
+        let floor = partition.replica().acceptor().intents().floor();
+        let address = crate::charter::Charter::of(floor).address();
+        match chore {
+            Chore::Inquire => directory::look_up(Errand::Inquire, &address, cx),
+            Chore::Publish if partition.is_leading() => {
+                let floor = edgeward_paxos::Floor { leftovers: Vec::new(), ..floor.clone() };
+                directory::publish(&address, &Entry { floor, leader: cx.me.node }, cx);
+            }
+            Chore::Publish => {}
+        }
+    }
+
+    pub(super) fn handle_errand(
+        &mut self,
+        errand: Errand,
+        id: PartitionId,
+        response: Response,
+        partitions: &mut Partitions,
+        cx: &mut Context,
+    ) {
+        match (errand, response.result) {
+            (Errand::Publish(ballot), Ok(_)) => {
+                partitions.get_mut(id).into_iter().for_each(|it| it.note_published(ballot));
+            }
+            (Errand::Look | Errand::Inquire, Ok(Answer::Found(found))) => {
+                let Finding::Item(item) = found.finding else { return };
+                match item.and_then(|item| Entry::decode(&item.value)) {
+                    Some(entry) => self.found_entry(id, entry, partitions, cx),
+                    None if errand == Errand::Look => self.handle_absent(id, cx),
+                    None => {}
+                }
+            }
+            (Errand::Create, result) => {
+                let Some(search) = self.searches.get_mut(&id) else { return };
+                match (std::mem::replace(&mut search.stage, Stage::Looking), result) {
+                    (Stage::Creating(entry), Ok(Answer::Written(put)))
+                        if put.failed_condition.is_none() =>
+                    {
+                        self.found_entry(id, *entry, partitions, cx);
+                    }
+                    (_, Ok(_)) => self.ask_directory(id, cx),
+                    (_, Err(_)) => self.give_up(id, cx),
+                }
+            }
+            (Errand::Look, _) => self.give_up(id, cx),
+            (Errand::Publish(_) | Errand::Inquire, _) => {}
+        }
+    }
+
+    fn ask_nodes(&mut self, id: PartitionId, nodes: &[NodeId], within: Duration, cx: &mut Context) {
+        let mut unanswered = 0;
+        for node in nodes {
+            if *node != cx.me.node && cx.peers.is_node_up(*node) {
+                cx.send(*node, Parcel::Where(id));
+                unanswered += 1;
+            }
+        }
+        self.set_stage(id, Stage::Zone { unanswered, until: cx.now() + within });
+        if unanswered == 0 {
+            self.ask_directory(id, cx);
+        }
+    }
+
+    fn ask_directory(&mut self, id: PartitionId, cx: &mut Context) {
+        let Some(search) = self.gather(id, cx) else { return };
+        if directory::home(&search.address, &cx.catalog.topology).is_none() {
+            return self.give_up(id, cx);
+        }
+        search.stage = Stage::Looking;
+        directory::look_up(Errand::Look, &search.address, cx);
+    }
+
+    fn found_entry(
+        &mut self,
+        id: PartitionId,
+        entry: Entry,
+        partitions: &mut Partitions,
+        cx: &mut Context,
+    ) {
+        let is_first = entry.floor.ballot.round == 0;
+        if partitions.find(id).is_some() || is_first && entry.leader == cx.me.node {
+            partitions.learn(id, &entry.floor, cx);
+        }
+        self.found(id, entry.hint(), cx);
+        if is_first {
+            self.hints.set_first_floor(id, entry.floor);
+        }
+    }
+
+    fn found(&mut self, id: PartitionId, hint: Hint, cx: &mut Context) {
+        self.hints.insert(id, hint);
+        let Some(search) = self.searches.remove(&id) else { return };
+        search.pointer.into_iter().for_each(|pointer| self.hints.insert(id, pointer));
+        cx.jobs.unrouted.extend(search.asking.into_iter().chain(search.waiting));
+    }
+
+    /// Makes do without the directory: with a pointer, or by waiting for it.
+    fn give_up(&mut self, id: PartitionId, cx: &mut Context) {
+        let Some(search) = self.searches.get_mut(&id) else { return };
+        let founding = || {
+            let is_system = **search.address.keyspace() == *SYSTEM_KEYSPACE;
+            let floors = is_system.then(|| founding_floors(&cx.catalog.topology))?;
+            let (_, floor) = floors.into_iter().find(|(other, _)| *other == id)?;
+            Some(Hint {
+                ballot: floor.ballot,
+                leader: None,
+                configuration: floor.configuration,
+                fresh: true,
+            })
+        };
+        match search.pointer.clone().or_else(founding) {
+            Some(hint) => self.found(id, hint, cx),
+            None => {
+                let search = self.searches.remove(&id).expect("just seen");
+                let failure = Failure::Unavailable("the directory cannot be reached".into());
+                let jobs = search.asking.into_iter().chain(search.waiting);
+                jobs.for_each(|job| cx.fail(job, failure.clone()));
+            }
+        }
+    }
+
+    fn handle_absent(&mut self, id: PartitionId, cx: &mut Context) {
+        let Some(search) = self.searches.get_mut(&id) else { return };
+        if **search.address.keyspace() == *SYSTEM_KEYSPACE {
+            return self.give_up(id, cx);
+        }
+        search.asking.retain(|key| {
+            let Some(job) = cx.jobs.get(*key) else { return false };
+            let Some(result) = answer_if_absent(&job.request.operation) else { return true };
+            cx.finish(*key, Response { leader: None, result });
+            false
+        });
+        if search.asking.is_empty() { self.ask_directory(id, cx) } else { self.create(id, cx) }
+    }
+
+    /// Creates the partition for the first job that wants it.
+    fn create(&mut self, id: PartitionId, cx: &mut Context) {
+        let Some(search) = self.gather(id, cx) else { return };
+        let creates = |key: &JobKey| {
+            cx.jobs.get(*key).is_some_and(|job| answer_if_absent(&job.request.operation).is_none())
+        };
+        let Some(at) = search.asking.iter().position(creates) else {
+            return self.ask_directory(id, cx);
+        };
+        let key = search.asking[at];
+        let rest = Stage::Resting { until: cx.now() + RETRY_AFTER, is_absent: true };
+        match plan_creation(key, cx) {
+            Ok(Creation::Here(entry)) => {
+                directory::create(&search.address, &entry, cx);
+                search.stage = Stage::Creating(entry);
+            }
+            Ok(Creation::Later) => search.stage = rest,
+            Ok(Creation::At(node)) => {
+                search.asking.remove(at);
+                forward(key, node, true, None, cx);
+                search.stage = rest;
+                self.gather(id, cx);
+            }
+            Err(failure) => {
+                cx.fail(key, failure);
+                search.stage = rest;
+                self.gather(id, cx);
+            }
+        }
+    }
+
+    /// Takes in the jobs that came meanwhile, and ends the search if none is left.
+    fn gather(&mut self, id: PartitionId, cx: &Context) -> Option<&mut Search> {
+        let search = self.searches.get_mut(&id)?;
+        search.asking.append(&mut search.waiting);
+        search.asking.retain(|key| cx.jobs.contains(*key));
+        if search.asking.is_empty() {
+            self.searches.remove(&id);
+        }
+        self.searches.get_mut(&id)
+    }
+
+    fn set_stage(&mut self, id: PartitionId, stage: Stage) {
+        self.searches.entry(id).and_modify(|search| search.stage = stage);
+    }
+}
+
+enum Creation {
+    Here(Box<Entry>),
+    /// A node of the zone where it belongs knows better who is up there.
+    At(NodeId),
+    /// Some of the members have yet to be heard from.
+    Later,
+}
+
+fn plan_creation(key: JobKey, cx: &mut Context) -> Result<Creation, Failure> {
+    let job = cx.jobs.get(key).expect("the caller has just seen it");
+    let (address, topology) = (&job.request.address, &cx.catalog.topology);
+    let placer = Placer::new(cx, address.id(), address.keyspace(), None)?;
+    let leader = match &job.request.operation {
+        Operation::Create { site } => {
+            let found =
+                topology.site_named(site).ok_or_else(|| Failure::NoSuchSite(site.clone()))?;
+            placer.heir_at(found.id)?
+        }
+        _ => placer.heir_near(cx.site_of(job.request.origin).unwrap_or(cx.site))?,
+    };
+    if cx.zone_of(leader) != Some(cx.zone) && !matches!(job.asker, Asker::Peer { .. }) {
+        return Ok(Creation::At(leader));
+    }
+    let too_few = || Failure::Unavailable("too few nodes are up to create it".into());
+    let configuration = placer.configure(leader).ok_or_else(too_few)?;
+    let floor = directory::first_floor(address, configuration.clone());
+    // A first floor cannot be taken back. If it named disks that are gone, nobody could be elected.
+    let mut undecided = configuration.members().to_vec();
+    undecided.retain(|member| cx.peers.is_undecided(member.node));
+    undecided.iter().for_each(|member| cx.peers.watch(member.node, Pace::Fast, cx.clock.instant));
+    Ok(if undecided.is_empty() {
+        Creation::Here(Box::new(Entry { floor, leader }))
+    } else {
+        Creation::Later
+    })
+}
+
+/// What a partition that does not exist answers, or `None` if the operation creates it.
+fn answer_if_absent(operation: &Operation) -> Option<Result<Answer, Failure>> {
+    let finding = match operation {
+        Operation::Write { .. } | Operation::Changes { .. } | Operation::Create { .. } => {
+            return None;
+        }
+        Operation::Locate | Operation::Move { .. } | Operation::Pin { .. } => {
+            return Some(Err(Failure::NoSuchPartition));
+        }
+        Operation::Read(Read::Get { .. }) => Finding::Item(None),
+        Operation::Read(Read::Scan { .. }) => Finding::Items { items: Vec::new(), next: None },
+        Operation::Read(Read::Outcome(_)) => Finding::Outcome(None),
+    };
+    Some(Ok(Answer::Found(Found { version: Version(0), finding })))
+}

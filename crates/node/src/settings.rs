@@ -1,0 +1,48 @@
+//! What an operator may choose. Timeouts are not here: one set serves every situation.
+
+use std::time::Duration;
+
+use edgeward_topology::NodeId;
+
+/// One node's settings.
+#[derive(Clone, Debug)]
+pub struct Settings {
+    /// Which node of the topology this is.
+    pub me: NodeId,
+    /// How much partition state is kept in memory.
+    pub cache_bytes: usize,
+    /// How much log is written, at least, before it is cut.
+    pub checkpoint_bytes: usize,
+    /// After a restart, wait for every witness, however long it takes.
+    pub strict: bool,
+    /// Whether old intents are collected. Off only to show what happens without.
+    pub collect: bool,
+    /// Whether partitions follow their requests unasked.
+    pub follow: bool,
+    /// How long a member may be silent before it is replaced.
+    pub repair_after: Duration,
+    /// How fast state is copied to other nodes, beyond small copies for planned moves.
+    pub copy_bytes_per_second: u64,
+    /// The requests a second, as leader, at which a node counts as full.
+    pub full_rate: u32,
+    /// Whether to keep [`crate::Trace`]s, which must then be drained.
+    pub trace: bool,
+}
+
+impl Settings {
+    /// The defaults.
+    pub fn new(me: NodeId) -> Self {
+        Self {
+            me,
+            cache_bytes: 1 << 30,
+            checkpoint_bytes: 128 << 20,
+            strict: false,
+            collect: true,
+            follow: true,
+            repair_after: Duration::from_secs(20),
+            copy_bytes_per_second: 24 << 20,
+            full_rate: 100_000,
+            trace: false,
+        }
+    }
+}

@@ -1,0 +1,255 @@
+//! Everything that a node does because time has passed, each in steps short enough not to be felt.
+
+use std::cmp::Reverse;
+use std::time::Duration;
+
+use edgeward_topology::NodeId;
+
+use crate::context::Context;
+use crate::disk::{Checkpointer, LogRecord};
+use crate::frame::{Health, Load, Parcel};
+use crate::jobs::Asker;
+use crate::partitions::{Index, Partitions};
+use crate::placement::Balancer;
+use crate::routing::Router;
+use crate::sweep::Sweep;
+use crate::time::ms;
+use crate::{Census, Event, Failure, Instant, Operation, Phase};
+
+/// Timers are looked at this often, so that they never cost a wake-up of their own.
+const TICK: Duration = ms(20);
+/// A sync that takes this long makes the node step aside.
+const STALL: Duration = ms(1000);
+/// After this long between flushes, silence from peers is more likely our own deafness.
+const PAUSE: Duration = ms(90);
+const TIMERS_PER_FLUSH: usize = 256;
+const MAX_BACKGROUND_PLANS: u32 = 64;
+/// A leaving node stays this long after its last handoff, to redirect those who come late.
+const LINGER: Duration = ms(300);
+
+pub(crate) struct Upkeep {
+    sweep: Sweep,
+    checkpointer: Checkpointer,
+    balancer: Balancer,
+    health: Health,
+    pub(crate) disk_is_low: bool,
+    disk_is_stalled: bool,
+    /// Whether work was left over for lack of time.
+    is_busy: bool,
+    flushed_at: Instant,
+    tick_at: Instant,
+    second_at: Instant,
+    judge_from: Instant,
+    ask_for_catalog_at: Instant,
+    /// When a leaving node last led anything.
+    led_at: Instant,
+    /// Where the search for state to evict goes on.
+    eviction_hand: u32,
+}
+
+impl Upkeep {
+    pub(crate) fn new(now: Instant) -> Self {
+        Self {
+            sweep: Sweep::default(),
+            checkpointer: Checkpointer::default(),
+            balancer: Balancer::default(),
+            health: Health::Unwell,
+            disk_is_low: false,
+            disk_is_stalled: false,
+            is_busy: false,
+            flushed_at: now,
+            tick_at: now,
+            second_at: now,
+            judge_from: now,
+            ask_for_catalog_at: now,
+            led_at: now,
+            eviction_hand: 0,
+        }
+    }
+
+    pub(crate) fn health(&self) -> Health {
+        self.health
+    }
+
+    pub(crate) fn disk_is_stalled(&self) -> bool {
+        self.disk_is_stalled
+    }
+
+    pub(crate) fn census(&self) -> &Census {
+        self.sweep.census()
+    }
+
+    pub(crate) fn load(&self, cx: &Context) -> Load {
+        self.balancer.load(cx)
+    }
+
+    pub(crate) fn takes_requests(&self, cx: &Context) -> bool {
+        match cx.phase {
+            Phase::Serving => self.health != Health::Unwell,
+            Phase::Leaving => self.health != Health::Unwell && cx.now() - self.led_at < LINGER,
+            Phase::Checking | Phase::Left | Phase::Untrusted(_) => false,
+        }
+    }
+
+    pub(crate) fn next_deadline(&self, cx: &Context) -> Instant {
+        if self.is_busy { cx.now() } else { self.tick_at }
+    }
+
+    pub(crate) fn leave(&mut self, cx: &mut Context) {
+        match cx.phase {
+            Phase::Checking => cx.phase = Phase::Left,
+            Phase::Serving => (cx.phase, self.led_at) = (Phase::Leaving, cx.now()),
+            Phase::Leaving | Phase::Left | Phase::Untrusted(_) => {}
+        }
+    }
+
+    pub(crate) fn want_catalog(&mut self, from: NodeId, cx: &mut Context) {
+        if cx.now() >= self.ask_for_catalog_at {
+            self.ask_for_catalog_at = cx.now() + ms(200) + cx.peers.round_trip(from) * 2;
+            cx.send(from, Parcel::CatalogWanted);
+        }
+    }
+
+    pub(crate) fn run(
+        &mut self,
+        partitions: &mut Partitions,
+        router: &mut Router,
+        cx: &mut Context,
+    ) {
+        let now = cx.now();
+        if now - std::mem::replace(&mut self.flushed_at, now) > PAUSE {
+            self.judge_from = now + PAUSE;
+        }
+        if std::mem::take(&mut cx.catalog_is_new) {
+            self.sweep.note_new_catalog(cx);
+        }
+        self.check_health(cx);
+        if now >= self.tick_at {
+            self.tick_at = now + TICK;
+            self.tick(partitions, router, cx);
+        }
+        for change in cx.peers.take_changes() {
+            cx.report(Event::PeerChanged { peer: change.node, up: change.up });
+            self.sweep.note_peer(change, cx);
+            if !change.up {
+                router.leave_peer(change.node, cx);
+            }
+        }
+        self.is_busy = false;
+        if self.health != Health::Unwell {
+            self.is_busy |= self.sweep.advance(partitions, cx);
+            self.is_busy |= run_timers(partitions, cx);
+            start_repairs(partitions, cx);
+            send_copies(partitions, cx);
+        }
+        // Also with a full disk, since cutting the log is what makes room.
+        if cx.phase != Phase::Checking {
+            self.is_busy |= self.checkpointer.advance(partitions, cx);
+            self.evict(partitions, cx);
+        }
+    }
+
+    fn tick(&mut self, partitions: &mut Partitions, router: &mut Router, cx: &mut Context) {
+        let now = cx.now();
+        cx.peers.tick(cx.clock, now >= self.judge_from);
+        router.tick(now + TICK, cx);
+        if now >= self.second_at {
+            self.second_at = now + ms(1000);
+            let sightings = cx.witnessed.take_unsaved();
+            if !sightings.is_empty() && !self.disk_is_low && !self.disk_is_stalled {
+                cx.journal.push(&LogRecord::Witnessed(sightings));
+            }
+            self.balancer.measure(cx);
+            if self.health == Health::Well {
+                self.balancer.shed(partitions, cx);
+            }
+        }
+        if cx.phase == Phase::Leaving {
+            self.finish_leaving(cx);
+        }
+    }
+
+    fn check_health(&mut self, cx: &mut Context) {
+        self.disk_is_stalled = cx.journal.waiting_for(cx.now()) > STALL
+            && cx.now() >= self.judge_from
+            || self.disk_is_stalled && cx.journal.waiting_for(cx.now()) > STALL;
+        let health = match cx.phase {
+            _ if self.disk_is_stalled || self.disk_is_low => Health::Unwell,
+            Phase::Serving => Health::Well,
+            Phase::Leaving => Health::Leaving,
+            Phase::Checking | Phase::Left | Phase::Untrusted(_) => Health::Unwell,
+        };
+        if health == std::mem::replace(&mut self.health, health) {
+            return;
+        }
+        cx.peers.announce();
+        self.sweep.hurry();
+        if health == Health::Unwell {
+            // Clients do better to ask another node than to wait for this disk.
+            for job in cx.jobs.select(|_| true) {
+                cx.fail(job, Failure::NotServing);
+            }
+        }
+    }
+
+    fn finish_leaving(&mut self, cx: &mut Context) {
+        if cx.terms > 0 && self.health != Health::Unwell {
+            self.led_at = cx.now();
+        }
+        if cx.now() - self.led_at < LINGER {
+            return;
+        }
+        let is_watch = |operation: &_| matches!(operation, Operation::Changes { .. });
+        for job in cx.jobs.select(|job| is_watch(&job.request.operation)) {
+            cx.fail(job, Failure::NotServing);
+        }
+        if cx.jobs.select(|job| !matches!(job.asker, Asker::Errand(..))).is_empty() {
+            cx.phase = Phase::Left;
+        }
+    }
+
+    /// A clock: each visit takes a partition's mark of recent use, or its state if it has none.
+    fn evict(&mut self, partitions: &mut Partitions, cx: &mut Context) {
+        let mut evicted = 0;
+        for _ in 0..partitions.len().min(1024) {
+            let is_behind = cx.shelf.unsaved_bytes() > 64 << 20;
+            if cx.cached_bytes <= cx.settings.cache_bytes || evicted >= 32 || is_behind {
+                return;
+            }
+            self.eviction_hand = (self.eviction_hand + 1) % partitions.len() as u32;
+            evicted += usize::from(partitions[Index(self.eviction_hand)].evict_if_unused(cx));
+        }
+    }
+}
+
+/// Returns whether more are due.
+fn run_timers(partitions: &mut Partitions, cx: &mut Context) -> bool {
+    for _ in 0..TIMERS_PER_FLUSH {
+        match cx.timers.peek() {
+            Some(&Reverse((at, index))) if at <= cx.now() => {
+                cx.timers.pop();
+                partitions[index].handle_timer(at, cx);
+            }
+            _ => return false,
+        }
+    }
+    true
+}
+
+fn start_repairs(partitions: &mut Partitions, cx: &mut Context) {
+    for _ in 0..TIMERS_PER_FLUSH {
+        if cx.background_plans >= MAX_BACKGROUND_PLANS {
+            return;
+        }
+        let Some(index) = cx.to_repair.pop_front() else { return };
+        partitions[index].start_repair(cx);
+    }
+}
+
+fn send_copies(partitions: &mut Partitions, cx: &mut Context) {
+    while cx.copies.next_turn() <= cx.now()
+        && let Some(index) = cx.copying.pop_front()
+    {
+        partitions[index].send_copies(cx);
+    }
+}
