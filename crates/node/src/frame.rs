@@ -148,7 +148,7 @@ pub(crate) struct Claim {
 pub(crate) enum Transfer {
     /// The head, with all the pages if they are few.
     Offer {
-        copy: Copy,
+        copy: Box<Copy>,
         pages: Vec<Bytes>,
     },
     Want(Vec<PageId>),

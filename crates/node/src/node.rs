@@ -329,7 +329,7 @@ impl Node {
                 _ if self.cx.peers.reach(to) == Reach::Gone => {}
                 Message::Copy(copy) => {
                     let partition = self.partitions.get_mut(partition).expect("it sent a copy");
-                    partition.offer(to, *copy, &mut self.cx);
+                    partition.offer(to, copy, &mut self.cx);
                 }
                 message => self.cx.send(to.node, Parcel::Paxos(partition, message)),
             }

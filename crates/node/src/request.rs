@@ -96,6 +96,12 @@ pub enum Operation {
     Pin { site: Option<String> },
 }
 
+impl Operation {
+    /// As the `after` of `Changes`: answers with no changes and a recent version, as soon as the
+    /// changes after that version are being kept.
+    pub const FROM_NOW: Version = Version(u64::MAX);
+}
+
 /// The one answer to a request.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Response {

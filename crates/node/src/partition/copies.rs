@@ -51,7 +51,7 @@ struct Outgoing {
 
 struct Incoming {
     from: Member,
-    copy: Copy,
+    copy: Box<Copy>,
     missing: BTreeSet<PageId>,
     arrived: BTreeSet<PageId>,
     /// How many of the pages last asked for are still to come.
@@ -102,7 +102,7 @@ impl Partition {
     }
 
     /// Sends a copy that has come through the outbox, with its pages if they are few.
-    pub(crate) fn offer(&mut self, to: Member, copy: Copy, cx: &mut Context) {
+    pub(crate) fn offer(&mut self, to: Member, copy: Box<Copy>, cx: &mut Context) {
         let id = self.id();
         let Some(Outgoing { pages: Some(ids), is_urgent, .. }) = self.outgoing_to(to) else {
             return;
@@ -245,14 +245,14 @@ impl Partition {
         })
     }
 
-    fn handle_offer(&mut self, from: Member, copy: Copy, pages: Vec<Bytes>, cx: &mut Context) {
+    fn handle_offer(&mut self, from: Member, copy: Box<Copy>, pages: Vec<Bytes>, cx: &mut Context) {
         let acceptor = self.replica.acceptor();
         let is_same_generation = copy.ballot.generation == acceptor.log().stamp().generation;
         let is_news = copy.chosen.through > acceptor.log().commit() || !is_same_generation;
         // The floor that a copy brings may drop the slots that made it look like old news.
         let brings_floor = copy.intents.floor().ballot > acceptor.intents().floor().ballot;
         if copy.ballot < acceptor.promised() || !is_news && !brings_floor {
-            return self.handle_message(from, Message::Copy(Box::new(copy)), cx);
+            return self.handle_message(from, Message::Copy(copy), cx);
         }
         let Ok(state) = State::open(&copy.image) else { return };
         let transfers = self.transfers.get_or_insert_default();
@@ -283,7 +283,7 @@ impl Partition {
         }
         let Some(transfers) = &mut self.transfers else { return };
         if let Some(done) = transfers.incoming.take_if(|incoming| incoming.missing.is_empty()) {
-            self.handle_message(done.from, Message::Copy(Box::new(done.copy)), cx);
+            self.handle_message(done.from, Message::Copy(done.copy), cx);
         } else if transfers.incoming.as_ref().is_some_and(|incoming| incoming.awaited == 0) {
             self.ask_for_pages(cx);
         }

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use edgeward_store::{Clock, Command};
+use edgeward_store::{Changes, Clock, Command};
 
 use super::Partition;
 use crate::context::Context;
@@ -87,10 +87,17 @@ impl Partition {
         if !self.leader().is_current() {
             return false;
         }
+        let now_ms = cx.agreed_ms();
         let changes = self.with_state(cx, |state, pages| {
+            if after == Operation::FROM_NOW {
+                let is_kept = state.changes_kept_until_ms() > state.now_ms().max(now_ms);
+                return Ok(
+                    is_kept.then(|| Ok(Changes { changes: vec![], through: state.version() }))
+                );
+            }
             let changes = state.changes(after, &prefix, pages)?;
             // A long stretch without a match is progress too: it is not looked through again.
-            let is_news = |it: &edgeward_store::Changes| {
+            let is_news = |it: &Changes| {
                 !it.changes.is_empty()
                     || it.through < state.version()
                     || it.through.0 > after.0 + 64

@@ -88,7 +88,7 @@ impl Router {
                 self.ask_nodes(id, &nodes, ROOT_WITHIN, cx);
             }
             true => {
-                self.ask_nodes(id, &registrars(&cx.catalog.topology, cx.zone, id), ZONE_WITHIN, cx)
+                self.ask_nodes(id, &registrars(&cx.catalog.topology, cx.zone, id), ZONE_WITHIN, cx);
             }
             false => self.ask_directory(id, cx),
         }
