@@ -21,8 +21,14 @@ struct Cli {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Run a cluster of several zones on this machine, to try things on
+    Demo(commands::demo::Args),
     #[command(flatten)]
     Remote(commands::remote::Command),
+    /// Run one node
+    Node(commands::node::Args),
+    /// Found, inspect or prune a node's disk
+    Disk(commands::disk::Args),
     /// Make a certificate authority, a token key and node certificates
     Certs(commands::certs::Args),
     /// Run experiments on clusters of real processes, and check what clients saw
@@ -45,6 +51,9 @@ fn main() -> ExitCode {
 fn run(command: Command) -> anyhow::Result<ExitCode> {
     let done = match command {
         Command::Remote(command) => return commands::remote::run(command),
+        Command::Demo(args) => commands::demo::run(&args),
+        Command::Node(args) => commands::node::run(args),
+        Command::Disk(args) => commands::disk::run(args),
         Command::Certs(args) => commands::certs::run(args),
         Command::Lab(args) => commands::lab::run(args),
         Command::Completions(args) => commands::completions::run(&args, Cli::command()),

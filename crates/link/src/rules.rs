@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 /// Delayed data is released on ticks this far apart, so that neighbours share one wake-up. Rounding
 /// to the nearest keeps the error within half of it, and the mean error at zero.
-const TICK_US: u64 = 200;
+const TICK_US: u64 = 250;
 
 /// The faults in force. The default is the topology's round trips, and nothing else.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -249,7 +249,7 @@ pub(crate) mod tests {
     fn rounding_to_ticks_favours_neither_side() {
         let path = Path { delay_us: 1000, ..Path::default() };
         let error = |sent| path.arrival_us(sent, &mut rand::rng()) as i64 - (sent + 1000) as i64;
-        assert!((0..TICK_US).all(|sent| error(sent).abs() <= 100));
+        assert!((0..TICK_US).all(|sent| error(sent).abs() <= 125));
         assert_eq!((0..TICK_US).map(error).sum::<i64>() / TICK_US as i64, 0);
     }
 }

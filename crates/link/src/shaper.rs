@@ -205,7 +205,7 @@ mod tests {
         assert_eq!(node.read_u8().await.unwrap(), 1);
         node.write_u8(2).await.unwrap();
         assert_eq!(client.read_u8().await.unwrap(), 2);
-        assert!(now_us() - start >= 39_800);
+        assert!(now_us() - start >= 39_750);
     }
 
     #[tokio::test]

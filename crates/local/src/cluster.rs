@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use edgeward_link::Rules;
 use edgeward_server::Secrets;
+use edgeward_server::frontend::TokenKey;
 use edgeward_topology::{NodeId, Topology};
 use rustix::process::{Pid, Signal, kill_process};
 
@@ -155,6 +156,11 @@ impl Cluster {
     /// The certificate that clients must trust.
     pub fn ca_path(&self) -> PathBuf {
         self.secrets().ca_path()
+    }
+
+    /// A token that may do anything.
+    pub fn token(&self) -> Result<String> {
+        Ok(TokenKey::new(self.secrets().token_key()?).admin_token())
     }
 
     /// Where a node serves `/metrics`, `/livez` and `/readyz` in plain HTTP.

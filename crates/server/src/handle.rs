@@ -143,7 +143,8 @@ impl NodeHandle {
 impl NodePort {
     /// Shows a catalog to the handle's holders, if its edition is new to them.
     pub fn publish_catalog(&self, catalog: &Arc<Catalog>) {
-        if self.shared.catalog.borrow().edition != catalog.edition {
+        // A node that starts again on an empty disk must not bring revoked tokens back to life.
+        if self.shared.catalog.borrow().edition < catalog.edition {
             self.shared.catalog.send_replace(catalog.clone());
         }
     }

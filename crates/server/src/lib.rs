@@ -1,11 +1,24 @@
 //! One node on real sockets, disks and time.
+//!
+//! [`run`] puts the parts together. Requests come in through `clients` and [`frontend`], and cross
+//! a [`NodeHandle`] to the `driver`, which owns the node. Frames travel through `peers`.
 
+mod clients;
+mod config;
+mod driver;
 pub mod frontend;
 mod handle;
+mod listener;
 mod metrics;
 pub mod monitor;
+mod peers;
+mod reload;
+mod run;
 mod secrets;
+mod tls;
 
+pub use config::{Config, ServerError};
 pub use handle::{NodeHandle, NodePort, ReplySink, Submission};
 pub use metrics::EventCounts;
+pub use run::run;
 pub use secrets::{Secrets, SecretsError};

@@ -155,6 +155,11 @@ impl Metrics {
     }
 
     fn register_numbers(&self, registry: &mut Registry) {
+        // A series that appears only with its first event hides that event from `rate`.
+        use Reason::{Asked, Balanced, Drained, Followed, Repaired};
+        for reason in [Asked, Followed, Balanced, Drained, Repaired] {
+            self.moves.get_or_create(&[("reason", reason_label(reason))]).inc_by(0);
+        }
         registry.register("moves", "Handoffs taken up", self.moves.clone());
         let counters = [
             ("elections", "Elections won, other than a partition's first", &self.elections),

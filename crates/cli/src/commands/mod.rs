@@ -4,3 +4,6 @@ pub(crate) mod certs;
 pub(crate) mod completions;
 pub(crate) mod lab;
 pub(crate) mod remote;
+pub(crate) mod demo;
+pub(crate) mod disk;
+pub(crate) mod node;

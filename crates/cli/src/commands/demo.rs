@@ -1,0 +1,154 @@
+//! `edgeward demo`.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use edgeward_link::Rules;
+use edgeward_local::{Cluster, Spec};
+use edgeward_topology::{NodeId, Topology, TopologyFile};
+use tokio::signal::unix::{SignalKind, signal};
+
+const START_TIMEOUT: Duration = Duration::from_secs(60);
+const WATCH_PERIOD: Duration = Duration::from_millis(200);
+/// Long enough to see a killed node's partitions carry on without it.
+const RESTART_DELAY: Duration = Duration::from_secs(10);
+
+const ZONES: [(&str, [&str; 3], [f32; 2]); 3] = [
+    ("europe", ["paris", "london", "berlin"], [0.52, 0.25]),
+    ("us-east", ["boston", "newark", "ashburn"], [0.29, 0.33]),
+    ("us-west", ["seattle", "portland", "fresno"], [0.16, 0.31]),
+];
+const ROUND_TRIPS_MS: [[u32; 3]; 3] = [[0, 80, 140], [80, 0, 60], [140, 60, 0]];
+/// Peer ports start this far above client ports.
+const PEER_PORT_OFFSET: u16 = 100;
+
+#[derive(clap::Args)]
+pub(crate) struct Args {
+    /// Keep the data in this folder, and take up what it holds from an earlier demo
+    #[arg(long, value_name = "DIR")]
+    keep: Option<PathBuf>,
+    /// The first node's client port. The others follow, and peer ports start 100 higher
+    #[arg(long, default_value_t = 7700, value_parser = clap::value_parser!(u16).range(1..65_000))]
+    port: u16,
+    /// The address to listen at
+    #[arg(long, default_value = "127.0.0.1")]
+    host: std::net::Ipv4Addr,
+}
+
+pub(crate) fn run(args: &Args) -> Result<()> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    runtime.block_on(async {
+        // From here on, a signal ends the demo by the path that cleans up.
+        let mut interrupt = signal(SignalKind::interrupt())?;
+        let mut terminate = signal(SignalKind::terminate())?;
+        let mut hangup = signal(SignalKind::hangup())?;
+        let scratch = tempfile::Builder::new().prefix("edgeward-demo-").tempdir()?;
+        let folder = std::path::absolute(args.keep.as_deref().unwrap_or(scratch.path()))?;
+        let cluster = start(args, &folder)?;
+        describe(&cluster, &write_environment(&cluster)?);
+        tokio::select! {
+            failed = restart_fallen(&cluster) => failed?,
+            _ = interrupt.recv() => {}
+            _ = terminate.recv() => {}
+            _ = hangup.recv() => return cluster.kill_all(),
+        }
+        cluster.kill_all()?;
+        match &args.keep {
+            Some(folder) => println!("\nStopped. The data stays in {}.", folder.display()),
+            None => println!("\nStopped, and the data is gone. --keep DIR would keep it."),
+        }
+        Ok(())
+    })
+}
+
+fn start(args: &Args, folder: &Path) -> Result<Cluster> {
+    let address =
+        |offset: u16, node: NodeId| format!("{}:{}", args.host, args.port + offset + node.0);
+    let addresses = |node| (address(PEER_PORT_OFFSET, node), address(0, node));
+    let mut file = TopologyFile::grid([3, 3, 1], |_, _| 0, addresses);
+    file.cluster = "demo".into();
+    for ((zone, (name, sites, position)), row) in
+        file.zones.iter_mut().zip(ZONES).zip(ROUND_TRIPS_MS)
+    {
+        (zone.name, zone.position) = (name.into(), Some(position));
+        let round_trips = ZONES.iter().zip(row).filter(|(_, ms)| *ms > 0);
+        zone.round_trip_ms = round_trips.map(|((to, ..), ms)| ((*to).into(), ms)).collect();
+        zone.sites.iter_mut().zip(sites).for_each(|(site, name)| site.name = name.into());
+    }
+    println!("Starting 9 nodes in 3 zones...");
+    let spec = Spec::new(std::env::current_exe()?, folder, Topology::new(file)?);
+    let cluster = Cluster::create(Spec { rules: Some(Rules::default()), ..spec })?;
+    cluster.start_all()?;
+    cluster
+        .wait_ready(START_TIMEOUT)
+        .context("the demo did not start (--port picks other ports)")?;
+    Ok(cluster)
+}
+
+/// A script that points the other commands at the demo. It holds a token, so it is private.
+fn write_environment(cluster: &Cluster) -> Result<PathBuf> {
+    let addresses: Vec<_> = cluster.topology().nodes().map(|node| &*node.client_address).collect();
+    let variables = [
+        ("EDGEWARD_ADDRESS", addresses.join(",")),
+        ("EDGEWARD_CA", cluster.ca_path().display().to_string()),
+        ("EDGEWARD_TOKEN", cluster.token()?),
+    ];
+    let export =
+        |(name, value): (_, String)| format!("export {name}='{}'\n", value.replace('\'', r"'\''"));
+    let path = cluster.folder().join("env.sh");
+    fs::File::create(&path)?.set_permissions(fs::Permissions::from_mode(0o600))?;
+    fs::write(&path, variables.map(export).concat())?;
+    Ok(path)
+}
+
+fn describe(cluster: &Cluster, environment: &Path) {
+    let topology = cluster.topology();
+    let pid = |node| cluster.pid(node).map_or("-".into(), |pid| pid.to_string());
+    println!("\n  zone     site      node  clients connect to  process");
+    for node in topology.nodes() {
+        let (zone, site) = (&topology.zone(node.zone).name, &topology.site(node.site).name);
+        let (id, address) = (node.id.to_string(), &node.client_address);
+        println!("  {zone:<8} {site:<9} {id:<5} {address:<19} {}", pid(node.id));
+    }
+    let seattle = topology.site_named("seattle").expect("the demo has it").nodes[0];
+    println!(
+        "
+Sites of a zone are 2 ms apart, and zones 60 to 140 ms. In another terminal, try:
+
+  . {environment}
+  edgeward put local/alice gold 100 --site paris
+  edgeward where local/alice
+  edgeward move local/alice seattle
+  kill -9 {victim}    # Seattle's node; the demo starts it again after {RESTART_DELAY:?}
+  edgeward get local/alice gold
+  edgeward status
+
+Logs are in {folder}/n*/log.
+Ready. Ctrl-C stops everything.",
+        environment = environment.display(),
+        victim = pid(seattle),
+        folder = cluster.folder().display(),
+    );
+}
+
+/// Runs until a node cannot be started.
+async fn restart_fallen(cluster: &Cluster) -> Result<()> {
+    loop {
+        tokio::time::sleep(WATCH_PERIOD).await;
+        let exits = cluster.exits();
+        if exits.is_empty() {
+            continue;
+        }
+        for (node, status) in &exits {
+            println!("{node} has ended ({status}), and will be back in {RESTART_DELAY:?}.");
+        }
+        tokio::time::sleep(RESTART_DELAY).await;
+        for (node, _) in exits {
+            cluster.start(node)?;
+            println!("{node} is back, as process {}.", cluster.pid(node).unwrap_or_default());
+        }
+    }
+}

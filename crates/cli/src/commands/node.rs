@@ -1,0 +1,122 @@
+//! `edgeward node`.
+
+use std::io::{IsTerminal, stderr};
+use std::net::IpAddr;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use edgeward_node::Settings;
+use edgeward_server::{Config, Secrets};
+use edgeward_topology::NodeId;
+use tracing_subscriber::EnvFilter;
+
+use crate::topology_file::TopologyArg;
+
+#[derive(clap::Args)]
+pub(crate) struct Args {
+    /// This node's number in the topology
+    #[arg(long, env = "EDGEWARD_ID", value_name = "NUMBER")]
+    id: u16,
+    #[command(flatten)]
+    topology: TopologyArg,
+    /// The folder that is this node's disk
+    #[arg(long, env = "EDGEWARD_DATA", value_name = "DIR")]
+    data: PathBuf,
+    /// The folder with ca.pem, token.key, and this node's certificate and key
+    #[arg(long, env = "EDGEWARD_SECRETS", value_name = "DIR")]
+    secrets: PathBuf,
+    /// Listen at this address, and not at the hosts that the topology gives
+    #[arg(long, env = "EDGEWARD_LISTEN_HOST", value_name = "IP")]
+    listen_host: Option<IpAddr>,
+    /// Serve /metrics, /livez and /readyz here too, in plain HTTP
+    #[arg(long, env = "EDGEWARD_METRICS_ADDRESS", value_name = "HOST:PORT")]
+    metrics_address: Option<String>,
+    /// Never serve after a restart until every peer has vouched for the disk
+    #[arg(long, env = "EDGEWARD_STRICT")]
+    strict: bool,
+    /// Log one JSON object per line
+    #[arg(long, env = "EDGEWARD_LOG_JSON")]
+    log_json: bool,
+    /// What to log, such as `edgeward=debug`
+    #[arg(long, env = "EDGEWARD_LOG", value_name = "FILTER", default_value = "warn,edgeward=info")]
+    log: String,
+    #[command(flatten, next_help_heading = "Tuning")]
+    tuning: Tuning,
+    #[command(flatten, next_help_heading = "For tests only")]
+    testing: Testing,
+}
+
+#[derive(clap::Args)]
+struct Tuning {
+    /// Threads for connections, TLS and encoding. With none, the node's own thread does that work,
+    /// which costs the least CPU; add some when that thread nears a full core
+    #[arg(long, env = "EDGEWARD_IO_THREADS", value_name = "COUNT", default_value_t = 0)]
+    io_threads: u8,
+    /// How long a busy node gathers input between turns, trading latency for CPU
+    #[arg(
+        long,
+        env = "EDGEWARD_FLUSH_WINDOW_US",
+        value_name = "MICROSECONDS",
+        default_value_t = 0
+    )]
+    #[arg(value_parser = clap::value_parser!(u64).range(..=5000))]
+    flush_window_us: u64,
+    /// Memory for partitions' cached state
+    #[arg(long, env = "EDGEWARD_CACHE_MB", value_name = "MIB")]
+    cache_mb: Option<u32>,
+    /// How much log is written between checkpoints, and so replayed at a restart
+    #[arg(long, env = "EDGEWARD_CHECKPOINT_MB", value_name = "MIB")]
+    #[arg(value_parser = clap::value_parser!(u32).range(1..))]
+    checkpoint_mb: Option<u32>,
+    /// Step aside while the disk has less room than this
+    #[arg(long, env = "EDGEWARD_MIN_FREE_MB", value_name = "MIB", default_value_t = 256)]
+    min_free_mb: u32,
+    /// The most client connections
+    #[arg(long, env = "EDGEWARD_MAX_CONNECTIONS", value_name = "COUNT", default_value_t = 10_000)]
+    max_connections: u32,
+}
+
+#[derive(clap::Args)]
+struct Testing {
+    /// Use no TLS. Anyone on the network can then read tokens, and act as any node
+    #[arg(long)]
+    plaintext: bool,
+    /// Inject the faults in this JSON file, which is read again on SIGHUP
+    #[arg(long, value_name = "FILE")]
+    faults: Option<PathBuf>,
+    /// Never collect old intents, to show how elections then creep outward
+    #[arg(long)]
+    no_collect: bool,
+}
+
+pub(crate) fn run(args: Args) -> anyhow::Result<()> {
+    let logger = tracing_subscriber::fmt().with_env_filter(EnvFilter::try_new(&args.log)?);
+    let logger = logger.with_writer(stderr).with_target(false).log_internal_errors(false);
+    if args.log_json {
+        logger.json().flatten_event(true).init();
+    } else {
+        logger.with_ansi(stderr().is_terminal()).init();
+    }
+
+    let (tuning, testing) = (args.tuning, args.testing);
+    let bytes = |mebibytes: u32| (mebibytes as usize) << 20;
+    let mut settings = Settings::new(NodeId(args.id));
+    settings.strict = args.strict;
+    settings.collect = !testing.no_collect;
+    settings.cache_bytes = tuning.cache_mb.map_or(settings.cache_bytes, bytes);
+    settings.checkpoint_bytes = tuning.checkpoint_mb.map_or(settings.checkpoint_bytes, bytes);
+    Ok(edgeward_server::run(Config {
+        settings,
+        topology: args.topology.read()?,
+        data: args.data,
+        secrets: Secrets::new(args.secrets),
+        plaintext: testing.plaintext,
+        listen_host: args.listen_host,
+        metrics_address: args.metrics_address,
+        io_threads: tuning.io_threads.into(),
+        flush_window: Duration::from_micros(tuning.flush_window_us),
+        max_connections: tuning.max_connections,
+        min_free_bytes: bytes(tuning.min_free_mb) as u64,
+        faults: testing.faults,
+    })?)
+}

@@ -1,0 +1,156 @@
+//! Processes, disks and links fail under load, and every acknowledged write survives.
+
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+use std::time::{Duration, Instant};
+
+use edgeward_link::{End, NodeFaults, Rules};
+use edgeward_topology::NodeId;
+
+use crate::load::Load;
+use crate::support::{ROUND_TRIP_MS, TestCluster, until};
+
+/// The load's own node, which therefore leads its partitions at first.
+const LEADER: NodeId = NodeId(0);
+
+async fn loaded(node_args: &[&str]) -> (TestCluster, Load) {
+    let cluster = TestCluster::running(1, node_args);
+    let load = Load::start(&cluster.client().await, "local");
+    load.advance(20);
+    (cluster, load)
+}
+
+async fn check_killing_every_node(node_args: &[&str]) {
+    let (cluster, load) = loaded(&[node_args, &["--checkpoint-mb", "1"]].concat()).await;
+    for _ in 0..3 {
+        cluster.kill_all().unwrap();
+        cluster.start_and_wait();
+        load.advance(100);
+    }
+    load.finish().await;
+    for node in cluster.nodes() {
+        let log = fs::read_to_string(cluster.log_path(*node)).unwrap();
+        assert!(!log.contains("cannot be trusted"), "a kill is no reason to distrust a disk");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn killing_every_node_at_once_loses_nothing() {
+    check_killing_every_node(&[]).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn killing_every_node_at_once_loses_nothing_with_io_threads() {
+    check_killing_every_node(&["--io-threads", "2"]).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn a_rolling_restart_fails_no_request() {
+    let (cluster, load) = loaded(&[]).await;
+    for node in cluster.nodes() {
+        assert!(cluster.terminate(*node).unwrap().success());
+        assert!(cluster.log_tail(*node).contains("phase=Left"), "it must hand off before it goes");
+        load.advance(10);
+        cluster.start_and_wait();
+    }
+    load.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn a_paused_node_is_passed_over_and_rejoins() {
+    let (cluster, load) = loaded(&[]).await;
+    cluster.pause(LEADER).unwrap();
+    load.advance(20);
+    cluster.resume(LEADER).unwrap();
+    check_is_needed_again(&cluster, load).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn a_node_that_is_cut_off_is_passed_over_and_rejoins() {
+    let (cluster, load) = loaded(&[]).await;
+    let mut rules = Rules::harmless();
+    rules.cut_between(vec![End::Node(LEADER)], vec![End::All]);
+    cluster.set_rules(&rules).unwrap();
+    cluster.until_metric(LEADER, "peers_down", |down| down == 2.0);
+    load.advance(20);
+    cluster.set_rules(&Rules::harmless()).unwrap();
+    check_is_needed_again(&cluster, load).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn a_node_steps_aside_while_its_disk_is_full_or_stalled() {
+    let full = NodeFaults { disk_full: true, ..NodeFaults::default() };
+    let stalled = NodeFaults { disk_stalled: true, ..NodeFaults::default() };
+    for faults in [full, stalled] {
+        let (cluster, load) = loaded(&[]).await;
+        cluster.afflict(LEADER, faults);
+        cluster.until_metric(LEADER, "ready", |ready| ready == 0.0);
+        load.advance(20);
+        cluster.afflict(LEADER, NodeFaults::default());
+        check_is_needed_again(&cluster, load).await;
+        assert_eq!(cluster.metric(LEADER, "edgeward_disks_set_aside_total").unwrap(), 0.0);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn a_damaged_disk_is_set_aside_and_refilled() {
+    let (cluster, load) = loaded(&[]).await;
+    cluster.kill(LEADER).unwrap();
+    fs::write(cluster.data_folder(LEADER).join("disk/label"), "rot").unwrap();
+    cluster.start(LEADER).unwrap();
+    cluster.until_metric(LEADER, "disks_set_aside_total", |disks| disks == 1.0);
+    assert!(cluster.data_folder(LEADER).join("remains-1").exists());
+    check_is_refilled(&cluster, load).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn an_old_disk_is_set_aside_and_refilled() {
+    let (cluster, load) = loaded(&[]).await;
+    let (data, backup) = (cluster.data_folder(LEADER), cluster.folder().join("backup"));
+    cluster.kill(LEADER).unwrap();
+    copy(&data, &backup);
+    cluster.start_and_wait();
+    load.advance(20);
+    cluster.kill(LEADER).unwrap();
+    fs::remove_dir_all(&data).unwrap();
+    fs::rename(backup, data).unwrap();
+    cluster.start(LEADER).unwrap();
+    cluster.until_metric(LEADER, "disks_set_aside_total", |disks| disks == 1.0);
+    check_is_refilled(&cluster, load).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn a_regional_write_pays_the_injected_round_trip() {
+    let cluster = TestCluster::running(3, &[]);
+    cluster.set_rules(&Rules::default()).unwrap();
+    cluster.nodes().iter().for_each(|node| cluster.until_logged(*node, "delay_scale=1"));
+    let partition = cluster.client().await.partition("regional", "far");
+    for _ in 0..5 {
+        let start = Instant::now();
+        partition.put("key", "value").await.unwrap();
+        assert!(start.elapsed() > Duration::from_millis(u64::from(ROUND_TRIP_MS) - 1));
+    }
+}
+
+/// With another node gone, no write commits without the one that was away.
+async fn check_is_needed_again(cluster: &TestCluster, load: Load) {
+    until("the node to serve", || cluster.is_ready(LEADER));
+    cluster.kill(NodeId(1)).unwrap();
+    load.advance(20);
+    load.finish().await;
+}
+
+async fn check_is_refilled(cluster: &TestCluster, load: Load) {
+    // The load's partitions, the directory's four, and perhaps the root.
+    cluster.until_metric(LEADER, "partitions_held", |held| held >= 16.0);
+    for node in cluster.nodes() {
+        cluster.until_metric(*node, "partitions_short_of_replicas", |short| short == 0.0);
+        cluster.until_metric(*node, "live_intents_max", |intents| intents <= 1.0);
+    }
+    check_is_needed_again(cluster, load).await;
+}
+
+fn copy(from: &Path, to: &Path) {
+    assert!(Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
+}

@@ -1,0 +1,10 @@
+//! The server as real processes, with real sockets, disks and signals.
+
+#![allow(clippy::unwrap_used, reason = "helpers of tests are tests too")]
+
+mod demo;
+mod deploy;
+mod faults;
+mod load;
+mod refusals;
+mod support;

@@ -1,0 +1,115 @@
+//! Wrong folders, certificates, peers and bytes get a clear error, and harm nothing.
+
+use std::fs;
+use std::io::{Read, Write};
+use std::net::{Shutdown, TcpStream};
+use std::process::Command;
+
+use edgeward_node::WIRE_VERSION;
+use edgeward_topology::{NodeId, TopologyFile};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+
+use crate::support::{BINARY, TestCluster, grid};
+
+const FIRST: NodeId = NodeId(0);
+
+#[track_caller]
+fn check_fails(command: &mut Command, saying: &str) {
+    let output = command.output().unwrap();
+    let said = String::from_utf8_lossy(&output.stderr);
+    assert!(output.status.code() == Some(1) && said.contains(saying), "{}: {said}", output.status);
+}
+
+#[test]
+fn a_folder_serves_one_process_one_node_and_one_founding() {
+    let (owner, twin) = (TestCluster::running(1, &[]), TestCluster::create(grid(1), &[]));
+    for node in [FIRST, NodeId(1)] {
+        fs::remove_dir_all(twin.data_folder(node)).unwrap();
+        std::os::unix::fs::symlink(owner.data_folder(FIRST), twin.data_folder(node)).unwrap();
+    }
+    let disk = |action| {
+        let mut command = Command::new(BINARY);
+        command.args(["disk", action]).env("EDGEWARD_DATA", owner.data_folder(FIRST));
+        command.env("EDGEWARD_ID", "0").env("EDGEWARD_TOPOLOGY", owner.topology_path());
+        command
+    };
+    check_fails(&mut twin.node_command(FIRST), "in use by another process");
+    check_fails(&mut disk("inspect"), "in use by another process");
+    check_fails(&mut owner.node_command(FIRST), "is the node running already?");
+    assert!(owner.is_ready(FIRST));
+
+    owner.kill(FIRST).unwrap();
+    check_fails(&mut twin.node_command(NodeId(1)), "belongs to node 0");
+    check_fails(&mut disk("found"), "once held a disk");
+    assert!(disk("inspect").output().unwrap().status.success());
+}
+
+#[test]
+fn a_node_will_not_start_with_anothers_certificate() {
+    let cluster = TestCluster::create(grid(1), &[]);
+    let secrets = cluster.secrets();
+    fs::copy(secrets.certificate_path(NodeId(1)), secrets.certificate_path(FIRST)).unwrap();
+    check_fails(&mut cluster.node_command(FIRST), "was not issued to n0 of this cluster");
+}
+
+#[test]
+fn a_node_of_another_cluster_or_authority_is_kept_out() {
+    for (name, complaint) in [("other", "belongs to cluster"), ("edgeward", "certificate")] {
+        let file = grid(1);
+        let stranger =
+            TestCluster::create(TopologyFile { cluster: name.into(), ..file.clone() }, &[]);
+        let cluster = TestCluster::create(file, &[]);
+        cluster.start(FIRST).unwrap();
+        stranger.start(NodeId(1)).unwrap();
+        cluster.until_logged(FIRST, complaint);
+        stranger.until_logged(NodeId(1), complaint);
+        assert_eq!(cluster.metric(FIRST, "edgeward_peer_connections").unwrap(), 0.0);
+    }
+}
+
+#[tokio::test]
+async fn certificates_are_renewed_without_a_restart_and_a_bad_one_is_ignored() {
+    let cluster = TestCluster::running(1, &[]);
+    let before = cluster.metric(FIRST, "edgeward_certificate_expiry_seconds").unwrap();
+    cluster.secrets().issue(cluster.topology(), FIRST, 1000).unwrap();
+    cluster.reload();
+    cluster.until_metric(FIRST, "certificate_expiry_seconds", |expiry| expiry > before);
+
+    fs::write(cluster.secrets().key_path(FIRST), "not a key").unwrap();
+    cluster.reload();
+    cluster.until_logged(FIRST, "keeping the old certificates");
+    cluster.client().await.status(0).await.unwrap();
+}
+
+/// Without TLS, bytes reach the frame decoder itself.
+#[tokio::test]
+async fn malformed_and_truncated_frames_harm_nothing() {
+    let cluster = TestCluster::running(1, &["--plaintext"]);
+    let node = cluster.topology().node(FIRST).unwrap();
+    let builder = edgeward_client::Client::builder([&node.client_address]).plaintext();
+    let builder = builder.token(cluster.token().unwrap()).timeout(crate::support::PATIENCE);
+    let partition = builder.connect().await.unwrap().partition("local", "precious");
+    partition.put("key", "value").await.unwrap();
+
+    let id = cluster.topology().cluster_id().to_le_bytes();
+    let hello = [&b"edgeward"[..], &WIRE_VERSION.to_le_bytes(), &id, &[9, 0, 0, 0, 0, 0]].concat();
+    let mut rng = StdRng::seed_from_u64(1);
+    for round in 0..100 {
+        let noise: Vec<u8> = (0..rng.random_range(1..2000)).map(|_| rng.random()).collect();
+        let length = [noise.len() as u32, noise.len() as u32 + 1, u32::MAX][round % 3];
+        send(&node.peer_address, &[&hello[..], &length.to_le_bytes(), &noise].concat());
+        send(&node.peer_address, &[&noise[..], &[0; 24]].concat());
+        send(&node.client_address, &noise);
+    }
+    cluster.until_metric(FIRST, "refused_peers_total", |refused| refused == 200.0);
+    assert_eq!(partition.get("key").await.unwrap().item.unwrap().value, "value");
+}
+
+/// Returns once the node has hung up, which it may do before it has read everything.
+fn send(address: &str, bytes: &[u8]) {
+    let mut stream = TcpStream::connect(address).unwrap();
+    stream.write_all(bytes).ok();
+    stream.shutdown(Shutdown::Write).ok();
+    stream.read_to_end(&mut Vec::new()).ok();
+}

@@ -1,0 +1,57 @@
+//! What an operator decides about one node, and what can stop it from running.
+
+use std::io;
+use std::net::IpAddr;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use edgeward_node::Settings;
+use edgeward_topology::{NodeId, Topology};
+
+use crate::{Secrets, SecretsError};
+
+/// Everything that [`crate::run`] needs.
+pub struct Config {
+    /// Which node this is, and how it behaves.
+    pub settings: Settings,
+    /// The cluster, until the catalog says otherwise.
+    pub topology: Topology,
+    /// The folder that is the node's disk.
+    pub data: PathBuf,
+    /// Its keys and certificates.
+    pub secrets: Secrets,
+    /// Turns TLS off, for peers and clients alike.
+    pub plaintext: bool,
+    /// Where to listen, if not at the hosts that the topology gives.
+    pub listen_host: Option<IpAddr>,
+    /// Where to serve the monitoring routes in plain HTTP, besides the client address.
+    pub metrics_address: Option<String>,
+    /// Threads for connections. With none, they share the node's thread.
+    pub io_threads: usize,
+    /// How long a busy node gathers input between turns. Zero acts on each input at once.
+    pub flush_window: Duration,
+    /// The most client connections.
+    pub max_connections: u32,
+    /// With less room than this on its disk, the node steps aside.
+    pub min_free_bytes: u64,
+    /// A file of [`edgeward_link::Rules`]. Without one, no fault can be injected.
+    pub faults: Option<PathBuf>,
+}
+
+/// Why a node cannot start, or had to stop.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum ServerError {
+    #[error("node {0} is not in the topology")]
+    NoSuchNode(NodeId),
+    #[error("cannot listen on {address}: {cause}; is the node running already?")]
+    Listen { address: String, cause: io::Error },
+    #[error("cannot use the fault rules in {}: {why}", path.display())]
+    Rules { path: PathBuf, why: String },
+    #[error(transparent)]
+    Secrets(#[from] SecretsError),
+    #[error(transparent)]
+    Disk(#[from] edgeward_storage::Error),
+    #[error("the operating system refused a thread, timer or signal: {0}")]
+    System(#[from] io::Error),
+}

@@ -1,0 +1,178 @@
+//! The two threads that wait for the disk so that the node's thread never does: one for the log,
+//! and one for the state engine.
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+
+use edgeward_link::{NodeFaults, now_us};
+use edgeward_storage::{Batch, Checkpoint, Error, Log, Lsn, Save, Saver};
+use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
+use tokio::sync::watch;
+
+use crate::handle::Shared;
+
+const ROOM_PERIOD: Duration = Duration::from_secs(1);
+const STALL_PERIOD: Duration = Duration::from_millis(5);
+
+pub(super) enum DiskEvent {
+    Synced(Lsn),
+    Saved(u64),
+    /// Nothing more will be written. After a failed sync, nobody knows what the disk holds.
+    Failed(Error),
+}
+
+enum LogJob {
+    Append(Batch),
+    Cut(Checkpoint),
+    AdoptFiles,
+}
+
+/// The queues are bounded from outside: the log gets one batch at a time, and the node bounds saves.
+pub(super) struct DiskThreads {
+    pub(super) events: UnboundedReceiver<DiskEvent>,
+    log: mpsc::Sender<LogJob>,
+    saves: mpsc::Sender<Save>,
+    threads: [JoinHandle<()>; 2],
+}
+
+/// What both threads need.
+#[derive(Clone)]
+pub(super) struct Surroundings {
+    pub(super) shared: Arc<Shared>,
+    pub(super) folder: PathBuf,
+    pub(super) faults: watch::Receiver<NodeFaults>,
+}
+
+impl DiskThreads {
+    pub(super) fn start(log: Log, saver: Saver, around: &Surroundings) -> std::io::Result<Self> {
+        let (report, events) = unbounded_channel();
+        let ((log_jobs, log_queue), (saves, save_queue)) = (mpsc::channel(), mpsc::channel());
+        let worker = || Worker { around: around.clone(), report: report.clone() };
+        let cuts = log_jobs.clone();
+        let threads = [
+            worker().spawn("log", move |worker| worker.write_log(log, &log_queue))?,
+            worker().spawn("saver", move |worker| worker.save(saver, &save_queue, &cuts))?,
+        ];
+        Ok(Self { events, log: log_jobs, saves, threads })
+    }
+
+    // A thread that takes no more jobs has reported why, so these three need no error.
+
+    pub(super) fn append(&self, batch: Batch) {
+        self.log.send(LogJob::Append(batch)).ok();
+    }
+
+    pub(super) fn save(&self, save: Save) {
+        self.saves.send(save).ok();
+    }
+
+    pub(super) fn adopt_files(&self) {
+        self.log.send(LogJob::AdoptFiles).ok();
+    }
+
+    /// Blocks until the threads have let go of the disk.
+    pub(super) fn close(self) {
+        let Self { events, log, saves, threads } = self;
+        drop((events, log, saves));
+        for thread in threads {
+            thread.join().expect("a worker catches its panics");
+        }
+    }
+}
+
+struct Worker {
+    around: Surroundings,
+    report: UnboundedSender<DiskEvent>,
+}
+
+impl Worker {
+    fn spawn(
+        self,
+        name: &'static str,
+        work: impl FnOnce(&Self) -> Result<(), Error> + Send + 'static,
+    ) -> std::io::Result<JoinHandle<()>> {
+        thread::Builder::new().name(name.into()).spawn(move || {
+            let panicked = |_| Err(Error::Io(format!("the {name} thread panicked")));
+            if let Err(error) =
+                catch_unwind(AssertUnwindSafe(|| work(&self))).unwrap_or_else(panicked)
+            {
+                self.tell(DiskEvent::Failed(error));
+            }
+        })
+    }
+
+    fn write_log(&self, mut log: Log, jobs: &mpsc::Receiver<LogJob>) -> Result<(), Error> {
+        let metrics = &self.around.shared.metrics;
+        for job in jobs {
+            match job {
+                LogJob::Append(batch) => {
+                    let (start_us, size) = (now_us(), batch.size());
+                    self.around.suffer()?;
+                    self.tell(DiskEvent::Synced(log.append(batch)?));
+                    metrics.sync.observe_us(now_us() - start_us);
+                    metrics.log_bytes.inc_by(size as u64);
+                }
+                LogJob::Cut(checkpoint) => log.cut(checkpoint)?,
+                LogJob::AdoptFiles => log.adopt_files()?,
+            }
+        }
+        Ok(())
+    }
+
+    fn save(
+        &self,
+        mut saver: Saver,
+        saves: &mpsc::Receiver<Save>,
+        log: &mpsc::Sender<LogJob>,
+    ) -> Result<(), Error> {
+        loop {
+            self.around.measure_room();
+            let save = match saves.recv_timeout(ROOM_PERIOD) {
+                Ok(save) => save,
+                Err(RecvTimeoutError::Timeout) => continue,
+                Err(RecvTimeoutError::Disconnected) => return Ok(()),
+            };
+            let (start_us, id) = (now_us(), save.id);
+            self.around.suffer()?;
+            if let Some(checkpoint) = saver.save(save)? {
+                log.send(LogJob::Cut(checkpoint)).ok();
+            }
+            self.tell(DiskEvent::Saved(id));
+            self.around.shared.metrics.save.observe_us(now_us() - start_us);
+        }
+    }
+
+    fn tell(&self, event: DiskEvent) {
+        // Nobody listens once the node is gone.
+        self.report.send(event).ok();
+    }
+}
+
+impl Surroundings {
+    /// Plays the injected disk faults, if there are any, ahead of a write.
+    pub(super) fn suffer(&self) -> Result<(), Error> {
+        while self.faults.borrow().disk_stalled {
+            thread::sleep(STALL_PERIOD);
+        }
+        let faults = *self.faults.borrow();
+        thread::sleep(Duration::from_micros(faults.disk_delay_us));
+        if faults.disk_full { Err(Error::Full) } else { Ok(()) }
+    }
+
+    /// Finds how many bytes are free, and shows that in the metrics.
+    pub(super) fn measure_room(&self) -> u64 {
+        let bytes = if self.faults.borrow().disk_full { 0 } else { free_bytes(&self.folder) };
+        self.shared.metrics.disk_free_bytes.set(bytes as i64);
+        bytes
+    }
+}
+
+/// A disk that cannot be measured counts as roomy: if it is not, a write will say so.
+fn free_bytes(folder: &Path) -> u64 {
+    let space = folder.ancestors().find_map(|path| edgeward_storage::folder::space(path).ok());
+    space.map_or(i64::MAX as u64, |space| space.free_bytes)
+}

@@ -1,0 +1,287 @@
+//! The loop that drives one node on one disk: wait, gather all input, flush once, hand out output.
+
+use std::future::poll_fn;
+use std::iter::from_fn;
+use std::task::{Context, Poll};
+
+use edgeward_link::now_us;
+use edgeward_node::{Event, Frame, Node, Now, Phase};
+
+use super::disk::{DiskEvent, DiskThreads};
+use super::tickets::Tickets;
+use super::{Control, Driver, Ending, now};
+use crate::Submission;
+use crate::handle::Shared;
+use crate::peers::Arrival;
+
+const REPORT_PERIOD_US: u64 = 1_000_000;
+/// How long a stopping node tries to hand off what it leads. Elections see to the rest.
+const LEAVE_TIMEOUT_US: u64 = 20_000_000;
+/// How long clients then get to finish and hang up.
+const DRAIN_TIMEOUT_US: u64 = 2_000_000;
+const DRAIN_PERIOD_US: u64 = 10_000;
+/// Bounds a turn, so that a flood of requests cannot hold up votes and beats.
+const MOST_REQUESTS_PER_TURN: usize = 4096;
+const MOST_ARRIVALS_PER_TURN: usize = 1024;
+
+pub(super) struct Life {
+    node: Node,
+    disk: DiskThreads,
+    tickets: Tickets,
+    stage: Stage,
+    log_is_busy: bool,
+    disk_is_low: bool,
+    files_are_original: bool,
+    reported_phase: Option<Phase>,
+    report_at_us: u64,
+}
+
+#[derive(Clone, Copy)]
+enum Stage {
+    Running,
+    Leaving { until_us: u64 },
+    Draining { until_us: u64 },
+}
+
+/// What ended a wait.
+enum Input {
+    Disk(DiskEvent),
+    Frames(Arrival<Frame>),
+    Requests(Submission),
+    Order(Control),
+    Time,
+}
+
+impl Life {
+    pub(super) fn new(node: Node, disk: DiskThreads, files_are_original: bool) -> Self {
+        Self {
+            node,
+            disk,
+            tickets: Tickets::new(),
+            stage: Stage::Running,
+            log_is_busy: false,
+            disk_is_low: false,
+            files_are_original,
+            reported_phase: None,
+            report_at_us: 0,
+        }
+    }
+
+    pub(super) async fn run(&mut self, driver: &mut Driver) -> Ending {
+        driver.port.publish_catalog(self.node.catalog());
+        driver.map_faults();
+        loop {
+            let release_us = driver.next_release_us().unwrap_or(u64::MAX);
+            driver.window.plan_nap(release_us);
+            let due_us = self.due_us().min(release_us);
+            let first = poll_fn(|cx| self.poll_input(driver, cx, due_us)).await;
+            driver.release_frames(now_us());
+            let_others_run().await;
+            if let Err(ending) = self.turn(driver, first) {
+                return ending;
+            }
+        }
+    }
+
+    pub(super) fn is_leaving(&self) -> bool {
+        !matches!(self.stage, Stage::Running)
+    }
+
+    /// Answers whoever is still waiting, and gives back the slow work of closing the disk.
+    pub(super) fn end(self, shared: &Shared) -> impl FnOnce() + Send + use<> {
+        let Self { node, disk, tickets, .. } = self;
+        tickets.abandon(shared);
+        move || {
+            drop(node);
+            disk.close();
+        }
+    }
+
+    fn due_us(&self) -> u64 {
+        self.node.next_deadline().0.min(self.report_at_us)
+    }
+
+    fn poll_input(
+        &mut self,
+        driver: &mut Driver,
+        cx: &mut Context<'_>,
+        due_us: u64,
+    ) -> Poll<Input> {
+        if let Poll::Ready(Some(order)) = driver.orders.poll_recv(cx) {
+            Poll::Ready(Input::Order(order))
+        } else if let Poll::Ready(Some(event)) = self.disk.events.poll_recv(cx) {
+            Poll::Ready(Input::Disk(event))
+        } else if let Poll::Ready(Some(arrival)) = driver.peers.arrivals.poll_recv(cx) {
+            Poll::Ready(Input::Frames(arrival))
+        } else if let Poll::Ready(Some(submission)) = driver.port.submissions.poll_recv(cx) {
+            Poll::Ready(Input::Requests(submission))
+        } else {
+            driver.alarm.poll_until(cx, due_us).map(|()| Input::Time)
+        }
+    }
+
+    fn turn(&mut self, driver: &mut Driver, first: Input) -> Result<(), Ending> {
+        let now = now(&driver.port.shared);
+        let mut inputs = self.take(driver, now, first)?;
+        while let Ok(event) = self.disk.events.try_recv() {
+            inputs += self.take(driver, now, Input::Disk(event))?;
+        }
+        for _ in 0..MOST_ARRIVALS_PER_TURN {
+            let Ok(arrival) = driver.peers.arrivals.try_recv() else { break };
+            inputs += self.take(driver, now, Input::Frames(arrival))?;
+        }
+        let most = inputs + MOST_REQUESTS_PER_TURN;
+        while inputs < most
+            && let Ok(submission) = driver.port.submissions.try_recv()
+        {
+            inputs += self.take(driver, now, Input::Requests(submission))?;
+        }
+        if inputs > 0 {
+            driver.window.note_turn(now.instant.0);
+        } else if now.instant.0 < self.due_us() {
+            return Ok(());
+        }
+
+        self.check_room(driver);
+        self.node.flush(now);
+        let end_us = now_us();
+        self.hand_out(driver, end_us);
+        driver.port.shared.metrics.turn.observe_us(end_us - now.instant.0);
+        if self.report_at_us <= end_us || self.reported_phase.as_ref() != Some(self.node.phase()) {
+            self.report(driver, end_us)?;
+        }
+        Ok(())
+    }
+
+    /// Returns how many things the node was told.
+    fn take(&mut self, driver: &mut Driver, now: Now, input: Input) -> Result<usize, Ending> {
+        match input {
+            Input::Disk(DiskEvent::Synced(last)) => {
+                self.log_is_busy = false;
+                self.node.handle_synced(now, last);
+            }
+            Input::Disk(DiskEvent::Saved(id)) => self.node.handle_saved(now, id),
+            Input::Disk(DiskEvent::Failed(error)) => return Err(Ending::Disk(error)),
+            Input::Frames(Arrival { from, frames, .. }) => {
+                if driver.link_faults.as_ref().is_none_or(|faults| faults.hears(from)) {
+                    frames.into_iter().for_each(|frame| self.node.handle_frame(now, frame));
+                }
+            }
+            Input::Requests(Submission { requests, sink }) => {
+                let count = requests.len();
+                for (tag, request) in requests {
+                    let ticket = self.tickets.issue(&request, sink.clone(), tag, now.instant.0);
+                    self.node.handle_request(now, ticket, request);
+                }
+                return Ok(count);
+            }
+            Input::Order(Control::Stop) if self.is_leaving() => return Err(Ending::Stopped),
+            Input::Order(Control::Stop) => {
+                self.stage = Stage::Leaving { until_us: now.instant.0 + LEAVE_TIMEOUT_US };
+                self.node.leave(now);
+            }
+            Input::Order(Control::Rules(rules)) => driver.set_rules(rules),
+            Input::Time => return Ok(0),
+        }
+        Ok(1)
+    }
+
+    fn hand_out(&mut self, driver: &mut Driver, now_us: u64) {
+        // What piles up during one sync makes the next batch: that is the group commit.
+        if !self.log_is_busy
+            && let Some(batch) = self.node.poll_batch()
+        {
+            self.log_is_busy = true;
+            self.disk.append(batch);
+        }
+        while let Some(frame) = self.node.poll_frame() {
+            driver.send(frame, now_us);
+        }
+        driver.release_frames(now_us);
+        // Before responses, so that whoever changed the catalog finds the change here.
+        while let Some(event) = self.node.poll_event() {
+            log_event(&event);
+            driver.port.publish_event(&event);
+            if event == Event::CatalogChanged {
+                driver.port.publish_catalog(self.node.catalog());
+                driver.map_faults();
+            }
+        }
+        self.tickets.answer(from_fn(|| self.node.poll_response()), &driver.port.shared, now_us);
+        while let Some(save) = self.node.poll_save() {
+            self.disk.save(save);
+        }
+    }
+
+    fn check_room(&mut self, driver: &Driver) {
+        let (metrics, least) = (&driver.port.shared.metrics, driver.config.min_free_bytes);
+        let free_bytes = metrics.disk_free_bytes.get() as u64;
+        // Coming back takes more room than stepping aside, so that a node at the line does not flap.
+        let is_low = free_bytes < least + if self.disk_is_low { least / 4 } else { 0 };
+        if is_low != self.disk_is_low {
+            tracing::warn!(free_bytes, is_low, "the room on the disk crossed --min-free-mb");
+            self.disk_is_low = is_low;
+            self.node.set_disk_low(is_low);
+        }
+    }
+
+    /// Publishes the status, and acts on the phase.
+    fn report(&mut self, driver: &Driver, now_us: u64) -> Result<(), Ending> {
+        let (phase, metrics) = (self.node.phase().clone(), &driver.port.shared.metrics);
+        if self.reported_phase.replace(phase.clone()).as_ref() != Some(&phase) {
+            tracing::info!(?phase, "new phase");
+        }
+        driver.port.publish_status(Some(self.node.status()));
+        metrics.disk_low.set(self.disk_is_low.into());
+        self.report_at_us = now_us + REPORT_PERIOD_US;
+        match (phase, self.stage) {
+            (Phase::Untrusted(why), _) => return Err(Ending::Untrusted(why)),
+            (Phase::Serving, _) if !self.files_are_original => {
+                // A copied disk serves only once its peers have vouched for it.
+                self.files_are_original = true;
+                self.disk.adopt_files();
+            }
+            (phase, Stage::Leaving { until_us }) if phase == Phase::Left || until_us <= now_us => {
+                driver.port.stop_connections();
+                self.stage = Stage::Draining { until_us: now_us + DRAIN_TIMEOUT_US };
+                self.report_at_us = now_us + DRAIN_PERIOD_US;
+            }
+            (_, Stage::Draining { until_us }) => {
+                if metrics.client_connections.get() == 0 || until_us <= now_us {
+                    return Err(Ending::Stopped);
+                }
+                self.report_at_us = now_us + DRAIN_PERIOD_US;
+            }
+            (_, Stage::Running | Stage::Leaving { .. }) => {}
+        }
+        Ok(())
+    }
+}
+
+/// Goes to the back of the thread's queue, twice, with no system call. Connections that woke with
+/// this task then deliver first, even those that take two tasks to do it. Their input shares the
+/// turn, and after a pause the node sees its peers' beats before it sees that time has passed.
+async fn let_others_run() {
+    let mut rounds = 0;
+    poll_fn(|cx| {
+        rounds += 1;
+        if rounds > 2 {
+            return Poll::Ready(());
+        }
+        cx.waker().wake_by_ref();
+        Poll::Pending
+    })
+    .await;
+}
+
+fn log_event(event: &Event) {
+    match event {
+        Event::PeerChanged { peer, up: true } => tracing::info!(%peer, "a peer is back"),
+        Event::PeerChanged { peer, up: false } => tracing::warn!(%peer, "a peer went silent"),
+        Event::CatalogChanged => tracing::info!("the catalog changed"),
+        // Thousands of these come at once when a node is lost.
+        Event::Elected { .. } | Event::TookOver { .. } | Event::Collected { .. } => {
+            tracing::debug!(?event);
+        }
+    }
+}

@@ -1,0 +1,263 @@
+//! Runs the node, which does no I/O, on real sockets, disks and time.
+//!
+//! One process may see several lives of its node. A life ends when the disk turns out to be full,
+//! old or damaged; the next begins as soon as there is a disk to begin it on. Connections and the
+//! handle carry on throughout.
+
+mod disk;
+mod faults;
+mod life;
+mod tickets;
+mod window;
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use edgeward_link::{Alarm, NodeFaults, Rules, now_us};
+use edgeward_node::{Frame, Instant, Lane, Node, Now};
+use edgeward_storage::{Disk, Error, folder};
+use edgeward_topology::NodeId;
+use tokio::sync::{mpsc, watch};
+use tokio::task::spawn_blocking;
+use tokio::time::{sleep, timeout};
+
+use self::disk::{DiskThreads, Surroundings};
+use self::faults::LinkFaults;
+use self::life::Life;
+pub(crate) use self::window::Window;
+use crate::handle::Shared;
+use crate::peers::Peers;
+use crate::run::rethrow;
+use crate::{Config, NodePort, ServerError};
+
+/// The pause after a life that ended badly, so that a hopeless disk causes no busy loop.
+const BREATHER: Duration = Duration::from_millis(250);
+/// How long a stopping process waits for its disk to close, and for its last frames to leave.
+const CLOSING_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// What the rest of the process may tell the driver.
+pub(crate) enum Control {
+    /// Leave in good order, or, if told before, at once.
+    Stop,
+    Rules(Rules),
+}
+
+/// Why a life ended, or could not begin.
+enum Ending {
+    Stopped,
+    Disk(Error),
+    Untrusted(String),
+}
+
+/// What outlasts a life.
+pub(crate) struct Driver {
+    config: Arc<Config>,
+    port: NodePort,
+    peers: Peers<Frame>,
+    orders: mpsc::Receiver<Control>,
+    alarm: Alarm,
+    window: Window,
+    link_faults: Option<LinkFaults<Frame>>,
+    disk_faults: watch::Sender<NodeFaults>,
+}
+
+impl Driver {
+    pub(crate) fn new(
+        config: Arc<Config>,
+        port: NodePort,
+        peers: Peers<Frame>,
+        orders: mpsc::Receiver<Control>,
+        window: Window,
+        rules: Option<Rules>,
+    ) -> std::io::Result<Self> {
+        let (alarm, disk_faults) = (Alarm::new()?, watch::Sender::default());
+        let mut driver =
+            Self { config, port, peers, orders, alarm, window, link_faults: None, disk_faults };
+        if let Some(rules) = rules {
+            tracing::warn!("fault injection is on");
+            driver.set_rules(rules);
+        }
+        Ok(driver)
+    }
+
+    /// Returns when the node has been stopped, or cannot go on.
+    pub(crate) async fn run(mut self) -> Result<(), ServerError> {
+        loop {
+            let ending = match self.begin_life().await {
+                Ok(life) => self.live(life).await,
+                Err(ending) => ending,
+            };
+            let around = self.surroundings();
+            let recovered = match ending {
+                Ending::Stopped => None,
+                Ending::Untrusted(why) | Ending::Disk(Error::Damaged(why)) => {
+                    self.blocking(move || set_aside(&around, &why)).await.transpose()?
+                }
+                Ending::Disk(Error::Full) => self.wait_for_room().await,
+                Ending::Disk(error) => return Err(error.into()),
+            };
+            if recovered.is_none() || self.meanwhile(sleep(BREATHER)).await.is_none() {
+                tracing::info!("stopped");
+                return Ok(());
+            }
+        }
+    }
+
+    async fn begin_life(&mut self) -> Result<Life, Ending> {
+        let (config, around) = (self.config.clone(), self.surroundings());
+        let opened = self.blocking(move || open(&config, &around)).await;
+        opened.ok_or(Ending::Stopped)?.map_err(Ending::Disk)
+    }
+
+    /// Drives a life to its end, and lets go of its disk.
+    async fn live(&mut self, mut life: Life) -> Ending {
+        let mut ending = life.run(self).await;
+        if life.is_leaving() && !matches!(ending, Ending::Disk(Error::Io(_))) {
+            ending = Ending::Stopped;
+        }
+        self.port.publish_status(None);
+        let close = life.end(&self.port.shared);
+        match ending {
+            Ending::Disk(Error::Full | Error::Damaged(_)) | Ending::Untrusted(_) => {
+                self.blocking(close).await.map_or(Ending::Stopped, |()| ending)
+            }
+            Ending::Stopped | Ending::Disk(_) => {
+                // Whatever was confirmed is on the disk already, so this is only tidiness.
+                let closing =
+                    async { tokio::join!(spawn_blocking(close), self.send_last_frames()) };
+                timeout(CLOSING_TIMEOUT, closing).await.ok();
+                ending
+            }
+        }
+    }
+
+    async fn wait_for_room(&mut self) -> Option<()> {
+        let (around, wanted) = (self.surroundings(), self.config.min_free_bytes.max(1));
+        tracing::error!(
+            wanted_bytes = wanted,
+            "the disk is full: stepping aside until it has room"
+        );
+        around.shared.metrics.disk_low.set(1);
+        self.meanwhile(async {
+            while around.measure_room() < wanted {
+                sleep(BREATHER).await;
+            }
+        })
+        .await
+    }
+
+    async fn blocking<T: Send + 'static>(
+        &mut self,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> Option<T> {
+        self.meanwhile(spawn_blocking(work)).await.map(rethrow)
+    }
+
+    /// Stands in for the node while there is none. `None` if the process is told to stop first.
+    async fn meanwhile<T>(&mut self, work: impl Future<Output = T>) -> Option<T> {
+        let mut work = std::pin::pin!(work);
+        loop {
+            tokio::select! {
+                done = &mut work => return Some(done),
+                Some(submission) = self.port.submissions.recv() => self.port.turn_away(submission),
+                Some(_unheard) = self.peers.arrivals.recv() => {}
+                Some(order) = self.orders.recv() => match order {
+                    Control::Stop => return None,
+                    Control::Rules(rules) => self.set_rules(rules),
+                },
+            }
+        }
+    }
+
+    fn set_rules(&mut self, rules: Rules) {
+        let own = rules.nodes.get(&self.port.shared.me).copied().unwrap_or_default();
+        let (delay_scale, cuts) = (rules.delay_scale, rules.cuts.len());
+        tracing::info!(delay_scale, cuts, ?own, "new fault rules");
+        self.port.shared.clock_offset_ms.store(own.clock_offset_ms, Relaxed);
+        self.disk_faults.send_replace(own);
+        self.link_faults.get_or_insert_with(LinkFaults::new).set_rules(rules);
+        self.map_faults();
+    }
+
+    fn map_faults(&mut self) {
+        let Shared { me, catalog, .. } = &*self.port.shared;
+        if let Some(faults) = &mut self.link_faults {
+            faults.map(&catalog.borrow().topology, *me);
+        }
+    }
+
+    fn send(&mut self, (to, lane, frame): (NodeId, Lane, Frame), now_us: u64) {
+        match &mut self.link_faults {
+            Some(faults) => faults.hold((to, lane, frame), now_us),
+            None => self.peers.send(to, lane, frame),
+        }
+    }
+
+    fn next_release_us(&self) -> Option<u64> {
+        self.link_faults.as_ref()?.next_due_us()
+    }
+
+    /// Tells whether any delayed frames were due.
+    fn release_frames(&mut self, now_us: u64) -> bool {
+        let mut released = false;
+        while let Some((due_us, frames)) = self.link_faults.as_mut().and_then(|f| f.release(now_us))
+        {
+            self.port.shared.metrics.delay_lateness.observe_us(now_us - due_us);
+            frames.into_iter().for_each(|(to, lane, frame)| self.peers.send(to, lane, frame));
+            released = true;
+        }
+        released
+    }
+
+    async fn send_last_frames(&mut self) {
+        while self.next_release_us().is_some() {
+            sleep(Duration::from_millis(1)).await;
+            self.release_frames(now_us());
+        }
+        // The links' tasks need a moment to write.
+        sleep(Duration::from_millis(10)).await;
+    }
+
+    fn surroundings(&self) -> Surroundings {
+        let (shared, folder) = (self.port.shared.clone(), self.config.data.clone());
+        Surroundings { shared, folder, faults: self.disk_faults.subscribe() }
+    }
+}
+
+fn now(shared: &Shared) -> Now {
+    Now { instant: Instant(now_us()), unix_ms: shared.unix_ms() }
+}
+
+/// Opens the disk, or makes an empty one with a new incarnation, and replays it.
+fn open(config: &Config, around: &Surroundings) -> Result<Life, Error> {
+    around.suffer()?;
+    let (cluster, me) = (config.topology.cluster_id(), config.settings.me);
+    let (fresh, options) = (rand::random_range(1..=u32::MAX), folder::Options::default());
+    let Disk { log, saver, recovered } = folder::open(&config.data, cluster, me.0, fresh, options)?;
+    let (incarnation, original) = (recovered.label.incarnation, recovered.files_are_original);
+    tracing::info!(incarnation, original, records = recovered.records.len(), "opened the disk");
+    if incarnation == fresh {
+        tracing::warn!(
+            "the disk is new, so this node is nobody's member until leaders add it; \
+             the nodes of a new cluster need `edgeward disk found` before their first start"
+        );
+    }
+    let (settings, topology) = (config.settings.clone(), config.topology.clone());
+    let node = Node::start(settings, topology, recovered, rand::random(), now(&around.shared))?;
+    around.measure_room();
+    let disk = DiskThreads::start(log, saver, around)
+        .map_err(|error| Error::Io(format!("cannot start the disk's threads: {error}")))?;
+    Ok(Life::new(node, disk, original))
+}
+
+fn set_aside(around: &Surroundings, why: &str) -> Result<(), Error> {
+    tracing::error!(why, "the disk cannot be trusted: setting it aside to start on an empty one");
+    let remains = folder::set_aside(&around.folder)?;
+    tracing::warn!(
+        ?remains,
+        "kept until `edgeward disk prune`: run that once the cluster is whole"
+    );
+    around.shared.metrics.disks_set_aside.inc();
+    Ok(())
+}

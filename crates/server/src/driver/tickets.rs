@@ -1,0 +1,110 @@
+//! Remembers where the response to each request in the node must go.
+
+use edgeward_node::{Failure, Operation, Request, Response, Ticket};
+use slab::Slab;
+
+use crate::ReplySink;
+use crate::handle::{Shared, weight};
+
+const PLACE_BITS: u32 = 22;
+const SERIAL_BITS: u32 = 63 - PLACE_BITS;
+/// One request in this many is timed.
+const SAMPLE: u64 = 8;
+
+/// A ticket is a place in a table, under a serial number. Tickets travel with forwarded requests,
+/// so a late answer must never match a newer request, not even one made after a restart: hence the
+/// serial number, and its random start.
+pub(super) struct Tickets {
+    open: Slab<Open>,
+    serial: u64,
+}
+
+struct Open {
+    ticket: Ticket,
+    sink: ReplySink,
+    tag: u64,
+    weight: usize,
+    kind: Kind,
+    arrived_us: u64,
+}
+
+#[derive(Clone, Copy)]
+enum Kind {
+    Write,
+    Read,
+    OtherChange,
+    OtherQuestion,
+}
+
+impl Tickets {
+    pub(super) fn new() -> Self {
+        Self { open: Slab::new(), serial: rand::random::<u64>() >> (65 - SERIAL_BITS) }
+    }
+
+    pub(super) fn issue(
+        &mut self,
+        request: &Request,
+        sink: ReplySink,
+        tag: u64,
+        now_us: u64,
+    ) -> Ticket {
+        let place = self.open.vacant_key() as u64;
+        assert!(place < 1 << PLACE_BITS, "the handle admits far fewer requests");
+        self.serial = (self.serial + 1) % (1 << SERIAL_BITS);
+        let ticket = Ticket(self.serial << PLACE_BITS | place);
+        let kind = match request.operation {
+            Operation::Write { .. } => Kind::Write,
+            Operation::Read(_) => Kind::Read,
+            Operation::Create { .. } | Operation::Move { .. } | Operation::Pin { .. } => {
+                Kind::OtherChange
+            }
+            Operation::Changes { .. } | Operation::Locate => Kind::OtherQuestion,
+        };
+        self.open.insert(Open {
+            ticket,
+            sink,
+            tag,
+            weight: weight(request),
+            kind,
+            arrived_us: now_us,
+        });
+        ticket
+    }
+
+    pub(super) fn answer(
+        &mut self,
+        responses: impl Iterator<Item = (Ticket, Response)>,
+        shared: &Shared,
+        now_us: u64,
+    ) {
+        let mut weight = 0;
+        for (ticket, response) in responses {
+            let open = self.open.try_remove((ticket.0 % (1 << PLACE_BITS)) as usize);
+            let open = open.filter(|open| open.ticket == ticket).expect("a request has one answer");
+            if (ticket.0 >> PLACE_BITS).is_multiple_of(SAMPLE) && response.result.is_ok() {
+                match open.kind {
+                    Kind::Write => shared.metrics.commit.observe_us(now_us - open.arrived_us),
+                    Kind::Read => shared.metrics.read.observe_us(now_us - open.arrived_us),
+                    Kind::OtherChange | Kind::OtherQuestion => {}
+                }
+            }
+            weight += open.weight;
+            // A client that has hung up needs no answer.
+            let _ = open.sink.send((open.tag, response));
+        }
+        shared.release(weight);
+    }
+
+    /// Answers for a node that is gone. A change that it had begun may yet take effect.
+    pub(super) fn abandon(mut self, shared: &Shared) {
+        let fail = |(_, open): (usize, &Open)| {
+            let failure = match open.kind {
+                Kind::Write | Kind::OtherChange => Failure::TimedOut,
+                Kind::Read | Kind::OtherQuestion => Failure::NotServing,
+            };
+            (open.ticket, Response { leader: None, result: Err(failure) })
+        };
+        let responses: Vec<_> = self.open.iter().map(fail).collect();
+        self.answer(responses.into_iter(), shared, 0);
+    }
+}

@@ -1,0 +1,78 @@
+//! The flush window: a busy node naps between turns, so that several inputs share one wake-up.
+//!
+//! Merely putting the flush off would save little, since each packet would still wake the thread.
+//! So the whole thread sleeps, deaf to its sockets, once it has nothing left to do.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use edgeward_link::now_us;
+
+pub(crate) struct Window {
+    length_us: u64,
+    last_turn_us: u64,
+    mean_gap_us: u64,
+    nap_until_us: Arc<AtomicU64>,
+}
+
+impl Window {
+    pub(crate) fn new(length: Duration) -> Self {
+        let length_us = length.as_micros() as u64;
+        Self {
+            length_us,
+            last_turn_us: 0,
+            mean_gap_us: 4 * length_us,
+            nap_until_us: Arc::default(),
+        }
+    }
+
+    /// What the node's thread must call before it waits for input.
+    pub(crate) fn nap(&self) -> impl Fn() + Send + Sync + use<> {
+        // By default the kernel may add 50 µs to a sleep. If it refuses, naps are that much longer.
+        rustix::thread::set_current_timer_slack(std::num::NonZero::new(1000)).ok();
+        let until_us = self.nap_until_us.clone();
+        move || {
+            let until_us = until_us.swap(0, Relaxed);
+            if until_us > 0 {
+                std::thread::sleep(Duration::from_micros(until_us.saturating_sub(now_us())));
+            }
+        }
+    }
+
+    pub(super) fn note_turn(&mut self, now_us: u64) {
+        let gap_us = (now_us - self.last_turn_us).min(4 * self.length_us);
+        self.mean_gap_us = (7 * self.mean_gap_us + gap_us) / 8;
+        self.last_turn_us = now_us;
+    }
+
+    /// Plans the next nap, which ends by `due_us`. A quiet node takes none, because it would wake to
+    /// find nothing.
+    pub(super) fn plan_nap(&self, due_us: u64) {
+        if self.mean_gap_us < 2 * self.length_us {
+            // Ending on a multiple lines turns up with the ticks on which delayed frames leave.
+            let end_us = (self.last_turn_us + 1).next_multiple_of(self.length_us);
+            self.nap_until_us.store(end_us.min(due_us), Relaxed);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn nap_after_turns(length_us: u64, gap_us: u64) -> u64 {
+        let mut window = Window::new(Duration::from_micros(length_us));
+        (1..=40).for_each(|turn| window.note_turn(turn * gap_us));
+        window.plan_nap(u64::MAX);
+        window.nap_until_us.load(Relaxed).saturating_sub(40 * gap_us)
+    }
+
+    #[test]
+    fn only_a_busy_node_with_a_window_naps() {
+        assert_eq!(nap_after_turns(500, 100), 500);
+        assert_eq!(nap_after_turns(500, 5000), 0);
+        assert_eq!(nap_after_turns(0, 1), 0);
+    }
+}

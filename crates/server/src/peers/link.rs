@@ -1,0 +1,151 @@
+//! The task for one peer and lane. It encodes frames, and keeps a connection for as long as there
+//! are any.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use edgeward_node::Lane;
+use edgeward_topology::NodeId;
+use tokio::sync::mpsc;
+use tokio::time::{Instant, sleep};
+
+use super::connection::Connection;
+use super::handshake::{Stream, dial};
+use super::{Network, Wire, framing};
+
+const MOST_FRAMES: usize = 1024;
+const MOST_QUEUED_BYTES: usize = 16 << 20;
+/// A connection is closed after one or two of these without a frame either way.
+const IDLE: Duration = Duration::from_secs(300);
+/// Connections opened within this time of each other are taken to have crossed.
+const CROSSING: Duration = Duration::from_secs(2);
+const REDIAL_STEP: Duration = Duration::from_millis(25);
+const MOST_REDIAL_STEPS: u32 = 8;
+
+pub(super) struct LinkHandle<F> {
+    pub(super) frames: mpsc::Sender<F>,
+    /// Connections that the peer dialled.
+    pub(super) offers: mpsc::Sender<Stream>,
+}
+
+impl<F> Clone for LinkHandle<F> {
+    fn clone(&self) -> Self {
+        Self { frames: self.frames.clone(), offers: self.offers.clone() }
+    }
+}
+
+pub(super) fn spawn<F: Wire>(network: &Arc<Network<F>>, peer: NodeId, lane: Lane) -> LinkHandle<F> {
+    let (frames, frames_in) = mpsc::channel(MOST_FRAMES);
+    let (offers, offers_in) = mpsc::channel(4);
+    let link = Link {
+        network: network.clone(),
+        peer,
+        lane,
+        frames: frames_in,
+        offers: offers_in,
+        queue: Vec::new(),
+        failures: 0,
+    };
+    network.runtime.spawn(link.run());
+    LinkHandle { frames, offers }
+}
+
+struct Link<F> {
+    network: Arc<Network<F>>,
+    peer: NodeId,
+    lane: Lane,
+    frames: mpsc::Receiver<F>,
+    offers: mpsc::Receiver<Stream>,
+    /// Whole frames that no connection has begun to write.
+    queue: Vec<u8>,
+    /// Dials in a row that led to no lasting connection.
+    failures: u32,
+}
+
+impl<F: Wire> Link<F> {
+    async fn run(mut self) {
+        loop {
+            if let Some(connection) = self.connect().await {
+                self.keep(connection).await;
+            }
+        }
+    }
+
+    /// Waits for the peer to dial, or for a reason to dial it.
+    async fn connect(&mut self) -> Option<Connection> {
+        let (network, peer, lane, failures) =
+            (self.network.clone(), self.peer, self.lane, self.failures);
+        let mut dialling = pin!(async {
+            if failures > 0 {
+                sleep(REDIAL_STEP * failures.min(MOST_REDIAL_STEPS)).await;
+            }
+            dial(&network, peer, lane, failures).await
+        });
+        let dialled = loop {
+            tokio::select! {
+                biased;
+                Some(stream) = self.offers.recv() => {
+                    return Some(Connection::open(&network, stream, peer, peer));
+                }
+                dialled = &mut dialling, if !self.queue.is_empty() => break dialled,
+                Some(frame) = self.frames.recv() => self.enqueue(frame),
+            }
+        };
+        self.failures = failures.wrapping_add(1);
+        match dialled {
+            Ok(stream) => Some(Connection::open(&network, stream, peer, network.handle.me())),
+            Err(error) => {
+                network.report(peer, &error);
+                // A peer that returns wants news, not a backlog.
+                self.queue = Vec::new();
+                None
+            }
+        }
+    }
+
+    /// Sends frames until there is no connection left.
+    async fn keep(&mut self, mut connection: Connection) {
+        let mut idle = pin!(sleep(IDLE));
+        loop {
+            tokio::select! {
+                biased;
+                Some(stream) = self.offers.recv() => self.weigh(&mut connection, stream),
+                () = connection.carry(&mut self.queue) => break,
+                Some(frame) = self.frames.recv() => self.enqueue(frame),
+                () = &mut idle => {
+                    if !connection.was_used() {
+                        self.failures = 0;
+                        return connection.retire();
+                    }
+                    idle.as_mut().reset(Instant::now() + IDLE);
+                }
+            }
+        }
+        // One that ends at once may have been refused, and redialling at once would spin.
+        if connection.opened.elapsed() > CROSSING {
+            self.failures = 0;
+        }
+    }
+
+    /// The peer dials when it has no connection, so ours is usually dead. But if both dialled at
+    /// once, each end must keep the same one: that of the lower node.
+    fn weigh(&self, current: &mut Connection, stream: Stream) {
+        let offered = Connection::open(&self.network, stream, self.peer, self.peer);
+        if current.dialler < offered.dialler && current.opened.elapsed() < CROSSING {
+            offered.retire();
+        } else {
+            std::mem::replace(current, offered).retire();
+        }
+    }
+
+    /// Takes every frame that is waiting, so that they share one write.
+    fn enqueue(&mut self, first: F) {
+        let rest = std::iter::from_fn(|| self.frames.try_recv().ok()).take(MOST_FRAMES);
+        for frame in std::iter::once(first).chain(rest) {
+            if self.queue.len() >= MOST_QUEUED_BYTES || !framing::put(&frame, &mut self.queue) {
+                self.network.handle.metrics().dropped_frames.inc();
+            }
+        }
+    }
+}

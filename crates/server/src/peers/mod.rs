@@ -1,0 +1,160 @@
+//! Carries frames between nodes, over one connection for each peer and lane, used both ways.
+//!
+//! Frames may be lost without harm, so nothing here waits or retransmits: what finds no room or no
+//! connection is dropped, and the node sends again whatever still matters.
+
+mod connection;
+mod framing;
+mod handshake;
+mod hello;
+mod link;
+#[cfg(test)]
+mod tests;
+
+use std::collections::HashMap;
+use std::io;
+use std::net::SocketAddr;
+use std::sync::{Arc, Mutex};
+
+use edgeward_node::Lane;
+use edgeward_topology::NodeId;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::runtime::Handle;
+use tokio::sync::mpsc::error::TrySendError;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+
+pub(crate) use self::framing::Wire;
+use self::link::LinkHandle;
+use crate::NodeHandle;
+use crate::listener::{Throttle, accept};
+use crate::tls::Tls;
+
+/// How much may wait for the node before connections stop reading.
+const INBOX_BYTES: usize = 64 << 20;
+/// Bounds what strangers can hold open.
+const MOST_HANDSHAKES: usize = 2048;
+
+/// Frames that one read brought from one peer.
+pub(crate) struct Arrival<F> {
+    pub(crate) from: NodeId,
+    pub(crate) frames: Vec<F>,
+    _room: OwnedSemaphorePermit,
+}
+
+/// What the tasks of one node's transport share.
+pub(crate) struct Network<F> {
+    handle: NodeHandle,
+    cluster: u64,
+    tls: Option<Tls>,
+    runtime: Handle,
+    links: Mutex<HashMap<usize, LinkHandle<F>>>,
+    inbox: mpsc::UnboundedSender<Arrival<F>>,
+    inbox_room: Arc<Semaphore>,
+    warnings: Throttle,
+}
+
+/// The node's end of the transport.
+pub(crate) struct Peers<F> {
+    pub(crate) arrivals: mpsc::UnboundedReceiver<Arrival<F>>,
+    network: Arc<Network<F>>,
+    /// By [`link_index`], so that sending takes no lock.
+    queues: Vec<Option<mpsc::Sender<F>>>,
+}
+
+/// Why a connection with a peer failed.
+#[derive(Debug, thiserror::Error)]
+enum PeerError {
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    #[error("it does not speak Edgeward's peer protocol: is that a peer address?")]
+    Stranger,
+    #[error("it speaks wire format {theirs}, and this node {ours}: run releases that agree")]
+    Format { theirs: u16, ours: u16 },
+    #[error("it belongs to cluster {theirs:x}, not {ours:x}: compare the topology files")]
+    Cluster { theirs: u64, ours: u64 },
+    #[error("{expected} was expected at that address, but {found} is there")]
+    Address { expected: NodeId, found: NodeId },
+    #[error("only one of the two nodes runs with --plaintext")]
+    Security,
+    #[error("it claims to be {0}, which its certificate does not bear out")]
+    Impostor(NodeId),
+    #[error("it announced a frame of {0} bytes, which is over the limit")]
+    Oversized(usize),
+    #[error("it sent a malformed frame: {0}")]
+    Malformed(String),
+    #[error("it hung up in the middle of a frame")]
+    Truncated,
+}
+
+impl<F: Wire> Peers<F> {
+    /// Connections will run on `runtime`. Without `tls`, peers are taken at their word.
+    pub(crate) fn new(handle: NodeHandle, cluster: u64, tls: Option<Tls>, runtime: Handle) -> Self {
+        let (inbox, arrivals) = mpsc::unbounded_channel();
+        let inbox_room = Arc::new(Semaphore::new(INBOX_BYTES));
+        let (links, warnings) = Default::default();
+        let network = Network { handle, cluster, tls, runtime, links, inbox, inbox_room, warnings };
+        Self { arrivals, network: Arc::new(network), queues: Vec::new() }
+    }
+
+    /// Accepts peers' connections for ever.
+    pub(crate) fn listen(&self, listener: TcpListener) -> impl Future<Output = ()> + use<F> {
+        let (network, handshakes) =
+            (self.network.clone(), Arc::new(Semaphore::new(MOST_HANDSHAKES)));
+        async move {
+            loop {
+                let place = handshakes.clone().acquire_owned().await;
+                let (stream, remote) = accept(&listener).await;
+                let network = network.clone();
+                tokio::spawn(async move {
+                    network.admit(stream, remote).await;
+                    drop(place);
+                });
+            }
+        }
+    }
+
+    /// Never waits.
+    pub(crate) fn send(&mut self, to: NodeId, lane: Lane, frame: F) {
+        let index = link_index(to, lane);
+        if self.queues.len() <= index {
+            self.queues.resize(index + 1, None);
+        }
+        let queue = self.queues[index].get_or_insert_with(|| self.network.link(to, lane).frames);
+        match queue.try_send(frame) {
+            Ok(()) => {}
+            Err(TrySendError::Full(_)) => _ = self.network.handle.metrics().dropped_frames.inc(),
+            Err(TrySendError::Closed(_)) => panic!("the link to {to} has died"),
+        }
+    }
+}
+
+impl<F: Wire> Network<F> {
+    async fn admit(self: &Arc<Self>, stream: TcpStream, remote: SocketAddr) {
+        match handshake::answer(self, stream).await {
+            // With no room for the offer the connection closes, and the peer dials again.
+            Ok((peer, lane, stream)) => _ = self.link(peer, lane).offers.try_send(stream),
+            Err(error) => self.report(remote, &error),
+        }
+    }
+
+    fn link(self: &Arc<Self>, peer: NodeId, lane: Lane) -> LinkHandle<F> {
+        let mut links = self.links.lock().expect("nothing panics while holding the lock");
+        links.entry(link_index(peer, lane)).or_insert_with(|| link::spawn(self, peer, lane)).clone()
+    }
+
+    /// Peers come and go all the time, so only what an operator can mend is worth a warning.
+    fn report(&self, peer: impl std::fmt::Display, error: &PeerError) {
+        // rustls wraps its own errors, bad certificates among them, as invalid data.
+        if matches!(error, PeerError::Io(io) if io.kind() != io::ErrorKind::InvalidData) {
+            return tracing::debug!(%peer, %error, "no connection with a peer");
+        }
+        if self.warnings.allows() {
+            tracing::warn!(%peer, %error, "refused a peer's connection");
+        }
+        self.handle.metrics().refused_peers.inc();
+    }
+}
+
+fn link_index(peer: NodeId, lane: Lane) -> usize {
+    2 * peer.index() + usize::from(matches!(lane, Lane::Bulk))
+}

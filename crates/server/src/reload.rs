@@ -1,0 +1,70 @@
+//! Follows the files that may change while a node runs: certificates, and fault rules.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use edgeward_link::Rules;
+use edgeward_topology::Topology;
+use tokio::signal::unix::Signal;
+use tokio::sync::mpsc;
+use tokio::task::spawn_blocking;
+use tokio::time::timeout;
+
+use crate::driver::Control;
+use crate::run::rethrow;
+use crate::tls::Tls;
+use crate::{Config, NodeHandle, ServerError};
+
+/// How often certificates are looked at unasked, for tools that renew them and send no signal.
+const PERIOD: Duration = Duration::from_secs(30);
+
+pub(crate) struct Reloader {
+    pub(crate) config: Arc<Config>,
+    pub(crate) handle: NodeHandle,
+    pub(crate) tls: Option<Tls>,
+    pub(crate) control: mpsc::Sender<Control>,
+}
+
+impl Reloader {
+    /// A file that cannot be used is reported, and changes nothing.
+    pub(crate) async fn run(self, mut hangup: Signal) {
+        loop {
+            if let Some(tls) = &self.tls {
+                self.handle.metrics().certificate_expiry.set(tls.current().expiry_unix_s);
+            }
+            if timeout(PERIOD, hangup.recv()).await.is_ok() {
+                self.reload_rules().await;
+            }
+            let Some(tls) = self.tls.clone() else { continue };
+            match rethrow(spawn_blocking(move || tls.reload()).await) {
+                Ok(true) => tracing::info!("reloaded the certificates"),
+                Ok(false) => {}
+                Err(error) => tracing::error!(%error, "keeping the old certificates"),
+            }
+        }
+    }
+
+    async fn reload_rules(&self) {
+        let catalog = self.handle.catalog();
+        match read_rules(&self.config, &catalog.topology) {
+            Ok(Some(rules)) => _ = self.control.send(Control::Rules(rules)).await,
+            Ok(None) => {}
+            Err(error) => tracing::error!(%error, "keeping the old fault rules"),
+        }
+    }
+}
+
+/// `None` unless the node was started with fault injection.
+pub(crate) fn read_rules(
+    config: &Config,
+    topology: &Topology,
+) -> Result<Option<Rules>, ServerError> {
+    let Some(path) = &config.faults else { return Ok(None) };
+    let read = || -> Result<Rules, Box<dyn std::error::Error>> {
+        let rules: Rules = serde_json::from_slice(&std::fs::read(path)?)?;
+        // The file may know nodes that the catalog does not have yet, and the other way round.
+        rules.check(topology).or_else(|_| rules.check(&config.topology))?;
+        Ok(rules)
+    };
+    read().map(Some).map_err(|why| ServerError::Rules { path: path.clone(), why: why.to_string() })
+}

@@ -1,0 +1,112 @@
+//! Puts a process together: threads, listeners, the driver, and signals.
+
+use std::panic::resume_unwind;
+use std::sync::Arc;
+
+use edgeward_node::{Catalog, Frame};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::runtime::{Builder, Handle};
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::mpsc;
+use tokio::task::{JoinError, JoinSet};
+
+use crate::clients::Clients;
+use crate::driver::{Control, Driver, Window};
+use crate::frontend::Frontend;
+use crate::listener::bind;
+use crate::peers::Peers;
+use crate::reload::{Reloader, read_rules};
+use crate::tls::Tls;
+use crate::{Config, NodeHandle, SecretsError, ServerError, monitor};
+
+/// Runs a node on the calling thread until SIGTERM or SIGINT, and then leaves in good order.
+pub fn run(config: Config) -> Result<(), ServerError> {
+    let limit = getrlimit(Resource::Nofile);
+    if setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit }).is_err() {
+        tracing::warn!(limit = limit.current, "cannot raise the limit on open files");
+    }
+    let window = Window::new(config.flush_window);
+    let home = Builder::new_current_thread().enable_all().on_thread_park(window.nap()).build()?;
+    let io = (config.io_threads > 0).then(|| {
+        let mut builder = Builder::new_multi_thread();
+        builder.worker_threads(config.io_threads).thread_name("io").enable_all().build()
+    });
+    let io = io.transpose()?;
+    let connections = io.as_ref().unwrap_or(&home).handle().clone();
+    let result = home.block_on(serve(config, window, connections));
+    // Waiting for every thread would mean waiting for a disk that may have stalled.
+    io.into_iter().chain([home]).for_each(tokio::runtime::Runtime::shutdown_background);
+    result
+}
+
+async fn serve(config: Config, window: Window, connections: Handle) -> Result<(), ServerError> {
+    let mut terminate = signal(SignalKind::terminate())?;
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    let hangup = signal(SignalKind::hangup())?;
+
+    let config = Arc::new(config);
+    let (me, cluster) = (config.settings.me, config.topology.cluster_id());
+    config.topology.node(me).ok_or(ServerError::NoSuchNode(me))?;
+    let (handle, port) = NodeHandle::new(me, Arc::new(Catalog::founding(config.topology.clone())));
+    let tls = (!config.plaintext).then(|| Tls::load(&config.secrets, cluster, me)).transpose()?;
+    let peers = Peers::new(handle.clone(), cluster, tls.clone(), connections.clone());
+    let mut services = listen(&config, &handle, &peers, tls.clone(), &connections).await?;
+    tracing::info!(node = %me, cluster = format_args!("{cluster:x}"), "starting");
+    if config.plaintext {
+        tracing::warn!("TLS is off: whoever reaches the peer address can act as any node");
+    }
+
+    let (control, orders) = mpsc::channel(4);
+    let rules = read_rules(&config, &config.topology)?;
+    let reloader = Reloader { config: config.clone(), handle, tls, control: control.clone() };
+    services.spawn(reloader.run(hangup));
+    // A task, because waking the future that `block_on` runs costs a system call each time.
+    let mut driver = tokio::spawn(Driver::new(config, port, peers, orders, window, rules)?.run());
+    loop {
+        tokio::select! {
+            ended = &mut driver => return rethrow(ended),
+            Some(ended) = services.join_next() => { rethrow(ended); continue }
+            _ = terminate.recv() => {}
+            _ = interrupt.recv() => {}
+        }
+        // It fails only if the driver has ended, which the next round will see.
+        control.send(Control::Stop).await.ok();
+    }
+}
+
+/// Binds every address, and serves each on the `connections` runtime.
+async fn listen(
+    config: &Config,
+    handle: &NodeHandle,
+    peers: &Peers<Frame>,
+    tls: Option<Tls>,
+    connections: &Handle,
+) -> Result<JoinSet<()>, ServerError> {
+    // A socket belongs to the runtime on which it is made.
+    let bind = async |address: &str, host| {
+        let address = address.to_owned();
+        rethrow(connections.spawn(async move { bind(&address, host).await }).await)
+    };
+    let entry = config.topology.node(handle.me()).expect("the caller checked");
+    let mut services = JoinSet::new();
+    let listener = bind(&entry.peer_address, config.listen_host).await?;
+    services.spawn_on(peers.listen(listener), connections);
+
+    let token_key = config.secrets.token_key().map_err(SecretsError::File)?;
+    let frontend = Frontend::new(handle.clone(), token_key);
+    let most_connections = config.max_connections;
+    let clients = Clients { handle: handle.clone(), frontend, tls, most_connections };
+    let listener = bind(&entry.client_address, config.listen_host).await?;
+    services.spawn_on(clients.listen(listener), connections);
+
+    if let Some(address) = &config.metrics_address {
+        let server = axum::serve(bind(address, None).await?, monitor::routes(handle.clone()));
+        services.spawn_on(async { server.await.expect("axum retries every error") }, connections);
+    }
+    Ok(services)
+}
+
+/// A panic in one of the process's fixed parts is a broken invariant, and must end the process.
+pub(crate) fn rethrow<T>(ended: Result<T, JoinError>) -> T {
+    ended.unwrap_or_else(|error| resume_unwind(error.into_panic()))
+}

@@ -1,0 +1,88 @@
+# Prometheus alert rules. They assume that the nodes are scraped as the job "edgeward".
+groups:
+  - name: edgeward
+    rules:
+      - alert: EdgewardNodeDown
+        expr: up{job="edgeward"} == 0
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} does not answer"
+          description: "Start it again. Its partitions carry on without it, with less to spare."
+      - alert: EdgewardNodeNotReady
+        expr: edgeward_ready == 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} runs but does not serve"
+          description: "Its /readyz says why."
+      - alert: EdgewardPartitionsLeaderless
+        expr: edgeward_partitions_leaderless > 0
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} holds {{ $value }} partitions with no leader"
+          description: "Too many of their members are down. `edgeward status` names them."
+      - alert: EdgewardPartitionsShortOfReplicas
+        expr: sum(edgeward_partitions_short_of_replicas) > 0
+        for: 30m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value }} partitions would not survive all that their keyspace promises"
+          description: "Bring the missing nodes back, or add nodes to their zone so that repair has somewhere to go."
+      - alert: EdgewardIntentsNotCollected
+        expr: edgeward_live_intents_max > 2
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "Old intents pile up on {{ $labels.instance }}"
+          description: "Elections need more zones until they are collected. Look for a member that cannot be reached."
+      - alert: EdgewardDiskLow
+        expr: edgeward_disk_low == 1
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} has stepped aside for want of disk space"
+          description: "Free some space (`edgeward disk prune` may help). The node comes back by itself."
+      - alert: EdgewardDiskStalled
+        expr: edgeward_disk_stalled == 1
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "The disk of {{ $labels.instance }} finishes no writes"
+          description: "Check the device. Replace it with an empty one if need be."
+      - alert: EdgewardDiskSetAside
+        expr: edgeward_disks_set_aside_total > 0
+        for: 0m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} found its disk old or damaged"
+          description: "It is being refilled. Its log says what was wrong. Check the device, prune, and restart the node to clear this."
+      - alert: EdgewardSlowSync
+        expr: histogram_quantile(0.99, sum by (le, instance) (rate(edgeward_sync_seconds_bucket[5m]))) > 0.01
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "Syncs on {{ $labels.instance }} take over 10 ms at p99"
+          description: "Every write waits for one. Look for a busy neighbour or a failing device."
+      - alert: EdgewardOverloaded
+        expr: rate(edgeward_overloads_total[5m]) + rate(edgeward_shed_requests_total[5m]) > 1
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} refuses requests as overload"
+          description: "Give it --io-threads, or add a node at its site."
+      - alert: EdgewardPeersRefused
+        expr: rate(edgeward_refused_peers_total[5m]) > 0
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} keeps refusing a peer"
+          description: "Its log names the peer and the reason: a certificate, a cluster or a format."
+      - alert: EdgewardCertificateExpiring
+        expr: (edgeward_certificate_expiry_seconds > 0) - time() < 14 * 86400
+        for: 1h
+        labels: { severity: warning }
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires within two weeks"
+          description: "Run `edgeward certs issue`, and copy the new files to the node."
