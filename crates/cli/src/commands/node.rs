@@ -68,6 +68,20 @@ struct Tuning {
     #[arg(long, env = "EDGEWARD_CHECKPOINT_MB", value_name = "MIB")]
     #[arg(value_parser = clap::value_parser!(u32).range(1..))]
     checkpoint_mb: Option<u32>,
+    /// How long a member may be silent before it is replaced
+    #[arg(long, env = "EDGEWARD_REPAIR_AFTER_S", value_name = "SECONDS")]
+    repair_after_s: Option<u32>,
+    /// How fast state is copied to other nodes for repair
+    #[arg(long, env = "EDGEWARD_COPY_MB_PER_S", value_name = "MIB")]
+    #[arg(value_parser = clap::value_parser!(u32).range(1..))]
+    copy_mb_per_s: Option<u32>,
+    /// The requests a second, as leader, at which this node counts as full
+    #[arg(long, env = "EDGEWARD_FULL_RATE", value_name = "RATE")]
+    #[arg(value_parser = clap::value_parser!(u32).range(1..))]
+    full_rate: Option<u32>,
+    /// Move partitions only when asked, and never to follow their requests
+    #[arg(long, env = "EDGEWARD_NO_FOLLOW")]
+    no_follow: bool,
     /// Step aside while the disk has less room than this
     #[arg(long, env = "EDGEWARD_MIN_FREE_MB", value_name = "MIB", default_value_t = 256)]
     min_free_mb: u32,
@@ -99,12 +113,8 @@ pub(crate) fn run(args: Args) -> anyhow::Result<()> {
     }
 
     let (tuning, testing) = (args.tuning, args.testing);
-    let bytes = |mebibytes: u32| (mebibytes as usize) << 20;
-    let mut settings = Settings::new(NodeId(args.id));
-    settings.strict = args.strict;
-    settings.collect = !testing.no_collect;
-    settings.cache_bytes = tuning.cache_mb.map_or(settings.cache_bytes, bytes);
-    settings.checkpoint_bytes = tuning.checkpoint_mb.map_or(settings.checkpoint_bytes, bytes);
+    let (strict, collect) = (args.strict, !testing.no_collect);
+    let settings = Settings { strict, collect, ..tuning.settings(NodeId(args.id)) };
     Ok(edgeward_server::run(Config {
         settings,
         topology: args.topology.read()?,
@@ -119,4 +129,25 @@ pub(crate) fn run(args: Args) -> anyhow::Result<()> {
         min_free_bytes: bytes(tuning.min_free_mb) as u64,
         faults: testing.faults,
     })?)
+}
+
+impl Tuning {
+    fn settings(&self, me: NodeId) -> Settings {
+        let usual = Settings::new(me);
+        let seconds = |seconds: u32| Duration::from_secs(seconds.into());
+        let copy_rate = self.copy_mb_per_s.map(|mebibytes| bytes(mebibytes) as u64);
+        Settings {
+            cache_bytes: self.cache_mb.map_or(usual.cache_bytes, bytes),
+            checkpoint_bytes: self.checkpoint_mb.map_or(usual.checkpoint_bytes, bytes),
+            repair_after: self.repair_after_s.map_or(usual.repair_after, seconds),
+            copy_bytes_per_second: copy_rate.unwrap_or(usual.copy_bytes_per_second),
+            full_rate: self.full_rate.unwrap_or(usual.full_rate),
+            follow: !self.no_follow,
+            ..usual
+        }
+    }
+}
+
+fn bytes(mebibytes: u32) -> usize {
+    (mebibytes as usize) << 20
 }

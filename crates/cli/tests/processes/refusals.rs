@@ -82,6 +82,23 @@ async fn certificates_are_renewed_without_a_restart_and_a_bad_one_is_ignored() {
     cluster.client().await.status(0).await.unwrap();
 }
 
+#[test]
+fn a_connection_beyond_the_limit_is_told_so() {
+    let cluster = TestCluster::running(1, &["--plaintext", "--max-connections", "1"]);
+    let address = &cluster.topology().node(FIRST).unwrap().client_address;
+    let ask = || {
+        let (mut stream, mut answer) = (TcpStream::connect(address).unwrap(), String::new());
+        stream.write_all(b"GET /livez HTTP/1.0\r\n\r\n").unwrap();
+        stream.read_to_string(&mut answer).unwrap();
+        answer
+    };
+    let first = TcpStream::connect(address).unwrap();
+    assert!(ask().contains("TOO_MANY_CONNECTIONS"));
+    drop(first);
+    cluster.until_metric(FIRST, "client_connections", |open| open == 0.0);
+    assert!(ask().contains("alive"));
+}
+
 /// Without TLS, bytes reach the frame decoder itself.
 #[tokio::test]
 async fn malformed_and_truncated_frames_harm_nothing() {
