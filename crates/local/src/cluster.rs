@@ -12,7 +12,6 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use edgeward_link::Rules;
 use edgeward_server::Secrets;
-use edgeward_server::frontend::TokenKey;
 use edgeward_topology::{NodeId, Topology};
 use rustix::process::{Pid, Signal, kill_process};
 
@@ -160,7 +159,7 @@ impl Cluster {
 
     /// A token that may do anything.
     pub fn token(&self) -> Result<String> {
-        Ok(TokenKey::new(self.secrets().token_key()?).admin_token())
+        crate::credentials(&self.secrets).map(|(token, _)| token)
     }
 
     /// Where a node serves `/metrics`, `/livez` and `/readyz` in plain HTTP.

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use edgeward_link::Rules;
-use edgeward_local::{Cluster, Spec};
+use edgeward_local::{Cluster, Demo, Spec};
 use edgeward_topology::{NodeId, Topology, TopologyFile};
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -48,7 +48,17 @@ pub(crate) fn run(args: &Args) -> Result<()> {
         let scratch = tempfile::Builder::new().prefix("edgeward-demo-").tempdir()?;
         let folder = std::path::absolute(args.keep.as_deref().unwrap_or(scratch.path()))?;
         let cluster = start(args, &folder)?;
-        describe(&cluster, &write_environment(&cluster)?);
+        let addresses = cluster.topology().nodes().map(|node| node.client_address.clone());
+        let demo =
+            Demo { addresses: addresses.collect(), ca: cluster.ca_path(), token: cluster.token()? };
+        let environment = write_environment(&demo, &folder)?;
+        let announced = demo.announce();
+        if let Err(error) = &announced {
+            println!(
+                "Commands will not find the demo ({error}) until you load the variables below."
+            );
+        }
+        describe(&cluster, &environment);
         tokio::select! {
             failed = restart_fallen(&cluster) => failed?,
             _ = interrupt.recv() => {}
@@ -88,17 +98,16 @@ fn start(args: &Args, folder: &Path) -> Result<Cluster> {
     Ok(cluster)
 }
 
-/// A script that points the other commands at the demo. It holds a token, so it is private.
-fn write_environment(cluster: &Cluster) -> Result<PathBuf> {
-    let addresses: Vec<_> = cluster.topology().nodes().map(|node| &*node.client_address).collect();
+/// A script with what other programs need to reach the demo. It holds a token, so it is private.
+fn write_environment(demo: &Demo, folder: &Path) -> Result<PathBuf> {
     let variables = [
-        ("EDGEWARD_ADDRESS", addresses.join(",")),
-        ("EDGEWARD_CA", cluster.ca_path().display().to_string()),
-        ("EDGEWARD_TOKEN", cluster.token()?),
+        ("EDGEWARD_ADDRESS", demo.addresses.join(",")),
+        ("EDGEWARD_CA", demo.ca.display().to_string()),
+        ("EDGEWARD_TOKEN", demo.token.clone()),
     ];
     let export =
         |(name, value): (_, String)| format!("export {name}='{}'\n", value.replace('\'', r"'\''"));
-    let path = cluster.folder().join("env.sh");
+    let path = folder.join("env.sh");
     fs::File::create(&path)?.set_permissions(fs::Permissions::from_mode(0o600))?;
     fs::write(&path, variables.map(export).concat())?;
     Ok(path)
@@ -118,7 +127,6 @@ fn describe(cluster: &Cluster, environment: &Path) {
         "
 Sites of a zone are 2 ms apart, and zones 60 to 140 ms. In another terminal, try:
 
-  . {environment}
   edgeward put local/alice gold 100 --site paris
   edgeward where local/alice
   edgeward move local/alice seattle
@@ -126,9 +134,15 @@ Sites of a zone are 2 ms apart, and zones 60 to 140 ms. In another terminal, try
   edgeward get local/alice gold
   edgeward status
 
+For curl and your own programs, load the address, certificate and token:
+
+  . {environment}
+  curl -sS --cacert \"$EDGEWARD_CA\" -H \"Authorization: Bearer $EDGEWARD_TOKEN\" https://{first}/v1
+
 Logs are in {folder}/n*/log.
 Ready. Ctrl-C stops everything.",
         environment = environment.display(),
+        first = topology.nodes().next().expect("the demo has nodes").client_address,
         victim = pid(seattle),
         folder = cluster.folder().display(),
     );

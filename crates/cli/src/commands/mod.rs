@@ -2,8 +2,8 @@
 
 pub(crate) mod certs;
 pub(crate) mod completions;
-pub(crate) mod lab;
-pub(crate) mod remote;
 pub(crate) mod demo;
 pub(crate) mod disk;
+pub(crate) mod lab;
 pub(crate) mod node;
+pub(crate) mod remote;

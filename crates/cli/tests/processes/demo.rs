@@ -1,7 +1,7 @@
 //! The demo's own advice works, its data can be kept, and it leaves nothing running.
 
 use std::io::{BufRead, BufReader, Read};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::{Child, ChildStdout, Command, Stdio};
 
 use edgeward_local::loopback_addresses;
@@ -12,6 +12,7 @@ use crate::support::{BINARY, until};
 
 struct Demo {
     process: Child,
+    folder: PathBuf,
     /// Up to "Ready".
     lines: Vec<String>,
     _output: BufReader<ChildStdout>,
@@ -21,20 +22,24 @@ impl Demo {
     fn start(folder: &Path, host: &str) -> Self {
         let mut command = Command::new(BINARY);
         command.args(["demo", "--host", host, "--keep"]).arg(folder).stdout(Stdio::piped());
-        let mut process = command.spawn().unwrap();
+        let mut process = command.env("XDG_STATE_HOME", folder).spawn().unwrap();
         let mut output = BufReader::new(process.stdout.take().unwrap());
         let lines = output.by_ref().lines().map(Result::unwrap);
         let lines = lines.take_while(|line| !line.starts_with("Ready")).collect();
-        Self { process, lines, _output: output }
+        Self { process, folder: folder.into(), lines, _output: output }
     }
 
     /// Runs the suggested commands that `keep` picks, and returns what they print.
     fn follow_advice(&self, keep: impl Fn(&str) -> bool) -> String {
         let advice = self.lines.iter().skip_while(|line| !line.ends_with("try:"));
         let advice = advice.filter_map(|line| line.strip_prefix("  "));
-        let script: Vec<_> = advice.filter(|line| line.starts_with(". ") || keep(line)).collect();
+        let script: Vec<_> = advice.filter(|line| keep(line)).collect();
         let script = format!("edgeward() {{ '{BINARY}' \"$@\"; }}\n{}", script.join("\n"));
-        let output = Command::new("sh").args(["-ec", &script]).output().unwrap();
+        let output = Command::new("sh")
+            .args(["-ec", &script])
+            .env("XDG_STATE_HOME", &self.folder)
+            .output()
+            .unwrap();
         assert!(output.status.success(), "{script}\n{}", String::from_utf8_lossy(&output.stderr));
         String::from_utf8(output.stdout).unwrap()
     }
