@@ -39,9 +39,11 @@ impl Reason {
             Self::Forbidden => Code::PermissionDenied,
             Self::NoSuchKeyspace | Self::NoSuchPartition | Self::NoSuchSite => Code::NotFound,
             Self::KeyspaceExists | Self::RequestIdReused => Code::AlreadyExists,
-            Self::CannotPlace | Self::Pinned | Self::PartitionFull | Self::NotAnInteger => {
-                Code::FailedPrecondition
-            }
+            Self::CannotPlace
+            | Self::Pinned
+            | Self::CatalogFull
+            | Self::PartitionFull
+            | Self::NotAnInteger => Code::FailedPrecondition,
             Self::NoSuchRoute => Code::Unimplemented,
             Self::Overtaken => Code::Aborted,
             Self::Malformed

@@ -225,8 +225,8 @@ impl Links {
         match self.nearest_usable() {
             None if reach < self.tiers.len() => {
                 let patience = TIER_PATIENCE + last.round_trip * HANDSHAKE_ROUND_TRIPS;
-                let failed = |node: &u32| self.link(*node).failures > 0;
-                if now - since >= patience || last.nodes.iter().all(failed) {
+                let all_failed = self.in_reach().all(|node| self.link(node).failures > 0);
+                if now - since >= patience || all_failed {
                     self.reach = (reach + 1, now);
                 }
             }

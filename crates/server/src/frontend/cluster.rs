@@ -118,7 +118,7 @@ fn add_keyspace(catalog: &mut Catalog, name: &str, keyspace: &Keyspace) -> Resul
     holds.map_err(|error| Error::new(Reason::CannotPlace, error))?;
     if catalog.keyspaces.len() >= MAX_KEYSPACES {
         let message = format!("a cluster has at most {MAX_KEYSPACES} keyspaces");
-        return Err(Error::new(Reason::PartitionFull, message));
+        return Err(Error::new(Reason::CatalogFull, message));
     }
     catalog.keyspaces.insert(name.to_owned(), keyspace.clone());
     Ok(())

@@ -172,7 +172,7 @@ pub(super) fn revoke(catalog: &mut Catalog, id: &str, now_ms: u64) -> Result<(),
     catalog.extras.insert(format!("{REVOKED}{expires_at_ms:x}-{serial:016x}"), Bytes::new());
     if catalog.extras.keys().filter(|name| name.starts_with(REVOKED)).count() > MAX_REVOCATIONS {
         let message = format!("{MAX_REVOCATIONS} tokens are revoked already: replace token.key");
-        return Err(Error::new(Reason::PartitionFull, message));
+        return Err(Error::new(Reason::CatalogFull, message));
     }
     Ok(())
 }

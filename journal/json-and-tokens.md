@@ -1,0 +1,22 @@
+# JSON for people, and tokens that any node can check
+
+**JSON.** Protobuf's standard mapping writes every key and value as base64 and every version as a
+string, which nobody can use from curl. Hand-written routes read well, but would be a second copy of
+the API, with a second set of access checks to forget. We drive a small mapping of our own from the
+descriptors, and turn each HTTP request into a gRPC call inside the process. A new method gets its
+route by itself, and the test that walks every route with bad tokens reads the same descriptors. The
+price is two extra encodings on a path that is not meant for load.
+
+**Request IDs by hand.** An ID must carry its time, and few shells can make a UUIDv7. So
+`1798773589000-order-42` is an ID too. A UUIDv4 in text is refused outright, since its random "time"
+would make it expired or from the future by chance.
+
+**Tokens.** A stored token would need a lookup, and a zone that is cut off must keep serving. So tokens
+are signed, and only revocations are stored, in the catalog that every node already holds. The
+signature is a keyed hash rather than a public key's, because nodes issue tokens too, so they would
+hold the private key anyway. A token's ID contains its expiry, which lets old revocations be dropped.
+
+**Fairness.** A fixed cap for each connection is too small for one big client or too large for twenty.
+We use the rule of switches' shared buffers (Choudhury and Hahne, 1998): a connection may hold twice
+what is free. It needs two counters and no list of connections. In the unit test, twenty greedy
+connections still leave a newcomer room for over 500 requests.
