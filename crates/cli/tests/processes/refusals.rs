@@ -93,7 +93,8 @@ fn a_connection_beyond_the_limit_is_told_so() {
         answer
     };
     let first = TcpStream::connect(address).unwrap();
-    assert!(ask().contains("TOO_MANY_CONNECTIONS"));
+    let refusal = ask();
+    assert!(refusal.contains("too_many_connections"), "{refusal}");
     drop(first);
     cluster.until_metric(FIRST, "client_connections", |open| open == 0.0);
     assert!(ask().contains("alive"));
