@@ -97,11 +97,12 @@ impl Acceptor {
         if !self.intents.lacks(intents) {
             return;
         }
+        let raises_floor = intents.floor().ballot > self.intents.floor().ballot;
         self.change(Record::Learned(Box::new(intents.clone())), port);
         if port.makes(Mistake::MergingIntoHighestBallot) {
             self.intents.forget_lowest_ballots();
         }
-        if intents.floor().ballot == self.intents.floor().ballot {
+        if raises_floor {
             self.drop_if_collected(port);
         }
     }

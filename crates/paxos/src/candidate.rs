@@ -9,7 +9,7 @@ use crate::intents::members_of;
 use crate::leader::Inheritance;
 use crate::outbox::Port;
 use crate::{
-    Acceptor, Ballot, Chosen, Configuration, Entry, Member, Message, Mistake, Origin, Probe,
+    Acceptor, Ballot, Chosen, Configuration, Copy, Entry, Member, Message, Mistake, Origin, Probe,
     Promise, Slot,
 };
 
@@ -80,6 +80,8 @@ impl Candidate {
         }
         if from != port.me() && promise.chosen.through > self.longest.0.through {
             self.longest = (promise.chosen, from);
+            // A copy that is already on its way may now be too short.
+            self.fetching = false;
         }
         promise.entries.into_iter().for_each(|entry| self.report(entry, promise.chosen));
         if self.expand(acceptor, port) {
@@ -100,6 +102,13 @@ impl Candidate {
     /// give up, or it would take those slots for empty.
     pub(crate) fn has_lost_slots(&self, acceptor: &Acceptor) -> bool {
         acceptor.log().commit() < self.claimed
+    }
+
+    /// Whether a copy shows that the voter with the longest prefix has lost some of it, to a floor
+    /// or a restart. It must then give up, since fetching again would bring the same.
+    pub(crate) fn is_let_down(&self, from: Member, copy: &Copy) -> bool {
+        (copy.ballot, from) == (self.ballot, self.longest.1)
+            && copy.chosen.through < self.longest.0.through
     }
 
     /// What to lead with, once there is a quorum in every live intent and nothing is missing.

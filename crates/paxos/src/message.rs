@@ -158,7 +158,7 @@ impl Message {
             // up this ballot again. The introduction waits for that, and is sent until answered.
             Self::Accept(accept) => accept.introduction.is_none(),
             // The promise in memory is never lower than the one on disk, so a crash cannot make
-            // "I promised nothing higher" untrue.
+            // "I promised nothing higher" untrue. A new leader holds back its first questions.
             Self::Confirm { .. } | Self::Confirmed { .. } => true,
             _ => false,
         }

@@ -25,7 +25,7 @@ pub struct Envelope {
 pub enum Notice {
     /// The replica has begun to lead.
     Leading(Origin),
-    /// The replica was leading or standing, and has met a higher ballot.
+    /// The replica was leading or standing, and has met a higher ballot or can no longer win.
     Outbid,
     /// The replica has stopped leading, and sent the handoff.
     HandedOff { heir: Member, ballot: Ballot },
@@ -171,14 +171,17 @@ impl Port<'_> {
     }
 
     pub(crate) fn send(&mut self, to: Member, message: Message) {
-        let at_once = message.may_overtake_sync() || self.makes(Mistake::VotingBeforeSync);
-        let envelope = Envelope { to, partition: self.partition, message };
-        if at_once {
-            self.outbox.ready.push_back(envelope);
+        if message.may_overtake_sync() || self.makes(Mistake::VotingBeforeSync) {
+            self.outbox.ready.push_back(Envelope { to, partition: self.partition, message });
         } else {
             // Even a vote that changed nothing waits: it may repeat one whose write is under way.
-            self.outbox.held.push_back((self.outbox.issued, envelope));
+            self.send_after_sync(to, message);
         }
+    }
+
+    pub(crate) fn send_after_sync(&mut self, to: Member, message: Message) {
+        let envelope = Envelope { to, partition: self.partition, message };
+        self.outbox.held.push_back((self.outbox.issued, envelope));
     }
 
     pub(crate) fn notify(&mut self, notice: Notice) {

@@ -246,6 +246,10 @@ impl Replica {
         if self.leader().is_some_and(|leader| leader.ballot() == ballot) {
             return;
         }
+        if matches!(&self.role, Role::Candidate(candidate) if candidate.is_let_down(from, &copy)) {
+            self.role = Role::Follower;
+            port.notify(Notice::Outbid);
+        }
         let is_fetched = ballot.candidate == port.me() && ballot.hop == 0;
         if self.acceptor.handle_copy(from, copy, port) {
             port.notify(match is_fetched {

@@ -62,8 +62,12 @@ impl Leader {
         self.flush(acceptor, port);
         let log = acceptor.log();
         let held = self.follower(heir).map_or(Slot(0), |follower| follower.whole);
-        let first = log.from(held.next()).next().map_or(log.last().next(), |entry| entry.slot);
-        let values = log.from(first).map(|entry| entry.value.clone()).collect();
+        // An heir's log may go on beyond its own proposals, with slots from an older ballot that
+        // were never committed. They are no part of this term.
+        let end = self.last_sent().next();
+        let tail = || log.from(held.next()).take_while(|entry| entry.slot < end);
+        let first = tail().next().map_or(end, |entry| entry.slot);
+        let values = tail().map(|entry| entry.value.clone()).collect();
         let (intents, chosen) = (acceptor.intents().clone(), log.chosen());
         let from = self.ballot;
         Some((heir, Handoff { from, ballot: hop, configuration, intents, chosen, first, values }))

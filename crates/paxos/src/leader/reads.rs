@@ -71,10 +71,13 @@ impl Leader {
 
     fn send_confirm(&self, port: &mut Port<'_>) {
         let (ballot, round, commit) = (self.ballot, self.reads.sent, self.commit);
-        for member in self.configuration.data_members() {
-            if *member != port.me() {
-                port.send(*member, Message::Confirm { ballot, round, commit });
-            }
+        // Until its own first vote is back, the ballot may not be on its disk. A crash would then
+        // let it take up the same handoff and count rounds from 1 again, and take an answer meant
+        // for this life as the confirmation of a later read.
+        let me = port.me();
+        let send = if self.has_joined(me) { Port::send } else { Port::send_after_sync };
+        for member in self.configuration.data_members().iter().filter(|member| **member != me) {
+            send(port, *member, Message::Confirm { ballot, round, commit });
         }
     }
 }

@@ -19,19 +19,23 @@ impl Leader {
     ) {
         let at = self.followers.iter().position(|follower| follower.member == from);
         let Some(at) = at.filter(|_| ballot == self.ballot) else { return };
-        let last = self.last_sent();
+        let (last, is_voter) = (self.last_sent(), at < self.configuration.data_members().len());
         let follower = &mut self.followers[at];
         let (was_joined, was_whole) = (follower.joined, follower.whole);
         follower.joined = true;
-        follower.whole = was_whole.max(whole.min(last));
-        follower.progressed |= follower.whole > was_whole;
+        // A voter never loses slots during a term, so a lower answer from one is merely late. A
+        // node that is being warmed may have discarded them.
+        follower.whole = if is_voter { was_whole.max(whole) } else { whole }.min(last);
+        let has_grown = follower.whole > was_whole;
+        follower.progressed |= has_grown;
         // A hole can be taken seriously at once after a first answer, a copy or a filling. At other
-        // times its slots may just be on their way, so it waits for `resend`.
+        // times its slots may just be on their way, so it waits for `resend`. Only this
+        // answer's own progress counts, or a filling that does not help would be sent without end.
         let may_have_hole = !was_joined && whole.next() < first
-            || follower.progressed && (first == end || end == follower.mending_until);
+            || has_grown && (first == end || end == follower.mending_until);
         let whole = follower.whole;
 
-        if at < self.configuration.data_members().len() {
+        if is_voter {
             self.count_votes(at, first, end);
             self.count_votes(at, was_whole.next(), whole.next());
             let is_quorum = |bits: &&u64| self.configuration.is_replication_quorum_of_bits(**bits);
