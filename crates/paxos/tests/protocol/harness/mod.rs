@@ -1,0 +1,131 @@
+//! Real replicas, outboxes and disks for one partition. The network is the driver's: a step says
+//! what was sent, and the driver decides whether, when and how often it arrives.
+
+mod ledger;
+mod node;
+mod packet;
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use edgeward_paxos::{
+    Ballot, Configuration, Floor, Member, Mistake, Notice, Origin, PartitionId, Slot,
+};
+use edgeward_topology::NodeId;
+
+pub(crate) use ledger::{Ledger, Violation};
+pub(crate) use node::Node;
+pub(crate) use packet::Packet;
+
+const PARTITION: PartitionId = PartitionId(1, 1);
+
+/// Something that happens at one node.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(crate) enum Action {
+    Receive(Packet),
+    /// Stands above this rival.
+    Stand(Ballot, Configuration),
+    /// Proposes and flushes.
+    Propose(Bytes),
+    /// Proposes, and leaves the value waiting for a flush.
+    Queue(Bytes),
+    Read,
+    Warm(Vec<Member>),
+    Declare(Member, Configuration),
+    Resend,
+    Resign,
+    StopCollecting,
+    Discard,
+    /// Learns what another node knows, as from a trial vote.
+    Ask(Member),
+    /// Hears from the directory that the name starts again in this configuration.
+    Recreate(Configuration),
+    /// Syncs up to this many records.
+    Sync(usize),
+    /// Syncs everything, forgets applied slots, and saves the acceptor in place of the records.
+    Checkpoint,
+    /// Loses its memory and its unsynced records, and starts again.
+    Crash,
+}
+
+/// What could be seen of a step from outside.
+#[derive(Clone, Debug)]
+pub(crate) enum Event {
+    Sent(Packet),
+    Notice(Notice),
+    Led(Ballot, Configuration, Origin),
+    Applied(Slot, Bytes),
+    Answered(Vec<Bytes>),
+}
+
+/// Every node, and the ledger against which they are checked.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct World {
+    /// Shared, so that the model checker copies only the node that moves.
+    nodes: Vec<Arc<Node>>,
+    /// The directory's entry, from which a node with no record can stand.
+    origin: Arc<Floor>,
+    pub(crate) ledger: Ledger,
+}
+
+impl World {
+    /// Nodes `n1` to `n{count}`, none of which has a record yet.
+    pub(crate) fn new(count: u16, first: Configuration, mistake: Option<Mistake>) -> Self {
+        let nodes = (1..=count).map(|id| Arc::new(Node::new(member(id), mistake))).collect();
+        Self { nodes, origin: origin(0, first), ledger: Ledger::default() }
+    }
+
+    pub(crate) fn nodes(&self) -> impl Iterator<Item = &Node> {
+        self.nodes.iter().map(Arc::as_ref)
+    }
+
+    pub(crate) fn node(&self, member: Member) -> &Node {
+        &self.nodes[member.node.index() - 1]
+    }
+
+    /// A slow disk syncs only on [`Action::Sync`]; the others do so within each step.
+    pub(crate) fn set_slow_disk(&mut self, member: Member, is_slow: bool) {
+        Arc::make_mut(&mut self.nodes[member.node.index() - 1]).has_slow_disk = is_slow;
+    }
+
+    /// Takes one step and checks every property. An action that the node's role does not allow
+    /// does nothing.
+    pub(crate) fn step(&mut self, at: Member, action: Action) -> Vec<Event> {
+        if let Action::Recreate(configuration) = &action {
+            self.origin = origin(self.origin.ballot.generation + 1, configuration.clone());
+        }
+        let told = match &action {
+            Action::Ask(other) => self.node(*other).acceptor().map(|its| its.intents().clone()),
+            _ => None,
+        };
+        let node = Arc::make_mut(&mut self.nodes[at.node.index() - 1]);
+        let mut events = Vec::new();
+        if let Some(intents) = told {
+            node.learn(&intents);
+        }
+        node.act(action, &self.origin, &mut self.ledger);
+        node.settle(&mut self.ledger, &mut events);
+        self.ledger.check(&self.nodes, self.origin.ballot.generation);
+        events
+    }
+}
+
+pub(crate) fn member(id: u16) -> Member {
+    Member::founding(NodeId(id))
+}
+
+/// Parses `n1,n2,n3`.
+pub(crate) fn members(text: &str) -> Vec<Member> {
+    let parse = |name: &str| name.strip_prefix('n').and_then(|id| id.parse().ok());
+    text.split(',').map(|name| member(parse(name).expect("a name such as n1"))).collect()
+}
+
+/// Parses groups of members, such as `n1,n2,n3` or `n1/n2/n3`.
+pub(crate) fn configuration(text: &str) -> Configuration {
+    Configuration::new(text.split('/').map(members).collect())
+}
+
+fn origin(generation: u32, configuration: Configuration) -> Arc<Floor> {
+    let ballot = Ballot::origin(generation);
+    Arc::new(Floor { ballot, configuration, leftovers: Vec::new(), charter: Bytes::new() })
+}

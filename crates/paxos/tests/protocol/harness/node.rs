@@ -1,0 +1,271 @@
+//! The least that an owner of a replica must do. Its state is the list of applied values.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use edgeward_paxos::{
+    Acceptor, Ballot, Floor, Intents, Leader, Member, Message, Mistake, Notice, Outbox, Reach,
+    ReadRound, Record, Replica, Slot, WriteId,
+};
+
+use super::{Action, Event, Ledger, PARTITION, Packet, Violation};
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct Node {
+    pub(crate) me: Member,
+    pub(super) has_slow_disk: bool,
+    mistake: Option<Mistake>,
+    outbox: Outbox,
+    memory: Option<Holding>,
+    /// What a restart would find. Each record is replayed into it as it is synced.
+    disk: Option<Holding>,
+    unsynced: VecDeque<Record>,
+    reads: Vec<Read>,
+}
+
+/// A replica, and the values that it has applied.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct Holding {
+    replica: Replica,
+    state: Vec<Bytes>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct Read {
+    ballot: Ballot,
+    round: ReadRound,
+    /// How many slots were committed, anywhere, when it arrived.
+    must_see: usize,
+}
+
+impl Node {
+    pub(super) fn new(me: Member, mistake: Option<Mistake>) -> Self {
+        let (memory, disk, unsynced, reads) = Default::default();
+        let outbox = outbox(me, mistake);
+        Self { me, has_slow_disk: false, mistake, outbox, memory, disk, unsynced, reads }
+    }
+
+    pub(crate) fn replica(&self) -> Option<&Replica> {
+        Some(&self.memory.as_ref()?.replica)
+    }
+
+    pub(crate) fn acceptor(&self) -> Option<&Acceptor> {
+        self.replica().map(Replica::acceptor)
+    }
+
+    pub(crate) fn leader(&self) -> Option<&Leader> {
+        self.replica()?.leader()
+    }
+
+    pub(crate) fn state(&self) -> &[Bytes] {
+        self.memory.as_ref().map_or(&[], |memory| &memory.state)
+    }
+
+    pub(crate) fn unsynced(&self) -> usize {
+        self.unsynced.len()
+    }
+
+    pub(crate) fn promised_on_disk(&self) -> Ballot {
+        self.disk.as_ref().map_or(Ballot::default(), |disk| disk.replica.acceptor().promised())
+    }
+
+    pub(super) fn value_on_disk(&self, slot: Slot) -> Option<&Bytes> {
+        self.disk.as_ref()?.value(slot)
+    }
+
+    pub(super) fn learn(&mut self, intents: &Intents) {
+        self.open(intents.floor());
+        self.memory.as_mut().unwrap().replica.learn(intents, &mut self.outbox);
+    }
+
+    pub(super) fn act(&mut self, action: Action, origin: &Floor, ledger: &mut Ledger) {
+        match action {
+            Action::Receive(packet) => self.receive(packet.from, (*packet.message).clone()),
+            Action::Recreate(_) => self.learn(&Intents::new(origin.clone())),
+            Action::Sync(count) => self.sync(count),
+            Action::Checkpoint => self.checkpoint(),
+            Action::Crash => self.crash(),
+            Action::Stand(..) => {
+                self.open(origin);
+                self.command(action, ledger);
+            }
+            _ => self.command(action, ledger),
+        }
+    }
+
+    /// Does all that the outbox asks, until only the network or a slow disk can move things on.
+    pub(super) fn settle(&mut self, ledger: &mut Ledger, events: &mut Vec<Event>) {
+        loop {
+            self.apply(ledger, events);
+            self.unsynced.extend(std::iter::from_fn(|| self.outbox.poll_record()).map(|it| it.1));
+            if !self.has_slow_disk {
+                self.sync(usize::MAX);
+            }
+            let Some(envelope) = self.outbox.poll_send() else { break };
+            match envelope.to == self.me {
+                true => self.receive(self.me, envelope.message),
+                false => {
+                    events.push(Event::Sent(Packet::new(self.me, envelope.to, envelope.message)));
+                }
+            }
+        }
+        if self.unsynced.is_empty() {
+            // Its counters would make equal states look different to the model checker.
+            self.outbox = outbox(self.me, self.mistake);
+            if self.mistake.is_none() && !self.disk_matches_memory() {
+                ledger.violate(Violation::ReplayDiffers);
+            }
+        }
+    }
+
+    fn open(&mut self, floor: &Floor) {
+        self.memory.get_or_insert_with(|| {
+            let replica = Replica::new(PARTITION, floor.clone(), &mut self.outbox);
+            Holding { replica, state: Vec::new() }
+        });
+    }
+
+    fn receive(&mut self, from: Member, message: Message) {
+        if let Some(floor) = message.floor() {
+            self.open(floor);
+        }
+        if let Some(memory) = &mut self.memory {
+            memory.replica.handle(from, message, &mut self.outbox);
+        }
+    }
+
+    fn command(&mut self, action: Action, ledger: &mut Ledger) {
+        let Some(Holding { replica, .. }) = &mut self.memory else { return };
+        let outbox = &mut self.outbox;
+        match (action, replica.leader().map(Leader::ballot)) {
+            (Action::Stand(rival, configuration), _) => replica.stand(rival, configuration, outbox),
+            (Action::Resend, _) => {
+                replica.flush(outbox);
+                replica.resend(&|_| Reach::Up, outbox);
+            }
+            (Action::Resign, _) => replica.resign(),
+            (Action::Discard, _) => replica.discard(outbox),
+            (Action::Queue(value), Some(_)) => {
+                ledger.proposed(value.clone(), replica.propose(value));
+            }
+            (Action::Propose(value), Some(_)) => {
+                ledger.proposed(value.clone(), replica.propose(value));
+                replica.flush(outbox);
+            }
+            (Action::Read, Some(ballot)) => {
+                let must_see = ledger.committed(ballot.generation).count();
+                self.reads.push(Read { ballot, round: replica.begin_read(), must_see });
+                replica.flush(outbox);
+            }
+            (Action::Warm(members), Some(_)) => replica.warm(&members, outbox),
+            (Action::Declare(heir, next), Some(_)) => replica.declare(heir, next, outbox),
+            (Action::StopCollecting, Some(_)) => replica.stop_collecting(),
+            _ => {}
+        }
+    }
+
+    /// Takes the notices, then the committed values, then answers copies and reads.
+    fn apply(&mut self, ledger: &mut Ledger, events: &mut Vec<Event>) {
+        let Some(memory) = &mut self.memory else { return };
+        let mut copies = Vec::new();
+        while let Some(notice) = self.outbox.poll_notice() {
+            memory.take(&notice);
+            match (&notice, memory.replica.leader()) {
+                (Notice::CopyWanted { to, ballot }, _) => copies.push((*to, *ballot)),
+                (Notice::Leading(origin), Some(leader)) => {
+                    ledger.led(leader);
+                    let place = leader.configuration().clone();
+                    events.push(Event::Led(leader.ballot(), place, origin.clone()));
+                }
+                _ => {}
+            }
+            events.push(Event::Notice(notice));
+        }
+        while let Some((slot, value)) = memory.replica.next_committed() {
+            memory.state.push(value.clone());
+            assert_eq!(slot.0, memory.state.len() as u64, "slots are applied in order");
+            events.push(Event::Applied(slot, value));
+        }
+        ledger.applied(memory.replica.acceptor(), &memory.state);
+        for (to, ballot) in copies {
+            let image = postcard::to_stdvec(&memory.state).unwrap().into();
+            memory.replica.send_copy(to, ballot, image, &mut self.outbox);
+        }
+        self.reads.retain(|read| {
+            let leader = memory.replica.leader().filter(|leader| leader.ballot() == read.ballot);
+            let Some(leader) = leader else { return false };
+            if leader.may_read(read.round) {
+                ledger.answered(memory.state.len() >= read.must_see);
+                events.push(Event::Answered(memory.state.clone()));
+            }
+            !leader.may_read(read.round)
+        });
+    }
+
+    fn sync(&mut self, count: usize) {
+        for record in self.unsynced.drain(..count.min(self.unsynced.len())) {
+            let disk = self.disk.get_or_insert_with(|| {
+                let replica = Replica::from_first_record(PARTITION, &record).unwrap();
+                Holding { replica, state: Vec::new() }
+            });
+            if let Some(notice) = disk.replica.replay(&record) {
+                disk.take(&notice);
+            }
+            disk.state.extend(std::iter::from_fn(|| disk.replica.next_committed()).map(|it| it.1));
+        }
+        self.outbox.handle_synced(WriteId(self.outbox.polled().0 - self.unsynced.len() as u64));
+    }
+
+    fn checkpoint(&mut self) {
+        self.sync(usize::MAX);
+        let Some(memory) = &mut self.memory else { return };
+        memory.replica.shrink();
+        let saved = postcard::to_stdvec(memory.replica.acceptor()).unwrap();
+        let replica = Replica::restore(PARTITION, postcard::from_bytes(&saved).unwrap());
+        self.disk = Some(Holding { replica, state: memory.state.clone() });
+    }
+
+    fn crash(&mut self) {
+        self.outbox = outbox(self.me, self.mistake);
+        self.unsynced.clear();
+        self.reads.clear();
+        self.memory = self.disk.clone();
+        if let Some(memory) = &mut self.memory {
+            memory.replica.finish_replay(&mut self.outbox);
+        }
+    }
+
+    /// Only the commit point may be behind on disk, since learning it costs no write.
+    fn disk_matches_memory(&self) -> bool {
+        let (Some(memory), Some(disk)) = (&self.memory, &self.disk) else {
+            return self.memory.is_none() && self.disk.is_none();
+        };
+        let (live, saved) = (memory.replica.acceptor(), disk.replica.acceptor());
+        let open = live.log().commit().next();
+        (live.promised(), live.intents()) == (saved.promised(), saved.intents())
+            && (live.log().stamp(), live.log().last()) == (saved.log().stamp(), saved.log().last())
+            && live.log().from(open).eq(saved.log().from(open))
+            && (1..open.0).all(|slot| memory.value(Slot(slot)) == disk.value(Slot(slot)))
+    }
+}
+
+impl Holding {
+    fn take(&mut self, notice: &Notice) {
+        match notice {
+            Notice::Installed(image) => self.state = postcard::from_bytes(image).unwrap(),
+            Notice::Dropped => self.state.clear(),
+            _ => {}
+        }
+    }
+
+    fn value(&self, slot: Slot) -> Option<&Bytes> {
+        let accepted = || Some(&self.replica.acceptor().log().get(slot)?.value);
+        self.state.get(slot.0 as usize - 1).or_else(accepted)
+    }
+}
+
+fn outbox(me: Member, mistake: Option<Mistake>) -> Outbox {
+    let mut outbox = Outbox::new(me);
+    mistake.into_iter().for_each(|mistake| outbox.plant(mistake));
+    outbox
+}

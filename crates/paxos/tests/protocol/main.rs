@@ -1,0 +1,10 @@
+//! Tries to break the protocol. Real replicas run in a small [`harness`] that checks the safety
+//! properties after every step, driven in three ways: by scripts, exhaustively, and at random.
+
+#![allow(clippy::unwrap_used, reason = "a panic is how a test fails")]
+
+mod harness;
+mod models;
+mod quorums;
+mod stories;
+mod walks;

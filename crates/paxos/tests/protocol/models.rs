@@ -1,0 +1,290 @@
+//! Exhaustive exploration of the real code, by stateright.
+//!
+//! Each model plays an opening, then explores every order of its moves (each made at most once)
+//! and of every delivery and sync. A packet that is never delivered is a lost one. The ledger's
+//! properties must hold in every state, and each model must reach the outcomes that it names.
+//!
+//! `EDGEWARD_MODELS=whole` lifts each model's limit on which packets may arrive.
+
+use std::num::NonZero;
+
+use edgeward_paxos::{Leader, Member, Message};
+use stateright::{Checker, Model, Property};
+
+use crate::harness::{Action, Event, Node, Packet, World, member};
+use crate::stories::{Story, is_match};
+
+/// One node to a configuration. n1 moves the partition to n2 and back, while n3 stands.
+#[test]
+fn two_handoffs_race_an_election_and_their_collections() {
+    Scenario {
+        opening: "found 3 n1 \n stand n1 n1 \n propose n1 x \n warm n1 n2 \n run",
+        moves: "declare n1 n2 n2; propose n1 y; propose n2 z; warm n2 n1; declare n2 n1 n1; \
+                stand n3 n3; propose n3 w",
+        repeats: true,
+        lost: &["refused"],
+        outcomes: vec![
+            ("the partition comes back", |it| it.has_floor(1, "1.n1.2") && it.committed("z")),
+            ("the candidate overtakes the heir", |it| it.committed("z") && it.committed("w")),
+            ("the old leader is left a tombstone", |it| it.is_tombstone(1)),
+        ],
+    }
+    .explore();
+}
+
+/// Three nodes to a configuration. n1 hands off to n4, in place of n3, which stands.
+#[test]
+fn a_handoff_races_an_election_and_a_collection_with_majorities() {
+    Scenario {
+        opening: "found 4 n1,n2,n3 \n stand n1 n1,n2,n3 \n run \n warm n1 n4 \n run \n \
+                  propose n1 x \n lose n1>n3",
+        moves: "declare n1 n4 n1,n2,n4; stand n3 n1,n2,n3",
+        repeats: false,
+        lost: &["n3>n1", "refused", "n3>* collect"],
+        outcomes: vec![
+            ("the heir collects", |it| it.has_floor(2, "1.n1.1") && it.committed("x")),
+            ("the candidate wins after the heir", |it| {
+                it.has_led("1.n1.1") && it.has_led("2.n3.0")
+            }),
+        ],
+    }
+    .explore();
+}
+
+/// Two data groups and a witness, of one node each. n1 replaces n2 with n4 while n2 stands.
+#[test]
+fn a_zone_is_replaced_while_it_stands() {
+    Scenario {
+        opening: "found 4 n1/n2/n3 \n stand n1 n1/n2/n3 \n run \n propose n1 x \n run \n \
+                  checkpoint n1",
+        moves: "declare n1 n1 n1/n4/n3; propose n1 y; stand n2 n2/n3/n4",
+        repeats: false,
+        lost: &["refused"],
+        outcomes: vec![
+            ("n4 is filled and the floor rises", |it| it.has_floor(4, "1.n1.1")),
+            ("the candidate wins after the heir", |it| {
+                it.has_led("1.n1.1") && it.has_led("2.n2.0")
+            }),
+        ],
+    }
+    .explore();
+}
+
+/// One node to a configuration, with every disk slow and every node free to lose power.
+#[test]
+fn a_handoff_and_an_election_survive_crashes() {
+    Scenario {
+        opening: "found 3 n1 \n stand n1 n1 \n propose n1 x \n warm n1 n2 \n run \n \
+                  slow-disk n1 \n slow-disk n2 \n slow-disk n3",
+        moves: "declare n1 n2 n2; resend n1; propose n2 y; stand n3 n3; crash n1; crash n2; crash n3",
+        repeats: false,
+        lost: &[],
+        outcomes: vec![
+            ("the heir commits", |it| it.committed("y")),
+            ("the candidate collects", |it| it.has_floor(2, "1.n3.0") || it.has_floor(2, "2.n3.0")),
+        ],
+    }
+    .explore();
+}
+
+/// Three nodes. n1 reads while n3 deposes it and writes.
+#[test]
+fn a_read_races_an_election() {
+    Scenario {
+        opening: "found 3 n1,n2,n3 \n stand n1 n1,n2,n3 \n run",
+        moves: "read n1; stand n3 n1,n2,n3; propose n3 x; read n3",
+        repeats: false,
+        lost: &["collect"],
+        outcomes: vec![("a read is answered beside a write", |it| {
+            it.has_read() && it.committed("x")
+        })],
+    }
+    .explore();
+}
+
+/// The heir can lose power before it syncs its ballot, and be sent the handoff again.
+#[test]
+fn an_heir_reads_in_two_lives() {
+    Scenario {
+        opening: "found 3 n1,n2,n3 \n stand n1 n1,n2,n3 \n run \n declare n1 n2 n1,n2,n3 \n \
+                  run -handoff \n resend n1 \n slow-disk n2",
+        moves: "read n2; crash n2; read n2; stand n3 n1,n2,n3; propose n3 x",
+        repeats: false,
+        lost: &["n3>n2", "collect", "refused"],
+        outcomes: vec![("a read is answered beside a write", |it| {
+            it.has_read() && it.committed("x")
+        })],
+    }
+    .explore();
+}
+
+type Outcome = (&'static str, fn(&State) -> bool);
+
+struct Scenario {
+    /// A story. What it leaves in flight is part of the model.
+    opening: &'static str,
+    moves: &'static str,
+    /// Whether a delivered packet can be delivered again, any number of times.
+    repeats: bool,
+    /// Filters, as in stories, for packets that are always lost. They keep the model small.
+    lost: &'static [&'static str],
+    outcomes: Vec<Outcome>,
+}
+
+struct Exploration {
+    start: State,
+    moves: Vec<(Member, Action)>,
+    scenario: Scenario,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct State {
+    world: World,
+    /// Sorted, so that the order of sending makes no new state.
+    network: Vec<Packet>,
+    moves_made: u32,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+enum Step {
+    Move(usize),
+    Deliver(Packet),
+    Sync(Member),
+}
+
+impl Scenario {
+    fn loses(&self, packet: &Packet) -> bool {
+        self.lost.iter().any(|filter| is_match(filter, packet))
+    }
+
+    fn explore(mut self) {
+        if std::env::var("EDGEWARD_MODELS").is_ok_and(|size| size == "whole") {
+            self.lost = &[];
+        }
+        let story = Story::new(self.opening);
+        let moves = self.moves.split(';').map(|line| story.parse(line)).collect();
+        let mut network = story.network;
+        network.retain(|packet| !self.loses(packet));
+        network.sort_by_key(|packet| packet.digest);
+        let start = State { world: story.world, network, moves_made: 0 };
+        let threads = std::thread::available_parallelism().map_or(1, NonZero::get).min(8);
+        let model = Exploration { start, moves, scenario: self };
+        let checker = model.checker().threads(threads).spawn_bfs().join();
+        let name = std::thread::current().name().unwrap_or_default().to_owned();
+        println!("{name}: {} states, depth {}", checker.unique_state_count(), checker.max_depth());
+        if let Some(path) = checker.discovery("safe") {
+            let violation = path.last_state().world.ledger.violation;
+            panic!("{violation:?} after {:?}", path.into_actions());
+        }
+        checker.assert_properties();
+    }
+}
+
+impl Model for Exploration {
+    type State = State;
+    type Action = Step;
+
+    fn init_states(&self) -> Vec<State> {
+        vec![self.start.clone()]
+    }
+
+    fn actions(&self, state: &State, steps: &mut Vec<Step>) {
+        if state.world.ledger.violation.is_some() {
+            return;
+        }
+        for (index, (at, action)) in self.moves.iter().enumerate() {
+            let is_made = |index: usize| state.moves_made >> index & 1 == 1;
+            let has_twin = (0..index).any(|it| self.moves[it] == self.moves[index] && !is_made(it));
+            let is_possible = state.world.node(*at).leader().is_some()
+                || matches!(action, Action::Stand(..) | Action::Crash | Action::Resend);
+            if !is_made(index) && !has_twin && is_possible {
+                steps.push(Step::Move(index));
+            }
+        }
+        steps.extend(state.network.iter().cloned().map(Step::Deliver));
+        let waiting = state.world.nodes().filter(|node| node.unsynced() > 0);
+        steps.extend(waiting.map(|node| Step::Sync(node.me)));
+    }
+
+    fn next_state(&self, state: &State, step: Step) -> Option<State> {
+        let mut next = state.clone();
+        let (at, action) = match step {
+            Step::Move(index) => {
+                next.moves_made |= 1 << index;
+                self.moves[index].clone()
+            }
+            Step::Deliver(packet) => {
+                let at = next.network.iter().position(|other| *other == packet).unwrap();
+                if !self.scenario.repeats {
+                    next.network.remove(at);
+                }
+                (packet.to, Action::Receive(packet))
+            }
+            Step::Sync(at) => (at, Action::Sync(1)),
+        };
+        for event in next.world.step(at, action) {
+            if let Event::Sent(packet) = event
+                && !self.scenario.loses(&packet)
+            {
+                next.network.push(packet);
+            }
+        }
+        next.network.retain(|packet| !is_spent(packet, next.world.node(packet.to)));
+        next.network.sort_by_key(|packet| packet.digest);
+        if self.scenario.repeats {
+            next.network.dedup();
+        }
+        Some(next)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        // A property is a plain function, so it can know its outcome only as a constant.
+        fn reaches<const AT: usize>(model: &Exploration, state: &State) -> bool {
+            model.scenario.outcomes[AT].1(state)
+        }
+        let conditions = [reaches::<0>, reaches::<1>, reaches::<2>];
+        let outcomes = self.scenario.outcomes.iter().enumerate();
+        let safe = |_: &Self, state: &State| state.world.ledger.violation.is_none();
+        let outcomes = outcomes.map(|(at, (name, _))| Property::sometimes(name, conditions[at]));
+        outcomes.chain([Property::always("safe", safe)]).collect()
+    }
+}
+
+/// Whether it answers a ballot that its recipient can never again stand or lead in.
+fn is_spent(packet: &Packet, recipient: &Node) -> bool {
+    let ballot = match &*packet.message {
+        Message::Promise(promise) => promise.ballot,
+        Message::Accepted { ballot, .. }
+        | Message::Confirmed { ballot, .. }
+        | Message::Collected { floor: ballot } => *ballot,
+        Message::Declared { .. } => return !recipient.leader().is_some_and(Leader::is_declaring),
+        _ => return false,
+    };
+    let promised = recipient.promised_on_disk();
+    let is_standing = recipient.replica().is_some_and(|replica| replica.is_candidate());
+    let has_role = is_standing || recipient.leader().is_some() && packet.kind() != "promise";
+    ballot < promised || ballot == promised && !has_role
+}
+
+impl State {
+    fn committed(&self, value: &str) -> bool {
+        self.world.ledger.committed(0).any(|committed| committed == value)
+    }
+
+    fn has_read(&self) -> bool {
+        self.world.ledger.has_answered_a_read
+    }
+
+    fn has_led(&self, ballot: &str) -> bool {
+        self.world.ledger.terms.keys().any(|led| led.to_string() == ballot)
+    }
+
+    fn has_floor(&self, node: u16, ballot: &str) -> bool {
+        let acceptor = self.world.node(member(node)).acceptor();
+        acceptor.is_some_and(|acceptor| acceptor.intents().floor().ballot.to_string() == ballot)
+    }
+
+    fn is_tombstone(&self, node: u16) -> bool {
+        self.world.node(member(node)).acceptor().is_some_and(|acceptor| acceptor.log().is_empty())
+    }
+}

@@ -1,0 +1,197 @@
+//! Plays the scripts in `tests/stories`. `REWRITE=1` regenerates what follows each `----`.
+//!
+//! | command | meaning |
+//! |---|---|
+//! | `found 6 n1,n2,n3` | six nodes, and a partition with that first configuration |
+//! | `stand n1 n1/n2/n3 [n4]` | n1 stands with that intent (`/` parts groups), above n4's promise |
+//! | `propose n1 x`, `warm n1 n4,n5`, `declare n1 HEIR CONFIGURATION` | a leader's calls |
+//! | `read`, `resend`, `discard`, `checkpoint`, `crash`, `slow-disk`, `sync` | each with a node |
+//! | `run [FILTER]` | delivers matching packets, and the matching packets they cause |
+//! | `deliver FILTER` | delivers and prints the matching packets that are in flight now |
+//! | `repeat FILTER` | delivers again the last matching packet that was delivered |
+//! | `lose [FILTER]`, `hold FILTER`, `release` | drops packets, sets them aside, brings them back |
+//! | `pending`, `show n1,n2` | prints the packets in flight, or the nodes |
+//!
+//! A filter's words must all match: `n1,n2` (among), `n1>n2,n3` (`*` is anyone), a kind such as
+//! `accept`, or `-accept`. Every safety property is checked after every step.
+
+use std::fmt::Write;
+
+use edgeward_paxos::{Ballot, Member, Notice, Origin};
+
+use crate::harness::{Action, Event, Packet, World, configuration, members};
+
+#[test]
+fn stories() {
+    datadriven::walk("tests/stories", |file| {
+        let mut story: Option<Story> = None;
+        file.run(|case| match &mut story {
+            Some(story) if !case.input.starts_with("found") => story.play(&case.input),
+            _ => std::mem::take(&mut story.insert(Story::new(&case.input)).output),
+        });
+    });
+}
+
+pub(crate) struct Story {
+    pub(crate) world: World,
+    pub(crate) network: Vec<Packet>,
+    held: Vec<Packet>,
+    delivered: Vec<Packet>,
+    output: String,
+}
+
+impl Story {
+    /// Plays a script that starts with `found`.
+    pub(crate) fn new(script: &str) -> Self {
+        let (first, rest) = script.trim_start().split_once('\n').unwrap();
+        let ["found", count, place] = first.split_whitespace().collect::<Vec<_>>()[..] else {
+            panic!("a story starts with `found`")
+        };
+        let world = World::new(count.parse().unwrap(), configuration(place), None);
+        let (network, held, delivered, output) = Default::default();
+        let mut story = Self { world, network, held, delivered, output };
+        story.output = story.play(rest);
+        story
+    }
+
+    /// Parses a command that is one node's action.
+    pub(crate) fn parse(&self, line: &str) -> (Member, Action) {
+        let words: Vec<_> = line.split_whitespace().collect();
+        let action = match (words[0], &words[2..]) {
+            ("stand", [place]) => Action::Stand(Ballot::default(), configuration(place)),
+            ("stand", [place, rival]) => {
+                let rival = self.world.node(members(rival)[0]).promised_on_disk();
+                Action::Stand(rival, configuration(place))
+            }
+            ("propose", [value]) => Action::Propose((*value).to_owned().into()),
+            ("warm", [nodes]) => Action::Warm(members(nodes)),
+            ("declare", [heir, place]) => Action::Declare(members(heir)[0], configuration(place)),
+            ("read", []) => Action::Read,
+            ("resend", []) => Action::Resend,
+            ("discard", []) => Action::Discard,
+            ("checkpoint", []) => Action::Checkpoint,
+            ("crash", []) => Action::Crash,
+            ("sync", []) => Action::Sync(usize::MAX),
+            _ => panic!("unknown command `{line}`"),
+        };
+        (members(words[1])[0], action)
+    }
+
+    fn play(&mut self, script: &str) -> String {
+        for line in script.lines().map(str::trim).filter(|line| !line.is_empty()) {
+            self.command(line);
+            assert_eq!(self.world.ledger.violation, None, "after `{line}`:\n{}", self.output);
+        }
+        match std::mem::take(&mut self.output) {
+            output if output.is_empty() => "(nothing)\n".to_owned(),
+            output => output,
+        }
+    }
+
+    fn command(&mut self, line: &str) {
+        let (verb, rest) = line.split_once(' ').unwrap_or((line, ""));
+        let is_meant = |packet: &Packet| is_match(rest, packet);
+        match verb {
+            "run" => {
+                for _ in 0..10_000 {
+                    let Some(at) = self.network.iter().position(is_meant) else { return };
+                    let packet = self.network.remove(at);
+                    self.deliver(packet);
+                }
+                panic!("messages go round for ever");
+            }
+            "deliver" | "repeat" => {
+                let packets: Vec<_> = match verb {
+                    "deliver" => self.network.extract_if(.., |it| is_meant(it)).collect(),
+                    _ => self
+                        .delivered
+                        .iter()
+                        .rfind(|it| is_meant(it))
+                        .cloned()
+                        .into_iter()
+                        .collect(),
+                };
+                assert!(!packets.is_empty(), "no packet for `{line}` in {:#?}", self.network);
+                for packet in packets {
+                    writeln!(self.output, "{packet:?}").unwrap();
+                    self.deliver(packet);
+                }
+            }
+            "lose" => self.network.retain(|packet| !is_meant(packet)),
+            "hold" => self.held.extend(self.network.extract_if(.., |packet| is_meant(packet))),
+            "release" => self.network.append(&mut self.held),
+            "pending" => {
+                self.network.iter().for_each(|it| writeln!(self.output, "sent: {it:?}").unwrap());
+            }
+            "show" => members(rest).into_iter().for_each(|node| self.show(node)),
+            "slow-disk" => self.world.set_slow_disk(members(rest)[0], true),
+            _ => {
+                let (at, action) = self.parse(line);
+                self.step(at, action);
+            }
+        }
+    }
+
+    fn deliver(&mut self, packet: Packet) {
+        self.delivered.push(packet.clone());
+        self.step(packet.to, Action::Receive(packet));
+    }
+
+    fn step(&mut self, at: Member, action: Action) {
+        for event in self.world.step(at, action) {
+            let line = match event {
+                Event::Sent(packet) => {
+                    self.network.push(packet);
+                    continue;
+                }
+                Event::Led(ballot, place, Origin::Elected { voters, .. }) => {
+                    format!("leads {ballot} on {place:?}, elected by {voters:?}")
+                }
+                Event::Led(ballot, place, Origin::Heir { from }) => {
+                    format!("leads {ballot} on {place:?}, as the heir of {from}")
+                }
+                Event::Applied(slot, value) if self.world.node(at).leader().is_some() => {
+                    format!("commits {} in slot {}", Packet::list([&value]), slot.0)
+                }
+                Event::Answered(state) => format!("reads {}", Packet::list(&state)),
+                Event::Notice(Notice::Outbid) => "is outbid".to_owned(),
+                Event::Notice(Notice::HandedOff { heir, .. }) => format!("hands off to {heir}"),
+                Event::Notice(Notice::Collected) => "has collected".to_owned(),
+                Event::Notice(Notice::Installed(_)) => "installs a copy".to_owned(),
+                Event::Notice(Notice::Dropped) => "drops its data".to_owned(),
+                Event::Notice(Notice::Probe(probe)) => format!("({probe:?})"),
+                Event::Notice(_) | Event::Applied(..) => continue,
+            };
+            writeln!(self.output, "{at} {line}").unwrap();
+        }
+    }
+
+    fn show(&mut self, at: Member) {
+        let node = self.world.node(at);
+        let Some(acceptor) = node.acceptor() else {
+            return writeln!(self.output, "{at}: no record").unwrap();
+        };
+        let (log, intents) = (acceptor.log(), acceptor.intents());
+        let (promised, floor) = (acceptor.promised(), intents.floor().ballot);
+        let live: Vec<_> = intents.live().map(|live| format!("{live:?}")).collect();
+        let open = Packet::list(log.from(log.commit().next()).map(|entry| &entry.value));
+        let (live, state) = (live.join(" "), Packet::list(node.state()));
+        let line = format!("promised={promised} floor={floor} applied={state} open={open}");
+        writeln!(self.output, "{at}: {line} live={live}").unwrap();
+    }
+}
+
+pub(crate) fn is_match(filter: &str, packet: &Packet) -> bool {
+    filter.split_whitespace().all(|word| matches(word, packet))
+}
+
+fn matches(word: &str, packet: &Packet) -> bool {
+    let has = |list: &str, node| list == "*" || members(list).contains(&node);
+    if let Some((from, to)) = word.split_once('>') {
+        has(from, packet.from) && has(to, packet.to)
+    } else if word.starts_with('n') {
+        has(word, packet.from) && has(word, packet.to)
+    } else {
+        word.strip_prefix('-').map_or(word == packet.kind(), |kind| kind != packet.kind())
+    }
+}

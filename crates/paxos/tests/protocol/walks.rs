@@ -1,0 +1,335 @@
+//! Seeded random walks: an owner with no judgement, on a bad network, with disks that lose power.
+//!
+//! `EDGEWARD_WALKS=N` makes each search N times as long. A failure prints its seed's whole trace.
+
+use std::collections::BTreeSet;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
+use edgeward_paxos::{Ballot, Configuration, Member, Mistake, Notice, Probe};
+use edgeward_topology::Tolerance;
+use rand::rngs::StdRng;
+use rand::seq::{IndexedRandom, SliceRandom};
+use rand::{Rng, SeedableRng};
+use rayon::prelude::*;
+
+use crate::harness::{Action, Event, Packet, Violation, World, member};
+
+/// A family of walks.
+#[derive(Clone, Copy, Debug)]
+struct Search {
+    nodes: u16,
+    tolerance: Tolerance,
+    ticks: u32,
+    seeds: u64,
+    /// Whether the name may start again in a new generation.
+    recreates: bool,
+}
+
+const fn search(nodes: u16, (f_d, f_z): (u8, u8), ticks: u32, seeds: u64) -> Search {
+    Search { nodes, tolerance: Tolerance { f_d, f_z }, ticks, seeds, recreates: false }
+}
+
+/// Small clusters collide most often, so these are the ones that must catch the mistakes.
+const SMALL: [Search; 3] = [
+    search(3, (0, 0), 150, 10_000),
+    search(6, (1, 0), 150, 30_000),
+    search(4, (0, 1), 150, 20_000),
+];
+
+const LARGE: [Search; 6] = [
+    search(9, (1, 0), 1000, 400),
+    search(12, (1, 1), 1000, 200),
+    search(10, (2, 0), 1000, 200),
+    search(9, (0, 2), 1000, 200),
+    search(18, (2, 1), 600, 100),
+    search(28, (2, 2), 600, 50),
+];
+
+#[test]
+fn small_clusters_stay_safe_and_recover() {
+    let probes = SMALL.map(check);
+    let reached: BTreeSet<_> = probes.iter().flatten().collect();
+    assert_eq!(reached.len(), 10, "some rare state was never reached: only {reached:?}");
+}
+
+#[test]
+fn generations_never_mix() {
+    for search in SMALL {
+        check(Search { seeds: 3000, recreates: true, ..search });
+    }
+}
+
+#[test]
+fn large_clusters_stay_safe_and_recover() {
+    for search in LARGE {
+        check(search);
+    }
+}
+
+/// The very walks that pass above. A panic inside the protocol does not count as a catch.
+#[test]
+fn every_planted_mistake_breaks_a_safety_property() {
+    let catch = |mistake| {
+        let walks = (0..SMALL[1].seeds).flat_map(|seed| SMALL.map(|search| (search, seed)));
+        let walks: Vec<_> = walks.filter(|(search, seed)| *seed < search.seeds).collect();
+        let found = walks.par_iter().by_exponential_blocks().find_map_first(|(search, seed)| {
+            let mut walk = Walk::new(*search, *seed, Some(mistake));
+            let violation = catch_unwind(AssertUnwindSafe(|| walk.roam())).ok()?.err()?;
+            Some((violation, search.tolerance, seed))
+        });
+        println!("{mistake:?}: {found:?}");
+        found.is_some()
+    };
+    let missed: Vec<_> = Mistake::ALL.into_iter().filter(|mistake| !catch(*mistake)).collect();
+    assert_eq!(missed, []);
+}
+
+fn check(search: Search) -> BTreeSet<Probe> {
+    let scale = std::env::var("EDGEWARD_WALKS").map_or(1, |text| text.parse().unwrap());
+    let run = |seed| {
+        let mut walk = Walk::new(search, seed, None);
+        let outcome = catch_unwind(AssertUnwindSafe(|| walk.roam().and_then(|()| walk.recover())));
+        if !matches!(outcome, Ok(Ok(()))) {
+            let trace =
+                walk.trace.iter().take(2000).map(|(at, action)| format!("{at} {action:?}\n"));
+            panic!("{}{search:?} seed {seed}: {outcome:?}", trace.collect::<String>());
+        }
+        (walk.trace.len(), walk.probes)
+    };
+    let (steps, probes) = (0..search.seeds * scale)
+        .into_par_iter()
+        .map(run)
+        .reduce(Default::default, |a, b| (a.0 + b.0, &a.1 | &b.1));
+    println!("{search:?} x{scale}: {steps} steps");
+    probes
+}
+
+/// How one seed misbehaves. Leaving whole kinds of trouble out lets the others go deeper.
+struct Mix {
+    loss: f64,
+    duplication: f64,
+    lateness: f64,
+    /// Refusals end stale leaders early, which hides what else they might have done.
+    loses_refusals: bool,
+    /// The chance in each tick that some owner acts.
+    activity: f64,
+    weights: Vec<(Urge, u32)>,
+}
+
+#[derive(Clone, Copy)]
+enum Urge {
+    Stand,
+    Write,
+    Read,
+    Warm,
+    Declare,
+    Resend,
+    Checkpoint,
+    Crash,
+    Discard,
+    Ask,
+    Cut,
+    Rare,
+}
+
+struct Walk {
+    search: Search,
+    random: StdRng,
+    mix: Mix,
+    world: World,
+    /// The configurations in use. A short list makes the partition come back to old ones.
+    places: Vec<Configuration>,
+    now: u32,
+    /// Each packet with the tick at which it arrives.
+    network: Vec<(u32, Packet)>,
+    /// Packets on these one-way links wait until the list changes.
+    cut_links: Vec<(Member, Member)>,
+    trace: Vec<(Member, Action)>,
+    probes: BTreeSet<Probe>,
+}
+
+impl Mix {
+    fn draw(random: &mut StdRng) -> Self {
+        use Urge::*;
+        let mut pick = |chances: &[f64]| *chances.choose(random).unwrap();
+        let (loss, duplication) = (pick(&[0.0, 0.05, 0.2]), pick(&[0.0, 0.05, 0.2]));
+        let (lateness, activity) = (pick(&[0.02, 0.1, 0.3]), pick(&[0.3, 0.6, 1.0]));
+        let mut weights = vec![(Stand, random.random_range(1..4)), (Write, 4), (Resend, 2)];
+        for urge in [Read, Warm, Declare, Checkpoint, Crash, Discard, Ask, Cut, Rare] {
+            weights.push((urge, *[0, 1, 4].choose(random).unwrap()));
+        }
+        Self { loss, duplication, lateness, loses_refusals: random.random(), activity, weights }
+    }
+}
+
+impl Walk {
+    fn new(search: Search, seed: u64, mistake: Option<Mistake>) -> Self {
+        let mut random = StdRng::seed_from_u64(seed);
+        let mut all: Vec<_> = (1..=search.nodes).map(member).collect();
+        let mut places = Vec::new();
+        for _ in 0..random.random_range(2..8) {
+            all.shuffle(&mut random);
+            let groups = all.chunks(search.tolerance.group_size()).take(search.tolerance.groups());
+            places.push(Configuration::new(groups.map(<[_]>::to_vec).collect()));
+        }
+        let mut world = World::new(search.nodes, places[0].clone(), mistake);
+        let slow_disks = *[0.0, 0.5, 1.0].choose(&mut random).unwrap();
+        all.iter().for_each(|node| world.set_slow_disk(*node, random.random_bool(slow_disks)));
+        let mix = Mix::draw(&mut random);
+        let (network, cut_links, trace, probes) = Default::default();
+        Self { search, random, mix, world, places, now: 0, network, cut_links, trace, probes }
+    }
+
+    fn roam(&mut self) -> Result<(), Violation> {
+        for _ in 0..self.search.ticks {
+            if self.random.random_bool(self.mix.activity) {
+                let urge = self.mix.weights.choose_weighted(&mut self.random, |it| it.1).unwrap().0;
+                self.indulge(urge)?;
+            }
+            self.tick()?;
+        }
+        Ok(())
+    }
+
+    /// With the trouble over, one election must commit, read, collect and leave nothing behind.
+    fn recover(&mut self) -> Result<(), Violation> {
+        let all: Vec<_> = (1..=self.search.nodes).map(member).collect();
+        (self.mix.loss, self.mix.duplication, self.mix.lateness) = (0.0, 0.0, 0.0);
+        self.mix.loses_refusals = false;
+        self.cut_links.clear();
+        for node in &all {
+            self.world.set_slow_disk(*node, false);
+            self.step(*node, Action::Resend)?;
+        }
+        self.drain()?;
+        let (leader, place) = self.pick_place();
+        all.iter().try_for_each(|other| self.step(leader, Action::Ask(*other)))?;
+        self.step(leader, Action::Stand(self.highest_promise(), place.clone()))?;
+        for action in [Action::Propose("last".into()), Action::Resend, Action::Resend] {
+            self.drain()?;
+            self.step(leader, action)?;
+        }
+        self.world.ledger.has_answered_a_read = false;
+        self.step(leader, Action::Read)?;
+        self.drain()?;
+        let node = self.world.node(leader).clone();
+        assert!(node.state().last().is_some_and(|value| value == "last"), "nothing commits");
+        assert!(self.world.ledger.has_answered_a_read, "no read is answered");
+        let (term, acceptor) = (node.leader().unwrap(), node.acceptor().unwrap());
+        assert!(term.has_collected() && acceptor.intents().live().count() == 1, "intents creep");
+        assert!(!term.is_waiting(acceptor, &|_| edgeward_paxos::Reach::Up), "it never settles");
+        for other in all {
+            self.step(other, Action::Ask(leader))?;
+            let holds_data = !self.world.node(other).acceptor().unwrap().log().is_empty();
+            assert_eq!(holds_data, place.holds_data(other), "{other} holds data, or lacks it");
+        }
+        Ok(())
+    }
+
+    fn indulge(&mut self, urge: Urge) -> Result<(), Violation> {
+        let anyone = member(self.random.random_range(1..=self.search.nodes));
+        let leaders = self.world.nodes().filter(|node| node.leader().is_some());
+        let leaders: Vec<_> = leaders.map(|node| node.me).collect();
+        let leader = *leaders.choose(&mut self.random).unwrap_or(&anyone);
+        let either = if self.random.random() { leader } else { anyone };
+        let (heir, place) = self.pick_place();
+        let value = format!("v{}", self.trace.len()).into();
+        let (at, action) = match urge {
+            Urge::Stand if self.random.random() => (heir, Action::Stand(Ballot::default(), place)),
+            Urge::Stand => (heir, Action::Stand(self.highest_promise(), place)),
+            Urge::Write if self.random.random_ratio(1, 8) => (leader, Action::Queue(value)),
+            Urge::Write => (leader, Action::Propose(value)),
+            Urge::Read => (leader, Action::Read),
+            Urge::Warm => (leader, Action::Warm(place.data_members().to_vec())),
+            Urge::Declare => (leader, Action::Declare(heir, place)),
+            Urge::Resend => (either, Action::Resend),
+            Urge::Checkpoint => (either, Action::Checkpoint),
+            Urge::Crash => (either, Action::Crash),
+            Urge::Discard => (anyone, Action::Discard),
+            Urge::Ask => (anyone, Action::Ask(heir)),
+            Urge::Cut => {
+                self.cut(either);
+                return Ok(());
+            }
+            Urge::Rare => match self.random.random_range(0..8) {
+                0 | 1 if self.search.recreates => (heir, Action::Recreate(place)),
+                2 => (either, Action::Resign),
+                _ => (leader, Action::StopCollecting),
+            },
+        };
+        self.step(at, action)
+    }
+
+    /// Cuts some of one node's links, or some of everybody's.
+    fn cut(&mut self, victim: Member) {
+        let nodes = (1..=self.search.nodes).map(member);
+        let links = nodes.clone().flat_map(|from| nodes.clone().map(move |to| (from, to)));
+        let (near, far) =
+            *[(0.0, 0.0), (1.0, 0.0), (0.5, 0.0), (0.2, 0.2)].choose(&mut self.random).unwrap();
+        let chance = |(from, to): (_, _)| if from == victim || to == victim { near } else { far };
+        self.cut_links = links.filter(|link| self.random.random_bool(chance(*link))).collect();
+    }
+
+    fn pick_place(&mut self) -> (Member, Configuration) {
+        let place = self.places.choose(&mut self.random).unwrap();
+        (*place.data_members().choose(&mut self.random).unwrap(), place.clone())
+    }
+
+    fn highest_promise(&self) -> Ballot {
+        let promises = self.world.nodes().filter_map(|node| Some(node.acceptor()?.promised()));
+        promises.max().unwrap_or_default()
+    }
+
+    fn drain(&mut self) -> Result<(), Violation> {
+        let deadline = self.trace.len() + 50_000;
+        while !self.network.is_empty() {
+            assert!(self.trace.len() < deadline, "messages go round for ever");
+            self.tick()?;
+        }
+        Ok(())
+    }
+
+    fn tick(&mut self) -> Result<(), Violation> {
+        self.now += 1;
+        let is_due = |(due, packet): &mut (u32, Packet)| {
+            *due <= self.now && !self.cut_links.contains(&(packet.from, packet.to))
+        };
+        let mut due: Vec<_> = self.network.extract_if(.., is_due).collect();
+        due.shuffle(&mut self.random);
+        for (_, packet) in due {
+            self.step(packet.to, Action::Receive(packet))?;
+        }
+        for node in (1..=self.search.nodes).map(member) {
+            if self.world.node(node).unsynced() > 0 && self.random.random() {
+                let count = self.random.random_range(1..8);
+                self.step(node, Action::Sync(count))?;
+            }
+        }
+        Ok(())
+    }
+
+    fn step(&mut self, at: Member, action: Action) -> Result<(), Violation> {
+        self.trace.push((at, action.clone()));
+        for event in self.world.step(at, action) {
+            match event {
+                Event::Sent(packet) => self.send(packet),
+                Event::Notice(Notice::Probe(probe)) => drop(self.probes.insert(probe)),
+                _ => {}
+            }
+        }
+        self.world.ledger.violation.map_or(Ok(()), Err)
+    }
+
+    fn send(&mut self, packet: Packet) {
+        if self.mix.loses_refusals && packet.kind() == "refused" {
+            return;
+        }
+        if self.random.random_bool(self.mix.duplication) {
+            self.network.push((self.now + self.random.random_range(1..60), packet.clone()));
+        }
+        if !self.random.random_bool(self.mix.loss) {
+            let longest = if self.random.random_bool(self.mix.lateness) { 40 } else { 1 };
+            self.network.push((self.now + self.random.random_range(1..=longest), packet));
+        }
+    }
+}
