@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Leader;
 use crate::outbox::Port;
-use crate::{Ballot, Member, Message, Mistake};
+use crate::{Ballot, Member, Message, Mistake, Slot};
 
 /// Numbers a leader's rounds of confirmation. All reads that arrive between two flushes share one.
 #[derive(
@@ -75,7 +75,8 @@ impl Leader {
         // let it take up the same handoff and count rounds from 1 again, and take an answer meant
         // for this life as the confirmation of a later read.
         let me = port.me();
-        let send = if self.has_joined(me) { Port::send } else { Port::send_after_sync };
+        let is_on_disk = self.holds(me, Slot(0));
+        let send = if is_on_disk { Port::send } else { Port::send_after_sync };
         for member in self.configuration.data_members().iter().filter(|member| **member != me) {
             send(port, *member, Message::Confirm { ballot, round, commit });
         }
