@@ -1,5 +1,7 @@
 //! What nodes send each other: one frame carries the messages of any number of partitions.
 
+use std::fmt;
+
 use bytes::Bytes;
 use edgeward_paxos::{Ballot, Configuration, Copy, Floor, Intents, Member, Message, PartitionId};
 use edgeward_storage::Lsn;
@@ -221,6 +223,16 @@ impl Frame {
         })
     }
 
+    /// Whether it starts a copy, for traces.
+    pub fn has_offer(&self) -> bool {
+        self.transfers().any(|transfer| matches!(transfer, Transfer::Offer { .. }))
+    }
+
+    /// Whether it carries on a copy that did not fit in its offer, for traces.
+    pub fn has_chunk(&self) -> bool {
+        self.transfers().any(|transfer| matches!(transfer, Transfer::Pages(_)))
+    }
+
     /// Appends the encoding to `out`.
     pub fn encode(&self, out: &mut Vec<u8>) {
         postcard::to_io(self, out).expect("writing to memory cannot fail");
@@ -238,6 +250,30 @@ impl Frame {
             return Err(FrameError("a floor with no charter".into()));
         }
         Ok(frame)
+    }
+
+    fn transfers(&self) -> impl Iterator<Item = &Transfer> {
+        self.parcels.iter().filter_map(|parcel| match parcel {
+            Parcel::Transfer(_, transfer) => Some(&**transfer),
+            _ => None,
+        })
+    }
+}
+
+/// One line for each parcel.
+impl fmt::Display for Frame {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.parcels.iter().try_for_each(|parcel| match parcel {
+            Parcel::Paxos(partition, message) => writeln!(f, "{partition} {message:?}"),
+            Parcel::Failover(partition, poll) => writeln!(f, "{partition} {poll:?}"),
+            Parcel::Transfer(partition, transfer) => writeln!(f, "{partition} {transfer:?}"),
+            Parcel::Forward(forward) => {
+                let Forward { job, request, ballot, relay, .. } = &**forward;
+                let (verb, id) = (if *relay { "Relay" } else { "Forward" }, request.address.id());
+                writeln!(f, "{id} {verb} job {job} at {ballot}: {:?}", request.operation)
+            }
+            other => writeln!(f, "{other:?}"),
+        })
     }
 }
 

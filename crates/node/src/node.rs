@@ -191,6 +191,13 @@ impl Node {
         &self.cx.phase
     }
 
+    /// Why it is [`Phase::Untrusted`]. Only [`Error::Damaged`] calls for setting the disk aside: a
+    /// read that failed for lack of descriptors or memory says nothing about the bytes.
+    pub fn disk_error(&self) -> Option<Error> {
+        let Phase::Untrusted(why) = &self.cx.phase else { return None };
+        Some(self.cx.shelf.verdict(why))
+    }
+
     /// The newest catalog that it knows.
     pub fn catalog(&self) -> &Arc<Catalog> {
         &self.cx.catalog

@@ -38,7 +38,8 @@ pub enum Phase {
     /// It leads nothing and owes no answer: the driver may stop it.
     Left,
     /// Its disk is old or damaged, for the reason given. The driver must stop it, set the disk
-    /// aside, and start a node on an empty disk with a new incarnation.
+    /// aside, and start a node on an empty disk with a new incarnation. But see
+    /// [`crate::Node::disk_error`].
     Untrusted(String),
 }
 

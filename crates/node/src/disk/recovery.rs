@@ -42,7 +42,7 @@ pub(crate) fn recover(
         partitions[index].finish_replay(cx);
     }
     match &cx.phase {
-        Phase::Untrusted(why) => Err(Error::Damaged(why.clone())),
+        Phase::Untrusted(why) => Err(cx.shelf.verdict(why)),
         _ => Ok(partitions),
     }
 }

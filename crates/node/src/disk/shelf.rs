@@ -1,10 +1,11 @@
 //! The state engine as the node sees it: writes take effect at once, and reach the disk later.
 
+use std::cell::OnceCell;
 use std::collections::VecDeque;
 
 use bytes::Bytes;
 use edgeward_paxos::PartitionId;
-use edgeward_storage::{Lsn, Reader, Save, Table};
+use edgeward_storage::{Error, Lsn, Reader, Save, Table};
 use edgeward_store::{Damage, PageId, Pages};
 use rustc_hash::FxHashMap;
 
@@ -19,6 +20,8 @@ pub(crate) enum Key {
 
 pub(crate) struct Shelf {
     reader: Box<dyn Reader>,
+    /// The first read that failed.
+    error: OnceCell<Error>,
     /// Changes that the engine does not show yet, with the save that has each.
     unsaved: FxHashMap<Key, (u64, Option<Bytes>)>,
     /// Oldest first. The last is being filled.
@@ -46,11 +49,24 @@ impl Shelf {
     pub(crate) fn new(reader: Box<dyn Reader>) -> Self {
         let saves = VecDeque::from([Pending { id: 1, ..Pending::default() }]);
         let unsaved = FxHashMap::default();
-        Self { reader, unsaved, saves, taken: 0, unsaved_bytes: 0, bytes_written: 0 }
+        Self {
+            reader,
+            error: OnceCell::new(),
+            unsaved,
+            saves,
+            taken: 0,
+            unsaved_bytes: 0,
+            bytes_written: 0,
+        }
     }
 
     pub(crate) fn reader(&self) -> &dyn Reader {
         &*self.reader
+    }
+
+    /// What to make of a disk that is untrusted for the reason given.
+    pub(crate) fn verdict(&self, why: &str) -> Error {
+        self.error.get().cloned().unwrap_or_else(|| Error::Damaged(why.into()))
     }
 
     /// Reads something that must be there.
@@ -59,7 +75,8 @@ impl Shelf {
             Some((_, value)) => value.clone(),
             None => {
                 let (table, bytes) = key.encode();
-                self.reader.get(table, &bytes).map_err(|error| Damage(error.to_string()))?
+                let read = self.reader.get(table, &bytes);
+                read.map_err(|error| Damage(self.error.get_or_init(|| error).to_string()))?
             }
         };
         value.ok_or_else(|| Damage(format!("{key:?} is missing from the state engine")))

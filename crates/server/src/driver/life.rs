@@ -235,7 +235,13 @@ impl Life {
         metrics.disk_low.set(self.disk_is_low.into());
         self.report_at_us = now_us + REPORT_PERIOD_US;
         match (phase, self.stage) {
-            (Phase::Untrusted(why), _) => return Err(Ending::Untrusted(why)),
+            (Phase::Untrusted(why), _) => {
+                let refused = self
+                    .node
+                    .disk_error()
+                    .filter(|it| !matches!(it, edgeward_storage::Error::Damaged(_)));
+                return Err(refused.map_or(Ending::Untrusted(why), Ending::Disk));
+            }
             (Phase::Serving, _) if !self.files_are_original => {
                 // A copied disk serves only once its peers have vouched for it.
                 self.files_are_original = true;
