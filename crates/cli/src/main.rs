@@ -33,6 +33,8 @@ enum Command {
     Certs(commands::certs::Args),
     /// Run experiments on clusters of real processes, and check what clients saw
     Lab(commands::lab::Args),
+    /// Run whole clusters in a deterministic simulator, and check every promise
+    Sim(commands::sim::Args),
     /// Print completions for a shell
     Completions(commands::completions::Args),
 }
@@ -56,6 +58,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Disk(args) => commands::disk::run(args),
         Command::Certs(args) => commands::certs::run(args),
         Command::Lab(args) => commands::lab::run(args),
+        Command::Sim(args) => commands::sim::run(&args),
         Command::Completions(args) => commands::completions::run(&args, Cli::command()),
     };
     done.map(|()| ExitCode::SUCCESS)

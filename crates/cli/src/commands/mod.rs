@@ -7,3 +7,4 @@ pub(crate) mod disk;
 pub(crate) mod lab;
 pub(crate) mod node;
 pub(crate) mod remote;
+pub(crate) mod sim;

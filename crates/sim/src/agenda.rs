@@ -1,0 +1,71 @@
+//! Simulated time, and what is to happen in it.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+
+use edgeward_topology::NodeId;
+
+use crate::network::Packet;
+
+/// A time since the run began, or a length of time, in microseconds.
+pub(crate) type Micros = u64;
+
+pub(crate) const MS: Micros = 1000;
+pub(crate) const SECOND: Micros = 1000 * MS;
+
+/// Something that is to happen.
+pub(crate) enum Event {
+    Boot(NodeId),
+    Flush(NodeId),
+    Arrive(Packet),
+    /// The disk gets to the batch, or to the oldest save, of the process with this number.
+    Append(NodeId, u32),
+    Save(NodeId, u32),
+    NextFault,
+    FaultEnds(u32),
+    NextCall,
+    Attempt(usize),
+}
+
+/// Events in order of time, and for equal times in the order that they were added.
+#[derive(Default)]
+pub(crate) struct Agenda {
+    now: Micros,
+    added: u64,
+    /// Events are large, so the heap holds only their places.
+    order: BinaryHeap<Reverse<(Micros, u64, usize)>>,
+    events: Vec<Option<Event>>,
+    free: Vec<usize>,
+}
+
+impl Agenda {
+    pub(crate) fn now(&self) -> Micros {
+        self.now
+    }
+
+    pub(crate) fn after(&mut self, delay: Micros, event: Event) {
+        let place = self.free.pop().unwrap_or_else(|| {
+            self.events.push(None);
+            self.events.len() - 1
+        });
+        self.events[place] = Some(event);
+        self.added += 1;
+        self.order.push(Reverse((self.now + delay, self.added, place)));
+    }
+
+    /// Moves on to the next event, or to `limit` if that comes first.
+    pub(crate) fn next(&mut self, limit: Micros) -> Option<Event> {
+        match self.order.peek() {
+            Some(&Reverse((at, _, place))) if at <= limit => {
+                self.order.pop();
+                self.free.push(place);
+                self.now = at;
+                self.events[place].take()
+            }
+            _ => {
+                self.now = self.now.max(limit);
+                None
+            }
+        }
+    }
+}

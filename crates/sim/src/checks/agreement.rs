@@ -1,0 +1,44 @@
+//! At most one value is ever committed in a slot.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use edgeward_paxos::{Member, PartitionId, Slot};
+
+use super::{LogId, Violation};
+
+#[derive(Default)]
+pub(crate) struct Agreement {
+    /// Each slot's value, and who applied it first.
+    logs: BTreeMap<LogId, BTreeMap<Slot, (Bytes, Member)>>,
+}
+
+impl Agreement {
+    /// Says whether the slot is new.
+    pub(super) fn committed(
+        &mut self,
+        by: Member,
+        log: LogId,
+        slot: Slot,
+        value: &Bytes,
+    ) -> Result<bool, Violation> {
+        let slots = self.logs.entry(log).or_default();
+        match slots.get(&slot) {
+            None => Ok(slots.insert(slot, (value.clone(), by)).is_none()),
+            Some((first, _)) if first == value => Ok(false),
+            Some((_, first)) => Err(Violation::TwoValues(format!(
+                "{by} and {first} differ on slot {} of {}",
+                slot.0, log.0
+            ))),
+        }
+    }
+
+    /// The partitions that have committed anything, the system's included.
+    pub(super) fn partitions(&self) -> impl Iterator<Item = PartitionId> {
+        self.logs.keys().map(|log| log.0)
+    }
+
+    pub(crate) fn slots(&self) -> u64 {
+        self.logs.values().map(|slots| slots.len() as u64).sum()
+    }
+}

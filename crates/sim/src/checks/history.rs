@@ -1,0 +1,235 @@
+//! What clients saw is linearizable, applies each request at most once, and shows watchers every
+//! change. This file only writes the record: `edgeward_history` judges it.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use bytes::Bytes;
+use edgeward_history as history;
+use edgeward_history::{Key, Outcome, Record, Rules, Value};
+use edgeward_node::{Answer, Failure, Fate, Operation};
+use edgeward_store::{
+    Action, ActionResult, Body, Change, Compare, Condition, Edit, Finding, Found, Item, Read,
+    Rejection, RequestId, Test, Write, Written,
+};
+
+use super::Violation;
+use crate::agenda::Micros;
+
+#[derive(Default)]
+pub(crate) struct History {
+    records: Vec<Record>,
+    writes: BTreeMap<RequestId, Known>,
+}
+
+struct Known {
+    /// `None` for a write that only sets the partition's expiry.
+    write: Option<history::Write>,
+    acknowledged_at: Option<Micros>,
+}
+
+/// Key number `number`, of a hundred.
+pub(crate) fn key(number: u64) -> Bytes {
+    format!("k{number:02}").into()
+}
+
+/// What ten keys begin with.
+pub(crate) fn key_prefix(tens: u64) -> Bytes {
+    format!("k{tens}").into()
+}
+
+impl History {
+    /// Takes one attempt at an operation, with its answer if there was one.
+    pub(crate) fn note(
+        &mut self,
+        partition: usize,
+        span: Range<Micros>,
+        operation: &Operation,
+        result: &Result<Answer, Failure>,
+    ) -> Result<(), Violation> {
+        let seen = match (operation, result) {
+            (Operation::Write { id, body }, _) => {
+                self.introduce(partition, span.start, *id, body);
+                let outcome = match result {
+                    Ok(Answer::Written(result)) => Outcome::Written(written(result)),
+                    Err(failure) if failure.fate() != Fate::Unknown => Outcome::Refused,
+                    _ => Outcome::Unknown,
+                };
+                self.attempt(*id, outcome, span.end)
+            }
+            (Operation::Read(read), Ok(Answer::Found(found))) => self.read(read, found, &span)?,
+            (Operation::Changes { after, prefix }, Ok(Answer::Changes(told))) => {
+                let keys = prefix.get(1).map_or(0..Key::MAX, |tens| {
+                    let first = Key::from(tens - b'0') * 10;
+                    first..first + 10
+                });
+                let (through, changes) =
+                    (told.through.0, told.changes.iter().map(change).collect());
+                let after = if *after == Operation::FROM_NOW { through } else { after.0 };
+                Some(history::Operation::Delivery(history::Delivery {
+                    keys,
+                    after,
+                    through,
+                    changes,
+                }))
+            }
+            _ => None,
+        };
+        self.records.extend(seen.map(|seen| record(partition, span, seen)));
+        Ok(())
+    }
+
+    pub(crate) fn is_acknowledged(&self, id: RequestId) -> bool {
+        self.writes.get(&id).is_some_and(|known| known.acknowledged_at.is_some())
+    }
+
+    /// Returns the number of records. With `read_back`, scans must have followed the last writes.
+    pub(crate) fn finish(&mut self, read_back: bool) -> Result<u64, Violation> {
+        let rules = Rules { read_back, ..Rules::default() };
+        let verdict = history::check(std::mem::take(&mut self.records), &rules);
+        match verdict.examples.first() {
+            None => Ok(verdict.operations),
+            Some(first) => Err(Violation::WrongAnswer(first.to_string())),
+        }
+    }
+
+    /// Learns what a write is. An expiry that it may cause counts as a delete of unknown outcome.
+    fn introduce(&mut self, partition: usize, now: Micros, id: RequestId, body: &Body) {
+        if self.writes.contains_key(&id) {
+            return;
+        }
+        let (write, expiry) = match body.decode().expect("clients send valid writes") {
+            Write::DeletePartition => (Some(history::Write::DeletePartition), None),
+            Write::ExpirePartition(_) => (None, Some(history::Write::DeletePartition)),
+            Write::Transaction(it) => {
+                let expiring = it.actions.iter().find_map(|action| match action {
+                    Action::Put { key, ttl_ms: Some(_), .. } => Some(number(key)),
+                    _ => None,
+                });
+                let conditions = it.conditions.iter().map(condition).collect();
+                let actions = it.actions.iter().map(action).collect();
+                let expiry =
+                    expiring.map(|key| history::Write::single(history::Action::Delete(key)));
+                (Some(history::Write::Transaction { conditions, actions }), expiry)
+            }
+        };
+        self.writes.insert(id, Known { write, acknowledged_at: None });
+        if let Some(write) = expiry {
+            let expiry =
+                history::Operation::Write { id: !(id.0 as u64), write, outcome: Outcome::Unknown };
+            self.records.push(record(partition, now..now, expiry));
+        }
+    }
+
+    fn attempt(
+        &mut self,
+        id: RequestId,
+        outcome: Outcome,
+        now: Micros,
+    ) -> Option<history::Operation> {
+        let known = self.writes.get_mut(&id)?;
+        if matches!(outcome, Outcome::Written(_)) {
+            known.acknowledged_at.get_or_insert(now);
+        }
+        Some(history::Operation::Write { id: id.0 as u64, write: known.write.clone()?, outcome })
+    }
+
+    fn read(
+        &mut self,
+        read: &Read,
+        found: &Found,
+        span: &Range<Micros>,
+    ) -> Result<Option<history::Operation>, Violation> {
+        let version = found.version.0;
+        let was_acknowledged = |id| {
+            self.writes.get(id).and_then(|it| it.acknowledged_at).is_some_and(|at| at < span.start)
+        };
+        Ok(match (read, &found.finding) {
+            (Read::Get { key }, Finding::Item(found)) => {
+                let item = found.as_ref().map(item);
+                Some(history::Operation::Get { key: number(key), version, item })
+            }
+            (Read::Scan { start, end, .. }, Finding::Items { items, next }) => {
+                let keys = number(start)..next.as_ref().or(end.as_ref()).map_or(Key::MAX, number);
+                let items = items.iter().map(|found| (number(&found.key), item(found))).collect();
+                Some(history::Operation::Scan(history::Scan { keys, version, items }))
+            }
+            (Read::Outcome(id), Finding::Outcome(Some(Ok(result)))) => {
+                self.attempt(*id, Outcome::Written(written(result)), span.end)
+            }
+            (_, Finding::Outcome(Some(Err(Rejection::RequestIdExpired)))) => None,
+            (Read::Outcome(id), Finding::Outcome(_)) if !was_acknowledged(id) => None,
+            _ => return Err(Violation::WrongAnswer(format!("{read:?} gave {found:?}"))),
+        })
+    }
+}
+
+fn record(partition: usize, span: Range<Micros>, operation: history::Operation) -> Record {
+    let partition = partition as u32;
+    Record { partition, clock: 0, invoked_us: span.start, returned_us: span.end, operation }
+}
+
+fn number(key: &Bytes) -> Key {
+    let digits = str::from_utf8(&key[1..]).ok();
+    digits.and_then(|digits| digits.parse().ok()).expect("a key that a client made")
+}
+
+fn item(item: &Item) -> history::Item {
+    history::Item { value: Value::of(&item.value), version: item.version.0 }
+}
+
+fn condition(condition: &Condition) -> history::Condition {
+    let compare = |compare: &Compare| match compare {
+        Compare::Equal => history::Compare::Equal,
+        Compare::NotEqual => history::Compare::NotEqual,
+        Compare::Less => history::Compare::Less,
+        Compare::LessOrEqual => history::Compare::LessOrEqual,
+        Compare::Greater => history::Compare::Greater,
+        Compare::GreaterOrEqual => history::Compare::GreaterOrEqual,
+    };
+    let test = match &condition.test {
+        Test::Exists => history::Test::Exists,
+        Test::Absent => history::Test::Absent,
+        Test::Version(how, version) => history::Test::Version(compare(how), version.0),
+        Test::Integer(how, integer) => history::Test::Integer(compare(how), *integer),
+        Test::Value(..) => unreachable!("clients do not compare values"),
+    };
+    history::Condition { key: number(&condition.key), test }
+}
+
+fn action(action: &Action) -> history::Action {
+    match action {
+        Action::Put { key, value, .. } => history::Action::Put(number(key), Value::of(value)),
+        Action::Delete { key } => history::Action::Delete(number(key)),
+        Action::Add { key, delta } => history::Action::Add(number(key), *delta),
+        Action::Get { key } => history::Action::Get(number(key)),
+    }
+}
+
+fn written(written: &Written) -> history::Written {
+    let effect = |result: &ActionResult| match result {
+        ActionResult::Put => history::Effect::Put,
+        ActionResult::Deleted { existed } => history::Effect::Deleted { existed: *existed },
+        ActionResult::Added { sum } => history::Effect::Added { sum: *sum },
+        ActionResult::Got(found) => history::Effect::Got(found.as_ref().map(item)),
+    };
+    let effects = written.results.iter().map(effect).collect();
+    history::Written {
+        version: written.version.0,
+        failed_condition: written.failed_condition,
+        effects,
+    }
+}
+
+fn change(change: &Change) -> history::Change {
+    let version = change.version.0;
+    let edit = |edit: &Edit| match edit {
+        Edit::Put { key, value } => Some((number(key), Some(Value::of(value)))),
+        Edit::Deleted { key, .. } => Some((number(key), None)),
+        Edit::PartitionDeleted { .. } => None,
+    };
+    match change.edits.iter().map(edit).collect() {
+        Some(edits) => history::Change::Edits { version, edits },
+        None => history::Change::PartitionDeleted { version },
+    }
+}

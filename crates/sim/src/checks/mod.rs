@@ -1,0 +1,89 @@
+//! The promises, one to a file. None takes a node's word for what can be seen from outside.
+
+mod agreement;
+mod answers;
+mod disks;
+mod durability;
+mod history;
+mod recovery;
+
+use bytes::Bytes;
+use edgeward_paxos::{Member, PartitionId, Slot};
+use edgeward_store::Command;
+use edgeward_topology::Topology;
+
+pub(crate) use history::{key, key_prefix};
+
+use crate::agenda::Micros;
+use crate::{Plan, Rare, Tally};
+
+/// A broken promise.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum Violation {
+    #[error("two values were committed in one slot: {0}")]
+    TwoValues(String),
+    #[error("a committed value is on too few disks: {0}")]
+    NotDurable(String),
+    #[error("a request was not answered once and in time: {0}")]
+    Unanswered(String),
+    #[error("a refused write was committed: {0}")]
+    RefusedButCommitted(String),
+    #[error("clients saw something impossible: {0}")]
+    WrongAnswer(String),
+    #[error("a disk was misjudged: {0}")]
+    DiskMisjudged(String),
+    #[error("a frame cannot be carried: {0}")]
+    BadFrame(String),
+    #[error("the cluster is stuck: {0}")]
+    Stuck(String),
+    #[error("a panic: {0}")]
+    Panic(String),
+    #[error("a second run of the same seed went differently")]
+    NotDeterministic,
+}
+
+/// One log: a partition and its generation.
+pub(crate) type LogId = (PartitionId, u32);
+
+pub(crate) struct Checks {
+    pub(crate) agreement: agreement::Agreement,
+    pub(crate) durability: durability::Durability,
+    pub(crate) answers: answers::Answers,
+    pub(crate) disks: disks::Disks,
+    pub(crate) history: history::History,
+}
+
+impl Checks {
+    pub(crate) fn new(plan: &Plan, topology: &Topology) -> Self {
+        Self {
+            agreement: agreement::Agreement::default(),
+            durability: durability::Durability::new(plan, topology),
+            answers: answers::Answers::new(plan.flush_window),
+            disks: disks::Disks::default(),
+            history: history::History::default(),
+        }
+    }
+
+    /// Takes the news that `by` has applied a slot, and says whether it is the first to.
+    pub(crate) fn committed(
+        &mut self,
+        by: Member,
+        log: LogId,
+        slot: Slot,
+        value: &Bytes,
+        now: Micros,
+        tally: &mut Tally,
+    ) -> Result<bool, Violation> {
+        if !self.agreement.committed(by, log, slot, value)? {
+            return Ok(false);
+        }
+        self.durability.committed(log, slot, value)?;
+        if let Some(Command::Write { id, .. }) = Command::decode(value)
+            && !self.answers.committed(id, now)
+        {
+            tally.note(Rare::ProposedTwice);
+        }
+        Ok(true)
+    }
+}

@@ -1,0 +1,254 @@
+//! Clients: a call is tried at one node after another, under one request ID, until it is answered.
+//!
+//! Requests and answers take no time on their way. That gives the history the tightest bounds
+//! there can be; `Harm::Pause` holds them up instead.
+
+mod workload;
+
+use std::collections::BTreeMap;
+
+use edgeward_node::{Address, Answer, Failure, Fate, Operation, Request, Response, Ticket};
+use edgeward_store::{Edit, Finding, Read, Rejection, RequestId};
+use edgeward_topology::{NodeId, SiteId, Topology};
+
+use workload::Workload;
+
+use crate::agenda::{Event, MS, Micros};
+use crate::dice::Dice;
+use crate::machine::Input;
+use crate::transcript::say;
+use crate::{Cluster, Plan, Rare, Violation};
+
+pub(crate) struct Clients {
+    workload: Workload,
+    pub(crate) calls: Vec<Call>,
+    /// The call of each unanswered attempt, and when the attempt began.
+    attempts: BTreeMap<Ticket, (usize, Micros)>,
+    tickets: u64,
+    leaders: BTreeMap<usize, NodeId>,
+    /// Every write, with its partition.
+    pub(crate) writes: Vec<(usize, RequestId)>,
+}
+
+pub(crate) struct Call {
+    /// `None` for the root partition.
+    pub(crate) partition: Option<usize>,
+    pub(crate) operation: Operation,
+    pub(crate) site: SiteId,
+    /// The node to ask, if the caller cares.
+    pub(crate) via: Option<NodeId>,
+    pub(crate) timeout_ms: u32,
+    pub(crate) tries_left: u32,
+    /// The first final answer, or else the last failure once there are no more tries.
+    pub(crate) result: Option<Result<Answer, Failure>>,
+}
+
+impl Call {
+    pub(crate) fn new(partition: Option<usize>, operation: Operation, site: SiteId) -> Self {
+        Self {
+            partition,
+            operation,
+            site,
+            via: None,
+            timeout_ms: 2000,
+            tries_left: 1,
+            result: None,
+        }
+    }
+}
+
+impl Clients {
+    pub(crate) fn new(plan: &Plan, topology: &Topology, dice: &mut Dice) -> Self {
+        let (calls, attempts, leaders, writes) = Default::default();
+        let workload = Workload::new(plan, topology, dice);
+        Self { workload, calls, attempts, tickets: 0, leaders, writes }
+    }
+}
+
+impl Cluster {
+    pub(crate) fn begin_call(&mut self, call: Call, delay: Micros) -> usize {
+        if let (Some(partition), Operation::Write { id, .. }) = (call.partition, &call.operation) {
+            self.clients.writes.push((partition, *id));
+        }
+        self.clients.calls.push(call);
+        self.agenda.after(delay, Event::Attempt(self.clients.calls.len() - 1));
+        self.clients.calls.len() - 1
+    }
+
+    pub(crate) fn attempt(&mut self, number: usize) -> Result<(), Violation> {
+        let call = &mut self.clients.calls[number];
+        if call.result.is_some() || call.tries_left == 0 {
+            return Ok(());
+        }
+        call.tries_left -= 1;
+        let node = self.choose_node(number);
+        let call = &self.clients.calls[number];
+        if self.node(node).is_none() {
+            self.retry(number, Failure::NotServing);
+            return Ok(());
+        }
+        let request = Request {
+            address: call.partition.map_or_else(Address::root, |at| self.addresses[at].clone()),
+            origin: self.topology.site(call.site).nodes[0],
+            timeout_ms: call.timeout_ms,
+            operation: call.operation.clone(),
+        };
+        self.clients.tickets += 1;
+        let (ticket, now) = (Ticket(self.clients.tickets), self.agenda.now());
+        say!(
+            self,
+            "request {} to {node}: {} {:?}",
+            ticket.0,
+            request.address.id(),
+            request.operation
+        );
+        self.clients.attempts.insert(ticket, (number, now));
+        self.checks.answers.asked(node, ticket, &request, now);
+        self.input(node, Input::Request(ticket, request))
+    }
+
+    pub(crate) fn handle_response(
+        &mut self,
+        node: NodeId,
+        ticket: Ticket,
+        response: Response,
+    ) -> Result<(), Violation> {
+        say!(self, "answer {} from {node}: {:?}", ticket.0, response.result);
+        self.checks.answers.answered(node, ticket, &response, self.agenda.now())?;
+        let number = self.clients.attempts[&ticket].0;
+        if let Ok(answer) = &response.result {
+            self.inspect(number, answer)?;
+        }
+        if let (Some(partition), Some(leader)) =
+            (self.clients.calls[number].partition, response.leader)
+        {
+            self.clients.leaders.insert(partition, leader);
+        }
+        self.end_attempt(ticket, response.result, response.leader)
+    }
+
+    /// To a client, a node that dies is one that did not answer in time.
+    pub(crate) fn abandon_attempts(&mut self, node: NodeId) {
+        for ticket in self.checks.answers.forgive(node) {
+            self.end_attempt(ticket, Err(Failure::TimedOut), None).expect("silence breaks no rule");
+        }
+    }
+
+    /// Puts the attempts that are still under way in the history.
+    pub(crate) fn abandon_all_attempts(&mut self) {
+        self.all().iter().for_each(|node| self.abandon_attempts(node));
+    }
+
+    fn end_attempt(
+        &mut self,
+        ticket: Ticket,
+        result: Result<Answer, Failure>,
+        leader: Option<NodeId>,
+    ) -> Result<(), Violation> {
+        let (number, began) = self.clients.attempts.remove(&ticket).expect("it was owed");
+        let call = &self.clients.calls[number];
+        if let Some(partition) = call.partition {
+            self.checks.history.note(
+                partition,
+                began..self.agenda.now(),
+                &call.operation,
+                &result,
+            )?;
+        }
+        match result {
+            _ if call.result.is_some() => {}
+            Err(failure) if failure.fate() != Fate::Refused => self.retry(number, failure),
+            result => {
+                self.continue_watch(number, &result, leader);
+                if matches!(result, Err(Failure::Overtaken(_))) {
+                    self.tally.note(Rare::Overtaken);
+                }
+                self.clients.calls[number].result = Some(result);
+            }
+        }
+        Ok(())
+    }
+
+    fn retry(&mut self, number: usize, failure: Failure) {
+        let call = &mut self.clients.calls[number];
+        if let Some(partition) = call.partition {
+            self.clients.leaders.remove(&partition);
+        }
+        match call.tries_left {
+            0 => call.result = Some(Err(failure)),
+            _ => self.agenda.after(self.dice.scale(5 * MS..=300 * MS), Event::Attempt(number)),
+        }
+    }
+
+    /// As the SDK does, except that some go anywhere: any node must take any request.
+    fn choose_node(&mut self, number: usize) -> NodeId {
+        let call = &self.clients.calls[number];
+        let site = self.topology.site(call.site);
+        let leader = call.partition.and_then(|partition| self.clients.leaders.get(&partition));
+        match (call.via, leader.filter(|leader| self.zone_of(**leader) == site.zone)) {
+            (Some(node), _) => node,
+            _ if self.dice.percent(15) => NodeId(self.dice.index(self.machines.len()) as u16),
+            (_, Some(leader)) => *leader,
+            (_, None) => self.dice.pick(&site.nodes),
+        }
+    }
+
+    /// Checks and counts what the history does not cover.
+    fn inspect(&mut self, number: usize, answer: &Answer) -> Result<(), Violation> {
+        match (&self.clients.calls[number].operation, answer) {
+            (
+                Operation::Move { site } | Operation::Pin { site: Some(site) },
+                Answer::Located(at),
+            ) => {
+                if !self.topology.site_named(site).is_some_and(|it| it.nodes.contains(&at.leader)) {
+                    return Err(Violation::WrongAnswer(format!("a move to {site} gave {at:?}")));
+                }
+            }
+            (Operation::Read(Read::Outcome(id)), Answer::Found(found)) => {
+                let is_applied = matches!(found.finding, Finding::Outcome(Some(Ok(_))));
+                if is_applied && !self.checks.history.is_acknowledged(*id) {
+                    self.tally.note(Rare::UnknownWasApplied);
+                }
+            }
+            (_, Answer::Changes(told)) => {
+                let mut edits = told.changes.iter().flat_map(|change| &change.edits);
+                if edits.any(|edit| matches!(edit, Edit::Deleted { expired: true, .. })) {
+                    self.tally.note(Rare::WatchedExpiry);
+                }
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn continue_watch(
+        &mut self,
+        number: usize,
+        result: &Result<Answer, Failure>,
+        leader: Option<NodeId>,
+    ) {
+        let call = &self.clients.calls[number];
+        let (Some(partition), Operation::Changes { prefix, .. }) =
+            (call.partition, &call.operation)
+        else {
+            return;
+        };
+        let after = match result {
+            Ok(Answer::Changes(told)) => told.through,
+            Err(Failure::Rejected(Rejection::ChangesGone { .. })) => Operation::FROM_NOW,
+            _ => return,
+        };
+        let (prefix, site) = (prefix.clone(), call.site);
+        if let Some(leader) = leader
+            && self
+                .clients
+                .workload
+                .watched_at
+                .insert(partition, leader)
+                .is_some_and(|it| it != leader)
+        {
+            self.tally.note(Rare::WatchChangedLeader);
+        }
+        self.watch(partition, site, after, prefix);
+    }
+}

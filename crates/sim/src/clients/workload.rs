@@ -1,0 +1,226 @@
+//! Draws what clients ask for, and from where.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use edgeward_node::Operation;
+use edgeward_store::{
+    Action, Body, Compare, Condition, Read, RequestId, Test, Transaction, Version, Write,
+};
+use edgeward_topology::{NodeId, SiteId, Topology};
+
+use super::Call;
+use crate::agenda::{Event, MS, Micros};
+use crate::checks::{key, key_prefix};
+use crate::dice::Dice;
+use crate::machine::EPOCH_MS;
+use crate::{Cluster, Plan};
+
+/// Keys below this hold text, and the few after it hold counters.
+const TEXT_KEYS: u64 = 14;
+const COUNTERS: u64 = 3;
+const LARGE_VALUE_BYTES: u64 = 60_000;
+
+#[derive(Clone, Copy)]
+enum Kind {
+    Put,
+    Get,
+    Scan,
+    Add,
+    Transaction,
+    Delete,
+    Lookup,
+    Move,
+    Pin,
+    Create,
+    Locate,
+    DeletePartition,
+    Commute,
+    Burst,
+}
+
+const KINDS: [(Kind, u64); 14] = [
+    (Kind::Put, 100),
+    (Kind::Get, 80),
+    (Kind::Scan, 20),
+    (Kind::Add, 40),
+    (Kind::Transaction, 40),
+    (Kind::Delete, 15),
+    (Kind::Lookup, 15),
+    (Kind::Move, 25),
+    (Kind::Pin, 3),
+    (Kind::Create, 3),
+    (Kind::Locate, 3),
+    (Kind::DeletePartition, 2),
+    (Kind::Commute, 3),
+    (Kind::Burst, 2),
+];
+
+pub(super) struct Workload {
+    mix: Vec<(Kind, u64)>,
+    gap: Micros,
+    /// Where each partition's players are.
+    homes: Vec<SiteId>,
+    is_active: bool,
+    /// Makes request IDs and values unique.
+    serial: u64,
+    /// Who last answered a watcher of each partition.
+    pub(super) watched_at: BTreeMap<usize, NodeId>,
+}
+
+impl Workload {
+    pub(super) fn new(plan: &Plan, topology: &Topology, dice: &mut Dice) -> Self {
+        let mut mix = dice.skew(&KINDS);
+        mix[0].1 = mix[0].1.max(30);
+        Self {
+            mix,
+            gap: dice.pick(&[8 * MS, 20 * MS, 60 * MS]),
+            homes: plan.partitions.iter().map(|_| draw_site(topology, dice)).collect(),
+            is_active: false,
+            serial: 0,
+            watched_at: BTreeMap::new(),
+        }
+    }
+}
+
+fn draw_site(topology: &Topology, dice: &mut Dice) -> SiteId {
+    SiteId(dice.index(topology.sites().len()) as u16)
+}
+
+impl Cluster {
+    /// Has clients call and watch at random, until [`Self::stop_load`].
+    pub fn start_load(&mut self) {
+        self.clients.workload.is_active = true;
+        self.agenda.after(0, Event::NextCall);
+        for partition in 0..self.addresses.len() {
+            if self.dice.percent(40) {
+                let prefix = self.dice.pick(&[Bytes::new(), key_prefix(0), key_prefix(1)]);
+                let site = draw_site(&self.topology, &mut self.dice);
+                self.watch(partition, site, Operation::FROM_NOW, prefix);
+            }
+        }
+    }
+
+    /// Lets the attempts that are under way end, and begins no more.
+    pub fn stop_load(&mut self) {
+        self.clients.workload.is_active = false;
+        self.clients.calls.iter_mut().for_each(|call| call.tries_left = 0);
+    }
+
+    pub(crate) fn next_call(&mut self) {
+        if !self.clients.workload.is_active {
+            return;
+        }
+        self.agenda.after(self.dice.within(0..=2 * self.clients.workload.gap), Event::NextCall);
+        let partition = self.dice.index(self.addresses.len());
+        match self.dice.weighted(&self.clients.workload.mix) {
+            Kind::Commute => {
+                self.clients.workload.homes[partition] = draw_site(&self.topology, &mut self.dice);
+            }
+            // More slots than a leader keeps for a member that lags.
+            Kind::Burst => (0..80).for_each(|_| self.draw_call(partition, Kind::Add)),
+            kind => self.draw_call(partition, kind),
+        }
+    }
+
+    pub(super) fn watch(&mut self, partition: usize, site: SiteId, after: Version, prefix: Bytes) {
+        if self.clients.workload.is_active {
+            let call = Call::new(Some(partition), Operation::Changes { after, prefix }, site);
+            let delay = self.dice.scale(MS..=200 * MS);
+            self.begin_call(Call { tries_left: u32::MAX, ..call }, delay);
+        }
+    }
+
+    /// A put of a value that no other write has.
+    pub(crate) fn draw_put(&mut self, partition: usize) -> Operation {
+        let actions = vec![self.draw_put_action(partition, None)];
+        self.identify(&Write::Transaction(Transaction { conditions: Vec::new(), actions }))
+    }
+
+    pub(crate) fn identify(&mut self, write: &Write) -> Operation {
+        self.clients.workload.serial += 1;
+        let (now_ms, serial) = (EPOCH_MS + self.agenda.now() / MS, self.clients.workload.serial);
+        let body = Body::encode(write).expect("the write is within the limits");
+        Operation::Write { id: RequestId::new(now_ms, serial.into()), body }
+    }
+
+    fn draw_call(&mut self, partition: usize, kind: Kind) {
+        let Some(operation) = self.draw_operation(partition, kind) else { return };
+        let site = match self.dice.percent(85) {
+            true => self.clients.workload.homes[partition],
+            false => draw_site(&self.topology, &mut self.dice),
+        };
+        let (timeout_ms, tries_left) =
+            (self.dice.scale(50..=3000) as u32, self.dice.pick(&[1, 2, 5]));
+        let call = Call { timeout_ms, tries_left, ..Call::new(Some(partition), operation, site) };
+        let number = self.begin_call(call, 0);
+        // An impatient client asks a second node while the first is still at work.
+        if self.dice.percent(10) {
+            self.agenda.after(self.dice.scale(100..=200 * MS), Event::Attempt(number));
+        }
+    }
+
+    fn draw_operation(&mut self, partition: usize, kind: Kind) -> Option<Operation> {
+        let site = self.topology.site(draw_site(&self.topology, &mut self.dice)).name.clone();
+        let any = self.dice.within(0..=TEXT_KEYS + COUNTERS - 1);
+        Some(match kind {
+            Kind::Get => Operation::Read(Read::Get { key: key(any) }),
+            Kind::Scan => {
+                let end = self.dice.percent(50).then(|| key(any + 6));
+                Operation::Read(Read::Scan { start: key(any), end, limit: self.dice.pick(&[0, 3]) })
+            }
+            Kind::Lookup => {
+                let latest =
+                    self.clients.writes.iter().rev().filter(|it| it.0 == partition).take(8);
+                Operation::Read(Read::Outcome(self.dice.pick_from(latest)?.1))
+            }
+            Kind::Move => Operation::Move { site },
+            Kind::Pin => Operation::Pin { site: self.dice.percent(30).then_some(site) },
+            Kind::Create => Operation::Create { site },
+            Kind::Locate => Operation::Locate,
+            _ => {
+                let write = self.draw_write(partition, kind, key(any));
+                self.identify(&write)
+            }
+        })
+    }
+
+    fn draw_write(&mut self, partition: usize, kind: Kind, any: Bytes) -> Write {
+        let expires = self.plan.partitions[partition].expires && self.dice.percent(15);
+        let ttl_ms = expires.then(|| self.dice.scale(10..=3000));
+        let counter = key(TEXT_KEYS + self.dice.within(0..=COUNTERS - 1));
+        let add = Action::Add { key: counter.clone(), delta: self.dice.within(1..=9) as i64 };
+        let (conditions, actions) = match kind {
+            Kind::DeletePartition if expires => return Write::ExpirePartition(ttl_ms),
+            Kind::DeletePartition => return Write::DeletePartition,
+            Kind::Add => (vec![], vec![add]),
+            Kind::Delete => {
+                let exists = Condition { key: any.clone(), test: Test::Exists };
+                (vec![exists], vec![Action::Delete { key: any }])
+            }
+            Kind::Transaction => {
+                let bound = self.dice.scale(1..=200);
+                let condition = self.dice.pick(&[
+                    Condition { key: any.clone(), test: Test::Absent },
+                    Condition {
+                        key: any.clone(),
+                        test: Test::Version(Compare::Greater, Version(bound)),
+                    },
+                    Condition { key: counter, test: Test::Integer(Compare::Less, bound as i64) },
+                ]);
+                let put = self.draw_put_action(partition, None);
+                (vec![condition], vec![Action::Get { key: any }, put, add])
+            }
+            _ => (vec![], vec![self.draw_put_action(partition, ttl_ms)]),
+        };
+        Write::Transaction(Transaction { conditions, actions })
+    }
+
+    fn draw_put_action(&mut self, partition: usize, ttl_ms: Option<u64>) -> Action {
+        let mut value = format!("v{}", self.clients.workload.serial).into_bytes();
+        if self.plan.partitions[partition].is_large {
+            value.resize(self.dice.within(100..=LARGE_VALUE_BYTES) as usize, b'.');
+        }
+        Action::Put { key: key(self.dice.within(0..=TEXT_KEYS - 1)), value: value.into(), ttl_ms }
+    }
+}

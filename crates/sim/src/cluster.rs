@@ -1,0 +1,121 @@
+//! The simulated world, and the loop that moves it on.
+
+use edgeward_node::{Address, Node};
+use edgeward_topology::{NodeId, Topology, ZoneId};
+
+use crate::agenda::{Agenda, Event, Micros};
+use crate::checks::Checks;
+use crate::clients::Clients;
+use crate::dice::Dice;
+use crate::faults::{Faults, Nemesis};
+use crate::machine::Machine;
+use crate::transcript::Transcript;
+use crate::{Nodes, Plan, Sink, Tally, Violation};
+
+/// Real nodes with their clients, on a simulated network, disks and clock.
+///
+/// Every method that lets time pass stops at the first [`Violation`].
+pub struct Cluster {
+    pub(crate) plan: Plan,
+    pub(crate) topology: Topology,
+    pub(crate) addresses: Vec<Address>,
+    pub(crate) agenda: Agenda,
+    pub(crate) dice: Dice,
+    pub(crate) machines: Vec<Machine>,
+    pub(crate) faults: Faults,
+    pub(crate) nemesis: Nemesis,
+    pub(crate) clients: Clients,
+    pub(crate) checks: Checks,
+    pub(crate) tally: Tally,
+    pub(crate) transcript: Transcript,
+}
+
+impl Cluster {
+    /// Founds the disks. The nodes start once time passes.
+    pub(crate) fn new(plan: Plan, sink: Option<Sink>) -> Self {
+        let (topology, addresses) = (plan.topology(), plan.addresses());
+        let (mut dice, mut agenda) = (Dice::new(plan.seed), Agenda::default());
+        let mut machines = Vec::new();
+        for node in topology.nodes() {
+            machines.push(Machine::found(node.id, &topology, &plan, &mut dice));
+            agenda.after(dice.within(0..=20_000), Event::Boot(node.id));
+        }
+        Self {
+            nemesis: Nemesis::new(&mut dice),
+            clients: Clients::new(&plan, &topology, &mut dice),
+            checks: Checks::new(&plan, &topology),
+            faults: Faults::default(),
+            tally: Tally::default(),
+            transcript: Transcript::new(sink),
+            plan,
+            topology,
+            addresses,
+            agenda,
+            dice,
+            machines,
+        }
+    }
+
+    /// Every node.
+    pub fn all(&self) -> Nodes {
+        self.topology.nodes().map(|node| node.id).collect()
+    }
+
+    /// The nodes of one zone.
+    pub fn zone(&self, zone: ZoneId) -> Nodes {
+        self.topology.zone(zone).nodes.iter().copied().collect()
+    }
+
+    /// The zone that a node is in.
+    pub fn zone_of(&self, node: NodeId) -> ZoneId {
+        self.topology.node(node).expect("a node of this cluster").zone
+    }
+
+    /// A node, if its process is running.
+    pub fn node(&self, node: NodeId) -> Option<&Node> {
+        self.machines[node.index()].process.as_ref().map(|process| &process.node)
+    }
+
+    /// How often each rare state has been reached.
+    pub fn tally(&self) -> &Tally {
+        &self.tally
+    }
+
+    /// Lets `span` pass, or less if `is_done` comes true, and says whether it did.
+    pub(crate) fn advance(
+        &mut self,
+        span: Micros,
+        is_done: impl Fn(&Self) -> bool,
+    ) -> Result<bool, Violation> {
+        let limit = self.agenda.now() + span;
+        while !is_done(self) {
+            let Some(event) = self.agenda.next(limit) else { return Ok(false) };
+            self.transcript.fold(self.agenda.now());
+            self.handle(event)?;
+        }
+        Ok(true)
+    }
+
+    fn handle(&mut self, event: Event) -> Result<(), Violation> {
+        match event {
+            Event::Boot(node) => self.boot(node),
+            Event::Flush(node) => self.flush_if_due(node),
+            Event::Arrive(packet) => self.arrive(packet),
+            Event::Append(node, life) => self.append(node, life),
+            Event::Save(node, life) => self.save(node, life),
+            Event::NextFault => {
+                self.next_fault();
+                Ok(())
+            }
+            Event::FaultEnds(number) => {
+                self.end_fault(number);
+                Ok(())
+            }
+            Event::NextCall => {
+                self.next_call();
+                Ok(())
+            }
+            Event::Attempt(call) => self.attempt(call),
+        }
+    }
+}

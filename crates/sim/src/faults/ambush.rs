@@ -1,0 +1,132 @@
+//! Faults that wait for one step of a move or an election. Left to chance, few would hit one.
+
+use edgeward_node::{Frame, Lane};
+use edgeward_paxos::Message;
+use edgeward_topology::NodeId;
+
+use crate::transcript::say;
+use crate::{Cluster, Harm, Rare};
+
+/// A blow that falls when a step is next taken.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[allow(missing_docs, reason = "the names say it")]
+pub struct Ambush {
+    pub step: Step,
+    pub blow: Blow,
+}
+
+/// The sending of one kind of message.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[allow(missing_docs, reason = "named after the messages")]
+pub enum Step {
+    Copy,
+    Declare,
+    Declared,
+    Handoff,
+    /// A new leader's first proposal.
+    Introduce,
+    Collect,
+    Collected,
+    Prepare,
+    Promise,
+}
+
+/// What an ambush does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Blow {
+    /// The frame is lost.
+    Lose,
+    /// The frame is late.
+    Delay,
+    /// The frame comes again, later.
+    Repeat,
+    /// One end is harmed for this many milliseconds.
+    Strike(End, Harm, u64),
+}
+
+/// One end of a frame's way.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[allow(missing_docs, reason = "the names say it")]
+pub enum End {
+    Sender,
+    Receiver,
+}
+
+impl Step {
+    /// The steps of a move, in order.
+    pub const OF_A_MOVE: [Self; 7] = [
+        Self::Copy,
+        Self::Declare,
+        Self::Declared,
+        Self::Handoff,
+        Self::Introduce,
+        Self::Collect,
+        Self::Collected,
+    ];
+
+    fn of(message: &Message) -> Option<Self> {
+        Some(match message {
+            Message::Declare { .. } => Self::Declare,
+            Message::Declared { .. } => Self::Declared,
+            Message::Handoff(_) => Self::Handoff,
+            Message::Accept(accept) if accept.introduction.is_some() => Self::Introduce,
+            Message::Collect(_) => Self::Collect,
+            Message::Collected { .. } => Self::Collected,
+            Message::Prepare { .. } => Self::Prepare,
+            Message::Promise(_) => Self::Promise,
+            _ => return None,
+        })
+    }
+
+    fn rare(self) -> Rare {
+        match self {
+            Self::Copy => Rare::AmbushedCopy,
+            Self::Declare | Self::Declared => Rare::AmbushedDeclaration,
+            Self::Handoff | Self::Introduce => Rare::AmbushedHandoff,
+            Self::Collect | Self::Collected => Rare::AmbushedCollection,
+            Self::Prepare | Self::Promise => Rare::AmbushedElection,
+        }
+    }
+}
+
+impl Cluster {
+    /// Lays an ambush, which is used once.
+    pub fn lay(&mut self, ambush: Ambush) {
+        self.nemesis.ambushes.push(ambush);
+    }
+
+    /// Whether some ambush is still waiting for its step.
+    pub fn is_ambush_waiting(&self) -> bool {
+        !self.nemesis.ambushes.is_empty()
+    }
+
+    /// The blow that this frame sets off, if any.
+    pub(crate) fn watch_for_step(
+        &mut self,
+        from: NodeId,
+        to: NodeId,
+        lane: Lane,
+        frame: &Frame,
+    ) -> Option<Blow> {
+        let takes = |step| match step {
+            Step::Copy => lane == Lane::Bulk || frame.has_offer(),
+            _ => frame.messages().any(|(_, message)| Step::of(message) == Some(step)),
+        };
+        let at = self.nemesis.ambushes.iter().position(|ambush| takes(ambush.step))?;
+        let Ambush { step, blow } = self.nemesis.ambushes.remove(at);
+        say!(self, "AMBUSH {blow:?} at {step:?} from {from} to {to}");
+        self.tally.note(step.rare());
+        if let Blow::Strike(end, harm, milliseconds) = blow {
+            let fault = harm.on(if end == End::Sender { from } else { to });
+            self.nemesis.sprung.push((fault, milliseconds));
+        }
+        Some(blow)
+    }
+
+    /// Strikes once the flush that set off an ambush is over.
+    pub(crate) fn spring_ambush(&mut self) {
+        while let Some((fault, milliseconds)) = self.nemesis.sprung.pop() {
+            self.inflict_if_fair(fault, milliseconds);
+        }
+    }
+}

@@ -1,0 +1,106 @@
+//! Disks that forget or lie: wiped, corrupted, or put back to an earlier state.
+
+use edgeward_node::{Member, Phase};
+use edgeward_storage::Lsn;
+use edgeward_storage::simulated::{Restore, Snapshot};
+use edgeward_topology::NodeId;
+
+use crate::transcript::say;
+use crate::{Cluster, Fault, Harm};
+
+/// A disk as it once was.
+pub(super) struct Backup {
+    member: Member,
+    /// Beyond any record that it holds.
+    last: Lsn,
+    snapshot: Snapshot,
+}
+
+/// An old disk that is yet to be found out, and the node that can tell.
+#[derive(Clone, Copy)]
+pub(super) struct Suspect {
+    member: Member,
+    witness: NodeId,
+    how: Restore,
+}
+
+impl Cluster {
+    /// Kills a node, and gives it a blank disk.
+    pub fn wipe(&mut self, node: NodeId) {
+        say!(self, "FAULT wiped disk on {node}");
+        self.crash(node, true);
+        self.machines[node.index()].drive.wipe();
+    }
+
+    /// Damages a node's log or its saved state, and perhaps restarts it.
+    pub fn corrupt(&mut self, node: NodeId) {
+        say!(self, "FAULT corrupted disk on {node}");
+        self.checks.disks.damaged(self.machines[node.index()].member);
+        let (drive, kind) = (self.machines[node.index()].drive.clone(), self.dice.index(4));
+        if kind < 2 || self.dice.percent(30) {
+            self.crash(node, false);
+        }
+        match kind {
+            0 => drive.mutilate_log(),
+            1 => (0..8).for_each(|_| drive.corrupt_log()),
+            _ => (0..4).for_each(|_| drive.corrupt_engine()),
+        }
+    }
+
+    /// Keeps a copy of a node's disk, for [`Self::restore`].
+    pub fn back_up(&mut self, node: NodeId) {
+        let machine = &self.machines[node.index()];
+        let (member, snapshot) = (machine.member, machine.drive.snapshot());
+        let last = self.checks.durability.last_written(member);
+        self.nemesis.backup = Some(Backup { member, last, snapshot });
+    }
+
+    /// Restarts the node that was last backed up, on that backup. Says whether it did: a rollback
+    /// that no reachable node has witnessed is beyond what the system promises to find.
+    pub fn restore(&mut self, how: Restore) -> bool {
+        let Some(Backup { member, last, snapshot }) = &self.nemesis.backup else { return false };
+        let (member, node, struck) = (*member, member.node, self.faults.struck());
+        let has_seen_more = |peer: &NodeId| {
+            self.machines[peer.index()].process.as_ref().is_some_and(|process| {
+                *process.node.phase() == Phase::Serving
+                    && process.heard.get(&member).is_some_and(|heard| heard > last)
+                    && !self.nemesis.doomed.contains(*peer)
+            })
+        };
+        let witness = (self.zone(self.zone_of(node)) - struck).iter().find(has_seen_more);
+        let is_fair = self.machines[node.index()].member == member
+            && (how == Restore::CopiedFolder || struck.is_empty());
+        let Some(witness) = witness.filter(|_| is_fair) else { return false };
+        let snapshot = snapshot.clone();
+        say!(self, "FAULT old disk on {node}, by {how:?}, witnessed by {witness}");
+        self.crash(node, true);
+        self.machines[node.index()].drive.restore(&snapshot, how);
+        self.checks.disks.made_old(member, how);
+        (self.nemesis.backup, self.nemesis.suspect) =
+            (None, Some(Suspect { member, witness, how }));
+        true
+    }
+
+    pub(super) fn backed_up(&self) -> Option<NodeId> {
+        self.nemesis.backup.as_ref().map(|backup| backup.member.node)
+    }
+
+    pub(super) fn suspect(&self) -> Option<Suspect> {
+        let is_running = |it: &Suspect| self.machines[it.member.node.index()].member == it.member;
+        self.nemesis.suspect.filter(is_running)
+    }
+
+    /// Inflicts a fault, unless it could keep an old disk from meeting its witness. A copied folder
+    /// waits for every witness, so that one need only keep its memory.
+    pub(super) fn inflict_if_fair(&mut self, fault: Fault, milliseconds: u64) {
+        let forgets =
+            matches!(fault.harm, Harm::Kill | Harm::PowerCut | Harm::Leave | Harm::FullDisk);
+        let hides = |suspect: Suspect| {
+            suspect.how == Restore::BlockRollback
+                || forgets && fault.nodes.contains(suspect.witness)
+        };
+        if !self.suspect().is_some_and(hides) {
+            self.inflict_for(fault, milliseconds);
+        }
+    }
+}

@@ -1,0 +1,184 @@
+//! What can go wrong. A fault is data: the network, the disks and the clocks ask which are at work.
+
+mod ambush;
+mod amnesia;
+mod nemesis;
+
+use edgeward_topology::NodeId;
+
+pub use ambush::{Ambush, Blow, End, Step};
+pub(crate) use nemesis::Nemesis;
+
+use crate::agenda::{Event, MS, Micros};
+use crate::dice::Dice;
+use crate::transcript::say;
+use crate::{Cluster, Nodes};
+
+/// A harm, and whom it strikes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Fault {
+    nodes: Nodes,
+    harm: Harm,
+}
+
+/// What a fault does to its nodes for as long as it lasts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Harm {
+    /// The process is killed.
+    Kill,
+    /// The machine is off, and has lost what it had not synced.
+    PowerCut,
+    /// The process is asked to leave, and is stopped once it has.
+    Leave,
+    /// The process is frozen. Its input waits.
+    Pause,
+    /// Frames between the nodes and these others are lost.
+    Cut(Nodes, Way),
+    /// Links to all other nodes go down and up, for this many milliseconds each.
+    Flap(u64),
+    /// This percentage of frames to and from other nodes is lost.
+    Loss(u64),
+    /// Frames to and from other nodes are late by up to this many milliseconds.
+    Lag(u64),
+    /// Writes take hundreds of milliseconds.
+    SlowDisk,
+    /// No write finishes.
+    StalledDisk,
+    /// The disk is nearly full, and the node is told.
+    LowDisk,
+    /// The disk is full.
+    FullDisk,
+    /// The wall clock is wrong by this many milliseconds.
+    ClockJump(i64),
+}
+
+/// Which frames a cut takes, as seen from the nodes that it strikes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[allow(missing_docs, reason = "the names say it")]
+pub enum Way {
+    In,
+    Out,
+    Both,
+}
+
+impl Harm {
+    /// This harm, done to a node or to a set of them.
+    pub fn on(self, nodes: impl Into<Nodes>) -> Fault {
+        Fault { nodes: nodes.into(), harm: self }
+    }
+
+    pub(crate) fn keeps_down(self) -> bool {
+        matches!(self, Self::Kill | Self::PowerCut | Self::Leave | Self::Pause)
+    }
+}
+
+/// The faults that are at work.
+#[derive(Default)]
+pub(crate) struct Faults {
+    active: Vec<(u32, Fault)>,
+    begun: u32,
+}
+
+impl Faults {
+    pub(crate) fn any(&self, node: NodeId, test: impl Fn(Harm) -> bool) -> bool {
+        self.harms(node).any(test)
+    }
+
+    pub(crate) fn has(&self, node: NodeId, harm: Harm) -> bool {
+        self.any(node, |other| other == harm)
+    }
+
+    /// The nodes that some fault strikes.
+    pub(crate) fn struck(&self) -> Nodes {
+        self.active.iter().fold(Nodes::default(), |all, (_, fault)| all | fault.nodes)
+    }
+
+    pub(crate) fn clock_error_ms(&self, node: NodeId) -> i64 {
+        self.harms(node).map(|harm| if let Harm::ClockJump(ms) = harm { ms } else { 0 }).sum()
+    }
+
+    pub(crate) fn blocks(&self, from: NodeId, to: NodeId, now: Micros, dice: &mut Dice) -> bool {
+        self.crossed(from, to).any(|fault| match fault.harm {
+            Harm::Cut(others, way) if fault.nodes.contains(from) => {
+                way != Way::In && others.contains(to)
+            }
+            Harm::Cut(others, way) => way != Way::Out && others.contains(from),
+            Harm::Flap(ms) => (now / (ms * MS)).is_multiple_of(2),
+            Harm::Loss(percent) => dice.percent(percent),
+            _ => false,
+        })
+    }
+
+    pub(crate) fn lag(&self, from: NodeId, to: NodeId, dice: &mut Dice) -> Micros {
+        let lag = |fault: Fault| match fault.harm {
+            Harm::Lag(ms) => dice.within(ms * MS / 2..=ms * MS),
+            _ => 0,
+        };
+        self.crossed(from, to).map(lag).sum()
+    }
+
+    fn harms(&self, node: NodeId) -> impl Iterator<Item = Harm> {
+        self.active.iter().filter(move |(_, it)| it.nodes.contains(node)).map(|(_, it)| it.harm)
+    }
+
+    /// The faults that strike one end of a link and not the other.
+    fn crossed(&self, from: NodeId, to: NodeId) -> impl Iterator<Item = Fault> {
+        let faults = self.active.iter().map(|(_, fault)| *fault);
+        faults.filter(move |fault| fault.nodes.contains(from) != fault.nodes.contains(to))
+    }
+}
+
+impl Cluster {
+    /// Begins a fault, which lasts until [`Self::heal`].
+    pub fn inflict(&mut self, fault: Fault) {
+        say!(self, "FAULT {:?} on {:?}", fault.harm, fault.nodes);
+        self.faults.begun += 1;
+        self.faults.active.push((self.faults.begun, fault));
+        for node in fault.nodes.iter() {
+            match fault.harm {
+                Harm::Kill => self.crash(node, false),
+                Harm::PowerCut => self.crash(node, true),
+                Harm::Pause => self.checks.answers.excuse(node, Micros::MAX),
+                Harm::FullDisk => self.machines[node.index()].drive.set_full(true),
+                _ => {}
+            }
+        }
+    }
+
+    /// Begins a fault that ends by itself.
+    pub fn inflict_for(&mut self, fault: Fault, milliseconds: u64) {
+        self.inflict(fault);
+        self.agenda.after(milliseconds * MS, Event::FaultEnds(self.faults.begun));
+    }
+
+    /// Cuts `nodes` off from all others until [`Self::heal`].
+    pub fn isolate(&mut self, nodes: impl Into<Nodes>) {
+        self.inflict(Harm::Cut(self.all(), Way::Both).on(nodes));
+    }
+
+    /// Ends every fault.
+    pub fn heal(&mut self) {
+        self.nemesis.stop();
+        while let Some(&(number, _)) = self.faults.active.first() {
+            self.end_fault(number);
+        }
+    }
+
+    pub(crate) fn end_fault(&mut self, number: u32) {
+        let Some(at) = self.faults.active.iter().position(|it| it.0 == number) else { return };
+        let (_, Fault { nodes, harm }) = self.faults.active.remove(at);
+        say!(self, "ENDED {harm:?} on {nodes:?}");
+        for node in nodes.iter() {
+            self.machines[node.index()].drive.set_full(self.faults.has(node, Harm::FullDisk));
+            if harm == Harm::Pause && !self.faults.has(node, Harm::Pause) {
+                self.checks.answers.excuse(node, self.agenda.now());
+                self.flush_within(node, 0);
+            }
+            // An operator does not wait for ever for a node that cannot hand off.
+            if harm == Harm::Leave {
+                self.crash(node, false);
+            }
+            self.agenda.after(self.dice.within(0..=10 * MS), Event::Boot(node));
+        }
+    }
+}

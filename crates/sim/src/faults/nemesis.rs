@@ -1,0 +1,258 @@
+//! Draws faults at random.
+//!
+//! Faults that end are not held to any tolerance: beyond it a partition may refuse, but never
+//! answers wrongly. Faults that last are, or nothing could be asked of the recovery.
+
+use edgeward_storage::simulated::Restore;
+use edgeward_topology::{NodeId, Tolerance, ZoneId};
+
+use super::amnesia::{Backup, Suspect};
+use crate::agenda::{Event, MS, Micros};
+use crate::dice::Dice;
+use crate::{Ambush, Blow, Cluster, End, Fault, Harm, Nodes, Step, Way};
+
+const MAX_AMBUSHES: usize = 4;
+
+#[derive(Clone, Copy, Debug)]
+enum Kind {
+    Crash,
+    CrashWhileWriting,
+    Leave,
+    Pause,
+    Cut,
+    BadLink,
+    BadDisk,
+    ClockJump,
+    Ambush,
+    Wipe,
+    Corrupt,
+    OldDisk,
+}
+
+const KINDS: [(Kind, u64); 12] = [
+    (Kind::Crash, 6),
+    (Kind::CrashWhileWriting, 2),
+    (Kind::Leave, 2),
+    (Kind::Pause, 3),
+    (Kind::Cut, 6),
+    (Kind::BadLink, 3),
+    (Kind::BadDisk, 3),
+    (Kind::ClockJump, 1),
+    (Kind::Ambush, 10),
+    (Kind::Wipe, 1),
+    (Kind::Corrupt, 1),
+    (Kind::OldDisk, 3),
+];
+
+pub(crate) struct Nemesis {
+    mix: Vec<(Kind, u64)>,
+    gap: Micros,
+    longest_ms: u64,
+    is_active: bool,
+    /// Whether it destroys more disks than the partitions survive.
+    pub(crate) is_reckless: bool,
+    /// Nodes whose disks were lost since the partitions were last whole.
+    pub(crate) lost: Nodes,
+    /// Nodes whose disks may be damaged without anybody knowing yet.
+    tainted: Nodes,
+    /// Nodes that may die at any write.
+    pub(super) doomed: Nodes,
+    pub(super) ambushes: Vec<Ambush>,
+    pub(super) sprung: Vec<(Fault, u64)>,
+    pub(super) backup: Option<Backup>,
+    pub(super) suspect: Option<Suspect>,
+}
+
+impl Nemesis {
+    pub(crate) fn new(dice: &mut Dice) -> Self {
+        Self {
+            mix: dice.skew(&KINDS),
+            gap: dice.pick(&[100 * MS, 250 * MS, 600 * MS]),
+            longest_ms: dice.pick(&[500, 1500, 5000]),
+            is_active: false,
+            is_reckless: false,
+            lost: Nodes::default(),
+            tainted: Nodes::default(),
+            doomed: Nodes::default(),
+            ambushes: Vec::new(),
+            sprung: Vec::new(),
+            backup: None,
+            suspect: None,
+        }
+    }
+
+    pub(super) fn stop(&mut self) {
+        self.is_active = false;
+        self.ambushes.clear();
+    }
+}
+
+impl Cluster {
+    /// Draws faults until [`Self::heal`].
+    pub(crate) fn start_faults(&mut self) {
+        self.nemesis.is_active = true;
+        self.agenda.after(self.dice.within(0..=self.nemesis.gap), Event::NextFault);
+    }
+
+    pub(crate) fn next_fault(&mut self) {
+        if !self.nemesis.is_active {
+            return;
+        }
+        self.agenda.after(self.dice.within(0..=2 * self.nemesis.gap), Event::NextFault);
+        let (node, milliseconds) = (self.draw_victim(), self.draw_length());
+        let fault = match self.dice.weighted(&self.nemesis.mix) {
+            Kind::Crash => self.dice.pick(&[Harm::Kill, Harm::PowerCut]).on(self.draw_around(node)),
+            Kind::Leave => Harm::Leave.on(node),
+            Kind::Pause => Harm::Pause.on(node),
+            Kind::Cut => self.draw_cut().on(self.draw_around(node)),
+            Kind::BadLink => self.draw_bad_link().on(self.draw_around(node)),
+            Kind::BadDisk => self.draw_bad_disk().on(node),
+            Kind::ClockJump => self.draw_clock_jump().on(node),
+            Kind::Ambush => return self.draw_ambush(),
+            kind => return self.tamper(kind, node),
+        };
+        self.inflict_if_fair(fault, milliseconds);
+    }
+
+    /// Strikes for good as many nodes and zones as the partitions must survive, or fewer. Returns
+    /// the tolerance that is used up to the last node.
+    pub(crate) fn inflict_lasting_faults(&mut self, to_the_limit: bool) -> Option<Tolerance> {
+        // A strict node waits for every witness, and an old disk must first meet its own.
+        if self.plan.settings.strict || self.suspect().is_some() {
+            return None;
+        }
+        let tolerance = self.plan.tolerance();
+        let mut zones: Vec<_> = self.topology.zones().iter().map(|zone| zone.id).collect();
+        for _ in 0..tolerance.f_z {
+            if to_the_limit || self.dice.percent(50) {
+                let zone = zones.swap_remove(self.dice.index(zones.len()));
+                let harm = self.draw_lasting_harm();
+                self.inflict(harm.on(self.zone(zone)));
+            }
+        }
+        for zone in zones {
+            while self.losses(zone).len() < tolerance.f_d.into()
+                && (to_the_limit || self.dice.percent(50))
+            {
+                let spared = self.zone(zone) - self.losses(zone);
+                let node = self.dice.pick_from(spared.iter()).expect("a zone has a majority");
+                self.nemesis.lost = self.nemesis.lost | node;
+                let harm = self.draw_lasting_harm();
+                self.inflict(harm.on(node));
+            }
+        }
+        to_the_limit.then_some(tolerance)
+    }
+
+    fn losses(&self, zone: ZoneId) -> Nodes {
+        (self.nemesis.lost | self.nemesis.tainted) & self.zone(zone)
+    }
+
+    fn tamper(&mut self, kind: Kind, node: NodeId) {
+        if self.suspect().is_some() {
+            return;
+        }
+        let node = match (kind, self.backed_up()) {
+            (Kind::CrashWhileWriting, _) => {
+                self.nemesis.doomed = self.nemesis.doomed | node;
+                let steps = self.dice.scale(1..=30) as u32;
+                return self.machines[node.index()].drive.crash_after(steps);
+            }
+            (Kind::OldDisk, None) => return self.back_up(node),
+            (Kind::OldDisk, Some(node)) => node,
+            _ => node,
+        };
+        let losses = self.losses(self.zone_of(node)) | node;
+        if losses.len() > self.plan.tolerance().f_d.into() && !self.nemesis.is_reckless {
+            return;
+        }
+        match kind {
+            Kind::Wipe => self.wipe(node),
+            Kind::Corrupt => {
+                self.nemesis.tainted = self.nemesis.tainted | node;
+                self.corrupt(node);
+            }
+            _ => {
+                let how = self.dice.pick(&[Restore::CopiedFolder, Restore::BlockRollback]);
+                if !self.restore(how) {
+                    return;
+                }
+            }
+        }
+        self.nemesis.lost = self.nemesis.lost | node;
+    }
+
+    /// Often a leader or a member, since most other nodes hold nothing.
+    fn draw_victim(&mut self) -> NodeId {
+        let partition = self.dice.index(self.addresses.len());
+        let nodes = match self.dice.index(3) {
+            0 => self.leader(partition).into_iter().collect(),
+            1 => self.members(partition),
+            _ => Nodes::default(),
+        };
+        let nodes = if nodes.is_empty() { self.all() } else { nodes };
+        self.dice.pick_from(nodes.iter()).expect("a cluster has nodes")
+    }
+
+    /// The node alone, or with its site, its zone, some of all nodes, or every one.
+    fn draw_around(&mut self, node: NodeId) -> Nodes {
+        let site = self.topology.node(node).expect("a node of this cluster").site;
+        match self.dice.index(20) {
+            0..11 => node.into(),
+            11..13 => self.topology.site(site).nodes.iter().copied().collect(),
+            13..16 => self.zone(self.zone_of(node)),
+            16..19 => self.draw_some() | node,
+            _ => self.all(),
+        }
+    }
+
+    fn draw_some(&mut self) -> Nodes {
+        self.all().iter().filter(|_| self.dice.percent(40)).collect()
+    }
+
+    fn draw_length(&mut self) -> u64 {
+        self.dice.scale(self.nemesis.longest_ms / 16..=self.nemesis.longest_ms)
+    }
+
+    fn draw_cut(&mut self) -> Harm {
+        let others = if self.dice.percent(50) { self.all() } else { self.draw_some() };
+        Harm::Cut(others, self.dice.pick(&[Way::Both, Way::Both, Way::In, Way::Out]))
+    }
+
+    fn draw_bad_link(&mut self) -> Harm {
+        let (flap, lag) = (self.dice.scale(30..=600), self.dice.scale(20..=1500));
+        let loss = self.dice.within(20..=70);
+        self.dice.pick(&[Harm::Flap(flap), Harm::Lag(lag), Harm::Loss(loss)])
+    }
+
+    fn draw_bad_disk(&mut self) -> Harm {
+        self.dice.pick(&[Harm::SlowDisk, Harm::StalledDisk, Harm::LowDisk, Harm::FullDisk])
+    }
+
+    /// Only one clock at a time may be far ahead, and only where others can outvote it.
+    fn draw_clock_jump(&mut self) -> Harm {
+        let is_alone = self.all().iter().all(|node| self.faults.clock_error_ms(node) == 0);
+        let furthest = if is_alone && self.plan.tolerance().f_d > 0 { 100_000_000 } else { 5000 };
+        Harm::ClockJump(self.dice.scale(100..=furthest) as i64 * self.dice.pick(&[1, -1]))
+    }
+
+    fn draw_lasting_harm(&mut self) -> Harm {
+        let cut = Harm::Cut(self.all(), self.dice.pick(&[Way::Both, Way::In, Way::Out]));
+        self.dice.pick(&[Harm::PowerCut, Harm::PowerCut, Harm::Pause, Harm::LowDisk, cut])
+    }
+
+    fn draw_ambush(&mut self) {
+        let step =
+            self.dice.pick(&[&Step::OF_A_MOVE[..], &[Step::Prepare, Step::Promise]].concat());
+        let (cut, lag) = (self.draw_cut(), Harm::Lag(self.dice.scale(100..=1500)));
+        let harms = [Harm::Kill, Harm::PowerCut, Harm::Pause, Harm::StalledDisk, cut, cut, lag];
+        let (end, harm) = (self.dice.pick(&[End::Sender, End::Receiver]), self.dice.pick(&harms));
+        let strike = Blow::Strike(end, harm, self.draw_length());
+        let blows = [(strike, 6), (Blow::Lose, 1), (Blow::Delay, 1), (Blow::Repeat, 1)];
+        let blow = self.dice.weighted(&blows);
+        if self.nemesis.ambushes.len() == MAX_AMBUSHES {
+            self.nemesis.ambushes.remove(0);
+        }
+        self.lay(Ambush { step, blow });
+    }
+}

@@ -1,0 +1,44 @@
+//! Whole clusters of real nodes, on a simulated network, disk and clock, from one seed.
+//!
+//! A [`Plan`] says what a [`Cluster`] is like. [`run`] draws one from a seed, and takes it through
+//! load, faults and recovery; [`campaign`] does that for many seeds. A test can instead drive a
+//! cluster step by step. Either way, everything in `checks` is checked all along.
+//!
+//! ```
+//! use edgeward_sim::{Cluster, Harm, Plan};
+//! use edgeward_topology::Tolerance;
+//!
+//! let mut cluster = Cluster::start(Plan::calm([1, 3, 1], &[Tolerance::LOCAL]))?;
+//! cluster.put(0)?;
+//! let leader = cluster.leader(0).expect("it has just committed");
+//! cluster.inflict(Harm::PowerCut.on(leader));
+//! cluster.put(0)?;
+//! cluster.finish()?;
+//! # Ok::<(), edgeward_sim::Violation>(())
+//! ```
+
+mod agenda;
+mod campaign;
+mod checks;
+mod clients;
+mod cluster;
+mod dice;
+mod faults;
+mod machine;
+mod network;
+mod nodes;
+mod plan;
+mod rare;
+mod script;
+mod story;
+mod transcript;
+
+pub use campaign::{Summary, campaign};
+pub use checks::Violation;
+pub use cluster::Cluster;
+pub use faults::{Ambush, Blow, End, Fault, Harm, Step, Way};
+pub use nodes::Nodes;
+pub use plan::{PartitionPlan, Plan};
+pub use rare::{Rare, Tally};
+pub use story::{Report, run};
+pub use transcript::Sink;

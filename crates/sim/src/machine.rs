@@ -1,0 +1,370 @@
+//! One machine: its drive, and the process that drives a real node as a server would.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use edgeward_node::{
+    Frame, Incarnation, Instant, Member, Node, Now, Phase, Request, Settings, Ticket, Trace,
+};
+use edgeward_storage::simulated::Drive;
+use edgeward_storage::{Batch, Disk, Error, Log, Lsn, Save, Saver};
+use edgeward_topology::{NodeId, Topology};
+
+use crate::agenda::{Event, MS, Micros};
+use crate::dice::Dice;
+use crate::transcript::say;
+use crate::{Cluster, Harm, Plan, Rare, Violation};
+
+/// The true time when a run begins, in milliseconds since 1970.
+pub(crate) const EPOCH_MS: u64 = 1_800_000_000_000;
+/// How often a stalled disk is looked at again.
+const STALL_STEP: Micros = 50 * MS;
+/// A node that asks for this many flushes in no time at all would spin a real core.
+const MAX_FLUSHES_AT_ONCE: u32 = 10_000;
+
+pub(crate) struct Machine {
+    pub(crate) drive: Drive,
+    pub(crate) process: Option<Process>,
+    /// Who it was when it last ran.
+    pub(crate) member: Member,
+    /// Counts its processes.
+    lives: u32,
+    skew_ms: u64,
+    /// The last record of an append during which its process died.
+    interrupted: Option<Lsn>,
+}
+
+pub(crate) struct Process {
+    pub(crate) node: Node,
+    /// The last of each peer's synced votes that a frame has vouched for.
+    pub(crate) heard: BTreeMap<Member, Lsn>,
+    log: Log,
+    saver: Saver,
+    started: Micros,
+    has_served: bool,
+    flush_at: Micros,
+    /// When it last flushed, and how often at that time.
+    flushes: (Micros, u32),
+    appending: Option<Batch>,
+    saving: VecDeque<Save>,
+    /// What came while it was paused.
+    inbox: Vec<Input>,
+}
+
+pub(crate) enum Input {
+    Frame(Frame),
+    Request(Ticket, Request),
+    Synced(Lsn),
+    Saved(u64),
+}
+
+impl Machine {
+    pub(crate) fn found(node: NodeId, topology: &Topology, plan: &Plan, dice: &mut Dice) -> Self {
+        let drive = Drive::new(dice.any());
+        drive.found(topology.cluster_id(), node.0).expect("the drive is new");
+        let (member, skew_ms) = (Member::founding(node), dice.within(0..=plan.skew_ms));
+        Self { drive, process: None, member, lives: 0, skew_ms, interrupted: None }
+    }
+}
+
+impl Cluster {
+    /// Starts a process, unless there is one or a fault keeps the machine down.
+    pub(crate) fn boot(&mut self, id: NodeId) -> Result<(), Violation> {
+        if self.node(id).is_some() || self.faults.any(id, Harm::keeps_down) {
+            return Ok(());
+        }
+        let fresh = self.dice.within(1..=u32::MAX.into()) as u32;
+        let disk = self.machines[id.index()].drive.open(self.topology.cluster_id(), id.0, fresh);
+        match disk {
+            Ok(disk) => self.start_process(id, disk),
+            Err(error) => self.handle_disk_error(id, &error),
+        }
+    }
+
+    /// Ends the process at once. The machine starts another as soon as it may.
+    pub(crate) fn crash(&mut self, id: NodeId, loses_power: bool) {
+        let machine = &mut self.machines[id.index()];
+        if let Some(mut process) = machine.process.take() {
+            if let Some(batch) = process.appending.filter(|_| self.dice.percent(70)) {
+                machine.drive.crash_after(self.dice.pick(&[0, 0, 1, 9]));
+                machine.interrupted = Some(batch.last());
+                // Nobody is left to hear how it went.
+                process.log.append(batch).ok();
+            }
+            self.abandon_attempts(id);
+            self.agenda.after(self.dice.scale(MS..=200 * MS), Event::Boot(id));
+        }
+        let drive = &self.machines[id.index()].drive;
+        if loses_power { drive.lose_power() } else { drive.kill() }
+    }
+
+    /// Gives the process one input, if there is a process.
+    pub(crate) fn input(&mut self, id: NodeId, input: Input) -> Result<(), Violation> {
+        let is_paused = self.faults.has(id, Harm::Pause);
+        let Some(process) = self.process(id) else { return Ok(()) };
+        process.inbox.push(input);
+        if is_paused {
+            return Ok(());
+        }
+        if self.plan.flush_window == 0 {
+            return self.flush(id);
+        }
+        self.take_inbox(id);
+        let delay = self.dice.within(0..=self.plan.flush_window);
+        self.flush_within(id, delay);
+        Ok(())
+    }
+
+    pub(crate) fn flush_within(&mut self, id: NodeId, delay: Micros) {
+        let at = self.agenda.now() + delay;
+        if let Some(process) = self.process(id).filter(|process| at < process.flush_at) {
+            process.flush_at = at;
+            self.agenda.after(delay, Event::Flush(id));
+        }
+    }
+
+    pub(crate) fn flush_if_due(&mut self, id: NodeId) -> Result<(), Violation> {
+        let now = self.agenda.now();
+        let Some(process) = self.process(id).filter(|it| it.flush_at <= now) else { return Ok(()) };
+        process.flush_at = Micros::MAX;
+        process.flushes = (now, if process.flushes.0 == now { process.flushes.1 + 1 } else { 0 });
+        if process.flushes.1 > MAX_FLUSHES_AT_ONCE {
+            return Err(Violation::Stuck(format!("{id} never stops asking to be flushed")));
+        }
+        if self.faults.has(id, Harm::Pause) { Ok(()) } else { self.flush(id) }
+    }
+
+    pub(crate) fn append(&mut self, id: NodeId, life: u32) -> Result<(), Violation> {
+        let Some(process) = self.disk_turn(id, life, Event::Append(id, life)) else {
+            return Ok(());
+        };
+        let batch = process.appending.take().expect("an append is under way");
+        match process.log.append(batch) {
+            Ok(last) => {
+                self.checks.durability.synced(self.machines[id.index()].member, last)?;
+                self.input(id, Input::Synced(last))
+            }
+            Err(error) => self.handle_disk_error(id, &error),
+        }
+    }
+
+    pub(crate) fn save(&mut self, id: NodeId, life: u32) -> Result<(), Violation> {
+        let Some(process) = self.disk_turn(id, life, Event::Save(id, life)) else { return Ok(()) };
+        let save = process.saving.pop_front().expect("a save is under way");
+        let (number, has_more) = (save.id, !process.saving.is_empty());
+        let checkpoint = process.saver.save(save);
+        match checkpoint.and_then(|it| it.map(|it| process.log.cut(it)).transpose()) {
+            Ok(Some(())) => self.tally.note(Rare::LogCut),
+            Ok(None) => {}
+            Err(error) => return self.handle_disk_error(id, &error),
+        }
+        if has_more {
+            self.use_disk(id, Event::Save(id, life));
+        }
+        self.input(id, Input::Saved(number))
+    }
+
+    fn start_process(&mut self, id: NodeId, disk: Disk) -> Result<(), Violation> {
+        let Disk { log, saver, recovered } = disk;
+        let member = Member { node: id, incarnation: Incarnation(recovered.label.incarnation) };
+        say!(self, "{id} starts as {member}, at record {}", recovered.last.0);
+        let machine = &mut self.machines[id.index()];
+        if let Some(last) = machine.interrupted.take().filter(|_| machine.member == member) {
+            let is_kept = recovered.last >= last;
+            self.tally.note(if is_kept { Rare::UnheardAppend } else { Rare::TornAppend });
+        }
+        (machine.member, machine.lives) = (member, machine.lives + 1);
+        self.checks.durability.reopened(member, recovered.last)?;
+        let (settings, started) =
+            (Settings { me: id, ..self.plan.settings.clone() }, self.agenda.now());
+        let (seed, now) = (self.dice.any(), self.clocks(id, started));
+        let node = match Node::start(settings, self.topology.clone(), recovered, seed, now) {
+            Ok(node) => node,
+            Err(error) => return self.handle_disk_error(id, &error),
+        };
+        let process = self.machines[id.index()].process.insert(Process {
+            node,
+            heard: BTreeMap::new(),
+            log,
+            saver,
+            started,
+            has_served: false,
+            flush_at: Micros::MAX,
+            flushes: (started, 0),
+            appending: None,
+            saving: VecDeque::new(),
+            inbox: Vec::new(),
+        });
+        #[cfg(feature = "mistakes")]
+        if let Some(mistake) = self.plan.mistake {
+            process.node.plant(mistake);
+        }
+        process.flush_at = started;
+        self.flush_if_due(id)
+    }
+
+    fn take_inbox(&mut self, id: NodeId) -> Now {
+        let started = self.running(id).started;
+        let now = self.clocks(id, started);
+        let Process { node, inbox, .. } = self.running(id);
+        for input in inbox.drain(..) {
+            match input {
+                Input::Frame(frame) => node.handle_frame(now, frame),
+                Input::Request(ticket, request) => node.handle_request(now, ticket, request),
+                Input::Synced(last) => node.handle_synced(now, last),
+                Input::Saved(number) => node.handle_saved(now, number),
+            }
+        }
+        now
+    }
+
+    fn flush(&mut self, id: NodeId) -> Result<(), Violation> {
+        let now = self.take_inbox(id);
+        let is_low = self.faults.any(id, |harm| matches!(harm, Harm::LowDisk | Harm::FullDisk));
+        let is_leaving = self.faults.has(id, Harm::Leave);
+        let node = &mut self.running(id).node;
+        node.set_disk_low(is_low);
+        if is_leaving {
+            node.leave(now);
+        }
+        node.flush(now);
+        self.drain_reports(id)?;
+        self.drain_writes(id);
+        while let Some((ticket, response)) = self.running(id).node.poll_response() {
+            self.handle_response(id, ticket, response)?;
+        }
+        while let Some((to, lane, frame)) = self.running(id).node.poll_frame() {
+            self.send(id, to, lane, frame)?;
+        }
+        let delay = self.running(id).node.next_deadline().0.saturating_sub(now.instant.0);
+        self.flush_within(id, delay);
+        self.follow_phase(id)?;
+        self.spring_ambush();
+        Ok(())
+    }
+
+    fn drain_reports(&mut self, id: NodeId) -> Result<(), Violation> {
+        let member = self.machines[id.index()].member;
+        while let Some(trace) = self.running(id).node.poll_trace() {
+            match trace {
+                Trace::Wrote { lsn, partition, record } => {
+                    self.checks.durability.wrote(member, lsn, partition, record);
+                }
+                Trace::Committed { partition, generation, slot, value } => {
+                    let (log, now) = ((partition, generation), self.agenda.now());
+                    if self.checks.committed(member, log, slot, &value, now, &mut self.tally)? {
+                        say!(self, "{id} commits {partition} slot {}", slot.0);
+                    }
+                }
+                Trace::Probe(probe) => self.tally.note_probe(probe),
+            }
+        }
+        while let Some(event) = self.running(id).node.poll_event() {
+            say!(self, "{id} {event:?}");
+            self.tally.note_event(&event);
+        }
+        Ok(())
+    }
+
+    fn drain_writes(&mut self, id: NodeId) {
+        let life = self.machines[id.index()].lives;
+        let process = self.running(id);
+        let was_idle = process.saving.is_empty();
+        process.saving.extend(std::iter::from_fn(|| process.node.poll_save()));
+        let starts_saving = was_idle && !process.saving.is_empty();
+        if process.appending.is_none()
+            && let Some(batch) = process.node.poll_batch()
+        {
+            process.appending = Some(batch);
+            self.use_disk(id, Event::Append(id, life));
+        }
+        if starts_saving {
+            self.use_disk(id, Event::Save(id, life));
+        }
+    }
+
+    fn follow_phase(&mut self, id: NodeId) -> Result<(), Violation> {
+        let process = self.running(id);
+        match process.node.phase().clone() {
+            Phase::Serving if !process.has_served => {
+                process.has_served = true;
+                let adopted = process.log.adopt_files();
+                say!(self, "{id} serves");
+                self.checks.disks.serves(self.machines[id.index()].member)?;
+                adopted.or_else(|error| self.handle_disk_error(id, &error))
+            }
+            Phase::Checking | Phase::Serving | Phase::Leaving => Ok(()),
+            Phase::Left => {
+                say!(self, "{id} has left");
+                self.tally.note(Rare::LeftGracefully);
+                self.checks.answers.owes_nothing(id)?;
+                self.crash(id, false);
+                Ok(())
+            }
+            Phase::Untrusted(_) => {
+                let error = process.node.disk_error().expect("it is untrusted");
+                self.checks.answers.owes_nothing(id)?;
+                match error {
+                    Error::Damaged(why) => self.set_aside(id, &why, Rare::DamageWhileServing),
+                    error => self.handle_disk_error(id, &error),
+                }
+            }
+        }
+    }
+
+    fn handle_disk_error(&mut self, id: NodeId, error: &Error) -> Result<(), Violation> {
+        if let Error::Damaged(why) = error {
+            return self.set_aside(id, why, Rare::DamageAtStart);
+        }
+        say!(self, "{id} dies: {error}");
+        if *error == Error::Full {
+            self.tally.note(Rare::DiskFilled);
+        }
+        let loses_power = self.dice.percent(50);
+        self.crash(id, loses_power);
+        self.agenda.after(200 * MS, Event::Boot(id));
+        Ok(())
+    }
+
+    fn set_aside(&mut self, id: NodeId, why: &str, if_damaged: Rare) -> Result<(), Violation> {
+        say!(self, "{id} sets its disk aside: {why}");
+        let member = self.machines[id.index()].member;
+        self.tally.note(self.checks.disks.set_aside(member, why)?.unwrap_or(if_damaged));
+        self.crash(id, false);
+        self.machines[id.index()].drive.set_aside();
+        self.agenda.after(10 * MS, Event::Boot(id));
+        Ok(())
+    }
+
+    fn use_disk(&mut self, id: NodeId, done: Event) {
+        let slowest =
+            if self.faults.has(id, Harm::SlowDisk) { 400 * MS } else { self.plan.sync_time };
+        self.agenda.after(self.dice.within(slowest / 8..=slowest), done);
+    }
+
+    /// The process whose write may now happen. If its disk is stalled, `again` is put off.
+    fn disk_turn(&mut self, id: NodeId, life: u32, again: Event) -> Option<&mut Process> {
+        if self.machines[id.index()].lives != life || self.node(id).is_none() {
+            return None;
+        }
+        if self.faults.has(id, Harm::StalledDisk) {
+            self.agenda.after(STALL_STEP, again);
+            return None;
+        }
+        self.process(id)
+    }
+
+    fn clocks(&self, id: NodeId, started: Micros) -> Now {
+        let now = self.agenda.now();
+        let unix_ms = EPOCH_MS + now / MS + self.machines[id.index()].skew_ms;
+        let unix_ms = unix_ms.saturating_add_signed(self.faults.clock_error_ms(id));
+        Now { instant: Instant(now - started), unix_ms }
+    }
+
+    pub(crate) fn process(&mut self, id: NodeId) -> Option<&mut Process> {
+        self.machines[id.index()].process.as_mut()
+    }
+
+    fn running(&mut self, id: NodeId) -> &mut Process {
+        self.process(id).expect("the process is running")
+    }
+}

@@ -1,0 +1,86 @@
+//! Carries frames between nodes, and loses, delays, repeats and reorders them.
+
+use edgeward_node::{Frame, Lane, MAX_FRAME_BYTES, Member};
+use edgeward_storage::Lsn;
+use edgeward_topology::NodeId;
+
+use crate::agenda::{Event, MS, Micros, SECOND};
+use crate::machine::Input;
+use crate::{Blow, Cluster, Rare, Violation};
+
+/// One way, inside a zone.
+const NEAR: Micros = 400;
+
+/// A frame on its way.
+#[derive(Clone)]
+pub(crate) struct Packet {
+    from: Member,
+    to: NodeId,
+    /// The sender's last synced vote, of which the frame makes the receiver a witness.
+    vouches_for: Lsn,
+    frame: Frame,
+}
+
+impl Cluster {
+    pub(crate) fn send(
+        &mut self,
+        from: NodeId,
+        to: NodeId,
+        lane: Lane,
+        frame: Frame,
+    ) -> Result<(), Violation> {
+        let weather = self.plan.weather;
+        let blow = self.watch_for_step(from, to, lane, &frame);
+        if self.faults.blocks(from, to, self.agenda.now(), &mut self.dice)
+            || self.dice.per_mille(weather.lost)
+            || blow == Some(Blow::Lose)
+        {
+            self.transcript.frame(self.agenda.now(), format_args!("{from} -x {to}"), &frame);
+            return Ok(());
+        }
+        if frame.has_chunk() {
+            self.tally.note(Rare::ChunkedCopy);
+        }
+        let frame = if self.dice.per_mille(weather.encoded) { self.recode(&frame)? } else { frame };
+        let member = self.machines[from.index()].member;
+        let vouches_for = self.checks.durability.last_synced(member);
+        let packet = Packet { from: member, to, vouches_for, frame };
+        let mut delay = self.one_way(from, to) + self.dice.within(0..=weather.jitter);
+        if self.dice.per_mille(weather.doubled) || blow == Some(Blow::Repeat) {
+            let later = self.dice.scale(100..=3 * SECOND);
+            self.agenda.after(delay + later, Event::Arrive(packet.clone()));
+        }
+        if self.dice.per_mille(weather.late) || blow == Some(Blow::Delay) {
+            delay += self.dice.scale(10 * MS..=3 * SECOND);
+        }
+        delay += self.faults.lag(from, to, &mut self.dice);
+        self.agenda.after(delay, Event::Arrive(packet));
+        Ok(())
+    }
+
+    pub(crate) fn arrive(&mut self, packet: Packet) -> Result<(), Violation> {
+        let Packet { from, to, vouches_for, frame } = packet;
+        let Some(process) = self.process(to) else { return Ok(()) };
+        let heard = process.heard.entry(from).or_default();
+        *heard = vouches_for.max(*heard);
+        self.transcript.frame(self.agenda.now(), format_args!("{} -> {to}", from.node), &frame);
+        self.input(to, Input::Frame(frame))
+    }
+
+    fn one_way(&self, from: NodeId, to: NodeId) -> Micros {
+        match (self.zone_of(from), self.zone_of(to)) {
+            (here, there) if here == there => NEAR,
+            (here, there) => self.topology.round_trip(here, there).as_micros() as Micros / 2,
+        }
+    }
+
+    fn recode(&mut self, frame: &Frame) -> Result<Frame, Violation> {
+        let mut bytes = Vec::new();
+        frame.encode(&mut bytes);
+        self.transcript.fold(xxhash_rust::xxh3::xxh3_64(&bytes));
+        if bytes.len() > MAX_FRAME_BYTES {
+            return Err(Violation::BadFrame(format!("it has {} bytes", bytes.len())));
+        }
+        Frame::decode(&bytes).map_err(|error| Violation::BadFrame(error.to_string()))
+    }
+}

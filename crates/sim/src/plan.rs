@@ -1,0 +1,172 @@
+//! What a cluster is like: its shape, its partitions, its network and its nodes' settings.
+
+use std::time::Duration;
+
+use edgeward_node::{Address, Settings};
+use edgeward_topology::{NodeId, Tolerance, Topology, TopologyFile};
+
+use crate::agenda::{MS, Micros};
+use crate::dice::Dice;
+
+/// Everything about a cluster that is fixed before it starts.
+#[derive(Clone, Debug)]
+pub struct Plan {
+    /// Decides all that is left to chance.
+    pub seed: u64,
+    /// Zones, sites in a zone, and nodes in a site.
+    pub shape: [usize; 3],
+    /// The partitions that clients use. Scripts name them by their place in this list.
+    pub partitions: Vec<PartitionPlan>,
+    /// For every node, apart from `me`.
+    pub settings: Settings,
+    /// A mistake for every node to make.
+    #[cfg(feature = "mistakes")]
+    pub mistake: Option<edgeward_paxos::Mistake>,
+    pub(crate) directory_partitions: u16,
+    /// Zones stand in a line, this far apart on top of the least round trip.
+    pub(crate) zone_step_ms: u32,
+    pub(crate) weather: Weather,
+    /// The longest that a healthy disk takes.
+    pub(crate) sync_time: Micros,
+    /// The longest that a driver gathers input before it flushes.
+    pub(crate) flush_window: Micros,
+    /// The most by which a healthy clock is wrong.
+    pub(crate) skew_ms: u64,
+}
+
+/// One partition that clients use.
+#[derive(Clone, Copy, Debug)]
+pub struct PartitionPlan {
+    /// That of its keyspace.
+    pub tolerance: Tolerance,
+    /// Whether its values are large, so that its copies come in chunks.
+    pub is_large: bool,
+    /// Whether keys expire in it. The history checks are less exact where they do.
+    pub expires: bool,
+}
+
+/// What the network does to frames when no fault is at work. Rates are per thousand.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Weather {
+    pub(crate) jitter: Micros,
+    pub(crate) lost: u64,
+    pub(crate) doubled: u64,
+    pub(crate) late: u64,
+    /// Those that go through their encoding.
+    pub(crate) encoded: u64,
+}
+
+impl Plan {
+    /// A cluster in which nothing goes wrong by itself, with a partition for each tolerance.
+    pub fn calm(shape: [usize; 3], tolerances: &[Tolerance]) -> Self {
+        let partition = |&tolerance| PartitionPlan { tolerance, is_large: false, expires: false };
+        Self {
+            seed: 0,
+            shape,
+            partitions: tolerances.iter().map(partition).collect(),
+            settings: Settings { trace: true, ..Settings::new(NodeId(0)) },
+            #[cfg(feature = "mistakes")]
+            mistake: None,
+            directory_partitions: 2,
+            zone_step_ms: 10,
+            weather: Weather { jitter: 100, encoded: 1000, ..Weather::default() },
+            sync_time: MS,
+            flush_window: 0,
+            skew_ms: 0,
+        }
+    }
+
+    /// The cluster that `seed` stands for.
+    pub fn draw(seed: u64) -> Self {
+        let dice = &mut Dice::new(!seed);
+        let (shape, tolerances) = draw_shape(dice);
+        let partition = |_| PartitionPlan {
+            tolerance: dice.pick(&tolerances),
+            is_large: dice.percent(6),
+            expires: dice.percent(20),
+        };
+        let count = 1 + seed % 5;
+        Self {
+            seed,
+            partitions: (0..count).map(partition).collect(),
+            settings: draw_settings(dice),
+            directory_partitions: dice.pick(&[1, 1, 2, 3]),
+            zone_step_ms: dice.pick(&[0, 10, 25]),
+            weather: Weather {
+                jitter: dice.pick(&[100, 100, 2 * MS, 15 * MS]),
+                lost: dice.pick(&[0, 0, 5, 30, 100]),
+                doubled: dice.pick(&[0, 5, 50]),
+                late: dice.pick(&[0, 5, 50]),
+                encoded: dice.pick(&[20, 20, 20, 1000]),
+            },
+            sync_time: dice.pick(&[200, 2 * MS, 20 * MS]),
+            flush_window: dice.pick(&[0, 0, 300, 3 * MS]),
+            skew_ms: dice.pick(&[0, 5, 500]),
+            ..Self::calm(shape, &[])
+        }
+    }
+
+    /// The failures that every partition survives.
+    pub(crate) fn tolerance(&self) -> Tolerance {
+        let all = self.partitions.iter().map(|partition| partition.tolerance);
+        all.reduce(|a, b| Tolerance { f_d: a.f_d.min(b.f_d), f_z: a.f_z.min(b.f_z) })
+            .expect("a plan has a partition")
+    }
+
+    pub(crate) fn topology(&self) -> Topology {
+        let round_trip_ms =
+            |a: usize, b: usize| 40 + (a.abs_diff(b) as u32 - 1) * self.zone_step_ms;
+        let addresses = |node| (format!("{node}:1"), format!("{node}:2"));
+        let grid = TopologyFile::grid(self.shape, round_trip_ms, addresses);
+        let file = TopologyFile { directory_partitions: self.directory_partitions, ..grid };
+        Topology::new(file).expect("a grid is a valid topology")
+    }
+
+    pub(crate) fn addresses(&self) -> Vec<Address> {
+        let address = |(at, partition): (usize, &PartitionPlan)| {
+            Address::new(keyspace(partition.tolerance).into(), format!("{}-{at}", self.seed).into())
+        };
+        self.partitions.iter().enumerate().map(address).collect()
+    }
+}
+
+/// The name of the keyspace that has this tolerance.
+pub(crate) fn keyspace(tolerance: Tolerance) -> String {
+    match tolerance {
+        Tolerance::LOCAL => "local".into(),
+        Tolerance::REGIONAL => "regional".into(),
+        Tolerance { f_d, f_z } => format!("d{f_d}z{f_z}"),
+    }
+}
+
+/// Mostly small clusters: they are cheap, and a fault in them is likelier to hit something.
+fn draw_shape(dice: &mut Dice) -> ([usize; 3], Vec<Tolerance>) {
+    let classes = [((1, 0), 40), ((1, 1), 30), ((2, 0), 8), ((1, 2), 5), ((0, 0), 5), ((0, 1), 8)];
+    let (f_d, f_z) = dice.weighted(&[&classes[..], &[((0, 2), 2), ((2, 1), 2)]].concat());
+    let main = Tolerance { f_d, f_z };
+    let zones = main.groups() + dice.weighted(&[(0, 5), (1, 4), (2, 2)]);
+    let nodes = main.group_size() + dice.weighted(&[(0, 4), (1, 4), (3, 1)]);
+    let per_site = if nodes.is_multiple_of(2) && dice.percent(50) { 2 } else { 1 };
+    let mut tolerances = vec![main];
+    let others = classes.iter().map(|&((f_d, f_z), _)| Tolerance { f_d, f_z });
+    let fitting = others.filter(|other| other.groups() <= zones && other.group_size() <= nodes);
+    if dice.percent(30) {
+        tolerances.extend(dice.pick_from(fitting));
+    }
+    ([zones, nodes / per_site, per_site], tolerances)
+}
+
+fn draw_settings(dice: &mut Dice) -> Settings {
+    let usual = Settings::new(NodeId(0));
+    Settings {
+        cache_bytes: dice.pick(&[0, 4 << 10, 1 << 20, usual.cache_bytes]),
+        checkpoint_bytes: dice.pick(&[2 << 10, 16 << 10, 256 << 10]),
+        strict: dice.percent(10),
+        follow: dice.percent(80),
+        repair_after: Duration::from_millis(dice.pick(&[300, 1000, 1000, 3000, 20_000])),
+        copy_bytes_per_second: dice.pick(&[1 << 20, usual.copy_bytes_per_second]),
+        full_rate: dice.pick(&[30, usual.full_rate, usual.full_rate]),
+        trace: true,
+        ..usual
+    }
+}

@@ -1,0 +1,113 @@
+//! States that are hard to reach. Counting them shows whether the runs are still hard enough.
+
+use std::collections::BTreeMap;
+
+use edgeward_node::{Event, Reason};
+use edgeward_paxos::Probe;
+
+macro_rules! rare {
+    ($($name:ident: $text:literal,)*) => {
+        /// A state that some run of a campaign should reach.
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+        pub enum Rare {
+            $(#[doc = $text] $name,)*
+        }
+
+        impl Rare {
+            /// Every one of them.
+            pub const ALL: &[Self] = &[$(Self::$name,)*];
+
+            /// What happened, in words.
+            pub fn text(self) -> &'static str {
+                match self {
+                    $(Self::$name => $text,)*
+                }
+            }
+        }
+    };
+}
+
+rare! {
+    Expanded: "a promise made a candidate ask more members",
+    WonAcrossThreeIntents: "a candidate won with quorums in three or more intents",
+    CopyDuringElection: "a candidate installed a copy during its election",
+    FilledGap: "a new leader filled a gap in the log",
+    AbandonedHop: "a leader abandoned a declared hop",
+    StaleHandoff: "a handoff arrived again, or after a higher ballot",
+    AcceptedAboveHole: "a member accepted slots above a hole",
+    KeptNewerData: "a past member kept data that was newer than the floor",
+    RefusedCopy: "a copy was refused for a higher promise",
+    RefusedDeclaration: "a declaration was refused for a higher promise",
+    Reelected: "a partition that had lost its leader elected another",
+    MovedOnRequest: "a partition moved because a client asked",
+    Followed: "a partition followed its requests",
+    Drained: "a leaving node handed off",
+    Repaired: "a member was replaced",
+    Overtaken: "a move was overtaken by a later one",
+    ChunkedCopy: "a copy was sent in chunks",
+    LogCut: "a log was cut",
+    TornAppend: "a crash in the middle of an append lost it",
+    UnheardAppend: "an append survived although its process never heard so",
+    DiskFilled: "a write found the disk full",
+    DamageAtStart: "a damaged disk was found at a start",
+    DamageWhileServing: "a damaged page was found while serving",
+    OldCopyCaught: "a restored folder was found to be old",
+    RollbackCaught: "a rolled-back disk was found to be old",
+    LeftGracefully: "a node left gracefully",
+    AmbushedCopy: "a fault struck as a copy was sent",
+    AmbushedDeclaration: "a fault struck during a declaration",
+    AmbushedHandoff: "a fault struck as a handoff was sent",
+    AmbushedCollection: "a fault struck during a collection",
+    AmbushedElection: "a fault struck during an election",
+    ProposedTwice: "one request was committed in two slots",
+    UnknownWasApplied: "a lookup found that a write with an unknown outcome was applied",
+    WatchChangedLeader: "a watch went on under another leader",
+    WatchedExpiry: "a watcher saw an expiry",
+    SurvivedTwoPerZone: "partitions committed with two nodes lost in every zone",
+    SurvivedTwoZones: "partitions committed with two zones lost, and a node in each other",
+}
+
+/// How often each rare state was reached.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Tally(BTreeMap<Rare, u64>);
+
+impl Tally {
+    /// How often `rare` was reached.
+    pub fn get(&self, rare: Rare) -> u64 {
+        self.0.get(&rare).copied().unwrap_or_default()
+    }
+
+    pub(crate) fn note(&mut self, rare: Rare) {
+        *self.0.entry(rare).or_default() += 1;
+    }
+
+    pub(crate) fn add(&mut self, other: &Self) {
+        other.0.iter().for_each(|(rare, count)| *self.0.entry(*rare).or_default() += count);
+    }
+
+    pub(crate) fn note_probe(&mut self, probe: Probe) {
+        self.note(match probe {
+            Probe::Expanded => Rare::Expanded,
+            Probe::WonAcrossThreeIntents => Rare::WonAcrossThreeIntents,
+            Probe::CopyDuringElection => Rare::CopyDuringElection,
+            Probe::FilledGap => Rare::FilledGap,
+            Probe::AbandonedHop => Rare::AbandonedHop,
+            Probe::StaleHandoff => Rare::StaleHandoff,
+            Probe::AcceptedAboveHole => Rare::AcceptedAboveHole,
+            Probe::KeptNewerData => Rare::KeptNewerData,
+            Probe::RefusedCopy => Rare::RefusedCopy,
+            Probe::RefusedDeclaration => Rare::RefusedDeclaration,
+        });
+    }
+
+    pub(crate) fn note_event(&mut self, event: &Event) {
+        match event {
+            Event::Elected { first: false, .. } => self.note(Rare::Reelected),
+            Event::TookOver { reason: Reason::Asked, .. } => self.note(Rare::MovedOnRequest),
+            Event::TookOver { reason: Reason::Followed, .. } => self.note(Rare::Followed),
+            Event::TookOver { reason: Reason::Drained, .. } => self.note(Rare::Drained),
+            Event::TookOver { reason: Reason::Repaired, .. } => self.note(Rare::Repaired),
+            _ => {}
+        }
+    }
+}

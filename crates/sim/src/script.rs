@@ -1,0 +1,216 @@
+//! The steps of which stories are made, whether a seed tells them or a test.
+
+use edgeward_node::{Answer, CATALOG_KEY, Catalog, Failure, Fate, Keyspace, Operation};
+use edgeward_paxos::Replica;
+use edgeward_store::{Action, Read, Transaction, Write};
+use edgeward_topology::{NodeId, SiteId};
+
+use crate::agenda::{MS, Micros, SECOND};
+use crate::checks::key;
+use crate::clients::Call;
+use crate::plan::keyspace;
+use crate::transcript::say;
+use crate::{Cluster, Nodes, Plan, Violation};
+
+/// How long a partition may refuse once its faults are within the tolerance.
+const COMMIT_WITHIN: Micros = 20 * SECOND;
+/// How long tidying up may take, beyond the wait before a repair.
+const SETTLE_WITHIN: Micros = 90 * SECOND;
+
+impl Cluster {
+    /// Starts a cluster, and creates its keyspaces.
+    pub fn start(plan: Plan) -> Result<Self, Violation> {
+        let mut cluster = Self::new(plan, None);
+        cluster.create_keyspaces()?;
+        Ok(cluster)
+    }
+
+    /// Lets time pass.
+    pub fn wait(&mut self, milliseconds: u64) -> Result<(), Violation> {
+        self.advance(milliseconds * MS, |_| false).map(drop)
+    }
+
+    /// The running node that leads the highest ballot of a partition.
+    pub fn leader(&self, partition: usize) -> Option<NodeId> {
+        self.leading(partition).map(|(node, _)| node)
+    }
+
+    /// The nodes of that leader's configuration, witnesses included.
+    pub fn members(&self, partition: usize) -> Nodes {
+        let leader = self.leading(partition).and_then(|(_, replica)| replica.leader());
+        leader.iter().flat_map(|it| it.configuration().members()).map(|it| it.node).collect()
+    }
+
+    /// The running nodes that hold any of a partition's data.
+    pub fn holders(&self, partition: usize) -> Nodes {
+        let replicas = self.replicas(self.addresses[partition].id(), self.all());
+        replicas.filter(|(_, it)| !it.acceptor().log().is_empty()).map(|it| it.0.node).collect()
+    }
+
+    /// Asks one node, once.
+    pub fn ask(
+        &mut self,
+        node: NodeId,
+        partition: usize,
+        operation: Operation,
+    ) -> Result<Result<Answer, Failure>, Violation> {
+        self.call(node, Some(partition), operation)
+    }
+
+    /// Asks one node, once, to put a new value.
+    pub fn try_put(
+        &mut self,
+        node: NodeId,
+        partition: usize,
+    ) -> Result<Result<Answer, Failure>, Violation> {
+        let put = self.draw_put(partition);
+        self.ask(node, partition, put)
+    }
+
+    /// Puts a new value, which must succeed before long.
+    pub fn put(&mut self, partition: usize) -> Result<(), Violation> {
+        let put = self.draw_put(partition);
+        self.insist(Some(partition), &put).map(drop)
+    }
+
+    /// Moves a partition to the site of `node`, which must succeed before long.
+    pub fn move_to(&mut self, partition: usize, node: NodeId) -> Result<(), Violation> {
+        let site = self.topology.site(self.site_of(node)).name.clone();
+        self.insist(Some(partition), &Operation::Move { site }).map(drop)
+    }
+
+    /// Asks the leader for that move, and does not wait for the answer.
+    pub fn start_move(&mut self, partition: usize, node: NodeId) {
+        let site = self.topology.site(self.site_of(node)).name.clone();
+        let call = Call::new(Some(partition), Operation::Move { site }, self.site_of(node));
+        self.begin_call(Call { via: self.leader(partition), ..call }, 0);
+    }
+
+    /// Waits until every partition has one leader and one live intent, is as whole as it can be,
+    /// and has left no replica behind.
+    pub fn settle(&mut self) -> Result<(), Violation> {
+        let repair_after = self.plan.settings.repair_after.as_micros() as Micros;
+        let limit = self.agenda.now() + repair_after + SETTLE_WITHIN;
+        while let Some(amiss) = self.unsettled() {
+            if self.agenda.now() > limit {
+                return Err(Violation::Stuck(amiss));
+            }
+            self.wait(100)?;
+        }
+        say!(self, "SETTLED");
+        Ok(())
+    }
+
+    /// Demands that every partition commits and settles under the faults that are still at work,
+    /// reads it back, and checks all that clients have seen.
+    pub fn finish(mut self) -> Result<(), Violation> {
+        self.stop_load();
+        self.recover()?;
+        self.read_back()?;
+        self.judge(true).map(drop)
+    }
+
+    pub(crate) fn create_keyspaces(&mut self) -> Result<(), Violation> {
+        let founding = Catalog::founding(self.topology.clone());
+        let mut catalog = Catalog { edition: 1, ..founding.clone() };
+        for partition in &self.plan.partitions {
+            catalog
+                .keyspaces
+                .insert(keyspace(partition.tolerance), Keyspace::new(partition.tolerance));
+        }
+        if catalog.keyspaces == founding.keyspaces {
+            return Ok(());
+        }
+        let put = Action::Put { key: CATALOG_KEY.into(), value: catalog.encode(), ttl_ms: None };
+        let write = Write::Transaction(Transaction { conditions: Vec::new(), actions: vec![put] });
+        let write = self.identify(&write);
+        self.insist(None, &write)?;
+        let has_it =
+            |cluster: &Self, id| cluster.node(id).is_some_and(|it| it.catalog().edition == 1);
+        match self.advance(COMMIT_WITHIN, |it| it.all().iter().all(|node| has_it(it, node)))? {
+            true => Ok(()),
+            false => Err(Violation::Stuck("the catalog did not reach every node".into())),
+        }
+    }
+
+    pub(crate) fn recover(&mut self) -> Result<(), Violation> {
+        (0..self.addresses.len()).try_for_each(|partition| self.put(partition))?;
+        self.settle()
+    }
+
+    /// Looks up the writes whose outcome is unknown, and scans every partition.
+    pub(crate) fn read_back(&mut self) -> Result<(), Violation> {
+        let well = self.all() - self.faults.struck();
+        for (partition, id) in self.clients.writes.clone() {
+            if !self.checks.history.is_acknowledged(id) {
+                let node = self.leader(partition).filter(|leader| well.contains(*leader));
+                let lookup = Operation::Read(Read::Outcome(id));
+                let call =
+                    Call::new(Some(partition), lookup, self.site_of(node.unwrap_or_default()));
+                self.begin_call(Call { via: node, ..call }, 0);
+            }
+        }
+        self.wait(500)?;
+        for partition in 0..self.addresses.len() {
+            let scan = Read::Scan { start: key(0), end: None, limit: 0 };
+            self.insist(Some(partition), &Operation::Read(scan))?;
+        }
+        Ok(())
+    }
+
+    /// Returns the number of operations that the history has.
+    pub(crate) fn judge(&mut self, was_read_back: bool) -> Result<u64, Violation> {
+        self.checks.answers.finish(self.agenda.now())?;
+        self.abandon_all_attempts();
+        self.checks.history.finish(was_read_back)
+    }
+
+    /// Tries at nodes that no fault strikes, until the operation succeeds.
+    fn insist(
+        &mut self,
+        partition: Option<usize>,
+        operation: &Operation,
+    ) -> Result<Answer, Violation> {
+        let limit = self.agenda.now() + COMMIT_WITHIN;
+        loop {
+            let well = self.all() - self.faults.struck();
+            let node = self.dice.pick_from(well.iter()).expect("some node is well");
+            match self.call(node, partition, operation.clone())? {
+                Ok(answer) => return Ok(answer),
+                Err(it) if it.fate() != Fate::Refused && self.agenda.now() < limit => {
+                    self.wait(100)?
+                }
+                Err(failure) => {
+                    let id = partition.map(|partition| self.addresses[partition].id());
+                    let name = id.map_or("the root".into(), |id| id.to_string());
+                    return Err(Violation::Stuck(format!(
+                        "{name} still fails at {node}: {failure}"
+                    )));
+                }
+            }
+        }
+    }
+
+    fn call(
+        &mut self,
+        node: NodeId,
+        partition: Option<usize>,
+        operation: Operation,
+    ) -> Result<Result<Answer, Failure>, Violation> {
+        let call = Call { via: Some(node), ..Call::new(partition, operation, self.site_of(node)) };
+        let patience = 2 * Micros::from(call.timeout_ms) * MS;
+        let number = self.begin_call(call, 0);
+        self.advance(patience, |cluster| cluster.clients.calls[number].result.is_some())?;
+        Ok(self.clients.calls[number].result.clone().unwrap_or(Err(Failure::TimedOut)))
+    }
+
+    fn leading(&self, partition: usize) -> Option<(NodeId, &Replica)> {
+        let replicas = self.replicas(self.addresses[partition].id(), self.all());
+        let terms = replicas.filter_map(|(by, it)| Some((it.leader()?.ballot(), by.node, it)));
+        terms.max_by_key(|term| term.0).map(|(_, node, replica)| (node, replica))
+    }
+
+    fn site_of(&self, node: NodeId) -> SiteId {
+        self.topology.node(node).expect("a node of this cluster").site
+    }
+}

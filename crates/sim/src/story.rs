@@ -1,0 +1,100 @@
+//! The run that a seed stands for: load and faults, then recovery, once or twice over.
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
+use edgeward_topology::Tolerance;
+
+use crate::agenda::MS;
+use crate::plan::Weather;
+use crate::transcript::say;
+use crate::{Cluster, Nodes, Plan, Rare, Sink, Tally, Violation};
+
+/// What came of one run.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Report {
+    /// The first broken promise, at which the run stopped.
+    pub violation: Option<Violation>,
+    /// Simulated time.
+    pub milliseconds: u64,
+    /// Operations in the history that was checked.
+    pub operations: u64,
+    /// Slots committed.
+    pub slots: u64,
+    /// The rare states that it reached.
+    pub tally: Tally,
+    /// Equal for two runs only if they went the same way.
+    pub fingerprint: u64,
+}
+
+/// Runs a plan, such as [`Plan::draw`] gives, and tells `sink` what happens.
+pub fn run(plan: Plan, sink: Option<Sink>) -> Report {
+    let mut cluster = Cluster::new(plan, sink);
+    let result = catch_unwind(AssertUnwindSafe(|| cluster.live())).unwrap_or_else(|panic| {
+        let text = panic.downcast_ref::<&str>().map(ToString::to_string);
+        Err(Violation::Panic(text.or(panic.downcast_ref().cloned()).unwrap_or_default()))
+    });
+    Report {
+        milliseconds: cluster.agenda.now() / MS,
+        operations: *result.as_ref().unwrap_or(&0),
+        slots: cluster.checks.agreement.slots(),
+        fingerprint: cluster.transcript.fingerprint(),
+        tally: cluster.tally,
+        violation: result.err(),
+    }
+}
+
+impl Cluster {
+    fn live(&mut self) -> Result<u64, Violation> {
+        say!(self, "{:?}", self.plan);
+        for (address, partition) in self.addresses.iter().zip(&self.plan.partitions) {
+            say!(self, "{} is {partition:?}", address.id());
+        }
+        self.create_keyspaces()?;
+        if self.dice.percent(5) {
+            self.nemesis.is_reckless = true;
+            self.suffer()?;
+            self.wait(3000)?;
+            return self.judge(false);
+        }
+        // A second round lets disks be lost that the first one's repairs relied on.
+        if self.dice.percent(25) {
+            self.suffer()?;
+            self.recover()?;
+            self.nemesis.lost = Nodes::default();
+        }
+        self.suffer()?;
+        let used_up = match self.dice.index(4) {
+            0 => self.inflict_lasting_faults(true),
+            1 => self.inflict_lasting_faults(false),
+            _ => None,
+        };
+        // Requests would wake partitions that ought to mend themselves unasked.
+        if self.dice.percent(50) {
+            self.settle()?;
+        }
+        self.recover()?;
+        match used_up {
+            Some(Tolerance { f_d: 2, .. }) => self.tally.note(Rare::SurvivedTwoPerZone),
+            Some(Tolerance { f_d: 1, f_z: 2 }) => self.tally.note(Rare::SurvivedTwoZones),
+            _ => {}
+        }
+        self.read_back()?;
+        self.judge(true)
+    }
+
+    /// Some seconds of load and faults. Afterwards the network still loses a little.
+    fn suffer(&mut self) -> Result<(), Violation> {
+        let (calm, stormy) = (self.dice.pick(&[0, 500, 1500]), self.dice.within(3000..=9000));
+        self.start_load();
+        self.wait(calm)?;
+        self.start_faults();
+        self.wait(stormy)?;
+        say!(self, "HEALING");
+        self.stop_load();
+        self.heal();
+        let weather = self.plan.weather;
+        self.plan.weather =
+            Weather { lost: weather.lost.min(5), late: weather.late.min(5), ..weather };
+        Ok(())
+    }
+}

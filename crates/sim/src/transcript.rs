@@ -1,0 +1,56 @@
+//! The readable account of a run, and a fingerprint that tells whether two runs were the same.
+
+use std::fmt;
+
+use edgeward_node::Frame;
+
+use crate::agenda::{Micros, SECOND};
+
+/// A line about a large value is cut short.
+const LONGEST_LINE: usize = 600;
+
+/// Takes the lines of a transcript.
+pub type Sink = Box<dyn FnMut(&str)>;
+
+pub(crate) struct Transcript {
+    sink: Option<Sink>,
+    fingerprint: u64,
+}
+
+impl Transcript {
+    pub(crate) fn new(sink: Option<Sink>) -> Self {
+        Self { sink, fingerprint: 0 }
+    }
+
+    pub(crate) fn say(&mut self, now: Micros, what: fmt::Arguments<'_>) {
+        if let Some(sink) = &mut self.sink {
+            let what = what.to_string();
+            sink(&format!("{:3}.{:06} {what:.LONGEST_LINE$}", now / SECOND, now % SECOND));
+        }
+    }
+
+    /// A line for each thing in the frame, so none for a beat.
+    pub(crate) fn frame(&mut self, now: Micros, way: fmt::Arguments<'_>, frame: &Frame) {
+        if self.sink.is_some() {
+            frame.to_string().lines().for_each(|line| self.say(now, format_args!("{way} {line}")));
+        }
+    }
+
+    pub(crate) fn fold(&mut self, word: u64) {
+        self.fingerprint =
+            (self.fingerprint.rotate_left(5) ^ word).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+    }
+
+    pub(crate) fn fingerprint(&self) -> u64 {
+        self.fingerprint
+    }
+}
+
+/// Adds a line to a cluster's transcript.
+macro_rules! say {
+    ($cluster:expr, $($what:tt)*) => {
+        $cluster.transcript.say($cluster.agenda.now(), format_args!($($what)*))
+    };
+}
+
+pub(crate) use say;
