@@ -1,7 +1,8 @@
 //! Gives etcd the same cores, disk and puts, for comparison.
 //!
-//! Every doubt is settled in its favour: no added delay, no TLS, no request IDs, every put sent
-//! straight to its leader, and never more outstanding than it takes without refusing.
+//! Every doubt is settled in its favour: no added delay, no TLS, no request IDs, and never more
+//! outstanding than it takes without refusing. It is tried with every put sent to its leader, and
+//! again with them spread over its members, and the better of the two counts.
 
 use std::fs::{self, File};
 use std::path::Path;
@@ -29,7 +30,7 @@ use crate::steps::Climb;
 use crate::tally::{Count, Measure, Series, Tally};
 
 const MEMBERS: u16 = 3;
-const FIRST_WRITES_PER_S: f64 = 4000.0;
+const FIRST_WRITES_PER_S: f64 = 5000.0;
 /// It refuses puts once 5,000 are committed but not applied.
 const OUTSTANDING_MAX: usize = 4000;
 const START_PATIENCE: Duration = Duration::from_secs(30);
@@ -76,21 +77,28 @@ pub(crate) fn climb(
     let launcher = Launcher::new()?;
     let (members, addresses) = Members::start(&launcher, folder, cores)?;
     let leader = runtime()?.block_on(find_leader(&addresses))?;
-    let offer = |rate: f64| {
+    let offer = |targets: &[String], writes_per_s: f64| {
         let clock = Clock::default().from(Clock::default().now_us() + SECOND_US / 2);
-        let load = Load { plan, leader: &leader, clock, threads, writes_per_s: rate };
+        let load = Load { plan, clock, threads, writes_per_s };
         thread::scope(|scope| {
-            let send = || {
+            let send = |target: &str| {
                 pin_thread(load_cores)?;
-                runtime()?.block_on(load.send())
+                runtime()?.block_on(load.send(target))
             };
-            let senders: Vec<_> = (0..threads).map(|_| scope.spawn(send)).collect();
+            let targets = targets.iter().cycle().take(threads);
+            let senders: Vec<_> = targets.map(|it| scope.spawn(move || send(it))).collect();
             let cpu = members.sample_cpu(clock, plan.measured.end);
             let mut tallies = senders.into_iter().map(|it| it.join().expect("it does not panic"));
             tallies.try_fold(cpu, |all, tally| anyhow::Ok(all.merge(tally?)))
         })
     };
-    Ok(Climb::run(settings, FIRST_WRITES_PER_S, &whole_seconds(&plan.steady), offer)?.0)
+    let climb = |targets: &[String]| {
+        eprintln!("sending to {} of its members", targets.len());
+        let seconds = whole_seconds(&plan.steady);
+        Climb::run(settings, FIRST_WRITES_PER_S, &seconds, |rate| offer(targets, rate))
+    };
+    let (direct, spread) = (climb(&[leader])?.0, climb(&addresses)?.0);
+    Ok(std::cmp::max_by(direct, spread, |a, b| a.max_per_s().total_cmp(&b.max_per_s())))
 }
 
 impl Members {
@@ -153,17 +161,16 @@ impl Drop for Members {
 #[derive(Clone, Copy)]
 struct Load<'a> {
     plan: &'a Plan,
-    leader: &'a str,
     clock: Clock,
     threads: usize,
     writes_per_s: f64,
 }
 
 impl Load<'_> {
-    async fn send(self) -> Result<Tally> {
+    async fn send(self, target: &str) -> Result<Tally> {
         let Self { plan, clock, .. } = self;
         let deadline = Duration::from_secs_f64(plan.scenario.load.deadline_s);
-        let channel = Endpoint::new(self.leader.to_owned())?.timeout(deadline).connect().await?;
+        let channel = Endpoint::new(target.to_owned())?.timeout(deadline).connect().await?;
         let (mut alarm, mut rng) = (Alarm::new()?, SmallRng::from_os_rng());
         let (mut puts, mut tally, mut due_us) = (JoinSet::new(), Tally::default(), 0);
         let count = |tally: &mut Tally, (due_us, done_us): (u64, Option<u64>)| {

@@ -299,7 +299,7 @@ impl<'a> Run<'a> {
         eprintln!("{version}");
         let (cores, threads) = load_cores(&self.plan.scenario.load, node_cores)?;
         let folder = self.options.scratch.join("etcd");
-        let climb = etcd::climb(&self.plan, steps, &folder, node_cores, (&cores, threads.min(8)))?;
+        let climb = etcd::climb(&self.plan, steps, &folder, node_cores, (&cores, threads.min(9)))?;
         self.summary.etcd = Some((version, climb));
         Ok(())
     }
