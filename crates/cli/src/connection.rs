@@ -33,7 +33,7 @@ pub(crate) struct Options {
     #[arg(long, env = "EDGEWARD_SITE", global = true)]
     site: Option<String>,
     /// How long to keep trying
-    #[arg(long, value_name = "DURATION", default_value = "10s", value_parser = humantime::parse_duration, global = true)]
+    #[arg(long, env = "EDGEWARD_TIMEOUT", value_name = "DURATION", default_value = "10s", value_parser = humantime::parse_duration, global = true)]
     timeout: Duration,
     /// Print JSON, as the HTTP API would
     #[arg(long, global = true)]

@@ -2,9 +2,11 @@
 
 #![allow(clippy::unwrap_used, reason = "helpers of tests are tests too")]
 
+mod clients;
 mod demo;
 mod deploy;
 mod faults;
 mod load;
 mod refusals;
+mod sdk;
 mod support;

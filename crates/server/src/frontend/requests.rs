@@ -14,8 +14,6 @@ const MAX_KEYSPACE_NAME_BYTES: usize = 64;
 const MAX_PARTITION_NAME_BYTES: usize = 256;
 const MAX_SITE_NAME_BYTES: usize = 256;
 const DEFAULT_SCAN_KEYS: u32 = 100;
-/// Asks the node for no changes, only for the present version.
-const FROM_NOW: Version = Version(u64::MAX);
 
 /// The system keyspace begins with an underscore, so no client can name it.
 pub(super) fn check_keyspace_name(name: &str) -> Result<(), Error> {
@@ -55,7 +53,7 @@ pub(super) fn operation(
         Request::Scan(scan) => return read(range(&scan)?),
         Request::Outcome(it) => return read(Read::Outcome(request_id(&it.request_id)?)),
         Request::Watch(watch) => {
-            let after = watch.after.map_or(FROM_NOW, Version);
+            let after = watch.after.map_or(Operation::FROM_NOW, Version);
             return Ok(Operation::Changes { after, prefix: copy_key(&watch.prefix)? });
         }
         Request::Locate(_) => return Ok(Operation::Locate),

@@ -58,10 +58,14 @@ pub(super) fn printable(bytes: &[u8]) -> String {
     }
 }
 
-/// Such as `in 5s` or `2m 3s ago`.
+/// Such as `in 5s` or `3m ago`.
 pub(super) fn relative_time(unix_ms: u64) -> String {
     let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
     let then = Duration::from_millis(unix_ms);
-    let gap = humantime::format_duration(Duration::from_secs(now.abs_diff(then).as_secs()));
+    let seconds = now.abs_diff(then).as_secs_f64();
+    let units = [("d", 86_400.0), ("h", 3600.0), ("m", 60.0)];
+    let (unit, size) =
+        units.into_iter().find(|(_, size)| seconds >= 2.0 * size).unwrap_or(("s", 1.0));
+    let gap = format!("{:.0}{unit}", seconds / size);
     if then > now { format!("in {gap}") } else { format!("{gap} ago") }
 }
