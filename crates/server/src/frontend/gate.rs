@@ -14,7 +14,7 @@ use tonic::{Code, Status};
 
 use super::caller::Caller;
 use super::quota::Quota;
-use super::{TokenKey, http};
+use super::{TokenKey, http, meter, stream};
 use crate::NodeHandle;
 
 /// What the requests of one connection share.
@@ -44,8 +44,13 @@ impl Connection {
 pub(super) async fn admit(State(gate): State<Gate>, mut request: Request, next: Next) -> Response {
     match identify(gate, &mut request) {
         Ok(caller) => {
+            let connection = caller.connection.clone();
             request.extensions_mut().insert(Arc::new(caller));
-            next.run(request).await
+            if request.uri().path() == stream::PATH {
+                return next.run(request).await;
+            }
+            let request = request.map(|body| meter::request(body, connection.clone()));
+            next.run(request).await.map(|body| meter::response(body, connection))
         }
         Err(error) => refuse(request.headers(), error),
     }

@@ -4,6 +4,7 @@
 //! Fields come from the JSON body and the query string. `/v1/kv/...` is a shorthand for keys.
 
 use std::convert::Infallible;
+use std::error::Error as _;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -146,13 +147,14 @@ impl Call {
         let pairs = query.split('&').filter(|pair| !pair.is_empty());
         let pairs = pairs.map(|pair| pair.split_once('=').unwrap_or((pair, "")));
         let fields = pairs.map(|(name, value)| (name.to_owned(), unescape(value))).collect();
-        let body =
-            axum::body::to_bytes(body, MAX_REQUEST_BYTES).await.map_err(|error| {
-                match error.into_inner().is::<http_body_util::LengthLimitError>() {
-                    true => too_large(),
-                    false => Error::new(Reason::Malformed, "the request's body was cut short"),
-                }
-            })?;
+        let body = axum::body::to_bytes(body, MAX_REQUEST_BYTES).await.map_err(|error| {
+            let mut causes = std::iter::successors(error.source(), |cause| (*cause).source());
+            let known = causes.find_map(|cause| match cause.downcast_ref::<Status>() {
+                Some(refusal) => Some(refusal.clone().into()),
+                None => cause.is::<http_body_util::LengthLimitError>().then(too_large),
+            });
+            known.unwrap_or_else(|| Error::new(Reason::Malformed, "the body was cut short"))
+        })?;
         Ok((Self { caller, fields }, body))
     }
 

@@ -12,6 +12,7 @@ mod data;
 mod gate;
 mod health;
 mod http;
+mod meter;
 mod quota;
 mod requests;
 mod stream;

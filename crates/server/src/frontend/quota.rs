@@ -13,6 +13,8 @@ use edgeward_api::{Error, Reason};
 const SHARE: usize = 2;
 /// Pools count in units of about this much memory. A small request is one.
 const UNIT_BYTES: usize = 1024;
+/// Replies from this size up need room of their own while they wait.
+pub(super) const LARGE_REPLY_BYTES: usize = 2048;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Pool {
@@ -22,19 +24,21 @@ pub(super) enum Pool {
     Watches,
     /// Large replies that a client has not read.
     Replies,
+    /// Requests that have not arrived whole.
+    Uploads,
 }
 
 impl Pool {
     fn capacity(self) -> usize {
         match self {
             Self::Calls | Self::Watches => 48 << 10,
-            Self::Replies => 192 << 10,
+            Self::Replies | Self::Uploads => 192 << 10,
         }
     }
 
     fn refusal(self) -> Error {
         match self {
-            Self::Calls => {
+            Self::Calls | Self::Uploads => {
                 Error::new(Reason::Overloaded, "too many requests are under way: slow down")
             }
             Self::Watches => Error::new(Reason::TooManyWatches, "too many watches are open"),
@@ -47,7 +51,7 @@ impl Pool {
 
 /// What is in use, for each [`Pool`].
 #[derive(Default)]
-pub(super) struct Pools([AtomicUsize; 3]);
+pub(super) struct Pools([AtomicUsize; 4]);
 
 /// One connection's use of the pools. Whatever it still holds is freed when it is dropped.
 pub(super) struct Quota {

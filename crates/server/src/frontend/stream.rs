@@ -15,15 +15,15 @@ use tonic::{Code, Status, Streaming};
 
 use super::caller::{Admitted, Caller, DEFAULT_TIMEOUT, Keyspaces};
 use super::gate::too_large;
-use super::quota::{Pool, Room};
+use super::quota::{LARGE_REPLY_BYTES, Pool, Room};
 use crate::ReplySink;
 
 /// A batch is ended once it passes this size.
 const BATCH_BYTES: usize = 256 << 10;
 /// With this many replies unread, no more calls are read, and flow control stops the client.
 const MAX_UNREAD: usize = 8192;
-/// Replies from this size up need room of their own while they wait.
-const LARGE_REPLY_BYTES: usize = 2048;
+
+pub(super) const PATH: &str = "/edgeward.v1.Data/Stream";
 
 pub(super) type Replies = ReceiverStream<Result<ReplyBatch, Status>>;
 

@@ -1,10 +1,15 @@
 //! More than a node can hold is refused at once, and only to those who ask for too much.
 
+use std::convert::Infallible;
+
+use bytes::Bytes;
 use edgeward_api::{Fate, Reason};
 use futures_util::StreamExt;
-use futures_util::stream::FuturesUnordered;
+use futures_util::stream::{self, FuturesUnordered};
+use http_body_util::StreamBody;
+use hyper::body::Frame;
 
-use crate::support::Server;
+use crate::support::{Server, error_of, frame};
 
 #[tokio::test]
 async fn a_greedy_client_is_refused_while_a_modest_one_is_served() {
@@ -12,7 +17,7 @@ async fn a_greedy_client_is_refused_while_a_modest_one_is_served() {
     let greedy = server.client().await.partition("local", "greedy");
     let modest = server.client().await.partition("local", "modest");
     server.stalled.send_replace(true);
-    let value = bytes::Bytes::from(vec![0; 8 << 10]);
+    let value = Bytes::from(vec![0; 8 << 10]);
     let put = |_| greedy.put("k", value.clone()).into_future();
     let mut flood: FuturesUnordered<_> = (0..6000).map(put).collect();
 
@@ -35,4 +40,24 @@ async fn a_greedy_client_is_refused_while_a_modest_one_is_served() {
     }
     let applied = greedy.get("k").await.unwrap().version;
     assert!((saved..=saved + unknown).contains(&applied), "{applied} {saved} {unknown}");
+}
+
+#[tokio::test]
+async fn uploads_that_stall_are_refused_before_they_fill_memory() {
+    let server = Server::start().await;
+    let most = Bytes::from(frame(&vec![0; 7 << 20])).slice(..6 << 20);
+    for (path, kind) in [("/edgeward.v1.Data/Put", "application/grpc"), ("/v1/put", "text/plain")] {
+        let sender = server.connect().await;
+        let upload = |_| {
+            let start = stream::iter([Ok::<_, Infallible>(Frame::data(most.clone()))]);
+            let request = hyper::Request::post(format!("http://node{path}"))
+                .header("content-type", kind)
+                .header("authorization", format!("Bearer {}", server.token));
+            let body = StreamBody::new(start.chain(stream::pending()));
+            sender.clone().send_request(request.body(body).unwrap())
+        };
+        let mut uploads: FuturesUnordered<_> = (0..30).map(upload).collect();
+        let refusal = error_of(uploads.next().await.unwrap().unwrap()).await.unwrap();
+        assert_eq!((refusal.reason(), refusal.fate()), (Reason::Overloaded, Fate::Retry));
+    }
 }

@@ -67,6 +67,20 @@ impl Server {
         builder.timeout(Duration::from_secs(60)).connect().await.unwrap()
     }
 
+    pub(crate) async fn connect<B>(&self) -> hyper::client::conn::http2::SendRequest<B>
+    where
+        B: hyper::body::Body<Data = Bytes, Error = std::convert::Infallible>
+            + Send
+            + Unpin
+            + 'static,
+    {
+        let stream = TokioIo::new(TcpStream::connect(&self.address).await.unwrap());
+        let handshake = hyper::client::conn::http2::handshake(TokioExecutor::new(), stream);
+        let (sender, connection) = handshake.await.unwrap();
+        tokio::spawn(connection);
+        sender
+    }
+
     /// One request over HTTP/2, as gRPC if its path is a gRPC method's.
     pub(crate) async fn send(
         &self,
@@ -75,10 +89,6 @@ impl Server {
         token: &str,
         body: impl Into<Bytes>,
     ) -> hyper::Response<Incoming> {
-        let stream = TokioIo::new(TcpStream::connect(&self.address).await.unwrap());
-        let handshake = hyper::client::conn::http2::handshake(TokioExecutor::new(), stream);
-        let (mut sender, connection) = handshake.await.unwrap();
-        tokio::spawn(connection);
         let mut request = hyper::Request::builder().method(verb).uri(format!("http://node{path}"));
         if !path.starts_with("/v1") {
             request = request.header("content-type", "application/grpc");
@@ -86,7 +96,11 @@ impl Server {
         if !token.is_empty() {
             request = request.header("authorization", format!("Bearer {token}"));
         }
-        sender.send_request(request.body(Full::new(body.into())).unwrap()).await.unwrap()
+        self.connect()
+            .await
+            .send_request(request.body(Full::new(body.into())).unwrap())
+            .await
+            .unwrap()
     }
 
     /// The status code and the body, with the admin's token.
