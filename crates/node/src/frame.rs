@@ -19,7 +19,7 @@ pub const WIRE_VERSION: u16 = 1;
 pub const MAX_FRAME_BYTES: usize = 64 << 20;
 
 /// Which connection a frame should take, so that commits never queue behind a copy.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Lane {
     /// Small and urgent.
     Commit,
@@ -112,6 +112,12 @@ pub(crate) enum Parcel {
     Witness {
         life: u32,
         position: Position,
+    },
+    /// An encoded frame on its way through a gateway, between nodes that have no connection.
+    Relay {
+        to: NodeId,
+        lane: Lane,
+        frame: Bytes,
     },
     CatalogWanted,
     Catalog(Box<Catalog>),
@@ -288,6 +294,7 @@ impl Parcel {
                 Transfer::Want(pages) => 20 * pages.len(),
                 Transfer::Pages(pages) => sum(pages),
             },
+            Self::Relay { frame, .. } => frame.len(),
             Self::Forward(forward) => forward.request.size(),
             Self::Reply(reply) => match &reply.outcome {
                 Outcome::Done(response) => response.size(),

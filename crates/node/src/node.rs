@@ -15,7 +15,7 @@ use crate::frame::{Forward, Header, Health, Pace, Parcel, Poll, Transfer, Vote};
 use crate::jobs::Asker;
 use crate::partition::Partition;
 use crate::partitions::Partitions;
-use crate::peers::Arrival;
+use crate::peers::{Arrival, Route};
 use crate::routing::{Router, founding_floors};
 use crate::upkeep::Upkeep;
 use crate::{
@@ -75,21 +75,7 @@ impl Node {
     /// Takes a frame from a peer.
     pub fn handle_frame(&mut self, now: Now, frame: Frame) {
         self.cx.clock = now;
-        let Frame { header, parcels } = frame;
-        let arrival = self.cx.peers.handle_header(&header, now);
-        // Before anything in the frame is counted: a vote must not be relied on unwitnessed.
-        if self.cx.witnessed.see(&header) {
-            self.cx.journal.push(&LogRecord::Witnessed(self.cx.witnessed.take_unsaved()));
-        }
-        if arrival == Arrival::Ignored || self.cx.is_untrusted() {
-            return;
-        }
-        if header.edition > self.cx.catalog.edition {
-            self.upkeep.want_catalog(header.from.node, &mut self.cx);
-        }
-        for parcel in parcels {
-            self.handle_parcel(&header, arrival, parcel);
-        }
+        self.receive(frame, Route::Direct);
     }
 
     /// Takes a client's request, which [`Self::poll_response`] will answer exactly once.
@@ -233,6 +219,27 @@ impl Node {
         self.cx.outbox.plant(mistake);
     }
 
+    fn receive(&mut self, frame: Frame, route: Route) {
+        let Frame { header, parcels } = frame;
+        let arrival = self.cx.peers.handle_header(&header, route, self.cx.clock);
+        // Before anything in the frame is counted: a vote must not be relied on unwitnessed.
+        if self.cx.witnessed.see(&header) {
+            self.cx.journal.push(&LogRecord::Witnessed(self.cx.witnessed.take_unsaved()));
+        }
+        if arrival == Arrival::Ignored || self.cx.is_untrusted() {
+            return;
+        }
+        if header.edition > self.cx.catalog.edition {
+            self.upkeep.want_catalog(header.from.node, &mut self.cx);
+        }
+        for parcel in parcels {
+            // A frame is relayed once at most.
+            if route == Route::Direct || !matches!(parcel, Parcel::Relay { .. }) {
+                self.handle_parcel(&header, arrival, parcel);
+            }
+        }
+    }
+
     fn handle_parcel(&mut self, header: &Header, arrival: Arrival, parcel: Parcel) {
         let (from, cx) = (header.from, &mut self.cx);
         match parcel {
@@ -244,6 +251,13 @@ impl Node {
                 self.boot_check.handle_witness(from.node, position, cx);
             }
             Parcel::Witness { .. } => {}
+            Parcel::Relay { to, frame, .. } if to == cx.me.node => {
+                Frame::decode(&frame).into_iter().for_each(|it| self.receive(it, Route::Relayed));
+            }
+            Parcel::Relay { to, lane, .. } if cx.zone_of(to) == Some(cx.zone) => {
+                cx.peers.send(to, lane, parcel);
+            }
+            Parcel::Relay { .. } => {}
             Parcel::CatalogWanted => {
                 let catalog = Box::new(Catalog::clone(&cx.catalog));
                 cx.peers.send(from.node, Lane::Bulk, Parcel::Catalog(catalog));

@@ -25,6 +25,9 @@ pub struct Settings {
     pub copy_bytes_per_second: u64,
     /// The requests a second, as leader, at which a node counts as full.
     pub full_rate: u32,
+    /// In a cluster of up to this many nodes, any two talk directly. In a larger one, those that
+    /// share no partition talk through gateways.
+    pub mesh_limit: usize,
     /// Whether to keep [`crate::Trace`]s, which must then be drained.
     pub trace: bool,
 }
@@ -42,6 +45,7 @@ impl Settings {
             repair_after: Duration::from_secs(20),
             copy_bytes_per_second: 24 << 20,
             full_rate: 100_000,
+            mesh_limit: 96,
             trace: false,
         }
     }

@@ -124,7 +124,7 @@ impl Sweep {
 }
 
 /// Any node of the zone may be sent a request at any moment, so all are watched closely. Partners
-/// in nearby zones are where new partitions go, and how the catalog crosses zones.
+/// in nearby zones are where new partitions go, and gateways are how news crosses all zones.
 fn watch_surroundings(cx: &mut Context) {
     let (catalog, now) = (cx.catalog.clone(), cx.now());
     for node in &catalog.topology.zone(cx.zone).nodes {
@@ -133,4 +133,5 @@ fn watch_surroundings(cx: &mut Context) {
     for node in partners(&catalog.topology, cx.me.node) {
         cx.peers.watch(node, Pace::Slow, now);
     }
+    cx.peers.choose_gateways(&catalog.topology, cx.settings.mesh_limit, now);
 }

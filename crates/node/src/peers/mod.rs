@@ -4,6 +4,7 @@
 //! nothing. It only decides when to act; a wrong verdict costs time, never safety.
 
 mod peer;
+mod post;
 mod witness;
 
 use std::collections::VecDeque;
@@ -13,13 +14,11 @@ use edgeward_paxos::{Member, Reach};
 use edgeward_topology::{NodeId, NodeState, Topology};
 
 use peer::{Peer, Verdict};
+pub(crate) use post::Route;
 pub(crate) use witness::{Sighting, Witnessed};
 
 use crate::frame::{Frame, Header, Health, Lane, Load, Pace, Parcel};
-use crate::{Instant, Now, Totals};
-
-/// Frames are cut at about this size.
-const FRAME_BYTES: usize = 1 << 20;
+use crate::{Instant, Now};
 
 /// What a frame's header turned out to be.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -47,6 +46,8 @@ pub(crate) struct Peers {
     /// Those with something to send.
     queued: Vec<NodeId>,
     changes: Vec<PeerChange>,
+    /// By zone, the node through which the others there are reached. Empty in a small cluster.
+    gateways: Vec<Option<NodeId>>,
     frames: VecDeque<(NodeId, Lane, Frame)>,
     /// Added to the monotonic clock, gives the time that most nodes agree on.
     clock_base_ms: i64,
@@ -54,8 +55,17 @@ pub(crate) struct Peers {
 
 impl Peers {
     pub(crate) fn new(me: Member, now: Now) -> Self {
-        let (table, in_touch, queued, changes, frames) = Default::default();
-        Self { me, table, in_touch, queued, changes, frames, clock_base_ms: clock_base_ms(now) }
+        let (table, in_touch, queued, changes, gateways, frames) = Default::default();
+        Self {
+            me,
+            table,
+            in_touch,
+            queued,
+            changes,
+            gateways,
+            frames,
+            clock_base_ms: clock_base_ms(now),
+        }
     }
 
     /// Takes in the topology, after a start or a change.
@@ -65,7 +75,7 @@ impl Peers {
             self.table.resize_with(self.table.len().max(node.id.index() + 1), || None);
             let peer = self.table[node.id.index()].get_or_insert_with(|| Peer::new(node.id).into());
             peer.round_trip = topology.round_trip(home, node.zone);
-            peer.near = node.zone == home;
+            (peer.zone, peer.near) = (node.zone, node.zone == home);
             peer.removed = node.state == NodeState::Removed;
         }
     }
@@ -193,11 +203,11 @@ impl Peers {
         }
     }
 
-    pub(crate) fn handle_header(&mut self, header: &Header, now: Now) -> Arrival {
+    pub(crate) fn handle_header(&mut self, header: &Header, route: Route, now: Now) -> Arrival {
         let node = header.from.node;
         let Some(Some(peer)) = self.table.get_mut(node.index()) else { return Arrival::Ignored };
         let before = (peer.verdict, peer.member, peer.boot, peer.asked, peer.deaf_to_it());
-        let arrival = peer.hear(header, now.instant);
+        let arrival = peer.hear(header, route, now.instant);
         if arrival == Arrival::Ignored {
             return arrival;
         }
@@ -241,34 +251,6 @@ impl Peers {
         std::mem::take(&mut self.changes)
     }
 
-    /// Turns everything queued into frames. `header` has the fields that are the same for all.
-    pub(crate) fn seal_frames(&mut self, header: Header, now: Instant, totals: &mut Totals) {
-        for node in self.queued.drain(..) {
-            let peer = self.table[node.index()].as_mut().expect("queued");
-            for lane in [Lane::Commit, Lane::Bulk] {
-                let mut parcels = std::mem::take(&mut peer.queues[lane as usize]);
-                if parcels.is_empty() && lane == Lane::Bulk {
-                    continue;
-                }
-                totals.beats += u64::from(parcels.is_empty());
-                loop {
-                    let rest = parcels.split_off(fitting(&parcels));
-                    let header = peer.address(header, lane, now);
-                    self.frames.push_back((node, lane, Frame { header, parcels }));
-                    totals.frames += 1;
-                    parcels = rest;
-                    if parcels.is_empty() {
-                        break;
-                    }
-                }
-            }
-        }
-    }
-
-    pub(crate) fn poll_frame(&mut self) -> Option<(NodeId, Lane, Frame)> {
-        self.frames.pop_front()
-    }
-
     fn get(&self, node: NodeId) -> Option<&Peer> {
         self.table.get(node.index())?.as_deref()
     }
@@ -302,14 +284,4 @@ impl Peers {
 
 fn clock_base_ms(now: Now) -> i64 {
     now.unix_ms.min(1 << 48) as i64 - (now.instant.0 / 1000) as i64
-}
-
-/// How many of the parcels go in the next frame.
-fn fitting(parcels: &[Parcel]) -> usize {
-    let mut bytes = 0;
-    let is_last = |parcel: &Parcel| {
-        bytes += parcel.size();
-        bytes >= FRAME_BYTES
-    };
-    parcels.iter().position(is_last).map_or(parcels.len(), |last| last + 1)
 }

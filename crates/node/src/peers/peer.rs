@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use edgeward_paxos::Member;
-use edgeward_topology::NodeId;
+use edgeward_topology::{NodeId, ZoneId};
 
-use super::{Arrival, clock_base_ms};
+use super::{Arrival, Route, clock_base_ms};
 use crate::frame::{Header, Health, Lane, Load, Pace, Parcel};
 use crate::time::ms;
 use crate::{Instant, Now};
@@ -33,6 +33,7 @@ pub(super) struct Peer {
     pub(super) load: Load,
     pub(super) clock_base_ms: i64,
     pub(super) round_trip: Duration,
+    pub(super) zone: ZoneId,
     /// Whether it is in this node's zone.
     pub(super) near: bool,
     pub(super) removed: bool,
@@ -53,6 +54,10 @@ pub(super) struct Peer {
     pub(super) asked: Pace,
     pub(super) in_touch: bool,
 
+    /// When a frame last came straight from it, which shows that there is a connection.
+    pub(super) heard_directly_at: Option<Instant>,
+    pub(super) knock_at: Instant,
+
     life: u32,
     /// The highest sequence number heard, and a bit for each of the 64 up to it.
     heard: (u64, u64),
@@ -71,6 +76,7 @@ impl Peer {
             load: Load::default(),
             clock_base_ms: 0,
             round_trip: Duration::ZERO,
+            zone: ZoneId::default(),
             near: false,
             removed: false,
             verdict: Verdict::Unknown,
@@ -83,6 +89,8 @@ impl Peer {
             wanted_lately: [Pace::None; 2],
             asked: Pace::None,
             in_touch: false,
+            heard_directly_at: None,
+            knock_at: Instant(0),
             life: 0,
             heard: (0, 0),
             sent: 0,
@@ -132,7 +140,7 @@ impl Peer {
         self.in_touch
     }
 
-    pub(super) fn hear(&mut self, header: &Header, now: Instant) -> Arrival {
+    pub(super) fn hear(&mut self, header: &Header, route: Route, now: Instant) -> Arrival {
         if self.removed {
             return Arrival::Ignored;
         }
@@ -147,6 +155,9 @@ impl Peer {
             (self.boot, self.asked) = (header.position.boot, Pace::None);
         }
         self.heard_at = Some(now);
+        if route == Route::Direct {
+            self.heard_directly_at = Some(now);
+        }
         let is_newest = header.sequence > self.heard.0;
         if is_newest {
             (self.boot, self.health, self.load) =

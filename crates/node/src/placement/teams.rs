@@ -30,17 +30,10 @@ pub(super) fn preference(
     nodes
 }
 
-/// The teams paired with this node's in the nearest zones, and in the next zone of the list. That
-/// last makes one ring of all zones, so that news reaches even those that are nobody's neighbour.
-pub(crate) fn partners(topology: &Topology, me: NodeId) -> Vec<NodeId> {
+/// The teams paired with this node's in the nearest zones.
+pub(crate) fn partners(topology: &Topology, me: NodeId) -> impl Iterator<Item = NodeId> {
     let home = topology.node(me).expect("a node is in its own topology").zone;
     let size = Tolerance::REGIONAL.group_size();
-    let nearest = topology.zone(home).neighbours.iter().copied().take(PARTNER_ZONES);
-    let mut partners: Vec<_> = nearest
-        .flat_map(|zone| preference(topology, me, zone, size).into_iter().take(size))
-        .collect();
-    let later = topology.zones().iter().cycle().skip(home.index() + 1).take(topology.zones().len());
-    let next = later.filter(|zone| !zone.nodes.is_empty()).take(1);
-    partners.extend(next.map(|zone| zone.nodes[me.index() % zone.nodes.len()]));
-    partners
+    let nearest = topology.zone(home).neighbours.iter().take(PARTNER_ZONES);
+    nearest.flat_map(move |zone| preference(topology, me, *zone, size).into_iter().take(size))
 }
