@@ -4,7 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::limits::{MAX_STEPS, MAX_TRANSACTION_BYTES, check_key, check_value};
-use crate::{Compare, Rejection, Version, Write};
+use crate::{Compare, Rejection, Restore, Version, Write};
 
 /// A [`Write`], encoded once and then passed around as it is.
 ///
@@ -50,6 +50,7 @@ pub(crate) enum WriteView<'a> {
     },
     DeletePartition,
     ExpirePartition(Option<u64>),
+    Restore(Box<Restore>),
     /// A transaction that is one put and nothing else. Most are, and these need no lists.
     #[serde(skip)]
     Put(PutView<'a>),
@@ -82,6 +83,15 @@ pub(crate) struct PutView<'a> {
 /// A transaction, of no conditions, and of one action, which is a put.
 const PLAIN_PUT: [u8; 4] = [0, 0, 1, 0];
 
+/// How a [`Write::Restore`] begins.
+const RESTORE: u8 = 3;
+/// Leaves room for all the changes that could ever follow.
+const MAX_RESTORED_VERSION: Version = Version(1 << 62);
+
+pub(crate) fn is_restore(body: &[u8]) -> bool {
+    body.first() == Some(&RESTORE)
+}
+
 impl<'a> WriteView<'a> {
     /// Accepts only a write that is within the limits.
     pub(crate) fn parse(bytes: &'a [u8]) -> Result<Self, Rejection> {
@@ -92,6 +102,7 @@ impl<'a> WriteView<'a> {
         match &view {
             Self::Put(put) => put.check()?,
             Self::Transaction { conditions, actions } => check_steps(conditions, actions)?,
+            Self::Restore(part) => check_restore(part)?,
             Self::DeletePartition | Self::ExpirePartition(_) => {}
         }
         if bytes.len() > MAX_TRANSACTION_BYTES {
@@ -137,6 +148,13 @@ fn check_steps(conditions: &[(&[u8], TestView)], actions: &[ActionView]) -> Resu
             check_key(key)
         }
     })
+}
+
+fn check_restore(part: &Restore) -> Result<(), Rejection> {
+    if part.source.version > MAX_RESTORED_VERSION {
+        return Err(Rejection::Malformed);
+    }
+    part.items.iter().try_for_each(|item| check_key(&item.key).and(check_value(&item.value)))
 }
 
 fn whole<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, Rejection> {

@@ -28,12 +28,16 @@ pub enum Command {
     Annotate(Bytes),
     /// Somebody is watching: keep changes until the state's clock reaches this time.
     KeepChanges { until_ms: u64 },
+    /// A tick, after which the partition is [`crate::Stage::Retired`] if it is deleted, unwatched,
+    /// and has no result at or after the horizon.
+    Retire(Clock),
 }
 
 const WRITE: u8 = 1;
 const TICK: u8 = 2;
 const ANNOTATE: u8 = 3;
 const KEEP_CHANGES: u8 = 4;
+const RETIRE: u8 = 5;
 
 impl Command {
     /// The bytes for [`crate::State::apply`]. They are never empty: empty bytes do nothing.
@@ -43,6 +47,7 @@ impl Command {
                 [&[WRITE][..], &clock.encode(), &id.0.to_le_bytes(), &body.0].concat()
             }
             Self::Tick(clock) => [&[TICK][..], &clock.encode()].concat(),
+            Self::Retire(clock) => [&[RETIRE][..], &clock.encode()].concat(),
             Self::Annotate(note) => [&[ANNOTATE][..], note].concat(),
             Self::KeepChanges { until_ms } => {
                 [&[KEEP_CHANGES][..], &until_ms.to_le_bytes()].concat()
@@ -58,6 +63,7 @@ impl Command {
                 Self::Write { id, body: Body(bytes.slice_ref(body)), clock }
             }
             CommandView::Tick(clock) => Self::Tick(clock),
+            CommandView::Retire(clock) => Self::Retire(clock),
             CommandView::Annotate(note) => Self::Annotate(bytes.slice_ref(note)),
             CommandView::KeepChanges { until_ms } => Self::KeepChanges { until_ms },
         })
@@ -80,6 +86,7 @@ pub(crate) enum CommandView<'a> {
     Tick(Clock),
     Annotate(&'a [u8]),
     KeepChanges { until_ms: u64 },
+    Retire(Clock),
 }
 
 impl<'a> CommandView<'a> {
@@ -93,6 +100,7 @@ impl<'a> CommandView<'a> {
             }
             ANNOTATE => return Some(Self::Annotate(cursor.0)),
             TICK => Self::Tick(Clock::decode(&mut cursor)?),
+            RETIRE => Self::Retire(Clock::decode(&mut cursor)?),
             KEEP_CHANGES => Self::KeepChanges { until_ms: cursor.u64()? },
             _ => return None,
         };

@@ -20,14 +20,17 @@ const DELETED: u8 = 1;
 const EXPIRED: u8 = 2;
 const PARTITION_DELETED: u8 = 3;
 const PARTITION_EXPIRED: u8 = 4;
+/// Has its time of expiry after the value.
+const PUT_EXPIRING: u8 = 5;
 
 /// The edits of one change, each a kind, a key and a value.
 #[derive(Default)]
 pub(crate) struct Edits(Vec<u8>);
 
 impl Edits {
-    pub(crate) fn put(&mut self, key: &[u8], value: &[u8]) {
-        self.push(PUT, key, value);
+    pub(crate) fn put(&mut self, key: &[u8], value: &[u8], expires_at_ms: Option<u64>) {
+        self.push(if expires_at_ms.is_some() { PUT_EXPIRING } else { PUT }, key, value);
+        expires_at_ms.into_iter().for_each(|at| self.0.number(at));
     }
 
     pub(crate) fn delete(&mut self, key: &[u8], expired: bool) {
@@ -52,9 +55,10 @@ fn decode_edits(bytes: &[u8], prefix: &[u8]) -> Option<Vec<Edit>> {
     let copy = Bytes::copy_from_slice;
     while !cursor.is_empty() {
         let (kind, key, value) = (cursor.byte()?, cursor.string()?, cursor.string()?);
+        let expires_at_ms = if kind == PUT_EXPIRING { Some(cursor.number()?) } else { None };
         edits.push(match kind {
-            PUT | DELETED | EXPIRED if !key.starts_with(prefix) => continue,
-            PUT => Edit::Put { key: copy(key), value: copy(value) },
+            PUT | PUT_EXPIRING | DELETED | EXPIRED if !key.starts_with(prefix) => continue,
+            PUT | PUT_EXPIRING => Edit::Put { key: copy(key), value: copy(value), expires_at_ms },
             DELETED | EXPIRED => Edit::Deleted { key: copy(key), expired: kind == EXPIRED },
             PARTITION_DELETED => Edit::PartitionDeleted { expired: false },
             PARTITION_EXPIRED => Edit::PartitionDeleted { expired: true },

@@ -48,4 +48,4 @@ pub use command::{Clock, Command};
 pub use operation::*;
 pub use outcome::*;
 pub use page::{Damage, MemoryPages, PageId, Pages, Sealed};
-pub use state::State;
+pub use state::{Export, Stage, State};

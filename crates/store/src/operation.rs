@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Rejection, limits};
+use crate::{Item, Rejection, limits};
 
 /// Counts a partition's changes. It never goes back, not even when the partition is deleted and
 /// used again. Zero is "never written".
@@ -11,7 +11,7 @@ use crate::{Rejection, limits};
 /// It rises by exactly one for a transaction that passes its conditions and has a put, an add or a
 /// delete (even of an absent key), for [`Write::DeletePartition`], and for each step of expiry.
 /// Failed conditions, rejections, transactions that only read and [`Write::ExpirePartition`] leave
-/// it as it is.
+/// it as it is. A restore may raise it by any amount.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]
@@ -43,6 +43,49 @@ pub enum Write {
     DeletePartition,
     /// Deletes the partition this many milliseconds from now; `None` cancels that.
     ExpirePartition(Option<u64>),
+    /// Loads keys from a backup.
+    Restore(Box<Restore>),
+}
+
+/// One part of a restore. From the first part to the last, the partition answers nothing else.
+///
+/// A part that was applied before changes nothing, so a restore is resumed by repeating it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Restore {
+    /// The same in all parts of one restore, and in no other's.
+    pub mark: u64,
+    /// Counts from zero.
+    pub number: u32,
+    /// Whether it ends the restore.
+    pub is_last: bool,
+    /// What the first part may discard.
+    pub replaces: Replaces,
+    /// The partition as it was backed up.
+    pub source: Summary,
+    /// Their versions are ignored.
+    pub items: Vec<Item>,
+}
+
+/// What a restore may take the place of. Each includes those before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Replaces {
+    /// A partition that awaits a restore, or is in the middle of one.
+    Unfinished,
+    /// A partition with no keys.
+    Empty,
+    /// Live data too.
+    Anything,
+}
+
+/// What a backup keeps of a partition besides its keys.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Summary {
+    /// The version of its last change.
+    pub version: Version,
+    /// When the whole partition expires, in milliseconds since 1970.
+    pub expires_at_ms: Option<u64>,
+    /// Every request that it has applied was issued before this.
+    pub horizon_ms: u64,
 }
 
 /// If every condition holds, the actions happen in order, all or none.

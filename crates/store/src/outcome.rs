@@ -79,7 +79,7 @@ pub struct Change {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "the names say it")]
 pub enum Edit {
-    Put { key: Bytes, value: Bytes },
+    Put { key: Bytes, value: Bytes, expires_at_ms: Option<u64> },
     Deleted { key: Bytes, expired: bool },
     PartitionDeleted { expired: bool },
 }
@@ -124,4 +124,21 @@ pub enum Rejection {
     RequestIdExpired,
     #[error("changes before version {} are no longer kept: scan, then watch again", oldest.0)]
     ChangesGone { oldest: Version },
+    /// The only rejection that is not final: see [`crate::Stage`].
+    #[error("the partition is being restored, or is retired")]
+    Closed,
+    #[error(transparent)]
+    NotRestored(Obstacle),
+}
+
+/// Why a part of a restore changed nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum Obstacle {
+    #[error("this restore has finished already")]
+    Done,
+    #[error("the partition is in use")]
+    Occupied,
+    #[error("another restore of the partition has begun since")]
+    Overtaken,
 }

@@ -103,6 +103,11 @@ impl Results {
         Ok(())
     }
 
+    /// When the latest ID was issued. Replicas agree on it, unless it is before the horizon.
+    pub(crate) fn newest_ms(&self) -> u64 {
+        self.newest.last.issued_ms()
+    }
+
     fn push(&mut self, span: Span) {
         self.older.push(std::mem::replace(&mut self.newest, span));
     }

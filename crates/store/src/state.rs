@@ -2,9 +2,12 @@
 
 mod apply;
 mod head;
+mod stages;
 
 use bytes::Bytes;
 
+use self::stages::Progress;
+pub use self::stages::{Export, Stage};
 use crate::body::NEVER;
 use crate::history::History;
 use crate::keys::Keys;
@@ -32,6 +35,8 @@ struct Contents {
     /// When the whole partition expires.
     expires_at_ms: u64,
     deleted: bool,
+    stage: Stage,
+    progress: Progress,
     keys: Keys,
     results: Results,
     /// Only while somebody is watching.
@@ -49,6 +54,8 @@ impl State {
             digest: 0,
             expires_at_ms: NEVER,
             deleted: false,
+            stage: Stage::Open,
+            progress: Progress::default(),
             keys: Keys::default(),
             results: Results::default(),
             history: None,
@@ -76,6 +83,9 @@ impl State {
         let (contents, mut pager) = self.parts(pages)?;
         if let Err(rejection) = read.check() {
             return Ok(Err(rejection));
+        }
+        if contents.stage != Stage::Open {
+            return Ok(Err(Rejection::Closed));
         }
         let finding = match read {
             Read::Get { key } => Finding::Item(contents.keys.get(key, &mut pager)?),
@@ -109,6 +119,7 @@ impl State {
         let (contents, mut pager) = self.parts(pages)?;
         let oldest = contents.history.as_ref().map_or(contents.version, |kept| kept.oldest());
         Ok(match &mut contents.history {
+            _ if contents.stage != Stage::Open => Err(Rejection::Closed),
             _ if after < oldest => Err(Rejection::ChangesGone { oldest }),
             Some(history) => Ok(history.after(after, prefix, &mut pager)?),
             None => Ok(Changes { changes: Vec::new(), through: after }),
@@ -190,7 +201,10 @@ impl State {
 
 impl Contents {
     fn next_expiry_ms(&self) -> u64 {
-        self.expires_at_ms.min(self.keys.next_expiry_ms())
+        match self.stage {
+            Stage::Open => self.expires_at_ms.min(self.keys.next_expiry_ms()),
+            Stage::Restoring | Stage::Retired => NEVER,
+        }
     }
 }
 

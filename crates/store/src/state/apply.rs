@@ -3,8 +3,8 @@
 use bytes::Bytes;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{Contents, State};
-use crate::body::{ActionView, NEVER, PutView, TestView, WriteView, deadline_ms};
+use super::{Contents, Stage, State};
+use crate::body::{ActionView, NEVER, PutView, TestView, WriteView, deadline_ms, is_restore};
 use crate::command::CommandView;
 use crate::history::{Edits, History};
 use crate::keys::{Entry, weight};
@@ -45,6 +45,11 @@ impl Contents {
         }
         match CommandView::parse(command) {
             None => return Ok(Some(Err(Rejection::Malformed))),
+            // Whichever leader hands the name on must find the same version and horizon.
+            Some(view) if self.stage == Stage::Retired => {
+                let is_write = matches!(view, CommandView::Write { .. });
+                return Ok(is_write.then_some(Err(Rejection::Closed)));
+            }
             Some(CommandView::Write { id, body, clock }) => {
                 self.advance(clock, pager)?;
                 // The body is most of the command, and is hashed only once.
@@ -54,6 +59,10 @@ impl Contents {
                 return Ok(Some(outcome));
             }
             Some(CommandView::Tick(clock)) => self.advance(clock, pager)?,
+            Some(CommandView::Retire(clock)) => {
+                self.advance(clock, pager)?;
+                self.retire_if_spent();
+            }
             Some(CommandView::Annotate(note)) => self.note = Bytes::copy_from_slice(note),
             Some(CommandView::KeepChanges { until_ms }) => self.keep_changes(until_ms),
         }
@@ -80,12 +89,12 @@ impl Contents {
         if let Some(history) = self.history.take_if(|history| history.until_ms <= now_ms) {
             history.discard(pager.ledger);
         }
-        if self.expires_at_ms <= now_ms {
-            self.delete_partition(true, pager)
-        } else if self.keys.next_expiry_ms() <= now_ms {
-            self.expire_keys(pager)
-        } else {
+        if self.next_expiry_ms() > now_ms {
             Ok(())
+        } else if self.expires_at_ms <= now_ms {
+            self.delete_partition(true, pager)
+        } else {
+            self.expire_keys(pager)
         }
     }
 
@@ -142,6 +151,10 @@ impl Contents {
                 Err(Rejection::RequestIdReused)
             });
         }
+        // Not recorded, so that the same request can succeed once the restore is over.
+        if self.stage != Stage::Open && !is_restore(body) {
+            return Ok(Err(Rejection::Closed));
+        }
         let outcome = match id.issued_ms().saturating_sub(self.clock.now_ms) {
             0..=MAX_ID_LEAD_MS => self.write(body, pager)?,
             lead_ms if lead_ms <= MAX_RECORDED_LEAD_MS => Err(Rejection::RequestIdFromFuture),
@@ -158,6 +171,7 @@ impl Contents {
             Ok(WriteView::Transaction { conditions, actions }) => {
                 return self.transact(&conditions, &actions, pager);
             }
+            Ok(WriteView::Restore(part)) => return self.restore(&part, pager),
             Ok(WriteView::DeletePartition) => self.delete_partition(false, pager)?,
             Ok(WriteView::ExpirePartition(ttl_ms)) => {
                 self.expires_at_ms =
@@ -174,7 +188,7 @@ impl Contents {
         }
         let (version, expires_at_ms) = (self.next_version(), put.expires_at_ms(self.clock.now_ms));
         self.keys.put(put.key, Entry { value: put.value, version, expires_at_ms }, pager)?;
-        self.finish_change(pager, |edits| edits.put(put.key, put.value))?;
+        self.finish_change(pager, |edits| edits.put(put.key, put.value, expires_at_ms))?;
         Ok(Ok(Written::put(version)))
     }
 
@@ -209,7 +223,7 @@ impl Contents {
         for &Effect { key, ref value, expires_at_ms } in effects {
             if let Some(value) = value {
                 self.keys.put(key, Entry { value, version, expires_at_ms }, pager)?;
-                watched.iter_mut().for_each(|edits| edits.put(key, value));
+                watched.iter_mut().for_each(|edits| edits.put(key, value, expires_at_ms));
             } else if self.keys.remove(key, pager)? {
                 watched.iter_mut().for_each(|edits| edits.delete(key, false));
             }

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{Contents, State};
+use super::{Contents, Progress, Stage, State};
 use crate::codec::{Cursor, Encode};
 use crate::history::History;
 use crate::keys::Keys;
@@ -61,6 +61,9 @@ impl Contents {
         head.extend_from_slice(&self.digest.to_le_bytes());
         head.number(self.expires_at_ms.wrapping_add(1)); // "Never" takes one byte.
         head.push(self.deleted.into());
+        head.push(self.stage as u8);
+        head.number(self.progress.mark);
+        head.number(self.progress.parts.into());
         head.string(&self.note);
         self.keys.seal(sealer);
         self.results.seal(self.clock.horizon_ms, sealer);
@@ -77,6 +80,8 @@ impl Contents {
             digest: head.u64()?,
             expires_at_ms: head.number()?.wrapping_sub(1),
             deleted: head.byte()? != 0,
+            stage: *[Stage::Open, Stage::Restoring, Stage::Retired].get(usize::from(head.byte()?))?,
+            progress: Progress { mark: head.number()?, parts: head.number()?.try_into().ok()? },
             note: Bytes::copy_from_slice(head.string()?),
             keys: Keys::open(head, ledger)?,
             results: Results::open(head, ledger)?,

@@ -1,0 +1,177 @@
+//! The two stages in which a partition takes no requests: while it is restored, and once retired.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::{Contents, State};
+use crate::body::NEVER;
+use crate::keys::{Entry, weight};
+use crate::limits::{MAX_ID_LEAD_MS, MAX_PARTITION_BYTES, MAX_SCAN_ITEMS};
+use crate::paged::Pager;
+use crate::run::Outcome;
+use crate::{Damage, Finding, Item, Obstacle, Pages, Rejection, Replaces, Restore, Summary, Version, Written};
+
+/// Whether a partition takes requests.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Stage {
+    /// It does.
+    Open,
+    /// Only the parts of a restore, until the last has come.
+    Restoring,
+    /// Nothing changes it any more. Its name goes on in a later generation.
+    Retired,
+}
+
+/// A page of a scan, with what else a backup needs.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Export {
+    /// The partition when the page was read.
+    pub summary: Summary,
+    /// Whether it is deleted.
+    pub deleted: bool,
+    /// In order.
+    pub items: Vec<Item>,
+    /// Where the next page begins, if there is more.
+    pub next: Option<Bytes>,
+}
+
+/// The last restore, finished or not.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Progress {
+    pub(super) mark: u64,
+    /// How many of its parts have been applied. Zero if there has been no restore.
+    pub(super) parts: u32,
+}
+
+impl State {
+    /// Like [`State::new`], for a partition whose keys were lost and must first be restored.
+    pub fn awaiting_restore(version: Version, horizon_ms: u64) -> Self {
+        let mut state = Self::new(version, horizon_ms);
+        state.contents.stage = Stage::Restoring;
+        state
+    }
+
+    /// Whether it takes requests.
+    pub fn stage(&self) -> Stage {
+        self.contents.stage
+    }
+
+    /// When [`crate::Command::Retire`] will succeed, if results are kept for `result_ttl_ms` and
+    /// nothing else happens first.
+    pub fn retirement_ms(&self, result_ttl_ms: u64) -> Option<u64> {
+        let results_ms = || self.contents.results.newest_ms().saturating_add(result_ttl_ms + 1);
+        self.contents.is_husk().then(|| results_ms().max(self.changes_kept_until_ms()))
+    }
+
+    /// The keys from `start` on, as far as one page of a scan goes.
+    pub fn export(
+        &mut self,
+        start: &[u8],
+        pages: &mut dyn Pages,
+    ) -> Result<Result<Export, Rejection>, Damage> {
+        let (contents, mut pager) = self.parts(pages)?;
+        if contents.stage != Stage::Open {
+            return Ok(Err(Rejection::Closed));
+        }
+        let page = contents.keys.scan(start, None, MAX_SCAN_ITEMS, &mut pager)?;
+        let Finding::Items { items, next } = page else { unreachable!("a scan gives items") };
+        let summary = Summary {
+            version: contents.version,
+            expires_at_ms: Some(contents.expires_at_ms).filter(|at| *at != NEVER),
+            horizon_ms: contents.horizon_past_results(),
+        };
+        Ok(Ok(Export { summary, deleted: contents.deleted, items, next }))
+    }
+}
+
+impl Contents {
+    /// Retires the partition if its version and its horizon are all that is left of it.
+    pub(super) fn retire_if_spent(&mut self) {
+        if self.is_husk()
+            && self.history.is_none()
+            && self.results.newest_ms() < self.clock.horizon_ms
+        {
+            self.stage = Stage::Retired;
+        }
+    }
+
+    pub(super) fn restore(&mut self, part: &Restore, pager: &mut Pager) -> Result<Outcome, Damage> {
+        if let Some(obstacle) = self.obstacle(part) {
+            return Ok(Err(Rejection::NotRestored(obstacle)));
+        }
+        let is_under_way = self.progress.parts > 0 && self.progress.mark == part.mark;
+        if !is_under_way || part.number == self.progress.parts {
+            let items = part.items.iter().map(|item| weight(&item.key, item.value.len()));
+            let room = if is_under_way { self.keys.room() } else { MAX_PARTITION_BYTES };
+            if items.sum::<u64>() > room {
+                return Ok(Err(Rejection::PartitionFull { limit: MAX_PARTITION_BYTES }));
+            }
+            if !is_under_way {
+                self.begin_restore(part, pager);
+            }
+            self.load(part, pager)?;
+        }
+        Ok(Ok(Written { version: self.version, failed_condition: None, results: Vec::new() }))
+    }
+
+    fn obstacle(&self, part: &Restore) -> Option<Obstacle> {
+        let is_ours = self.progress.parts > 0 && self.progress.mark == part.mark;
+        let next = if is_ours { self.progress.parts } else { 0 };
+        let is_allowed = match part.replaces {
+            Replaces::Unfinished => false,
+            Replaces::Empty => self.keys.size() == 0,
+            Replaces::Anything => true,
+        };
+        match self.stage {
+            // Clients may have written since, so not even `Anything` lets it begin again.
+            Stage::Open if is_ours => Some(Obstacle::Done),
+            _ if part.number > next => Some(Obstacle::Overtaken),
+            Stage::Open if !is_allowed => Some(Obstacle::Occupied),
+            _ => None,
+        }
+    }
+
+    fn begin_restore(&mut self, part: &Restore, pager: &mut Pager) {
+        self.keys.clear(pager.ledger);
+        // Every key gets this version. Keeping their old ones would make those go back.
+        self.version = Version(self.version.max(part.source.version).0 + 1);
+        // What the requests so far did is being undone, so their results would mislead.
+        self.clock.horizon_ms = self.clock.horizon_ms.max(self.clock.now_ms);
+        (self.stage, self.deleted, self.expires_at_ms) = (Stage::Restoring, false, NEVER);
+        self.progress = Progress { mark: part.mark, parts: 0 };
+    }
+
+    fn load(&mut self, part: &Restore, pager: &mut Pager) -> Result<(), Damage> {
+        // A restore is no change that a watcher could follow, so watchers must scan again.
+        if let Some(history) = self.history.take() {
+            history.discard(pager.ledger);
+        }
+        for Item { key, value, expires_at_ms, .. } in &part.items {
+            let expires_at_ms = expires_at_ms.map(|at| at.min(NEVER - 1));
+            self.keys.put(key, Entry { value, version: self.version, expires_at_ms }, pager)?;
+        }
+        self.progress.parts += 1;
+        if part.is_last {
+            self.stage = Stage::Open;
+            self.expires_at_ms = part.source.expires_at_ms.unwrap_or(NEVER);
+            // The keys may show a write whose ID is from a clock that was ahead.
+            let horizon_ms = part.source.horizon_ms.min(self.latest_id_ms());
+            self.clock.horizon_ms = self.clock.horizon_ms.max(horizon_ms);
+        }
+        Ok(())
+    }
+
+    /// A horizon that refuses every request that has been applied.
+    fn horizon_past_results(&self) -> u64 {
+        self.clock.horizon_ms.max((self.results.newest_ms() + 1).min(self.latest_id_ms()))
+    }
+
+    /// No ID from this time on has been applied yet.
+    fn latest_id_ms(&self) -> u64 {
+        self.clock.now_ms.saturating_add(MAX_ID_LEAD_MS + 1)
+    }
+
+    fn is_husk(&self) -> bool {
+        self.deleted && self.stage == Stage::Open && self.expires_at_ms == NEVER
+    }
+}
