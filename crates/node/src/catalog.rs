@@ -4,7 +4,7 @@ use std::borrow::Cow;
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use edgeward_topology::{Tolerance, Topology, Zone};
+use edgeward_topology::{NodeId, Tolerance, Topology, Zone};
 use serde::{Deserialize, Serialize};
 
 /// The keyspace of the root and directory partitions. Servers keep clients out of it.
@@ -30,6 +30,28 @@ pub struct Catalog {
     pub keyspaces: BTreeMap<String, Keyspace>,
     /// What servers want spread with the rest, such as revoked tokens. Nodes do not look inside.
     pub extras: BTreeMap<String, Bytes>,
+    /// One for each zone and keyspace whose partitions have been given up as lost.
+    pub fences: Vec<Fence>,
+}
+
+/// Tells a zone that comes back after all that its partitions of a keyspace may have been replaced.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fence {
+    /// The zone's name.
+    pub zone: String,
+    /// The keyspace's name.
+    pub keyspace: String,
+    /// The catalog's edition when this last changed.
+    pub edition: u64,
+    /// Whether the directory shows every partition that is written off. Until then the zone serves
+    /// none of the keyspace, and afterwards those that the directory still names.
+    pub is_settled: bool,
+}
+
+impl Fence {
+    pub(crate) fn encloses(&self, node: NodeId, topology: &Topology) -> bool {
+        topology.node(node).is_some_and(|node| topology.zone(node.zone).name == self.zone)
+    }
 }
 
 /// What the partitions of one keyspace have in common.
@@ -62,7 +84,19 @@ impl Catalog {
             ("local".to_owned(), Keyspace::new(Tolerance::LOCAL)),
             ("regional".to_owned(), Keyspace::new(Tolerance::REGIONAL)),
         ]);
-        Self { edition: 0, topology, keyspaces, extras: BTreeMap::new() }
+        Self { edition: 0, topology, keyspaces, extras: BTreeMap::new(), fences: Vec::new() }
+    }
+
+    /// Puts up a fence, or renews it, as part of the next edition.
+    pub fn fence(&mut self, zone: &str, keyspace: &str, is_settled: bool) {
+        self.fences.retain(|fence| fence.zone != zone || fence.keyspace != keyspace);
+        let (zone, keyspace) = (zone.to_owned(), keyspace.to_owned());
+        self.fences.push(Fence { zone, keyspace, edition: self.edition + 1, is_settled });
+    }
+
+    /// Whether a node whose catalog has this edition has yet to learn that it is fenced.
+    pub(crate) fn has_fenced_since(&self, edition: u64, node: NodeId) -> bool {
+        self.fences.iter().any(|it| it.edition > edition && it.encloses(node, &self.topology))
     }
 
     /// The keyspace of that name, the system's included.

@@ -16,13 +16,15 @@ pub(crate) struct Charter<'a> {
     pub(crate) version: Version,
     /// Request IDs from before this may have been applied by an earlier generation.
     pub(crate) horizon_ms: u64,
+    /// The zone with which the generation before was lost. This one then begins with a restore.
+    pub(crate) lost_with: Option<&'a str>,
 }
 
 impl<'a> Charter<'a> {
     /// For a name that has never been used.
     pub(crate) fn new(address: &'a Address) -> Self {
         let (keyspace, name) = (address.keyspace(), address.name());
-        Self { keyspace, name, version: Version(0), horizon_ms: 0 }
+        Self { keyspace, name, version: Version(0), horizon_ms: 0, lost_with: None }
     }
 
     /// Frames are checked for this when they are decoded, so a floor always has one.
@@ -43,6 +45,9 @@ impl<'a> Charter<'a> {
     }
 
     pub(crate) fn first_state(&self) -> State {
-        State::new(self.version, self.horizon_ms)
+        match self.lost_with {
+            Some(_) => State::awaiting_restore(self.version, self.horizon_ms),
+            None => State::new(self.version, self.horizon_ms),
+        }
     }
 }

@@ -75,6 +75,10 @@ pub(crate) enum Chore {
     Publish,
     /// Ask the directory, because the members that it knows of do not answer.
     Inquire,
+    /// Tell the directory that the partition has retired.
+    Vacate,
+    /// Ask the directory whether the generation stands, after the fence of this edition.
+    Vouch(u64),
 }
 
 impl Context {

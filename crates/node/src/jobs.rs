@@ -58,6 +58,9 @@ pub(crate) enum Errand {
     Inquire,
     Create,
     Publish(Ballot),
+    Vacate,
+    /// A look made after the fence of this edition.
+    Vouch(u64),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

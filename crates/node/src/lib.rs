@@ -29,14 +29,15 @@ mod sweep;
 mod time;
 mod upkeep;
 
-pub use catalog::{CATALOG_KEY, Catalog, Keyspace, SYSTEM_KEYSPACE};
+pub use catalog::{CATALOG_KEY, Catalog, Fence, Keyspace, SYSTEM_KEYSPACE};
 pub use edgeward_paxos::{Ballot, Incarnation, Member, PartitionId};
 pub use frame::{Frame, FrameError, Lane, MAX_FRAME_BYTES, WIRE_VERSION};
 pub use node::Node;
 pub use report::{Census, Event, Phase, Status, Totals, Trace};
 pub use request::{
-    Address, Answer, Failure, Fate, IntentView, Location, MoveRecord, Operation, Reason, Request,
+    Address, Answer, Exported, Failure, Fate, Inspection, IntentView, Location, MoveRecord, Operation, Reason, Request,
     Response, Ticket,
 };
+pub use routing::Listing;
 pub use settings::Settings;
 pub use time::{Instant, Now};

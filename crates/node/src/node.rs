@@ -263,6 +263,8 @@ impl Node {
                 cx.peers.send(from.node, Lane::Bulk, Parcel::Catalog(catalog));
             }
             Parcel::Catalog(catalog) => cx.adopt_catalog(*catalog),
+            // It may speak for partitions that have been replaced.
+            _ if cx.catalog.has_fenced_since(header.edition, from.node) => {}
             // Served twice, a request could be refused once and applied once.
             Parcel::Forward(_) | Parcel::Reply(_) if arrival == Arrival::Repeated => {}
             Parcel::Forward(forward) => self.handle_forward(header, *forward),

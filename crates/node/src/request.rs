@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use edgeward_paxos::{Ballot, PartitionId};
-use edgeward_store::{Body, Changes, Found, Read, Rejection, RequestId, Version, Written};
+use edgeward_store::{Body, Changes, Export, Found, Read, Rejection, RequestId, Version, Written};
 use edgeward_topology::NodeId;
 use serde::{Deserialize, Serialize};
 
@@ -94,6 +94,10 @@ pub enum Operation {
     Move { site: String },
     /// Moves the leader to the named site and keeps it there. `None` lets it follow again.
     Pin { site: Option<String> },
+    /// One page for a backup. It is linearizable, and does not draw the partition towards it.
+    Export { start: Bytes },
+    /// What the node that is asked knows of the partition. It is never passed on.
+    Inspect,
 }
 
 impl Operation {
@@ -122,6 +126,28 @@ pub enum Answer {
     Changes(Changes),
     /// To `Create`, `Locate`, `Move` and `Pin`.
     Located(Box<Location>),
+    /// To `Export`.
+    Exported(Box<Exported>),
+    /// To `Inspect`. `None` if the node has no record.
+    Inspected(Option<Box<Inspection>>),
+}
+
+/// One page for a backup.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Exported {
+    /// What the state holds.
+    pub page: Export,
+    /// The site that the partition is pinned to.
+    pub pinned: Option<String>,
+}
+
+/// One node's record of a partition.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Inspection {
+    /// Oldest first, so the first is the floor. Empty if the name is vacant.
+    pub live_intents: Vec<IntentView>,
+    /// Whether the node leads it.
+    pub is_leading: bool,
 }
 
 /// Where a partition is, as its leader sees it.

@@ -34,6 +34,11 @@ impl Body {
         whole(&self.0)
     }
 
+    /// Whether it holds a [`Write::Restore`].
+    pub fn is_restore(&self) -> bool {
+        is_restore(&self.0)
+    }
+
     /// The encoded size in bytes.
     pub fn size(&self) -> usize {
         self.0.len()

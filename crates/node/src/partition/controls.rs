@@ -4,7 +4,7 @@
 //! wins. A move is answered by the heir, once it has committed the record of its arrival.
 
 use edgeward_paxos::{Ballot, Configuration};
-use edgeward_store::Command;
+use edgeward_store::{Command, Rejection};
 use edgeward_topology::{SiteId, ZoneId};
 use serde::{Deserialize, Serialize};
 
@@ -12,7 +12,8 @@ use super::Partition;
 use crate::context::Context;
 use crate::disk::encode;
 use crate::jobs::JobKey;
-use crate::{Answer, Failure, IntentView, Location, MoveRecord, Operation, Reason};
+use crate::routing::is_vacant;
+use crate::{Answer, Exported, Failure, Inspection, IntentView, Location, MoveRecord, Operation, Reason};
 
 const MOVES_KEPT: usize = 8;
 
@@ -21,6 +22,8 @@ const MOVES_KEPT: usize = 8;
 struct Note {
     pinned: Option<String>,
     moves: Vec<MoveRecord>,
+    /// So that the directory is asked once after a fence, and not by every leader.
+    vouched: u64,
 }
 
 impl Partition {
@@ -32,6 +35,17 @@ impl Partition {
             if !std::mem::replace(&mut self.term().is_informed, true) {
                 self.note_expiry(cx);
                 self.review_soon(cx);
+            }
+            let vouched = note.vouched.max(self.term().tenure.vouched);
+            self.term().tenure.vouched = vouched;
+            if !cx.catalog.fences.is_empty() {
+                self.tend_tenure(cx);
+            }
+            if self.is_in_doubt(cx) {
+                return;
+            }
+            if std::mem::replace(&mut note.vouched, vouched) < vouched {
+                return self.command(&Command::Annotate(encode(&note)), cx);
             }
             if let Some((from, reason)) = self.term().arrival.take() {
                 note.moves.push(MoveRecord {
@@ -51,26 +65,46 @@ impl Partition {
     }
 
     pub(super) fn location(&mut self, cx: &mut Context) -> Option<Box<Location>> {
-        let Note { pinned, moves } = self.note(cx)?;
+        let Note { pinned, moves, .. } = self.note(cx)?;
         let (version, bytes) =
             self.with_state(cx, |state, _| Ok((state.version(), state.size())))?;
-        let (floor, above) = (self.intents().floor(), self.intents().above());
-        let above = above.iter().map(|intent| view(intent.highest, &intent.configuration));
-        let mut live_intents: Vec<_> =
-            above.chain([view(floor.ballot, &floor.configuration)]).collect();
-        live_intents.sort_by_key(|intent| intent.ballot);
         let name = |zone| cx.catalog.topology.zone(zone).name.clone();
         Some(Box::new(Location {
             version,
             bytes,
             leader: cx.me.node,
-            live_intents,
+            live_intents: self.live_intents(),
             ballot: self.leader().ballot(),
             election_zones: self.election_zones(cx).into_iter().map(name).collect(),
             whole: self.is_whole(cx),
             pinned,
             moves,
         }))
+    }
+
+    pub(super) fn export(
+        &mut self,
+        start: &[u8],
+        cx: &mut Context,
+    ) -> Option<Result<Answer, Rejection>> {
+        let Note { pinned, .. } = self.note(cx)?;
+        let page = self.with_state(cx, |state, pages| state.export(start, pages))?;
+        Some(page.map(|page| Answer::Exported(Box::new(Exported { page, pinned }))))
+    }
+
+    pub(crate) fn inspect(&self) -> Box<Inspection> {
+        let is_vacant = is_vacant(&self.intents().floor().configuration);
+        let live_intents = if is_vacant { Vec::new() } else { self.live_intents() };
+        Box::new(Inspection { live_intents, is_leading: self.is_leading() })
+    }
+
+    fn live_intents(&self) -> Vec<IntentView> {
+        let (floor, above) = (self.intents().floor(), self.intents().above());
+        let above = above.iter().map(|intent| view(intent.highest, &intent.configuration));
+        let mut live_intents: Vec<_> =
+            above.chain([view(floor.ballot, &floor.configuration)]).collect();
+        live_intents.sort_by_key(|intent| intent.ballot);
+        live_intents
     }
 
     fn run_control(

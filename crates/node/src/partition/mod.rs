@@ -8,6 +8,7 @@ mod content;
 mod controls;
 mod copies;
 mod failover;
+mod generation;
 mod moves;
 mod serve;
 mod term;

@@ -1,7 +1,7 @@
 //! A leader's main job: writes and reads.
 
 use edgeward_paxos::Slot;
-use edgeward_store::{Clock, Command, Rejection, Written};
+use edgeward_store::{Clock, Command, Rejection, Stage, Written};
 
 use super::Partition;
 use crate::catalog::DEFAULT_RESULT_TTL_MS;
@@ -15,6 +15,9 @@ const MAX_QUEUED: usize = 16_384;
 impl Partition {
     /// Takes a job for a partition that this node leads.
     pub(crate) fn serve(&mut self, key: JobKey, cx: &mut Context) {
+        if self.is_in_doubt(cx) {
+            return self.hold(key, cx);
+        }
         let has_room = self.leader().has_room();
         let term = self.term();
         // Refused before it is proposed, a write is known not to have been applied.
@@ -45,10 +48,11 @@ impl Partition {
                 self.note_request(origin, cx);
             }
             // Confirmed like a read, so that a deposed leader does not describe itself.
-            Operation::Locate => {
+            Operation::Locate | Operation::Export { .. } => {
                 let round = self.replica.begin_read();
                 self.term().reads.push_back((round, key));
             }
+            Operation::Inspect => unreachable!("the router answers it"),
             Operation::Changes { .. } => return self.add_watcher(key, cx),
             Operation::Create { .. } | Operation::Move { .. } | Operation::Pin { .. } => {
                 self.term().controls.push_back(key);
@@ -79,7 +83,7 @@ impl Partition {
         // A term ends before another ballot's value can be applied, so this slot holds that write.
         if let Some((_, job)) = self.term().writes.pop_front_if(|(waiting, _)| *waiting == slot) {
             cx.totals.writes += 1;
-            cx.answer(job, result.map(Answer::Written).map_err(Failure::Rejected));
+            self.conclude(job, result.map(Answer::Written), cx);
         }
     }
 
@@ -92,12 +96,14 @@ impl Partition {
                 Some(Operation::Read(read)) => {
                     cx.totals.reads += 1;
                     let found = self.with_state(cx, |state, pages| state.read(&read, pages));
-                    found.map(|found| found.map(Answer::Found).map_err(Failure::Rejected))
+                    found.map(|found| found.map(Answer::Found))
                 }
+                Some(Operation::Export { start }) => self.export(&start, cx),
+                Some(_) if self.stage(cx) == Some(Stage::Retired) => Some(Err(Rejection::Closed)),
                 Some(_) => self.location(cx).map(|location| Ok(Answer::Located(location))),
                 None => None,
             };
-            result.into_iter().for_each(|result| cx.answer(key, result));
+            result.into_iter().for_each(|result| self.conclude(key, result, cx));
         }
     }
 }

@@ -7,6 +7,7 @@ use edgeward_paxos::{Ballot, Leader, Origin, Reach, ReadRound, Slot};
 use edgeward_topology::{NodeId, SiteId};
 
 use super::Partition;
+use super::generation::Tenure;
 use super::moves::Plan;
 use crate::context::{Chore, Context};
 use crate::frame::{Baton, Pace, Parcel};
@@ -35,6 +36,7 @@ pub(super) struct Term {
     pub(super) watchers: Vec<(Instant, JobKey)>,
     pub(super) plan: Option<Box<Plan>>,
     pub(super) demand: Demand,
+    pub(super) tenure: Tenure,
 
     /// How it came to lead, until that is written in the partition's note.
     pub(super) arrival: Option<(NodeId, Reason)>,
@@ -67,6 +69,7 @@ impl Term {
             watchers: Vec::new(),
             plan: None,
             demand: Demand::new(now),
+            tenure: Tenure::default(),
             arrival: None,
             is_informed: false,
             pinned: None,
@@ -119,7 +122,11 @@ impl Partition {
         (term.ballot_since, term.resends, term.publish_at) = (now, 0, Instant::NEVER);
         match origin {
             Origin::Elected { asked, voters } => {
+                // Whoever led an earlier generation was not this leader's predecessor.
+                let before = before.filter(|_| ballot.generation == 0 || ballot.round > 1);
                 let first = before.is_none() && ballot.round == 1;
+                let mut nodes = voters.iter().map(|voter| voter.node);
+                term.tenure.far_voter = nodes.find(|node| cx.zone_of(*node) != Some(cx.zone));
                 term.arrival = before.map(|from| (from, Reason::Elected));
                 let mut zones: Vec<_> = voters.iter().map(|voter| cx.zone_of(voter.node)).collect();
                 zones.sort_unstable();
@@ -158,6 +165,7 @@ impl Partition {
         cx.jobs.unrouted.extend(term.reads.iter().map(|(_, job)| job));
         cx.jobs.unrouted.extend(term.watchers.iter().map(|(_, job)| job));
         cx.jobs.unrouted.extend(term.controls);
+        cx.jobs.unrouted.extend(term.tenure.held);
     }
 
     pub(super) fn resign(&mut self, cx: &mut Context) {
@@ -213,6 +221,7 @@ impl Partition {
             cx.chores.push_back((Chore::Publish, self.index));
         }
         if self.is_leading() {
+            self.tend_tenure(cx);
             self.tend_watchers(cx);
             self.tend_expiry(cx);
             self.tend_plan(cx);
@@ -231,6 +240,7 @@ impl Partition {
         census.live_intents_max = census.live_intents_max.max(intents);
         census.short_of_replicas += u64::from(!self.is_whole(cx));
         self.watch_members(cx);
+        self.tend_tenure(cx);
         if purpose.register_all || !purpose.register_with.is_empty() {
             self.register(|node| purpose.register_all || purpose.register_with.contains(&node), cx);
         }

@@ -5,13 +5,13 @@
 
 use std::time::Duration;
 
-use edgeward_store::{Changes, Clock, Command};
+use edgeward_store::{Changes, Command, Stage};
 
 use super::Partition;
 use crate::context::Context;
 use crate::jobs::JobKey;
 use crate::time::ms;
-use crate::{Answer, Failure, Instant, Operation};
+use crate::{Answer, Instant, Operation};
 
 /// How long a watcher waits for a change before it is answered with none.
 pub(crate) const WATCH_WAIT: Duration = ms(5000);
@@ -52,7 +52,11 @@ impl Partition {
     }
 
     pub(super) fn note_expiry(&mut self, cx: &mut Context) {
-        let expiry = self.with_state(cx, |state, _| Ok(state.next_expiry_ms())).flatten();
+        let next = self.with_state(cx, |state, _| Ok((state.next_expiry_ms(), state.is_deleted())));
+        let expiry = match next {
+            Some((None, true)) => self.note_deleted(cx),
+            _ => next.and_then(|(expiry, _)| expiry),
+        };
         self.term().expiry_ms = expiry.unwrap_or(u64::MAX);
         if let Some(expiry_ms) = expiry {
             // Looked at again within a minute, in case the clocks are set meanwhile.
@@ -69,7 +73,8 @@ impl Partition {
                 self.wake(cx.now() + ms((expiry_ms - now_ms).min(60_000)), cx);
             }
         } else if self.may_command() {
-            self.command(&Command::Tick(Clock { now_ms, horizon_ms: 0 }), cx);
+            let command = self.due_command(now_ms, cx);
+            self.command(&command, cx);
         }
     }
 
@@ -89,7 +94,7 @@ impl Partition {
         }
         let now_ms = cx.agreed_ms();
         let changes = self.with_state(cx, |state, pages| {
-            if after == Operation::FROM_NOW {
+            if after == Operation::FROM_NOW && state.stage() == Stage::Open {
                 let is_kept = state.changes_kept_until_ms() > state.now_ms().max(now_ms);
                 return Ok(
                     is_kept.then(|| Ok(Changes { changes: vec![], through: state.version() }))
@@ -105,7 +110,7 @@ impl Partition {
             Ok((even_if_empty || changes.as_ref().map_or(true, is_news)).then_some(changes))
         });
         let Some(changes) = changes.flatten() else { return false };
-        cx.answer(key, changes.map(Answer::Changes).map_err(Failure::Rejected));
+        self.conclude(key, changes.map(Answer::Changes), cx);
         true
     }
 

@@ -1,7 +1,7 @@
 //! The directory: ordinary partitions that map each partition's ID to a floor.
 //!
 //! It alone creates a partition, by a conditional put of its first floor. After that it holds only
-//! hints. The root partition does the same for the directory's own partitions.
+//! hints, until a vacancy ends the generation. The root partition does the same for the directory's own partitions.
 
 use bytes::Bytes;
 use edgeward_paxos::{Ballot, Configuration, Floor, Member, PartitionId};
@@ -41,12 +41,16 @@ impl Entry {
     }
 
     fn encode(&self) -> Bytes {
-        let Ballot { generation, round, candidate, hop } = self.floor.ballot;
-        let mut bytes = [generation.to_be_bytes(), round.to_be_bytes()].concat();
-        bytes.extend(candidate.node.0.to_be_bytes());
-        bytes.extend([candidate.incarnation.0.to_be_bytes(), hop.to_be_bytes()].concat());
+        let bytes = sortable(self.floor.ballot);
         postcard::to_extend(self, bytes).expect("writing to memory cannot fail").into()
     }
+}
+
+fn sortable(Ballot { generation, round, candidate, hop }: Ballot) -> Vec<u8> {
+    let mut bytes = [generation.to_be_bytes(), round.to_be_bytes()].concat();
+    bytes.extend(candidate.node.0.to_be_bytes());
+    bytes.extend([candidate.incarnation.0.to_be_bytes(), hop.to_be_bytes()].concat());
+    bytes
 }
 
 pub(super) fn look_up(errand: Errand, address: &Address, cx: &mut Context) {
@@ -54,9 +58,13 @@ pub(super) fn look_up(errand: Errand, address: &Address, cx: &mut Context) {
     send(errand, address, Operation::Read(Read::Get { key }), cx);
 }
 
-pub(super) fn create(address: &Address, entry: &Entry, cx: &mut Context) {
-    let operation = put_if(address, Some(Test::Absent), entry, cx);
-    send(Errand::Create, address, operation, cx);
+/// Puts the first floor of a generation, unless that generation has begun already.
+pub(super) fn begin(errand: Errand, address: &Address, entry: &Entry, cx: &mut Context) {
+    let test = match entry.floor.ballot.generation {
+        0 => Test::Absent,
+        _ => Test::Value(Compare::Less, sortable(entry.floor.ballot).into()),
+    };
+    write(errand, address, put_if(address, Some(test), entry), cx);
 }
 
 pub(super) fn publish(address: &Address, entry: &Entry, cx: &mut Context) {
@@ -64,8 +72,7 @@ pub(super) fn publish(address: &Address, entry: &Entry, cx: &mut Context) {
     // overwrite a newer one, which costs a redirect until the next is published.
     let is_system = **address.keyspace() == *SYSTEM_KEYSPACE;
     let test = (!is_system).then(|| Test::Value(Compare::Less, entry.encode()));
-    let operation = put_if(address, test, entry, cx);
-    send(Errand::Publish(entry.floor.ballot), address, operation, cx);
+    write(Errand::Publish(entry.floor.ballot), address, put_if(address, test, entry), cx);
 }
 
 /// The partition that holds this one's entry. The root has none.
@@ -115,17 +122,27 @@ pub(super) fn first_floor(address: &Address, configuration: Configuration) -> Fl
     Floor { ballot: Ballot::origin(0), configuration, leftovers: Vec::new(), charter }
 }
 
-fn key(id: PartitionId) -> Bytes {
+/// The first floor of the generation that fills a vacancy.
+pub(super) fn next_floor(vacancy: &Floor, configuration: Configuration) -> Floor {
+    let ballot = Ballot::origin(vacancy.ballot.generation + 1);
+    Floor { ballot, configuration, leftovers: Vec::new(), charter: vacancy.charter.clone() }
+}
+
+pub(super) fn key(id: PartitionId) -> Bytes {
     Bytes::copy_from_slice(&id.to_bytes())
 }
 
-fn put_if(address: &Address, test: Option<Test>, entry: &Entry, cx: &mut Context) -> Operation {
+pub(super) fn put_if(address: &Address, test: Option<Test>, entry: &Entry) -> Body {
     let key = key(address.id());
     let conditions = test.map(|test| Condition { key: key.clone(), test }).into_iter().collect();
     let actions = vec![Action::Put { key, value: entry.encode(), ttl_ms: None }];
     let write = Write::Transaction(Transaction { conditions, actions });
-    let body = Body::encode(&write).expect("an entry is within the limits");
-    Operation::Write { id: RequestId::new(cx.agreed_ms(), cx.rng.random()), body }
+    Body::encode(&write).expect("an entry is within the limits")
+}
+
+fn write(errand: Errand, about: &Address, body: Body, cx: &mut Context) {
+    let id = RequestId::new(cx.agreed_ms(), cx.rng.random());
+    send(errand, about, Operation::Write { id, body }, cx);
 }
 
 fn send(errand: Errand, about: &Address, operation: Operation, cx: &mut Context) {

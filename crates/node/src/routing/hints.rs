@@ -72,7 +72,7 @@ impl Hints {
         self.registered.remove(&id);
         if is_here && self.registered.len() < MAX_REGISTERED {
             self.registered.insert(id, hint);
-        } else {
+        } else if !super::is_vacant(&hint.configuration) {
             self.insert(id, hint);
         }
     }

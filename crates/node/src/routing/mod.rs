@@ -7,6 +7,7 @@
 mod directory;
 mod hints;
 mod search;
+mod vacancy;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -19,6 +20,8 @@ pub(crate) use directory::founding_floors;
 use hints::Hints;
 pub(crate) use hints::registrars;
 use search::Search;
+pub use vacancy::Listing;
+pub(crate) use vacancy::is_vacant;
 
 use crate::context::Context;
 use crate::frame::{Forward, Hint, Outcome, Pace, Parcel, Reply};
@@ -26,7 +29,7 @@ use crate::jobs::{Asker, Job, JobKey, Place};
 use crate::partition::WATCH_WAIT;
 use crate::partitions::Partitions;
 use crate::time::ms;
-use crate::{Failure, Instant, Operation, Response, SYSTEM_KEYSPACE};
+use crate::{Answer, Failure, Instant, Operation, Response, SYSTEM_KEYSPACE};
 
 /// A forward with no answer after this, plus three round trips, is tried by another way.
 const STALL: Duration = ms(250);
@@ -52,6 +55,10 @@ impl Router {
         job.place = Place::Held;
         let id = job.request.address.id();
         let mut partition = partitions.get_mut(id);
+        if matches!(job.request.operation, Operation::Inspect) {
+            let result = Ok(Answer::Inspected(partition.map(|partition| partition.inspect())));
+            return cx.finish(key, Response { leader: None, result });
+        }
         if let Some(partition) = partition.as_mut().filter(|partition| partition.is_leading()) {
             return partition.serve(key, cx);
         }
@@ -180,7 +187,7 @@ impl Router {
             } else if let Some((errand, id, response)) = cx.jobs.errands_done.pop_front() {
                 self.handle_errand(errand, id, response, partitions, cx);
             } else if let Some((chore, index)) = cx.chores.pop_front() {
-                self.do_chore(chore, &partitions[index], cx);
+                self.do_chore(chore, &mut partitions[index], cx);
             } else {
                 return worked;
             }
@@ -272,6 +279,7 @@ fn forward(key: JobKey, to: NodeId, relay: bool, floor: Option<Floor>, cx: &mut 
     let job = cx.jobs.get_mut(key).expect("the caller has just seen it");
     let stall = match job.request.operation {
         Operation::Write { .. } | Operation::Read(_) | Operation::Locate => STALL,
+        Operation::Export { .. } | Operation::Inspect => CONTROL_STALL,
         Operation::Changes { .. } => STALL + WATCH_WAIT,
         Operation::Create { .. } | Operation::Move { .. } | Operation::Pin { .. } => CONTROL_STALL,
     };

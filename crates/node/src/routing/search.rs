@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
-use edgeward_paxos::PartitionId;
-use edgeward_store::{Finding, Found, Read, Version};
+use edgeward_paxos::{Floor, PartitionId};
+use edgeward_store::Finding;
 use edgeward_topology::NodeId;
 use rand::seq::IndexedRandom;
 
 use super::directory::{self, Entry};
-use super::{Router, forward, founding_floors, registrars};
+use super::{Router, forward, founding_floors, registrars, vacancy};
 use crate::context::{Chore, Context};
 use crate::frame::{Hint, Pace, Parcel};
 use crate::jobs::{Asker, Errand, JobKey};
@@ -33,6 +33,8 @@ pub(super) struct Search {
     waiting: Vec<JobKey>,
     /// The best that is known, for when nothing newer is found.
     pointer: Option<Hint>,
+    /// What the directory last held, if the name was used before and is free.
+    vacancy: Option<Floor>,
 }
 
 enum Stage {
@@ -73,10 +75,9 @@ impl Router {
         }
         let is_unknown = pointer.is_none();
         let (stage, asking) = (Stage::Looking, Vec::new());
-        self.searches.insert(
-            id,
-            Search { address: address.clone(), stage, asking, waiting: vec![key], pointer },
-        );
+        let (waiting, vacancy) = (vec![key], None);
+        let search = Search { address: address.clone(), stage, asking, waiting, pointer, vacancy };
+        self.searches.insert(id, search);
         match is_first {
             true if is_create && is_unknown => self.create(id, cx),
             // Every node can work out where these began, and most are still there.
@@ -105,16 +106,24 @@ impl Router {
         }
     }
 
-    pub(super) fn do_chore(&mut self, chore: Chore, partition: &Partition, cx: &mut Context) {
+    pub(super) fn do_chore(&mut self, chore: Chore, partition: &mut Partition, cx: &mut Context) {
         let floor = partition.replica().acceptor().intents().floor();
         let address = crate::charter::Charter::of(floor).address();
         match chore {
             Chore::Inquire => directory::look_up(Errand::Inquire, &address, cx),
             Chore::Publish if partition.is_leading() => {
-                let floor = edgeward_paxos::Floor { leftovers: Vec::new(), ..floor.clone() };
+                let floor = Floor { leftovers: Vec::new(), ..floor.clone() };
                 directory::publish(&address, &Entry { floor, leader: cx.me.node }, cx);
             }
             Chore::Publish => {}
+            Chore::Vouch(edition) => directory::look_up(Errand::Vouch(edition), &address, cx),
+            Chore::Vacate => {
+                let ballot = floor.ballot;
+                if let Some(charter) = partition.next_charter(cx) {
+                    let entry = vacancy::after(ballot, &charter);
+                    directory::begin(Errand::Vacate, &address, &entry, cx);
+                }
+            }
         }
     }
 
@@ -127,15 +136,30 @@ impl Router {
         cx: &mut Context,
     ) {
         match (errand, response.result) {
-            (Errand::Publish(ballot), Ok(_)) => {
+            (Errand::Publish(ballot), Ok(answer)) => {
                 partitions.get_mut(id).into_iter().for_each(|it| it.note_published(ballot));
+                // The directory knows better, perhaps of a later generation.
+                if matches!(answer, Answer::Written(put) if put.failed_condition.is_some()) {
+                    cx.chores.extend(partitions.find(id).map(|index| (Chore::Inquire, index)));
+                }
             }
-            (Errand::Look | Errand::Inquire, Ok(Answer::Found(found))) => {
+            // Whoever wrote the vacancy, the one to learn is the one that the directory has.
+            (Errand::Vacate, Ok(_)) => {
+                cx.chores.extend(partitions.find(id).map(|index| (Chore::Inquire, index)));
+            }
+            (Errand::Look | Errand::Inquire | Errand::Vouch(_), Ok(Answer::Found(found))) => {
                 let Finding::Item(item) = found.finding else { return };
-                match item.and_then(|item| Entry::decode(&item.value)) {
-                    Some(entry) => self.found_entry(id, entry, partitions, cx),
-                    None if errand == Errand::Look => self.handle_absent(id, cx),
-                    None => {}
+                match (errand, item.and_then(|item| Entry::decode(&item.value))) {
+                    (Errand::Look, Some(entry)) => self.found_entry(id, entry, partitions, cx),
+                    (Errand::Look, None) => self.handle_absent(id, None, cx),
+                    // It ends no search, or a later search could take that one's answer for its own.
+                    (_, Some(entry)) if let Some(partition) = partitions.get_mut(id) => {
+                        partition.learn_from_directory(&entry.floor, cx);
+                        if let Errand::Vouch(edition) = errand {
+                            partition.note_vouched(entry.floor.ballot.generation, edition, cx);
+                        }
+                    }
+                    _ => {}
                 }
             }
             (Errand::Create, result) => {
@@ -151,7 +175,7 @@ impl Router {
                 }
             }
             (Errand::Look, _) => self.give_up(id, cx),
-            (Errand::Publish(_) | Errand::Inquire, _) => {}
+            (Errand::Publish(_) | Errand::Inquire | Errand::Vacate | Errand::Vouch(_), _) => {}
         }
     }
 
@@ -188,6 +212,10 @@ impl Router {
         let is_first = entry.floor.ballot.round == 0;
         if partitions.find(id).is_some() || is_first && entry.leader == cx.me.node {
             partitions.learn(id, &entry.floor, cx);
+        }
+        if vacancy::is_vacant(&entry.floor.configuration) {
+            self.hints.register(id, entry.hint(), false);
+            return self.handle_absent(id, Some(entry.floor), cx);
         }
         self.found(id, entry.hint(), cx);
         if is_first {
@@ -227,14 +255,16 @@ impl Router {
         }
     }
 
-    fn handle_absent(&mut self, id: PartitionId, cx: &mut Context) {
+    fn handle_absent(&mut self, id: PartitionId, vacancy: Option<Floor>, cx: &mut Context) {
         let Some(search) = self.searches.get_mut(&id) else { return };
         if **search.address.keyspace() == *SYSTEM_KEYSPACE {
             return self.give_up(id, cx);
         }
+        search.vacancy = vacancy;
         search.asking.retain(|key| {
             let Some(job) = cx.jobs.get(*key) else { return false };
-            let Some(result) = answer_if_absent(&job.request.operation) else { return true };
+            let answer = vacancy::answer(&job.request.operation, search.vacancy.as_ref());
+            let Some(result) = answer else { return true };
             cx.finish(*key, Response { leader: None, result });
             false
         });
@@ -245,16 +275,17 @@ impl Router {
     fn create(&mut self, id: PartitionId, cx: &mut Context) {
         let Some(search) = self.gather(id, cx) else { return };
         let creates = |key: &JobKey| {
-            cx.jobs.get(*key).is_some_and(|job| answer_if_absent(&job.request.operation).is_none())
+            let operation = cx.jobs.get(*key).map(|job| &job.request.operation);
+            operation.is_some_and(|it| vacancy::answer(it, search.vacancy.as_ref()).is_none())
         };
         let Some(at) = search.asking.iter().position(creates) else {
             return self.ask_directory(id, cx);
         };
         let key = search.asking[at];
         let rest = Stage::Resting { until: cx.now() + RETRY_AFTER, is_absent: true };
-        match plan_creation(key, cx) {
+        match plan_creation(key, search.vacancy.as_ref(), cx) {
             Ok(Creation::Here(entry)) => {
-                directory::create(&search.address, &entry, cx);
+                directory::begin(Errand::Create, &search.address, &entry, cx);
                 search.stage = Stage::Creating(entry);
             }
             Ok(Creation::Later) => search.stage = rest,
@@ -296,7 +327,7 @@ enum Creation {
     Later,
 }
 
-fn plan_creation(key: JobKey, cx: &mut Context) -> Result<Creation, Failure> {
+fn plan_creation(key: JobKey, vacancy: Option<&Floor>, cx: &mut Context) -> Result<Creation, Failure> {
     let job = cx.jobs.get(key).expect("the caller has just seen it");
     let (address, topology) = (&job.request.address, &cx.catalog.topology);
     let placer = Placer::new(cx, address.id(), address.keyspace(), None)?;
@@ -313,7 +344,10 @@ fn plan_creation(key: JobKey, cx: &mut Context) -> Result<Creation, Failure> {
     }
     let too_few = || Failure::Unavailable("too few nodes are up to create it".into());
     let configuration = placer.configure(leader).ok_or_else(too_few)?;
-    let floor = directory::first_floor(address, configuration.clone());
+    let floor = match vacancy {
+        Some(vacancy) => directory::next_floor(vacancy, configuration.clone()),
+        None => directory::first_floor(address, configuration.clone()),
+    };
     // A first floor cannot be taken back. If it named disks that are gone, nobody could be elected.
     let mut undecided = configuration.members().to_vec();
     undecided.retain(|member| cx.peers.is_undecided(member.node));
@@ -323,20 +357,4 @@ fn plan_creation(key: JobKey, cx: &mut Context) -> Result<Creation, Failure> {
     } else {
         Creation::Later
     })
-}
-
-/// What a partition that does not exist answers, or `None` if the operation creates it.
-fn answer_if_absent(operation: &Operation) -> Option<Result<Answer, Failure>> {
-    let finding = match operation {
-        Operation::Write { .. } | Operation::Changes { .. } | Operation::Create { .. } => {
-            return None;
-        }
-        Operation::Locate | Operation::Move { .. } | Operation::Pin { .. } => {
-            return Some(Err(Failure::NoSuchPartition));
-        }
-        Operation::Read(Read::Get { .. }) => Finding::Item(None),
-        Operation::Read(Read::Scan { .. }) => Finding::Items { items: Vec::new(), next: None },
-        Operation::Read(Read::Outcome(_)) => Finding::Outcome(None),
-    };
-    Some(Ok(Answer::Found(Found { version: Version(0), finding })))
 }

@@ -7,3 +7,4 @@ mod pages;
 mod random;
 mod replica;
 mod rules;
+mod stages;

@@ -26,6 +26,7 @@ pub(crate) struct Model {
 impl Model {
     pub(crate) fn apply(&mut self, command: &Command) -> Option<Outcome> {
         match command {
+            Command::Retire(_) => unreachable!("retirement is tested in `stages`"),
             Command::Write { id, body, clock } => {
                 self.tick(*clock);
                 return Some(self.write_once(*id, body));
@@ -117,6 +118,7 @@ impl Model {
     fn write(&mut self, write: Write) -> Outcome {
         let (mut failed_condition, mut results) = (None, Vec::new());
         match write {
+            Write::Restore(_) => unreachable!("restores are tested in `stages`"),
             Write::DeletePartition => self.delete_partition(false),
             Write::ExpirePartition(ttl) => {
                 self.expires_at_ms = ttl.map(|ttl| self.clock.now_ms + ttl);
@@ -164,7 +166,7 @@ impl Model {
             | Action::Get { key }) = action;
             let slot = copy.entry(key).or_insert_with(|| self.keys.get(key).cloned());
             let mut set = |value: Bytes, expires_at_ms| {
-                edits.push(Edit::Put { key: key.clone(), value: value.clone() });
+                edits.push(Edit::Put { key: key.clone(), value: value.clone(), expires_at_ms });
                 Some(Item { key: key.clone(), value, version, expires_at_ms })
             };
             results.push(match action {

@@ -1,0 +1,118 @@
+//! The gap between two generations of a name, and what operators may do with the directory.
+//!
+//! A generation ends when the directory's entry becomes a **vacancy**: the first floor of the next
+//! generation, with no members. Every node that learns it drops its data and keeps a tombstone.
+//! Nobody can be elected in it, so the directory answers reads from its charter, and the next write
+//! creates the generation after it, wherever the writer is.
+
+use bytes::Bytes;
+use edgeward_paxos::{Ballot, Configuration, Floor, Member};
+use edgeward_store::{Body, Compare, Finding, Found, Item, Read, Rejection, Test, Version};
+use edgeward_topology::{NodeId, Topology};
+
+use super::directory::{self, Entry};
+use crate::charter::Charter;
+use crate::{Address, Answer, Failure, Operation};
+
+/// A configuration cannot be empty, so a vacancy's names this.
+const NOBODY: NodeId = NodeId(u16::MAX);
+
+/// What the directory says about one partition.
+#[derive(Clone, Debug)]
+pub struct Listing {
+    /// Which partition.
+    pub address: Address,
+    /// The version of the entry, which changes whenever the entry does.
+    pub entry_version: Version,
+    /// The last floor that was published.
+    pub floor: Ballot,
+    /// That floor's members. None for a name that is vacant.
+    pub members: Vec<NodeId>,
+    /// The zone with which the generation before was lost, if it was.
+    pub lost_with: Option<String>,
+    first_version: Version,
+}
+
+impl Listing {
+    /// The directory partition and the key that hold the entry of a client's partition.
+    pub fn place(address: &Address, topology: &Topology) -> Option<(Address, Bytes)> {
+        Some((directory::home(address, topology)?, directory::key(address.id())))
+    }
+
+    /// Reads one key of a directory partition.
+    pub fn decode(item: &Item) -> Option<Self> {
+        let Entry { floor, .. } = Entry::decode(&item.value)?;
+        let members = floor.configuration.members().iter().map(|member| member.node);
+        let charter = Charter::of(&floor);
+        Some(Self {
+            address: charter.address(),
+            entry_version: item.version,
+            floor: floor.ballot,
+            members: members.filter(|node| *node != NOBODY).collect(),
+            lost_with: charter.lost_with.map(str::to_owned),
+            first_version: charter.version,
+        })
+    }
+
+    /// The write to the directory that gives the partition up as lost with `zone`, unless its entry
+    /// has changed. Its name then takes nothing but a restore.
+    pub fn write_off(&self, zone: &str, unix_ms: u64) -> Body {
+        // Nobody knows the last version that a client saw. No partition makes a million versions a
+        // second, though, so none has outrun the count of microseconds, even if it began there.
+        let version = Version(unix_ms.saturating_mul(1000).max(self.first_version.0 + 1));
+        let lost_with = Some(zone);
+        let charter =
+            Charter { version, horizon_ms: unix_ms, lost_with, ..Charter::new(&self.address) };
+        let test = Test::Version(Compare::Equal, self.entry_version);
+        directory::put_if(&self.address, Some(test), &after(self.floor, &charter))
+    }
+}
+
+/// The vacancy that follows the generation of `ballot`.
+pub(super) fn after(ballot: Ballot, charter: &Charter<'_>) -> Entry {
+    let floor = Floor {
+        ballot: Ballot::origin(ballot.generation + 1),
+        configuration: Configuration::new(vec![vec![Member::founding(NOBODY)]]),
+        leftovers: Vec::new(),
+        charter: charter.encode(),
+    };
+    Entry { floor, leader: NOBODY }
+}
+
+pub(crate) fn is_vacant(configuration: &Configuration) -> bool {
+    configuration.members()[0].node == NOBODY
+}
+
+/// What a name that is vacant or new answers, or `None` if the operation creates a partition.
+pub(super) fn answer(
+    operation: &Operation,
+    vacancy: Option<&Floor>,
+) -> Option<Result<Answer, Failure>> {
+    let charter = vacancy.map(Charter::of);
+    let version = charter.as_ref().map_or(Version(0), |charter| charter.version);
+    let horizon_ms = charter.as_ref().map_or(0, |charter| charter.horizon_ms);
+    let finding = match operation {
+        Operation::Write { id, .. } | Operation::Read(Read::Outcome(id))
+            if id.issued_ms() < horizon_ms =>
+        {
+            return Some(Err(Failure::Rejected(Rejection::RequestIdExpired)));
+        }
+        Operation::Write { body, .. } if body.is_restore() => return None,
+        _ if let Some(zone) = charter.and_then(|charter| charter.lost_with) => {
+            let why = format!("it was lost with zone {zone}, and has yet to be restored");
+            return Some(Err(Failure::Unavailable(why)));
+        }
+        Operation::Write { .. } | Operation::Changes { .. } | Operation::Create { .. } => {
+            return None;
+        }
+        Operation::Locate
+        | Operation::Move { .. }
+        | Operation::Pin { .. }
+        | Operation::Export { .. }
+        | Operation::Inspect => return Some(Err(Failure::NoSuchPartition)),
+        Operation::Read(Read::Get { .. }) => Finding::Item(None),
+        Operation::Read(Read::Scan { .. }) => Finding::Items { items: Vec::new(), next: None },
+        Operation::Read(Read::Outcome(_)) => Finding::Outcome(None),
+    };
+    Some(Ok(Answer::Found(Found { version, finding })))
+}

@@ -1,0 +1,98 @@
+//! Restoring and retiring.
+
+use edgeward_store::*;
+
+use crate::replica::*;
+
+const SOURCE: Summary = Summary { version: Version(70), expires_at_ms: None, horizon_ms: 0 };
+
+fn part(mark: u64, number: u32, is_last: bool, replaces: Replaces) -> Write {
+    let key = text(&format!("{mark}/{number}"));
+    let item = Item { key, value: vec![7; 40_000].into(), version: Version(1), expires_at_ms: None };
+    let items = vec![item];
+    Write::Restore(Box::new(Restore { mark, number, is_last, replaces, source: SOURCE, items }))
+}
+
+fn obstacle(obstacle: Obstacle) -> Outcome {
+    Err(Rejection::NotRestored(obstacle))
+}
+
+fn retire(replica: &mut Replica, elapsed_ms: u64) -> Stage {
+    replica.now_ms += elapsed_ms;
+    replica.apply(&Command::Retire(replica.clock()));
+    replica.reopen();
+    replica.state.stage()
+}
+
+#[test]
+fn nothing_shows_until_the_last_part_and_a_refused_write_can_then_be_retried() {
+    let mut replica = Replica::new();
+    replica.write(&part(1, 0, false, Replaces::Empty)).unwrap();
+    replica.reopen();
+    let (id, write) = (replica.next_id(), actions_only([add("gold", 1)]));
+    assert_eq!(replica.write_as(id, &write), Err(Rejection::Closed));
+    assert_eq!(replica.read(&scan_all()), Err(Rejection::Closed));
+    assert_eq!(replica.changes(0, b""), Err(Rejection::Closed));
+
+    assert_eq!(replica.write(&part(1, 2, true, Replaces::Empty)), obstacle(Obstacle::Overtaken));
+    for number in [0, 1, 1, 2] {
+        replica.write(&part(1, number, number == 2, Replaces::Empty)).unwrap();
+    }
+    assert_eq!(replica.state.size(), 3 * 40_003);
+    assert_eq!(replica.write_as(id, &write).unwrap().version, Version(72));
+}
+
+#[test]
+fn live_data_is_replaced_only_when_asked_and_only_once() {
+    let mut replica = Replica::new();
+    let (old_id, write) = (replica.next_id(), actions_only([put("live", "1")]));
+    replica.write_as(old_id, &write).unwrap();
+    replica.apply(&Command::KeepChanges { until_ms: START_MS + 10_000 });
+    replica.tick(1);
+    for replaces in [Replaces::Unfinished, Replaces::Empty] {
+        assert_eq!(replica.write(&part(1, 0, true, replaces)), obstacle(Obstacle::Occupied));
+    }
+    replica.write(&part(1, 0, true, Replaces::Anything)).unwrap();
+    assert_eq!(replica.value("live"), None);
+    assert_eq!(replica.write_as(old_id, &write), Err(Rejection::RequestIdExpired));
+    assert_eq!(replica.changes(1, b""), Err(Rejection::ChangesGone { oldest: Version(71) }));
+
+    replica.act([put("since", "1")]);
+    replica.reopen();
+    assert_eq!(replica.write(&part(1, 0, true, Replaces::Anything)), obstacle(Obstacle::Done));
+    assert!(replica.value("since").is_some());
+    assert_eq!(replica.write(&part(2, 0, true, Replaces::Anything)).unwrap().version, Version(73));
+}
+
+#[test]
+fn a_write_from_a_fast_clock_is_not_applied_again_on_top_of_its_backup() {
+    let (mut original, mut copy) = (Replica::new(), Replica::new());
+    let (id, write) = (RequestId::new(START_MS + 30_000, 1), actions_only([add("gold", 1)]));
+    original.write_as(id, &write).unwrap();
+    let export = original.state.export(b"", &mut original.pages).unwrap().unwrap();
+    let (source, items, replaces) = (export.summary, export.items, Replaces::Empty);
+    let part = Restore { mark: 1, number: 0, is_last: true, replaces, source, items };
+    copy.write(&Write::Restore(Box::new(part))).unwrap();
+    assert_eq!(copy.write_as(id, &write), Err(Rejection::RequestIdExpired));
+}
+
+#[test]
+fn only_a_deleted_unwatched_partition_with_no_results_retires() {
+    let mut replica = Replica::new();
+    replica.act([put("a", "1")]);
+    assert_eq!(retire(&mut replica, 2 * RETENTION_MS), Stage::Open);
+    replica.write(&Write::DeletePartition).unwrap();
+    let due_ms = replica.now_ms + RETENTION_MS + 1;
+    assert_eq!(replica.state.retirement_ms(RETENTION_MS), Some(due_ms));
+    assert_eq!(retire(&mut replica, RETENTION_MS), Stage::Open);
+    replica.apply(&Command::KeepChanges { until_ms: due_ms + 5 });
+    assert_eq!(retire(&mut replica, 1), Stage::Open);
+    assert_eq!(retire(&mut replica, 5), Stage::Retired);
+
+    let last = (replica.state.version(), replica.state.horizon_ms());
+    replica.tick(1000);
+    assert_eq!(replica.write(&actions_only([put("a", "2")])), Err(Rejection::Closed));
+    assert_eq!(replica.write(&part(1, 0, true, Replaces::Anything)), Err(Rejection::Closed));
+    assert_eq!(replica.read(&scan_all()), Err(Rejection::Closed));
+    assert_eq!((replica.state.version(), replica.state.horizon_ms()), last);
+}
