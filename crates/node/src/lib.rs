@@ -35,8 +35,8 @@ pub use frame::{Frame, FrameError, Lane, MAX_FRAME_BYTES, WIRE_VERSION};
 pub use node::Node;
 pub use report::{Census, Event, Phase, Status, Totals, Trace};
 pub use request::{
-    Address, Answer, Exported, Failure, Fate, Inspection, IntentView, Location, MoveRecord, Operation, Reason, Request,
-    Response, Ticket,
+    Address, Answer, Exported, Failure, Fate, Inspection, IntentView, Location, MoveRecord,
+    Operation, Reason, Request, Response, Ticket,
 };
 pub use routing::Listing;
 pub use settings::Settings;

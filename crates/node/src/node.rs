@@ -226,6 +226,9 @@ impl Node {
         if self.cx.witnessed.see(&header) {
             self.cx.journal.push(&LogRecord::Witnessed(self.cx.witnessed.take_unsaved()));
         }
+        if arrival == Arrival::Ignored && header.edition < self.cx.catalog.edition {
+            self.cx.peers.tell_if_removed(header.from.node, &self.cx.catalog);
+        }
         if arrival == Arrival::Ignored || self.cx.is_untrusted() {
             return;
         }

@@ -13,7 +13,9 @@ use crate::context::Context;
 use crate::disk::encode;
 use crate::jobs::JobKey;
 use crate::routing::is_vacant;
-use crate::{Answer, Exported, Failure, Inspection, IntentView, Location, MoveRecord, Operation, Reason};
+use crate::{
+    Answer, Exported, Failure, Inspection, IntentView, Location, MoveRecord, Operation, Reason,
+};
 
 const MOVES_KEPT: usize = 8;
 

@@ -79,10 +79,16 @@ impl Partition {
         Some(Charter { version, horizon_ms, lost_with: None, ..self.charter() })
     }
 
-    /// Whether it must not serve, nor move, until the directory has answered.
+    /// Whether it must not serve until the directory has answered.
     #[inline]
     pub(super) fn is_in_doubt(&self, cx: &Context) -> bool {
         self.term.as_ref().is_some_and(|term| term.tenure.is_retired) || self.fence(cx).is_some()
+    }
+
+    /// Whether `heir` would serve a generation that may have been replaced.
+    pub(super) fn would_escape_fence(&self, heir: NodeId, cx: &Context) -> bool {
+        let is_outside = |fence: &Fence| !fence.encloses(heir, &cx.catalog.topology);
+        heir != cx.me.node && self.fence(cx).is_some_and(is_outside)
     }
 
     pub(super) fn hold(&mut self, key: JobKey, cx: &mut Context) {

@@ -132,7 +132,7 @@ impl Partition {
         // Waiting for the floor keeps a partition at two live intents, however fast it is moved.
         let has_settled =
             if cx.settings.collect { leader.has_collected() } else { leader.is_current() };
-        if leader.is_declaring() || !has_settled || self.is_in_doubt(cx) {
+        if leader.is_declaring() || !has_settled || self.would_escape_fence(plan.heir, cx) {
             return;
         }
         let is_warm = |member| leader.holds(member, plan.target) && cx.peers.is_up(member);

@@ -18,7 +18,7 @@ pub(crate) use post::Route;
 pub(crate) use witness::{Sighting, Witnessed};
 
 use crate::frame::{Frame, Header, Health, Lane, Load, Pace, Parcel};
-use crate::{Instant, Now};
+use crate::{Catalog, Instant, Now};
 
 /// What a frame's header turned out to be.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -199,6 +199,17 @@ impl Peers {
         let Some(Some(peer)) = self.table.get_mut(to.index()) else { return };
         if !peer.removed {
             peer.queues[lane as usize].push(parcel);
+            self.queue_beat(to);
+        }
+    }
+
+    /// A removed node is told nothing else. Left in the dark, a zone of them would go on serving
+    /// partitions that have been replaced.
+    pub(crate) fn tell_if_removed(&mut self, to: NodeId, catalog: &Catalog) {
+        let Some(Some(peer)) = self.table.get_mut(to.index()) else { return };
+        let queue = &mut peer.queues[Lane::Bulk as usize];
+        if peer.removed && queue.is_empty() {
+            queue.push(Parcel::Catalog(Box::new(catalog.clone())));
             self.queue_beat(to);
         }
     }

@@ -327,7 +327,11 @@ enum Creation {
     Later,
 }
 
-fn plan_creation(key: JobKey, vacancy: Option<&Floor>, cx: &mut Context) -> Result<Creation, Failure> {
+fn plan_creation(
+    key: JobKey,
+    vacancy: Option<&Floor>,
+    cx: &mut Context,
+) -> Result<Creation, Failure> {
     let job = cx.jobs.get(key).expect("the caller has just seen it");
     let (address, topology) = (&job.request.address, &cx.catalog.topology);
     let placer = Placer::new(cx, address.id(), address.keyspace(), None)?;

@@ -58,7 +58,10 @@ impl Tickets {
             Operation::Create { .. } | Operation::Move { .. } | Operation::Pin { .. } => {
                 Kind::OtherChange
             }
-            Operation::Changes { .. } | Operation::Locate => Kind::OtherQuestion,
+            Operation::Changes { .. }
+            | Operation::Export { .. }
+            | Operation::Inspect
+            | Operation::Locate => Kind::OtherQuestion,
         };
         self.open.insert(Open {
             ticket,

@@ -34,6 +34,7 @@ pub(super) fn reply(asked: Asked, response: Response, topology: &Topology) -> Re
             Reply::Watch(api::WatchResponse { through: it.through.0, leader, changes })
         }
         Ok(Answer::Located(it)) => Reply::Location(Box::new(location(*it, topology))),
+        Ok(Answer::Exported(_) | Answer::Inspected(_)) => unreachable!("no call asks for these"),
         Err(it) => {
             let mut error = Error { leader, ..failure(&it) };
             match asked {
@@ -92,6 +93,8 @@ pub(super) fn rejection(rejection: &Rejection) -> Error {
         Rejection::RequestIdFromFuture => Reason::RequestIdFromFuture,
         Rejection::RequestIdExpired => Reason::RequestIdExpired,
         Rejection::ChangesGone { .. } => Reason::ChangesGone,
+        Rejection::Closed => Reason::Unavailable,
+        Rejection::NotRestored(_) => Reason::Overtaken,
     };
     Error::new(reason, rejection)
 }
@@ -108,7 +111,7 @@ pub(super) fn place(node: NodeId, topology: &Topology) -> (String, String) {
     topology.node(node).map(names).unwrap_or_default()
 }
 
-fn item(item: store::Item) -> api::Item {
+pub(super) fn item(item: store::Item) -> api::Item {
     let store::Item { key, value, version, expires_at_ms } = item;
     api::Item { key, value, version: version.0, expires_at_ms }
 }
@@ -150,26 +153,31 @@ fn found(found: Found, leader: Option<u32>) -> Reply {
 fn change(change: store::Change) -> api::Change {
     use api::edit::Kind;
     let edit = |edit| {
+        let expires_at_ms =
+            if let Edit::Put { expires_at_ms, .. } = edit { expires_at_ms } else { None };
         let (kind, key, value, expired) = match edit {
-            Edit::Put { key, value } => (Kind::Put, key, value, false),
+            Edit::Put { key, value, .. } => (Kind::Put, key, value, false),
             Edit::Deleted { key, expired } => (Kind::Deleted, key, Default::default(), expired),
             Edit::PartitionDeleted { expired } => {
                 (Kind::PartitionDeleted, Default::default(), Default::default(), expired)
             }
         };
-        api::Edit { kind: kind.into(), key, value, expired }
+        api::Edit { kind: kind.into(), key, value, expired, expires_at_ms }
     };
     api::Change { version: change.version.0, edits: change.edits.into_iter().map(edit).collect() }
 }
 
-fn location(location: node::Location, topology: &Topology) -> api::Location {
+pub(super) fn intent(intent: node::IntentView) -> api::Intent {
     let group =
         |nodes: Vec<_>| api::intent::Group { nodes: nodes.into_iter().map(number).collect() };
-    let intent = |intent: node::IntentView| api::Intent {
+    api::Intent {
         ballot: Some(ballot(intent.ballot)),
         data_groups: intent.data_groups.into_iter().map(group).collect(),
         witness_groups: intent.witness_groups.into_iter().map(group).collect(),
-    };
+    }
+}
+
+fn location(location: node::Location, topology: &Topology) -> api::Location {
     let (site, zone) = place(location.leader, topology);
     api::Location {
         version: location.version.0,

@@ -9,6 +9,7 @@ use tonic::{Request, Response, Status};
 use super::answers::{number, place};
 use super::caller::Caller;
 use super::data::timeout;
+use super::recovery::Recovery;
 use super::requests::check_keyspace_name;
 use super::{Grant, TokenKey, change_catalog, token};
 use crate::NodeHandle;
@@ -77,6 +78,48 @@ impl Cluster for Service {
         change_catalog(&caller.handle, timeout(&request), revoke).await?;
         tracing::info!(token = id, "revoked a token");
         Ok(Response::new(api::RevokeTokenResponse {}))
+    }
+
+    async fn list_partitions(
+        &self,
+        request: Request<api::ListPartitionsRequest>,
+    ) -> Answer<api::ListPartitionsResponse> {
+        Ok(Response::new(Recovery::of(&request).list(request.into_inner()).await?))
+    }
+
+    async fn export_partition(
+        &self,
+        request: Request<api::ExportPartitionRequest>,
+    ) -> Answer<api::ExportPartitionResponse> {
+        Ok(Response::new(Recovery::of(&request).export(request.into_inner()).await?))
+    }
+
+    async fn restore_partition(
+        &self,
+        request: Request<api::RestorePartitionRequest>,
+    ) -> Answer<api::RestorePartitionResponse> {
+        Ok(Response::new(Recovery::of(&request).restore(request.into_inner()).await?))
+    }
+
+    async fn inspect_partitions(
+        &self,
+        request: Request<api::InspectPartitionsRequest>,
+    ) -> Answer<api::InspectPartitionsResponse> {
+        Ok(Response::new(Recovery::of(&request).inspect(request.into_inner()).await?))
+    }
+
+    async fn fence_zone(
+        &self,
+        request: Request<api::FenceZoneRequest>,
+    ) -> Answer<api::FenceZoneResponse> {
+        Ok(Response::new(Recovery::of(&request).fence(request.into_inner()).await?))
+    }
+
+    async fn write_off_partition(
+        &self,
+        request: Request<api::WriteOffPartitionRequest>,
+    ) -> Answer<api::WriteOffPartitionResponse> {
+        Ok(Response::new(Recovery::of(&request).write_off(request.into_inner()).await?))
     }
 }
 

@@ -14,6 +14,7 @@ mod health;
 mod http;
 mod meter;
 mod quota;
+mod recovery;
 mod requests;
 mod stream;
 mod token;

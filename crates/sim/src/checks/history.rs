@@ -100,6 +100,7 @@ impl History {
         }
         let (write, expiry) = match body.decode().expect("clients send valid writes") {
             Write::DeletePartition => (Some(history::Write::DeletePartition), None),
+            Write::Restore(_) => unreachable!("clients do not restore"),
             Write::ExpirePartition(_) => (None, Some(history::Write::DeletePartition)),
             Write::Transaction(it) => {
                 let expiring = it.actions.iter().find_map(|action| match action {
@@ -224,7 +225,7 @@ fn written(written: &Written) -> history::Written {
 fn change(change: &Change) -> history::Change {
     let version = change.version.0;
     let edit = |edit: &Edit| match edit {
-        Edit::Put { key, value } => Some((number(key), Some(Value::of(value)))),
+        Edit::Put { key, value, .. } => Some((number(key), Some(Value::of(value)))),
         Edit::Deleted { key, .. } => Some((number(key), None)),
         Edit::PartitionDeleted { .. } => None,
     };

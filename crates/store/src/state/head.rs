@@ -80,7 +80,8 @@ impl Contents {
             digest: head.u64()?,
             expires_at_ms: head.number()?.wrapping_sub(1),
             deleted: head.byte()? != 0,
-            stage: *[Stage::Open, Stage::Restoring, Stage::Retired].get(usize::from(head.byte()?))?,
+            stage: *[Stage::Open, Stage::Restoring, Stage::Retired]
+                .get(usize::from(head.byte()?))?,
             progress: Progress { mark: head.number()?, parts: head.number()?.try_into().ok()? },
             note: Bytes::copy_from_slice(head.string()?),
             keys: Keys::open(head, ledger)?,

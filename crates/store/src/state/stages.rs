@@ -9,7 +9,9 @@ use crate::keys::{Entry, weight};
 use crate::limits::{MAX_ID_LEAD_MS, MAX_PARTITION_BYTES, MAX_SCAN_ITEMS};
 use crate::paged::Pager;
 use crate::run::Outcome;
-use crate::{Damage, Finding, Item, Obstacle, Pages, Rejection, Replaces, Restore, Summary, Version, Written};
+use crate::{
+    Damage, Finding, Item, Obstacle, Pages, Rejection, Replaces, Restore, Summary, Version, Written,
+};
 
 /// Whether a partition takes requests.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -108,7 +108,13 @@ fn a_watcher_sees_transactions_whole_and_expiry() {
     let change = |version, edits| Change { version: Version(version), edits };
     let deleted = |key, expired| Edit::Deleted { key: text(key), expired };
     let changes = vec![
-        change(2, vec![Edit::Put { key: text("a/1"), value: text("1"), expires_at_ms: None }, deleted("a/0", false)]),
+        change(
+            2,
+            vec![
+                Edit::Put { key: text("a/1"), value: text("1"), expires_at_ms: None },
+                deleted("a/0", false),
+            ],
+        ),
         change(4, vec![deleted("a/1", true)]),
         change(5, vec![Edit::PartitionDeleted { expired: true }]),
     ];

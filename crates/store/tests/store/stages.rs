@@ -8,7 +8,8 @@ const SOURCE: Summary = Summary { version: Version(70), expires_at_ms: None, hor
 
 fn part(mark: u64, number: u32, is_last: bool, replaces: Replaces) -> Write {
     let key = text(&format!("{mark}/{number}"));
-    let item = Item { key, value: vec![7; 40_000].into(), version: Version(1), expires_at_ms: None };
+    let item =
+        Item { key, value: vec![7; 40_000].into(), version: Version(1), expires_at_ms: None };
     let items = vec![item];
     Write::Restore(Box::new(Restore { mark, number, is_last, replaces, source: SOURCE, items }))
 }

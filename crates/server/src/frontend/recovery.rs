@@ -1,0 +1,286 @@
+//! The single steps of backups, restores and the recovery from a lost zone.
+//!
+//! Each is short and can be repeated. The caller strings them together, so a node keeps no state
+//! for a backup, and any node can take the next step.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use edgeward_api::restore_partition_request::Replaces as Allowed;
+use edgeward_api::restore_partition_response::Outcome;
+use edgeward_api::{self as api, Access, Error, Reason};
+use edgeward_node::{Address, Answer, Catalog, Failure, Listing, Operation, Request, Response};
+use edgeward_store::{
+    Body, Finding, Item, Obstacle, Read, Rejection, Replaces, RequestId, Restore, Summary, Version,
+    Write,
+};
+use edgeward_topology::{NodeId, Topology};
+use futures_util::future::try_join_all;
+
+use super::caller::Caller;
+use super::{answers, change_catalog, data, requests};
+
+const LISTED_AT_ONCE: u32 = 2000;
+const MAX_INSPECTED: usize = 1000;
+
+pub(super) struct Recovery {
+    caller: Arc<Caller>,
+    catalog: Arc<Catalog>,
+    timeout: Duration,
+}
+
+impl Recovery {
+    pub(super) fn of<T>(request: &tonic::Request<T>) -> Self {
+        let caller = Caller::of(request);
+        Self { catalog: caller.handle.catalog(), caller, timeout: data::timeout(request) }
+    }
+
+    /// A token is the number of a directory partition, and then a key in it.
+    pub(super) async fn list(
+        self,
+        request: api::ListPartitionsRequest,
+    ) -> Result<api::ListPartitionsResponse, Error> {
+        let api::ListPartitionsRequest { keyspace, page_token } = request;
+        self.admit(&keyspace, page_token.is_empty().then_some("list the partitions"))?;
+        let count = self.topology().file().directory_partitions;
+        let (index, start) = match page_token.first_chunk().map(|it| u16::from_be_bytes(*it)) {
+            None if page_token.is_empty() => (0, Bytes::new()),
+            Some(index) if index < count => (index, page_token.slice(2..)),
+            _ => return Err(Error::new(Reason::Malformed, "this is no page token")),
+        };
+        let scan = Read::Scan { start, end: None, limit: LISTED_AT_ONCE };
+        let Finding::Items { items, next } = self.read(Address::directory(index), scan).await?
+        else {
+            unreachable!("a scan gives items");
+        };
+        let mut entries = Vec::new();
+        for item in &items {
+            let listing = decode(item)?;
+            let is_retired = listing.members.is_empty() && listing.lost_with.is_none();
+            if **listing.address.keyspace() == *keyspace && !is_retired {
+                entries.push(self.entry(listing));
+            }
+        }
+        let token = |index: u16, key: &[u8]| Bytes::from([&index.to_be_bytes(), key].concat());
+        let next_page_token = match next {
+            Some(key) => Some(token(index, &key)),
+            None => (index + 1 < count).then(|| token(index + 1, &[])),
+        };
+        Ok(api::ListPartitionsResponse { entries, next_page_token })
+    }
+
+    pub(super) async fn export(
+        self,
+        request: api::ExportPartitionRequest,
+    ) -> Result<api::ExportPartitionResponse, Error> {
+        self.admit(&request.keyspace, None)?;
+        let address = address(&request.keyspace, &request.partition)?;
+        let response = self.call(address, Operation::Export { start: request.start }, None).await;
+        let leader = response.leader.unwrap_or(self.caller.handle.me());
+        let Answer::Exported(exported) = answer(response)? else { unreachable!("it exported") };
+        let (page, (site, zone)) = (exported.page, answers::place(leader, self.topology()));
+        let Summary { version, expires_at_ms, horizon_ms } = page.summary;
+        Ok(api::ExportPartitionResponse {
+            summary: Some(api::PartitionSummary { version: version.0, expires_at_ms, horizon_ms }),
+            deleted: page.deleted,
+            items: page.items.into_iter().map(answers::item).collect(),
+            next: page.next,
+            site,
+            zone,
+            pinned: exported.pinned,
+        })
+    }
+
+    pub(super) async fn restore(
+        self,
+        request: api::RestorePartitionRequest,
+    ) -> Result<api::RestorePartitionResponse, Error> {
+        let (name, replaces) = (request.partition.escape_ascii().to_string(), request.replaces());
+        let action = format!("restore partition {name:.64} ({})", replaces.as_str_name());
+        self.admit(&request.keyspace, (request.number == 0).then_some(&action))?;
+        let address = address(&request.keyspace, &request.partition)?;
+        let site = self.topology().site_named(&request.site);
+        let site =
+            site.ok_or_else(|| answers::failure(&Failure::NoSuchSite(request.site.clone())))?;
+        let body = Body::encode(&Write::Restore(Box::new(part(request))));
+        let write = self.write(body.map_err(|rejection| answers::rejection(&rejection))?);
+        let outcome = match self.call(address, write, site.nodes.first().copied()).await.result {
+            Ok(_) => Outcome::Loaded,
+            Err(Failure::Rejected(Rejection::NotRestored(obstacle))) => match obstacle {
+                Obstacle::Done => Outcome::Done,
+                Obstacle::Occupied => Outcome::Occupied,
+                Obstacle::Overtaken => Outcome::Overtaken,
+            },
+            Err(failure) => return Err(answers::failure(&failure)),
+        };
+        Ok(api::RestorePartitionResponse { outcome: outcome.into() })
+    }
+
+    pub(super) async fn inspect(
+        self,
+        request: api::InspectPartitionsRequest,
+    ) -> Result<api::InspectPartitionsResponse, Error> {
+        self.admit(&request.keyspace, None)?;
+        if request.partitions.len() > MAX_INSPECTED {
+            let message = format!("at most {MAX_INSPECTED} partitions can be inspected at once");
+            return Err(Error::new(Reason::RequestTooLarge, message));
+        }
+        let inspect = async |name: &Bytes| {
+            answer(self.call(address(&request.keyspace, name)?, Operation::Inspect, None).await)
+        };
+        let answers = try_join_all(request.partitions.iter().map(inspect)).await?;
+        let mut response =
+            api::InspectPartitionsResponse { edition: self.catalog.edition, ..Default::default() };
+        for (partition, answer) in request.partitions.iter().cloned().zip(answers) {
+            let Answer::Inspected(Some(seen)) = answer else { continue };
+            for node in seen.live_intents.iter().flat_map(|it| it.data_groups.iter().flatten()) {
+                response.zones.insert(answers::number(*node), self.zone_of(*node));
+            }
+            response.records.push(api::inspect_partitions_response::Record {
+                partition,
+                live_intents: seen.live_intents.into_iter().map(answers::intent).collect(),
+                leading: seen.is_leading,
+            });
+        }
+        Ok(response)
+    }
+
+    pub(super) async fn fence(
+        self,
+        request: api::FenceZoneRequest,
+    ) -> Result<api::FenceZoneResponse, Error> {
+        let api::FenceZoneRequest { keyspace, zone, settled } = request;
+        self.admit(&keyspace, Some(&format!("fence zone {zone:.64} (settled: {settled})")))?;
+        if self.topology().zone_named(&zone).is_none() {
+            return Err(Error::new(
+                Reason::NoSuchSite,
+                format!("there is no zone named {zone:.64}"),
+            ));
+        }
+        if self.catalog.keyspaces[&keyspace].tolerance.f_z > 0 {
+            let message = format!("the partitions of {keyspace} survive the loss of a zone");
+            return Err(Error::new(Reason::CannotPlace, message));
+        }
+        let fence = |catalog: &mut Catalog| {
+            catalog.fence(&zone, &keyspace, settled);
+            Ok(())
+        };
+        let edition = change_catalog(&self.caller.handle, self.timeout, fence).await?.edition;
+        Ok(api::FenceZoneResponse { edition })
+    }
+
+    pub(super) async fn write_off(
+        self,
+        request: api::WriteOffPartitionRequest,
+    ) -> Result<api::WriteOffPartitionResponse, Error> {
+        let api::WriteOffPartitionRequest { keyspace, partition, zone, entry_version } = request;
+        let name = partition.escape_ascii().to_string();
+        let action = format!("write off partition {name:.64}, lost with zone {zone:.64}");
+        self.admit(&keyspace, Some(&action))?;
+        let mut fences = self.catalog.fences.iter();
+        if !fences.any(|it| it.zone == zone && it.keyspace == keyspace && !it.is_settled) {
+            let message = "this node knows of no open fence around that zone";
+            return Err(Error::new(Reason::Unavailable, message));
+        }
+        let place = Listing::place(&address(&keyspace, &partition)?, self.topology());
+        let (home, key) = place.expect("only the root has no entry");
+        let Finding::Item(Some(item)) = self.read(home.clone(), Read::Get { key }).await? else {
+            return Err(answers::failure(&Failure::NoSuchPartition));
+        };
+        let listing = decode(&item)?;
+        let written_off = if listing.members.is_empty() {
+            listing.lost_with.is_some()
+        } else if listing.entry_version.0 == entry_version {
+            let write = self.write(listing.write_off(&zone, self.caller.handle.unix_ms()));
+            let answer = answer(self.call(home, write, None).await)?;
+            matches!(answer, Answer::Written(put) if put.failed_condition.is_none())
+        } else {
+            false
+        };
+        Ok(api::WriteOffPartitionResponse { written_off })
+    }
+
+    /// A backup takes a step for every partition, so only the steps that begin something, or that
+    /// change something, have an `action` for the log. Refusals are always logged.
+    fn admit(&self, keyspace: &str, action: Option<&str>) -> Result<(), Error> {
+        if action.is_some() || self.caller.grant.allows(Access::Admin, Some(keyspace)).is_err() {
+            let action = action.unwrap_or("read partitions");
+            self.caller.admin(Some(keyspace), &format!("{action} in keyspace {keyspace:.64}"))?;
+        }
+        requests::check_keyspace_name(keyspace)?;
+        if !self.catalog.keyspaces.contains_key(keyspace) {
+            return Err(answers::failure(&Failure::NoSuchKeyspace(keyspace.to_owned())));
+        }
+        Ok(())
+    }
+
+    fn topology(&self) -> &Topology {
+        &self.catalog.topology
+    }
+
+    fn zone_of(&self, node: NodeId) -> String {
+        answers::place(node, self.topology()).1
+    }
+
+    fn entry(&self, listing: Listing) -> api::list_partitions_response::Entry {
+        let mut zones: Vec<_> = listing.members.iter().map(|node| self.zone_of(*node)).collect();
+        zones.dedup();
+        api::list_partitions_response::Entry {
+            partition: listing.address.name().clone(),
+            entry_version: listing.entry_version.0,
+            zones,
+            lost_with: listing.lost_with,
+        }
+    }
+
+    fn write(&self, body: Body) -> Operation {
+        Operation::Write { id: RequestId::new(self.caller.handle.unix_ms(), rand::random()), body }
+    }
+
+    async fn read(&self, address: Address, read: Read) -> Result<Finding, Error> {
+        match answer(self.call(address, Operation::Read(read), None).await)? {
+            Answer::Found(found) => Ok(found.finding),
+            other => unreachable!("a read gave {other:?}"),
+        }
+    }
+
+    async fn call(&self, address: Address, operation: Operation, near: Option<NodeId>) -> Response {
+        let timeout_ms = self.timeout.as_millis().try_into().unwrap_or(u32::MAX);
+        let origin = near.unwrap_or(self.caller.handle.me());
+        self.caller.handle.call(Request { address, origin, timeout_ms, operation }).await
+    }
+}
+
+fn address(keyspace: &str, name: &Bytes) -> Result<Address, Error> {
+    Ok(Address::new(keyspace.into(), requests::partition_name(name)?))
+}
+
+fn answer(response: Response) -> Result<Answer, Error> {
+    response.result.map_err(|failure| answers::failure(&failure))
+}
+
+/// Skipping an entry would leave a partition out of a backup unnoticed.
+fn decode(item: &Item) -> Result<Listing, Error> {
+    let unreadable = || Error::new(Reason::Malformed, "this node cannot read the directory");
+    Listing::decode(item).ok_or_else(unreadable)
+}
+
+fn part(request: api::RestorePartitionRequest) -> Restore {
+    let replaces = match request.replaces() {
+        Allowed::Unfinished => Replaces::Unfinished,
+        Allowed::Empty => Replaces::Empty,
+        Allowed::Anything => Replaces::Anything,
+    };
+    let api::RestorePartitionRequest { mark, number, last, source, items, .. } = request;
+    let api::PartitionSummary { version, expires_at_ms, horizon_ms } = source.unwrap_or_default();
+    let source = Summary { version: Version(version), expires_at_ms, horizon_ms };
+    let item = |api::Item { key, value, version, expires_at_ms }| Item {
+        key,
+        value,
+        version: Version(version),
+        expires_at_ms,
+    };
+    let items = items.into_iter().map(item).collect();
+    Restore { mark, number, is_last: last, replaces, source, items }
+}
