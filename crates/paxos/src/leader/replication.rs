@@ -42,7 +42,7 @@ impl Leader {
             let through = self.commit.plus(self.votes.iter().take_while(is_quorum).count());
             self.commit_through(Chosen { through, by: ballot }, acceptor);
         }
-        if may_have_hole && whole < self.commit && from != port.me() {
+        if may_have_hole && whole < self.commit.max(self.overdue) && from != port.me() {
             self.mend(at, acceptor, port);
         }
         acceptor.log.trim(self.held_by_all());

@@ -118,6 +118,20 @@ fn an_heir_reads_in_two_lives() {
     .explore();
 }
 
+/// The same heir proposes in each life. One ballot must not have two values in a slot.
+#[test]
+fn an_heir_writes_in_two_lives() {
+    Scenario {
+        opening: "found 3 n1,n2,n3 \n stand n1 n1,n2,n3 \n run \n declare n1 n2 n1,n2,n3 \n \
+                  run -handoff \n resend n1 \n slow-disk n2",
+        moves: "propose n2 x; crash n2; propose n2 y; read n2",
+        repeats: false,
+        lost: &["n2>n1", "collect"],
+        outcomes: vec![("both writes commit", |it| it.committed("x") && it.committed("y"))],
+    }
+    .explore();
+}
+
 type Outcome = (&'static str, fn(&State) -> bool);
 
 struct Scenario {

@@ -4,7 +4,7 @@
 //! |---|---|
 //! | `found 6 n1,n2,n3` | six nodes, and a partition with that first configuration |
 //! | `stand n1 n1/n2/n3 [n4]` | n1 stands with that intent (`/` parts groups), above n4's promise |
-//! | `propose n1 x`, `warm n1 n4,n5`, `declare n1 HEIR CONFIGURATION` | a leader's calls |
+//! | `propose n1 x [MIB]`, `warm n1 n4,n5`, `declare n1 HEIR CONFIGURATION` | a leader's calls |
 //! | `read`, `resend`, `discard`, `checkpoint`, `crash`, `slow-disk`, `sync` | each with a node |
 //! | `run [FILTER]` | delivers matching packets, and the matching packets they cause |
 //! | `deliver FILTER` | delivers and prints the matching packets that are in flight now |
@@ -64,6 +64,10 @@ impl Story {
                 Action::Stand(rival, configuration(place))
             }
             ("propose", [value]) => Action::Propose((*value).to_owned().into()),
+            ("propose", [value, mebibytes]) => {
+                let padding = " ".repeat(mebibytes.parse::<usize>().unwrap() << 20);
+                Action::Propose(format!("{value}{padding}").into())
+            }
             ("warm", [nodes]) => Action::Warm(members(nodes)),
             ("declare", [heir, place]) => Action::Declare(members(heir)[0], configuration(place)),
             ("read", []) => Action::Read,

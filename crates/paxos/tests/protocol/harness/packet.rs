@@ -47,7 +47,7 @@ impl Packet {
     pub(crate) fn list<'a>(values: impl IntoIterator<Item = &'a Bytes>) -> String {
         let word = |value: &Bytes| match value.is_empty() {
             true => "_".to_owned(),
-            false => String::from_utf8_lossy(value).into_owned(),
+            false => String::from_utf8_lossy(value.trim_ascii_end()).into_owned(),
         };
         format!("[{}]", values.into_iter().map(word).collect::<Vec<_>>().join(" "))
     }
