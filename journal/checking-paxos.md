@@ -62,3 +62,9 @@ their own, so that the mistake is caught for the reason that it is on the list.
 We then broke eight more lines by hand, among them both uses of `Chosen::by`, the guard on `discard`
 and the drop after a replay. The walks caught seven. The eighth, an heir proposing before its sync, is
 the same narrow corner as the stale read, and got a model of its own.
+
+## A long run
+
+With all six fixes in, 57,500 walks on 9 to 28 nodes (184 million steps, f_d and f_z up to 2) and 414,000
+on 3 to 6 nodes (118 million) broke no property, and every one recovered when its faults stopped.
+The walks never replace a disk, so new incarnations are left to the whole-cluster simulator.
