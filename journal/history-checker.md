@@ -50,7 +50,9 @@ counter's answer was made wrong by one, in 2,000 histories of 200 operations:
 | 30% | 1,876 |
 
 That is why reports give `doubtful_versions`, and why every partition that has one also goes to
-Porcupine if it is short enough.
+Porcupine, if it is short enough and has at most eight unknown writes. That last limit came from an
+overloaded run that left 88,000 of them: Porcupine gave up on 1,483 partitions after a second each,
+and the check took 67 s.
 
 ## Clocks
 

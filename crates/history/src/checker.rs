@@ -10,6 +10,9 @@ use crate::timeline::Timeline;
 use crate::verdict::Breach;
 use crate::{Key, Kind, Operation, Record, Verdict, Violation, porcupine, replay, scans, watch};
 
+/// Each unknown write can double Porcupine's search, so it is not given partitions with more.
+const SEARCHABLE_UNKNOWN_MAX: usize = 8;
+
 /// What a history is held to, beyond linearizability and at-most-once.
 #[derive(Clone, Debug, Default)]
 pub struct Rules {
@@ -107,7 +110,8 @@ fn check_by_search(
     let draw = xxhash_rust::xxh3::xxh3_64(&partition.to_le_bytes());
     let chosen = draw.is_multiple_of(sampling.one_in.into()) || verdict.doubtful_versions > 0;
     let operations = timeline.answered.len() + timeline.unknown.len();
-    if !chosen || operations > sampling.operations_max {
+    let searchable = timeline.unknown.len() <= SEARCHABLE_UNKNOWN_MAX;
+    if !chosen || !searchable || operations > sampling.operations_max {
         return Ok(());
     }
     let result = porcupine::check(timeline, sampling.patience);

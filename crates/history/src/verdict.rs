@@ -2,8 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 
-/// A verdict keeps this many violations in full, and only counts the rest.
-const EXAMPLES_MAX: usize = 20;
+/// A verdict keeps this many violations of each kind in full, and only counts the rest. A limit on
+/// all kinds together would let a flood of unanswered requests hide one lost write.
+const EXAMPLES_PER_KIND_MAX: usize = 4;
 
 /// The result of checking some partitions.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -25,7 +26,7 @@ pub struct Verdict {
     pub porcupine_undecided: u64,
     /// Violations found. Each check stops at a partition's first, since the rest follow from it.
     pub violations: u64,
-    /// The first few of them.
+    /// The first few of each kind.
     pub examples: Vec<Violation>,
 }
 
@@ -38,9 +39,7 @@ impl Verdict {
     /// Counts a violation.
     pub fn add(&mut self, violation: Violation) {
         self.violations += 1;
-        if self.examples.len() < EXAMPLES_MAX {
-            self.examples.push(violation);
-        }
+        self.keep(violation);
     }
 
     /// Joins the verdicts on two sets of partitions.
@@ -53,9 +52,15 @@ impl Verdict {
         self.porcupine_operations += other.porcupine_operations;
         self.porcupine_undecided += other.porcupine_undecided;
         self.violations += other.violations;
-        self.examples.extend(other.examples);
-        self.examples.truncate(EXAMPLES_MAX);
+        other.examples.into_iter().for_each(|violation| self.keep(violation));
         self
+    }
+
+    fn keep(&mut self, violation: Violation) {
+        let alike = self.examples.iter().filter(|example| example.kind == violation.kind);
+        if alike.count() < EXAMPLES_PER_KIND_MAX {
+            self.examples.push(violation);
+        }
     }
 }
 
