@@ -7,7 +7,9 @@ use edgeward_paxos::{Ballot, Member, PartitionId, Probe, Record, Slot};
 use edgeward_storage::Lsn;
 use edgeward_topology::NodeId;
 
-use crate::Reason;
+use crate::{Address, Reason};
+
+const BUSIEST_KEPT: usize = 12;
 
 /// Something that happened, and that is rare enough to be told one by one.
 #[derive(Clone, Debug, PartialEq)]
@@ -18,6 +20,8 @@ pub enum Event {
     Elected { partition: PartitionId, ballot: Ballot, first: bool, zones: u32, messages: u32 },
     /// This node took up a handoff, from itself if only members changed.
     TookOver { partition: PartitionId, ballot: Ballot, from: NodeId, reason: Reason },
+    /// Follows either of those, if a client's partition was led by another node before.
+    Arrived { address: Address, from: NodeId, reason: Reason },
     /// The intents before this node's were collected, this long after it began to lead.
     Collected { partition: PartitionId, after: Duration },
     /// A peer that this node depends on went silent, or came back.
@@ -65,6 +69,8 @@ pub struct Status {
 pub struct Census {
     /// Partitions that it leads.
     pub leading: u64,
+    /// Those of them that are the root or part of the directory.
+    pub leading_system: u64,
     /// Partitions whose data it holds, those that it leads included.
     pub replicas: u64,
     /// Partitions for which it is only a witness.
@@ -81,6 +87,19 @@ pub struct Census {
     pub live_intents_max: u64,
     /// Memory used by cached state.
     pub cached_bytes: u64,
+    /// The busiest partitions that it leads, with their requests a second, busiest first. While no
+    /// leader comes or goes, this is up to 15 seconds old.
+    pub busiest: Vec<(Address, f32)>,
+}
+
+impl Census {
+    pub(crate) fn note_rate(&mut self, rate: f32, address: impl FnOnce() -> Address) {
+        let rank = self.busiest.partition_point(|(_, other)| *other >= rate);
+        if rate >= 0.1 && rank < BUSIEST_KEPT {
+            self.busiest.truncate(BUSIEST_KEPT - 1);
+            self.busiest.insert(rank, (address(), rate));
+        }
+    }
 }
 
 /// Counters that only grow.

@@ -112,7 +112,8 @@ impl Partition {
         let (baton, parked) = self.end_vigil();
         cx.jobs.unrouted.extend(parked);
         let own_reason = self.end_plan(cx).map(|plan| plan.reason);
-        if self.term.is_none() {
+        let is_new = self.term.is_none();
+        if is_new {
             self.term = Some(Box::new(Term::new(now, self.charter().keyspace == SYSTEM_KEYSPACE)));
             cx.terms += 1;
         }
@@ -144,6 +145,11 @@ impl Partition {
                 }
                 cx.report(Event::TookOver { partition, ballot, from, reason });
             }
+        }
+        if let Some((from, reason)) = term.arrival.filter(|_| !term.is_system && is_new)
+            && from != cx.me.node
+        {
+            cx.report(Event::Arrived { address: self.charter().address(), from, reason });
         }
         if !cx.settings.collect {
             self.replica.stop_collecting();
@@ -239,6 +245,11 @@ impl Partition {
         census.live_intents += intents;
         census.live_intents_max = census.live_intents_max.max(intents);
         census.short_of_replicas += u64::from(!self.is_whole(cx));
+        if self.term().is_system {
+            census.leading_system += 1;
+        } else {
+            census.note_rate(self.term().demand.rate(cx.now()), || self.charter().address());
+        }
         self.watch_members(cx);
         self.tend_tenure(cx);
         if purpose.register_all || !purpose.register_with.is_empty() {
