@@ -4,13 +4,13 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use edgeward_api::console_client::ConsoleClient;
 use edgeward_api::{
-    Error, GetStatusRequest, Keyspace, ListKeyspacesRequest, NodeStatus, Reason, Topology, call,
-    cluster_client, reply,
+    Error, GetOverviewRequest, GetStatusRequest, Keyspace, ListKeyspacesRequest, NodeStatus,
+    Overview, Reason, Topology, call, cluster_client, reply,
 };
-use tonic::body::Body;
-use tower::util::BoxCloneService;
 
+use crate::dial::Channel;
 use crate::dispatch::Pending;
 use crate::driver::Driver;
 use crate::{Builder, Partition, Stats};
@@ -19,9 +19,7 @@ use crate::{Builder, Partition, Stats};
 const MAX_TIMEOUT: Duration = Duration::from_secs(24 * 60 * 60);
 
 /// The cluster service of one node, with the token attached.
-pub type ClusterClient = cluster_client::ClusterClient<
-    BoxCloneService<http::Request<Body>, http::Response<Body>, tonic::transport::Error>,
->;
+pub type ClusterClient = cluster_client::ClusterClient<Channel>;
 
 /// A connection to a cluster, from one site. Cheap to clone, and meant to be shared: it batches
 /// everything that is sent to a node at about the same time.
@@ -89,11 +87,26 @@ impl Client {
 
     /// Connects to the cluster service of one node, or of the nearest that is serving.
     pub async fn cluster(&self, node: Option<u32>) -> Result<ClusterClient, Error> {
+        let (node, address) = self.choose(node)?;
+        self.driver.shared.dialer.cluster(Some(node), &address).await
+    }
+
+    /// What the console shows: every node's load, and the busiest and latest moved partitions.
+    pub async fn overview(&self) -> Result<Overview, Error> {
+        let (node, address) = self.choose(None)?;
+        let ask = async {
+            let channel = self.driver.shared.dialer.channel(Some(node), &address).await?;
+            Ok(ConsoleClient::new(channel).get_overview(GetOverviewRequest::default()).await?)
+        };
+        self.in_time(ask).await
+    }
+
+    fn choose(&self, node: Option<u32>) -> Result<(u32, String), Error> {
         let shared = &self.driver.shared;
         let node = node.or_else(|| shared.with(|dispatcher| dispatcher.nearest()));
         let node = node.unwrap_or_else(|| shared.topology.borrow().node);
         let unknown = || Error::new(Reason::Malformed, format!("there is no node n{node}"));
-        shared.dialer.cluster(Some(node), &shared.address(node).ok_or_else(unknown)?).await
+        Ok((node, shared.address(node).ok_or_else(unknown)?))
     }
 
     /// Asks one node how it is doing.

@@ -13,6 +13,7 @@ use rustls::pki_types::{CertificateDer, ServerName};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
+use tonic::body::Body;
 use tonic::transport::Endpoint;
 use tower::ServiceExt;
 use tower::util::BoxCloneService;
@@ -21,6 +22,10 @@ use crate::{BoxFuture, ClusterClient};
 
 /// Enough for a handshake and a question across the world, with a packet lost.
 const DIAL_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Carries gRPC calls to one node, with the token attached.
+pub(crate) type Channel =
+    BoxCloneService<http::Request<Body>, http::Response<Body>, tonic::transport::Error>;
 
 /// A byte stream to a node.
 pub trait Io: AsyncRead + AsyncWrite + Send + Unpin + 'static {}
@@ -103,12 +108,17 @@ impl Dialer {
         Ok(Box::new(tls.connect(name, stream).await?))
     }
 
-    /// A connection of its own for the rare calls of the cluster service.
     pub(crate) async fn cluster(
         &self,
         node: Option<u32>,
         address: &str,
     ) -> Result<ClusterClient, Error> {
+        let client = ClusterClient::new(self.channel(node, address).await?);
+        Ok(client.max_decoding_message_size(edgeward_api::MAX_RESPONSE_BYTES))
+    }
+
+    /// A connection of its own, for the rare calls that are not about a partition.
+    pub(crate) async fn channel(&self, node: Option<u32>, address: &str) -> Result<Channel, Error> {
         let (dialer, target) = (self.clone(), address.to_owned());
         let connector = tower::service_fn(move |_| {
             let (dialer, target) = (dialer.clone(), target.clone());
@@ -126,8 +136,7 @@ impl Dialer {
             request.headers_mut().insert(http::header::AUTHORIZATION, authorization.clone());
             request
         });
-        let client = ClusterClient::new(BoxCloneService::new(signed));
-        Ok(client.max_decoding_message_size(edgeward_api::MAX_RESPONSE_BYTES))
+        Ok(BoxCloneService::new(signed))
     }
 
     /// Asks the nodes in order, without waiting long for a silent one, and takes the first answer.

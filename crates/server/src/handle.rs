@@ -5,11 +5,12 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicI64, AtomicUsize};
 use std::time::{SystemTime, UNIX_EPOCH};
 
-use edgeward_node::{Catalog, Failure, Operation, Request, Response, Status};
+use edgeward_node::{Catalog, Failure, MoveRecord, Operation, Request, Response, Status};
 use edgeward_store::Read;
 use edgeward_topology::NodeId;
 use tokio::sync::{mpsc, watch};
 
+use crate::activity::Activity;
 use crate::metrics::{EventCounts, Metrics};
 
 /// The most that unanswered requests may weigh. Beyond it, new ones are refused at once.
@@ -51,6 +52,7 @@ pub(crate) struct Shared {
     pub(crate) ready: AtomicBool,
     pub(crate) clock_offset_ms: AtomicI64,
     pub(crate) metrics: Metrics,
+    pub(crate) activity: Activity,
     weight: AtomicUsize,
 }
 
@@ -65,6 +67,7 @@ impl NodeHandle {
             ready: AtomicBool::new(false),
             clock_offset_ms: AtomicI64::new(0),
             metrics: Metrics::default(),
+            activity: Activity::default(),
             weight: AtomicUsize::new(0),
         });
         let (sender, submissions) = mpsc::unbounded_channel();
@@ -138,6 +141,10 @@ impl NodeHandle {
     pub(crate) fn metrics(&self) -> &Metrics {
         &self.shared.metrics
     }
+
+    pub(crate) fn activity(&self) -> &Activity {
+        &self.shared.activity
+    }
 }
 
 impl NodePort {
@@ -154,12 +161,20 @@ impl NodePort {
         let ready =
             |status: &Status| status.phase == edgeward_node::Phase::Serving && !status.disk_stalled;
         self.shared.ready.store(status.as_ref().is_some_and(ready), Relaxed);
+        if let Some(status) = &status {
+            self.shared.activity.note_totals(&status.totals, edgeward_link::now_us());
+        }
         self.shared.status.send_replace(status.map(Arc::new));
     }
 
     /// Counts an event for the handle's holders.
     pub fn publish_event(&self, event: &edgeward_node::Event) {
         self.shared.metrics.count(event);
+        if let edgeward_node::Event::Arrived { address, from, reason } = event {
+            let (from, to, reason) = (*from, self.shared.me, *reason);
+            let record = MoveRecord { unix_ms: self.shared.unix_ms(), from, to, reason };
+            self.shared.activity.note_move(address.clone(), record, edgeward_link::now_us());
+        }
     }
 
     /// Tells connections to finish.
@@ -178,6 +193,13 @@ impl Shared {
     /// Makes room, once requests of this weight have been answered.
     pub(crate) fn release(&self, weight: usize) {
         self.weight.fetch_sub(weight, Relaxed);
+    }
+
+    pub(crate) fn time_write(&self, keyspace: &str, took_us: u64, now_us: u64) {
+        self.metrics.commit.observe_us(took_us);
+        if let Some(keyspace) = self.catalog.borrow().keyspaces.get(keyspace) {
+            self.activity.note_write(keyspace.tolerance, took_us, now_us);
+        }
     }
 
     pub(crate) fn unix_ms(&self) -> u64 {

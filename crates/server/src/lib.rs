@@ -3,8 +3,10 @@
 //! [`run`] puts the parts together. Requests come in through `clients` and [`frontend`], and cross
 //! a [`NodeHandle`] to the `driver`, which owns the node. Frames travel through `peers`.
 
+mod activity;
 mod clients;
 mod config;
+pub mod console;
 mod driver;
 pub mod frontend;
 mod handle;

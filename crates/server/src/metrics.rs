@@ -107,7 +107,7 @@ impl Metrics {
                 self.collect.observe_us(after.as_micros() as u64);
             }
             Event::PeerChanged { up, .. } => _ = self.peers_lost.inc_by(u64::from(!up)),
-            Event::CatalogChanged => {}
+            Event::Arrived { .. } | Event::CatalogChanged => {}
         }
     }
 

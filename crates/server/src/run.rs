@@ -93,7 +93,7 @@ async fn listen(
     services.spawn_on(peers.listen(listener), connections);
 
     let token_key = config.secrets.token_key().map_err(SecretsError::File)?;
-    let frontend = Frontend::new(handle.clone(), token_key);
+    let frontend = Frontend::with_tls(handle.clone(), token_key, tls.clone());
     let most_connections = config.max_connections;
     let clients = Clients { handle: handle.clone(), frontend, tls, most_connections };
     let listener = bind(&entry.client_address, config.listen_host).await?;

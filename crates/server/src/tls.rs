@@ -54,6 +54,10 @@ impl Tls {
         Ok(true)
     }
 
+    pub(crate) fn cluster(&self) -> u64 {
+        self.cluster
+    }
+
     pub(crate) fn current(&self) -> Arc<Identity> {
         self.current.borrow().clone()
     }

@@ -285,6 +285,8 @@ fn log_event(event: &Event) {
         Event::PeerChanged { peer, up: true } => tracing::info!(%peer, "a peer is back"),
         Event::PeerChanged { peer, up: false } => tracing::warn!(%peer, "a peer went silent"),
         Event::CatalogChanged => tracing::info!("the catalog changed"),
+        // It repeats the event before it, and adds only a name that is the client's business.
+        Event::Arrived { .. } => {}
         // Thousands of these come at once when a node is lost.
         Event::Elected { .. } | Event::TookOver { .. } | Event::Collected { .. } => {
             tracing::debug!(?event);

@@ -1,5 +1,7 @@
 //! Remembers where the response to each request in the node must go.
 
+use std::sync::Arc;
+
 use edgeward_node::{Failure, Operation, Request, Response, Ticket};
 use slab::Slab;
 
@@ -26,6 +28,8 @@ struct Open {
     weight: usize,
     kind: Kind,
     arrived_us: u64,
+    /// Kept only for the requests that are timed.
+    keyspace: Option<Arc<str>>,
 }
 
 #[derive(Clone, Copy)]
@@ -70,6 +74,10 @@ impl Tickets {
             weight: weight(request),
             kind,
             arrived_us: now_us,
+            keyspace: self
+                .serial
+                .is_multiple_of(SAMPLE)
+                .then(|| request.address.keyspace().clone()),
         });
         ticket
     }
@@ -84,9 +92,9 @@ impl Tickets {
         for (ticket, response) in responses {
             let open = self.open.try_remove((ticket.0 % (1 << PLACE_BITS)) as usize);
             let open = open.filter(|open| open.ticket == ticket).expect("a request has one answer");
-            if (ticket.0 >> PLACE_BITS).is_multiple_of(SAMPLE) && response.result.is_ok() {
+            if let Some(keyspace) = open.keyspace.as_ref().filter(|_| response.result.is_ok()) {
                 match open.kind {
-                    Kind::Write => shared.metrics.commit.observe_us(now_us - open.arrived_us),
+                    Kind::Write => shared.time_write(keyspace, now_us - open.arrived_us, now_us),
                     Kind::Read => shared.metrics.read.observe_us(now_us - open.arrived_us),
                     Kind::OtherChange | Kind::OtherQuestion => {}
                 }

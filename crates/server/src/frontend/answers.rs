@@ -199,7 +199,7 @@ fn ballot(ballot: node::Ballot) -> api::Ballot {
     api::Ballot { generation, round, candidate: number(candidate.node), hop }
 }
 
-fn move_record(record: &node::MoveRecord) -> api::MoveRecord {
+pub(super) fn move_record(record: &node::MoveRecord) -> api::MoveRecord {
     use api::move_record::Cause;
     let cause = match record.reason {
         node::Reason::Asked => Cause::Asked,

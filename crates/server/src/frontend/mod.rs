@@ -1,7 +1,7 @@
 //! What clients talk to: gRPC and HTTP/JSON on one port.
 //!
 //! Every request passes the `gate`, which checks its token and makes it a `Caller`. `data`,
-//! `stream` and `cluster` are the gRPC services. `http` only translates JSON into calls to those,
+//! `stream`, `cluster` and `overview` are the gRPC services. `http` only translates JSON into calls to those,
 //! so a method that is added to the `.proto` gets its HTTP route, and its checks, by itself.
 
 mod answers;
@@ -13,6 +13,7 @@ mod gate;
 mod health;
 mod http;
 mod meter;
+mod overview;
 mod quota;
 mod recovery;
 mod requests;
@@ -26,6 +27,7 @@ use std::time::Duration;
 
 use axum::Router;
 use edgeward_api::cluster_server::ClusterServer;
+use edgeward_api::console_server::ConsoleServer;
 use edgeward_api::data_server::DataServer;
 use edgeward_api::{DESCRIPTORS, Error, MAX_REQUEST_BYTES, Reason};
 use hyper::body::Incoming;
@@ -40,7 +42,8 @@ pub use self::catalog::change_catalog;
 use self::gate::{Connection, Gate};
 use self::quota::{Pools, Quota};
 pub use self::token::{Grant, TokenKey};
-use crate::{NodeHandle, monitor};
+use crate::tls::Tls;
+use crate::{NodeHandle, console, monitor};
 
 /// A connection that shows no valid token for this long gives its place up.
 const STRANGER_TIME: Duration = Duration::from_secs(30);
@@ -60,9 +63,15 @@ pub struct Frontend {
 }
 
 impl Frontend {
-    /// Lets in the holders of tokens that were signed with `token_key`.
+    /// Lets in the holders of tokens that were signed with `token_key`. For a cluster without TLS.
     pub fn new(handle: NodeHandle, token_key: [u8; 32]) -> Self {
+        Self::with_tls(handle, token_key, None)
+    }
+
+    /// `tls` is for the questions that it puts to other nodes.
+    pub(crate) fn with_tls(handle: NodeHandle, token_key: [u8; 32], tls: Option<Tls>) -> Self {
         let key = TokenKey::new(token_key);
+        let overview = overview::Service::new(handle.clone(), key.clone(), tls);
         let reflection = || {
             tonic_reflection::server::Builder::configure()
                 .register_encoded_file_descriptor_set(DESCRIPTORS)
@@ -71,6 +80,7 @@ impl Frontend {
         let data = DataServer::new(data::Service).max_decoding_message_size(MAX_REQUEST_BYTES);
         let grpc = Routes::new(data)
             .add_service(ClusterServer::new(cluster::Service { key: key.clone() }))
+            .add_service(ConsoleServer::new(overview))
             .add_service(reflection().build_v1().expect("the build checked the descriptors"))
             .add_service(reflection().build_v1alpha().expect("the build checked the descriptors"))
             .into_axum_router()
@@ -81,7 +91,8 @@ impl Frontend {
         // Load balancers and monitoring have no token, and these tell them nothing about the data.
         let health = HealthServer::new(health::Service(handle.clone()));
         let open = monitor::routes(handle.clone()).route_service(health::PATHS, health);
-        Self { handle, router: open.merge(guarded), pools: Arc::default() }
+        let guarded = guarded.layer(axum::middleware::from_fn(console::allow_other_nodes_pages));
+        Self { handle, router: open.merge(console::pages()).merge(guarded), pools: Arc::default() }
     }
 
     /// Serves one connection, in HTTP/2 or HTTP/1.1, until it ends or the node stops.

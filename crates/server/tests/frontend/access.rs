@@ -11,7 +11,8 @@ use prost_reflect::MethodDescriptor;
 use crate::support::{Server, error_of, frame, token};
 
 /// The only methods that any good token may call. Each is about the cluster, not about data.
-const FOR_ANY_TOKEN: [&str; 4] = ["GetTopology", "GetStatus", "ListKeyspaces", "Stream"];
+const FOR_ANY_TOKEN: [&str; 5] =
+    ["GetOverview", "GetTopology", "GetStatus", "ListKeyspaces", "Stream"];
 const FOR_READERS: [&str; 5] = ["Get", "Scan", "Outcome", "Locate", "Watch"];
 
 fn methods() -> Vec<MethodDescriptor> {

@@ -1,0 +1,131 @@
+//! What a node has done in the last moments, kept in fixed space for the console.
+//!
+//! Prometheus gets counters and works out rates by itself. A console that has just been opened has
+//! no earlier reading to subtract, and must not keep one for each of a thousand nodes.
+
+use std::collections::VecDeque;
+use std::sync::{Mutex, MutexGuard};
+
+use edgeward_node::{Address, MoveRecord, Totals};
+use edgeward_topology::Tolerance;
+
+const SECOND_US: u64 = 1_000_000;
+/// Latencies are remembered for this many seconds, and moves for a minute.
+const LATENCY_SECONDS: usize = 4;
+const MOVE_SECONDS: usize = 60;
+/// Four to each doubling from 100 µs, so up to 6.5 s.
+const BUCKETS: usize = 64;
+pub(crate) const MOVES_KEPT: usize = 64;
+
+#[derive(Default)]
+pub(crate) struct Activity(Mutex<Records>);
+
+/// What [`Activity`] comes to at one moment.
+pub(crate) struct Recent {
+    pub(crate) writes_per_s: u32,
+    pub(crate) reads_per_s: u32,
+    pub(crate) near_writes: Vec<u32>,
+    pub(crate) far_writes: Vec<u32>,
+    pub(crate) moves_per_min: u32,
+    pub(crate) moves: Vec<(Address, MoveRecord)>,
+}
+
+#[derive(Default)]
+struct Records {
+    /// When the totals were last read, and their writes and reads.
+    reading: (u64, [u64; 2]),
+    rates: [u32; 2],
+    near_writes: Counts<LATENCY_SECONDS, BUCKETS>,
+    far_writes: Counts<LATENCY_SECONDS, BUCKETS>,
+    move_counts: Counts<MOVE_SECONDS, 1>,
+    moves: VecDeque<(Address, MoveRecord)>,
+}
+
+/// A row of counters for each of the last few seconds.
+struct Counts<const SECONDS: usize, const WIDTH: usize>([(u64, [u32; WIDTH]); SECONDS]);
+
+impl Activity {
+    pub(crate) fn note_totals(&self, totals: &Totals, now_us: u64) {
+        let (mut records, counts) = (self.records(), [totals.writes, totals.reads]);
+        let (then_us, before) = records.reading;
+        if now_us >= then_us + SECOND_US / 2 {
+            // Totals go back to zero when the node starts again inside the process.
+            let rate =
+                |i: usize| counts[i].saturating_sub(before[i]) * SECOND_US / (now_us - then_us);
+            (records.rates, records.reading) = ([rate(0) as u32, rate(1) as u32], (now_us, counts));
+        }
+    }
+
+    pub(crate) fn note_write(&self, tolerance: Tolerance, took_us: u64, now_us: u64) {
+        let bucket = (((took_us as f32 / 100.0).log2() * 4.0) as usize).min(BUCKETS - 1);
+        match tolerance.f_z {
+            0 => self.records().near_writes.add(bucket, now_us),
+            _ => self.records().far_writes.add(bucket, now_us),
+        }
+    }
+
+    pub(crate) fn note_move(&self, address: Address, record: MoveRecord, now_us: u64) {
+        let mut records = self.records();
+        records.move_counts.add(0, now_us);
+        records.moves.truncate(MOVES_KEPT - 1);
+        records.moves.push_front((address, record));
+    }
+
+    pub(crate) fn recent(&self, now_us: u64) -> Recent {
+        let records = self.records();
+        let moves_per_min = records.move_counts.sum(now_us)[0];
+        Recent {
+            writes_per_s: records.rates[0],
+            reads_per_s: records.rates[1],
+            near_writes: records.near_writes.sum(now_us),
+            far_writes: records.far_writes.sum(now_us),
+            moves_per_min,
+            moves: records.moves.iter().take(moves_per_min as usize).cloned().collect(),
+        }
+    }
+
+    fn records(&self) -> MutexGuard<'_, Records> {
+        self.0.lock().expect("no holder panics")
+    }
+}
+
+impl<const SECONDS: usize, const WIDTH: usize> Counts<SECONDS, WIDTH> {
+    fn add(&mut self, column: usize, now_us: u64) {
+        let second = now_us / SECOND_US;
+        let row = &mut self.0[second as usize % SECONDS];
+        if row.0 != second {
+            *row = (second, [0; WIDTH]);
+        }
+        row.1[column] += 1;
+    }
+
+    fn sum(&self, now_us: u64) -> Vec<u32> {
+        let live = self.0.iter().filter(|row| row.0 + SECONDS as u64 > now_us / SECOND_US);
+        (0..WIDTH).map(|column| live.clone().map(|row| row.1[column]).sum()).collect()
+    }
+}
+
+impl<const SECONDS: usize, const WIDTH: usize> Default for Counts<SECONDS, WIDTH> {
+    fn default() -> Self {
+        Self([(0, [0; WIDTH]); SECONDS])
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_write_lands_in_the_documented_bucket_and_is_forgotten() {
+        let (activity, start) = (Activity::default(), 100 * SECOND_US);
+        for (f_z, took_us) in [(0, 0), (0, 3300), (1, 60_000), (1, u64::MAX)] {
+            activity.note_write(Tolerance { f_d: 1, f_z }, took_us, start);
+        }
+        let filled = |counts: &[u32]| (0..BUCKETS).filter(|i| counts[*i] > 0).collect::<Vec<_>>();
+        let recent = activity.recent(start + 3 * SECOND_US);
+        // Bucket 20 is from 3.2 to 3.8 ms, and bucket 36 from 51 to 61 ms.
+        assert_eq!(filled(&recent.near_writes), [0, 20]);
+        assert_eq!(filled(&recent.far_writes), [36, 63]);
+        assert!(filled(&activity.recent(start + 4 * SECOND_US).near_writes).is_empty());
+    }
+}

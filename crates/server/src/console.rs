@@ -1,0 +1,90 @@
+//! The console's files, which are compiled in. They are the same for everyone and need no token:
+//! all that the page shows, it gets from the API.
+
+use axum::Router;
+use axum::extract::Request;
+use axum::http::{HeaderValue, Method, StatusCode, header};
+use axum::middleware::Next;
+use axum::response::{IntoResponse, Redirect, Response};
+use axum::routing::get;
+
+/// The routes that the page calls. None of them changes anything, or shows a key or a value.
+pub const QUESTIONS: [&str; 3] = ["/v1/get-overview", "/v1/get-topology", "/v1/locate"];
+
+/// Partitions' names come from clients, so nothing but these files may run. The page may connect
+/// anywhere, because it turns to the other nodes when its own dies.
+const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; \
+    connect-src *; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
+
+macro_rules! files {
+    ($($name:literal),*) => {
+        [$(($name, include_bytes!(concat!("../console/", $name)))),*]
+    };
+}
+
+const FILES: &[(&str, &[u8])] = &files![
+    "index.html",
+    "style.css",
+    "icon.svg",
+    "land.png",
+    "api.js",
+    "chart.js",
+    "cluster.js",
+    "dom.js",
+    "home.js",
+    "layout.js",
+    "main.js",
+    "map.js",
+    "paint.js",
+    "partition.js",
+    "players.js",
+    "zone.js"
+];
+
+/// `/console/`, and a way there from `/`.
+pub fn pages() -> Router {
+    let redirect = get(async || Redirect::temporary("/console/"));
+    let start = Router::new().route("/", redirect.clone()).route("/console", redirect);
+    FILES.iter().fold(start, |router, &(name, bytes)| {
+        let headers = [
+            (header::CONTENT_TYPE, content_type(name)),
+            (header::CONTENT_SECURITY_POLICY, POLICY),
+            (header::X_CONTENT_TYPE_OPTIONS, "nosniff"),
+            (header::CACHE_CONTROL, "no-cache"),
+        ];
+        let path = format!("/console/{}", name.trim_start_matches("index.html"));
+        router.route(&path, get(async move || (headers, bytes)))
+    })
+}
+
+/// Lets a page that came from one node put its [`QUESTIONS`] to another. Any origin may, and gains
+/// nothing by it: a token is never a cookie, so a page can send only one that it was given.
+pub(crate) async fn allow_other_nodes_pages(request: Request, next: Next) -> Response {
+    if !QUESTIONS.contains(&request.uri().path()) {
+        return next.run(request).await;
+    }
+    let mut response = if request.method() == Method::OPTIONS {
+        let headers = [
+            (header::ACCESS_CONTROL_ALLOW_HEADERS, "authorization"),
+            (header::ACCESS_CONTROL_MAX_AGE, "3600"),
+        ];
+        (StatusCode::NO_CONTENT, headers).into_response()
+    } else {
+        next.run(request).await
+    };
+    response
+        .headers_mut()
+        .insert(header::ACCESS_CONTROL_ALLOW_ORIGIN, HeaderValue::from_static("*"));
+    response
+}
+
+fn content_type(name: &str) -> &'static str {
+    match name.rsplit('.').next() {
+        Some("html") => "text/html; charset=utf-8",
+        Some("css") => "text/css; charset=utf-8",
+        Some("js") => "text/javascript; charset=utf-8",
+        Some("svg") => "image/svg+xml",
+        Some("png") => "image/png",
+        _ => unreachable!("{name} is of no known type"),
+    }
+}

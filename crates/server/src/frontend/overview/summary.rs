@@ -1,0 +1,75 @@
+//! One node's overview, and how several become one of the same form.
+
+use std::cmp::Reverse;
+
+use edgeward_api::Overview;
+use edgeward_api::overview::{Busy, Move, Node};
+use edgeward_link::now_us;
+use edgeward_node::{Address, MoveRecord};
+
+use crate::NodeHandle;
+use crate::activity::MOVES_KEPT;
+use crate::frontend::answers::{move_record, number};
+
+const BUSIEST_KEPT: usize = 24;
+
+pub(super) fn of_node(handle: &NodeHandle) -> Overview {
+    let (id, recent) = (number(handle.me()), handle.activity().recent(now_us()));
+    let census = handle.status().map(|status| status.census.clone()).unwrap_or_default();
+    let moved = |(address, record): &(Address, MoveRecord)| Move {
+        keyspace: address.keyspace().to_string(),
+        partition: address.name().clone(),
+        record: Some(move_record(record)),
+    };
+    let busy = |(address, requests_per_s): &(Address, f32)| Busy {
+        keyspace: address.keyspace().to_string(),
+        partition: address.name().clone(),
+        leader: id,
+        requests_per_s: *requests_per_s,
+    };
+    Overview {
+        nodes: vec![Node {
+            id,
+            ready: handle.is_ready(),
+            leading: census.leading.saturating_sub(census.leading_system),
+            replicas: census.replicas,
+            leaderless: census.leaderless,
+            short_of_replicas: census.short_of_replicas,
+            writes_per_s: recent.writes_per_s,
+            reads_per_s: recent.reads_per_s,
+        }],
+        near_writes: recent.near_writes,
+        far_writes: recent.far_writes,
+        moves_per_min: recent.moves_per_min,
+        moves: recent.moves.iter().map(moved).collect(),
+        busiest: census.busiest.iter().map(busy).collect(),
+        ..empty(handle)
+    }
+}
+
+pub(super) fn merge(handle: &NodeHandle, parts: impl Iterator<Item = Overview>) -> Overview {
+    let mut all = empty(handle);
+    for part in parts {
+        add_buckets(&mut all.near_writes, &part.near_writes);
+        add_buckets(&mut all.far_writes, &part.far_writes);
+        all.moves_per_min = all.moves_per_min.saturating_add(part.moves_per_min);
+        all.nodes.extend(part.nodes);
+        all.moves.extend(part.moves);
+        all.busiest.extend(part.busiest);
+    }
+    all.moves.sort_by_key(|it| Reverse(it.record.map(|record| record.unix_ms)));
+    all.moves.truncate(MOVES_KEPT);
+    all.busiest.sort_by(|a, b| b.requests_per_s.total_cmp(&a.requests_per_s));
+    all.busiest.truncate(BUSIEST_KEPT);
+    all
+}
+
+fn empty(handle: &NodeHandle) -> Overview {
+    let (node, edition) = (number(handle.me()), handle.catalog().edition);
+    Overview { node, edition, unix_ms: handle.unix_ms(), ..Overview::default() }
+}
+
+fn add_buckets(sums: &mut Vec<u32>, counts: &[u32]) {
+    sums.resize(sums.len().max(counts.len()), 0);
+    sums.iter_mut().zip(counts).for_each(|(sum, count)| *sum = sum.saturating_add(*count));
+}
