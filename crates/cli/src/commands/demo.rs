@@ -1,8 +1,12 @@
 //! `edgeward demo`.
 
+mod console;
+mod players;
+
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -11,31 +15,41 @@ use edgeward_local::{Cluster, Demo, Spec};
 use edgeward_topology::{NodeId, Topology, TopologyFile};
 use tokio::signal::unix::{SignalKind, signal};
 
+use self::console::Console;
+use self::players::Town;
+
 const START_TIMEOUT: Duration = Duration::from_secs(60);
 const WATCH_PERIOD: Duration = Duration::from_millis(200);
 /// Long enough to see a killed node's partitions carry on without it.
 const RESTART_DELAY: Duration = Duration::from_secs(10);
 
 const ZONES: [(&str, [&str; 3], [f32; 2]); 3] = [
-    ("europe", ["paris", "london", "berlin"], [0.52, 0.25]),
-    ("us-east", ["boston", "newark", "ashburn"], [0.29, 0.33]),
-    ("us-west", ["seattle", "portland", "fresno"], [0.16, 0.31]),
+    ("europe", ["paris", "london", "berlin"], [0.52, 0.23]),
+    ("us-east", ["boston", "newark", "ashburn"], [0.3, 0.28]),
+    ("us-west", ["seattle", "portland", "fresno"], [0.155, 0.26]),
 ];
 const ROUND_TRIPS_MS: [[u32; 3]; 3] = [[0, 80, 140], [80, 0, 60], [140, 60, 0]];
 /// Peer ports start this far above client ports.
 const PEER_PORT_OFFSET: u16 = 100;
+const CONSOLE_PORT_OFFSET: u16 = 99;
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
     /// Keep the data in this folder, and take up what it holds from an earlier demo
     #[arg(long, value_name = "DIR")]
     keep: Option<PathBuf>,
-    /// The first node's client port. The others follow, and peer ports start 100 higher
+    /// The first node's client port. The others follow, the console is 99 higher, and peer ports 100
     #[arg(long, default_value_t = 7700, value_parser = clap::value_parser!(u16).range(1..65_000))]
     port: u16,
     /// The address to listen at
     #[arg(long, default_value = "127.0.0.1")]
     host: std::net::Ipv4Addr,
+    /// How many simulated players commute across the map
+    #[arg(long, default_value_t = 48, value_parser = clap::value_parser!(u16).range(..=200))]
+    players: u16,
+    /// How many nodes each of the nine sites has
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..=4))]
+    nodes_per_site: u8,
 }
 
 pub(crate) fn run(args: &Args) -> Result<()> {
@@ -47,20 +61,23 @@ pub(crate) fn run(args: &Args) -> Result<()> {
         let mut hangup = signal(SignalKind::hangup())?;
         let scratch = tempfile::Builder::new().prefix("edgeward-demo-").tempdir()?;
         let folder = std::path::absolute(args.keep.as_deref().unwrap_or(scratch.path()))?;
-        let cluster = start(args, &folder)?;
+        let console = Console::bind(args.host, args.port + CONSOLE_PORT_OFFSET).await?;
+        let cluster = Arc::new(start(args, &folder)?);
         let addresses = cluster.topology().nodes().map(|node| node.client_address.clone());
         let demo =
             Demo { addresses: addresses.collect(), ca: cluster.ca_path(), token: cluster.token()? };
         let environment = write_environment(&demo, &folder)?;
+        let town = Town::start(cluster.clone(), &demo, args.players).await?;
         let announced = demo.announce();
         if let Err(error) = &announced {
             println!(
                 "Commands will not find the demo ({error}) until you load the variables below."
             );
         }
-        describe(&cluster, &environment);
+        describe(&cluster, &environment, &console.link());
         tokio::select! {
             failed = restart_fallen(&cluster) => failed?,
+            failed = console.serve(cluster.clone(), town) => failed?,
             _ = interrupt.recv() => {}
             _ = terminate.recv() => {}
             _ = hangup.recv() => return cluster.kill_all(),
@@ -78,7 +95,7 @@ fn start(args: &Args, folder: &Path) -> Result<Cluster> {
     let address =
         |offset: u16, node: NodeId| format!("{}:{}", args.host, args.port + offset + node.0);
     let addresses = |node| (address(PEER_PORT_OFFSET, node), address(0, node));
-    let mut file = TopologyFile::grid([3, 3, 1], |_, _| 0, addresses);
+    let mut file = TopologyFile::grid([3, 3, args.nodes_per_site.into()], |_, _| 0, addresses);
     file.cluster = "demo".into();
     for ((zone, (name, sites, position)), row) in
         file.zones.iter_mut().zip(ZONES).zip(ROUND_TRIPS_MS)
@@ -88,7 +105,7 @@ fn start(args: &Args, folder: &Path) -> Result<Cluster> {
         zone.round_trip_ms = round_trips.map(|((to, ..), ms)| ((*to).into(), ms)).collect();
         zone.sites.iter_mut().zip(sites).for_each(|(site, name)| site.name = name.into());
     }
-    println!("Starting 9 nodes in 3 zones...");
+    println!("Starting {} nodes in 3 zones...", 9 * args.nodes_per_site);
     let spec = Spec::new(std::env::current_exe()?, folder, Topology::new(file)?);
     let cluster = Cluster::create(Spec { rules: Some(Rules::default()), ..spec })?;
     cluster.start_all()?;
@@ -113,7 +130,7 @@ fn write_environment(demo: &Demo, folder: &Path) -> Result<PathBuf> {
     Ok(path)
 }
 
-fn describe(cluster: &Cluster, environment: &Path) {
+fn describe(cluster: &Cluster, environment: &Path, link: &str) {
     let topology = cluster.topology();
     let pid = |node| cluster.pid(node).map_or("-".into(), |pid| pid.to_string());
     println!("\n  zone     site      node  clients connect to  process");
@@ -140,6 +157,9 @@ For curl and your own programs, load the address, certificate and token:
   curl -sS --cacert \"$EDGEWARD_CA\" -H \"Authorization: Bearer $EDGEWARD_TOKEN\" https://{first}/v1
 
 Logs are in {folder}/n*/log.
+
+Watch it all, and kill a zone: {link}
+
 Ready. Ctrl-C stops everything.",
         environment = environment.display(),
         first = topology.nodes().next().expect("the demo has nodes").client_address,
@@ -160,7 +180,8 @@ async fn restart_fallen(cluster: &Cluster) -> Result<()> {
             println!("{node} has ended ({status}), and will be back in {RESTART_DELAY:?}.");
         }
         tokio::time::sleep(RESTART_DELAY).await;
-        for (node, _) in exits {
+        // The console's buttons may have revived some meanwhile.
+        for (node, _) in exits.into_iter().filter(|(node, _)| cluster.pid(*node).is_none()) {
             cluster.start(node)?;
             println!("{node} is back, as process {}.", cluster.pid(node).unwrap_or_default());
         }

@@ -1,0 +1,120 @@
+// The console in a real browser, on the real processes of one demo. The tests run in order, and
+// each leaves every node running.
+
+import assert from "node:assert/strict";
+import { after, before, test } from "node:test";
+import { poseAsFleet } from "./fleet.js";
+import { startBrowser, startDemo, withPage } from "./support.js";
+
+/** Nodes' certificates are from the demo's own authority. The demo's link must not need this. */
+const TRUSTING = { ignoreHTTPSErrors: true };
+
+let demo, browser;
+before(async () => {
+  browser = await startBrowser();
+  demo = await startDemo("--players", "18");
+});
+after(() => Promise.all([browser?.close(), demo?.stop()]));
+
+test("the demo's link shows players, and partitions that follow them", () =>
+  withPage(browser, {}, async (page, sees) => {
+    await page.goto(demo.link);
+    await sees("#figures", "9 of 9");
+    assert(!page.url().includes(demo.key), "the key stays in the address bar");
+    await sees("#latency-key", /local [\d.]+ ms.*regional [\d.]+ ms/);
+    await page.locator("#panel li", { hasText: "followed" }).first().getByRole("link").click();
+    await sees("#panel", /Leader.*live intent.*Data in.*2 of 3.*followed/);
+    await page.getByText("Whole cluster").click();
+    await page.getByText("Busiest partitions").click();
+    await sees("#panel li", /\d\/s/);
+  }));
+
+test("the buttons kill and revive a node, a site and a zone, and no write is lost", () =>
+  withPage(browser, {}, async (page, sees) => {
+    await page.goto(demo.link);
+    await page.locator("#labels").getByText("europe").click();
+    const press = (label) => page.locator("#panel").getByLabel(label).click();
+    for (const [what, news] of [
+      ["node 1", /london is down/],
+      ["site paris", /paris is down/],
+      ["zone europe", /europe is down\. All 8 regional players play on/],
+    ]) {
+      await press(`Kill ${what}`);
+      await sees("#news", news);
+      const isZone = what === "zone europe";
+      await demo.checkPlayers((player) => !isZone || player.keyspace === "regional");
+      if (isZone) await sees("#source", /from n[3-8]/);
+      await press(`Revive ${what}`);
+      await sees("#figures", "9 of 9");
+    }
+    await demo.checkPlayers(() => true);
+    await sees("#figures", /lost or doubled0 of [1-9]/);
+  }));
+
+test("the demo's door needs its key, and a node has no buttons", () =>
+  withPage(browser, TRUSTING, async (page) => {
+    const token = demo.run("token", "create", "admin", "--access", "admin").match(/ew1\.\S+/)[0];
+    const headers = { authorization: `Bearer ${token}` };
+    for (const path of ["/demo/state", "/v1/get-overview", "/v1/get-topology", "/v1/locate"]) {
+      assert.equal((await fetch(demo.origin + path)).status, 401, path);
+    }
+    const kill = "/demo/kill/zone/europe";
+    assert.equal((await fetch(demo.origin + kill, { method: "POST", headers })).status, 401);
+    assert.equal((await page.request.post(demo.node(0) + kill, { headers })).status(), 404);
+  }));
+
+test("a node's console asks for a token, shows names as text, and outlives the node", () =>
+  withPage(browser, TRUSTING, async (page, sees) => {
+    const args = ["token", "create", "viewer", "--access", "read", "--keyspace", "local"];
+    const token = demo.run(...args).match(/ew1\.\S+/)[0];
+    const signIn = async (text) => {
+      await page.getByLabel("Token").fill(text);
+      await page.getByRole("button", { name: "Open" }).click();
+    };
+    const find = async (name) => {
+      await page.getByLabel("Find a partition").fill(name);
+      await page.keyboard.press("Enter");
+    };
+    await page.goto(demo.node(4));
+    await signIn("ew1.wrong.token");
+    await sees("#sign-in", "not this cluster's");
+    await signIn(token);
+    await sees("#source", "from n4");
+    await sees("#figures", "9 of 9");
+    assert.equal(await page.locator("[data-post]").count(), 0);
+
+    await find("regional/ada");
+    await sees("#panel", "needs a token with read access to keyspace regional");
+    const awkward = "local/<img src=x onerror=alert(1)> a/b&c+d#é%";
+    demo.run("put", awkward, "gold", "1", "--site", "seattle");
+    await find(awkward);
+    await sees("#panel h1", awkward);
+    await sees("#panel", "n6 in seattle");
+
+    await demo.post("/demo/kill/node/4");
+    await sees("#news", "newark is unreachable");
+    demo.run("move", awkward, "paris");
+    await sees("#panel", /n0 in paris.*seattle → parisasked/);
+    await demo.post("/demo/revive/node/4");
+    await sees("#figures", "9 of 9");
+    assert(!demo.logs().includes(token.split(".").at(-1)), "a node logged the token");
+  }));
+
+for (const hasPositions of [true, false]) {
+  test(`960 nodes fit the map ${hasPositions ? "with" : "without"} positions`, () =>
+    withPage(browser, {}, async (page, sees) => {
+      await poseAsFleet(page, demo.origin, hasPositions);
+      await sees("#figures", "915 of 960");
+      await sees("#news", "nairobi, n85, frankfurt-2 are unreachable");
+      const elements = await page.locator("*").count();
+      assert(elements < 960, `${elements} elements: the page must not have one for each node`);
+      // A click fails if the label is covered, or off the map.
+      const labels = await page.locator("#labels a").all();
+      assert.equal(labels.length, 24);
+      for (const label of labels) {
+        await label.click();
+        await sees("#panel h1", await label.textContent());
+      }
+      assert.equal(await page.locator("#panel .card li").count(), 40);
+    }));
+}
