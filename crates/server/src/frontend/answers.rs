@@ -194,7 +194,7 @@ fn location(location: node::Location, topology: &Topology) -> api::Location {
     }
 }
 
-fn ballot(ballot: node::Ballot) -> api::Ballot {
+pub(super) fn ballot(ballot: node::Ballot) -> api::Ballot {
     let node::Ballot { generation, round, candidate, hop } = ballot;
     api::Ballot { generation, round, candidate: number(candidate.node), hop }
 }

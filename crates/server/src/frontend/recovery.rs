@@ -67,7 +67,8 @@ impl Recovery {
             Some(key) => Some(token(index, &key)),
             None => (index + 1 < count).then(|| token(index + 1, &[])),
         };
-        Ok(api::ListPartitionsResponse { entries, next_page_token })
+        let open_fences = self.open_fences(&keyspace);
+        Ok(api::ListPartitionsResponse { entries, next_page_token, open_fences })
     }
 
     pub(super) async fn export(
@@ -178,8 +179,7 @@ impl Recovery {
         let name = partition.escape_ascii().to_string();
         let action = format!("write off partition {name:.64}, lost with zone {zone:.64}");
         self.admit(&keyspace, Some(&action))?;
-        let mut fences = self.catalog.fences.iter();
-        if !fences.any(|it| it.zone == zone && it.keyspace == keyspace && !it.is_settled) {
+        if !self.open_fences(&keyspace).contains(&zone) {
             let message = "this node knows of no open fence around that zone";
             return Err(Error::new(Reason::Unavailable, message));
         }
@@ -219,6 +219,11 @@ impl Recovery {
         &self.catalog.topology
     }
 
+    fn open_fences(&self, keyspace: &str) -> Vec<String> {
+        let fences = self.catalog.fences.iter().filter(|fence| fence.keyspace == keyspace);
+        fences.filter(|fence| !fence.is_settled).map(|fence| fence.zone.clone()).collect()
+    }
+
     fn zone_of(&self, node: NodeId) -> String {
         answers::place(node, self.topology()).1
     }
@@ -231,6 +236,7 @@ impl Recovery {
             entry_version: listing.entry_version.0,
             zones,
             lost_with: listing.lost_with,
+            floor: Some(answers::ballot(listing.floor)),
         }
     }
 

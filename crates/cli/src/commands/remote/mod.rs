@@ -1,7 +1,9 @@
 //! The commands that talk to a running cluster.
 
+mod backup;
 mod keys;
 mod keyspace;
+mod lost;
 mod output;
 mod placement;
 mod status;
@@ -51,6 +53,12 @@ pub(crate) enum Command {
     Unpin(Remote<placement::Unpin>),
     /// List or create keyspaces
     Keyspace(Remote<keyspace::Args>),
+    /// Back up a keyspace, or list or verify backups
+    Backup(Remote<backup::Args>),
+    /// Load a backup. Exits with 3 if partitions were in use, and left alone
+    Restore(Remote<backup::Restore>),
+    /// List or restore the partitions of a zone that is gone for good
+    Lost(Remote<lost::Args>),
     /// Create or revoke tokens
     Token(Remote<token::Args>),
     /// Show every node, what is wrong, and what to do about it
@@ -87,6 +95,9 @@ pub(crate) fn run(command: Command) -> Result<ExitCode> {
         Command::Pin(remote) => execute(remote),
         Command::Unpin(remote) => execute(remote),
         Command::Keyspace(remote) => execute(remote),
+        Command::Backup(remote) => execute(remote),
+        Command::Restore(remote) => execute(remote),
+        Command::Lost(remote) => execute(remote),
         Command::Token(remote) => execute(remote),
         Command::Status(remote) => execute(remote),
     }

@@ -1,0 +1,140 @@
+//! Calls to the cluster service: retried, paced, and moved to another node if theirs fails.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use anyhow::{Result, anyhow};
+use bytes::Bytes;
+use edgeward_client::api::list_partitions_response::Entry;
+use edgeward_client::api::{
+    ExportPartitionRequest, ExportPartitionResponse, Item, Keyspace, ListKeyspacesRequest,
+    ListPartitionsRequest,
+};
+use edgeward_client::{Client, ClusterClient, Error, Fate, Reason};
+use tokio::sync::Mutex;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+
+/// Longer than a node keeps trying.
+pub(crate) const ATTEMPT: Duration = Duration::from_secs(7);
+const PAUSE: Duration = Duration::from_millis(200);
+/// What a call is charged besides its keys and values, so that tiny partitions are paced too.
+const CALL_BYTES: usize = 4 << 10;
+
+/// How hard the cluster is worked.
+#[derive(Clone, Copy, Debug)]
+pub struct Pace {
+    /// Of keys and values.
+    pub bytes_per_second: u64,
+    /// How many partitions are under way at once.
+    pub parallel: usize,
+}
+
+/// A connection with admin access. A call is tried for as long as the client's timeout.
+pub struct Admin {
+    pub(crate) client: Client,
+    pub(crate) pace: Pace,
+    /// With a number, so that many calls that fail together replace it only once.
+    connection: Mutex<(u64, Option<ClusterClient>)>,
+    next_turn: Cell<Instant>,
+    progress: Box<dyn Fn(u64, u64)>,
+}
+
+/// What the directory and the catalog say about a keyspace.
+#[derive(Default)]
+pub(crate) struct Listing {
+    pub(crate) entries: Vec<Entry>,
+    pub(crate) open_fences: Vec<String>,
+}
+
+impl Admin {
+    /// `progress` is told how many partitions are done, and of how many.
+    pub fn new(client: Client, pace: Pace, progress: impl Fn(u64, u64) + 'static) -> Self {
+        let (connection, next_turn) = (Mutex::default(), Cell::new(Instant::now()));
+        Self { client, pace, connection, next_turn, progress: Box::new(progress) }
+    }
+
+    pub(crate) fn count(&self, done: &Cell<u64>, total: u64) {
+        done.set(done.get() + 1);
+        (self.progress)(done.get(), total);
+    }
+
+    /// Waits until these items are within the pace.
+    pub(crate) async fn pay_for(&self, items: &[Item]) {
+        let bytes: usize = items.iter().map(|item| item.key.len() + item.value.len()).sum();
+        let seconds = (CALL_BYTES + bytes) as f64 / self.pace.bytes_per_second.max(1) as f64;
+        let turn = self.next_turn.get().max(Instant::now());
+        self.next_turn.set(turn + Duration::from_secs_f64(seconds));
+        sleep_until(turn).await;
+    }
+
+    /// Every step can be repeated, so an unknown outcome is retried like any other.
+    pub(crate) async fn call<T>(
+        &self,
+        call: impl AsyncFn(ClusterClient) -> Result<tonic::Response<T>, tonic::Status>,
+    ) -> Result<T, Error> {
+        let deadline = Instant::now() + self.client.timeout();
+        loop {
+            match self.attempt(&call).await {
+                Err(error) if error.fate() != Fate::Refused && Instant::now() < deadline => {
+                    sleep(PAUSE).await;
+                }
+                result => return result,
+            }
+        }
+    }
+
+    pub(crate) async fn attempt<T>(
+        &self,
+        call: impl AsyncFn(ClusterClient) -> Result<tonic::Response<T>, tonic::Status>,
+    ) -> Result<T, Error> {
+        let (number, cluster) = self.connect().await?;
+        let error = match timeout(ATTEMPT, call(cluster)).await {
+            Ok(Ok(response)) => return Ok(response.into_inner()),
+            Ok(Err(status)) => Error::from(status),
+            Err(_) => Error::new(Reason::Unreachable, "no answer came in time"),
+        };
+        if matches!(error.reason(), Reason::Unreachable | Reason::NotServing) {
+            let mut connection = self.connection.lock().await;
+            if connection.0 == number {
+                *connection = (number + 1, None);
+            }
+        }
+        Err(error)
+    }
+
+    pub(crate) async fn keyspace(&self, name: &str) -> Result<Option<Keyspace>> {
+        let listed =
+            self.call(async |mut it| it.list_keyspaces(ListKeyspacesRequest {}).await).await?;
+        Ok(listed.keyspaces.into_iter().find(|keyspace| keyspace.name == name))
+    }
+
+    pub(crate) async fn list(&self, keyspace: &str) -> Result<Listing> {
+        let (mut listing, mut next) = (Listing::default(), Some(Bytes::new()));
+        while let Some(page_token) = next {
+            let request = ListPartitionsRequest { keyspace: keyspace.into(), page_token };
+            let page = self.call(async |mut it| it.list_partitions(request.clone()).await).await;
+            let page = page.map_err(|error| anyhow!("cannot list the partitions: {error}"))?;
+            listing.entries.extend(page.entries);
+            (listing.open_fences, next) = (page.open_fences, page.next_page_token);
+        }
+        Ok(listing)
+    }
+
+    pub(crate) async fn export(
+        &self,
+        request: ExportPartitionRequest,
+    ) -> Result<ExportPartitionResponse, Error> {
+        let page = self.call(async |mut it| it.export_partition(request.clone()).await).await?;
+        self.pay_for(&page.items).await;
+        Ok(page)
+    }
+
+    async fn connect(&self) -> Result<(u64, ClusterClient), Error> {
+        let (number, cluster) = &mut *self.connection.lock().await;
+        let cluster = match cluster {
+            Some(cluster) => cluster,
+            None => cluster.insert(self.client.cluster(None).await?),
+        };
+        Ok((*number, cluster.clone()))
+    }
+}

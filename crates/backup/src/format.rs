@@ -1,0 +1,234 @@
+//! A backup's files: segments of whole partitions, and a manifest with the hash of each.
+//!
+//! The manifest is written last, so a backup that has one is complete. Nothing in the files depends
+//! on the cluster's shape, or on how nodes store their state.
+
+use anyhow::{Context, Result, bail, ensure};
+use bytes::Bytes;
+use edgeward_client::api;
+use serde::{Deserialize, Serialize};
+
+use crate::Place;
+
+pub(crate) const FORMAT: u32 = 1;
+const MANIFEST: &str = "manifest.json";
+/// A segment ends with the partition that takes it past this.
+const SEGMENT_BYTES: usize = 16 << 20;
+
+/// What a backup holds. Times are in milliseconds since 1970.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+#[allow(missing_docs, reason = "the names say it")]
+pub struct Manifest {
+    pub format: u32,
+    pub name: String,
+    pub cluster: String,
+    pub keyspace: String,
+    pub f_d: u32,
+    pub f_z: u32,
+    pub result_ttl_ms: u64,
+    pub zones: Vec<String>,
+    /// Every write that was acknowledged before this is in it, unless its partition is missing.
+    pub started_ms: u64,
+    pub finished_ms: u64,
+    pub partitions: u64,
+    pub keys: u64,
+    /// Of the segments.
+    pub bytes: u64,
+    /// The partitions that could not be read, with their names escaped.
+    pub missing: Vec<String>,
+    /// The BLAKE3 hash of each segment.
+    pub segments: Vec<String>,
+}
+
+/// The manifest's file.
+#[derive(Serialize, Deserialize)]
+struct Sealed<T> {
+    /// Of the manifest as compact JSON.
+    blake3: String,
+    manifest: T,
+}
+
+/// One partition, as it was at one version.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Image {
+    pub(crate) name: Bytes,
+    /// It has every write that was acknowledged before this.
+    pub(crate) read_at_ms: u64,
+    pub(crate) version: u64,
+    pub(crate) expires_at_ms: Option<u64>,
+    pub(crate) horizon_ms: u64,
+    pub(crate) site: String,
+    pub(crate) zone: String,
+    pub(crate) pinned: Option<String>,
+    /// In order.
+    pub(crate) keys: Vec<(Bytes, Held)>,
+}
+
+/// What a key holds.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Held {
+    pub(crate) value: Bytes,
+    pub(crate) expires_at_ms: Option<u64>,
+}
+
+/// A finished backup, whose manifest is sound.
+pub struct Backup {
+    /// Where it is.
+    pub place: Place,
+    /// What it holds.
+    pub manifest: Manifest,
+}
+
+/// A backup that is being written.
+pub(crate) struct Writer {
+    place: Place,
+    pub(crate) manifest: Manifest,
+    segment: Vec<u8>,
+}
+
+impl Backup {
+    /// `None` if there is no manifest, as for a backup that was never finished.
+    pub async fn find(place: Place) -> Result<Option<Self>> {
+        let Some(bytes) = place.read(MANIFEST).await? else { return Ok(None) };
+        let manifest = unseal(&bytes).with_context(|| format!("cannot use {place}/{MANIFEST}"))?;
+        Ok(Some(Self { place, manifest }))
+    }
+
+    /// Like [`Self::find`], for a backup that should be there.
+    pub async fn open(place: Place) -> Result<Self> {
+        let absent = format!("{place} has no {MANIFEST}: it is no backup, or was never finished");
+        Self::find(place).await?.context(absent)
+    }
+
+    /// Reads every byte, and checks it against the manifest.
+    pub async fn verify(&self) -> Result<()> {
+        self.verify_each(|_| {}).await
+    }
+
+    pub(crate) async fn verify_each(&self, mut visit: impl FnMut(&Image)) -> Result<()> {
+        let (mut partitions, mut keys) = (0, 0);
+        for number in 0..self.manifest.segments.len() {
+            for image in self.segment(number).await? {
+                (partitions, keys) = (partitions + 1, keys + image.keys.len() as u64);
+                visit(&image);
+            }
+        }
+        let is_whole = (partitions, keys) == (self.manifest.partitions, self.manifest.keys);
+        ensure!(is_whole, "{} is damaged: it does not hold what its manifest says", self.place);
+        Ok(())
+    }
+
+    /// Checks the hash each time, since the file may have changed since it was verified.
+    pub(crate) async fn segment(&self, number: usize) -> Result<Vec<Image>> {
+        let (place, file) = (&self.place, segment_name(number));
+        let Some(bytes) = place.read(&file).await? else {
+            bail!("{place} is damaged: {file} is missing");
+        };
+        let is_sound = hash(&bytes) == self.manifest.segments[number];
+        ensure!(is_sound, "{place} is damaged: {file} fails its checksum");
+        let (mut images, mut rest) = (Vec::new(), &bytes[..]);
+        while !rest.is_empty() {
+            let unreadable = || format!("{place} is damaged: {file} cannot be decoded");
+            let image;
+            (image, rest) = postcard::take_from_bytes(rest).with_context(unreadable)?;
+            images.push(image);
+        }
+        Ok(images)
+    }
+}
+
+impl Writer {
+    pub(crate) fn new(root: &Place, manifest: Manifest) -> Self {
+        Self { place: root.child(&manifest.name), manifest, segment: Vec::new() }
+    }
+
+    pub(crate) async fn add(&mut self, image: &Image) -> Result<()> {
+        postcard::to_io(image, &mut self.segment)?;
+        self.manifest.partitions += 1;
+        self.manifest.keys += image.keys.len() as u64;
+        if self.segment.len() >= SEGMENT_BYTES { self.end_segment().await } else { Ok(()) }
+    }
+
+    pub(crate) async fn finish(mut self) -> Result<Backup> {
+        if !self.segment.is_empty() {
+            self.end_segment().await?;
+        }
+        let Self { place, manifest, .. } = self;
+        let sealed = Sealed { blake3: hash(&serde_json::to_vec(&manifest)?), manifest: &manifest };
+        place.write(MANIFEST, serde_json::to_vec_pretty(&sealed)?.into()).await?;
+        Ok(Backup { place, manifest })
+    }
+
+    async fn end_segment(&mut self) -> Result<()> {
+        let bytes = Bytes::from(std::mem::take(&mut self.segment));
+        let file = segment_name(self.manifest.segments.len());
+        self.manifest.bytes += bytes.len() as u64;
+        self.manifest.segments.push(hash(&bytes));
+        self.place.write(&file, bytes).await
+    }
+}
+
+impl Held {
+    pub(crate) fn of(item: api::Item) -> (Bytes, Self) {
+        (item.key, Self { value: item.value, expires_at_ms: item.expires_at_ms })
+    }
+}
+
+fn unseal(bytes: &[u8]) -> Result<Manifest> {
+    let sealed: Sealed<serde_json::Value> =
+        serde_json::from_slice(bytes).context("it is damaged")?;
+    let format = &sealed.manifest["format"];
+    ensure!(*format == FORMAT, "it has format {format}, and this program knows only {FORMAT}");
+    let manifest: Manifest = serde_json::from_value(sealed.manifest).context("it is damaged")?;
+    let is_sound = hash(&serde_json::to_vec(&manifest)?) == sealed.blake3;
+    ensure!(is_sound, "it is damaged: it fails its checksum");
+    Ok(manifest)
+}
+
+fn hash(bytes: &[u8]) -> String {
+    blake3::hash(bytes).to_hex().to_string()
+}
+
+fn segment_name(number: usize) -> String {
+    format!("segment-{number:06}")
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn any_flipped_cut_or_missing_byte_is_noticed() -> Result<()> {
+        let folder = tempfile::tempdir()?;
+        let root = Place::open(&folder.path().to_string_lossy())?;
+        let manifest = Manifest { format: FORMAT, name: "b".into(), ..Manifest::default() };
+        let mut writer = Writer::new(&root, manifest);
+        let keys = vec![("gold".into(), Held { value: "12".into(), expires_at_ms: Some(5) })];
+        let image = Image { name: "ada".into(), keys, ..Image::default() };
+        writer.add(&image).await?;
+        assert!(Backup::find(root.child("b")).await?.is_none());
+        assert_eq!(writer.finish().await?.segment(0).await?, [image]);
+
+        let verify = async || Backup::open(root.child("b")).await?.verify().await;
+        for file in [MANIFEST, "segment-000000"] {
+            let path = folder.path().join("b").join(file);
+            let sound = fs::read(&path)?;
+            for at in 0..sound.len() {
+                let mut flipped = sound.clone();
+                flipped[at] ^= 1;
+                for damaged in [&flipped[..], &sound[..at]] {
+                    fs::write(&path, damaged)?;
+                    assert!(verify().await.is_err(), "byte {at} of {file}");
+                }
+            }
+            fs::remove_file(&path)?;
+            assert!(verify().await.is_err());
+            fs::write(&path, sound)?;
+            verify().await?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,90 @@
+//! Where backups are kept: a folder, or a prefix in an S3-compatible bucket.
+
+use std::fmt;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use bytes::Bytes;
+use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
+use object_store::local::LocalFileSystem;
+use object_store::path::Path;
+use object_store::{ClientConfigKey, ObjectStore, ObjectStoreExt};
+
+/// A file holds whole partitions, so it may be a few hundred megabytes.
+const TRANSFER_TIME: Duration = Duration::from_secs(15 * 60);
+
+/// A folder, or what stands for one in a bucket.
+#[derive(Clone)]
+pub struct Place {
+    store: Arc<dyn ObjectStore>,
+    path: Path,
+    name: String,
+}
+
+impl Place {
+    /// Takes a path, or `s3://BUCKET/PREFIX` with the usual `AWS_*` variables. Touches nothing.
+    pub fn open(location: &str) -> Result<Self> {
+        let name = location.trim_end_matches('/').to_owned();
+        if let Some(rest) = name.strip_prefix("s3://") {
+            let (bucket, prefix) = rest.split_once('/').unwrap_or((rest, ""));
+            // It fails only if there is one already.
+            #[allow(deprecated, reason = "the HTTP client takes no provider of its own")]
+            let _ = rustls::crypto::ring::default_provider().install_default();
+            let timeout = AmazonS3ConfigKey::Client(ClientConfigKey::Timeout);
+            let builder = AmazonS3Builder::from_env().with_bucket_name(bucket);
+            let builder = builder.with_config(timeout, format!("{}s", TRANSFER_TIME.as_secs()));
+            return Ok(Self {
+                store: Arc::new(builder.build()?),
+                path: Path::parse(prefix)?,
+                name,
+            });
+        }
+        if location.contains("://") {
+            bail!("{location} is neither a folder nor s3://BUCKET/PREFIX");
+        }
+        let path = Path::from_absolute_path(resolve(&std::path::absolute(location)?))?;
+        Ok(Self { store: Arc::new(LocalFileSystem::new().with_fsync(true)), path, name })
+    }
+
+    /// The places directly inside, in order of name.
+    pub async fn children(&self) -> Result<Vec<Self>> {
+        let listed = self.store.list_with_delimiter(Some(&self.path)).await;
+        let mut paths = listed.with_context(|| format!("cannot list {self}"))?.common_prefixes;
+        paths.sort();
+        Ok(paths.iter().filter_map(Path::filename).map(|name| self.child(name)).collect())
+    }
+
+    pub(crate) fn child(&self, name: &str) -> Self {
+        let (path, name) = (self.path.clone().join(name), format!("{self}/{name}"));
+        Self { store: self.store.clone(), path, name }
+    }
+
+    /// The file appears whole or not at all, and is durable on return.
+    pub(crate) async fn write(&self, file: &str, bytes: Bytes) -> Result<()> {
+        let written = self.store.put(&self.child(file).path, bytes.into()).await;
+        written.map(drop).with_context(|| format!("cannot write {self}/{file}"))
+    }
+
+    pub(crate) async fn read(&self, file: &str) -> Result<Option<Bytes>> {
+        match async { self.store.get(&self.child(file).path).await?.bytes().await }.await {
+            Err(object_store::Error::NotFound { .. }) => Ok(None),
+            read => read.map(Some).with_context(|| format!("cannot read {self}/{file}")),
+        }
+    }
+}
+
+impl fmt::Display for Place {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(&self.name)
+    }
+}
+
+/// An object's path may not have `..` in it, and the folder may not exist yet.
+fn resolve(path: &std::path::Path) -> std::path::PathBuf {
+    match (path.canonicalize(), path.parent().zip(path.file_name())) {
+        (Ok(real), _) => real,
+        (Err(_), Some((parent, name))) => resolve(parent).join(name),
+        (Err(_), None) => path.to_owned(),
+    }
+}

@@ -1,0 +1,193 @@
+//! Loads a backup into a cluster of any shape.
+//!
+//! A partition goes in parts, and serves nobody from the first to the last. It remembers the mark
+//! of its restore, so there is no list of what is done: to resume, everything is sent again.
+
+use std::cell::{Cell, RefCell};
+
+use anyhow::{Result, anyhow, bail, ensure};
+use bytes::Bytes;
+use edgeward_client::api::restore_partition_request::Replaces;
+use edgeward_client::api::restore_partition_response::Outcome;
+use edgeward_client::api::topology::{Site, Zone};
+use edgeward_client::api::{Item, Keyspace, PartitionSummary, RestorePartitionRequest};
+use edgeward_client::{Error, Reason};
+use futures_util::{StreamExt, TryStreamExt, stream};
+
+use crate::format::Image;
+use crate::{Admin, Backup};
+
+/// A part ends with the key that takes it past this. Small parts keep other commits flowing.
+const PART_BYTES: usize = 256 << 10;
+/// What a key counts toward that, besides its bytes and its value's.
+const KEY_OVERHEAD_BYTES: usize = 32;
+
+/// Where and how a backup is restored.
+pub struct Target {
+    /// It is created with the backup's settings if need be.
+    pub keyspace: String,
+    /// Whether partitions that have keys are replaced. Otherwise they are left alone.
+    pub overwrite: bool,
+    /// Runs with the same backup and label are one restore, which loads no partition twice.
+    pub label: String,
+    /// Where new partitions go. If empty, to their old site or zone if there is one of that name,
+    /// and otherwise anywhere.
+    pub sites: Vec<String>,
+}
+
+/// What a restore did.
+#[derive(Debug, Default)]
+pub struct Restored {
+    /// Partitions that this run loaded.
+    pub loaded: u64,
+    /// Those that an earlier run had.
+    pub done_before: u64,
+    /// Those that are in use, and were left alone.
+    pub occupied: Vec<Bytes>,
+}
+
+/// Verifies the whole backup, and only then restores it.
+pub async fn restore(admin: &Admin, backup: &Backup, target: &Target) -> Result<Restored> {
+    let replaces = if target.overwrite { Replaces::Anything } else { Replaces::Empty };
+    let total = backup.manifest.partitions;
+    let mut loader = Loader::new(admin, &target.keyspace, replaces, target.sites.clone(), total)?;
+    loader.mark = hash(format!("{}/{}", backup.manifest.name, target.label).as_bytes());
+    backup.verify().await?;
+    if admin.keyspace(&target.keyspace).await?.is_none() {
+        let (name, it) = (target.keyspace.clone(), backup.manifest.clone());
+        let (f_d, f_z, result_ttl_ms, zones) = (it.f_d, it.f_z, it.result_ttl_ms, it.zones);
+        let keyspace = Keyspace { name, f_d, f_z, result_ttl_ms, zones };
+        let created = admin.call(async |mut it| it.create_keyspace(keyspace.clone()).await).await;
+        let advice = "create it by hand, with settings that suit this cluster";
+        created.map_err(|error| anyhow!("cannot create {}: {error}; {advice}", keyspace.name))?;
+    }
+    for number in 0..backup.manifest.segments.len() {
+        loader.load_all(backup.segment(number).await?).await?;
+    }
+    Ok(loader.finish())
+}
+
+/// Sends images to one keyspace.
+pub(crate) struct Loader<'a> {
+    admin: &'a Admin,
+    keyspace: &'a str,
+    replaces: Replaces,
+    sites: Vec<String>,
+    pub(crate) mark: u64,
+    done: Cell<u64>,
+    total: u64,
+    restored: RefCell<Restored>,
+}
+
+impl<'a> Loader<'a> {
+    pub(crate) fn new(
+        admin: &'a Admin,
+        keyspace: &'a str,
+        replaces: Replaces,
+        sites: Vec<String>,
+        total: u64,
+    ) -> Result<Self> {
+        let known = usable_sites(&admin.client.topology().zones);
+        if let Some(site) = sites.iter().find(|site| !known.contains(site)) {
+            bail!("there is no site named {site:?} that takes partitions");
+        }
+        ensure!(!known.is_empty(), "no site takes partitions");
+        let (mark, done, restored) = Default::default();
+        Ok(Self { admin, keyspace, replaces, sites, mark, done, total, restored })
+    }
+
+    pub(crate) async fn load_all(&self, images: impl IntoIterator<Item = Image>) -> Result<()> {
+        let load = async |image: Image| {
+            let name = format!("{}/{}", self.keyspace, image.name.escape_ascii());
+            let outcome = self.load(&image).await.map_err(|error| {
+                anyhow!("cannot restore {name}: {error}. Run the same command again to resume")
+            })?;
+            let mut restored = self.restored.borrow_mut();
+            match outcome {
+                Outcome::Loaded => restored.loaded += 1,
+                Outcome::Done => restored.done_before += 1,
+                Outcome::Occupied => restored.occupied.push(image.name),
+                Outcome::Overtaken => bail!("somebody else is restoring {name}"),
+            }
+            self.admin.count(&self.done, self.total);
+            Ok(())
+        };
+        let images = stream::iter(images).map(Ok);
+        images.try_for_each_concurrent(self.admin.pace.parallel, &load).await
+    }
+
+    pub(crate) fn finish(self) -> Restored {
+        let mut restored = self.restored.into_inner();
+        restored.occupied.sort();
+        restored
+    }
+
+    async fn load(&self, image: &Image) -> Result<Outcome, Error> {
+        let Image { version, expires_at_ms, horizon_ms, .. } = *image;
+        let mut part = RestorePartitionRequest {
+            keyspace: self.keyspace.into(),
+            partition: image.name.clone(),
+            site: self.site_for(image),
+            mark: self.mark,
+            replaces: self.replaces.into(),
+            source: Some(PartitionSummary { version, expires_at_ms, horizon_ms }),
+            ..RestorePartitionRequest::default()
+        };
+        let mut keys = image.keys.iter().cloned().peekable();
+        let outcome = loop {
+            let mut bytes = 0;
+            while let Some((key, held)) = keys.next_if(|_| bytes < PART_BYTES) {
+                bytes += key.len() + held.value.len() + KEY_OVERHEAD_BYTES;
+                let (value, expires_at_ms) = (held.value, held.expires_at_ms);
+                part.items.push(Item { key, value, version, expires_at_ms });
+            }
+            part.last = keys.peek().is_none();
+            let outcome = self.send(&part).await?;
+            if part.last || outcome != Outcome::Loaded {
+                break outcome;
+            }
+            (part.number, part.items) = (part.number + 1, Vec::new());
+        };
+        let is_ours = matches!(outcome, Outcome::Loaded | Outcome::Done);
+        if is_ours && image.pinned.as_ref() == Some(&part.site) {
+            self.pin(part).await?;
+        }
+        Ok(outcome)
+    }
+
+    async fn send(&self, part: &RestorePartitionRequest) -> Result<Outcome, Error> {
+        self.admin.pay_for(&part.items).await;
+        let response = self.admin.call(async |mut it| it.restore_partition(part.clone()).await);
+        Ok(response.await?.outcome())
+    }
+
+    async fn pin(&self, part: RestorePartitionRequest) -> Result<(), Error> {
+        match self.admin.client.partition(part.keyspace, part.partition).pin(part.site).await {
+            // This keyspace may not be allowed where that one was.
+            Err(error) if error.reason() != Reason::CannotPlace => Err(error),
+            _ => Ok(()),
+        }
+    }
+
+    fn site_for(&self, image: &Image) -> String {
+        let topology = self.admin.client.topology();
+        let all = usable_sites(&topology.zones);
+        let home = image.pinned.as_ref().unwrap_or(&image.site);
+        let same_site = all.iter().filter(|site| *site == home).cloned().collect();
+        let same_zone = usable_sites(topology.zones.iter().filter(|zone| zone.name == image.zone));
+        let mut choices = [self.sites.clone(), same_site, same_zone, all].into_iter();
+        let sites = choices.find(|sites| !sites.is_empty()).unwrap_or_else(|| vec![home.clone()]);
+        sites[(hash(&image.name) % sites.len() as u64) as usize].clone()
+    }
+}
+
+/// The names of the sites that take partitions.
+pub(crate) fn usable_sites<'a>(zones: impl IntoIterator<Item = &'a Zone>) -> Vec<String> {
+    let is_usable = |site: &&Site| site.nodes.iter().any(|node| !node.draining);
+    let sites = zones.into_iter().flat_map(|zone| &zone.sites);
+    sites.filter(is_usable).map(|site| site.name.clone()).collect()
+}
+
+pub(crate) fn hash(bytes: &[u8]) -> u64 {
+    u64::from_le_bytes(*blake3::hash(bytes).as_bytes().first_chunk().expect("it has 32 bytes"))
+}

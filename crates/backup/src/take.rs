@@ -1,0 +1,226 @@
+//! Takes a backup, while the partitions go on being written and moved.
+//!
+//! Most partitions fit in one page, which is a linearizable read. A larger one is read page by page
+//! while a watch follows its changes. Each page is then from some version that the watch has
+//! passed, and edits set whole values, so laying the edits over the pages gives one version.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::pin::pin;
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use anyhow::{Context, Result, bail};
+use bytes::Bytes;
+use edgeward_client::api::edit::Kind;
+use edgeward_client::api::{ExportPartitionRequest, ExportPartitionResponse, WatchResponse};
+use edgeward_client::{Error, Fate, Reason, Watch};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use tokio::sync::{Semaphore, mpsc};
+use tokio::time::timeout;
+
+use crate::admin::ATTEMPT;
+use crate::format::{FORMAT, Held, Image, Writer};
+use crate::{Admin, Backup, Manifest, Place};
+
+/// Each is held in memory whole, and may be 256 MiB.
+const LARGE_AT_ONCE: usize = 2;
+/// How often a large partition is begun, if its watch falls too far behind.
+const LARGE_ATTEMPTS: usize = 3;
+
+/// Backs a keyspace up into a new folder of `root`. A partition that cannot be read fails the
+/// backup, unless it may be `partial`.
+pub async fn take(admin: &Admin, keyspace: &str, root: &Place, partial: bool) -> Result<Backup> {
+    let mut writer = Writer::new(root, describe(admin, keyspace).await?);
+    let entries = admin.list(keyspace).await?.entries;
+    let (done, total, missing) = (Cell::new(0), entries.len() as u64, RefCell::new(Vec::new()));
+    let large = Semaphore::new(LARGE_AT_ONCE);
+    let (sender, mut images) = mpsc::channel(1);
+
+    let read_all = async {
+        let sender = sender;
+        let read_one = async |name: Bytes| {
+            let source = Source { admin, keyspace, name: &name };
+            let name = name.escape_ascii();
+            match source.read(&large, &sender).await {
+                Ok(()) => {}
+                // It was deleted, and has retired since it was listed.
+                Err(error) if error.reason() == Reason::NoSuchPartition => {}
+                Err(error) if partial && error.fate() != Fate::Refused => {
+                    missing.borrow_mut().push(name.to_string());
+                }
+                Err(error) => bail!("cannot read {keyspace}/{name}: {error}"),
+            }
+            admin.count(&done, total);
+            Ok(())
+        };
+        let names = stream::iter(entries).map(|entry| Ok(entry.partition));
+        names.try_for_each_concurrent(admin.pace.parallel, &read_one).await
+    };
+    let write_all = async {
+        while let Some(image) = images.recv().await {
+            writer.add(&image).await?;
+        }
+        Ok(())
+    };
+    tokio::try_join!(read_all, write_all)?;
+    (writer.manifest.missing, writer.manifest.finished_ms) = (missing.take(), unix_ms());
+    writer.finish().await
+}
+
+async fn describe(admin: &Admin, name: &str) -> Result<Manifest> {
+    let keyspace = admin.keyspace(name).await?;
+    let keyspace = keyspace.with_context(|| format!("there is no keyspace named {name:?}"))?;
+    let time = humantime::format_rfc3339_seconds(SystemTime::now()).to_string();
+    Ok(Manifest {
+        format: FORMAT,
+        name: format!("{name}-{}-{:08x}", time.replace(['-', ':'], ""), rand::random::<u32>()),
+        cluster: admin.client.topology().cluster.clone(),
+        keyspace: keyspace.name,
+        f_d: keyspace.f_d,
+        f_z: keyspace.f_z,
+        result_ttl_ms: keyspace.result_ttl_ms,
+        zones: keyspace.zones,
+        started_ms: unix_ms(),
+        ..Manifest::default()
+    })
+}
+
+/// One partition that is being read.
+struct Source<'a> {
+    admin: &'a Admin,
+    keyspace: &'a str,
+    name: &'a Bytes,
+}
+
+/// The net effect of a stretch of changes.
+#[derive(Default)]
+struct Overlay {
+    through: u64,
+    /// Whether the partition was deleted at some point, so that no page counts.
+    was_cleared: bool,
+    keys: BTreeMap<Bytes, Option<Held>>,
+}
+
+impl Source<'_> {
+    /// Sends the image, unless the partition is deleted.
+    async fn read(&self, large: &Semaphore, images: &mpsc::Sender<Image>) -> Result<(), Error> {
+        let read_at_ms = unix_ms();
+        let first = self.page(Bytes::new()).await?;
+        let (mut page, mut _permit) = (first, None);
+        if page.next.is_some() {
+            _permit = large.acquire().await.ok();
+            page = self.read_large().await?;
+        }
+        if !page.deleted {
+            let summary = page.summary.unwrap_or_default();
+            let image = Image {
+                name: self.name.clone(),
+                read_at_ms,
+                version: summary.version,
+                expires_at_ms: summary.expires_at_ms,
+                horizon_ms: summary.horizon_ms,
+                site: page.site,
+                zone: page.zone,
+                pinned: page.pinned,
+                keys: page.items.into_iter().map(Held::of).collect(),
+            };
+            // If the writer has gone, its own error ends the backup.
+            images.send(image).await.ok();
+        }
+        Ok(())
+    }
+
+    /// Gives the whole partition as if it were one page.
+    async fn read_large(&self) -> Result<ExportPartitionResponse, Error> {
+        for _ in 0..LARGE_ATTEMPTS {
+            match self.try_large().await {
+                Err(error) if error.reason() == Reason::ChangesGone => {}
+                result => return result,
+            }
+        }
+        Err(Error::new(Reason::Overloaded, "it changes faster than its changes can be fetched"))
+    }
+
+    async fn try_large(&self) -> Result<ExportPartitionResponse, Error> {
+        let mut watch = self.admin.client.partition(self.keyspace, self.name.clone()).watch("");
+        let mut overlay = Overlay::default();
+        overlay.add(self.step(&mut watch).await?);
+        let mut scan = pin!(self.scan());
+        let (mut keys, last_version) = loop {
+            tokio::select! {
+                scanned = &mut scan => break scanned?,
+                step = watch.next() => overlay.add(step?),
+            }
+        };
+        while overlay.through < last_version {
+            overlay.add(self.step(&mut watch).await?);
+        }
+        let version = overlay.through;
+        overlay.lay_over(&mut keys);
+        // Asked last, so that its horizon is past every write that the watch has brought.
+        let mut whole = self.page(Bytes::from_static(&[u8::MAX; 16])).await?;
+        whole.summary.get_or_insert_default().version = version;
+        let item = |(key, Held { value, expires_at_ms })| edgeward_client::api::Item {
+            key,
+            value,
+            version,
+            expires_at_ms,
+        };
+        whole.items = keys.into_iter().map(item).collect();
+        Ok(whole)
+    }
+
+    /// Every page, and the version of the last.
+    async fn scan(&self) -> Result<(BTreeMap<Bytes, Held>, u64), Error> {
+        let (mut keys, mut version, mut next) = (BTreeMap::new(), 0, Some(Bytes::new()));
+        while let Some(start) = next {
+            let page = self.page(start).await?;
+            keys.extend(page.items.into_iter().map(Held::of));
+            (version, next) = (page.summary.unwrap_or_default().version, page.next);
+        }
+        Ok((keys, version))
+    }
+
+    async fn page(&self, start: Bytes) -> Result<ExportPartitionResponse, Error> {
+        let (keyspace, partition) = (self.keyspace.into(), self.name.clone());
+        self.admin.export(ExportPartitionRequest { keyspace, partition, start }).await
+    }
+
+    async fn step(&self, watch: &mut Watch) -> Result<WatchResponse, Error> {
+        let step = timeout(ATTEMPT + self.admin.client.timeout(), watch.next()).await;
+        step.map_err(|_| Error::new(Reason::Unavailable, "its changes did not come in time"))?
+    }
+}
+
+impl Overlay {
+    fn add(&mut self, step: WatchResponse) {
+        for edit in step.changes.into_iter().flat_map(|change| change.edits) {
+            let kind = edit.kind();
+            if kind == Kind::PartitionDeleted {
+                (self.was_cleared, self.keys) = (true, BTreeMap::new());
+                continue;
+            }
+            // Copied, or each key would keep the whole answer that it came in.
+            let copy = Bytes::copy_from_slice;
+            let held = Held { value: copy(&edit.value), expires_at_ms: edit.expires_at_ms };
+            self.keys.insert(copy(&edit.key), (kind == Kind::Put).then_some(held));
+        }
+        self.through = step.through;
+    }
+
+    fn lay_over(self, keys: &mut BTreeMap<Bytes, Held>) {
+        if self.was_cleared {
+            keys.clear();
+        }
+        for (key, held) in self.keys {
+            match held {
+                Some(held) => keys.insert(key, held),
+                None => keys.remove(&key),
+            };
+        }
+    }
+}
+
+fn unix_ms() -> u64 {
+    SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64
+}

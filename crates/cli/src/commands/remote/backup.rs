@@ -1,0 +1,192 @@
+//! `edgeward backup` and `edgeward restore`.
+
+use std::cell::Cell;
+use std::io::{IsTerminal, stderr};
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use edgeward_backup::{Admin, Backup, Pace, Place, Target};
+use serde_json::json;
+
+use super::Run;
+use super::output::{Output, printable, relative_time};
+use crate::connection::Options;
+
+const HEADING: &str = "BACKUP\tSTARTED\tPARTITIONS\tKEYS\tMIB\tSTATE\n";
+
+#[derive(clap::Args)]
+pub(crate) struct Args {
+    #[command(subcommand)]
+    action: Action,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// Back up a keyspace while it is in use. Exits with 3 if the backup is partial
+    Create {
+        keyspace: String,
+        /// A folder, or s3://BUCKET/PREFIX with the usual AWS_* variables
+        #[arg(long, value_name = "LOCATION")]
+        to: String,
+        /// Leave out partitions that cannot be reached, instead of failing
+        #[arg(long)]
+        partial: bool,
+        #[command(flatten)]
+        pacing: Pacing,
+    },
+    /// List the backups in a location
+    List { location: String },
+    /// Read a whole backup, and check every checksum. It needs no cluster
+    Verify { backup: String },
+}
+
+#[derive(clap::Args)]
+pub(crate) struct Restore {
+    /// As `edgeward backup list` shows it
+    backup: String,
+    /// It is created if need be [default: the backup's own]
+    #[arg(long, value_name = "KEYSPACE")]
+    into: Option<String>,
+    /// Replace partitions that have keys, and lose what they hold now
+    #[arg(long)]
+    overwrite: bool,
+    /// Repeating a restore resumes it. To load the same backup afresh, give a new label
+    #[arg(long, default_value = "", hide_default_value = true)]
+    label: String,
+    /// Where to create partitions [default: their old site or zone if it exists, or else anywhere]
+    #[arg(long, value_name = "SITE", value_delimiter = ',')]
+    at: Vec<String>,
+    #[command(flatten)]
+    pacing: Pacing,
+}
+
+#[derive(clap::Args)]
+pub(super) struct Pacing {
+    /// The most mebibytes a second to copy
+    #[arg(long, value_name = "MIB", default_value_t = 32, value_parser = clap::value_parser!(u32).range(1..))]
+    rate: u32,
+    /// How many partitions to work on at once
+    #[arg(long, value_name = "COUNT", default_value_t = 64, value_parser = clap::value_parser!(u16).range(1..=1000))]
+    parallel: u16,
+}
+
+impl Run for Args {
+    async fn run(self, options: &Options, output: &mut Output) -> Result<bool> {
+        match self.action {
+            Action::Create { keyspace, to, partial, pacing } => {
+                let (root, admin) = (Place::open(&to)?, pacing.connect(options).await?);
+                let backup = edgeward_backup::take(&admin, &keyspace, &root, partial).await?;
+                show(&backup, "complete", output)?;
+                for name in &backup.manifest.missing {
+                    eprintln!("warning: {keyspace}/{name} could not be read, and is left out");
+                }
+                Ok(backup.manifest.missing.is_empty())
+            }
+            Action::List { location } => list(&Place::open(&location)?, output).await,
+            Action::Verify { backup } => {
+                let backup = open(&backup).await?;
+                backup.verify().await?;
+                show(&backup, "verified", output).map(|()| true)
+            }
+        }
+    }
+}
+
+impl Run for Restore {
+    async fn run(self, options: &Options, output: &mut Output) -> Result<bool> {
+        let Self { backup, into, overwrite, label, at: sites, pacing } = self;
+        let (backup, admin) = (open(&backup).await?, pacing.connect(options).await?);
+        let keyspace = into.unwrap_or_else(|| backup.manifest.keyspace.clone());
+        let target = Target { keyspace, overwrite, label, sites };
+        let restored = edgeward_backup::restore(&admin, &backup, &target).await?;
+        let (loaded, done_before) = (restored.loaded, restored.done_before);
+        let occupied: Vec<_> = restored.occupied.iter().map(|name| printable(name)).collect();
+        let (keyspace, missing) = (&target.keyspace, &backup.manifest.missing);
+        if output.is_json {
+            output.line(json!({
+                "loaded": loaded, "done_before": done_before, "occupied": occupied,
+                "missing": missing,
+            }))?;
+            return Ok(occupied.is_empty());
+        }
+        output.line(format!("Restored {loaded} partitions into {keyspace}."))?;
+        if done_before > 0 {
+            let advice = "To load them afresh, give a new --label";
+            output.line(format!("An earlier run had restored {done_before}. {advice}."))?;
+        }
+        if !missing.is_empty() {
+            output.line(format!("The backup is partial: it lacks {}.", missing.join(", ")))?;
+        }
+        if !occupied.is_empty() {
+            output.line("These have keys, and were left alone. --overwrite replaces them:")?;
+            occupied.iter().try_for_each(|name| output.line(format!("  {keyspace}/{name}")))?;
+        }
+        Ok(occupied.is_empty())
+    }
+}
+
+impl Pacing {
+    pub(super) async fn connect(&self, options: &Options) -> Result<Admin> {
+        let (bytes_per_second, parallel) = (u64::from(self.rate) << 20, self.parallel.into());
+        let (is_terminal, shown_at) = (stderr().is_terminal(), Cell::new(Instant::now()));
+        let gap = if is_terminal { Duration::from_millis(200) } else { Duration::from_secs(10) };
+        let progress = move |done, total| {
+            if is_terminal && done == total {
+                eprint!("\x1b[K");
+            } else if shown_at.get().elapsed() >= gap {
+                shown_at.set(Instant::now());
+                eprint!("{done} of {total} partitions{}", if is_terminal { '\r' } else { '\n' });
+            }
+        };
+        Ok(Admin::new(options.connect().await?, Pace { bytes_per_second, parallel }, progress))
+    }
+}
+
+pub(super) async fn open(location: &str) -> Result<Backup> {
+    Backup::open(Place::open(location)?).await
+}
+
+async fn list(root: &Place, output: &mut Output) -> Result<bool> {
+    let (mut rows, mut objects) = (HEADING.to_owned(), Vec::new());
+    for place in root.children().await? {
+        let state = match Backup::find(place.clone()).await {
+            Ok(Some(backup)) => {
+                rows += &row(&backup, "complete");
+                objects.push(object(&backup, "complete"));
+                continue;
+            }
+            Ok(None) => "unfinished".to_owned(),
+            Err(error) => format!("{error:#}"),
+        };
+        rows += &format!("{place}\t\t\t\t\t{state}\n");
+        objects.push(json!({ "backup": place.to_string(), "state": state }));
+    }
+    if output.is_json {
+        output.line(json!({ "backups": objects }))?;
+    } else {
+        output.table(&rows)?;
+    }
+    Ok(true)
+}
+
+fn show(backup: &Backup, state: &str, output: &mut Output) -> Result<()> {
+    if output.is_json {
+        return output.line(object(backup, state));
+    }
+    output.table(&format!("{HEADING}{}", row(backup, state)))
+}
+
+fn row(Backup { place, manifest }: &Backup, state: &str) -> String {
+    let (started, mebibytes) =
+        (relative_time(manifest.started_ms), manifest.bytes as f64 / 1048576.0);
+    let state = match manifest.missing.len() {
+        0 => state.to_owned(),
+        count => format!("{state}, but for {count} partitions"),
+    };
+    let (partitions, keys) = (manifest.partitions, manifest.keys);
+    format!("{place}\t{started}\t{partitions}\t{keys}\t{mebibytes:.1}\t{state}\n")
+}
+
+fn object(Backup { place, manifest }: &Backup, state: &str) -> serde_json::Value {
+    json!({ "backup": place.to_string(), "state": state, "manifest": manifest })
+}
