@@ -100,7 +100,7 @@ impl Sweep {
         if end == partitions.len() {
             self.census = self.pass.take().expect("under way").census;
             watch_surroundings(cx);
-            cx.peers.end_sweep();
+            cx.peers.end_sweep(now);
             self.lazy_at = now + LAZY_GAP + LAZY_GAP_PER_PARTITION * end as u32;
         }
         is_urgent && (self.pass.is_some() || self.next.is_some())

@@ -17,6 +17,9 @@ const COMMIT_WITHIN: Micros = 20 * SECOND;
 /// How long tidying up may take, beyond the wait before a repair.
 const SETTLE_WITHIN: Micros = 90 * SECOND;
 
+/// No attempt has a longer timeout.
+const LONGEST_CALL: Micros = 6 * SECOND;
+
 impl Cluster {
     /// Starts a cluster, and creates its keyspaces.
     pub fn start(plan: Plan) -> Result<Self, Violation> {
@@ -128,7 +131,8 @@ impl Cluster {
         let has_it =
             |cluster: &Self, id| cluster.node(id).is_some_and(|it| it.catalog().edition == 1);
         match self.advance(COMMIT_WITHIN, |it| it.all().iter().all(|node| has_it(it, node)))? {
-            true => Ok(()),
+            // The directory must grow to match before it can be asked to survive as much.
+            true => self.settle(),
             false => Err(Violation::Stuck("the catalog did not reach every node".into())),
         }
     }
@@ -150,7 +154,9 @@ impl Cluster {
                 self.begin_call(Call { via: node, ..call }, 0);
             }
         }
-        self.wait(500)?;
+        // A write that is acknowledged after the scans would not have been read back.
+        self.wait(1)?;
+        self.advance(LONGEST_CALL, |cluster| cluster.clients.is_idle())?;
         for partition in 0..self.addresses.len() {
             let scan = Read::Scan { start: key(0), end: None, limit: 0 };
             self.insist(Some(partition), &Operation::Read(scan))?;

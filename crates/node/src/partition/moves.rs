@@ -292,9 +292,9 @@ impl Partition {
         let configuration =
             &self.term.as_ref().and_then(|it| it.plan.as_ref()).expect("planned").configuration;
         for member in configuration.members() {
-            if configuration.holds_data(*member) || cx.peers.is_undecided(member.node) {
-                cx.peers.watch(member.node, Pace::Fast, cx.now());
-            }
+            let is_awaited =
+                configuration.holds_data(*member) || cx.peers.is_undecided(member.node);
+            cx.peers.watch(member.node, if is_awaited { Pace::Fast } else { Pace::Slow }, cx.now());
         }
         let mut members = configuration.data_members().to_vec();
         members.retain(|member| cx.peers.is_up(*member));

@@ -20,6 +20,9 @@ pub(crate) use witness::{Sighting, Witnessed};
 use crate::frame::{Frame, Header, Health, Lane, Load, Pace, Parcel};
 use crate::{Catalog, Instant, Now};
 
+/// The least time for which a watch holds.
+const RELAX_EVERY: Duration = Duration::from_millis(500);
+
 /// What a frame's header turned out to be.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Arrival {
@@ -51,6 +54,7 @@ pub(crate) struct Peers {
     frames: VecDeque<(NodeId, Lane, Frame)>,
     /// Added to the monotonic clock, gives the time that most nodes agree on.
     clock_base_ms: i64,
+    relax_at: Instant,
 }
 
 impl Peers {
@@ -65,6 +69,7 @@ impl Peers {
             gateways,
             frames,
             clock_base_ms: clock_base_ms(now),
+            relax_at: now.instant,
         }
     }
 
@@ -189,7 +194,13 @@ impl Peers {
     }
 
     /// Relaxes the watch on peers that no partition has asked for lately.
-    pub(crate) fn end_sweep(&mut self) {
+    pub(crate) fn end_sweep(&mut self, now: Instant) {
+        // Each verdict sets off a sweep. If those counted, then of several peers that are watched in
+        // passing, the first would be forgotten again before the last had answered.
+        if now < self.relax_at {
+            return;
+        }
+        self.relax_at = now + RELAX_EVERY;
         for node in &self.in_touch {
             self.table[node.index()].as_mut().expect("in touch").relax();
         }

@@ -3,7 +3,7 @@
 
 use std::collections::BTreeSet;
 
-use edgeward_node::Phase;
+use edgeward_node::{Address, Phase};
 use edgeward_paxos::{Member, PartitionId, Replica};
 use edgeward_topology::{NodeId, Tolerance};
 
@@ -18,7 +18,9 @@ impl Cluster {
         if let Some(node) = well.iter().find(|node| !is_serving(node)) {
             return Some(format!("{node} is not serving"));
         }
-        let partitions: BTreeSet<_> = self.checks.agreement.partitions().collect();
+        let directory = (0..self.plan.directory_partitions).map(Address::directory);
+        let system = directory.chain([Address::root()]).map(|address| address.id());
+        let partitions: BTreeSet<_> = self.checks.agreement.partitions().chain(system).collect();
         partitions
             .into_iter()
             .find_map(|id| self.check_settled(id, well).err().map(|amiss| format!("{id} {amiss}")))
@@ -45,10 +47,14 @@ impl Cluster {
         if !leader.has_collected() || !acceptor.intents().above().is_empty() {
             return Err(format!("has not collected: {by} has {:?}", acceptor.intents()));
         }
+        let (has, needs) = (configuration.tolerance(), self.plan.tolerance());
+        if has.f_d < needs.f_d || has.f_z < needs.f_z {
+            return Err(format!("survives less than every keyspace: {by} leads {configuration:?}"));
+        }
         for member in configuration.members() {
             let is_there =
                 well.contains(member.node) && self.machines[member.node.index()].member == *member;
-            if !is_there && self.can_replace(member.node, configuration.tolerance(), well) {
+            if !is_there && self.can_replace(member.node, has, well) {
                 return Err(format!("still counts on {member}: {by} leads {configuration:?}"));
             }
             let held = self.replicas(id, member.node.into()).next().map(|it| it.1.acceptor());

@@ -63,6 +63,10 @@ impl Clients {
         let workload = Workload::new(plan, topology, dice);
         Self { workload, calls, attempts, tickets: 0, leaders, writes }
     }
+
+    pub(crate) fn is_idle(&self) -> bool {
+        self.attempts.is_empty()
+    }
 }
 
 impl Cluster {
