@@ -34,6 +34,8 @@ pub(crate) struct Context {
     pub(crate) clock: Now,
     pub(crate) rng: SmallRng,
     pub(crate) catalog: Arc<Catalog>,
+    /// The newest edition that a peer has.
+    pub(crate) edition_heard: Option<u64>,
 
     pub(crate) peers: Peers,
     pub(crate) witnessed: Witnessed,
@@ -99,6 +101,7 @@ impl Context {
             clock,
             rng: SmallRng::seed_from_u64(seed),
             catalog: catalog.clone(),
+            edition_heard: None,
             peers: Peers::new(me, clock),
             witnessed: Witnessed::default(),
             outbox: Outbox::new(me),
@@ -179,6 +182,12 @@ impl Context {
     /// Passes on what was read from the disk, unless it was damaged.
     pub(crate) fn intact<T>(&mut self, read: Result<T, Damage>) -> Option<T> {
         read.map_err(|damage| self.distrust(damage.to_string())).ok()
+    }
+
+    /// Whether a peer has a newer catalog, or the disk is a replacement and no peer has spoken yet.
+    pub(crate) fn catalog_may_be_old(&self) -> bool {
+        let is_replacement = self.me != Member::founding(self.me.node);
+        self.edition_heard.map_or(is_replacement, |heard| heard > self.catalog.edition)
     }
 
     /// Takes up a catalog if it is newer, and remembers it.

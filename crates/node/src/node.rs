@@ -232,6 +232,7 @@ impl Node {
         if arrival == Arrival::Ignored || self.cx.is_untrusted() {
             return;
         }
+        self.cx.edition_heard = self.cx.edition_heard.max(Some(header.edition));
         if header.edition > self.cx.catalog.edition {
             self.upkeep.want_catalog(header.from.node, &mut self.cx);
         }

@@ -65,7 +65,8 @@ impl Router {
         let keyspace = job.request.address.keyspace();
         if !cx.catalog.keyspaces.contains_key(&**keyspace) && **keyspace != *SYSTEM_KEYSPACE {
             let failure = Failure::NoSuchKeyspace(keyspace.to_string());
-            return cx.fail(key, failure);
+            return cx
+                .fail(key, if cx.catalog_may_be_old() { Failure::NotServing } else { failure });
         }
         let cached = self.hints.get(id).cloned();
         if let Some(cached) = cached.as_ref().filter(|hint| hint.leader == Some(cx.me.node)) {

@@ -112,8 +112,9 @@ impl Router {
         match chore {
             Chore::Inquire => directory::look_up(Errand::Inquire, &address, cx),
             Chore::Publish if partition.is_leading() => {
-                let floor = Floor { leftovers: Vec::new(), ..floor.clone() };
-                directory::publish(&address, &Entry { floor, leader: cx.me.node }, cx);
+                // With its leftovers: a member that learned it without would take them for told.
+                let entry = Entry { floor: floor.clone(), leader: cx.me.node };
+                directory::publish(&address, &entry, cx);
             }
             Chore::Publish => {}
             Chore::Vouch(edition) => directory::look_up(Errand::Vouch(edition), &address, cx),
