@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use edgeward_node::{Address, Settings};
+use edgeward_node::{Address, Keyspace, Settings};
 use edgeward_topology::{NodeId, Tolerance, Topology, TopologyFile};
 
 use crate::agenda::{MS, Micros};
@@ -22,6 +22,8 @@ pub struct Plan {
     /// A mistake for every node to make.
     #[cfg(feature = "mistakes")]
     pub mistake: Option<edgeward_paxos::Mistake>,
+    /// How long results are kept, and so how soon a deleted partition retires.
+    pub result_ttl_ms: u64,
     pub(crate) directory_partitions: u16,
     /// Zones stand in a line, this far apart on top of the least round trip.
     pub(crate) zone_step_ms: u32,
@@ -67,6 +69,7 @@ impl Plan {
             settings: Settings { trace: true, ..Settings::new(NodeId(0)) },
             #[cfg(feature = "mistakes")]
             mistake: None,
+            result_ttl_ms: Keyspace::new(Tolerance::LOCAL).result_ttl_ms,
             directory_partitions: 2,
             zone_step_ms: 10,
             weather: Weather { jitter: 100, encoded: 1000, ..Weather::default() },
@@ -90,6 +93,7 @@ impl Plan {
             seed,
             partitions: (0..count).map(partition).collect(),
             settings: draw_settings(dice),
+            result_ttl_ms: dice.pick(&[1500, 120_000, 120_000, 120_000]),
             directory_partitions: dice.pick(&[1, 1, 2, 3]),
             zone_step_ms: dice.pick(&[0, 10, 25]),
             weather: Weather {
@@ -166,6 +170,7 @@ fn draw_settings(dice: &mut Dice) -> Settings {
         repair_after: Duration::from_millis(dice.pick(&[300, 1000, 1000, 3000, 20_000])),
         copy_bytes_per_second: dice.pick(&[1 << 20, usual.copy_bytes_per_second]),
         full_rate: dice.pick(&[30, usual.full_rate, usual.full_rate]),
+        mesh_limit: dice.pick(&[0, usual.mesh_limit, usual.mesh_limit]),
         trace: true,
         ..usual
     }

@@ -72,14 +72,13 @@ impl Cluster {
 
     /// Puts a new value, which must succeed before long.
     pub fn put(&mut self, partition: usize) -> Result<(), Violation> {
-        let put = self.draw_put(partition);
-        self.insist(Some(partition), &put).map(drop)
+        self.insist(Some(partition), |cluster| cluster.draw_put(partition)).map(drop)
     }
 
     /// Moves a partition to the site of `node`, which must succeed before long.
     pub fn move_to(&mut self, partition: usize, node: NodeId) -> Result<(), Violation> {
         let site = self.topology.site(self.site_of(node)).name.clone();
-        self.insist(Some(partition), &Operation::Move { site }).map(drop)
+        self.insist(Some(partition), |_| Operation::Move { site: site.clone() }).map(drop)
     }
 
     /// Asks the leader for that move, and does not wait for the answer.
@@ -117,17 +116,16 @@ impl Cluster {
         let founding = Catalog::founding(self.topology.clone());
         let mut catalog = Catalog { edition: 1, ..founding.clone() };
         for partition in &self.plan.partitions {
-            catalog
-                .keyspaces
-                .insert(keyspace(partition.tolerance), Keyspace::new(partition.tolerance));
+            let result_ttl_ms = self.plan.result_ttl_ms;
+            let settings = Keyspace { result_ttl_ms, ..Keyspace::new(partition.tolerance) };
+            catalog.keyspaces.insert(keyspace(partition.tolerance), settings);
         }
         if catalog.keyspaces == founding.keyspaces {
             return Ok(());
         }
         let put = Action::Put { key: CATALOG_KEY.into(), value: catalog.encode(), ttl_ms: None };
         let write = Write::Transaction(Transaction { conditions: Vec::new(), actions: vec![put] });
-        let write = self.identify(&write);
-        self.insist(None, &write)?;
+        self.insist(None, |cluster| cluster.identify(&write))?;
         let has_it =
             |cluster: &Self, id| cluster.node(id).is_some_and(|it| it.catalog().edition == 1);
         match self.advance(COMMIT_WITHIN, |it| it.all().iter().all(|node| has_it(it, node)))? {
@@ -159,7 +157,7 @@ impl Cluster {
         self.advance(LONGEST_CALL, |cluster| cluster.clients.is_idle())?;
         for partition in 0..self.addresses.len() {
             let scan = Read::Scan { start: key(0), end: None, limit: 0 };
-            self.insist(Some(partition), &Operation::Read(scan))?;
+            self.insist(Some(partition), |_| Operation::Read(scan.clone()))?;
         }
         Ok(())
     }
@@ -175,13 +173,14 @@ impl Cluster {
     fn insist(
         &mut self,
         partition: Option<usize>,
-        operation: &Operation,
+        operation: impl Fn(&mut Self) -> Operation,
     ) -> Result<Answer, Violation> {
         let limit = self.agenda.now() + COMMIT_WITHIN;
         loop {
             let well = self.all() - self.faults.struck();
             let node = self.dice.pick_from(well.iter()).expect("some node is well");
-            match self.call(node, partition, operation.clone())? {
+            let operation = operation(self);
+            match self.call(node, partition, operation)? {
                 Ok(answer) => return Ok(answer),
                 Err(it) if it.fate() != Fate::Refused && self.agenda.now() < limit => {
                     self.wait(100)?

@@ -79,6 +79,9 @@ impl Checks {
             return Ok(false);
         }
         self.durability.committed(log, slot, value)?;
+        if log.1 > 0 && slot == Slot(1) {
+            tally.note(Rare::UsedAgain);
+        }
         if let Some(Command::Write { id, .. }) = Command::decode(value)
             && !self.answers.committed(id, now)
         {

@@ -40,10 +40,18 @@ impl Cluster {
     fn check_settled(&self, id: PartitionId, well: Nodes) -> Result<(), String> {
         let leading = |(member, replica): (Member, &'_ Replica)| replica.leader().map(|_| member);
         let leaders: Vec<_> = self.replicas(id, well).filter_map(leading).collect();
+        let floors = self.replicas(id, well).map(|(_, it)| it.acceptor().intents().floor());
+        let is_nobody = |member: &Member| self.topology.node(member.node).is_none();
+        let newest = floors.max_by_key(|floor| floor.ballot);
+        if newest.is_some_and(|floor| floor.configuration.members().iter().all(is_nobody)) {
+            let holder = self.replicas(id, well).find(|(_, it)| !it.acceptor().log().is_empty());
+            return holder.map_or(Ok(()), |(by, _)| Err(format!("retired, but not on {by}")));
+        }
         let [by] = leaders[..] else { return Err(format!("is led by {leaders:?}")) };
         let (_, replica) = self.replicas(id, by.node.into()).next().expect("it leads");
         let (leader, acceptor) = (replica.leader().expect("it leads"), replica.acceptor());
-        let (configuration, last) = (leader.configuration(), acceptor.log().last());
+        // Above this it may hold an earlier ballot's slots, which nobody will ever propose.
+        let (configuration, last) = (leader.configuration(), acceptor.log().whole());
         if !leader.has_collected() || !acceptor.intents().above().is_empty() {
             return Err(format!("has not collected: {by} has {:?}", acceptor.intents()));
         }

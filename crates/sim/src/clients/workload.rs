@@ -19,6 +19,7 @@ use crate::{Cluster, Plan};
 /// Keys below this hold text, and the few after it hold counters.
 const TEXT_KEYS: u64 = 14;
 const COUNTERS: u64 = 3;
+const LONGEST_REST_MS: u64 = 3000;
 const LARGE_VALUE_BYTES: u64 = 60_000;
 
 #[derive(Clone, Copy)]
@@ -37,9 +38,10 @@ enum Kind {
     DeletePartition,
     Commute,
     Burst,
+    Finish,
 }
 
-const KINDS: [(Kind, u64); 14] = [
+const KINDS: [(Kind, u64); 15] = [
     (Kind::Put, 100),
     (Kind::Get, 80),
     (Kind::Scan, 20),
@@ -54,6 +56,7 @@ const KINDS: [(Kind, u64); 14] = [
     (Kind::DeletePartition, 2),
     (Kind::Commute, 3),
     (Kind::Burst, 2),
+    (Kind::Finish, 4),
 ];
 
 pub(super) struct Workload {
@@ -61,6 +64,8 @@ pub(super) struct Workload {
     gap: Micros,
     /// Where each partition's players are.
     homes: Vec<SiteId>,
+    /// Until when each partition is only read, so that it can retire.
+    rests: Vec<Micros>,
     is_active: bool,
     /// Makes request IDs and values unique.
     serial: u64,
@@ -76,6 +81,7 @@ impl Workload {
             mix,
             gap: dice.pick(&[8 * MS, 20 * MS, 60 * MS]),
             homes: plan.partitions.iter().map(|_| draw_site(topology, dice)).collect(),
+            rests: vec![0; plan.partitions.len()],
             is_active: false,
             serial: 0,
             watched_at: BTreeMap::new(),
@@ -114,6 +120,16 @@ impl Cluster {
         self.agenda.after(self.dice.within(0..=2 * self.clients.workload.gap), Event::NextCall);
         let partition = self.dice.index(self.addresses.len());
         match self.dice.weighted(&self.clients.workload.mix) {
+            _ if self.agenda.now() < self.clients.workload.rests[partition] => {
+                let kind = self.dice.pick(&[Kind::Get, Kind::Lookup, Kind::Move]);
+                self.draw_call(partition, kind);
+            }
+            Kind::Finish if self.plan.result_ttl_ms <= LONGEST_REST_MS => {
+                let rest = self.dice.within(self.plan.result_ttl_ms..=LONGEST_REST_MS);
+                self.clients.workload.rests[partition] = self.agenda.now() + rest * MS;
+                self.draw_call(partition, Kind::DeletePartition);
+            }
+            Kind::Finish => {}
             Kind::Commute => {
                 self.clients.workload.homes[partition] = draw_site(&self.topology, &mut self.dice);
             }

@@ -36,13 +36,14 @@ impl Cluster {
     pub fn corrupt(&mut self, node: NodeId) {
         say!(self, "FAULT corrupted disk on {node}");
         self.checks.disks.damaged(self.machines[node.index()].member);
-        let (drive, kind) = (self.machines[node.index()].drive.clone(), self.dice.index(4));
-        if kind < 2 || self.dice.percent(30) {
+        let (drive, kind) = (self.machines[node.index()].drive.clone(), self.dice.index(5));
+        if kind < 3 || self.dice.percent(30) {
             self.crash(node, false);
         }
         match kind {
             0 => drive.mutilate_log(),
             1 => (0..8).for_each(|_| drive.corrupt_log()),
+            2 => drive.mutilate_engine(),
             _ => (0..4).for_each(|_| drive.corrupt_engine()),
         }
     }
