@@ -117,8 +117,10 @@ impl Upkeep {
         cx: &mut Context,
     ) {
         let now = cx.now();
-        if now - std::mem::replace(&mut self.flushed_at, now) > PAUSE {
+        let gap = now - std::mem::replace(&mut self.flushed_at, now);
+        if gap > PAUSE {
             self.judge_from = now + PAUSE;
+            cx.peers.note_own_pause(gap);
         }
         if std::mem::take(&mut cx.catalog_is_new) {
             self.sweep.note_new_catalog(cx);
@@ -170,7 +172,7 @@ impl Upkeep {
     }
 
     fn check_health(&mut self, cx: &mut Context) {
-        self.disk_is_stalled = cx.journal.waiting_for(cx.now()) > STALL
+        self.disk_is_stalled = cx.journal.waiting_for(cx.now()) > STALL + cx.peers.slack()
             && cx.now() >= self.judge_from
             || self.disk_is_stalled && cx.journal.waiting_for(cx.now()) > STALL;
         let health = match cx.phase {

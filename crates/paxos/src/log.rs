@@ -7,10 +7,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Ballot, Slot};
 
-/// Applied entries are kept for members that lag, up to these limits. Beyond them a copy is
-/// cheaper than the memory, which a dead member would claim in every partition at once.
-const RETAINED_SLOTS: usize = 64;
-const RETAINED_BYTES: usize = 256 << 10;
+/// Applied entries are kept for members that lag, up to these limits. A dead member claims this in
+/// every partition at once, so the owner calls `shrink` wherever a copy would be cheap.
+const RETAINED_SLOTS: usize = 4096;
+const RETAINED_BYTES: usize = 4 << 20;
 
 /// One accepted slot. An empty value fills a gap and means nothing.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

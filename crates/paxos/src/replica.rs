@@ -87,7 +87,14 @@ impl Replica {
         self.acceptor.log.next_committed()
     }
 
-    /// Forgets applied slots and frees spare room, before saving the acceptor.
+    /// The acceptor without its applied slots, to be saved beside the state.
+    pub fn to_save(&self) -> Acceptor {
+        let mut acceptor = self.acceptor.clone();
+        acceptor.log.shrink();
+        acceptor
+    }
+
+    /// Forgets applied slots, so that a member that lacks them needs a copy, and frees spare room.
     pub fn shrink(&mut self) {
         self.acceptor.log.shrink();
         if let Role::Leader(leader) = &mut self.role {

@@ -13,6 +13,9 @@ use crate::disk::{Key, LogRecord, Row, encode};
 use crate::partitions::Index;
 use crate::{Address, CATALOG_KEY, Catalog, Trace};
 
+/// A state of this size keeps its recent slots through a save, for members that are a little behind.
+const DEAR_TO_COPY: u64 = 1 << 20;
+
 static ROOT: LazyLock<PartitionId> = LazyLock::new(|| Address::root().id());
 
 /// The state after the applied slots.
@@ -78,6 +81,7 @@ impl Partition {
             return false;
         }
         self.save(cx);
+        self.replica.shrink();
         self.content.state = None;
         self.account(cx);
         true
@@ -153,8 +157,10 @@ impl Partition {
         }
         let head = self.save_state(cx);
         self.delete_spare_pages(cx);
-        self.replica.shrink();
-        let acceptor = self.replica.acceptor().clone();
+        if self.content.state.as_ref().is_none_or(|state| state.size() < DEAR_TO_COPY) {
+            self.replica.shrink();
+        }
+        let acceptor = self.replica.to_save();
         let row =
             Row { through: self.through, acceptor, leader: self.claim, spare: self.spare_pages() };
         cx.shelf.set(Key::Row(self.id()), Some(encode(&row)));

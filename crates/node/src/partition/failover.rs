@@ -249,12 +249,15 @@ impl Partition {
         self.intents().live().all(|live| live.is_election_quorum(|member| cx.peers.is_up(member)))
     }
 
+    /// To the furthest member, allowing for a slow machine.
     fn round_trip(&self, cx: &Context) -> Duration {
-        self.intents()
-            .live()
-            .map(|live| cx.peers.furthest(live.members()))
-            .max()
-            .unwrap_or_default()
+        cx.peers.slack() / 4
+            + self
+                .intents()
+                .live()
+                .map(|live| cx.peers.furthest(live.members()))
+                .max()
+                .unwrap_or_default()
     }
 
     fn release_parked(&mut self, cx: &mut Context) {

@@ -210,8 +210,8 @@ impl Partition {
         if self.term.as_ref().is_some_and(|term| term.resend_at == Instant::NEVER) {
             let round_trip = cx.peers.furthest(self.leader().configuration().data_members());
             let term = self.term();
-            term.resend_at =
-                cx.now() + (RESEND_AFTER + round_trip * 2) * (1 << term.resends.min(4));
+            term.resend_at = cx.now()
+                + (RESEND_AFTER + cx.peers.slack() + round_trip * 2) * (1 << term.resends.min(4));
             let at = term.resend_at;
             self.wake(at, cx);
         }

@@ -18,10 +18,17 @@ pub(crate) use post::Route;
 pub(crate) use witness::{Sighting, Witnessed};
 
 use crate::frame::{Frame, Header, Health, Lane, Load, Pace, Parcel};
+use crate::time::ms;
 use crate::{Catalog, Instant, Now};
 
 /// The least time for which a watch holds.
 const RELAX_EVERY: Duration = Duration::from_millis(500);
+
+/// Each false alarm lengthens the timeouts by this, up to a limit. Otherwise a starved machine holds
+/// elections, which starve it further. The slack halves in about seven seconds.
+const SLACK_STEP: Duration = ms(60);
+const MOST_SLACK: Duration = ms(2000);
+const SLACK_KEPT_PER_TICK: f32 = 0.998;
 
 /// What a frame's header turned out to be.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -52,6 +59,8 @@ pub(crate) struct Peers {
     /// By zone, the node through which the others there are reached. Empty in a small cluster.
     gateways: Vec<Option<NodeId>>,
     frames: VecDeque<(NodeId, Lane, Frame)>,
+    /// Added to every timeout while this node or its peers have been slow rather than dead.
+    slack: Duration,
     /// Added to the monotonic clock, gives the time that most nodes agree on.
     clock_base_ms: i64,
     relax_at: Instant,
@@ -68,6 +77,7 @@ impl Peers {
             changes,
             gateways,
             frames,
+            slack: Duration::ZERO,
             clock_base_ms: clock_base_ms(now),
             relax_at: now.instant,
         }
@@ -119,7 +129,7 @@ impl Peers {
 
     /// Whether it was heard from so lately that nobody should yet suspect it.
     pub(crate) fn was_just_heard(&self, node: NodeId, now: Instant) -> bool {
-        self.get(node).is_some_and(|peer| peer.was_just_heard(now))
+        self.get(node).is_some_and(|peer| peer.was_just_heard(now, self.slack))
     }
 
     /// Whether it has been neither heard from nor given up on.
@@ -131,7 +141,7 @@ impl Peers {
     pub(crate) fn are_dark(&self, nodes: &[NodeId], now: Instant) -> bool {
         let peers = || nodes.iter().filter_map(|node| self.get(*node));
         peers().filter(|peer| peer.verdict == Verdict::Down).count() >= 2
-            && !peers().any(|peer| peer.was_just_heard(now))
+            && !peers().any(|peer| peer.was_just_heard(now, self.slack))
     }
 
     /// How long it has been down, or `None` if it is not.
@@ -229,6 +239,9 @@ impl Peers {
         let node = header.from.node;
         let Some(Some(peer)) = self.table.get_mut(node.index()) else { return Arrival::Ignored };
         let before = (peer.verdict, peer.member, peer.boot, peer.asked, peer.deaf_to_it());
+        if peer.was_only_slow(header) {
+            self.slack = MOST_SLACK.min(self.slack + SLACK_STEP);
+        }
         let arrival = peer.hear(header, route, now.instant);
         if arrival == Arrival::Ignored {
             return arrival;
@@ -248,10 +261,11 @@ impl Peers {
 
     /// Judges who has gone silent, and queues the beats that are due.
     pub(crate) fn tick(&mut self, now: Now, may_judge: bool) {
+        self.slack = self.slack.mul_f32(SLACK_KEPT_PER_TICK);
         for at in 0..self.in_touch.len() {
             let node = self.in_touch[at];
             let peer = self.table[node.index()].as_mut().expect("in touch");
-            if may_judge && peer.judge(now.instant) {
+            if may_judge && peer.judge(now.instant, self.slack) {
                 self.changes.push(PeerChange { node, up: false });
             }
             if peer.is_beat_due(now.instant) {
@@ -262,6 +276,15 @@ impl Peers {
         self.in_touch
             .retain(|node| table[node.index()].as_mut().expect("in touch").stay_in_touch());
         self.agree_on_time(now);
+    }
+
+    /// A node that has itself stood still expects the same of its peers.
+    pub(crate) fn note_own_pause(&mut self, pause: Duration) {
+        self.slack = self.slack.max(pause.min(MOST_SLACK / 4));
+    }
+
+    pub(crate) fn slack(&self) -> Duration {
+        self.slack
     }
 
     /// Tells every peer in touch at once, after a change in this node's health.

@@ -104,9 +104,14 @@ impl Peer {
         self.heard_at.is_some()
     }
 
-    pub(super) fn was_just_heard(&self, now: Instant) -> bool {
-        let timeout = self.timing(Pace::Fast).1;
+    pub(super) fn was_just_heard(&self, now: Instant, slack: Duration) -> bool {
+        let timeout = self.timing(Pace::Fast).1 + slack;
         self.verdict == Verdict::Up && self.heard_at.is_some_and(|at| now - at < timeout * 2 / 3)
+    }
+
+    /// Whether it was given up on, and now carries on with nothing lost.
+    pub(super) fn was_only_slow(&self, header: &Header) -> bool {
+        self.silent && header.life == self.life && header.sequence == self.heard.0 + 1
     }
 
     pub(super) fn deaf_to_it(&self) -> bool {
@@ -174,13 +179,13 @@ impl Peer {
     }
 
     /// Returns whether it has just been found to be down.
-    pub(super) fn judge(&mut self, now: Instant) -> bool {
+    pub(super) fn judge(&mut self, now: Instant, slack: Duration) -> bool {
         let last = self.heard_at.unwrap_or_default();
         if now - last > SLOW.1 {
             self.asked = Pace::None;
         }
         let silence = now - last.max(self.excused_until);
-        if self.wanted == Pace::None || silence <= self.timing(self.wanted).1 {
+        if self.wanted == Pace::None || silence <= self.timing(self.wanted).1 + slack {
             return false;
         }
         self.silent = true;

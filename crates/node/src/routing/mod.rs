@@ -276,7 +276,7 @@ pub(crate) fn unavailable<'a>(
 }
 
 fn forward(key: JobKey, to: NodeId, relay: bool, floor: Option<Floor>, cx: &mut Context) {
-    let (now, round_trip) = (cx.now(), cx.peers.round_trip(to));
+    let (now, round_trip, slack) = (cx.now(), cx.peers.round_trip(to), cx.peers.slack());
     let job = cx.jobs.get_mut(key).expect("the caller has just seen it");
     let stall = match job.request.operation {
         Operation::Write { .. } | Operation::Read(_) | Operation::Locate => STALL,
@@ -285,7 +285,7 @@ fn forward(key: JobKey, to: NodeId, relay: bool, floor: Option<Floor>, cx: &mut 
         Operation::Create { .. } | Operation::Move { .. } | Operation::Pin { .. } => CONTROL_STALL,
     };
     // Patience grows, or a slow leader would be sent each request many times.
-    let until = now + (stall + round_trip * 3) * (1 + job.doubts.min(8));
+    let until = now + (stall + slack + round_trip * 3) * (1 + job.doubts.min(8));
     (job.place, job.doubts) = (Place::Forwarded { to, until }, job.doubts + 1);
     let mut request = job.request.clone();
     request.timeout_ms = (job.deadline - now).saturating_sub(round_trip).as_millis() as u32;

@@ -28,10 +28,12 @@ impl Leader {
         follower.whole = if is_voter { was_whole.max(whole) } else { whole }.min(last);
         let has_grown = follower.whole > was_whole;
         follower.progressed |= has_grown;
-        // A hole can be taken seriously at once after a first answer, a copy or a filling. At other
-        // times its slots may just be on their way, so it waits for `resend`. Only this
+        // Links keep their order, so a vote above a hole means a loss. It is mended at once, but only
+        // once: if that is lost too, `resend` sees to it. After a copy or a filling, only this
         // answer's own progress counts, or a filling that does not help would be sent without end.
+        let is_new_hole = follower.whole.next() < first && follower.mending_until <= follower.whole;
         let may_have_hole = !was_joined && whole.next() < first
+            || is_new_hole
             || has_grown && (first == end || end == follower.mending_until);
         let whole = follower.whole;
 
@@ -42,7 +44,8 @@ impl Leader {
             let through = self.commit.plus(self.votes.iter().take_while(is_quorum).count());
             self.commit_through(Chosen { through, by: ballot }, acceptor);
         }
-        if may_have_hole && whole < self.commit.max(self.overdue) && from != port.me() {
+        let is_behind = whole.next() < first || whole < self.commit.max(self.overdue);
+        if may_have_hole && is_behind && from != port.me() {
             self.mend(at, acceptor, port);
         }
         acceptor.log.trim(self.held_by_all());
@@ -116,6 +119,7 @@ impl Leader {
         if first > self.commit || acceptor.log.get(first).is_some() {
             self.followers[at].mending_until = self.send_from(at, first, acceptor, port);
         } else {
+            self.followers[at].mending_until = first;
             port.notify(Notice::CopyWanted { to: self.followers[at].member, ballot: self.ballot });
             // Commits must not wait for the copy.
             self.send_unvoted(at, acceptor, port);
