@@ -127,9 +127,16 @@ pub(crate) enum Parcel {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Poll {
     /// I do not lead this partition, and know of nobody alive who does. Do you?
-    Question { trial: u32, promised: Ballot, intents: Intents },
+    Question {
+        trial: u32,
+        promised: Ballot,
+        intents: Intents,
+    },
     /// With no intents if the voter has no record.
     Answer(Vote),
+    /// Do you still lead this ballot? Answered only if not.
+    Check(Ballot),
+    Ended(Ballot),
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -174,6 +181,8 @@ pub(crate) struct Baton {
 pub(crate) struct Forward {
     pub(crate) job: u64,
     pub(crate) request: Request,
+    /// The receiver's life, if the sender has heard from it. Another life cannot tell a repeat.
+    pub(crate) life: Option<u32>,
     /// The ballot of the hint that was followed. A receiver that is behind it waits a little.
     pub(crate) ballot: Ballot,
     /// Whether the receiver should pass it on, because the sender cannot reach the leader.
@@ -312,6 +321,7 @@ impl Parcel {
             Self::Failover(_, poll) => match &**poll {
                 Poll::Question { intents, .. } => Some(intents.floor()),
                 Poll::Answer(vote) => vote.intents.as_ref().map(Intents::floor),
+                Poll::Check(_) | Poll::Ended(_) => None,
             },
             Self::Transfer(_, transfer) => match &**transfer {
                 Transfer::Offer { copy, .. } => Some(copy.intents.floor()),

@@ -11,7 +11,7 @@ use rand::Rng;
 use crate::boot::BootCheck;
 use crate::context::Context;
 use crate::disk::{LogRecord, recover};
-use crate::frame::{Forward, Header, Health, Pace, Parcel, Poll, Transfer, Vote};
+use crate::frame::{Forward, Header, Health, Outcome, Pace, Parcel, Poll, Reply, Transfer, Vote};
 use crate::jobs::Asker;
 use crate::partition::Partition;
 use crate::partitions::Partitions;
@@ -19,8 +19,8 @@ use crate::peers::{Arrival, Route};
 use crate::routing::{Router, founding_floors};
 use crate::upkeep::Upkeep;
 use crate::{
-    Catalog, Event, Failure, Frame, Instant, Lane, Now, Phase, Request, Response, Settings, Status,
-    Ticket, Trace,
+    Catalog, Event, Failure, Frame, Instant, Lane, Now, Operation, Phase, Request, Response,
+    Settings, Status, Ticket, Trace,
 };
 
 /// Requests are refused while this much waits for the log, or for the state engine.
@@ -286,7 +286,7 @@ impl Node {
                     let answer = Poll::Answer(Vote { trial, ..Vote::default() });
                     cx.send(from.node, Parcel::Failover(id, Box::new(answer)));
                 }
-                (None, Poll::Answer(_)) => {}
+                (None, Poll::Answer(_) | Poll::Check(_) | Poll::Ended(_)) => {}
             },
             Parcel::Transfer(id, transfer) => {
                 let floor = match &*transfer {
@@ -315,7 +315,15 @@ impl Node {
     }
 
     fn handle_forward(&mut self, header: &Header, forward: Forward) {
-        let Forward { job, request, ballot, relay, floor } = forward;
+        let Forward { job, request, life, ballot, relay, floor } = forward;
+        // An earlier life may have had this very frame, and refused the write or proposed it.
+        if matches!(request.operation, Operation::Write { .. })
+            && life.is_some_and(|it| it != self.life)
+        {
+            let outcome = Outcome::Redirect { hint: None, proposed: true };
+            let reply = Box::new(Reply { life: header.life, job, outcome });
+            return self.cx.send(header.from.node, Parcel::Reply(reply));
+        }
         let asker = Asker::Peer { node: header.from.node, life: header.life, job, relay };
         if let Some(failure) = self.refusal() {
             return self.refuse(asker, failure);

@@ -4,6 +4,7 @@
 //! partitions that it led. On the way it counts them, and notes which peers still matter.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::time::Duration;
 
 use edgeward_topology::NodeId;
@@ -23,6 +24,7 @@ const LAZY_GAP: Duration = ms(500);
 const LAZY_GAP_PER_PARTITION: Duration = Duration::from_micros(20);
 /// State that nobody has used between two tidying sweeps leaves memory.
 const TIDY_EVERY: Duration = ms(15_000);
+const CHECKS_PER_TIDY: u32 = 32;
 
 #[derive(Default)]
 pub(crate) struct Sweep {
@@ -33,6 +35,7 @@ pub(crate) struct Sweep {
     reviews: BTreeSet<Instant>,
     lazy_at: Instant,
     tidy_at: Instant,
+    check_from: u32,
     census: Census,
 }
 
@@ -41,6 +44,8 @@ pub(crate) struct Sweep {
 pub(crate) struct Purpose {
     is_urgent: bool,
     pub(crate) tidy: bool,
+    /// The partitions whose turn it is to ask their leader whether it still leads.
+    pub(crate) to_check: Range<u32>,
     /// Registrars that may have lost or missed what they were told.
     pub(crate) register_with: Vec<NodeId>,
     pub(crate) register_all: bool,
@@ -116,6 +121,9 @@ impl Sweep {
         }
         if tidy {
             self.tidy_at = now + TIDY_EVERY;
+            let start = if (self.check_from as usize) < partitions { self.check_from } else { 0 };
+            self.check_from = start + CHECKS_PER_TIDY;
+            self.next.get_or_insert_default().to_check = start..self.check_from;
         }
         cx.census_is_stale = false;
         let purpose = Purpose { tidy, ..self.next.take().unwrap_or_default() };

@@ -105,6 +105,12 @@ impl Partition {
     pub(crate) fn handle_poll(&mut self, from: Member, poll: Poll, cx: &mut Context) {
         match poll {
             Poll::Answer(vote) => self.handle_vote(from, &vote, cx),
+            Poll::Check(ballot) => {
+                if self.replica.leader().is_none_or(|leader| leader.ballot() != ballot) {
+                    cx.send(from.node, Parcel::Failover(self.id(), Box::new(Poll::Ended(ballot))));
+                }
+            }
+            Poll::Ended(ballot) => self.doubt_claim(|claim| claim.ballot == ballot, cx),
             Poll::Question { trial, promised, intents } => {
                 if self.is_leading() {
                     self.learn(&intents, cx);
@@ -153,6 +159,15 @@ impl Partition {
         census.leaderless += u64::from(matches!(trouble, Trouble::Leaderless | Trouble::Standing));
         if trouble != Trouble::None || self.vigil.is_some() {
             self.mind(cx);
+        }
+    }
+
+    /// Asks the leader whether it still leads. A replica that missed the news of a move or of a
+    /// retirement would otherwise believe so, and keep its data, for as long as that node stays up.
+    pub(super) fn check_claim(&self, cx: &mut Context) {
+        if let Some(claim) = self.live_claim(cx).filter(|_| self.holds_data(cx)) {
+            let question = Poll::Check(claim.ballot);
+            cx.send(claim.member.node, Parcel::Failover(self.id(), Box::new(question)));
         }
     }
 

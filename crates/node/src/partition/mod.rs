@@ -133,6 +133,9 @@ impl Partition {
         } else {
             self.survey_leader(census, cx);
         }
+        if purpose.to_check.contains(&self.index.0) {
+            self.check_claim(cx);
+        }
         if purpose.tidy {
             self.tidy(cx);
         }

@@ -173,7 +173,10 @@ impl Partition {
             return;
         }
         let configuration = self.placer(cx).ok().and_then(|placer| placer.configure(heir));
-        match configuration.filter(|_| !has_failed) {
+        let is_pointless = heir == cx.me.node
+            && configuration.as_ref() == Some(self.leader().configuration())
+            && !self.has_abandoned_hop();
+        match configuration.filter(|_| !has_failed && !is_pointless) {
             Some(configuration) => {
                 self.term().plan.as_mut().expect("checked above").configuration = configuration;
                 self.warm(cx);

@@ -101,7 +101,9 @@ impl Peers {
             None if member == self.me => Reach::Up,
             None if member.node == self.me.node => Reach::Gone,
             None => Reach::Down,
-            Some(peer) if peer.removed || peer.was_heard() && peer.member != member => Reach::Gone,
+            Some(peer) if peer.removed => Reach::Gone,
+            // Only if it is being heard: otherwise `member` may well be the newer of the two disks.
+            Some(peer) if peer.verdict == Verdict::Up && peer.member != member => Reach::Gone,
             Some(peer) if peer.verdict == Verdict::Down => Reach::Down,
             Some(_) => Reach::Up,
         }
@@ -167,6 +169,11 @@ impl Peers {
     /// Its boot count, if it has been heard from.
     pub(crate) fn boot(&self, node: NodeId) -> Option<u32> {
         self.get(node).filter(|peer| peer.was_heard()).map(|peer| peer.boot)
+    }
+
+    /// Its life, if it has been heard from.
+    pub(crate) fn life(&self, node: NodeId) -> Option<u32> {
+        self.get(node).filter(|peer| peer.was_heard()).map(|peer| peer.life)
     }
 
     pub(crate) fn load(&self, node: NodeId) -> Load {

@@ -17,6 +17,7 @@ const FAR: (Duration, Duration) = (ms(75), ms(320));
 const SLOW: (Duration, Duration) = (ms(990), ms(3500));
 /// Allowed for a first connection, besides its round trips.
 const CONNECTING: Duration = ms(500);
+const LIVES_KEPT: usize = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Verdict {
@@ -58,9 +59,11 @@ pub(super) struct Peer {
     pub(super) heard_directly_at: Option<Instant>,
     pub(super) knock_at: Instant,
 
-    life: u32,
+    pub(super) life: u32,
     /// The highest sequence number heard, and a bit for each of the 64 up to it.
     heard: (u64, u64),
+    /// The same for its last few other lives, whose frames may still be on their way.
+    heard_before: Vec<(u32, (u64, u64))>,
     sent: u64,
     sent_at: Instant,
     pub(super) queued: bool,
@@ -93,6 +96,7 @@ impl Peer {
             knock_at: Instant(0),
             life: 0,
             heard: (0, 0),
+            heard_before: Vec::new(),
             sent: 0,
             sent_at: Instant(0),
             queued: false,
@@ -133,7 +137,9 @@ impl Peer {
 
     pub(super) fn relax(&mut self) {
         let [this_sweep, last_sweep] = self.wanted_lately;
-        self.wanted = if self.removed { Pace::None } else { this_sweep.max(last_sweep) };
+        // Forgotten, a dead peer would count as up, and be chosen again and again.
+        let least = if self.verdict == Verdict::Down { Pace::Slow } else { Pace::None };
+        self.wanted = if self.removed { Pace::None } else { this_sweep.max(last_sweep).max(least) };
         self.wanted_lately = [Pace::None, this_sweep];
         if self.wanted == Pace::None {
             (self.verdict, self.silent) = (Verdict::Unknown, false);
@@ -156,7 +162,8 @@ impl Peer {
             if !restarted && self.heard_at.is_some_and(|at| now - at < NEAR.1) {
                 return Arrival::Ignored;
             }
-            (self.member, self.life, self.heard) = (header.from, header.life, (0, 0));
+            self.member = header.from;
+            self.change_life(header.life);
             (self.boot, self.asked) = (header.position.boot, Pace::None);
         }
         self.heard_at = Some(now);
@@ -229,6 +236,15 @@ impl Peer {
             (self.verdict, self.verdict_since) = (verdict, now);
         }
         is_news
+    }
+
+    fn change_life(&mut self, life: u32) {
+        let known = self.heard_before.extract_if(.., |(other, _)| *other == life).next();
+        if self.was_heard() {
+            self.heard_before.insert(0, (self.life, self.heard));
+            self.heard_before.truncate(LIVES_KEPT);
+        }
+        (self.life, self.heard) = known.unwrap_or((life, (0, 0)));
     }
 
     fn note_sequence(&mut self, sequence: u64) -> Arrival {

@@ -277,6 +277,7 @@ pub(crate) fn unavailable<'a>(
 
 fn forward(key: JobKey, to: NodeId, relay: bool, floor: Option<Floor>, cx: &mut Context) {
     let (now, round_trip, slack) = (cx.now(), cx.peers.round_trip(to), cx.peers.slack());
+    let life = cx.peers.life(to);
     let job = cx.jobs.get_mut(key).expect("the caller has just seen it");
     let stall = match job.request.operation {
         Operation::Write { .. } | Operation::Read(_) | Operation::Locate => STALL,
@@ -286,12 +287,14 @@ fn forward(key: JobKey, to: NodeId, relay: bool, floor: Option<Floor>, cx: &mut 
     };
     // Patience grows, or a slow leader would be sent each request many times.
     let until = now + (stall + slack + round_trip * 3) * (1 + job.doubts.min(8));
-    (job.place, job.doubts) = (Place::Forwarded { to, until }, job.doubts + 1);
+    // Any life of a stranger would serve this frame, so one life's refusal settles nothing.
+    let doubts = if life.is_some() { 1 } else { 2 };
+    (job.place, job.doubts) = (Place::Forwarded { to, until }, job.doubts + doubts);
     let mut request = job.request.clone();
     request.timeout_ms = (job.deadline - now).saturating_sub(round_trip).as_millis() as u32;
     let (job, ballot, floor) = (key.data().as_ffi(), job.heard_of, floor.map(Box::new));
     cx.totals.forwards += 1;
-    cx.send(to, Parcel::Forward(Box::new(Forward { job, request, ballot, relay, floor })));
+    cx.send(to, Parcel::Forward(Box::new(Forward { job, request, life, ballot, relay, floor })));
 }
 
 /// Whether asking again could not change the answer.

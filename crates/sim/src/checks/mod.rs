@@ -7,6 +7,8 @@ mod durability;
 mod history;
 mod recovery;
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use edgeward_paxos::{Member, PartitionId, Slot};
 use edgeward_store::Command;
@@ -52,6 +54,9 @@ pub(crate) struct Checks {
     pub(crate) answers: answers::Answers,
     pub(crate) disks: disks::Disks,
     pub(crate) history: history::History,
+    /// Logs that may have retired. A write in those can be committed and yet not applied, so only
+    /// the history can tell whether its refusal was true.
+    closing: BTreeSet<LogId>,
 }
 
 impl Checks {
@@ -62,6 +67,7 @@ impl Checks {
             answers: answers::Answers::new(plan.flush_window),
             disks: disks::Disks::default(),
             history: history::History::default(),
+            closing: BTreeSet::new(),
         }
     }
 
@@ -82,10 +88,14 @@ impl Checks {
         if log.1 > 0 && slot == Slot(1) {
             tally.note(Rare::UsedAgain);
         }
-        if let Some(Command::Write { id, .. }) = Command::decode(value)
-            && !self.answers.committed(id, now)
-        {
-            tally.note(Rare::ProposedTwice);
+        match Command::decode(value) {
+            Some(Command::Retire(_)) => _ = self.closing.insert(log),
+            Some(Command::Write { id, .. })
+                if !self.closing.contains(&log) && !self.answers.committed(id, now) =>
+            {
+                tally.note(Rare::ProposedTwice)
+            }
+            _ => {}
         }
         Ok(true)
     }
