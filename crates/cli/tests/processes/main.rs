@@ -7,6 +7,7 @@ mod demo;
 mod deploy;
 mod faults;
 mod load;
+mod recovery;
 mod refusals;
 mod sdk;
 mod support;

@@ -1,0 +1,71 @@
+//! Backups, restores, a zone that is gone for good, and partitions that retire.
+
+mod backup;
+mod lost;
+mod retire;
+mod witness;
+
+use std::process::{Command, Output};
+
+use edgeward_client::{Client, Partition};
+use edgeward_topology::NodeId;
+use serde_json::Value as Json;
+
+use crate::support::{BINARY, PATIENCE, TestCluster};
+
+impl TestCluster {
+    /// The command with these words, as an operator in zone z0 would run it.
+    fn operator(&self, words: &str) -> Command {
+        let address = |node| self.topology().node(node).unwrap().client_address.clone();
+        let addresses: Vec<_> = self.zone("z0").into_iter().map(address).collect();
+        let mut command = Command::new(BINARY);
+        command.args(words.split_whitespace()).env("EDGEWARD_ADDRESS", addresses.join(","));
+        command.env("EDGEWARD_CA", self.ca_path()).env("EDGEWARD_TOKEN", self.token().unwrap());
+        command.arg("--json").arg(format!("--timeout={}s", PATIENCE.as_secs()));
+        command.current_dir(self.folder());
+        command
+    }
+
+    /// Runs a command that must succeed.
+    #[track_caller]
+    fn run(&self, words: &str) -> Json {
+        printed(&self.operator(words).output().unwrap(), 0)
+    }
+
+    /// Runs a command that must fail, and say so.
+    #[track_caller]
+    fn refused(&self, words: &str, why: &str) {
+        let output = self.operator(words).output().unwrap();
+        let said = String::from_utf8_lossy(&output.stderr);
+        assert!(output.status.code() == Some(1) && said.contains(why), "{words}: {output:?}");
+    }
+
+    /// Returns the backup's path.
+    fn back_up(&self, keyspace: &str, flags: &str) -> String {
+        let to = self.folder().join("backups");
+        let printed = self.run(&format!("backup create {keyspace} --to {} {flags}", to.display()));
+        printed["backup"].as_str().unwrap().to_owned()
+    }
+
+    fn zone(&self, name: &str) -> Vec<NodeId> {
+        self.topology().zone_named(name).unwrap().nodes.clone()
+    }
+
+    async fn client_at(&self, site: &str) -> Client {
+        let zone = self.topology().zone(self.topology().site_named(site).unwrap().zone);
+        let seeds = zone.nodes.iter().map(|it| &self.topology().node(*it).unwrap().client_address);
+        let builder = Client::builder(seeds).ca_pem(std::fs::read(self.ca_path()).unwrap());
+        builder.timeout(PATIENCE).token(self.token().unwrap()).site(site).connect().await.unwrap()
+    }
+}
+
+#[track_caller]
+fn printed(output: &Output, code: i32) -> Json {
+    assert_eq!(output.status.code(), Some(code), "{output:?}");
+    serde_json::from_slice(&output.stdout).unwrap()
+}
+
+async fn text(partition: &Partition, key: &'static str) -> Option<String> {
+    let item = partition.get(key).await.unwrap().item?;
+    Some(String::from_utf8(item.value.into()).unwrap())
+}

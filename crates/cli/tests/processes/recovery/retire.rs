@@ -1,0 +1,70 @@
+//! Deleted partitions retire, and their names are used again, while clients read them.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use edgeward_client::{Partition, Reason, RequestId};
+use edgeward_topology::NodeId;
+use futures_util::future::join_all;
+
+use super::witness::History;
+use crate::support::{PATIENCE, TestCluster};
+
+/// Reads from both zones until the partition is gone.
+async fn until_retired(history: &History, number: u32, views: &[Partition; 2]) {
+    let deadline = Instant::now() + PATIENCE;
+    while !views[0].locate().await.is_err_and(|it| it.reason() == Reason::NoSuchPartition) {
+        assert!(Instant::now() < deadline, "it never retired");
+        tokio::join!(history.get(number, &views[0]), history.get(number, &views[1]));
+    }
+}
+
+async fn live_three_times(history: Arc<History>, number: u32, views: [Partition; 2]) {
+    for life in 0..3 {
+        tokio::join!(history.add(number, &views[0]), history.add(number, &views[1]));
+        history.delete(number, &views[life % 2]).await;
+        if number.is_multiple_of(2) {
+            until_retired(&history, number, &views).await;
+        } else {
+            // The next writes come just as it retires.
+            tokio::time::sleep(Duration::from_millis(1900 + 15 * u64::from(number))).await;
+        }
+    }
+    history.delete(number, &views[0]).await;
+    until_retired(&history, number, &views).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_deleted_partition_leaves_only_tombstones_and_its_name_carries_on() {
+    let cluster = TestCluster::running(2, &[]);
+    cluster.run("keyspace create brief --result-ttl 2s");
+    let clients = [cluster.client().await, cluster.client_at("z1-s0").await];
+    for node in cluster.nodes() {
+        while clients[0].status(node.0.into()).await.unwrap().edition == 0 {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    }
+    let views = |number| clients.each_ref().map(|it| it.partition("brief", format!("p{number}")));
+    let (once, id) = (clients[0].partition("brief", "once"), RequestId::generate());
+    let put = once.put("gold", "1").request_id(id).await.unwrap();
+    once.expire(Some(Duration::from_millis(1))).await.unwrap();
+
+    let history = History::new();
+    let lives = (0..16).map(|it| tokio::spawn(live_three_times(history.clone(), it, views(it))));
+    let lives: Vec<_> = lives.collect();
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    cluster.kill(NodeId(0)).unwrap();
+    cluster.start_and_wait();
+    join_all(lives).await.into_iter().for_each(|life| life.unwrap());
+    history.check(&(0..16).map(|number| views(number)[1].clone()).collect::<Vec<_>>()).await;
+
+    until_retired(&History::new(), 0, &[once.clone(), once.clone()]).await;
+    let retried = once.put("gold", "1").request_id(id).await.unwrap_err();
+    assert_eq!(retried.reason(), Reason::RequestIdExpired);
+    // What is left is the root and the directory's four partitions.
+    for node in cluster.nodes() {
+        cluster.until_metric(*node, "partitions_held", |count| count <= 5.0);
+    }
+    assert_eq!(once.put("gold", "2").await.unwrap().version, put.version + 2);
+    assert_eq!(once.locate().await.unwrap().ballot.unwrap().generation, 2);
+}
