@@ -5,9 +5,10 @@ mod lost;
 mod retire;
 mod witness;
 
+use std::io;
 use std::process::{Command, Output};
 
-use edgeward_client::{Client, Partition};
+use edgeward_client::{BoxFuture, Client, Connector, Io, Partition, Tcp};
 use edgeward_topology::NodeId;
 use serde_json::Value as Json;
 
@@ -51,11 +52,28 @@ impl TestCluster {
         self.topology().zone_named(name).unwrap().nodes.clone()
     }
 
+    /// A client that can reach only the nodes of its own zone.
     async fn client_at(&self, site: &str) -> Client {
         let zone = self.topology().zone(self.topology().site_named(site).unwrap().zone);
         let seeds = zone.nodes.iter().map(|it| &self.topology().node(*it).unwrap().client_address);
         let builder = Client::builder(seeds).ca_pem(std::fs::read(self.ca_path()).unwrap());
+        let builder = builder.connector(Within(zone.nodes.clone()));
         builder.timeout(PATIENCE).token(self.token().unwrap()).site(site).connect().await.unwrap()
+    }
+}
+
+struct Within(Vec<NodeId>);
+
+impl Connector for Within {
+    fn connect(
+        &self,
+        node: Option<u32>,
+        address: &str,
+    ) -> BoxFuture<'static, io::Result<Box<dyn Io>>> {
+        match node.filter(|node| !self.0.contains(&NodeId(*node as u16))) {
+            Some(_) => Box::pin(async { Err(io::ErrorKind::HostUnreachable.into()) }),
+            None => Tcp.connect(node, address),
+        }
     }
 }
 
