@@ -12,6 +12,7 @@ use rand::SeedableRng;
 use rand::rngs::SmallRng;
 
 use crate::disk::{Journal, LogRecord, Shelf};
+use crate::farewells::Farewells;
 use crate::frame::{Hint, Lane, Outcome, Parcel, Position, Reply};
 use crate::jobs::{Asker, JobKey, Jobs};
 use crate::pacer::Pacer;
@@ -53,6 +54,7 @@ pub(crate) struct Context {
     pub(crate) timers: BinaryHeap<Reverse<(Instant, Index)>>,
     /// What partitions want the router to do.
     pub(crate) chores: VecDeque<(Chore, Index)>,
+    pub(crate) farewells: Farewells,
 
     pub(crate) elections: Pacer,
     pub(crate) copies: Pacer,
@@ -114,6 +116,7 @@ impl Context {
             to_repair: VecDeque::new(),
             timers: BinaryHeap::new(),
             chores: VecDeque::new(),
+            farewells: Farewells::default(),
             elections: Pacer::new(ms(50)),
             copies: Pacer::new(ms(20)),
             terms: 0,

@@ -106,6 +106,10 @@ pub(crate) enum Parcel {
     There(PartitionId, Option<Box<Hint>>),
     /// To a registrar: the partition is now here.
     Register(PartitionId, Box<Hint>),
+    /// The generation that you were in has ended, as this floor shows.
+    Ended(PartitionId, Box<Floor>),
+    /// The answer to `Ended`.
+    Noted(PartitionId),
     /// How far had my disk come before this life?
     WitnessWanted,
     /// The answer, for the asker's life.
@@ -328,6 +332,7 @@ impl Parcel {
                 Transfer::Want(_) | Transfer::Pages(_) => None,
             },
             Self::Forward(forward) => forward.floor.as_deref(),
+            Self::Ended(_, floor) => Some(floor),
             _ => None,
         }
     }

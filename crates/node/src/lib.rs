@@ -13,6 +13,7 @@ mod catalog;
 mod charter;
 mod context;
 mod disk;
+mod farewells;
 mod frame;
 mod jobs;
 mod node;

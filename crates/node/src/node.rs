@@ -279,6 +279,13 @@ impl Node {
             _ if self.upkeep.health() == Health::Unwell => {}
             _ if cx.is_untrusted() || cx.journal.backlog() > 4 * MAX_LOG_BACKLOG => {}
             Parcel::Where(id) => self.router.handle_where(from.node, id, &self.partitions, cx),
+            Parcel::Ended(id, floor) => {
+                self.router.handle_ended(id, &floor, &mut self.partitions, cx);
+                cx.send(from.node, Parcel::Noted(id));
+            }
+            Parcel::Noted(id) => {
+                self.partitions.find(id).inspect(|it| cx.farewells.cross_off(from.node, *it));
+            }
             Parcel::Paxos(id, message) => self.handle_message(from, id, message),
             Parcel::Failover(id, poll) => match (self.partitions.get_mut(id), *poll) {
                 (Some(partition), poll) => partition.handle_poll(from, poll, cx),

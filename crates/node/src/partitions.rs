@@ -1,6 +1,6 @@
 //! The table of every partition that this node has a record of.
 
-use edgeward_paxos::{Floor, PartitionId, Replica};
+use edgeward_paxos::{Floor, Intents, PartitionId, Replica};
 use rustc_hash::FxHashMap;
 
 use crate::context::Context;
@@ -62,7 +62,7 @@ impl Partitions {
     /// Takes a floor that came from outside the protocol.
     pub(crate) fn learn(&mut self, id: PartitionId, floor: &Floor, cx: &mut Context) {
         let index = self.find_or_add(id, Some(floor), cx).expect("there is a floor");
-        self[index].learn_from_directory(floor, cx);
+        self[index].learn(&Intents::new(floor.clone()), cx);
     }
 
     pub(crate) fn insert(

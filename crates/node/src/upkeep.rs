@@ -161,6 +161,7 @@ impl Upkeep {
             if !sightings.is_empty() && !self.disk_is_low && !self.disk_is_stalled {
                 cx.journal.push(&LogRecord::Witnessed(sightings));
             }
+            crate::farewells::repeat(partitions, cx);
             self.balancer.measure(cx);
             if self.health == Health::Well {
                 self.balancer.shed(partitions, cx);

@@ -7,9 +7,10 @@
 //! A partition that was **written off** with its zone got no such warning. So the catalog fences
 //! the zone, and each leader there has the directory vouch for its generation before it serves again.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use edgeward_paxos::{Floor, Intents, Message};
+use edgeward_paxos::Configuration;
 use edgeward_store::{Clock, Command, Rejection, Stage};
 use edgeward_topology::NodeId;
 
@@ -28,7 +29,10 @@ const ASK_AGAIN_AFTER: Duration = ms(1500);
 /// Whether a leader may speak for its partition's name.
 #[derive(Default)]
 pub(super) struct Tenure {
-    pub(super) is_retired: bool,
+    /// The generation and its members, which the floor that ends it does not name.
+    pub(super) led: Option<(u32, Configuration)>,
+    /// As of the last slot that was applied.
+    pub(super) stage: Stage,
     /// The edition of the last fence after which the directory still named this generation.
     pub(super) vouched: u64,
     /// A voter from another zone, where the partition may have been when that zone was fenced.
@@ -39,25 +43,19 @@ pub(super) struct Tenure {
 }
 
 impl Partition {
-    /// Takes the directory's floor, and passes it on if it ends the generation that is led here.
-    pub(crate) fn learn_from_directory(&mut self, floor: &Floor, cx: &mut Context) {
-        let old = self.intents();
-        let mut to_tell = Vec::new();
-        if self.is_leading() && floor.ballot.generation > old.floor().ballot.generation {
-            let members = old.live().flat_map(|live| live.members()).chain(&old.floor().leftovers);
-            to_tell.extend(members.map(|member| member.node));
-        }
-        self.learn(&Intents::new(floor.clone()), cx);
-        if to_tell.is_empty() {
+    /// Passes the floor on, if it is a later generation's that has ended the term.
+    pub(super) fn bid_farewell(&self, ended: &Tenure, cx: &mut Context) {
+        let (id, floor) = (self.id(), self.intents().floor());
+        let Some((generation, configuration)) = &ended.led else { return };
+        if floor.ballot.generation == *generation {
             return;
         }
-        // One that misses this keeps its copy until it next doubts its leader, and asks.
-        for node in to_tell.into_iter().filter(|node| *node != cx.me.node).collect::<Vec<_>>() {
-            let message = Message::Refused { promised: floor.ballot, floor: floor.clone().into() };
-            cx.send(node, Parcel::Paxos(self.id(), message));
-        }
-        for node in registrars(&cx.catalog.topology, cx.zone, self.id()) {
-            cx.send(node, Parcel::Register(self.id(), Box::new(self.hint(cx))));
+        let mut others: BTreeSet<_> = configuration.members().iter().map(|it| it.node).collect();
+        others.extend(registrars(&cx.catalog.topology, cx.zone, id));
+        others.remove(&cx.me.node);
+        for node in others {
+            cx.farewells.add(node, self.index);
+            cx.send(node, Parcel::Ended(id, Box::new(floor.clone())));
         }
     }
 
@@ -82,7 +80,8 @@ impl Partition {
     /// Whether it must not serve until the directory has answered.
     #[inline]
     pub(super) fn is_in_doubt(&self, cx: &Context) -> bool {
-        self.term.as_ref().is_some_and(|term| term.tenure.is_retired) || self.fence(cx).is_some()
+        self.term.as_ref().is_some_and(|term| term.tenure.stage == Stage::Retired)
+            || self.fence(cx).is_some()
     }
 
     /// Whether `heir` would serve a generation that may have been replaced.
@@ -111,14 +110,11 @@ impl Partition {
         if !matches!(result, Err(Rejection::Closed)) {
             return cx.answer(key, result.map_err(Failure::Rejected));
         }
-        if let Some(job) = cx.jobs.get_mut(key).filter(|job| job.is_write()) {
-            job.doubts -= 1;
-        }
         if self.stage(cx) == Some(Stage::Retired) {
-            self.term().tenure.is_retired = true;
+            self.term().tenure.stage = Stage::Retired;
             self.hold(key, cx);
         } else {
-            cx.answer(key, Err(Failure::Unavailable("it is being restored from a backup".into())));
+            cx.answer(key, Err(being_restored()));
         }
     }
 
@@ -129,20 +125,25 @@ impl Partition {
     /// When it should retire, given that it is deleted or retired.
     #[cold]
     pub(super) fn note_deleted(&mut self, cx: &mut Context) -> Option<u64> {
-        if self.stage(cx)? == Stage::Retired {
-            self.term().tenure.is_retired = true;
+        if self.term().tenure.stage == Stage::Retired {
             self.wake(cx.now(), cx);
         }
         self.retirement_ms(cx)
     }
 
-    /// The command for a partition in which something has fallen due.
-    pub(super) fn due_command(&mut self, now_ms: u64, cx: &mut Context) -> Command {
-        if self.retirement_ms(cx).is_some_and(|at| at <= now_ms) {
-            let horizon_ms = now_ms.saturating_sub(self.result_ttl_ms(cx));
-            return Command::Retire(Clock { now_ms, horizon_ms });
+    /// Proposes the command for whatever has fallen due.
+    pub(super) fn expire_or_retire(&mut self, now_ms: u64, cx: &mut Context) {
+        if self.retirement_ms(cx).is_none_or(|at| at > now_ms) {
+            return self.command(&Command::Tick(Clock { now_ms, horizon_ms: 0 }), cx);
         }
-        Command::Tick(Clock { now_ms, horizon_ms: 0 })
+        // Only a generation's leaders keep the list of who has still to be told of a move.
+        let leader = self.leader();
+        if leader.has_collected() && leader.untold(self.replica.acceptor()).next().is_none() {
+            let horizon_ms = now_ms.saturating_sub(self.result_ttl_ms(cx));
+            self.command(&Command::Retire(Clock { now_ms, horizon_ms }), cx);
+        } else {
+            self.wake(cx.now() + ASK_AGAIN_AFTER, cx);
+        }
     }
 
     /// Asks the directory for as long as it is in doubt, and lets the requests go afterwards.
@@ -150,7 +151,7 @@ impl Partition {
         let fence = self.fence(cx).map(|fence| (fence.edition, fence.is_settled));
         let (now, index, tenure) = (cx.now(), self.index, &mut self.term().tenure);
         let chore = match fence {
-            _ if tenure.is_retired => Chore::Vacate,
+            _ if tenure.stage == Stage::Retired => Chore::Vacate,
             Some((edition, true)) => Chore::Vouch(edition),
             // Entries are still being written off, so the directory's word would prove nothing.
             Some((_, false)) | None => {
@@ -188,4 +189,8 @@ impl Partition {
         let keyspace = cx.catalog.keyspaces.get(self.charter().keyspace);
         keyspace.map_or(DEFAULT_RESULT_TTL_MS, |keyspace| keyspace.result_ttl_ms)
     }
+}
+
+pub(super) fn being_restored() -> Failure {
+    Failure::Unavailable("it is being restored from a backup".into())
 }

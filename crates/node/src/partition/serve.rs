@@ -4,6 +4,7 @@ use edgeward_paxos::Slot;
 use edgeward_store::{Clock, Command, Rejection, Stage, Written};
 
 use super::Partition;
+use super::generation::being_restored;
 use crate::catalog::DEFAULT_RESULT_TTL_MS;
 use crate::context::Context;
 use crate::jobs::JobKey;
@@ -27,10 +28,13 @@ impl Partition {
         if !has_room || term.reads.len() + term.controls.len() + term.watchers.len() > MAX_QUEUED {
             return cx.answer(key, Err(Failure::Overloaded));
         }
-        let agreed_ms = cx.agreed_ms();
+        let (agreed_ms, is_restoring) = (cx.agreed_ms(), term.tenure.stage == Stage::Restoring);
         let Some(job) = cx.jobs.get_mut(key) else { return };
         let origin = job.request.origin;
         match &job.request.operation {
+            Operation::Write { body, .. } if is_restoring && !body.is_restore() => {
+                return cx.answer(key, Err(being_restored()));
+            }
             Operation::Write { id, body } => {
                 let keyspace = cx.catalog.keyspaces.get(&**job.request.address.keyspace());
                 let ttl_ms = keyspace.map_or(DEFAULT_RESULT_TTL_MS, |it| it.result_ttl_ms);

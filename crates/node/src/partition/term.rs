@@ -117,7 +117,9 @@ impl Partition {
             self.term = Some(Box::new(Term::new(now, self.charter().keyspace == SYSTEM_KEYSPACE)));
             cx.terms += 1;
         }
+        let led = Some((ballot.generation, self.leader().configuration().clone()));
         let term = self.term.as_mut().expect("just made");
+        term.tenure.led = led;
         // Rounds of confirmation are numbered afresh in each ballot.
         cx.jobs.unrouted.extend(term.reads.drain(..).map(|(_, job)| job));
         (term.ballot_since, term.resends, term.publish_at) = (now, 0, Instant::NEVER);
@@ -165,6 +167,7 @@ impl Partition {
     pub(super) fn end_term(&mut self, cx: &mut Context) {
         self.end_plan(cx);
         let Some(term) = self.term.take() else { return };
+        self.bid_farewell(&term.tenure, cx);
         cx.terms -= 1;
         cx.census_is_stale = true;
         cx.jobs.unrouted.extend(term.writes.iter().map(|(_, job)| job));

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use edgeward_store::{Changes, Command, Stage};
+use edgeward_store::{Changes, Command, Stage, State};
 
 use super::Partition;
 use crate::context::Context;
@@ -52,11 +52,13 @@ impl Partition {
     }
 
     pub(super) fn note_expiry(&mut self, cx: &mut Context) {
-        let next = self.with_state(cx, |state, _| Ok((state.next_expiry_ms(), state.is_deleted())));
-        let expiry = match next {
-            Some((None, true)) => self.note_deleted(cx),
-            _ => next.and_then(|(expiry, _)| expiry),
+        let look = |state: &State| (state.next_expiry_ms(), state.is_deleted(), state.stage());
+        let Some((expiry, is_deleted, stage)) = self.with_state(cx, |state, _| Ok(look(state)))
+        else {
+            return;
         };
+        self.term().tenure.stage = stage;
+        let expiry = if is_deleted && expiry.is_none() { self.note_deleted(cx) } else { expiry };
         self.term().expiry_ms = expiry.unwrap_or(u64::MAX);
         if let Some(expiry_ms) = expiry {
             // Looked at again within a minute, in case the clocks are set meanwhile.
@@ -73,8 +75,7 @@ impl Partition {
                 self.wake(cx.now() + ms((expiry_ms - now_ms).min(60_000)), cx);
             }
         } else if self.may_command() {
-            let command = self.due_command(now_ms, cx);
-            self.command(&command, cx);
+            self.expire_or_retire(now_ms, cx);
         }
     }
 

@@ -131,6 +131,21 @@ impl Router {
         self.hints.register(id, hint, is_here);
     }
 
+    /// Forgets where the generations before `floor` were.
+    pub(crate) fn handle_ended(
+        &mut self,
+        id: PartitionId,
+        floor: &Floor,
+        partitions: &mut Partitions,
+        cx: &mut Context,
+    ) {
+        let (ballot, configuration) = (floor.ballot, floor.configuration.clone());
+        self.hints.register(id, Hint { ballot, leader: None, configuration, fresh: false }, false);
+        if partitions.find(id).is_some() {
+            partitions.learn(id, floor, cx);
+        }
+    }
+
     pub(crate) fn handle_where(
         &mut self,
         from: NodeId,

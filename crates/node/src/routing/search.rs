@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use edgeward_paxos::{Floor, PartitionId};
+use edgeward_paxos::{Floor, Intents, PartitionId};
 use edgeward_store::Finding;
 use edgeward_topology::NodeId;
 use rand::seq::IndexedRandom;
@@ -155,7 +155,7 @@ impl Router {
                     (Errand::Look, None) => self.handle_absent(id, None, cx),
                     // It ends no search, or a later search could take that one's answer for its own.
                     (_, Some(entry)) if let Some(partition) = partitions.get_mut(id) => {
-                        partition.learn_from_directory(&entry.floor, cx);
+                        partition.learn(&Intents::new(entry.floor.clone()), cx);
                         if let Errand::Vouch(edition) = errand {
                             partition.note_vouched(entry.floor.ballot.generation, edition, cx);
                         }

@@ -14,9 +14,10 @@ use crate::{
 };
 
 /// Whether a partition takes requests.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Stage {
     /// It does.
+    #[default]
     Open,
     /// Only the parts of a restore, until the last has come.
     Restoring,
