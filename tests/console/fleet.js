@@ -13,6 +13,9 @@ const range = (length) => [...Array(length).keys()];
 /** The same every time, and uneven. */
 const noise = (seed) => (Math.sin(seed * 12.9898) * 43758.5453 + 1e6) % 1;
 
+const columns = (rows) =>
+  Object.fromEntries(Object.keys(rows[0]).map((name) => [name, rows.map((row) => row[name])]));
+
 function topology(hasPositions, address) {
   const zones = PLACES.map(([name, east, north], zone) => ({
     name,
@@ -49,7 +52,7 @@ function overview(round) {
   const peak = (at) => range(64).map((bucket) => Math.round(9000 / (1 + (bucket - at) ** 4)));
   return {
     ...{ node: 0, edition: 1, unix_ms, moves_per_min: 30_000 },
-    nodes: range(960).filter(isUp).map(node),
+    nodes: columns(range(960).filter(isUp).map(node)),
     near_writes: peak(20),
     far_writes: peak(36),
     moves: range(64).map((index) => move(64 * round + index)),

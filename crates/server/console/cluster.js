@@ -34,7 +34,9 @@ export class Cluster {
   setOverview(overview) {
     const isFirst = !this.overview;
     this.overview = overview;
-    const reports = new Map(overview.nodes.map((report) => [report.id, report]));
+    const columns = Object.entries(overview.nodes);
+    const report = (row) => Object.fromEntries(columns.map(([name, cells]) => [name, cells[row]]));
+    const reports = new Map(overview.nodes.id.map((id, row) => [id, report(row)]));
     for (const node of this.all.nodes) node.report = reports.get(node.id);
     this.#record(overview);
 

@@ -1,5 +1,6 @@
 //! The console's overview, gathered from the frontends of a whole fleet.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
@@ -63,7 +64,7 @@ impl Fleet {
     async fn overview_of(&self, nodes: usize, keyspaces: &[&str]) -> Overview {
         for _ in 0..100 {
             let overview = self.overview(keyspaces).await;
-            if overview.nodes.len() == nodes {
+            if ids(&overview).len() == nodes {
                 return overview;
             }
             tokio::time::sleep(std::time::Duration::from_millis(400)).await;
@@ -74,6 +75,10 @@ impl Fleet {
     fn connections(&self) -> Vec<usize> {
         self.accepted.iter().map(|count| count.load(Relaxed)).collect()
     }
+}
+
+fn ids(overview: &Overview) -> BTreeSet<u32> {
+    overview.nodes.iter().flat_map(|nodes| &nodes.id).copied().collect()
 }
 
 fn frontend(node: NodeId, catalog: Arc<Catalog>) -> Frontend {
@@ -98,9 +103,8 @@ async fn a_fleet_is_summed_up_only_when_asked() {
     let fleet = Fleet::start([24, 10, 4], |_| false).await;
     assert_eq!(fleet.connections().iter().sum::<usize>(), 0);
     let overview = fleet.overview_of(960, &[]).await;
-    let mut ids: Vec<_> = overview.nodes.iter().map(|node| node.id).collect();
-    ids.sort_unstable();
-    assert!(ids.into_iter().eq(0..960));
+    assert!(ids(&overview).into_iter().eq(0..960));
+    assert_eq!(overview.nodes.unwrap().leading, [1; 960]);
     assert_eq!((overview.moves.len(), overview.busiest.len()), (64, 24));
     assert_eq!(overview.busiest[0].partition, "p959");
 }
@@ -109,11 +113,11 @@ async fn a_fleet_is_summed_up_only_when_asked() {
 async fn only_a_delegate_is_asked_about_its_zone() {
     // With every possible delegate of this round silent, the rest of their zone hears nothing.
     let fleet = Fleet::start([2, 10, 4], |node| [40, 44, 48].contains(&node)).await;
-    assert!(fleet.overview(&[]).await.nodes.iter().all(|node| node.id < 40));
+    assert!(ids(&fleet.overview(&[]).await).iter().all(|id| *id < 40));
     assert_eq!(fleet.connections()[40..], [0; 40]);
     // The next round turns to others, who find all but the silent three.
     let overview = fleet.overview_of(77, &[]).await;
-    assert!(overview.nodes.iter().all(|node| ![40, 44, 48].contains(&node.id)));
+    assert!(ids(&overview).iter().all(|id| ![40, 44, 48].contains(id)));
 }
 
 #[tokio::test]

@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 
 use edgeward_api::Overview;
-use edgeward_api::overview::{Busy, Move, Node};
+use edgeward_api::overview::{Busy, Move, Nodes};
 use edgeward_link::now_us;
 use edgeward_node::{Address, MoveRecord};
 
@@ -28,16 +28,16 @@ pub(super) fn of_node(handle: &NodeHandle) -> Overview {
         requests_per_s: *requests_per_s,
     };
     Overview {
-        nodes: vec![Node {
-            id,
-            ready: handle.is_ready(),
-            leading: census.leading.saturating_sub(census.leading_system),
-            replicas: census.replicas,
-            leaderless: census.leaderless,
-            short_of_replicas: census.short_of_replicas,
-            writes_per_s: recent.writes_per_s,
-            reads_per_s: recent.reads_per_s,
-        }],
+        nodes: Some(Nodes {
+            id: vec![id],
+            ready: vec![handle.is_ready()],
+            leading: vec![census.leading.saturating_sub(census.leading_system)],
+            replicas: vec![census.replicas],
+            leaderless: vec![census.leaderless],
+            short_of_replicas: vec![census.short_of_replicas],
+            writes_per_s: vec![recent.writes_per_s],
+            reads_per_s: vec![recent.reads_per_s],
+        }),
         near_writes: recent.near_writes,
         far_writes: recent.far_writes,
         moves_per_min: recent.moves_per_min,
@@ -53,7 +53,7 @@ pub(super) fn merge(handle: &NodeHandle, parts: impl Iterator<Item = Overview>) 
         add_buckets(&mut all.near_writes, &part.near_writes);
         add_buckets(&mut all.far_writes, &part.far_writes);
         all.moves_per_min = all.moves_per_min.saturating_add(part.moves_per_min);
-        all.nodes.extend(part.nodes);
+        append(all.nodes.get_or_insert_default(), part.nodes.unwrap_or_default());
         all.moves.extend(part.moves);
         all.busiest.extend(part.busiest);
     }
@@ -67,6 +67,17 @@ pub(super) fn merge(handle: &NodeHandle, parts: impl Iterator<Item = Overview>) 
 fn empty(handle: &NodeHandle) -> Overview {
     let (node, edition) = (number(handle.me()), handle.catalog().edition);
     Overview { node, edition, unix_ms: handle.unix_ms(), ..Overview::default() }
+}
+
+fn append(all: &mut Nodes, more: Nodes) {
+    all.id.extend(more.id);
+    all.ready.extend(more.ready);
+    all.leading.extend(more.leading);
+    all.replicas.extend(more.replicas);
+    all.leaderless.extend(more.leaderless);
+    all.short_of_replicas.extend(more.short_of_replicas);
+    all.writes_per_s.extend(more.writes_per_s);
+    all.reads_per_s.extend(more.reads_per_s);
 }
 
 fn add_buckets(sums: &mut Vec<u32>, counts: &[u32]) {
