@@ -28,6 +28,9 @@ export function drawCharts(history) {
 function drawLatency(history) {
   const ticks = [1, 10, 100, 1000].map((ms) => [ms, ms < 1000 ? `${ms} ms` : "1 s"]);
   const place = drawFrame(latency, history, (ms) => Math.log10(ms) / 3, ticks);
+  const note = "The band reaches p99, and counts writes that come from other zones.";
+  const middle = { x: (LEFT + latency.width) / 2, y: latency.height - 6 };
+  if (latency.width > 480) latency.text(note, middle, { size: 10 });
   for (const name of Object.keys(CLASSES)) {
     for (const run of runs(history.filter((reading) => reading[name]))) {
       const points = (quantile) => run.map((reading) => place(reading, reading[name][quantile]));

@@ -1,5 +1,8 @@
 // Building and updating the page. Text is only ever inserted as text, since clients choose names.
 
+/** A feed stands still while somebody is aiming at one of its rows. */
+const HELD = ".feed:hover, .feed:has(:focus-visible)";
+
 /** Makes an element from a `tag.class.class`, optional attributes, and children. */
 export function h(selector, ...rest) {
   const [tag, ...classes] = selector.split(".");
@@ -18,7 +21,7 @@ export function update(parent, ...children) {
     const old = parent.childNodes[index];
     if (!old) parent.append(fresh);
     else if (!old.cloneNode().isEqualNode(fresh.cloneNode())) old.replaceWith(fresh);
-    else if (old instanceof Element) update(old, [...fresh.childNodes]);
+    else if (old instanceof Element && !old.matches(HELD)) update(old, [...fresh.childNodes]);
   });
   while (parent.childNodes.length > wanted.length) parent.lastChild.remove();
 }

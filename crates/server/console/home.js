@@ -12,7 +12,7 @@ export function figures(cluster) {
   const acknowledged = count(sum(players, (player) => player.acknowledged));
   return [
     figure(`${all.nodes.length - down} of ${all.nodes.length}`, "nodes up", down ? "down" : "text"),
-    figure(count(cluster.total(all, "leading")), "partitions"),
+    figure(count(cluster.total(all, "leading")), "partitions served"),
     figure(count(cluster.total(all, "writes_per_s")), "writes a second"),
     figure(count(overview.moves_per_min), "moves a minute"),
     players.length > 0 &&
@@ -57,7 +57,7 @@ export function homePanel(cluster, tab) {
     h(
       "section",
       h("nav.tabs", link("", "Latest moves"), link("busiest", "Busiest partitions")),
-      rows.length ? h("ol", rows) : h("p.muted", none),
+      rows.length ? h("ol.feed", { "data-tab": tab }, rows) : h("p.muted", none),
     ),
   ];
 }

@@ -1,6 +1,8 @@
 // Where zones and sites go on the map.
 
 const MARGIN = { top: 84, bottom: 48, side: 22 };
+/** Smaller zones have no room for names inside them. */
+export const ROOMY = 85;
 /** Degrees of latitude are drawn longer than those of longitude, as suits where most people live. */
 const STRETCH = 1.25 / 2;
 
@@ -14,7 +16,9 @@ export function arrange(zones, width, height) {
     ? zones.map(({ position: [x, y] }) => ({ x, y: y * STRETCH }))
     : byRoundTrips(zones);
   const room = { x: width - 2 * MARGIN.side, y: height - MARGIN.top - MARGIN.bottom };
-  const radius = Math.min(140, room.y / 2, 0.31 * Math.sqrt((room.x * room.y) / zones.length));
+  const inOneRow = Math.min(0.4 * room.y, room.x / (2.7 * zones.length));
+  const allOver = 0.31 * Math.sqrt((room.x * room.y) / zones.length);
+  const radius = Math.min(140, Math.max(inOneRow, allOver));
   const fit = (axis) => {
     const values = points.map((point) => point[axis]);
     const [least, most] = [Math.min(...values), Math.max(...values)];
@@ -39,8 +43,14 @@ function byRoundTrips(zones) {
   for (let round = 0; round < 200; round++) {
     pairs(points, (a, b, i, j) => push(a, b, 0.1 * (zones[i].round_trips_ms[j] - distance(a, b))));
   }
-  // The map is wider than it is high.
-  return points.map(({ x, y }) => ({ x: 1.7 * x, y }));
+  // The map is wider than it is high, so the longest way is turned to lie across it.
+  let longest = { length: 0, angle: 0 };
+  pairs(points, (a, b) => {
+    const way = { length: distance(a, b), angle: Math.atan2(a.y - b.y, a.x - b.x) };
+    if (way.length > longest.length) longest = way;
+  });
+  const [cos, sin] = [Math.cos(longest.angle), Math.sin(longest.angle)];
+  return points.map(({ x, y }) => ({ x: 1.4 * (x * cos + y * sin), y: y * cos - x * sin }));
 }
 
 /** Pushes apart zones that overlap, with room for a label between them. */

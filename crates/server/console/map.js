@@ -3,7 +3,7 @@
 
 import { tint } from "./cluster.js";
 import { $, brief, h, plural, update, zonePage } from "./dom.js";
-import { along, arrange, distance } from "./layout.js";
+import { ROOMY, along, arrange, distance } from "./layout.js";
 import { Painter, ease } from "./paint.js";
 import { Crowd } from "./players.js";
 import { buttons } from "./zone.js";
@@ -11,8 +11,6 @@ import { buttons } from "./zone.js";
 const FLIGHT_MS = 1300;
 /** More than these at once would be a blur, and the figure at the top counts them all. */
 const MOST_FLIGHTS = 48;
-/** Smaller zones have no room for their sites' names. */
-const ROOMY = 85;
 const isCalm = matchMedia("(prefers-reduced-motion: reduce)");
 
 export class ClusterMap {

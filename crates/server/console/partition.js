@@ -43,7 +43,7 @@ function facts({ leader, site, zone, version, bytes, whole, pinned, election_zon
     fact("Version", `${count(version)}, holding ${plural(bytes, "byte")}`),
     fact(
       "Members",
-      whole ? h("span.up", "all up, with everything") : h("span.ailing", "one is down or behind"),
+      whole ? h("span.up", "all up, with everything") : h("span.ailing", "some are down or behind"),
     ),
     fact("An election needs", election_zones.join(" and ")),
   );

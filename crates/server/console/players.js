@@ -3,7 +3,7 @@
 
 import { tint } from "./cluster.js";
 import { millis, partitionPage } from "./dom.js";
-import { along, distance, polar } from "./layout.js";
+import { ROOMY, along, distance, polar } from "./layout.js";
 import { ease } from "./paint.js";
 
 const JOURNEY_MS = 1400;
@@ -135,10 +135,15 @@ function drawFigure(painter, { player, dot, diamond }, now, alpha) {
 }
 
 function drawLabel(painter, { player, dot }, now) {
-  const { x, y } = dot.place(now);
+  const [here, { site }] = [dot.place(now), dot];
+  if (site.zone.radius < ROOMY) return;
   const state = player.is_waiting ? "waiting" : millis(player.took_ms);
   const text = dot.share(now) < 1 ? player.name : `${player.name} · ${state}`;
-  const [colour, above] = [tint(player.keyspace), { x, y: y - 24 }];
-  painter.line([{ x, y }, above], { stroke: colour });
-  painter.tag(text, above, colour);
+  // Away from the zone's middle, where it would cover the sites' names.
+  const side = site.x < site.zone.x - 1 ? -1 : 1;
+  const aside = site.y < site.zone.y ? { x: 62, y: -6 } : { x: 22, y: -28 };
+  const seated = { x: site.x + side * (site.radius + aside.x), y: site.y - site.radius + aside.y };
+  const at = dot.share(now) < 1 ? { x: here.x, y: here.y - 20 } : seated;
+  painter.line([here, at], { stroke: tint(player.keyspace), alpha: 0.7 });
+  painter.tag(text, at, tint(player.keyspace));
 }

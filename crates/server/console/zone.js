@@ -18,11 +18,8 @@ export function zonePanel(cluster, zone) {
       "section",
       h("a.back", { href: "#/" }, "← Whole cluster"),
       h("div.row", h("h1.grow", zone.name), buttons(cluster, "zone", zone.name, zone.nodes)),
-      h(
-        "p",
-        `${up} of ${plural(zone.nodes.length, "node")} up. `,
-        nearest.map(([other, ms]) => `${ms} ms to ${other.name}`).join(", "),
-      ),
+      h("p", `${up} of ${plural(zone.nodes.length, "node")} up`),
+      h("p.muted", nearest.map(([other, ms]) => `${ms} ms to ${other.name}`).join(" · ")),
     ),
     h(
       "section",
