@@ -1,0 +1,105 @@
+package edgeward
+
+import (
+	"context"
+	"os"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	pb "edgeward.dev/edgeward/edgewardv1"
+	"google.golang.org/protobuf/proto"
+)
+
+// Client is a connection to a cluster, from one site. It is safe for concurrent use, and meant to
+// be shared: it batches everything that is sent to a node at about the same time.
+type Client struct {
+	router          *router
+	leaders         *leaders
+	timeout         time.Duration
+	maxPending      int64
+	pending         atomic.Int64
+	hedges          budget
+	overloadRetries budget
+	counts          struct{ calls, retries, hedges, overloads atomic.Uint64 }
+}
+
+// Stats counts what a client has done since it connected.
+type Stats struct {
+	// Calls is the number of operations started.
+	Calls uint64
+	// Retries are attempts sent because an earlier one failed, or its node was lost.
+	Retries uint64
+	// Hedges are attempts sent around a stream that had stalled.
+	Hedges uint64
+	// Overloads are the refusals of that kind received.
+	Overloads uint64
+}
+
+// Connect gets the topology from a seed, which is any node's host:port, and connects to the nodes
+// of the client's zone. The context covers only that: the client lasts until it is closed.
+func Connect(ctx context.Context, seeds []string, options ...Option) (*Client, error) {
+	s := settings{timeout: 5 * time.Second, maxPending: 200_000}
+	for _, option := range options {
+		if err := option(&s); err != nil {
+			return nil, err
+		}
+	}
+	if s.security == nil {
+		return nil, newError(ErrMalformed, ErrRefused, "give the cluster's CA, or ask for plaintext")
+	}
+	router, failure := startRouter(ctx, newDialer(&s), slices.Clone(seeds), s.site)
+	if failure != nil {
+		return nil, failure
+	}
+	c := &Client{router: router, leaders: newLeaders(), timeout: s.timeout, maxPending: s.maxPending}
+	return c, nil
+}
+
+// ConnectFromEnv connects as the edgeward command does: by EDGEWARD_ADDRESS, which is a list with
+// commas, EDGEWARD_CA, EDGEWARD_TOKEN and EDGEWARD_SITE. The options override those.
+func ConnectFromEnv(ctx context.Context, options ...Option) (*Client, error) {
+	seeds := os.Getenv("EDGEWARD_ADDRESS")
+	if seeds == "" {
+		return nil, newError(ErrMalformed, ErrRefused, "EDGEWARD_ADDRESS is not set")
+	}
+	given := []Option{WithToken(os.Getenv("EDGEWARD_TOKEN")), WithSite(os.Getenv("EDGEWARD_SITE"))}
+	if path := os.Getenv("EDGEWARD_CA"); path != "" {
+		given = append(given, WithCAFile(path))
+	}
+	return Connect(ctx, strings.Split(seeds, ","), append(given, options...)...)
+}
+
+// Close ends the client's connections, and fails the operations under way.
+func (c *Client) Close() error {
+	c.router.close()
+	return nil
+}
+
+// Partition names a partition, which need not exist.
+func (c *Client) Partition(keyspace, name string) Partition {
+	return Partition{client: c, keyspace: keyspace, name: name}
+}
+
+// Site is where the client is.
+func (c *Client) Site() string { return c.router.site }
+
+// Topology returns a copy of the zones, sites and nodes. The client follows changes by itself.
+func (c *Client) Topology() *pb.Topology { return proto.CloneOf(c.router.topology.Load()) }
+
+// SetToken replaces the token, such as before it expires. Calls under way are sent again with it.
+func (c *Client) SetToken(token string) {
+	c.router.dialer.token.Store(&token)
+	c.router.reconnect()
+}
+
+// Stats returns the counts so far.
+func (c *Client) Stats() Stats {
+	return Stats{
+		Calls:     c.counts.calls.Load(),
+		Retries:   c.counts.retries.Load(),
+		Hedges:    c.counts.hedges.Load(),
+		Overloads: c.counts.overloads.Load(),
+	}
+}

@@ -1,0 +1,225 @@
+// Puppet lets the fault tests in crates/cli/tests/sdks drive this SDK. It reads orders as lines of
+// JSON, carries them out side by side through the public API, and prints the answers. orders.rs
+// describes both.
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log"
+	"net"
+	"os"
+	"sync"
+	"time"
+
+	"edgeward.dev/edgeward"
+)
+
+type order struct {
+	N          uint64
+	Site       string
+	At, To     [2]string
+	TimeoutMs  int64 `json:"timeout_ms"`
+	Do         string
+	Key        string
+	ID         edgeward.RequestID
+	AtLeast    *step `json:"at_least"`
+	Steps      []step
+	NewSite    string `json:"new_site"`
+	DawdleMs   int64  `json:"dawdle_ms"`
+	PageLength uint32 `json:"page_length"`
+}
+
+type step struct {
+	Kind, Key string
+	Number    int64
+}
+
+type answer struct {
+	N               uint64   `json:"n"`
+	Failure         *failure `json:"failure,omitempty"`
+	Version         uint64   `json:"version"`
+	FailedCondition *int     `json:"failed_condition,omitempty"`
+	Results         []result `json:"results,omitempty"`
+	Items           []item   `json:"items,omitempty"`
+	Next            string   `json:"next,omitempty"`
+	Changes         []change `json:"changes,omitempty"`
+	Count           uint64   `json:"count"`
+}
+
+type failure struct {
+	Fate      string             `json:"fate"`
+	Message   string             `json:"message"`
+	RequestID edgeward.RequestID `json:"request_id"`
+}
+
+type result struct {
+	Found bool  `json:"found"`
+	Sum   int64 `json:"sum"`
+	Item  item  `json:"item"`
+}
+
+type item struct {
+	Key     string `json:"key"`
+	Value   string `json:"value"`
+	Version uint64 `json:"version"`
+}
+
+type change struct {
+	Version uint64       `json:"version"`
+	Edits   [][2]*string `json:"edits"`
+}
+
+// The first argument maps each node's address to its relay's, and the others are the clients' sites.
+func main() {
+	var relays map[string]string
+	if err := json.Unmarshal([]byte(os.Args[1]), &relays); err != nil {
+		log.Fatal(err)
+	}
+	viaRelay := edgeward.WithDialer(func(ctx context.Context, address string) (net.Conn, error) {
+		return new(net.Dialer).DialContext(ctx, "tcp", relays[address])
+	})
+	clients := map[string]*edgeward.Client{}
+	for _, site := range os.Args[2:] {
+		client, err := edgeward.ConnectFromEnv(context.Background(), edgeward.WithSite(site), viaRelay)
+		if err != nil {
+			log.Fatal(err)
+		}
+		clients[site] = client
+	}
+	var printing sync.Mutex
+	for orders, answers := json.NewDecoder(os.Stdin), json.NewEncoder(os.Stdout); orders.More(); {
+		var o order
+		if err := orders.Decode(&o); err != nil {
+			log.Fatal(err)
+		}
+		go obey(clients[o.Site], o, func(a answer, err error) {
+			a.N, a.Failure = o.N, failureFrom(err)
+			printing.Lock()
+			defer printing.Unlock()
+			if err := answers.Encode(a); err != nil {
+				log.Fatal(err)
+			}
+		})
+	}
+}
+
+func obey(client *edgeward.Client, o order, tell func(answer, error)) {
+	ctx, cancel := context.WithTimeout(context.Background(), time.Duration(o.TimeoutMs)*time.Millisecond)
+	defer cancel()
+	at, to := client.Partition(o.At[0], o.At[1]), client.Partition(o.To[0], o.To[1])
+	switch o.Do {
+	case "get":
+		got, err := at.Get(ctx, o.Key)
+		tell(answer{Version: got.AsOf, Results: []result{{Found: got.Found, Item: itemFrom(got.Item)}}}, err)
+	case "scan":
+		page, err := at.ScanPage(ctx, edgeward.Range{Start: o.Key, PageSize: o.PageLength})
+		a := answer{Version: page.AsOf, Next: page.Next}
+		for _, found := range page.Items {
+			a.Items = append(a.Items, itemFrom(found))
+		}
+		tell(a, err)
+	case "write":
+		written, err := at.Transact(ctx, transaction(o), edgeward.WithRequestID(o.ID))
+		tell(writtenAnswer(written), err)
+	case "outcome":
+		written, decided, err := at.Outcome(ctx, o.ID)
+		if err == nil && !decided {
+			err = errors.New("it is not decided")
+		}
+		tell(writtenAnswer(written), err)
+	case "watch":
+		for update, err := range at.Watch(ctx, "") {
+			tell(updateAnswer(update), err)
+		}
+	case "move":
+		_, err := at.Move(ctx, o.NewSite)
+		tell(answer{}, err)
+	case "transfer":
+		tell(answer{}, at.Transfer(ctx, o.Key, to, o.Key))
+	case "begin":
+		got, err := at.Get(ctx, o.Key)
+		if err == nil {
+			got.Key = o.Key
+			_, err = at.BeginTransfer(ctx, got.Item, to, o.Key)
+		}
+		tell(answer{}, err)
+	case "finish":
+		transfers, err := at.UnfinishedTransfers(ctx)
+		time.Sleep(time.Duration(o.DawdleMs) * time.Millisecond)
+		for _, transfer := range transfers {
+			err = errors.Join(err, transfer.Finish(ctx))
+		}
+		tell(answer{Count: uint64(len(transfers))}, err)
+	case "sweep":
+		swept, err := at.SweepTickets(ctx)
+		tell(answer{Count: uint64(swept)}, err)
+	case "retries":
+		tell(answer{Count: client.Stats().Retries + client.Stats().Hedges}, nil)
+	default:
+		log.Fatalf("there is no order %q", o.Do)
+	}
+}
+
+func transaction(o order) (t edgeward.Transaction) {
+	if least := o.AtLeast; least != nil {
+		t = edgeward.If(edgeward.Integer(least.Key, edgeward.GreaterOrEqual, least.Number))
+	}
+	for _, s := range o.Steps {
+		t.Actions = append(t.Actions, map[string]edgeward.Action{
+			"put":    edgeward.Put(s.Key, fmt.Append(nil, s.Number)),
+			"delete": edgeward.Delete(s.Key),
+			"add":    edgeward.Add(s.Key, s.Number),
+			"get":    edgeward.Get(s.Key),
+		}[s.Kind])
+	}
+	return t
+}
+
+func writtenAnswer(written edgeward.Written) answer {
+	a := answer{Version: written.Version}
+	if !written.Applied {
+		a.FailedCondition = &written.FailedCondition
+	}
+	for _, r := range written.Results {
+		a.Results = append(a.Results, result{r.Found, r.Sum, itemFrom(r.Item)})
+	}
+	return a
+}
+
+func updateAnswer(update edgeward.Update) answer {
+	a := answer{Version: update.Through}
+	for _, c := range update.Changes {
+		told := change{Version: c.Version}
+		for _, edit := range c.Edits {
+			value := string(edit.Value)
+			pair := [2]*string{&edit.Key, &value}
+			if edit.Kind != edgeward.KeyPut {
+				pair[1] = nil
+			}
+			told.Edits = append(told.Edits, pair)
+		}
+		a.Changes = append(a.Changes, told)
+	}
+	return a
+}
+
+func itemFrom(i edgeward.Item) item { return item{i.Key, string(i.Value), i.Version} }
+
+func failureFrom(err error) *failure {
+	if err == nil {
+		return nil
+	}
+	f := &failure{Fate: "refused", Message: err.Error()}
+	if errors.Is(err, edgeward.ErrUnknownOutcome) {
+		f.Fate = "unknown"
+	} else if errors.Is(err, edgeward.ErrRetry) {
+		f.Fate = "retry"
+	}
+	if failed := new(edgeward.Error); errors.As(err, &failed) {
+		f.RequestID = failed.RequestID
+	}
+	return f
+}

@@ -1,0 +1,125 @@
+package edgeward
+
+import (
+	"context"
+	"iter"
+	"time"
+
+	pb "edgeward.dev/edgeward/edgewardv1"
+)
+
+// Partition is an ordered map of keys to versioned values. Keys and names are strings, but may hold
+// any bytes. It is a small value, and safe for concurrent use.
+type Partition struct {
+	client         *Client
+	keyspace, name string
+}
+
+// Item is a key as it is stored.
+type Item struct {
+	Key   string
+	Value []byte
+	// Version is the partition's version when the key was last written.
+	Version uint64
+	// Expires is zero for a key that stays.
+	Expires time.Time
+}
+
+// Lookup is what a read of one key found.
+type Lookup struct {
+	// Item is zero unless Found.
+	Item
+	Found bool
+	// AsOf is the partition's version.
+	AsOf uint64
+}
+
+// Range selects keys. Its zero value selects them all.
+type Range struct {
+	// Prefix keeps only the keys that begin with it.
+	Prefix string
+	// Start is the first key. End is just past the last, unless it is empty.
+	Start, End string
+	// PageSize is the most keys in one page; 100 if zero.
+	PageSize uint32
+}
+
+// Page is one stretch of a scan.
+type Page struct {
+	Items []Item
+	// AsOf is the partition's version. Pages with the same one are one snapshot.
+	AsOf uint64
+	// Next is the Start of the next page, and is empty after the last.
+	Next string
+}
+
+// Keyspace is the name of the partition's keyspace.
+func (p Partition) Keyspace() string { return p.keyspace }
+
+// Name is the partition's name inside its keyspace.
+func (p Partition) Name() string { return p.name }
+
+func (p Partition) String() string { return p.keyspace + "/" + p.name }
+
+// Get reads one key. A key that is not there is no error, and nor is a partition that is not.
+func (p Partition) Get(ctx context.Context, key string) (Lookup, error) {
+	get := &pb.GetRequest{Keyspace: p.keyspace, Partition: []byte(p.name), Key: []byte(key)}
+	reply, err := p.call(ctx, kindRead, "", &pb.Call{Request: &pb.Call_Get{Get: get}})
+	got := reply.GetGet()
+	return Lookup{Item: itemFrom(got.GetItem()), Found: got.GetItem() != nil, AsOf: got.GetVersion()}, err
+}
+
+// ScanPage reads the first page of a range.
+func (p Partition) ScanPage(ctx context.Context, keys Range) (Page, error) {
+	scan := &pb.ScanRequest{
+		Keyspace: p.keyspace, Partition: []byte(p.name),
+		Prefix: []byte(keys.Prefix), Start: []byte(keys.Start), Limit: keys.PageSize,
+	}
+	if keys.End != "" {
+		scan.End = []byte(keys.End)
+	}
+	reply, err := p.call(ctx, kindRead, "", &pb.Call{Request: &pb.Call_Scan{Scan: scan}})
+	page := Page{AsOf: reply.GetScan().GetVersion(), Next: string(reply.GetScan().GetNext())}
+	for _, item := range reply.GetScan().GetItems() {
+		page.Items = append(page.Items, itemFrom(item))
+	}
+	return page, err
+}
+
+// Scan gives a range's keys in order, and ends after the first error. Each page is read when it is
+// needed, so a write may fall between two: [Partition.Snapshot] rules that out.
+func (p Partition) Scan(ctx context.Context, keys Range) iter.Seq2[Item, error] {
+	return func(yield func(Item, error) bool) {
+		for page, err := range p.pages(ctx, keys) {
+			if err != nil {
+				yield(Item{}, err)
+				return
+			}
+			for _, item := range page.Items {
+				if !yield(item, nil) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func (p Partition) pages(ctx context.Context, keys Range) iter.Seq2[Page, error] {
+	return func(yield func(Page, error) bool) {
+		for rest := keys; ; {
+			page, err := p.ScanPage(ctx, rest)
+			if !yield(page, err) || page.Next == "" {
+				return
+			}
+			rest.Start = page.Next
+		}
+	}
+}
+
+func itemFrom(item *pb.Item) Item {
+	converted := Item{Key: string(item.GetKey()), Value: item.GetValue(), Version: item.GetVersion()}
+	if item != nil && item.ExpiresAtMs != nil {
+		converted.Expires = time.UnixMilli(int64(*item.ExpiresAtMs))
+	}
+	return converted
+}

@@ -1,0 +1,28 @@
+package edgeward
+
+import (
+	"crypto/rand"
+	"encoding/binary"
+	"fmt"
+	"time"
+)
+
+// RequestID names one write, so that it takes effect at most once. It carries its issue time,
+// because results are kept only for a while: it is a UUIDv7 as text, or see [NamedRequestID].
+type RequestID string
+
+// NewRequestID returns a fresh ID, issued now.
+func NewRequestID() RequestID {
+	var id [16]byte
+	binary.BigEndian.PutUint64(id[:], uint64(time.Now().UnixMilli())<<16)
+	rand.Read(id[6:])
+	id[6] = id[6]&0x0f | 0x70 // The version.
+	id[8] = id[8]&0x3f | 0x80 // The variant.
+	return RequestID(fmt.Sprintf("%x-%x-%x-%x-%x", id[:4], id[4:6], id[6:8], id[8:10], id[10:]))
+}
+
+// NamedRequestID gives the same ID to everybody who knows the same time and name, such as the
+// servers that might each handle one player's order.
+func NamedRequestID(issued time.Time, name string) RequestID {
+	return RequestID(fmt.Sprintf("%013d-%s", issued.UnixMilli(), name))
+}

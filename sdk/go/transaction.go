@@ -1,0 +1,108 @@
+package edgeward
+
+import (
+	"time"
+
+	pb "edgeward.dev/edgeward/edgewardv1"
+)
+
+// Transaction is an atomic change to one partition. If every condition holds, the actions happen
+// in order, all or none.
+type Transaction struct {
+	// Conditions are checked against the state before the transaction.
+	Conditions []Condition
+	// Actions each see the ones before them.
+	Actions []Action
+}
+
+// Condition is something that must be true of one key.
+type Condition struct{ encoded *pb.Condition }
+
+// Action is one step of a transaction.
+type Action struct{ encoded *pb.Action }
+
+// Compare is how what is stored, on the left, must relate to what is given.
+type Compare pb.Compare
+
+// The comparisons.
+const (
+	Equal          = Compare(pb.Compare_COMPARE_EQUAL)
+	NotEqual       = Compare(pb.Compare_COMPARE_NOT_EQUAL)
+	Less           = Compare(pb.Compare_COMPARE_LESS)
+	LessOrEqual    = Compare(pb.Compare_COMPARE_LESS_OR_EQUAL)
+	Greater        = Compare(pb.Compare_COMPARE_GREATER)
+	GreaterOrEqual = Compare(pb.Compare_COMPARE_GREATER_OR_EQUAL)
+)
+
+// If begins a transaction with its conditions.
+func If(conditions ...Condition) Transaction { return Transaction{Conditions: conditions} }
+
+// Then gives the transaction with these actions.
+func (t Transaction) Then(actions ...Action) Transaction {
+	return Transaction{Conditions: t.Conditions, Actions: actions}
+}
+
+// Do is a transaction with no conditions.
+func Do(actions ...Action) Transaction { return Transaction{Actions: actions} }
+
+// Exists holds if the key is there.
+func Exists(key string) Condition {
+	return Condition{&pb.Condition{Key: []byte(key), Test: &pb.Condition_Exists{Exists: true}}}
+}
+
+// Absent holds if the key is not there.
+func Absent(key string) Condition {
+	return Condition{&pb.Condition{Key: []byte(key), Test: &pb.Condition_Exists{Exists: false}}}
+}
+
+// Version compares the version that last wrote the key, which is zero if it is absent.
+func Version(key string, compare Compare, version uint64) Condition {
+	test := &pb.Condition_Version{Version: version}
+	return Condition{&pb.Condition{Key: []byte(key), Compare: pb.Compare(compare), Test: test}}
+}
+
+// Value compares the value, byte by byte. It fails if the key is absent.
+func Value(key string, compare Compare, value []byte) Condition {
+	test := &pb.Condition_Value{Value: value}
+	return Condition{&pb.Condition{Key: []byte(key), Compare: pb.Compare(compare), Test: test}}
+}
+
+// Integer compares the value as decimal text, which is zero if the key is absent.
+func Integer(key string, compare Compare, integer int64) Condition {
+	test := &pb.Condition_Integer{Integer: integer}
+	return Condition{&pb.Condition{Key: []byte(key), Compare: pb.Compare(compare), Test: test}}
+}
+
+// Put sets a key.
+func Put(key string, value []byte) Action {
+	put := &pb.Action_Put{Key: []byte(key), Value: value}
+	return Action{&pb.Action{Kind: &pb.Action_Put_{Put: put}}}
+}
+
+// PutFor sets a key, which is removed after ttl.
+func PutFor(key string, value []byte, ttl time.Duration) Action {
+	put := &pb.Action_Put{Key: []byte(key), Value: value, TtlMs: millis(ttl)}
+	return Action{&pb.Action{Kind: &pb.Action_Put_{Put: put}}}
+}
+
+// Delete removes a key, if it is there.
+func Delete(key string) Action {
+	return Action{&pb.Action{Kind: &pb.Action_Delete_{Delete: &pb.Action_Delete{Key: []byte(key)}}}}
+}
+
+// Add adds to an integer, kept as decimal text. An absent key counts as zero.
+func Add(key string, delta int64) Action {
+	add := &pb.Action_Add{Key: []byte(key), Delta: delta}
+	return Action{&pb.Action{Kind: &pb.Action_Add_{Add: add}}}
+}
+
+// Get reads a key.
+func Get(key string) Action {
+	return Action{&pb.Action{Kind: &pb.Action_Get_{Get: &pb.Action_Get{Key: []byte(key)}}}}
+}
+
+// millis takes a time that has already passed as no time at all, rather than as nearly for ever.
+func millis(ttl time.Duration) *uint64 {
+	ms := uint64(max(ttl.Milliseconds(), 0))
+	return &ms
+}

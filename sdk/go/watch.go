@@ -1,0 +1,203 @@
+package edgeward
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"time"
+
+	pb "edgeward.dev/edgeward/edgewardv1"
+)
+
+const (
+	// Longer than a node holds a step that has no changes.
+	stepTimeout      = 8 * time.Second
+	stepPause        = 200 * time.Millisecond
+	snapshotPageSize = 1000
+)
+
+// Update is a stretch of a watch. With no changes it is a progress mark.
+type Update struct {
+	// Through is the version up to which the watcher has now seen everything.
+	Through uint64
+	Changes []Change
+}
+
+// Change is everything that one version changed among the watched keys.
+type Change struct {
+	Version uint64
+	// Edits are in the order they happened.
+	Edits []Edit
+}
+
+// Edit is one part of a change.
+type Edit struct {
+	Kind  EditKind
+	Key   string
+	Value []byte
+	// Expired says whether time caused a deletion.
+	Expired bool
+}
+
+// EditKind is what happened.
+type EditKind pb.Edit_Kind
+
+// The kinds of edit. After PartitionDeleted every key is gone.
+const (
+	KeyPut           = EditKind(pb.Edit_KIND_PUT)
+	KeyDeleted       = EditKind(pb.Edit_KIND_DELETED)
+	PartitionDeleted = EditKind(pb.Edit_KIND_PARTITION_DELETED)
+)
+
+// Snapshot holds the keys with a prefix, as they were at one version.
+type Snapshot struct {
+	Version uint64
+	Items   map[string][]byte
+}
+
+// Watch gives every change to the keys with a prefix from now on: in order, once, with transactions
+// whole. The first update is a progress mark that says when "now" is.
+//
+// It waits out moves, elections and lost connections. It ends, with an error, only when the context
+// does or a node refuses it. It asks for more only as the loop does, so a slow watcher holds nothing
+// up, but one that falls minutes behind gets [ErrChangesGone]. [Partition.Mirror] mends that.
+func (p Partition) Watch(ctx context.Context, prefix string) iter.Seq2[Update, error] {
+	return p.watch(ctx, prefix, nil)
+}
+
+// WatchAfter is [Partition.Watch] from just after a version, such as a [Snapshot]'s.
+func (p Partition) WatchAfter(ctx context.Context, prefix string, version uint64) iter.Seq2[Update, error] {
+	return p.watch(ctx, prefix, &version)
+}
+
+// The version that a watch has reached is its only state, so no failure can confuse it.
+func (p Partition) watch(ctx context.Context, prefix string, start *uint64) iter.Seq2[Update, error] {
+	return func(yield func(Update, error) bool) {
+		for after := start; ; {
+			step, cancel := context.WithTimeout(ctx, stepTimeout)
+			update, err := p.changes(step, prefix, after)
+			cancel()
+			if err == nil {
+				after = &update.Through
+			} else if err = waitOut(ctx, err); err == nil {
+				continue
+			}
+			if !yield(update, err) || err != nil {
+				return
+			}
+		}
+	}
+}
+
+// waitOut pauses after a passing failure and gives nil, or else gives the error to end with.
+func waitOut(ctx context.Context, err error) error {
+	if errors.Is(err, ErrRefused) {
+		return err
+	}
+	if !sleep(ctx, backoff(stepPause, stepPause, 0)) {
+		return &Error{Reason: ErrTimedOut, Fate: ErrRetry, Message: "the watch has ended", cause: ctx.Err()}
+	}
+	return nil
+}
+
+func (p Partition) changes(ctx context.Context, prefix string, after *uint64) (Update, error) {
+	watch := &pb.WatchRequest{Keyspace: p.keyspace, Partition: []byte(p.name), Prefix: []byte(prefix), After: after}
+	reply, err := p.call(ctx, kindWatch, "", &pb.Call{Request: &pb.Call_Watch{Watch: watch}})
+	if err != nil {
+		return Update{}, err
+	}
+	update := Update{Through: max(reply.GetWatch().GetThrough(), watch.GetAfter())}
+	for _, change := range reply.GetWatch().GetChanges() {
+		edits := make([]Edit, len(change.Edits))
+		for i, edit := range change.Edits {
+			edits[i] = Edit{EditKind(edit.Kind), string(edit.Key), edit.Value, edit.Expired}
+		}
+		update.Changes = append(update.Changes, Change{change.Version, edits})
+	}
+	return update, nil
+}
+
+// Snapshot reads all the keys with a prefix as of one version, however many pages that takes and
+// however busy the partition is.
+func (p Partition) Snapshot(ctx context.Context, prefix string) (*Snapshot, error) {
+	// A partition keeps its changes only once somebody has asked for them.
+	if _, err := p.changes(ctx, prefix, nil); err != nil {
+		return nil, err
+	}
+	snapshot := &Snapshot{Items: map[string][]byte{}}
+	var versions []uint64
+	for page, err := range p.pages(ctx, Range{Prefix: prefix, PageSize: snapshotPageSize}) {
+		if err != nil {
+			return nil, err
+		}
+		for _, item := range page.Items {
+			snapshot.Items[item.Key] = item.Value
+		}
+		versions = append(versions, page.AsOf)
+	}
+	// Each page is from some version between the first's and the last's. Edits set whole values, so
+	// replaying that stretch gives every key its last value, whichever page had it.
+	for snapshot.Version = versions[0]; snapshot.Version < versions[len(versions)-1]; {
+		update, err := p.changes(ctx, prefix, &snapshot.Version)
+		if err != nil {
+			return nil, err
+		}
+		snapshot.Apply(update)
+	}
+	return snapshot, nil
+}
+
+// Mirror keeps a copy of the keys with a prefix. It gives the copy at once, and again whenever it
+// has changed. A copy is good only until the loop goes on. If the mirror falls too far behind, it
+// takes a new snapshot by itself.
+func (p Partition) Mirror(ctx context.Context, prefix string) iter.Seq2[*Snapshot, error] {
+	return func(yield func(*Snapshot, error) bool) {
+		for {
+			err := p.mirror(ctx, prefix, func(s *Snapshot) bool { return yield(s, nil) })
+			if err == nil {
+				return
+			}
+			if errors.Is(err, ErrChangesGone) {
+				continue
+			}
+			if err = waitOut(ctx, err); err != nil {
+				yield(nil, err)
+				return
+			}
+		}
+	}
+}
+
+// mirror gives nil once show has had enough.
+func (p Partition) mirror(ctx context.Context, prefix string, show func(*Snapshot) bool) error {
+	snapshot, err := p.Snapshot(ctx, prefix)
+	if err != nil || !show(snapshot) {
+		return err
+	}
+	for update, err := range p.WatchAfter(ctx, prefix, snapshot.Version) {
+		if err != nil {
+			return err
+		}
+		if snapshot.Apply(update); len(update.Changes) > 0 && !show(snapshot) {
+			break
+		}
+	}
+	return nil
+}
+
+// Apply brings the snapshot up to date with the next update from its watch.
+func (s *Snapshot) Apply(update Update) {
+	for _, change := range update.Changes {
+		for _, edit := range change.Edits {
+			switch edit.Kind {
+			case KeyPut:
+				s.Items[edit.Key] = edit.Value
+			case KeyDeleted:
+				delete(s.Items, edit.Key)
+			case PartitionDeleted:
+				clear(s.Items)
+			}
+		}
+	}
+	s.Version = update.Through
+}
