@@ -1,0 +1,213 @@
+//! Both SDKs trade the same items, crash at every step, and finish each other's transfers.
+//!
+//! The inspector knows the keys from `docs/transfers.md` alone, and so holds both SDKs to it.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use anyhow::Result;
+use bytes::Bytes;
+use edgeward_client::api::{Item, ScanResponse, TransferRecord};
+use edgeward_client::{Client, Partition, RequestId, Transaction};
+use futures_util::future::{join_all, try_join_all};
+use prost::Message;
+use rand::prelude::*;
+use tokio::time::sleep;
+
+use crate::orders::{Answer, Order, Place, Sdk, Task};
+use crate::{CLIENT_SITES, Storm};
+
+const STALLS: usize = 4;
+const ITEMS: usize = 16;
+const TRADERS: u32 = 8;
+const HELPERS: u32 = 6;
+const PATIENT_MS: u64 = 3000;
+const PARCELS: &str = "~transfer/out/";
+const TICKETS: &str = "~transfer/in/";
+
+pub(crate) struct Market {
+    sdks: [Arc<dyn Sdk>; 2],
+    /// It reaches the nodes without a relay.
+    inspector: Client,
+    /// How often each thing went as meant.
+    tally: Mutex<BTreeMap<String, u64>>,
+}
+
+impl Market {
+    /// Stocks the stalls, and has each SDK finish a transfer that the other began.
+    pub(crate) async fn open(sdks: [Arc<dyn Sdk>; 2], inspector: Client) -> Result<Self> {
+        let market = Self { sdks, inspector, tally: Mutex::default() };
+        for stall in 0..STALLS {
+            let items = (stall..ITEMS).step_by(STALLS);
+            let stock =
+                items.fold(Transaction::new(), |so_far, n| so_far.put(key(n), n.to_string()));
+            market.stall(stall).transact(stock).await?;
+        }
+        for sdk in [0, 1] {
+            let begin = Task::Begin { key: key(sdk), to: place(3) };
+            let begun = market.sdks[sdk].ask(order(sdk, 0, 60_000, begin)).await;
+            let finish = order(sdk, 0, 60_000, Task::Finish { dawdle_ms: 0 });
+            let finished = market.sdks[1 - sdk].ask(finish).await;
+            let arrived = market.stall(3).get(key(sdk)).await?.item.is_some();
+            assert!(finished.count == 1 && arrived, "{begun:?} {finished:?}");
+        }
+        Ok(market)
+    }
+
+    /// Trades until the storm is over, and then counts the items, before tidying up and after.
+    pub(crate) async fn run(self, storm: &Storm) {
+        let traders = join_all((0..TRADERS).map(|trader| self.trade(trader, storm)));
+        tokio::join!(traders, join_all((0..HELPERS).map(|helper| self.help(helper, storm))));
+        loop {
+            let (items, parcels) = count(&self.snapshot().await);
+            assert_eq!(items, (0..ITEMS).collect::<Vec<_>>(), "items were made or lost");
+            if parcels == 0 {
+                break;
+            }
+            for stall in 0..STALLS {
+                self.ask(
+                    stall % 2,
+                    "finish",
+                    order(stall, 0, PATIENT_MS, Task::Finish { dawdle_ms: 0 }),
+                )
+                .await;
+            }
+        }
+        println!("market: {:?}", self.tally.lock().expect("no holder panics"));
+    }
+
+    async fn trade(&self, trader: u32, storm: &Storm) {
+        let mut rng = storm.rng(("trader", trader));
+        while storm.rages() {
+            sleep(Duration::from_millis(rng.random_range(0..20))).await;
+            let from = rng.random_range(0..STALLS);
+            let to = (from + rng.random_range(1..STALLS)) % STALLS;
+            let Ok(page) = self.stall(from).scan("item/").await else { continue };
+            let Some(item) = page.items.choose(&mut rng) else { continue };
+            let key = String::from_utf8_lossy(&item.key).into_owned();
+            let whole = Task::Transfer { key: key.clone(), to: place(to) };
+            let half = Task::Begin { key, to: place(to) };
+            let [sdk, site] = [(); 2].map(|()| rng.random_range(0..2));
+            match rng.random_range(0..6) {
+                0 => self.leave_ticket(from, item, to).await,
+                1 => drop(self.ask(sdk, "depart", order(from, site, PATIENT_MS, half)).await),
+                2 => {
+                    self.ask(sdk, "depart", order(from, site, PATIENT_MS, half)).await;
+                    self.deliver_without_clearing(from).await.ok();
+                }
+                3 => drop(self.ask(sdk, "whole", order(from, site, PATIENT_MS, whole)).await),
+                _ => {
+                    let crash_ms = rng.random_range(1..200);
+                    let answer = self.sdks[sdk].ask(order(from, site, crash_ms, whole)).await;
+                    self.note("cut short or refused", answer.failure.is_some().into());
+                }
+            }
+        }
+    }
+
+    /// Some helpers dawdle for so long that the item has arrived, and moved on, before they act.
+    async fn help(&self, helper: u32, storm: &Storm) {
+        let (mut rng, sdk) = (storm.rng(("helper", helper)), helper as usize % 2);
+        while storm.rages() {
+            sleep(Duration::from_millis(rng.random_range(0..50))).await;
+            let (what, task) = match rng.random_range(0..10) {
+                0 => ("move", Task::Move { new_site: crate::any_site(&mut rng) }),
+                1..3 => ("sweep", Task::Sweep),
+                3 => ("finish late", Task::Finish { dawdle_ms: rng.random_range(300..1500) }),
+                _ => ("finish", Task::Finish { dawdle_ms: 0 }),
+            };
+            let (stall, site) = (rng.random_range(0..STALLS), rng.random_range(0..2));
+            self.ask(sdk, what, order(stall, site, PATIENT_MS, task)).await;
+        }
+    }
+
+    /// A caller that crashes after the first step.
+    async fn leave_ticket(&self, from: usize, item: &Item, to: usize) {
+        let ((keyspace, name), id) = (place(from), RequestId::generate());
+        let (keyspace, partition, key) = (keyspace.into(), name.into(), item.key.clone());
+        let ticket =
+            TransferRecord { keyspace, partition, key, version: item.version, value: Bytes::new() };
+        let left = self.stall(to).put(format!("{TICKETS}{id}"), ticket.encode_to_vec()).await;
+        self.note("crash after expecting", left.is_ok().into());
+    }
+
+    /// A caller that crashes after the third step.
+    async fn deliver_without_clearing(&self, from: usize) -> Result<()> {
+        for item in self.stall(from).scan(PARCELS).limit(1).await?.items {
+            let (ticket, parcel) = (ticket_of(&item.key), TransferRecord::decode(item.value)?);
+            let arrive = Transaction::new().if_exists(ticket.clone()).if_absent(parcel.key.clone());
+            let arrive = arrive.delete(ticket).put(parcel.key, parcel.value);
+            let arrived =
+                self.inspector.partition(parcel.keyspace, parcel.partition).transact(arrive);
+            let arrived = arrived.await?.failed_condition.is_none();
+            self.note("crash after arriving", arrived.into());
+        }
+        Ok(())
+    }
+
+    /// Every key of every stall at one moment: two passes in a row that see the same versions.
+    async fn snapshot(&self) -> Vec<Item> {
+        let pass = || {
+            try_join_all((0..STALLS).map(|it| self.stall(it).scan("").limit(10_000).into_future()))
+        };
+        let versions =
+            |pages: &[ScanResponse]| pages.iter().map(|it| it.version).collect::<Vec<_>>();
+        loop {
+            if let (Ok(first), Ok(second)) = (pass().await, pass().await)
+                && versions(&first) == versions(&second)
+            {
+                assert!(second.iter().all(|page| page.next.is_none()), "a stall fills a page");
+                return second.into_iter().flat_map(|page| page.items).collect();
+            }
+        }
+    }
+
+    async fn ask(&self, sdk: usize, what: &str, order: Order) -> Answer {
+        let counts = matches!(order.task, Task::Finish { .. } | Task::Sweep);
+        let answer = self.sdks[sdk].ask(order).await;
+        let done = if counts { answer.count } else { answer.failure.is_none().into() };
+        self.note(&format!("{} {what}", self.sdks[sdk].name()), done);
+        answer
+    }
+
+    fn note(&self, what: &str, times: u64) {
+        *self.tally.lock().expect("no holder panics").entry(what.into()).or_default() += times;
+    }
+
+    fn stall(&self, stall: usize) -> Partition {
+        let (keyspace, name) = place(stall);
+        self.inspector.partition(keyspace, name)
+    }
+}
+
+/// The items that are held, or in a parcel that still has its ticket, and the number of parcels.
+fn count(keys: &[Item]) -> (Vec<usize>, usize) {
+    let with =
+        |prefix: &'static str| keys.iter().filter(move |it| it.key.starts_with(prefix.as_bytes()));
+    let travelling = with(PARCELS)
+        .filter(|parcel| keys.iter().any(|it| it.key == ticket_of(&parcel.key)))
+        .map(|parcel| TransferRecord::decode(&parcel.value[..]).expect("it is a record").value);
+    let values = with("item/").map(|it| it.value.clone()).chain(travelling);
+    let mut items: Vec<_> = values
+        .map(|value| String::from_utf8_lossy(&value).parse().expect("it is a number"))
+        .collect();
+    items.sort_unstable();
+    (items, with(PARCELS).count())
+}
+
+fn ticket_of(parcel: &[u8]) -> Bytes {
+    [TICKETS.as_bytes(), &parcel[PARCELS.len()..]].concat().into()
+}
+
+fn order(stall: usize, site: usize, timeout_ms: u64, task: Task) -> Order {
+    Order { site: CLIENT_SITES[site], at: place(stall), timeout_ms, task }
+}
+
+fn place(stall: usize) -> Place {
+    (if stall == 0 { "regional" } else { "local" }, format!("stall-{stall}"))
+}
+
+fn key(item: usize) -> String {
+    format!("item/{item}")
+}
