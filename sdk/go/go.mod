@@ -1,6 +1,6 @@
 module edgeward.dev/edgeward
 
-go 1.24.0
+go 1.25.0
 
 require (
 	google.golang.org/grpc v1.80.0

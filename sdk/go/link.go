@@ -74,7 +74,7 @@ func (l *link) carry(ctx context.Context, r *router) (opened bool, why *Error) {
 	l.stream.Store(s)
 	defer l.stream.CompareAndSwap(s, nil)
 	l.failed.Store(false)
-	r.spawn(func() { s.write(rpc) })
+	r.tasks.Go(func() { s.write(rpc) })
 	for ; err == nil; batch, err = rpc.Recv() {
 		r.handleEdition(batch.Edition, l.address)
 		if s.handleBatch(batch) {

@@ -78,8 +78,8 @@ func startRouter(ctx context.Context, d *dialer, seeds []string, site string) (*
 	r.routes.Store(first)
 	r.newest.Store(&edition{number: topology.Edition})
 	r.weather.Store(&weather{changed: make(chan struct{})})
-	r.spawn(r.keepLinks)
-	r.spawn(func() { r.followTopology(seeds) })
+	r.tasks.Go(r.keepLinks)
+	r.tasks.Go(func() { r.followTopology(seeds) })
 
 	ctx, cancel := context.WithTimeout(ctx, warmUp)
 	defer cancel()
@@ -132,14 +132,6 @@ func (r *router) handleEdition(number uint64, address string) {
 	if known := r.newest.Load(); number > known.number {
 		r.newest.CompareAndSwap(known, &edition{number, address})
 	}
-}
-
-func (r *router) spawn(task func()) {
-	r.tasks.Add(1)
-	go func() {
-		defer r.tasks.Done()
-		task()
-	}()
 }
 
 // keepLinks opens the links that are wanted, and reaches further out or less far as the nearer
@@ -195,7 +187,7 @@ func (r *router) want(l *link, wanted bool) {
 		ctx, stop := context.WithCancel(r.ctx)
 		l.stop = stop
 		l.failed.Store(false)
-		r.spawn(func() { l.keepOpen(ctx, r) })
+		r.tasks.Go(func() { l.keepOpen(ctx, r) })
 	case !wanted && l.stop != nil:
 		l.stop()
 		l.stop = nil

@@ -1,0 +1,205 @@
+package edgeward
+
+import (
+	"context"
+	"errors"
+	"regexp"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	pb "edgeward.dev/edgeward/edgewardv1"
+	"google.golang.org/protobuf/proto"
+)
+
+var (
+	unavailable = failing(ErrUnavailable, ErrRetry)
+	timedOut    = failing(ErrTimedOut, ErrUnknownOutcome)
+	forbidden   = failing(ErrForbidden, ErrRefused)
+)
+
+func TestEveryAttemptIsTheSameWrite(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		value := []byte("lit")
+		replies := inTurn(hangUp, timedOut, freeze, failing(ErrOverloaded, ErrRetry), wrote(7))
+		ada, cluster := connectToFakes(t, func(node uint32, call *pb.Call) *pb.Reply {
+			value[0]++
+			return replies(node, call)
+		})
+		if written, err := ada.Put(t.Context(), "lantern", value); err != nil || written.Version != 7 {
+			t.Fatal(written, err)
+		}
+		calls := cluster.seen()
+		for _, call := range calls {
+			if write := call.GetTransact(); len(write.RequestId) == 0 || !proto.Equal(write, calls[0].GetTransact()) {
+				t.Errorf("%v follows %v", call, calls[0])
+			}
+		}
+	})
+}
+
+func TestAFateCoversEveryAttempt(t *testing.T) {
+	for name, test := range map[string]struct {
+		replies []*pb.Reply
+		fate    Fate
+	}{
+		"refused":                     {[]*pb.Reply{forbidden}, ErrRefused},
+		"refused after a lost reply":  {[]*pb.Reply{hangUp, forbidden}, ErrUnknownOutcome},
+		"refused after a silence":     {[]*pb.Reply{freeze, forbidden}, ErrUnknownOutcome},
+		"refused after a timeout":     {[]*pb.Reply{timedOut, unavailable, forbidden}, ErrUnknownOutcome},
+		"too old":                     {[]*pb.Reply{failing(ErrRequestIDExpired, ErrUnknownOutcome)}, ErrUnknownOutcome},
+		"a fate from a newer node":    {[]*pb.Reply{failing(ErrUnavailable, 9), forbidden}, ErrUnknownOutcome},
+		"refused after being put off": {[]*pb.Reply{unavailable, forbidden}, ErrRefused},
+	} {
+		onFakeTime(t, name, func(t *testing.T) {
+			ada, cluster := connectToFakes(t, inTurn(test.replies...))
+			withoutHedges(ada)
+			_, err := ada.Delete(t.Context(), "gold")
+			calls, failed := cluster.seen(), new(Error)
+			if !errors.As(err, &failed) {
+				t.Fatal(err)
+			}
+			if !errors.Is(err, test.fate) || len(calls) != len(test.replies) {
+				t.Fatalf("%v after %d attempts", err, len(calls))
+			}
+			if id := RequestID(calls[0].GetTransact().RequestId); test.fate == ErrUnknownOutcome && failed.RequestID != id {
+				t.Errorf("it names %q instead of %q", failed.RequestID, id)
+			}
+		})
+	}
+}
+
+func TestCancellingLeavesOnlyASentWriteInDoubt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var cancel context.CancelFunc
+		ada, cluster := connectToFakes(t, func(uint32, *pb.Call) *pb.Reply { cancel(); return hold })
+		fresh := func() (ctx context.Context) {
+			cluster.mu.Lock()
+			defer cluster.mu.Unlock()
+			ctx, cancel = context.WithCancel(t.Context())
+			return ctx
+		}
+		expect := func(err error, fate Fate) {
+			t.Helper()
+			if !errors.Is(err, fate) || !errors.Is(err, context.Canceled) {
+				t.Errorf("%v is not a cancellation with %v", err, fate)
+			}
+		}
+		ctx := fresh()
+		_, err := ada.Delete(ctx, "gold")
+		expect(err, ErrUnknownOutcome)
+		_, err = ada.Delete(ctx, "gold")
+		expect(err, ErrRetry)
+		_, err = ada.Get(fresh(), "gold")
+		expect(err, ErrRetry)
+	})
+}
+
+func TestSilentNodesAreLeft(t *testing.T) {
+	for name, test := range map[string]struct {
+		silent int
+		hedges bool
+		within time.Duration
+	}{
+		"a node, by a hedge":    {1, true, 20 * time.Millisecond},
+		"a node, with no hedge": {1, false, 140 * time.Millisecond},
+		"the whole zone":        {3, true, 350 * time.Millisecond},
+	} {
+		onFakeTime(t, name, func(t *testing.T) {
+			ada, _ := connectToFakes(t, inTurn(append(slices.Repeat([]*pb.Reply{freeze}, test.silent), wrote(1))...))
+			if !test.hedges {
+				withoutHedges(ada)
+			}
+			began := time.Now()
+			if _, err := ada.Delete(t.Context(), "gold"); err != nil || time.Since(began) > test.within {
+				t.Error(err, time.Since(began))
+			}
+		})
+	}
+}
+
+func TestCallsGoToALeaderOnlyIfItIsNear(t *testing.T) {
+	for leader, site := range map[uint32]string{2: "near", 3: "here"} {
+		onFakeTime(t, site, func(t *testing.T) {
+			reply := wrote(1)
+			reply.GetWrite().Leader = &leader
+			var last atomic.Uint32
+			ada, _ := connectToFakes(t, func(node uint32, _ *pb.Call) *pb.Reply { last.Store(node); return reply })
+			for _, expected := range []string{"here", site} {
+				_, err := ada.Delete(t.Context(), "gold")
+				if went := siteOf(ada.client.Topology(), last.Load()); err != nil || went != expected {
+					t.Errorf("a call went %s instead of %s: %v", went, expected, err)
+				}
+			}
+		})
+	}
+}
+
+func TestWhatWouldBreakAStreamIsNeverSent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ada, cluster := connectToFakes(t, inTurn(wrote(1)))
+		_, large := ada.Put(t.Context(), "map", make([]byte, 9<<20))
+		_, long := ada.Transact(t.Context(), Do(make([]Action, 1<<16)...))
+		_, garbled := ada.client.Partition("\xff", "ada").Get(t.Context(), "gold")
+		for reason, err := range map[Reason]error{ErrRequestTooLarge: large, ErrTooManySteps: long, ErrMalformed: garbled} {
+			if !errors.Is(err, reason) || !errors.Is(err, ErrRefused) {
+				t.Errorf("%v is not %v", err, reason)
+			}
+		}
+		if calls := cluster.seen(); len(calls) > 0 {
+			t.Errorf("%d calls were sent", len(calls))
+		}
+	})
+}
+
+func TestCallsAreLimitedAndEndWithTheClient(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		sent, ended := make(chan bool, 100), make(chan error)
+		ada, _ := connectToFakes(t, func(uint32, *pb.Call) *pb.Reply { sent <- true; return hold }, WithMaxPending(1))
+		go func() {
+			_, err := ada.Delete(t.Context(), "gold")
+			ended <- err
+		}()
+		<-sent
+		if _, err := ada.Get(t.Context(), "gold"); !errors.Is(err, ErrOverloaded) {
+			t.Error(err)
+		}
+		ada.client.Close()
+		if err := <-ended; !errors.Is(err, ErrUnknownOutcome) {
+			t.Error(err)
+		}
+	})
+}
+
+func TestOnlyAnUnansweredPingCountsAgainstANode(t *testing.T) {
+	p, start := pulse{roundTrip: 2 * time.Millisecond}, time.Unix(0, 0)
+	p.handleHeard(start, false, stakeCalls)
+	for range 100 {
+		if !p.check(p.due) || p.suspicion != sound {
+			t.Fatalf("a node that answers pings is suspected: %+v", p)
+		}
+		p.handleHeard(p.pinged.Add(2*time.Millisecond), true, stakeCalls)
+	}
+	pinged := p.due
+	p.check(pinged)
+	for _, step := range []struct {
+		after     time.Duration
+		suspicion suspicion
+	}{{6, sound}, {7, stalled}, {126, stalled}, {127, silent}, {2126, silent}, {2127, dead}} {
+		if p.check(pinged.Add(step.after * time.Millisecond)); p.suspicion != step.suspicion {
+			t.Errorf("%d ms after the ping: %+v", step.after, p)
+		}
+	}
+}
+
+func TestRequestIDsCarryTheirTime(t *testing.T) {
+	uuid7 := regexp.MustCompile(`^[0-9a-f]{8}-[0-9a-f]{4}-7[0-9a-f]{3}-[89ab][0-9a-f]{3}-[0-9a-f]{12}$`)
+	if id := NewRequestID(); !uuid7.MatchString(string(id)) || id == NewRequestID() {
+		t.Error(id)
+	}
+	if id := NamedRequestID(time.UnixMilli(1798773589000), "order-42"); id != "1798773589000-order-42" {
+		t.Error(id)
+	}
+}
