@@ -95,7 +95,8 @@ fn run(blocks: &[&str]) -> Result<()> {
     shell.env("PATH", format!("{programs}:{}", env::var("PATH")?));
     shell.env("XDG_STATE_HOME", folder.path()).env("EDGEWARD_TIMEOUT", "90s").env("no_proxy", "*");
     // Build scripts watch these, so a page's `cargo run` would otherwise build everything again.
-    let is_ours = |name: &str| name.starts_with("CARGO_PKG_") || name.starts_with("CARGO_MANIFEST_");
+    let is_ours =
+        |name: &str| name.starts_with("CARGO_PKG_") || name.starts_with("CARGO_MANIFEST_");
     for (name, _) in env::vars().filter(|(name, _)| is_ours(name)) {
         shell.env_remove(name);
     }

@@ -118,6 +118,9 @@ impl<'a> Run<'a> {
         let (crew, node_cores) = self.start()?;
         say(began, &format!("creating {} partitions", plan.partitions.len()));
         crew.each(load::set_up)?;
+        if plan.scenario.load.traders > 0 {
+            crew.each(load::stock_market)?;
+        }
         crew.tally(mem::take)?;
         let set_up_us = began.elapsed().as_micros() as u64;
 
@@ -240,12 +243,16 @@ impl<'a> Run<'a> {
         // Only after this is a read known to follow every machine's writes.
         thread::sleep(Duration::from_micros(2 * uncertainty_us));
         crew.each(load::read_back)?;
+        if scenario.load.traders > 0 {
+            crew.each(load::audit_market)?;
+        }
         if scenario.moves.tour {
             thread::sleep(SETTLING);
             crew.each(load::inspect_settled)?;
         }
         crew.flush()?;
         self.summary.tally = mem::take(&mut self.summary.tally).merge(crew.tally(mem::take)?);
+        self.summary.incidents.append(&mut self.summary.tally.broken_markets);
         self.summary.tally.note_worst(Worst::ClockErrorUs, error_us);
         Ok(uncertainty_us)
     }

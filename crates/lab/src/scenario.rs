@@ -80,6 +80,8 @@ pub(crate) struct Load {
     pub(crate) ramp_from: f64,
     /// Whether the players of each partition watch it.
     pub(crate) watch: bool,
+    /// How many callers each client has that transfer items between partitions, and often crash.
+    pub(crate) traders: usize,
     /// When a request is given up as failed.
     pub(crate) deadline_s: f64,
     pub(crate) clients_per_site: usize,
@@ -319,6 +321,7 @@ impl Default for Load {
             visitor_share: 0.02,
             ramp_from: 1.0,
             watch: false,
+            traders: 0,
             deadline_s: 5.0,
             clients_per_site: 1,
             threads: 0,

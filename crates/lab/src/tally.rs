@@ -59,6 +59,9 @@ pub(crate) enum Count {
     /// Due in that second, as are failed moves.
     FailedRequests,
     FailedMoves,
+    /// Seen to the end by their callers, or left to others.
+    Transfers,
+    AbandonedTransfers,
     ServerCpuUs,
     LabCpuUs,
     Elections,
@@ -94,6 +97,8 @@ pub(crate) struct Tally {
     pub(crate) counts: BTreeMap<Count, Vec<u64>>,
     pub(crate) worst: BTreeMap<Worst, u64>,
     pub(crate) unavailable_after_heal: u64,
+    /// What is wrong with each market whose items do not add up. Each is a violation.
+    pub(crate) broken_markets: Vec<String>,
     /// How many requests failed for each reason, and one of the messages.
     pub(crate) errors: BTreeMap<String, (u64, String)>,
 }
@@ -137,6 +142,7 @@ impl Tally {
             self.errors.entry(reason).or_insert((0, message)).0 += count;
         }
         self.unavailable_after_heal += other.unavailable_after_heal;
+        self.broken_markets.extend(other.broken_markets);
         self
     }
 

@@ -581,6 +581,116 @@ func (NodeStatus_Phase) EnumDescriptor() ([]byte, []int) {
 	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{46, 0}
 }
 
+// What the restore may take the place of. Each includes those before it.
+type RestorePartitionRequest_Replaces int32
+
+const (
+	// A partition that is written off, or in the middle of a restore.
+	RestorePartitionRequest_REPLACES_UNFINISHED RestorePartitionRequest_Replaces = 0
+	// A partition with no keys.
+	RestorePartitionRequest_REPLACES_EMPTY RestorePartitionRequest_Replaces = 1
+	// Live data too.
+	RestorePartitionRequest_REPLACES_ANYTHING RestorePartitionRequest_Replaces = 2
+)
+
+// Enum value maps for RestorePartitionRequest_Replaces.
+var (
+	RestorePartitionRequest_Replaces_name = map[int32]string{
+		0: "REPLACES_UNFINISHED",
+		1: "REPLACES_EMPTY",
+		2: "REPLACES_ANYTHING",
+	}
+	RestorePartitionRequest_Replaces_value = map[string]int32{
+		"REPLACES_UNFINISHED": 0,
+		"REPLACES_EMPTY":      1,
+		"REPLACES_ANYTHING":   2,
+	}
+)
+
+func (x RestorePartitionRequest_Replaces) Enum() *RestorePartitionRequest_Replaces {
+	p := new(RestorePartitionRequest_Replaces)
+	*p = x
+	return p
+}
+
+func (x RestorePartitionRequest_Replaces) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (RestorePartitionRequest_Replaces) Descriptor() protoreflect.EnumDescriptor {
+	return file_edgeward_v1_edgeward_proto_enumTypes[7].Descriptor()
+}
+
+func (RestorePartitionRequest_Replaces) Type() protoreflect.EnumType {
+	return &file_edgeward_v1_edgeward_proto_enumTypes[7]
+}
+
+func (x RestorePartitionRequest_Replaces) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use RestorePartitionRequest_Replaces.Descriptor instead.
+func (RestorePartitionRequest_Replaces) EnumDescriptor() ([]byte, []int) {
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{55, 0}
+}
+
+// One of these.
+type RestorePartitionResponse_Outcome int32
+
+const (
+	// The part is in.
+	RestorePartitionResponse_OUTCOME_LOADED RestorePartitionResponse_Outcome = 0
+	// This restore had finished already.
+	RestorePartitionResponse_OUTCOME_DONE RestorePartitionResponse_Outcome = 1
+	// The partition is in use, and was left alone.
+	RestorePartitionResponse_OUTCOME_OCCUPIED RestorePartitionResponse_Outcome = 2
+	// Another restore of it has begun since.
+	RestorePartitionResponse_OUTCOME_OVERTAKEN RestorePartitionResponse_Outcome = 3
+)
+
+// Enum value maps for RestorePartitionResponse_Outcome.
+var (
+	RestorePartitionResponse_Outcome_name = map[int32]string{
+		0: "OUTCOME_LOADED",
+		1: "OUTCOME_DONE",
+		2: "OUTCOME_OCCUPIED",
+		3: "OUTCOME_OVERTAKEN",
+	}
+	RestorePartitionResponse_Outcome_value = map[string]int32{
+		"OUTCOME_LOADED":    0,
+		"OUTCOME_DONE":      1,
+		"OUTCOME_OCCUPIED":  2,
+		"OUTCOME_OVERTAKEN": 3,
+	}
+)
+
+func (x RestorePartitionResponse_Outcome) Enum() *RestorePartitionResponse_Outcome {
+	p := new(RestorePartitionResponse_Outcome)
+	*p = x
+	return p
+}
+
+func (x RestorePartitionResponse_Outcome) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (RestorePartitionResponse_Outcome) Descriptor() protoreflect.EnumDescriptor {
+	return file_edgeward_v1_edgeward_proto_enumTypes[8].Descriptor()
+}
+
+func (RestorePartitionResponse_Outcome) Type() protoreflect.EnumType {
+	return &file_edgeward_v1_edgeward_proto_enumTypes[8]
+}
+
+func (x RestorePartitionResponse_Outcome) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use RestorePartitionResponse_Outcome.Descriptor instead.
+func (RestorePartitionResponse_Outcome) EnumDescriptor() ([]byte, []int) {
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{56, 0}
+}
+
 // A key as it is stored.
 type Item struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2089,7 +2199,9 @@ type Edit struct {
 	Key   []byte                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
 	Value []byte                 `protobuf:"bytes,3,opt,name=value,proto3" json:"value,omitempty"`
 	// Whether time caused the deletion.
-	Expired       bool `protobuf:"varint,4,opt,name=expired,proto3" json:"expired,omitempty"`
+	Expired bool `protobuf:"varint,4,opt,name=expired,proto3" json:"expired,omitempty"`
+	// For a put: when the key expires, in milliseconds since 1970.
+	ExpiresAtMs   *uint64 `protobuf:"varint,5,opt,name=expires_at_ms,json=expiresAtMs,proto3,oneof" json:"expires_at_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2150,6 +2262,13 @@ func (x *Edit) GetExpired() bool {
 		return x.Expired
 	}
 	return false
+}
+
+func (x *Edit) GetExpiresAtMs() uint64 {
+	if x != nil && x.ExpiresAtMs != nil {
+		return *x.ExpiresAtMs
+	}
+	return 0
 }
 
 // Creates many partitions.
@@ -4578,6 +4697,846 @@ func (x *EventCounts) GetElectionZonesMax() uint64 {
 	return 0
 }
 
+// Asks for a keyspace's partitions.
+type ListPartitionsRequest struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Keyspace string                 `protobuf:"bytes,1,opt,name=keyspace,proto3" json:"keyspace,omitempty"`
+	// Empty for the first page.
+	PageToken     []byte `protobuf:"bytes,2,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListPartitionsRequest) Reset() {
+	*x = ListPartitionsRequest{}
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[50]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListPartitionsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListPartitionsRequest) ProtoMessage() {}
+
+func (x *ListPartitionsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[50]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListPartitionsRequest.ProtoReflect.Descriptor instead.
+func (*ListPartitionsRequest) Descriptor() ([]byte, []int) {
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{50}
+}
+
+func (x *ListPartitionsRequest) GetKeyspace() string {
+	if x != nil {
+		return x.Keyspace
+	}
+	return ""
+}
+
+func (x *ListPartitionsRequest) GetPageToken() []byte {
+	if x != nil {
+		return x.PageToken
+	}
+	return nil
+}
+
+// Some partitions, in no useful order. A page may be empty and still not be the last.
+type ListPartitionsResponse struct {
+	state   protoimpl.MessageState          `protogen:"open.v1"`
+	Entries []*ListPartitionsResponse_Entry `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
+	// Absent after the last page.
+	NextPageToken []byte `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3,oneof" json:"next_page_token,omitempty"`
+	// The zones whose fence for this keyspace is not yet settled.
+	OpenFences    []string `protobuf:"bytes,3,rep,name=open_fences,json=openFences,proto3" json:"open_fences,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListPartitionsResponse) Reset() {
+	*x = ListPartitionsResponse{}
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[51]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListPartitionsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListPartitionsResponse) ProtoMessage() {}
+
+func (x *ListPartitionsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[51]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListPartitionsResponse.ProtoReflect.Descriptor instead.
+func (*ListPartitionsResponse) Descriptor() ([]byte, []int) {
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{51}
+}
+
+func (x *ListPartitionsResponse) GetEntries() []*ListPartitionsResponse_Entry {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+func (x *ListPartitionsResponse) GetNextPageToken() []byte {
+	if x != nil {
+		return x.NextPageToken
+	}
+	return nil
+}
+
+func (x *ListPartitionsResponse) GetOpenFences() []string {
+	if x != nil {
+		return x.OpenFences
+	}
+	return nil
+}
+
+// What a backup keeps of a partition besides its keys.
+type PartitionSummary struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	// When the whole partition expires, in milliseconds since 1970.
+	ExpiresAtMs *uint64 `protobuf:"varint,2,opt,name=expires_at_ms,json=expiresAtMs,proto3,oneof" json:"expires_at_ms,omitempty"`
+	// Every request that it has applied was issued before this.
+	HorizonMs     uint64 `protobuf:"varint,3,opt,name=horizon_ms,json=horizonMs,proto3" json:"horizon_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PartitionSummary) Reset() {
+	*x = PartitionSummary{}
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[52]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PartitionSummary) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PartitionSummary) ProtoMessage() {}
+
+func (x *PartitionSummary) ProtoReflect() protoreflect.Message {
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[52]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PartitionSummary.ProtoReflect.Descriptor instead.
+func (*PartitionSummary) Descriptor() ([]byte, []int) {
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{52}
+}
+
+func (x *PartitionSummary) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *PartitionSummary) GetExpiresAtMs() uint64 {
+	if x != nil && x.ExpiresAtMs != nil {
+		return *x.ExpiresAtMs
+	}
+	return 0
+}
+
+func (x *PartitionSummary) GetHorizonMs() uint64 {
+	if x != nil {
+		return x.HorizonMs
+	}
+	return 0
+}
+
+// Asks for one page of a partition.
+type ExportPartitionRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Keyspace  string                 `protobuf:"bytes,1,opt,name=keyspace,proto3" json:"keyspace,omitempty"`
+	Partition []byte                 `protobuf:"bytes,2,opt,name=partition,proto3" json:"partition,omitempty"`
+	// The first key, inclusive.
+	Start         []byte `protobuf:"bytes,3,opt,name=start,proto3" json:"start,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExportPartitionRequest) Reset() {
+	*x = ExportPartitionRequest{}
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[53]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExportPartitionRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExportPartitionRequest) ProtoMessage() {}
+
+func (x *ExportPartitionRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[53]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExportPartitionRequest.ProtoReflect.Descriptor instead.
+func (*ExportPartitionRequest) Descriptor() ([]byte, []int) {
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{53}
+}
+
+func (x *ExportPartitionRequest) GetKeyspace() string {
+	if x != nil {
+		return x.Keyspace
+	}
+	return ""
+}
+
+func (x *ExportPartitionRequest) GetPartition() []byte {
+	if x != nil {
+		return x.Partition
+	}
+	return nil
+}
+
+func (x *ExportPartitionRequest) GetStart() []byte {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+// One page. Pages of different versions are made one snapshot by watching the changes between.
+type ExportPartitionResponse struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Summary *PartitionSummary      `protobuf:"bytes,1,opt,name=summary,proto3" json:"summary,omitempty"`
+	Deleted bool                   `protobuf:"varint,2,opt,name=deleted,proto3" json:"deleted,omitempty"`
+	Items   []*Item                `protobuf:"bytes,3,rep,name=items,proto3" json:"items,omitempty"`
+	// The `start` of the next page. Absent after the last.
+	Next []byte `protobuf:"bytes,4,opt,name=next,proto3,oneof" json:"next,omitempty"`
+	// The leader's site and zone.
+	Site string `protobuf:"bytes,5,opt,name=site,proto3" json:"site,omitempty"`
+	Zone string `protobuf:"bytes,6,opt,name=zone,proto3" json:"zone,omitempty"`
+	// The site that it is pinned to.
+	Pinned        *string `protobuf:"bytes,7,opt,name=pinned,proto3,oneof" json:"pinned,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExportPartitionResponse) Reset() {
+	*x = ExportPartitionResponse{}
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[54]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExportPartitionResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExportPartitionResponse) ProtoMessage() {}
+
+func (x *ExportPartitionResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[54]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExportPartitionResponse.ProtoReflect.Descriptor instead.
+func (*ExportPartitionResponse) Descriptor() ([]byte, []int) {
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{54}
+}
+
+func (x *ExportPartitionResponse) GetSummary() *PartitionSummary {
+	if x != nil {
+		return x.Summary
+	}
+	return nil
+}
+
+func (x *ExportPartitionResponse) GetDeleted() bool {
+	if x != nil {
+		return x.Deleted
+	}
+	return false
+}
+
+func (x *ExportPartitionResponse) GetItems() []*Item {
+	if x != nil {
+		return x.Items
+	}
+	return nil
+}
+
+func (x *ExportPartitionResponse) GetNext() []byte {
+	if x != nil {
+		return x.Next
+	}
+	return nil
+}
+
+func (x *ExportPartitionResponse) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
+}
+
+func (x *ExportPartitionResponse) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
+}
+
+func (x *ExportPartitionResponse) GetPinned() string {
+	if x != nil && x.Pinned != nil {
+		return *x.Pinned
+	}
+	return ""
+}
+
+// One part of a restore. Repeating a part changes nothing.
+type RestorePartitionRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Keyspace  string                 `protobuf:"bytes,1,opt,name=keyspace,proto3" json:"keyspace,omitempty"`
+	Partition []byte                 `protobuf:"bytes,2,opt,name=partition,proto3" json:"partition,omitempty"`
+	// If the partition must be created, it is led as near to this site as can be.
+	Site string `protobuf:"bytes,3,opt,name=site,proto3" json:"site,omitempty"`
+	// The same in all parts of one restore, and in no other's.
+	Mark uint64 `protobuf:"fixed64,4,opt,name=mark,proto3" json:"mark,omitempty"`
+	// Counts from zero.
+	Number   uint32                           `protobuf:"varint,5,opt,name=number,proto3" json:"number,omitempty"`
+	Last     bool                             `protobuf:"varint,6,opt,name=last,proto3" json:"last,omitempty"`
+	Replaces RestorePartitionRequest_Replaces `protobuf:"varint,7,opt,name=replaces,proto3,enum=edgeward.v1.RestorePartitionRequest_Replaces" json:"replaces,omitempty"`
+	Source   *PartitionSummary                `protobuf:"bytes,8,opt,name=source,proto3" json:"source,omitempty"`
+	// All get one new version, above the source's and the partition's own.
+	Items         []*Item `protobuf:"bytes,9,rep,name=items,proto3" json:"items,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RestorePartitionRequest) Reset() {
+	*x = RestorePartitionRequest{}
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[55]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RestorePartitionRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RestorePartitionRequest) ProtoMessage() {}
+
+func (x *RestorePartitionRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[55]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RestorePartitionRequest.ProtoReflect.Descriptor instead.
+func (*RestorePartitionRequest) Descriptor() ([]byte, []int) {
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{55}
+}
+
+func (x *RestorePartitionRequest) GetKeyspace() string {
+	if x != nil {
+		return x.Keyspace
+	}
+	return ""
+}
+
+func (x *RestorePartitionRequest) GetPartition() []byte {
+	if x != nil {
+		return x.Partition
+	}
+	return nil
+}
+
+func (x *RestorePartitionRequest) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
+}
+
+func (x *RestorePartitionRequest) GetMark() uint64 {
+	if x != nil {
+		return x.Mark
+	}
+	return 0
+}
+
+func (x *RestorePartitionRequest) GetNumber() uint32 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *RestorePartitionRequest) GetLast() bool {
+	if x != nil {
+		return x.Last
+	}
+	return false
+}
+
+func (x *RestorePartitionRequest) GetReplaces() RestorePartitionRequest_Replaces {
+	if x != nil {
+		return x.Replaces
+	}
+	return RestorePartitionRequest_REPLACES_UNFINISHED
+}
+
+func (x *RestorePartitionRequest) GetSource() *PartitionSummary {
+	if x != nil {
+		return x.Source
+	}
+	return nil
+}
+
+func (x *RestorePartitionRequest) GetItems() []*Item {
+	if x != nil {
+		return x.Items
+	}
+	return nil
+}
+
+// What came of one part.
+type RestorePartitionResponse struct {
+	state         protoimpl.MessageState           `protogen:"open.v1"`
+	Outcome       RestorePartitionResponse_Outcome `protobuf:"varint,1,opt,name=outcome,proto3,enum=edgeward.v1.RestorePartitionResponse_Outcome" json:"outcome,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RestorePartitionResponse) Reset() {
+	*x = RestorePartitionResponse{}
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[56]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RestorePartitionResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RestorePartitionResponse) ProtoMessage() {}
+
+func (x *RestorePartitionResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[56]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RestorePartitionResponse.ProtoReflect.Descriptor instead.
+func (*RestorePartitionResponse) Descriptor() ([]byte, []int) {
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{56}
+}
+
+func (x *RestorePartitionResponse) GetOutcome() RestorePartitionResponse_Outcome {
+	if x != nil {
+		return x.Outcome
+	}
+	return RestorePartitionResponse_OUTCOME_LOADED
+}
+
+// Asks one node about some partitions.
+type InspectPartitionsRequest struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Keyspace string                 `protobuf:"bytes,1,opt,name=keyspace,proto3" json:"keyspace,omitempty"`
+	// At most 1,000.
+	Partitions    [][]byte `protobuf:"bytes,2,rep,name=partitions,proto3" json:"partitions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *InspectPartitionsRequest) Reset() {
+	*x = InspectPartitionsRequest{}
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[57]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InspectPartitionsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InspectPartitionsRequest) ProtoMessage() {}
+
+func (x *InspectPartitionsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[57]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InspectPartitionsRequest.ProtoReflect.Descriptor instead.
+func (*InspectPartitionsRequest) Descriptor() ([]byte, []int) {
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{57}
+}
+
+func (x *InspectPartitionsRequest) GetKeyspace() string {
+	if x != nil {
+		return x.Keyspace
+	}
+	return ""
+}
+
+func (x *InspectPartitionsRequest) GetPartitions() [][]byte {
+	if x != nil {
+		return x.Partitions
+	}
+	return nil
+}
+
+// One node's records.
+type InspectPartitionsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Only for the partitions that it knows.
+	Records []*InspectPartitionsResponse_Record `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
+	// Of its copy of the topology and keyspaces, before it looked.
+	Edition uint64 `protobuf:"varint,2,opt,name=edition,proto3" json:"edition,omitempty"`
+	// The zone of each node that the records name, removed nodes included.
+	Zones         map[uint32]string `protobuf:"bytes,3,rep,name=zones,proto3" json:"zones,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *InspectPartitionsResponse) Reset() {
+	*x = InspectPartitionsResponse{}
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[58]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InspectPartitionsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InspectPartitionsResponse) ProtoMessage() {}
+
+func (x *InspectPartitionsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[58]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InspectPartitionsResponse.ProtoReflect.Descriptor instead.
+func (*InspectPartitionsResponse) Descriptor() ([]byte, []int) {
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{58}
+}
+
+func (x *InspectPartitionsResponse) GetRecords() []*InspectPartitionsResponse_Record {
+	if x != nil {
+		return x.Records
+	}
+	return nil
+}
+
+func (x *InspectPartitionsResponse) GetEdition() uint64 {
+	if x != nil {
+		return x.Edition
+	}
+	return 0
+}
+
+func (x *InspectPartitionsResponse) GetZones() map[uint32]string {
+	if x != nil {
+		return x.Zones
+	}
+	return nil
+}
+
+// Fences a zone, or says that its lost partitions have all been written off.
+type FenceZoneRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It must be one that does not survive the loss of a zone.
+	Keyspace string `protobuf:"bytes,1,opt,name=keyspace,proto3" json:"keyspace,omitempty"`
+	Zone     string `protobuf:"bytes,2,opt,name=zone,proto3" json:"zone,omitempty"`
+	// If set, the zone may serve again those partitions that the directory still names.
+	Settled       bool `protobuf:"varint,3,opt,name=settled,proto3" json:"settled,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FenceZoneRequest) Reset() {
+	*x = FenceZoneRequest{}
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[59]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FenceZoneRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FenceZoneRequest) ProtoMessage() {}
+
+func (x *FenceZoneRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[59]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FenceZoneRequest.ProtoReflect.Descriptor instead.
+func (*FenceZoneRequest) Descriptor() ([]byte, []int) {
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{59}
+}
+
+func (x *FenceZoneRequest) GetKeyspace() string {
+	if x != nil {
+		return x.Keyspace
+	}
+	return ""
+}
+
+func (x *FenceZoneRequest) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
+}
+
+func (x *FenceZoneRequest) GetSettled() bool {
+	if x != nil {
+		return x.Settled
+	}
+	return false
+}
+
+// The fence is saved, and spreading.
+type FenceZoneResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The first edition that has it.
+	Edition       uint64 `protobuf:"varint,1,opt,name=edition,proto3" json:"edition,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FenceZoneResponse) Reset() {
+	*x = FenceZoneResponse{}
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[60]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FenceZoneResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FenceZoneResponse) ProtoMessage() {}
+
+func (x *FenceZoneResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[60]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FenceZoneResponse.ProtoReflect.Descriptor instead.
+func (*FenceZoneResponse) Descriptor() ([]byte, []int) {
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{60}
+}
+
+func (x *FenceZoneResponse) GetEdition() uint64 {
+	if x != nil {
+		return x.Edition
+	}
+	return 0
+}
+
+// Gives a partition up.
+type WriteOffPartitionRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Keyspace  string                 `protobuf:"bytes,1,opt,name=keyspace,proto3" json:"keyspace,omitempty"`
+	Partition []byte                 `protobuf:"bytes,2,opt,name=partition,proto3" json:"partition,omitempty"`
+	// It must be fenced, and the fence not yet settled.
+	Zone string `protobuf:"bytes,3,opt,name=zone,proto3" json:"zone,omitempty"`
+	// From the listing by which it was judged lost.
+	EntryVersion  uint64 `protobuf:"varint,4,opt,name=entry_version,json=entryVersion,proto3" json:"entry_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WriteOffPartitionRequest) Reset() {
+	*x = WriteOffPartitionRequest{}
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[61]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WriteOffPartitionRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WriteOffPartitionRequest) ProtoMessage() {}
+
+func (x *WriteOffPartitionRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[61]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WriteOffPartitionRequest.ProtoReflect.Descriptor instead.
+func (*WriteOffPartitionRequest) Descriptor() ([]byte, []int) {
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{61}
+}
+
+func (x *WriteOffPartitionRequest) GetKeyspace() string {
+	if x != nil {
+		return x.Keyspace
+	}
+	return ""
+}
+
+func (x *WriteOffPartitionRequest) GetPartition() []byte {
+	if x != nil {
+		return x.Partition
+	}
+	return nil
+}
+
+func (x *WriteOffPartitionRequest) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
+}
+
+func (x *WriteOffPartitionRequest) GetEntryVersion() uint64 {
+	if x != nil {
+		return x.EntryVersion
+	}
+	return 0
+}
+
+// What came of it.
+type WriteOffPartitionResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// False if the partition has shown a sign of life since it was listed.
+	WrittenOff    bool `protobuf:"varint,1,opt,name=written_off,json=writtenOff,proto3" json:"written_off,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WriteOffPartitionResponse) Reset() {
+	*x = WriteOffPartitionResponse{}
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[62]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WriteOffPartitionResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WriteOffPartitionResponse) ProtoMessage() {}
+
+func (x *WriteOffPartitionResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[62]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WriteOffPartitionResponse.ProtoReflect.Descriptor instead.
+func (*WriteOffPartitionResponse) Descriptor() ([]byte, []int) {
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{62}
+}
+
+func (x *WriteOffPartitionResponse) GetWrittenOff() bool {
+	if x != nil {
+		return x.WrittenOff
+	}
+	return false
+}
+
 // Sets a key.
 type Action_Put struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -4590,7 +5549,7 @@ type Action_Put struct {
 
 func (x *Action_Put) Reset() {
 	*x = Action_Put{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[50]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4602,7 +5561,7 @@ func (x *Action_Put) String() string {
 func (*Action_Put) ProtoMessage() {}
 
 func (x *Action_Put) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[50]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4649,7 +5608,7 @@ type Action_Delete struct {
 
 func (x *Action_Delete) Reset() {
 	*x = Action_Delete{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[51]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4661,7 +5620,7 @@ func (x *Action_Delete) String() string {
 func (*Action_Delete) ProtoMessage() {}
 
 func (x *Action_Delete) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[51]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4695,7 +5654,7 @@ type Action_Add struct {
 
 func (x *Action_Add) Reset() {
 	*x = Action_Add{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[52]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4707,7 +5666,7 @@ func (x *Action_Add) String() string {
 func (*Action_Add) ProtoMessage() {}
 
 func (x *Action_Add) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[52]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4747,7 +5706,7 @@ type Action_Get struct {
 
 func (x *Action_Get) Reset() {
 	*x = Action_Get{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[53]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4759,7 +5718,7 @@ func (x *Action_Get) String() string {
 func (*Action_Get) ProtoMessage() {}
 
 func (x *Action_Get) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[53]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4793,7 +5752,7 @@ type ActionResult_Got struct {
 
 func (x *ActionResult_Got) Reset() {
 	*x = ActionResult_Got{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[54]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4805,7 +5764,7 @@ func (x *ActionResult_Got) String() string {
 func (*ActionResult_Got) ProtoMessage() {}
 
 func (x *ActionResult_Got) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[54]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4841,7 +5800,7 @@ type CreatePartitionsResponse_Creation struct {
 
 func (x *CreatePartitionsResponse_Creation) Reset() {
 	*x = CreatePartitionsResponse_Creation{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[55]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4853,7 +5812,7 @@ func (x *CreatePartitionsResponse_Creation) String() string {
 func (*CreatePartitionsResponse_Creation) ProtoMessage() {}
 
 func (x *CreatePartitionsResponse_Creation) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[55]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4900,7 +5859,7 @@ type Intent_Group struct {
 
 func (x *Intent_Group) Reset() {
 	*x = Intent_Group{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[56]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4912,7 +5871,7 @@ func (x *Intent_Group) String() string {
 func (*Intent_Group) ProtoMessage() {}
 
 func (x *Intent_Group) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[56]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4950,7 +5909,7 @@ type Topology_Zone struct {
 
 func (x *Topology_Zone) Reset() {
 	*x = Topology_Zone{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[57]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4962,7 +5921,7 @@ func (x *Topology_Zone) String() string {
 func (*Topology_Zone) ProtoMessage() {}
 
 func (x *Topology_Zone) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[57]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5018,7 +5977,7 @@ type Topology_Site struct {
 
 func (x *Topology_Site) Reset() {
 	*x = Topology_Site{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[58]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5030,7 +5989,7 @@ func (x *Topology_Site) String() string {
 func (*Topology_Site) ProtoMessage() {}
 
 func (x *Topology_Site) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[58]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5074,7 +6033,7 @@ type Topology_Node struct {
 
 func (x *Topology_Node) Reset() {
 	*x = Topology_Node{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[59]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5086,7 +6045,7 @@ func (x *Topology_Node) String() string {
 func (*Topology_Node) ProtoMessage() {}
 
 func (x *Topology_Node) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[59]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5134,7 +6093,7 @@ type NodeStatus_Peer struct {
 
 func (x *NodeStatus_Peer) Reset() {
 	*x = NodeStatus_Peer{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[60]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5146,7 +6105,7 @@ func (x *NodeStatus_Peer) String() string {
 func (*NodeStatus_Peer) ProtoMessage() {}
 
 func (x *NodeStatus_Peer) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[60]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5172,6 +6131,149 @@ func (x *NodeStatus_Peer) GetNode() uint32 {
 func (x *NodeStatus_Peer) GetUp() bool {
 	if x != nil {
 		return x.Up
+	}
+	return false
+}
+
+// What the directory holds for one partition.
+type ListPartitionsResponse_Entry struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Partition []byte                 `protobuf:"bytes,1,opt,name=partition,proto3" json:"partition,omitempty"`
+	// Changes whenever the entry does.
+	EntryVersion uint64 `protobuf:"varint,2,opt,name=entry_version,json=entryVersion,proto3" json:"entry_version,omitempty"`
+	// The zones of its members, a moment ago. None if it is written off and not yet restored.
+	Zones []string `protobuf:"bytes,3,rep,name=zones,proto3" json:"zones,omitempty"`
+	// The zone with which its previous generation was lost, if it was.
+	LostWith *string `protobuf:"bytes,4,opt,name=lost_with,json=lostWith,proto3,oneof" json:"lost_with,omitempty"`
+	// The ballot that had those members.
+	Floor         *Ballot `protobuf:"bytes,5,opt,name=floor,proto3" json:"floor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListPartitionsResponse_Entry) Reset() {
+	*x = ListPartitionsResponse_Entry{}
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[74]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListPartitionsResponse_Entry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListPartitionsResponse_Entry) ProtoMessage() {}
+
+func (x *ListPartitionsResponse_Entry) ProtoReflect() protoreflect.Message {
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[74]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListPartitionsResponse_Entry.ProtoReflect.Descriptor instead.
+func (*ListPartitionsResponse_Entry) Descriptor() ([]byte, []int) {
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{51, 0}
+}
+
+func (x *ListPartitionsResponse_Entry) GetPartition() []byte {
+	if x != nil {
+		return x.Partition
+	}
+	return nil
+}
+
+func (x *ListPartitionsResponse_Entry) GetEntryVersion() uint64 {
+	if x != nil {
+		return x.EntryVersion
+	}
+	return 0
+}
+
+func (x *ListPartitionsResponse_Entry) GetZones() []string {
+	if x != nil {
+		return x.Zones
+	}
+	return nil
+}
+
+func (x *ListPartitionsResponse_Entry) GetLostWith() string {
+	if x != nil && x.LostWith != nil {
+		return *x.LostWith
+	}
+	return ""
+}
+
+func (x *ListPartitionsResponse_Entry) GetFloor() *Ballot {
+	if x != nil {
+		return x.Floor
+	}
+	return nil
+}
+
+// Its record of one partition.
+type InspectPartitionsResponse_Record struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Partition []byte                 `protobuf:"bytes,1,opt,name=partition,proto3" json:"partition,omitempty"`
+	// Oldest first, so the first is the floor. Empty if it knows that the name is vacant.
+	LiveIntents   []*Intent `protobuf:"bytes,2,rep,name=live_intents,json=liveIntents,proto3" json:"live_intents,omitempty"`
+	Leading       bool      `protobuf:"varint,3,opt,name=leading,proto3" json:"leading,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *InspectPartitionsResponse_Record) Reset() {
+	*x = InspectPartitionsResponse_Record{}
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[75]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InspectPartitionsResponse_Record) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InspectPartitionsResponse_Record) ProtoMessage() {}
+
+func (x *InspectPartitionsResponse_Record) ProtoReflect() protoreflect.Message {
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[75]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InspectPartitionsResponse_Record.ProtoReflect.Descriptor instead.
+func (*InspectPartitionsResponse_Record) Descriptor() ([]byte, []int) {
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{58, 0}
+}
+
+func (x *InspectPartitionsResponse_Record) GetPartition() []byte {
+	if x != nil {
+		return x.Partition
+	}
+	return nil
+}
+
+func (x *InspectPartitionsResponse_Record) GetLiveIntents() []*Intent {
+	if x != nil {
+		return x.LiveIntents
+	}
+	return nil
+}
+
+func (x *InspectPartitionsResponse_Record) GetLeading() bool {
+	if x != nil {
+		return x.Leading
 	}
 	return false
 }
@@ -5314,16 +6416,18 @@ const file_edgeward_v1_edgeward_proto_rawDesc = "" +
 	"\a_leader\"K\n" +
 	"\x06Change\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12'\n" +
-	"\x05edits\x18\x02 \x03(\v2\x11.edgeward.v1.EditR\x05edits\"\xb8\x01\n" +
+	"\x05edits\x18\x02 \x03(\v2\x11.edgeward.v1.EditR\x05edits\"\xf3\x01\n" +
 	"\x04Edit\x12*\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x16.edgeward.v1.Edit.KindR\x04kind\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x03 \x01(\fR\x05value\x12\x18\n" +
-	"\aexpired\x18\x04 \x01(\bR\aexpired\"B\n" +
+	"\aexpired\x18\x04 \x01(\bR\aexpired\x12'\n" +
+	"\rexpires_at_ms\x18\x05 \x01(\x04H\x00R\vexpiresAtMs\x88\x01\x01\"B\n" +
 	"\x04Kind\x12\f\n" +
 	"\bKIND_PUT\x10\x00\x12\x10\n" +
 	"\fKIND_DELETED\x10\x01\x12\x1a\n" +
-	"\x16KIND_PARTITION_DELETED\x10\x02\"i\n" +
+	"\x16KIND_PARTITION_DELETED\x10\x02B\x10\n" +
+	"\x0e_expires_at_ms\"i\n" +
 	"\x17CreatePartitionsRequest\x12\x1a\n" +
 	"\bkeyspace\x18\x01 \x01(\tR\bkeyspace\x12\x1e\n" +
 	"\n" +
@@ -5551,7 +6655,97 @@ const file_edgeward_v1_edgeward_proto_rawDesc = "" +
 	"\vcollections\x18\x06 \x01(\x04R\vcollections\x12\x1d\n" +
 	"\n" +
 	"peers_lost\x18\a \x01(\x04R\tpeersLost\x12,\n" +
-	"\x12election_zones_max\x18\b \x01(\x04R\x10electionZonesMax*\x93\x01\n" +
+	"\x12election_zones_max\x18\b \x01(\x04R\x10electionZonesMax\"R\n" +
+	"\x15ListPartitionsRequest\x12\x1a\n" +
+	"\bkeyspace\x18\x01 \x01(\tR\bkeyspace\x12\x1d\n" +
+	"\n" +
+	"page_token\x18\x02 \x01(\fR\tpageToken\"\xfd\x02\n" +
+	"\x16ListPartitionsResponse\x12C\n" +
+	"\aentries\x18\x01 \x03(\v2).edgeward.v1.ListPartitionsResponse.EntryR\aentries\x12+\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\fH\x00R\rnextPageToken\x88\x01\x01\x12\x1f\n" +
+	"\vopen_fences\x18\x03 \x03(\tR\n" +
+	"openFences\x1a\xbb\x01\n" +
+	"\x05Entry\x12\x1c\n" +
+	"\tpartition\x18\x01 \x01(\fR\tpartition\x12#\n" +
+	"\rentry_version\x18\x02 \x01(\x04R\fentryVersion\x12\x14\n" +
+	"\x05zones\x18\x03 \x03(\tR\x05zones\x12 \n" +
+	"\tlost_with\x18\x04 \x01(\tH\x00R\blostWith\x88\x01\x01\x12)\n" +
+	"\x05floor\x18\x05 \x01(\v2\x13.edgeward.v1.BallotR\x05floorB\f\n" +
+	"\n" +
+	"_lost_withB\x12\n" +
+	"\x10_next_page_token\"\x86\x01\n" +
+	"\x10PartitionSummary\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12'\n" +
+	"\rexpires_at_ms\x18\x02 \x01(\x04H\x00R\vexpiresAtMs\x88\x01\x01\x12\x1d\n" +
+	"\n" +
+	"horizon_ms\x18\x03 \x01(\x04R\thorizonMsB\x10\n" +
+	"\x0e_expires_at_ms\"h\n" +
+	"\x16ExportPartitionRequest\x12\x1a\n" +
+	"\bkeyspace\x18\x01 \x01(\tR\bkeyspace\x12\x1c\n" +
+	"\tpartition\x18\x02 \x01(\fR\tpartition\x12\x14\n" +
+	"\x05start\x18\x03 \x01(\fR\x05start\"\x87\x02\n" +
+	"\x17ExportPartitionResponse\x127\n" +
+	"\asummary\x18\x01 \x01(\v2\x1d.edgeward.v1.PartitionSummaryR\asummary\x12\x18\n" +
+	"\adeleted\x18\x02 \x01(\bR\adeleted\x12'\n" +
+	"\x05items\x18\x03 \x03(\v2\x11.edgeward.v1.ItemR\x05items\x12\x17\n" +
+	"\x04next\x18\x04 \x01(\fH\x00R\x04next\x88\x01\x01\x12\x12\n" +
+	"\x04site\x18\x05 \x01(\tR\x04site\x12\x12\n" +
+	"\x04zone\x18\x06 \x01(\tR\x04zone\x12\x1b\n" +
+	"\x06pinned\x18\a \x01(\tH\x01R\x06pinned\x88\x01\x01B\a\n" +
+	"\x05_nextB\t\n" +
+	"\a_pinned\"\xa2\x03\n" +
+	"\x17RestorePartitionRequest\x12\x1a\n" +
+	"\bkeyspace\x18\x01 \x01(\tR\bkeyspace\x12\x1c\n" +
+	"\tpartition\x18\x02 \x01(\fR\tpartition\x12\x12\n" +
+	"\x04site\x18\x03 \x01(\tR\x04site\x12\x12\n" +
+	"\x04mark\x18\x04 \x01(\x06R\x04mark\x12\x16\n" +
+	"\x06number\x18\x05 \x01(\rR\x06number\x12\x12\n" +
+	"\x04last\x18\x06 \x01(\bR\x04last\x12I\n" +
+	"\breplaces\x18\a \x01(\x0e2-.edgeward.v1.RestorePartitionRequest.ReplacesR\breplaces\x125\n" +
+	"\x06source\x18\b \x01(\v2\x1d.edgeward.v1.PartitionSummaryR\x06source\x12'\n" +
+	"\x05items\x18\t \x03(\v2\x11.edgeward.v1.ItemR\x05items\"N\n" +
+	"\bReplaces\x12\x17\n" +
+	"\x13REPLACES_UNFINISHED\x10\x00\x12\x12\n" +
+	"\x0eREPLACES_EMPTY\x10\x01\x12\x15\n" +
+	"\x11REPLACES_ANYTHING\x10\x02\"\xc1\x01\n" +
+	"\x18RestorePartitionResponse\x12G\n" +
+	"\aoutcome\x18\x01 \x01(\x0e2-.edgeward.v1.RestorePartitionResponse.OutcomeR\aoutcome\"\\\n" +
+	"\aOutcome\x12\x12\n" +
+	"\x0eOUTCOME_LOADED\x10\x00\x12\x10\n" +
+	"\fOUTCOME_DONE\x10\x01\x12\x14\n" +
+	"\x10OUTCOME_OCCUPIED\x10\x02\x12\x15\n" +
+	"\x11OUTCOME_OVERTAKEN\x10\x03\"V\n" +
+	"\x18InspectPartitionsRequest\x12\x1a\n" +
+	"\bkeyspace\x18\x01 \x01(\tR\bkeyspace\x12\x1e\n" +
+	"\n" +
+	"partitions\x18\x02 \x03(\fR\n" +
+	"partitions\"\xfb\x02\n" +
+	"\x19InspectPartitionsResponse\x12G\n" +
+	"\arecords\x18\x01 \x03(\v2-.edgeward.v1.InspectPartitionsResponse.RecordR\arecords\x12\x18\n" +
+	"\aedition\x18\x02 \x01(\x04R\aedition\x12G\n" +
+	"\x05zones\x18\x03 \x03(\v21.edgeward.v1.InspectPartitionsResponse.ZonesEntryR\x05zones\x1ax\n" +
+	"\x06Record\x12\x1c\n" +
+	"\tpartition\x18\x01 \x01(\fR\tpartition\x126\n" +
+	"\flive_intents\x18\x02 \x03(\v2\x13.edgeward.v1.IntentR\vliveIntents\x12\x18\n" +
+	"\aleading\x18\x03 \x01(\bR\aleading\x1a8\n" +
+	"\n" +
+	"ZonesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\\\n" +
+	"\x10FenceZoneRequest\x12\x1a\n" +
+	"\bkeyspace\x18\x01 \x01(\tR\bkeyspace\x12\x12\n" +
+	"\x04zone\x18\x02 \x01(\tR\x04zone\x12\x18\n" +
+	"\asettled\x18\x03 \x01(\bR\asettled\"-\n" +
+	"\x11FenceZoneResponse\x12\x18\n" +
+	"\aedition\x18\x01 \x01(\x04R\aedition\"\x8d\x01\n" +
+	"\x18WriteOffPartitionRequest\x12\x1a\n" +
+	"\bkeyspace\x18\x01 \x01(\tR\bkeyspace\x12\x1c\n" +
+	"\tpartition\x18\x02 \x01(\fR\tpartition\x12\x12\n" +
+	"\x04zone\x18\x03 \x01(\tR\x04zone\x12#\n" +
+	"\rentry_version\x18\x04 \x01(\x04R\fentryVersion\"<\n" +
+	"\x19WriteOffPartitionResponse\x12\x1f\n" +
+	"\vwritten_off\x18\x01 \x01(\bR\n" +
+	"writtenOff*\x93\x01\n" +
 	"\aCompare\x12\x11\n" +
 	"\rCOMPARE_EQUAL\x10\x00\x12\x15\n" +
 	"\x11COMPARE_NOT_EQUAL\x10\x01\x12\x10\n" +
@@ -5621,14 +6815,20 @@ const file_edgeward_v1_edgeward_proto_rawDesc = "" +
 	"\x10CreatePartitions\x12$.edgeward.v1.CreatePartitionsRequest\x1a%.edgeward.v1.CreatePartitionsResponse\x127\n" +
 	"\x04Move\x12\x18.edgeward.v1.MoveRequest\x1a\x15.edgeward.v1.Location\x125\n" +
 	"\x03Pin\x12\x17.edgeward.v1.PinRequest\x1a\x15.edgeward.v1.Location\x12=\n" +
-	"\x06Stream\x12\x16.edgeward.v1.CallBatch\x1a\x17.edgeward.v1.ReplyBatch(\x010\x012\xc3\x03\n" +
+	"\x06Stream\x12\x16.edgeward.v1.CallBatch\x1a\x17.edgeward.v1.ReplyBatch(\x010\x012\xf1\a\n" +
 	"\aCluster\x12E\n" +
 	"\vGetTopology\x12\x1f.edgeward.v1.GetTopologyRequest\x1a\x15.edgeward.v1.Topology\x12C\n" +
 	"\tGetStatus\x12\x1d.edgeward.v1.GetStatusRequest\x1a\x17.edgeward.v1.NodeStatus\x12V\n" +
 	"\rListKeyspaces\x12!.edgeward.v1.ListKeyspacesRequest\x1a\".edgeward.v1.ListKeyspacesResponse\x12>\n" +
 	"\x0eCreateKeyspace\x12\x15.edgeward.v1.Keyspace\x1a\x15.edgeward.v1.Keyspace\x12B\n" +
 	"\vCreateToken\x12\x1f.edgeward.v1.CreateTokenRequest\x1a\x12.edgeward.v1.Token\x12P\n" +
-	"\vRevokeToken\x12\x1f.edgeward.v1.RevokeTokenRequest\x1a .edgeward.v1.RevokeTokenResponseB\"Z edgeward.dev/edgeward/edgewardv1b\x06proto3"
+	"\vRevokeToken\x12\x1f.edgeward.v1.RevokeTokenRequest\x1a .edgeward.v1.RevokeTokenResponse\x12Y\n" +
+	"\x0eListPartitions\x12\".edgeward.v1.ListPartitionsRequest\x1a#.edgeward.v1.ListPartitionsResponse\x12\\\n" +
+	"\x0fExportPartition\x12#.edgeward.v1.ExportPartitionRequest\x1a$.edgeward.v1.ExportPartitionResponse\x12_\n" +
+	"\x10RestorePartition\x12$.edgeward.v1.RestorePartitionRequest\x1a%.edgeward.v1.RestorePartitionResponse\x12b\n" +
+	"\x11InspectPartitions\x12%.edgeward.v1.InspectPartitionsRequest\x1a&.edgeward.v1.InspectPartitionsResponse\x12J\n" +
+	"\tFenceZone\x12\x1d.edgeward.v1.FenceZoneRequest\x1a\x1e.edgeward.v1.FenceZoneResponse\x12b\n" +
+	"\x11WriteOffPartition\x12%.edgeward.v1.WriteOffPartitionRequest\x1a&.edgeward.v1.WriteOffPartitionResponseB\"Z edgeward.dev/edgeward/edgewardv1b\x06proto3"
 
 var (
 	file_edgeward_v1_edgeward_proto_rawDescOnce sync.Once
@@ -5642,8 +6842,8 @@ func file_edgeward_v1_edgeward_proto_rawDescGZIP() []byte {
 	return file_edgeward_v1_edgeward_proto_rawDescData
 }
 
-var file_edgeward_v1_edgeward_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
-var file_edgeward_v1_edgeward_proto_msgTypes = make([]protoimpl.MessageInfo, 61)
+var file_edgeward_v1_edgeward_proto_enumTypes = make([]protoimpl.EnumInfo, 9)
+var file_edgeward_v1_edgeward_proto_msgTypes = make([]protoimpl.MessageInfo, 77)
 var file_edgeward_v1_edgeward_proto_goTypes = []any{
 	(Compare)(0),                              // 0: edgeward.v1.Compare
 	(Fate)(0),                                 // 1: edgeward.v1.Fate
@@ -5652,174 +6852,215 @@ var file_edgeward_v1_edgeward_proto_goTypes = []any{
 	(Edit_Kind)(0),                            // 4: edgeward.v1.Edit.Kind
 	(MoveRecord_Cause)(0),                     // 5: edgeward.v1.MoveRecord.Cause
 	(NodeStatus_Phase)(0),                     // 6: edgeward.v1.NodeStatus.Phase
-	(*Item)(nil),                              // 7: edgeward.v1.Item
-	(*GetRequest)(nil),                        // 8: edgeward.v1.GetRequest
-	(*GetResponse)(nil),                       // 9: edgeward.v1.GetResponse
-	(*ScanRequest)(nil),                       // 10: edgeward.v1.ScanRequest
-	(*ScanResponse)(nil),                      // 11: edgeward.v1.ScanResponse
-	(*OutcomeRequest)(nil),                    // 12: edgeward.v1.OutcomeRequest
-	(*OutcomeResponse)(nil),                   // 13: edgeward.v1.OutcomeResponse
-	(*PutRequest)(nil),                        // 14: edgeward.v1.PutRequest
-	(*DeleteRequest)(nil),                     // 15: edgeward.v1.DeleteRequest
-	(*TransactRequest)(nil),                   // 16: edgeward.v1.TransactRequest
-	(*Condition)(nil),                         // 17: edgeward.v1.Condition
-	(*Action)(nil),                            // 18: edgeward.v1.Action
-	(*DeletePartitionRequest)(nil),            // 19: edgeward.v1.DeletePartitionRequest
-	(*ExpirePartitionRequest)(nil),            // 20: edgeward.v1.ExpirePartitionRequest
-	(*WriteResponse)(nil),                     // 21: edgeward.v1.WriteResponse
-	(*ActionResult)(nil),                      // 22: edgeward.v1.ActionResult
-	(*WatchRequest)(nil),                      // 23: edgeward.v1.WatchRequest
-	(*WatchResponse)(nil),                     // 24: edgeward.v1.WatchResponse
-	(*Change)(nil),                            // 25: edgeward.v1.Change
-	(*Edit)(nil),                              // 26: edgeward.v1.Edit
-	(*CreatePartitionsRequest)(nil),           // 27: edgeward.v1.CreatePartitionsRequest
-	(*CreatePartitionsResponse)(nil),          // 28: edgeward.v1.CreatePartitionsResponse
-	(*CreatePartitionRequest)(nil),            // 29: edgeward.v1.CreatePartitionRequest
-	(*LocateRequest)(nil),                     // 30: edgeward.v1.LocateRequest
-	(*MoveRequest)(nil),                       // 31: edgeward.v1.MoveRequest
-	(*PinRequest)(nil),                        // 32: edgeward.v1.PinRequest
-	(*Location)(nil),                          // 33: edgeward.v1.Location
-	(*Ballot)(nil),                            // 34: edgeward.v1.Ballot
-	(*Intent)(nil),                            // 35: edgeward.v1.Intent
-	(*MoveRecord)(nil),                        // 36: edgeward.v1.MoveRecord
-	(*CallBatch)(nil),                         // 37: edgeward.v1.CallBatch
-	(*Call)(nil),                              // 38: edgeward.v1.Call
-	(*ReplyBatch)(nil),                        // 39: edgeward.v1.ReplyBatch
-	(*Reply)(nil),                             // 40: edgeward.v1.Reply
-	(*TransferRecord)(nil),                    // 41: edgeward.v1.TransferRecord
-	(*Error)(nil),                             // 42: edgeward.v1.Error
-	(*GetTopologyRequest)(nil),                // 43: edgeward.v1.GetTopologyRequest
-	(*Topology)(nil),                          // 44: edgeward.v1.Topology
-	(*ListKeyspacesRequest)(nil),              // 45: edgeward.v1.ListKeyspacesRequest
-	(*ListKeyspacesResponse)(nil),             // 46: edgeward.v1.ListKeyspacesResponse
-	(*Keyspace)(nil),                          // 47: edgeward.v1.Keyspace
-	(*CreateTokenRequest)(nil),                // 48: edgeward.v1.CreateTokenRequest
-	(*Token)(nil),                             // 49: edgeward.v1.Token
-	(*RevokeTokenRequest)(nil),                // 50: edgeward.v1.RevokeTokenRequest
-	(*RevokeTokenResponse)(nil),               // 51: edgeward.v1.RevokeTokenResponse
-	(*GetStatusRequest)(nil),                  // 52: edgeward.v1.GetStatusRequest
-	(*NodeStatus)(nil),                        // 53: edgeward.v1.NodeStatus
-	(*Census)(nil),                            // 54: edgeward.v1.Census
-	(*Totals)(nil),                            // 55: edgeward.v1.Totals
-	(*EventCounts)(nil),                       // 56: edgeward.v1.EventCounts
-	(*Action_Put)(nil),                        // 57: edgeward.v1.Action.Put
-	(*Action_Delete)(nil),                     // 58: edgeward.v1.Action.Delete
-	(*Action_Add)(nil),                        // 59: edgeward.v1.Action.Add
-	(*Action_Get)(nil),                        // 60: edgeward.v1.Action.Get
-	(*ActionResult_Got)(nil),                  // 61: edgeward.v1.ActionResult.Got
-	(*CreatePartitionsResponse_Creation)(nil), // 62: edgeward.v1.CreatePartitionsResponse.Creation
-	(*Intent_Group)(nil),                      // 63: edgeward.v1.Intent.Group
-	(*Topology_Zone)(nil),                     // 64: edgeward.v1.Topology.Zone
-	(*Topology_Site)(nil),                     // 65: edgeward.v1.Topology.Site
-	(*Topology_Node)(nil),                     // 66: edgeward.v1.Topology.Node
-	(*NodeStatus_Peer)(nil),                   // 67: edgeward.v1.NodeStatus.Peer
+	(RestorePartitionRequest_Replaces)(0),     // 7: edgeward.v1.RestorePartitionRequest.Replaces
+	(RestorePartitionResponse_Outcome)(0),     // 8: edgeward.v1.RestorePartitionResponse.Outcome
+	(*Item)(nil),                              // 9: edgeward.v1.Item
+	(*GetRequest)(nil),                        // 10: edgeward.v1.GetRequest
+	(*GetResponse)(nil),                       // 11: edgeward.v1.GetResponse
+	(*ScanRequest)(nil),                       // 12: edgeward.v1.ScanRequest
+	(*ScanResponse)(nil),                      // 13: edgeward.v1.ScanResponse
+	(*OutcomeRequest)(nil),                    // 14: edgeward.v1.OutcomeRequest
+	(*OutcomeResponse)(nil),                   // 15: edgeward.v1.OutcomeResponse
+	(*PutRequest)(nil),                        // 16: edgeward.v1.PutRequest
+	(*DeleteRequest)(nil),                     // 17: edgeward.v1.DeleteRequest
+	(*TransactRequest)(nil),                   // 18: edgeward.v1.TransactRequest
+	(*Condition)(nil),                         // 19: edgeward.v1.Condition
+	(*Action)(nil),                            // 20: edgeward.v1.Action
+	(*DeletePartitionRequest)(nil),            // 21: edgeward.v1.DeletePartitionRequest
+	(*ExpirePartitionRequest)(nil),            // 22: edgeward.v1.ExpirePartitionRequest
+	(*WriteResponse)(nil),                     // 23: edgeward.v1.WriteResponse
+	(*ActionResult)(nil),                      // 24: edgeward.v1.ActionResult
+	(*WatchRequest)(nil),                      // 25: edgeward.v1.WatchRequest
+	(*WatchResponse)(nil),                     // 26: edgeward.v1.WatchResponse
+	(*Change)(nil),                            // 27: edgeward.v1.Change
+	(*Edit)(nil),                              // 28: edgeward.v1.Edit
+	(*CreatePartitionsRequest)(nil),           // 29: edgeward.v1.CreatePartitionsRequest
+	(*CreatePartitionsResponse)(nil),          // 30: edgeward.v1.CreatePartitionsResponse
+	(*CreatePartitionRequest)(nil),            // 31: edgeward.v1.CreatePartitionRequest
+	(*LocateRequest)(nil),                     // 32: edgeward.v1.LocateRequest
+	(*MoveRequest)(nil),                       // 33: edgeward.v1.MoveRequest
+	(*PinRequest)(nil),                        // 34: edgeward.v1.PinRequest
+	(*Location)(nil),                          // 35: edgeward.v1.Location
+	(*Ballot)(nil),                            // 36: edgeward.v1.Ballot
+	(*Intent)(nil),                            // 37: edgeward.v1.Intent
+	(*MoveRecord)(nil),                        // 38: edgeward.v1.MoveRecord
+	(*CallBatch)(nil),                         // 39: edgeward.v1.CallBatch
+	(*Call)(nil),                              // 40: edgeward.v1.Call
+	(*ReplyBatch)(nil),                        // 41: edgeward.v1.ReplyBatch
+	(*Reply)(nil),                             // 42: edgeward.v1.Reply
+	(*TransferRecord)(nil),                    // 43: edgeward.v1.TransferRecord
+	(*Error)(nil),                             // 44: edgeward.v1.Error
+	(*GetTopologyRequest)(nil),                // 45: edgeward.v1.GetTopologyRequest
+	(*Topology)(nil),                          // 46: edgeward.v1.Topology
+	(*ListKeyspacesRequest)(nil),              // 47: edgeward.v1.ListKeyspacesRequest
+	(*ListKeyspacesResponse)(nil),             // 48: edgeward.v1.ListKeyspacesResponse
+	(*Keyspace)(nil),                          // 49: edgeward.v1.Keyspace
+	(*CreateTokenRequest)(nil),                // 50: edgeward.v1.CreateTokenRequest
+	(*Token)(nil),                             // 51: edgeward.v1.Token
+	(*RevokeTokenRequest)(nil),                // 52: edgeward.v1.RevokeTokenRequest
+	(*RevokeTokenResponse)(nil),               // 53: edgeward.v1.RevokeTokenResponse
+	(*GetStatusRequest)(nil),                  // 54: edgeward.v1.GetStatusRequest
+	(*NodeStatus)(nil),                        // 55: edgeward.v1.NodeStatus
+	(*Census)(nil),                            // 56: edgeward.v1.Census
+	(*Totals)(nil),                            // 57: edgeward.v1.Totals
+	(*EventCounts)(nil),                       // 58: edgeward.v1.EventCounts
+	(*ListPartitionsRequest)(nil),             // 59: edgeward.v1.ListPartitionsRequest
+	(*ListPartitionsResponse)(nil),            // 60: edgeward.v1.ListPartitionsResponse
+	(*PartitionSummary)(nil),                  // 61: edgeward.v1.PartitionSummary
+	(*ExportPartitionRequest)(nil),            // 62: edgeward.v1.ExportPartitionRequest
+	(*ExportPartitionResponse)(nil),           // 63: edgeward.v1.ExportPartitionResponse
+	(*RestorePartitionRequest)(nil),           // 64: edgeward.v1.RestorePartitionRequest
+	(*RestorePartitionResponse)(nil),          // 65: edgeward.v1.RestorePartitionResponse
+	(*InspectPartitionsRequest)(nil),          // 66: edgeward.v1.InspectPartitionsRequest
+	(*InspectPartitionsResponse)(nil),         // 67: edgeward.v1.InspectPartitionsResponse
+	(*FenceZoneRequest)(nil),                  // 68: edgeward.v1.FenceZoneRequest
+	(*FenceZoneResponse)(nil),                 // 69: edgeward.v1.FenceZoneResponse
+	(*WriteOffPartitionRequest)(nil),          // 70: edgeward.v1.WriteOffPartitionRequest
+	(*WriteOffPartitionResponse)(nil),         // 71: edgeward.v1.WriteOffPartitionResponse
+	(*Action_Put)(nil),                        // 72: edgeward.v1.Action.Put
+	(*Action_Delete)(nil),                     // 73: edgeward.v1.Action.Delete
+	(*Action_Add)(nil),                        // 74: edgeward.v1.Action.Add
+	(*Action_Get)(nil),                        // 75: edgeward.v1.Action.Get
+	(*ActionResult_Got)(nil),                  // 76: edgeward.v1.ActionResult.Got
+	(*CreatePartitionsResponse_Creation)(nil), // 77: edgeward.v1.CreatePartitionsResponse.Creation
+	(*Intent_Group)(nil),                      // 78: edgeward.v1.Intent.Group
+	(*Topology_Zone)(nil),                     // 79: edgeward.v1.Topology.Zone
+	(*Topology_Site)(nil),                     // 80: edgeward.v1.Topology.Site
+	(*Topology_Node)(nil),                     // 81: edgeward.v1.Topology.Node
+	(*NodeStatus_Peer)(nil),                   // 82: edgeward.v1.NodeStatus.Peer
+	(*ListPartitionsResponse_Entry)(nil),      // 83: edgeward.v1.ListPartitionsResponse.Entry
+	(*InspectPartitionsResponse_Record)(nil),  // 84: edgeward.v1.InspectPartitionsResponse.Record
+	nil,                                       // 85: edgeward.v1.InspectPartitionsResponse.ZonesEntry
 }
 var file_edgeward_v1_edgeward_proto_depIdxs = []int32{
-	7,  // 0: edgeward.v1.GetResponse.item:type_name -> edgeward.v1.Item
-	7,  // 1: edgeward.v1.ScanResponse.items:type_name -> edgeward.v1.Item
-	21, // 2: edgeward.v1.OutcomeResponse.written:type_name -> edgeward.v1.WriteResponse
-	42, // 3: edgeward.v1.OutcomeResponse.rejected:type_name -> edgeward.v1.Error
-	17, // 4: edgeward.v1.TransactRequest.conditions:type_name -> edgeward.v1.Condition
-	18, // 5: edgeward.v1.TransactRequest.actions:type_name -> edgeward.v1.Action
+	9,  // 0: edgeward.v1.GetResponse.item:type_name -> edgeward.v1.Item
+	9,  // 1: edgeward.v1.ScanResponse.items:type_name -> edgeward.v1.Item
+	23, // 2: edgeward.v1.OutcomeResponse.written:type_name -> edgeward.v1.WriteResponse
+	44, // 3: edgeward.v1.OutcomeResponse.rejected:type_name -> edgeward.v1.Error
+	19, // 4: edgeward.v1.TransactRequest.conditions:type_name -> edgeward.v1.Condition
+	20, // 5: edgeward.v1.TransactRequest.actions:type_name -> edgeward.v1.Action
 	0,  // 6: edgeward.v1.Condition.compare:type_name -> edgeward.v1.Compare
-	57, // 7: edgeward.v1.Action.put:type_name -> edgeward.v1.Action.Put
-	58, // 8: edgeward.v1.Action.delete:type_name -> edgeward.v1.Action.Delete
-	59, // 9: edgeward.v1.Action.add:type_name -> edgeward.v1.Action.Add
-	60, // 10: edgeward.v1.Action.get:type_name -> edgeward.v1.Action.Get
-	22, // 11: edgeward.v1.WriteResponse.results:type_name -> edgeward.v1.ActionResult
-	61, // 12: edgeward.v1.ActionResult.got:type_name -> edgeward.v1.ActionResult.Got
-	25, // 13: edgeward.v1.WatchResponse.changes:type_name -> edgeward.v1.Change
-	26, // 14: edgeward.v1.Change.edits:type_name -> edgeward.v1.Edit
+	72, // 7: edgeward.v1.Action.put:type_name -> edgeward.v1.Action.Put
+	73, // 8: edgeward.v1.Action.delete:type_name -> edgeward.v1.Action.Delete
+	74, // 9: edgeward.v1.Action.add:type_name -> edgeward.v1.Action.Add
+	75, // 10: edgeward.v1.Action.get:type_name -> edgeward.v1.Action.Get
+	24, // 11: edgeward.v1.WriteResponse.results:type_name -> edgeward.v1.ActionResult
+	76, // 12: edgeward.v1.ActionResult.got:type_name -> edgeward.v1.ActionResult.Got
+	27, // 13: edgeward.v1.WatchResponse.changes:type_name -> edgeward.v1.Change
+	28, // 14: edgeward.v1.Change.edits:type_name -> edgeward.v1.Edit
 	4,  // 15: edgeward.v1.Edit.kind:type_name -> edgeward.v1.Edit.Kind
-	62, // 16: edgeward.v1.CreatePartitionsResponse.creations:type_name -> edgeward.v1.CreatePartitionsResponse.Creation
-	34, // 17: edgeward.v1.Location.ballot:type_name -> edgeward.v1.Ballot
-	35, // 18: edgeward.v1.Location.live_intents:type_name -> edgeward.v1.Intent
-	36, // 19: edgeward.v1.Location.moves:type_name -> edgeward.v1.MoveRecord
-	34, // 20: edgeward.v1.Intent.ballot:type_name -> edgeward.v1.Ballot
-	63, // 21: edgeward.v1.Intent.data_groups:type_name -> edgeward.v1.Intent.Group
-	63, // 22: edgeward.v1.Intent.witness_groups:type_name -> edgeward.v1.Intent.Group
+	77, // 16: edgeward.v1.CreatePartitionsResponse.creations:type_name -> edgeward.v1.CreatePartitionsResponse.Creation
+	36, // 17: edgeward.v1.Location.ballot:type_name -> edgeward.v1.Ballot
+	37, // 18: edgeward.v1.Location.live_intents:type_name -> edgeward.v1.Intent
+	38, // 19: edgeward.v1.Location.moves:type_name -> edgeward.v1.MoveRecord
+	36, // 20: edgeward.v1.Intent.ballot:type_name -> edgeward.v1.Ballot
+	78, // 21: edgeward.v1.Intent.data_groups:type_name -> edgeward.v1.Intent.Group
+	78, // 22: edgeward.v1.Intent.witness_groups:type_name -> edgeward.v1.Intent.Group
 	5,  // 23: edgeward.v1.MoveRecord.cause:type_name -> edgeward.v1.MoveRecord.Cause
-	38, // 24: edgeward.v1.CallBatch.calls:type_name -> edgeward.v1.Call
-	8,  // 25: edgeward.v1.Call.get:type_name -> edgeward.v1.GetRequest
-	14, // 26: edgeward.v1.Call.put:type_name -> edgeward.v1.PutRequest
-	15, // 27: edgeward.v1.Call.delete:type_name -> edgeward.v1.DeleteRequest
-	10, // 28: edgeward.v1.Call.scan:type_name -> edgeward.v1.ScanRequest
-	16, // 29: edgeward.v1.Call.transact:type_name -> edgeward.v1.TransactRequest
-	12, // 30: edgeward.v1.Call.outcome:type_name -> edgeward.v1.OutcomeRequest
-	23, // 31: edgeward.v1.Call.watch:type_name -> edgeward.v1.WatchRequest
-	29, // 32: edgeward.v1.Call.create_partition:type_name -> edgeward.v1.CreatePartitionRequest
-	19, // 33: edgeward.v1.Call.delete_partition:type_name -> edgeward.v1.DeletePartitionRequest
-	20, // 34: edgeward.v1.Call.expire_partition:type_name -> edgeward.v1.ExpirePartitionRequest
-	30, // 35: edgeward.v1.Call.locate:type_name -> edgeward.v1.LocateRequest
-	31, // 36: edgeward.v1.Call.move:type_name -> edgeward.v1.MoveRequest
-	32, // 37: edgeward.v1.Call.pin:type_name -> edgeward.v1.PinRequest
-	40, // 38: edgeward.v1.ReplyBatch.replies:type_name -> edgeward.v1.Reply
-	42, // 39: edgeward.v1.Reply.error:type_name -> edgeward.v1.Error
-	9,  // 40: edgeward.v1.Reply.get:type_name -> edgeward.v1.GetResponse
-	21, // 41: edgeward.v1.Reply.write:type_name -> edgeward.v1.WriteResponse
-	11, // 42: edgeward.v1.Reply.scan:type_name -> edgeward.v1.ScanResponse
-	13, // 43: edgeward.v1.Reply.outcome:type_name -> edgeward.v1.OutcomeResponse
-	24, // 44: edgeward.v1.Reply.watch:type_name -> edgeward.v1.WatchResponse
-	33, // 45: edgeward.v1.Reply.location:type_name -> edgeward.v1.Location
+	40, // 24: edgeward.v1.CallBatch.calls:type_name -> edgeward.v1.Call
+	10, // 25: edgeward.v1.Call.get:type_name -> edgeward.v1.GetRequest
+	16, // 26: edgeward.v1.Call.put:type_name -> edgeward.v1.PutRequest
+	17, // 27: edgeward.v1.Call.delete:type_name -> edgeward.v1.DeleteRequest
+	12, // 28: edgeward.v1.Call.scan:type_name -> edgeward.v1.ScanRequest
+	18, // 29: edgeward.v1.Call.transact:type_name -> edgeward.v1.TransactRequest
+	14, // 30: edgeward.v1.Call.outcome:type_name -> edgeward.v1.OutcomeRequest
+	25, // 31: edgeward.v1.Call.watch:type_name -> edgeward.v1.WatchRequest
+	31, // 32: edgeward.v1.Call.create_partition:type_name -> edgeward.v1.CreatePartitionRequest
+	21, // 33: edgeward.v1.Call.delete_partition:type_name -> edgeward.v1.DeletePartitionRequest
+	22, // 34: edgeward.v1.Call.expire_partition:type_name -> edgeward.v1.ExpirePartitionRequest
+	32, // 35: edgeward.v1.Call.locate:type_name -> edgeward.v1.LocateRequest
+	33, // 36: edgeward.v1.Call.move:type_name -> edgeward.v1.MoveRequest
+	34, // 37: edgeward.v1.Call.pin:type_name -> edgeward.v1.PinRequest
+	42, // 38: edgeward.v1.ReplyBatch.replies:type_name -> edgeward.v1.Reply
+	44, // 39: edgeward.v1.Reply.error:type_name -> edgeward.v1.Error
+	11, // 40: edgeward.v1.Reply.get:type_name -> edgeward.v1.GetResponse
+	23, // 41: edgeward.v1.Reply.write:type_name -> edgeward.v1.WriteResponse
+	13, // 42: edgeward.v1.Reply.scan:type_name -> edgeward.v1.ScanResponse
+	15, // 43: edgeward.v1.Reply.outcome:type_name -> edgeward.v1.OutcomeResponse
+	26, // 44: edgeward.v1.Reply.watch:type_name -> edgeward.v1.WatchResponse
+	35, // 45: edgeward.v1.Reply.location:type_name -> edgeward.v1.Location
 	2,  // 46: edgeward.v1.Error.reason:type_name -> edgeward.v1.Reason
 	1,  // 47: edgeward.v1.Error.fate:type_name -> edgeward.v1.Fate
-	64, // 48: edgeward.v1.Topology.zones:type_name -> edgeward.v1.Topology.Zone
-	47, // 49: edgeward.v1.ListKeyspacesResponse.keyspaces:type_name -> edgeward.v1.Keyspace
+	79, // 48: edgeward.v1.Topology.zones:type_name -> edgeward.v1.Topology.Zone
+	49, // 49: edgeward.v1.ListKeyspacesResponse.keyspaces:type_name -> edgeward.v1.Keyspace
 	3,  // 50: edgeward.v1.CreateTokenRequest.access:type_name -> edgeward.v1.Access
 	6,  // 51: edgeward.v1.NodeStatus.phase:type_name -> edgeward.v1.NodeStatus.Phase
-	67, // 52: edgeward.v1.NodeStatus.peers:type_name -> edgeward.v1.NodeStatus.Peer
-	54, // 53: edgeward.v1.NodeStatus.census:type_name -> edgeward.v1.Census
-	55, // 54: edgeward.v1.NodeStatus.totals:type_name -> edgeward.v1.Totals
-	56, // 55: edgeward.v1.NodeStatus.events:type_name -> edgeward.v1.EventCounts
-	7,  // 56: edgeward.v1.ActionResult.Got.item:type_name -> edgeward.v1.Item
-	42, // 57: edgeward.v1.CreatePartitionsResponse.Creation.error:type_name -> edgeward.v1.Error
-	65, // 58: edgeward.v1.Topology.Zone.sites:type_name -> edgeward.v1.Topology.Site
-	66, // 59: edgeward.v1.Topology.Site.nodes:type_name -> edgeward.v1.Topology.Node
-	8,  // 60: edgeward.v1.Data.Get:input_type -> edgeward.v1.GetRequest
-	10, // 61: edgeward.v1.Data.Scan:input_type -> edgeward.v1.ScanRequest
-	12, // 62: edgeward.v1.Data.Outcome:input_type -> edgeward.v1.OutcomeRequest
-	30, // 63: edgeward.v1.Data.Locate:input_type -> edgeward.v1.LocateRequest
-	23, // 64: edgeward.v1.Data.Watch:input_type -> edgeward.v1.WatchRequest
-	14, // 65: edgeward.v1.Data.Put:input_type -> edgeward.v1.PutRequest
-	15, // 66: edgeward.v1.Data.Delete:input_type -> edgeward.v1.DeleteRequest
-	16, // 67: edgeward.v1.Data.Transact:input_type -> edgeward.v1.TransactRequest
-	19, // 68: edgeward.v1.Data.DeletePartition:input_type -> edgeward.v1.DeletePartitionRequest
-	20, // 69: edgeward.v1.Data.ExpirePartition:input_type -> edgeward.v1.ExpirePartitionRequest
-	27, // 70: edgeward.v1.Data.CreatePartitions:input_type -> edgeward.v1.CreatePartitionsRequest
-	31, // 71: edgeward.v1.Data.Move:input_type -> edgeward.v1.MoveRequest
-	32, // 72: edgeward.v1.Data.Pin:input_type -> edgeward.v1.PinRequest
-	37, // 73: edgeward.v1.Data.Stream:input_type -> edgeward.v1.CallBatch
-	43, // 74: edgeward.v1.Cluster.GetTopology:input_type -> edgeward.v1.GetTopologyRequest
-	52, // 75: edgeward.v1.Cluster.GetStatus:input_type -> edgeward.v1.GetStatusRequest
-	45, // 76: edgeward.v1.Cluster.ListKeyspaces:input_type -> edgeward.v1.ListKeyspacesRequest
-	47, // 77: edgeward.v1.Cluster.CreateKeyspace:input_type -> edgeward.v1.Keyspace
-	48, // 78: edgeward.v1.Cluster.CreateToken:input_type -> edgeward.v1.CreateTokenRequest
-	50, // 79: edgeward.v1.Cluster.RevokeToken:input_type -> edgeward.v1.RevokeTokenRequest
-	9,  // 80: edgeward.v1.Data.Get:output_type -> edgeward.v1.GetResponse
-	11, // 81: edgeward.v1.Data.Scan:output_type -> edgeward.v1.ScanResponse
-	13, // 82: edgeward.v1.Data.Outcome:output_type -> edgeward.v1.OutcomeResponse
-	33, // 83: edgeward.v1.Data.Locate:output_type -> edgeward.v1.Location
-	24, // 84: edgeward.v1.Data.Watch:output_type -> edgeward.v1.WatchResponse
-	21, // 85: edgeward.v1.Data.Put:output_type -> edgeward.v1.WriteResponse
-	21, // 86: edgeward.v1.Data.Delete:output_type -> edgeward.v1.WriteResponse
-	21, // 87: edgeward.v1.Data.Transact:output_type -> edgeward.v1.WriteResponse
-	21, // 88: edgeward.v1.Data.DeletePartition:output_type -> edgeward.v1.WriteResponse
-	21, // 89: edgeward.v1.Data.ExpirePartition:output_type -> edgeward.v1.WriteResponse
-	28, // 90: edgeward.v1.Data.CreatePartitions:output_type -> edgeward.v1.CreatePartitionsResponse
-	33, // 91: edgeward.v1.Data.Move:output_type -> edgeward.v1.Location
-	33, // 92: edgeward.v1.Data.Pin:output_type -> edgeward.v1.Location
-	39, // 93: edgeward.v1.Data.Stream:output_type -> edgeward.v1.ReplyBatch
-	44, // 94: edgeward.v1.Cluster.GetTopology:output_type -> edgeward.v1.Topology
-	53, // 95: edgeward.v1.Cluster.GetStatus:output_type -> edgeward.v1.NodeStatus
-	46, // 96: edgeward.v1.Cluster.ListKeyspaces:output_type -> edgeward.v1.ListKeyspacesResponse
-	47, // 97: edgeward.v1.Cluster.CreateKeyspace:output_type -> edgeward.v1.Keyspace
-	49, // 98: edgeward.v1.Cluster.CreateToken:output_type -> edgeward.v1.Token
-	51, // 99: edgeward.v1.Cluster.RevokeToken:output_type -> edgeward.v1.RevokeTokenResponse
-	80, // [80:100] is the sub-list for method output_type
-	60, // [60:80] is the sub-list for method input_type
-	60, // [60:60] is the sub-list for extension type_name
-	60, // [60:60] is the sub-list for extension extendee
-	0,  // [0:60] is the sub-list for field type_name
+	82, // 52: edgeward.v1.NodeStatus.peers:type_name -> edgeward.v1.NodeStatus.Peer
+	56, // 53: edgeward.v1.NodeStatus.census:type_name -> edgeward.v1.Census
+	57, // 54: edgeward.v1.NodeStatus.totals:type_name -> edgeward.v1.Totals
+	58, // 55: edgeward.v1.NodeStatus.events:type_name -> edgeward.v1.EventCounts
+	83, // 56: edgeward.v1.ListPartitionsResponse.entries:type_name -> edgeward.v1.ListPartitionsResponse.Entry
+	61, // 57: edgeward.v1.ExportPartitionResponse.summary:type_name -> edgeward.v1.PartitionSummary
+	9,  // 58: edgeward.v1.ExportPartitionResponse.items:type_name -> edgeward.v1.Item
+	7,  // 59: edgeward.v1.RestorePartitionRequest.replaces:type_name -> edgeward.v1.RestorePartitionRequest.Replaces
+	61, // 60: edgeward.v1.RestorePartitionRequest.source:type_name -> edgeward.v1.PartitionSummary
+	9,  // 61: edgeward.v1.RestorePartitionRequest.items:type_name -> edgeward.v1.Item
+	8,  // 62: edgeward.v1.RestorePartitionResponse.outcome:type_name -> edgeward.v1.RestorePartitionResponse.Outcome
+	84, // 63: edgeward.v1.InspectPartitionsResponse.records:type_name -> edgeward.v1.InspectPartitionsResponse.Record
+	85, // 64: edgeward.v1.InspectPartitionsResponse.zones:type_name -> edgeward.v1.InspectPartitionsResponse.ZonesEntry
+	9,  // 65: edgeward.v1.ActionResult.Got.item:type_name -> edgeward.v1.Item
+	44, // 66: edgeward.v1.CreatePartitionsResponse.Creation.error:type_name -> edgeward.v1.Error
+	80, // 67: edgeward.v1.Topology.Zone.sites:type_name -> edgeward.v1.Topology.Site
+	81, // 68: edgeward.v1.Topology.Site.nodes:type_name -> edgeward.v1.Topology.Node
+	36, // 69: edgeward.v1.ListPartitionsResponse.Entry.floor:type_name -> edgeward.v1.Ballot
+	37, // 70: edgeward.v1.InspectPartitionsResponse.Record.live_intents:type_name -> edgeward.v1.Intent
+	10, // 71: edgeward.v1.Data.Get:input_type -> edgeward.v1.GetRequest
+	12, // 72: edgeward.v1.Data.Scan:input_type -> edgeward.v1.ScanRequest
+	14, // 73: edgeward.v1.Data.Outcome:input_type -> edgeward.v1.OutcomeRequest
+	32, // 74: edgeward.v1.Data.Locate:input_type -> edgeward.v1.LocateRequest
+	25, // 75: edgeward.v1.Data.Watch:input_type -> edgeward.v1.WatchRequest
+	16, // 76: edgeward.v1.Data.Put:input_type -> edgeward.v1.PutRequest
+	17, // 77: edgeward.v1.Data.Delete:input_type -> edgeward.v1.DeleteRequest
+	18, // 78: edgeward.v1.Data.Transact:input_type -> edgeward.v1.TransactRequest
+	21, // 79: edgeward.v1.Data.DeletePartition:input_type -> edgeward.v1.DeletePartitionRequest
+	22, // 80: edgeward.v1.Data.ExpirePartition:input_type -> edgeward.v1.ExpirePartitionRequest
+	29, // 81: edgeward.v1.Data.CreatePartitions:input_type -> edgeward.v1.CreatePartitionsRequest
+	33, // 82: edgeward.v1.Data.Move:input_type -> edgeward.v1.MoveRequest
+	34, // 83: edgeward.v1.Data.Pin:input_type -> edgeward.v1.PinRequest
+	39, // 84: edgeward.v1.Data.Stream:input_type -> edgeward.v1.CallBatch
+	45, // 85: edgeward.v1.Cluster.GetTopology:input_type -> edgeward.v1.GetTopologyRequest
+	54, // 86: edgeward.v1.Cluster.GetStatus:input_type -> edgeward.v1.GetStatusRequest
+	47, // 87: edgeward.v1.Cluster.ListKeyspaces:input_type -> edgeward.v1.ListKeyspacesRequest
+	49, // 88: edgeward.v1.Cluster.CreateKeyspace:input_type -> edgeward.v1.Keyspace
+	50, // 89: edgeward.v1.Cluster.CreateToken:input_type -> edgeward.v1.CreateTokenRequest
+	52, // 90: edgeward.v1.Cluster.RevokeToken:input_type -> edgeward.v1.RevokeTokenRequest
+	59, // 91: edgeward.v1.Cluster.ListPartitions:input_type -> edgeward.v1.ListPartitionsRequest
+	62, // 92: edgeward.v1.Cluster.ExportPartition:input_type -> edgeward.v1.ExportPartitionRequest
+	64, // 93: edgeward.v1.Cluster.RestorePartition:input_type -> edgeward.v1.RestorePartitionRequest
+	66, // 94: edgeward.v1.Cluster.InspectPartitions:input_type -> edgeward.v1.InspectPartitionsRequest
+	68, // 95: edgeward.v1.Cluster.FenceZone:input_type -> edgeward.v1.FenceZoneRequest
+	70, // 96: edgeward.v1.Cluster.WriteOffPartition:input_type -> edgeward.v1.WriteOffPartitionRequest
+	11, // 97: edgeward.v1.Data.Get:output_type -> edgeward.v1.GetResponse
+	13, // 98: edgeward.v1.Data.Scan:output_type -> edgeward.v1.ScanResponse
+	15, // 99: edgeward.v1.Data.Outcome:output_type -> edgeward.v1.OutcomeResponse
+	35, // 100: edgeward.v1.Data.Locate:output_type -> edgeward.v1.Location
+	26, // 101: edgeward.v1.Data.Watch:output_type -> edgeward.v1.WatchResponse
+	23, // 102: edgeward.v1.Data.Put:output_type -> edgeward.v1.WriteResponse
+	23, // 103: edgeward.v1.Data.Delete:output_type -> edgeward.v1.WriteResponse
+	23, // 104: edgeward.v1.Data.Transact:output_type -> edgeward.v1.WriteResponse
+	23, // 105: edgeward.v1.Data.DeletePartition:output_type -> edgeward.v1.WriteResponse
+	23, // 106: edgeward.v1.Data.ExpirePartition:output_type -> edgeward.v1.WriteResponse
+	30, // 107: edgeward.v1.Data.CreatePartitions:output_type -> edgeward.v1.CreatePartitionsResponse
+	35, // 108: edgeward.v1.Data.Move:output_type -> edgeward.v1.Location
+	35, // 109: edgeward.v1.Data.Pin:output_type -> edgeward.v1.Location
+	41, // 110: edgeward.v1.Data.Stream:output_type -> edgeward.v1.ReplyBatch
+	46, // 111: edgeward.v1.Cluster.GetTopology:output_type -> edgeward.v1.Topology
+	55, // 112: edgeward.v1.Cluster.GetStatus:output_type -> edgeward.v1.NodeStatus
+	48, // 113: edgeward.v1.Cluster.ListKeyspaces:output_type -> edgeward.v1.ListKeyspacesResponse
+	49, // 114: edgeward.v1.Cluster.CreateKeyspace:output_type -> edgeward.v1.Keyspace
+	51, // 115: edgeward.v1.Cluster.CreateToken:output_type -> edgeward.v1.Token
+	53, // 116: edgeward.v1.Cluster.RevokeToken:output_type -> edgeward.v1.RevokeTokenResponse
+	60, // 117: edgeward.v1.Cluster.ListPartitions:output_type -> edgeward.v1.ListPartitionsResponse
+	63, // 118: edgeward.v1.Cluster.ExportPartition:output_type -> edgeward.v1.ExportPartitionResponse
+	65, // 119: edgeward.v1.Cluster.RestorePartition:output_type -> edgeward.v1.RestorePartitionResponse
+	67, // 120: edgeward.v1.Cluster.InspectPartitions:output_type -> edgeward.v1.InspectPartitionsResponse
+	69, // 121: edgeward.v1.Cluster.FenceZone:output_type -> edgeward.v1.FenceZoneResponse
+	71, // 122: edgeward.v1.Cluster.WriteOffPartition:output_type -> edgeward.v1.WriteOffPartitionResponse
+	97, // [97:123] is the sub-list for method output_type
+	71, // [71:97] is the sub-list for method input_type
+	71, // [71:71] is the sub-list for extension type_name
+	71, // [71:71] is the sub-list for extension extendee
+	0,  // [0:71] is the sub-list for field type_name
 }
 
 func init() { file_edgeward_v1_edgeward_proto_init() }
@@ -5857,6 +7098,7 @@ func file_edgeward_v1_edgeward_proto_init() {
 	}
 	file_edgeward_v1_edgeward_proto_msgTypes[16].OneofWrappers = []any{}
 	file_edgeward_v1_edgeward_proto_msgTypes[17].OneofWrappers = []any{}
+	file_edgeward_v1_edgeward_proto_msgTypes[19].OneofWrappers = []any{}
 	file_edgeward_v1_edgeward_proto_msgTypes[25].OneofWrappers = []any{}
 	file_edgeward_v1_edgeward_proto_msgTypes[26].OneofWrappers = []any{}
 	file_edgeward_v1_edgeward_proto_msgTypes[31].OneofWrappers = []any{
@@ -5884,15 +7126,19 @@ func file_edgeward_v1_edgeward_proto_init() {
 		(*Reply_Location)(nil),
 	}
 	file_edgeward_v1_edgeward_proto_msgTypes[35].OneofWrappers = []any{}
-	file_edgeward_v1_edgeward_proto_msgTypes[50].OneofWrappers = []any{}
-	file_edgeward_v1_edgeward_proto_msgTypes[55].OneofWrappers = []any{}
+	file_edgeward_v1_edgeward_proto_msgTypes[51].OneofWrappers = []any{}
+	file_edgeward_v1_edgeward_proto_msgTypes[52].OneofWrappers = []any{}
+	file_edgeward_v1_edgeward_proto_msgTypes[54].OneofWrappers = []any{}
+	file_edgeward_v1_edgeward_proto_msgTypes[63].OneofWrappers = []any{}
+	file_edgeward_v1_edgeward_proto_msgTypes[68].OneofWrappers = []any{}
+	file_edgeward_v1_edgeward_proto_msgTypes[74].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_edgeward_v1_edgeward_proto_rawDesc), len(file_edgeward_v1_edgeward_proto_rawDesc)),
-			NumEnums:      7,
-			NumMessages:   61,
+			NumEnums:      9,
+			NumMessages:   77,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

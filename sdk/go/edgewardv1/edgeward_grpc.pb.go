@@ -681,12 +681,18 @@ var Data_ServiceDesc = grpc.ServiceDesc{
 }
 
 const (
-	Cluster_GetTopology_FullMethodName    = "/edgeward.v1.Cluster/GetTopology"
-	Cluster_GetStatus_FullMethodName      = "/edgeward.v1.Cluster/GetStatus"
-	Cluster_ListKeyspaces_FullMethodName  = "/edgeward.v1.Cluster/ListKeyspaces"
-	Cluster_CreateKeyspace_FullMethodName = "/edgeward.v1.Cluster/CreateKeyspace"
-	Cluster_CreateToken_FullMethodName    = "/edgeward.v1.Cluster/CreateToken"
-	Cluster_RevokeToken_FullMethodName    = "/edgeward.v1.Cluster/RevokeToken"
+	Cluster_GetTopology_FullMethodName       = "/edgeward.v1.Cluster/GetTopology"
+	Cluster_GetStatus_FullMethodName         = "/edgeward.v1.Cluster/GetStatus"
+	Cluster_ListKeyspaces_FullMethodName     = "/edgeward.v1.Cluster/ListKeyspaces"
+	Cluster_CreateKeyspace_FullMethodName    = "/edgeward.v1.Cluster/CreateKeyspace"
+	Cluster_CreateToken_FullMethodName       = "/edgeward.v1.Cluster/CreateToken"
+	Cluster_RevokeToken_FullMethodName       = "/edgeward.v1.Cluster/RevokeToken"
+	Cluster_ListPartitions_FullMethodName    = "/edgeward.v1.Cluster/ListPartitions"
+	Cluster_ExportPartition_FullMethodName   = "/edgeward.v1.Cluster/ExportPartition"
+	Cluster_RestorePartition_FullMethodName  = "/edgeward.v1.Cluster/RestorePartition"
+	Cluster_InspectPartitions_FullMethodName = "/edgeward.v1.Cluster/InspectPartitions"
+	Cluster_FenceZone_FullMethodName         = "/edgeward.v1.Cluster/FenceZone"
+	Cluster_WriteOffPartition_FullMethodName = "/edgeward.v1.Cluster/WriteOffPartition"
 )
 
 // ClusterClient is the client API for Cluster service.
@@ -707,6 +713,19 @@ type ClusterClient interface {
 	CreateToken(ctx context.Context, in *CreateTokenRequest, opts ...grpc.CallOption) (*Token, error)
 	// Ends a token on every node, open streams included. Needs admin access to all keyspaces.
 	RevokeToken(ctx context.Context, in *RevokeTokenRequest, opts ...grpc.CallOption) (*RevokeTokenResponse, error)
+	// One page of the directory's entries for a keyspace.
+	ListPartitions(ctx context.Context, in *ListPartitionsRequest, opts ...grpc.CallOption) (*ListPartitionsResponse, error)
+	// One page of a partition. Unlike a scan, it does not draw the partition towards the caller.
+	ExportPartition(ctx context.Context, in *ExportPartitionRequest, opts ...grpc.CallOption) (*ExportPartitionResponse, error)
+	// Loads one part of a partition, which serves nobody from the first part to the last.
+	RestorePartition(ctx context.Context, in *RestorePartitionRequest, opts ...grpc.CallOption) (*RestorePartitionResponse, error)
+	// What this very node knows of some partitions.
+	InspectPartitions(ctx context.Context, in *InspectPartitionsRequest, opts ...grpc.CallOption) (*InspectPartitionsResponse, error)
+	// Makes a zone stop serving a keyspace, as soon as it hears of this.
+	FenceZone(ctx context.Context, in *FenceZoneRequest, opts ...grpc.CallOption) (*FenceZoneResponse, error)
+	// Gives up a partition that was lost with a fenced zone, and all that it held. Its name then
+	// takes nothing but a restore.
+	WriteOffPartition(ctx context.Context, in *WriteOffPartitionRequest, opts ...grpc.CallOption) (*WriteOffPartitionResponse, error)
 }
 
 type clusterClient struct {
@@ -777,6 +796,66 @@ func (c *clusterClient) RevokeToken(ctx context.Context, in *RevokeTokenRequest,
 	return out, nil
 }
 
+func (c *clusterClient) ListPartitions(ctx context.Context, in *ListPartitionsRequest, opts ...grpc.CallOption) (*ListPartitionsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListPartitionsResponse)
+	err := c.cc.Invoke(ctx, Cluster_ListPartitions_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *clusterClient) ExportPartition(ctx context.Context, in *ExportPartitionRequest, opts ...grpc.CallOption) (*ExportPartitionResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ExportPartitionResponse)
+	err := c.cc.Invoke(ctx, Cluster_ExportPartition_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *clusterClient) RestorePartition(ctx context.Context, in *RestorePartitionRequest, opts ...grpc.CallOption) (*RestorePartitionResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RestorePartitionResponse)
+	err := c.cc.Invoke(ctx, Cluster_RestorePartition_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *clusterClient) InspectPartitions(ctx context.Context, in *InspectPartitionsRequest, opts ...grpc.CallOption) (*InspectPartitionsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(InspectPartitionsResponse)
+	err := c.cc.Invoke(ctx, Cluster_InspectPartitions_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *clusterClient) FenceZone(ctx context.Context, in *FenceZoneRequest, opts ...grpc.CallOption) (*FenceZoneResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(FenceZoneResponse)
+	err := c.cc.Invoke(ctx, Cluster_FenceZone_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *clusterClient) WriteOffPartition(ctx context.Context, in *WriteOffPartitionRequest, opts ...grpc.CallOption) (*WriteOffPartitionResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(WriteOffPartitionResponse)
+	err := c.cc.Invoke(ctx, Cluster_WriteOffPartition_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // ClusterServer is the server API for Cluster service.
 // All implementations must embed UnimplementedClusterServer
 // for forward compatibility.
@@ -795,6 +874,19 @@ type ClusterServer interface {
 	CreateToken(context.Context, *CreateTokenRequest) (*Token, error)
 	// Ends a token on every node, open streams included. Needs admin access to all keyspaces.
 	RevokeToken(context.Context, *RevokeTokenRequest) (*RevokeTokenResponse, error)
+	// One page of the directory's entries for a keyspace.
+	ListPartitions(context.Context, *ListPartitionsRequest) (*ListPartitionsResponse, error)
+	// One page of a partition. Unlike a scan, it does not draw the partition towards the caller.
+	ExportPartition(context.Context, *ExportPartitionRequest) (*ExportPartitionResponse, error)
+	// Loads one part of a partition, which serves nobody from the first part to the last.
+	RestorePartition(context.Context, *RestorePartitionRequest) (*RestorePartitionResponse, error)
+	// What this very node knows of some partitions.
+	InspectPartitions(context.Context, *InspectPartitionsRequest) (*InspectPartitionsResponse, error)
+	// Makes a zone stop serving a keyspace, as soon as it hears of this.
+	FenceZone(context.Context, *FenceZoneRequest) (*FenceZoneResponse, error)
+	// Gives up a partition that was lost with a fenced zone, and all that it held. Its name then
+	// takes nothing but a restore.
+	WriteOffPartition(context.Context, *WriteOffPartitionRequest) (*WriteOffPartitionResponse, error)
 	mustEmbedUnimplementedClusterServer()
 }
 
@@ -822,6 +914,24 @@ func (UnimplementedClusterServer) CreateToken(context.Context, *CreateTokenReque
 }
 func (UnimplementedClusterServer) RevokeToken(context.Context, *RevokeTokenRequest) (*RevokeTokenResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method RevokeToken not implemented")
+}
+func (UnimplementedClusterServer) ListPartitions(context.Context, *ListPartitionsRequest) (*ListPartitionsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListPartitions not implemented")
+}
+func (UnimplementedClusterServer) ExportPartition(context.Context, *ExportPartitionRequest) (*ExportPartitionResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ExportPartition not implemented")
+}
+func (UnimplementedClusterServer) RestorePartition(context.Context, *RestorePartitionRequest) (*RestorePartitionResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method RestorePartition not implemented")
+}
+func (UnimplementedClusterServer) InspectPartitions(context.Context, *InspectPartitionsRequest) (*InspectPartitionsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method InspectPartitions not implemented")
+}
+func (UnimplementedClusterServer) FenceZone(context.Context, *FenceZoneRequest) (*FenceZoneResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method FenceZone not implemented")
+}
+func (UnimplementedClusterServer) WriteOffPartition(context.Context, *WriteOffPartitionRequest) (*WriteOffPartitionResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method WriteOffPartition not implemented")
 }
 func (UnimplementedClusterServer) mustEmbedUnimplementedClusterServer() {}
 func (UnimplementedClusterServer) testEmbeddedByValue()                 {}
@@ -952,6 +1062,114 @@ func _Cluster_RevokeToken_Handler(srv interface{}, ctx context.Context, dec func
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Cluster_ListPartitions_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListPartitionsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClusterServer).ListPartitions(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Cluster_ListPartitions_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClusterServer).ListPartitions(ctx, req.(*ListPartitionsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Cluster_ExportPartition_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ExportPartitionRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClusterServer).ExportPartition(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Cluster_ExportPartition_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClusterServer).ExportPartition(ctx, req.(*ExportPartitionRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Cluster_RestorePartition_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RestorePartitionRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClusterServer).RestorePartition(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Cluster_RestorePartition_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClusterServer).RestorePartition(ctx, req.(*RestorePartitionRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Cluster_InspectPartitions_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(InspectPartitionsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClusterServer).InspectPartitions(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Cluster_InspectPartitions_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClusterServer).InspectPartitions(ctx, req.(*InspectPartitionsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Cluster_FenceZone_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(FenceZoneRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClusterServer).FenceZone(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Cluster_FenceZone_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClusterServer).FenceZone(ctx, req.(*FenceZoneRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Cluster_WriteOffPartition_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(WriteOffPartitionRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClusterServer).WriteOffPartition(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Cluster_WriteOffPartition_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClusterServer).WriteOffPartition(ctx, req.(*WriteOffPartitionRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Cluster_ServiceDesc is the grpc.ServiceDesc for Cluster service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -982,6 +1200,30 @@ var Cluster_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "RevokeToken",
 			Handler:    _Cluster_RevokeToken_Handler,
+		},
+		{
+			MethodName: "ListPartitions",
+			Handler:    _Cluster_ListPartitions_Handler,
+		},
+		{
+			MethodName: "ExportPartition",
+			Handler:    _Cluster_ExportPartition_Handler,
+		},
+		{
+			MethodName: "RestorePartition",
+			Handler:    _Cluster_RestorePartition_Handler,
+		},
+		{
+			MethodName: "InspectPartitions",
+			Handler:    _Cluster_InspectPartitions_Handler,
+		},
+		{
+			MethodName: "FenceZone",
+			Handler:    _Cluster_FenceZone_Handler,
+		},
+		{
+			MethodName: "WriteOffPartition",
+			Handler:    _Cluster_WriteOffPartition_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

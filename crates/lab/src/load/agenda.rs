@@ -14,7 +14,7 @@ use tokio::task::JoinSet;
 
 use super::driver::{Driver, Errand};
 use super::meter::Sent;
-use super::{moves, outage, watch, workload};
+use super::{moves, outage, trade, watch, workload};
 use crate::plan::{MoveKind, micros};
 
 /// A request is failed unsent if a driver has this many tasks, so that memory stays bounded.
@@ -105,6 +105,9 @@ impl Agenda {
             visits: visits.map(|choice| (choice, visits_per_s)),
         };
         agenda.repeat(Event::Visit, 0);
+        for index in 0..2 * load.traders {
+            agenda.tasks.spawn_local(trade::trade(Rc::clone(driver), index));
+        }
         for (index, stay) in (0..).zip(&driver.stays) {
             agenda.repeat(Event::Request(index), stay.during.start);
             if load.watch && plan.partition(stay.partition).writes_per_s > 0.0 {

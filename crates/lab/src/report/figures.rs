@@ -187,6 +187,13 @@ impl Figures {
         for (name, count) in counts {
             self.add(name, count as f64);
         }
+        let trades =
+            [("transfers", Count::Transfers), ("abandoned_transfers", Count::AbandonedTransfers)];
+        for (name, count) in
+            trades.into_iter().filter(|it| summary.tally.counts.contains_key(&it.1))
+        {
+            self.add(name, summary.tally.sum(count, 0..usize::MAX));
+        }
     }
 }
 

@@ -1,0 +1,171 @@
+//! Transfers between partitions, by callers that crash at every step, and the count that follows.
+//!
+//! Each client has a market of its own, with a few stalls that wander over the whole map. So no
+//! machine needs another's records to know what its items must add up to.
+
+use std::pin::pin;
+use std::rc::Rc;
+use std::task::Poll;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use bytes::Bytes;
+use edgeward_api::{Item, ScanResponse, TransferRecord};
+use edgeward_client::{Partition, Transaction};
+use futures_util::future::{poll_fn, try_join_all};
+use prost::Message;
+use rand::prelude::*;
+use tokio::time::sleep;
+
+use super::driver::{Driver, RETRY_PAUSE};
+use crate::plan::SECOND_US;
+use crate::tally::Count;
+
+const KEYSPACES: [&str; 4] = ["local", "local", "local", "regional"];
+const ITEMS: u8 = 12;
+/// A read, and then the four writes of `docs/transfers.md`.
+const REQUESTS_PER_TRANSFER: u32 = 5;
+const ITEM: &str = "item/";
+const PARCELS: &str = "~transfer/out/";
+const TICKETS: &str = "~transfer/in/";
+const PATIENCE: Duration = Duration::from_secs(90);
+
+/// Puts every item in the first stall.
+pub(crate) async fn stock_market(driver: Rc<Driver>) -> Result<()> {
+    let key = |item| format!("{ITEM}{item}");
+    let first = Transaction::new().if_absent(key(0));
+    let stock = (0..ITEMS).fold(first, |so_far, item| so_far.put(key(item), vec![item]));
+    stalls(&driver)[0].transact(stock).timeout(PATIENCE).await.context("cannot stock a market")?;
+    Ok(())
+}
+
+/// Runs a trader until the load ends, or for an odd index a helper. Each needs a task of its own.
+pub(super) async fn trade(driver: Rc<Driver>, index: usize) {
+    let (stalls, mut rng) = (stalls(&driver), SmallRng::from_rng(&mut *driver.rng.borrow_mut()));
+    loop {
+        sleep(Duration::from_millis(rng.random_range(0..200))).await;
+        if driver.now_us() >= driver.plan.measured.end {
+            return;
+        }
+        // Whatever fails is one more way for a caller to have crashed.
+        _ = match index % 2 {
+            0 => send(&driver, &stalls, &mut rng).await,
+            _ => help(&driver, &stalls, &mut rng).await,
+        };
+    }
+}
+
+/// Half of all callers crash, just after sending one of their requests.
+async fn send(driver: &Driver, stalls: &[Partition], rng: &mut SmallRng) -> Result<()> {
+    let [from, to] = &stalls.choose_multiple_array(rng).expect("there are enough");
+    let page = from.scan(ITEM).await?;
+    let Some(item) = page.items.choose(rng) else { return Ok(()) };
+    let mut transfer = pin!(from.transfer(item.key.clone(), to, item.key.clone()));
+    let mut polls_left = match rng.random() {
+        true => rng.random_range(1..=REQUESTS_PER_TRANSFER),
+        false => u32::MAX,
+    };
+    // Each request takes one poll to send, since nothing but its reply wakes this task.
+    let until_crash = poll_fn(|context| {
+        polls_left -= 1;
+        match transfer.as_mut().poll(context).map(Some) {
+            Poll::Pending if polls_left == 0 => None.into(),
+            poll => poll,
+        }
+    });
+    match until_crash.await {
+        Some(finished) => finished.map(|()| note(driver, Count::Transfers))?,
+        None => note(driver, Count::AbandonedTransfers),
+    }
+    Ok(())
+}
+
+/// Some helpers dawdle for so long that the item has arrived, and moved on, before they act.
+async fn help(driver: &Driver, stalls: &[Partition], rng: &mut SmallRng) -> Result<()> {
+    let stall = stalls.choose(rng).expect("there are some");
+    match rng.random_range(0..20) {
+        0 => {
+            let site = driver.plan.topology.sites().choose(rng).expect("there are some");
+            stall.move_to(site.name.clone()).await?;
+        }
+        1..4 => drop(stall.sweep_tickets().await?),
+        chance => {
+            for transfer in stall.unfinished_transfers().await? {
+                if chance < 6 {
+                    sleep(Duration::from_millis(rng.random_range(0..2000))).await;
+                }
+                transfer.finish().await?;
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Counts the items as the faults left them, and again once every transfer is finished.
+pub(crate) async fn audit_market(driver: Rc<Driver>) -> Result<()> {
+    let (stalls, give_up) = (stalls(&driver), Instant::now() + PATIENCE);
+    let complaint = loop {
+        if let Some(keys) = snapshot(&stalls).await {
+            let items = items(&keys);
+            if !items.iter().copied().eq((0..ITEMS).map(Some)) {
+                break format!("items were created or destroyed, leaving {items:?}");
+            }
+            if with_prefix(&keys, PARCELS).next().is_none() {
+                return Ok(());
+            }
+        }
+        if Instant::now() > give_up {
+            break "its transfers could not be finished".into();
+        }
+        for stall in &stalls {
+            for transfer in stall.unfinished_transfers().await.unwrap_or_default() {
+                transfer.finish().await.ok();
+            }
+        }
+        sleep(RETRY_PAUSE).await;
+    };
+    let complaint = format!("the market of {:?}: {complaint}", stalls[0]);
+    driver.desk.tally.borrow_mut().broken_markets.push(complaint);
+    Ok(())
+}
+
+/// Every key of every stall at one moment: two passes in a row that see the same versions.
+async fn snapshot(stalls: &[Partition]) -> Option<Vec<Item>> {
+    let pass = || try_join_all(stalls.iter().map(|it| it.scan("").limit(10_000).into_future()));
+    let (first, second) = (pass().await.ok()?, pass().await.ok()?);
+    let same = |(a, b): (&ScanResponse, &ScanResponse)| a.version == b.version && b.next.is_none();
+    let is_still = first.iter().zip(&second).all(same);
+    is_still.then(|| second.into_iter().flat_map(|page| page.items).collect())
+}
+
+/// Those that are held, or in a parcel that still has its ticket, in order. `None` is garbage.
+fn items(keys: &[Item]) -> Vec<Option<u8>> {
+    let has_ticket = |parcel: &&Item| {
+        let id = &parcel.key[PARCELS.len()..];
+        with_prefix(keys, TICKETS).any(|ticket| ticket.key[TICKETS.len()..] == *id)
+    };
+    let unwrap =
+        |parcel: &Item| TransferRecord::decode(&parcel.value[..]).unwrap_or_default().value;
+    let travelling = with_prefix(keys, PARCELS).filter(has_ticket).map(unwrap);
+    let values = with_prefix(keys, ITEM).map(|item| item.value.clone()).chain(travelling);
+    let mut items: Vec<_> = values.map(|value: Bytes| value.first().copied()).collect();
+    items.sort_unstable();
+    items
+}
+
+fn with_prefix<'a>(keys: &'a [Item], prefix: &'a str) -> impl Iterator<Item = &'a Item> {
+    keys.iter().filter(move |item| item.key.starts_with(prefix.as_bytes()))
+}
+
+fn stalls(driver: &Driver) -> Vec<Partition> {
+    let name = |stall| format!("stall-{}-{}-{stall}", driver.site.0, driver.lane);
+    (0..)
+        .zip(KEYSPACES)
+        .map(|(stall, keyspace)| driver.client.partition(keyspace, name(stall)))
+        .collect()
+}
+
+fn note(driver: &Driver, count: Count) {
+    let second = (driver.now_us() / SECOND_US) as usize;
+    driver.desk.tally.borrow_mut().count(count, second, 1);
+}
