@@ -68,6 +68,12 @@ pub(crate) enum Count {
     ElectionMessages,
     ElectionZones,
     Takeovers,
+    /// Takeovers that nobody asked for, by their reason.
+    Followed,
+    Balanced,
+    Repaired,
+    PeersLost,
+    Syncs,
     Forwards,
     Frames,
     CopiedBytes,

@@ -25,12 +25,13 @@ const PAGE_KEYS: u32 = 1000;
 
 /// Creates the partitions whose players begin at this site, and fills them.
 pub(crate) async fn set_up(driver: Rc<Driver>) -> Result<()> {
-    for_each_partition(&driver, 0, async |number| {
-        create(&driver, number)
+    let driver = &*driver;
+    for_each_partition(driver, 0, |number| async move {
+        create(driver, number)
             .await
             .with_context(|| format!("cannot create partition {number}"))?;
         let drafts = workload::fill(&driver.plan, number, &mut driver.rng.borrow_mut());
-        let fill = async |draft| {
+        let fill = |draft| async move {
             let response = driver.insist(&mut Errand::new(number, draft), SET_UP_PATIENCE).await;
             let errors = || driver.desk.tally.borrow().errors.clone();
             response.map(drop).with_context(|| format!("cannot fill {number}: {:?}", errors()))
@@ -61,8 +62,9 @@ async fn create(driver: &Driver, number: u32) -> Result<()> {
 
 /// Counts the partitions that take no write although every fault is over.
 pub(crate) async fn probe_after_heal(driver: Rc<Driver>) -> Result<()> {
+    let driver = &*driver;
     let give_up = Instant::now() + HEAL_PATIENCE;
-    for_each_partition(&driver, u64::MAX, async |number| {
+    for_each_partition(driver, u64::MAX, |number| async move {
         let patience = give_up.saturating_duration_since(Instant::now()).max(RETRY_PAUSE);
         if driver.insist(&mut Errand::new(number, Draft::probe()), patience).await.is_none() {
             driver.desk.tally.borrow_mut().unavailable_after_heal += 1;
@@ -74,8 +76,9 @@ pub(crate) async fn probe_after_heal(driver: Rc<Driver>) -> Result<()> {
 
 /// Reads every key. The history's check notices a partition for which that fails.
 pub(crate) async fn read_back(driver: Rc<Driver>) -> Result<()> {
+    let driver = &*driver;
     let give_up = Instant::now() + HEAL_PATIENCE;
-    for_each_partition(&driver, u64::MAX, async |number| {
+    for_each_partition(driver, u64::MAX, |number| async move {
         let mut start = 0;
         while start < Key::MAX {
             let query = Query::Scan { keys: start..Key::MAX, limit: PAGE_KEYS };
@@ -92,7 +95,8 @@ pub(crate) async fn read_back(driver: Rc<Driver>) -> Result<()> {
 
 /// Looks how far each partition's quorums have crept.
 pub(crate) async fn inspect_settled(driver: Rc<Driver>) -> Result<()> {
-    for_each_partition(&driver, u64::MAX, async |number| {
+    let driver = &*driver;
+    for_each_partition(driver, u64::MAX, |number| async move {
         let location = driver.locate(number, HEAL_PATIENCE).await;
         let counts = location.map(|it| [it.live_intents.len(), it.election_zones.len()]);
         let [intents, zones] = counts.map_or([u64::MAX; 2], |counts| counts.map(|it| it as u64));
@@ -108,15 +112,15 @@ pub(crate) async fn inspect_settled(driver: Rc<Driver>) -> Result<()> {
 }
 
 /// Does a chore for the partitions whose players this driver has at `at_us`, the biggest first.
-async fn for_each_partition(
+async fn for_each_partition<F: Future<Output = Result<()>>>(
     driver: &Driver,
     at_us: u64,
-    chore: impl AsyncFn(u32) -> Result<()>,
+    chore: impl Fn(u32) -> F,
 ) -> Result<()> {
     let plan = &driver.plan;
     let is_ours = |&number: &u32| driver.serves(number, plan.partition(number).home_at(at_us));
     let mut numbers: Vec<_> = plan.numbers().filter(is_ours).collect();
     numbers.sort_by_key(|&number| plan.partition(number).fill_bytes.is_none());
     let at_once = (AT_ONCE * numbers.len() / plan.partitions.len()).max(AT_ONCE_PER_CLIENT_MIN);
-    stream::iter(numbers).map(Ok).try_for_each_concurrent(at_once, |number| chore(number)).await
+    stream::iter(numbers).map(Ok).try_for_each_concurrent(at_once, chore).await
 }

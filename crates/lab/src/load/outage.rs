@@ -1,6 +1,7 @@
 //! Times the recovery from an outage: finds out just beforehand which partitions it will hit, and
 //! then writes to each of them, from the nearest live site, until that is acknowledged.
 
+use std::future::ready;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -78,7 +79,7 @@ async fn survey(driver: &Driver, outage: &Outage) -> Vec<(u32, Hit)> {
         };
         exposed && driver.serves(number, plan.nearest_live_site(number, at_us))
     };
-    let look = async |number| {
+    let look = |number| async move {
         let left = driver.desk.run_clock.get().until(at_us);
         let location = if left.is_zero() { None } else { driver.locate(number, left).await };
         // Where the survey was too late, or a move comes after it, the plan must say.
@@ -90,7 +91,7 @@ async fn survey(driver: &Driver, outage: &Outage) -> Vec<(u32, Hit)> {
         Some((number, hit(driver, outage, &location?)?))
     };
     let looks = stream::iter(plan.numbers().filter(may_be_hit)).map(look);
-    looks.buffer_unordered(LOCATES_AT_ONCE).filter_map(async |hit| hit).collect().await
+    looks.buffer_unordered(LOCATES_AT_ONCE).filter_map(ready).collect().await
 }
 
 fn hit(driver: &Driver, outage: &Outage, location: &Location) -> Option<Hit> {
@@ -127,11 +128,12 @@ async fn recover(driver: Rc<Driver>, index: usize, number: u32, was_dark: bool) 
 
 /// A partition is repaired when its members are all up and filled, and none is in the lost zone.
 async fn await_repair(driver: Rc<Driver>, index: usize, mut numbers: Vec<u32>) {
+    let driver = &*driver;
     let (outage, measure) = (&driver.plan.outages[index], Measure::Repair(index as u8));
-    let still_short = async |number| {
+    let still_short = |number| async move {
         let location = driver.locate(number, driver.deadline()).await;
         let is_back = driver.now_us() >= outage.during.end;
-        if location.is_some_and(|it| it.whole && (is_back || hit(&driver, outage, &it).is_none())) {
+        if location.is_some_and(|it| it.whole && (is_back || hit(driver, outage, &it).is_none())) {
             let duration = driver.now_us() - outage.during.start;
             driver.desk.tally.borrow_mut().time(measure, Some(duration));
             return None;
@@ -141,8 +143,8 @@ async fn await_repair(driver: Rc<Driver>, index: usize, mut numbers: Vec<u32>) {
     tokio::time::sleep(2 * REPAIR_POLL).await;
     while !numbers.is_empty() && driver.now_us() < driver.plan.measured.end {
         tokio::time::sleep(REPAIR_POLL).await;
-        let looks = stream::iter(numbers).map(&still_short).buffer_unordered(LOCATES_AT_ONCE);
-        numbers = looks.filter_map(async |number| number).collect().await;
+        let looks = stream::iter(numbers).map(still_short).buffer_unordered(LOCATES_AT_ONCE);
+        numbers = looks.filter_map(ready).collect().await;
     }
     for _ in numbers {
         driver.desk.tally.borrow_mut().time(measure, None);

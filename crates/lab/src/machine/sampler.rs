@@ -14,11 +14,16 @@ use crate::tally::{Count, Tally};
 /// Nodes are asked for their metrics this far apart, so that asking makes no burst of its own.
 const STAGGER_US: u64 = 5000;
 
-const COUNTERS: [(Count, &str); 7] = [
+const COUNTERS: [(Count, &str); 12] = [
     (Count::Elections, "edgeward_elections_total"),
     (Count::ElectionMessages, "edgeward_election_messages_total"),
     (Count::ElectionZones, "edgeward_election_zones_sum"),
     (Count::Takeovers, "edgeward_moves_total"),
+    (Count::Followed, r#"edgeward_moves_total{reason="followed"}"#),
+    (Count::Balanced, r#"edgeward_moves_total{reason="balanced"}"#),
+    (Count::Repaired, r#"edgeward_moves_total{reason="repaired"}"#),
+    (Count::PeersLost, "edgeward_peers_lost_total"),
+    (Count::Syncs, "edgeward_sync_seconds_count"),
     (Count::Forwards, "edgeward_forwards_total"),
     (Count::Frames, "edgeward_frames_total"),
     (Count::CopiedBytes, "edgeward_copied_bytes_total"),

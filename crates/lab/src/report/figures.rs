@@ -170,6 +170,11 @@ impl Figures {
         let requests = writes + mean(Count::Reads);
         self.add("forwarded_percent", ratio(100.0 * mean(Count::Forwards), requests));
         self.add("handoffs_per_min", 60.0 * mean(Count::Takeovers));
+        self.add("followed_per_min", 60.0 * mean(Count::Followed));
+        self.add("balanced_per_min", 60.0 * mean(Count::Balanced));
+        self.add("repaired_per_min", 60.0 * mean(Count::Repaired));
+        self.add("peers_lost_per_min", 60.0 * mean(Count::PeersLost));
+        self.add("syncs_per_write", ratio(mean(Count::Syncs), writes));
         self.add("copied_mb_per_s", mean(Count::CopiedBytes) / 1e6);
     }
 

@@ -15,7 +15,7 @@ type Line = (String, Vec<(f64, f64)>);
 /// A title, what to multiply by, and the lines.
 type CountPlot = (&'static str, f64, &'static [(&'static str, Count)]);
 
-const COUNT_PLOTS: [CountPlot; 7] = [
+const COUNT_PLOTS: [CountPlot; 8] = [
     (
         "Requests a second",
         1.0,
@@ -30,7 +30,20 @@ const COUNT_PLOTS: [CountPlot; 7] = [
             ("handoffs", Count::Takeovers),
         ],
     ),
-    ("Elections a second", 1.0, &[("won", Count::Elections)]),
+    (
+        "Unasked handoffs a second",
+        1.0,
+        &[
+            ("followed", Count::Followed),
+            ("repaired", Count::Repaired),
+            ("balanced", Count::Balanced),
+        ],
+    ),
+    (
+        "Alarms a second",
+        1.0,
+        &[("elections won", Count::Elections), ("peers lost", Count::PeersLost)],
+    ),
     (
         "Quorums",
         1.0,

@@ -1,0 +1,118 @@
+//! The lab's short scenarios, against real processes. They check answers, and never speed.
+
+use std::path::Path;
+use std::process::{Child, Command, Stdio};
+use std::sync::{Mutex, PoisonError};
+
+use edgeward_topology::NodeId;
+use serde_json::Value;
+
+/// Each test runs a whole cluster, and a small machine has room for one.
+static MACHINE: Mutex<()> = Mutex::new(());
+
+/// `chaos`, cut down to fit two cores.
+const SMALL: &str = "--set cluster.zones=3 --set cluster.nodes_per_site=[1] \
+    --set partitions.count=150 --set partitions.big=0 --set load.writes_per_s=200 \
+    --set load.hot_writes_per_s=20 --set moves.per_min=300";
+
+/// Starts `edgeward lab VERB scenarios/SCENARIO.toml FLAGS` in `folder`.
+fn start(folder: &Path, verb: &str, scenario: &str, flags: &str) -> Child {
+    let scenarios = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios");
+    let mut command = lab(folder, verb);
+    command.arg(scenarios.join(scenario).with_extension("toml")).args(flags.split_whitespace());
+    command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().expect("the binary is built")
+}
+
+fn lab(folder: &Path, verb: &str) -> Command {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_edgeward"));
+    command.current_dir(folder).args(["lab", verb]);
+    command
+}
+
+#[track_caller]
+fn expect_success(child: Child) {
+    let output = child.wait_with_output().expect("it was started");
+    let [stderr, stdout] = [&output.stderr, &output.stdout].map(|it| String::from_utf8_lossy(it));
+    assert!(output.status.success(), "{stderr}{stdout}");
+}
+
+/// Also makes sure that there was something to check.
+#[track_caller]
+fn passed_figures(out: &Path, partitions: u64) -> Value {
+    let text = std::fs::read(out.join("report.json")).expect("a report is written");
+    let report: Value = serde_json::from_slice(&text).expect("it is JSON");
+    let figures = report["figures"].clone();
+    assert_eq!((&report["passed"], &figures["violations"]), (&true.into(), &0.into()));
+    assert_eq!(figures["partitions"], partitions);
+    assert!(figures["checked_ops"].as_u64() > Some(4 * partitions), "{figures}");
+    assert!(figures["porcupine_ops"].as_u64() > Some(0), "{figures}");
+    figures
+}
+
+fn hosts(count: u16) -> String {
+    let address = edgeward_local::loopback_addresses();
+    let hosts: Vec<_> = (0..count).map(|index| address(NodeId(100 * index)).0).collect();
+    format!("--hosts {} --secrets secrets", hosts.join(","))
+}
+
+#[test]
+fn smoke_passes_and_leaves_only_its_report() {
+    let _turn = MACHINE.lock().unwrap_or_else(PoisonError::into_inner);
+    let folder = tempfile::tempdir().unwrap();
+    expect_success(start(folder.path(), "run", "smoke", "--seed 1 --out ."));
+    let figures = passed_figures(folder.path(), 200);
+    assert_eq!(figures["nodes"], 9);
+    for name in ["writes_per_s", "moves_per_min", "server_cpu_us_per_write", "restart_to_serving_s"]
+    {
+        assert!(figures[name].as_f64() > Some(0.0), "{name} in {figures}");
+    }
+    let mut left: Vec<_> =
+        folder.path().read_dir().unwrap().map(|it| it.unwrap().file_name()).collect();
+    left.sort();
+    assert_eq!(left, ["report.html", "report.json", "summary.bin"]);
+}
+
+#[test]
+fn a_short_chaos_breaks_no_promise() {
+    let _turn = MACHINE.lock().unwrap_or_else(PoisonError::into_inner);
+    let folder = tempfile::tempdir().unwrap();
+    let flags = format!("{SMALL} --duration 25s --seed 1 --out .");
+    expect_success(start(folder.path(), "run", "chaos", &flags));
+    assert_eq!(passed_figures(folder.path(), 150)["unavailable_after_heal"], 0);
+}
+
+#[test]
+fn three_machines_kill_every_node_and_merge_their_reports() {
+    let _turn = MACHINE.lock().unwrap_or_else(PoisonError::into_inner);
+    let folder = tempfile::tempdir().unwrap();
+    let folder = folder.path();
+    let shared =
+        format!("{SMALL} {} --set faults=[{{kind='kill-all',from=0.4,until=0.5}}]", hosts(3));
+    expect_success(start(folder, "secrets", "chaos", &shared));
+    let machines = [0, 1, 2].map(|index| {
+        let flags = format!("{shared} --index {index} --seed 1 --duration 6s --out parts/{index}");
+        start(folder, "run", "chaos", &flags)
+    });
+    machines.into_iter().for_each(expect_success);
+
+    let merge = |parts| lab(folder, "report").args([parts, "--out", "whole"]).output().unwrap();
+    assert!(!merge("parts/1").status.success(), "a machine's violations could go missing");
+    assert!(merge("parts").status.success());
+    passed_figures(&folder.join("whole"), 150);
+}
+
+#[test]
+fn the_load_can_run_apart_from_its_nodes() {
+    let _turn = MACHINE.lock().unwrap_or_else(PoisonError::into_inner);
+    let folder = tempfile::tempdir().unwrap();
+    let shared = format!("{SMALL} {} --set faults=[]", hosts(1));
+    expect_success(start(folder.path(), "secrets", "chaos", &shared));
+    let mut nodes = start(folder.path(), "nodes", "chaos", &format!("{shared} --data disks"));
+    let flags = format!("{shared} --external-nodes --duration 2s --seed 1 --out .");
+    let load =
+        std::panic::catch_unwind(|| expect_success(start(folder.path(), "run", "chaos", &flags)));
+    nodes.kill().unwrap();
+    nodes.wait().unwrap();
+    load.unwrap();
+    passed_figures(folder.path(), 150);
+}
