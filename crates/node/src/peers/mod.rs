@@ -126,7 +126,7 @@ impl Peers {
     }
 
     pub(crate) fn is_leaving(&self, node: NodeId) -> bool {
-        self.get(node).is_some_and(|peer| peer.health == Health::Leaving)
+        self.lately_heard(node).is_some_and(|peer| peer.health == Health::Leaving)
     }
 
     /// Whether it was heard from so lately that nobody should yet suspect it.
@@ -177,7 +177,7 @@ impl Peers {
     }
 
     pub(crate) fn load(&self, node: NodeId) -> Load {
-        self.get(node).map(|peer| peer.load).unwrap_or_default()
+        self.lately_heard(node).map(|peer| peer.load).unwrap_or_default()
     }
 
     pub(crate) fn round_trip(&self, node: NodeId) -> Duration {
@@ -305,6 +305,11 @@ impl Peers {
 
     fn get(&self, node: NodeId) -> Option<&Peer> {
         self.table.get(node.index())?.as_deref()
+    }
+
+    /// What a peer said of itself holds only while it is watched: nobody would hear of a change.
+    fn lately_heard(&self, node: NodeId) -> Option<&Peer> {
+        self.get(node).filter(|peer| peer.verdict != Verdict::Unknown)
     }
 
     fn queue_beat(&mut self, node: NodeId) {
