@@ -252,6 +252,11 @@ impl Frame {
         self.transfers().any(|transfer| matches!(transfer, Transfer::Pages(_)))
     }
 
+    /// Whether it passes on a request, for traces.
+    pub fn has_forward(&self) -> bool {
+        self.parcels.iter().any(|parcel| matches!(parcel, Parcel::Forward(_)))
+    }
+
     /// Appends the encoding to `out`.
     pub fn encode(&self, out: &mut Vec<u8>) {
         postcard::to_io(self, out).expect("writing to memory cannot fail");

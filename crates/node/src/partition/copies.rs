@@ -169,6 +169,13 @@ impl Partition {
         }
     }
 
+    /// Stops copying to nodes that the leader no longer warms.
+    pub(super) fn cancel_unwanted_copies(&mut self) {
+        if let (Some(transfers), Some(leader)) = (&mut self.transfers, self.replica.leader()) {
+            transfers.outgoing.retain(|outgoing| leader.sends_to(outgoing.to));
+        }
+    }
+
     /// Asks again for pages that have not come, and forgets copies that have ended.
     pub(super) fn tend_transfers(&mut self, cx: &mut Context) {
         let Some(transfers) = &mut self.transfers else { return };

@@ -130,9 +130,8 @@ impl Partition {
         let leader = self.replica.leader().expect("it leads");
         let Some(plan) = self.term.as_ref().and_then(|term| term.plan.as_ref()) else { return };
         // Waiting for the floor keeps a partition at two live intents, however fast it is moved.
-        let has_settled =
-            if cx.settings.collect { leader.has_collected() } else { leader.is_current() };
-        if leader.is_declaring() || !has_settled || self.would_escape_fence(plan.heir, cx) {
+        if leader.is_declaring() || !self.has_settled(cx) || self.would_escape_fence(plan.heir, cx)
+        {
             return;
         }
         let is_warm = |member| leader.holds(member, plan.target) && cx.peers.is_up(member);
@@ -240,6 +239,10 @@ impl Partition {
         }
     }
 
+    fn has_settled(&self, cx: &Context) -> bool {
+        if cx.settings.collect { self.leader().has_collected() } else { self.leader().is_current() }
+    }
+
     fn has_abandoned_hop(&self) -> bool {
         !self.leader().is_declaring() && self.intents().newest().0 > self.leader().ballot()
     }
@@ -289,6 +292,7 @@ impl Partition {
         askers.into_iter().flatten().for_each(|job| cx.answer(job, Err(failure.clone())));
         self.end_plan(cx);
         self.replica.warm(&[], &mut cx.outbox);
+        self.cancel_unwanted_copies();
     }
 
     fn warm(&mut self, cx: &mut Context) {
@@ -300,8 +304,11 @@ impl Partition {
             cx.peers.watch(member.node, if is_awaited { Pace::Fast } else { Pace::Slow }, cx.now());
         }
         let mut members = configuration.data_members().to_vec();
-        members.retain(|member| cx.peers.is_up(*member));
+        // Until the floor has risen, the present members' copies need all the bandwidth there is.
+        let has_settled = self.has_settled(cx);
+        members.retain(|member| has_settled && cx.peers.is_up(*member));
         self.replica.warm(&members, &mut cx.outbox);
+        self.cancel_unwanted_copies();
         self.take_output(cx);
         self.flush_soon(cx);
     }
