@@ -46,11 +46,18 @@ impl Cluster {
         let vouches_for = self.checks.durability.last_synced(member);
         let packet = Packet { from: member, to, vouches_for, frame };
         let mut delay = self.one_way(from, to) + self.dice.within(0..=weather.jitter);
-        if self.dice.per_mille(weather.doubled) || blow == Some(Blow::Repeat) {
+        match blow {
+            Some(Blow::Repeat(ms)) => {
+                self.agenda.after(delay + ms * MS, Event::Arrive(packet.clone()))
+            }
+            Some(Blow::Delay(ms)) => delay += ms * MS,
+            _ => {}
+        }
+        if self.dice.per_mille(weather.doubled) {
             let later = self.dice.scale(100..=3 * SECOND);
             self.agenda.after(delay + later, Event::Arrive(packet.clone()));
         }
-        if self.dice.per_mille(weather.late) || blow == Some(Blow::Delay) {
+        if self.dice.per_mille(weather.late) {
             delay += self.dice.scale(10 * MS..=3 * SECOND);
         }
         delay += self.faults.lag(from, to, &mut self.dice);

@@ -59,6 +59,7 @@ rare! {
     AmbushedHandoff: "a fault struck as a handoff was sent",
     AmbushedCollection: "a fault struck during a collection",
     AmbushedElection: "a fault struck during an election",
+    AmbushedForward: "a fault struck as a request was passed on",
     UsedAgain: "a retired partition's name was used again",
     ProposedTwice: "one request was committed in two slots",
     UnknownWasApplied: "a lookup found that a write with an unknown outcome was applied",

@@ -75,6 +75,11 @@ impl Cluster {
         self.insist(Some(partition), |cluster| cluster.draw_put(partition)).map(drop)
     }
 
+    /// Deletes a partition, which must succeed before long.
+    pub fn delete(&mut self, partition: usize) -> Result<(), Violation> {
+        self.insist(Some(partition), |cluster| cluster.identify(&Write::DeletePartition)).map(drop)
+    }
+
     /// Moves a partition to the site of `node`, which must succeed before long.
     pub fn move_to(&mut self, partition: usize, node: NodeId) -> Result<(), Violation> {
         let site = self.topology.site(self.site_of(node)).name.clone();

@@ -29,6 +29,7 @@ pub enum Step {
     Collected,
     Prepare,
     Promise,
+    Forward,
 }
 
 /// What an ambush does.
@@ -36,10 +37,10 @@ pub enum Step {
 pub enum Blow {
     /// The frame is lost.
     Lose,
-    /// The frame is late.
-    Delay,
-    /// The frame comes again, later.
-    Repeat,
+    /// The frame is late by this many milliseconds.
+    Delay(u64),
+    /// The frame comes again, this many milliseconds later.
+    Repeat(u64),
     /// One end is harmed for this many milliseconds.
     Strike(End, Harm, u64),
 }
@@ -85,6 +86,7 @@ impl Step {
             Self::Handoff | Self::Introduce => Rare::AmbushedHandoff,
             Self::Collect | Self::Collected => Rare::AmbushedCollection,
             Self::Prepare | Self::Promise => Rare::AmbushedElection,
+            Self::Forward => Rare::AmbushedForward,
         }
     }
 }
@@ -110,6 +112,7 @@ impl Cluster {
     ) -> Option<Blow> {
         let takes = |step| match step {
             Step::Copy => lane == Lane::Bulk || frame.has_offer(),
+            Step::Forward => frame.has_forward(),
             _ => frame.messages().any(|(_, message)| Step::of(message) == Some(step)),
         };
         let at = self.nemesis.ambushes.iter().position(|ambush| takes(ambush.step))?;

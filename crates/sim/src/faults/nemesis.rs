@@ -242,13 +242,15 @@ impl Cluster {
     }
 
     fn draw_ambush(&mut self) {
-        let step =
-            self.dice.pick(&[&Step::OF_A_MOVE[..], &[Step::Prepare, Step::Promise]].concat());
+        let step = self
+            .dice
+            .pick(&[&Step::OF_A_MOVE[..], &[Step::Prepare, Step::Promise, Step::Forward]].concat());
         let (cut, lag) = (self.draw_cut(), Harm::Lag(self.dice.scale(100..=1500)));
         let harms = [Harm::Kill, Harm::PowerCut, Harm::Pause, Harm::StalledDisk, cut, cut, lag];
         let (end, harm) = (self.dice.pick(&[End::Sender, End::Receiver]), self.dice.pick(&harms));
         let strike = Blow::Strike(end, harm, self.draw_length());
-        let blows = [(strike, 6), (Blow::Lose, 1), (Blow::Delay, 1), (Blow::Repeat, 1)];
+        let late = self.dice.scale(10..=3000);
+        let blows = [(strike, 6), (Blow::Lose, 1), (Blow::Delay(late), 1), (Blow::Repeat(late), 1)];
         let blow = self.dice.weighted(&blows);
         if self.nemesis.ambushes.len() == MAX_AMBUSHES {
             self.nemesis.ambushes.remove(0);
