@@ -209,7 +209,8 @@ impl Cluster {
     ) -> Result<Result<Answer, Failure>, Violation> {
         let call = Call { via: Some(node), ..Call::new(partition, operation, self.site_of(node)) };
         let patience = 2 * Micros::from(call.timeout_ms) * MS;
-        let number = self.begin_call(call, 0);
+        // A moment later, or the history would take it to overlap the call before.
+        let number = self.begin_call(call, 1);
         self.advance(patience, |cluster| cluster.clients.calls[number].result.is_some())?;
         Ok(self.clients.calls[number].result.clone().unwrap_or(Err(Failure::TimedOut)))
     }

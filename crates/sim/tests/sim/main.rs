@@ -1,0 +1,7 @@
+//! The simulator's tests, in one binary so that they are linked once.
+
+mod mistakes;
+mod moves;
+mod regressions;
+mod seeds;
+mod tolerances;

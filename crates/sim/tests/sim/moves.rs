@@ -1,0 +1,74 @@
+//! Moves, with something going wrong at each step.
+
+use edgeward_sim::{Ambush, Blow, Cluster, End, Harm, Plan, Step, Violation, Way};
+use edgeward_topology::{NodeId, Tolerance, ZoneId};
+
+fn first_of(cluster: &Cluster, zone: u16) -> NodeId {
+    cluster.zone(ZoneId(zone)).iter().next().expect("a zone has nodes")
+}
+
+/// Under load, moves a partition across the map with an ambush laid for each step in turn.
+fn ambush_every_step(tolerance: Tolerance, blow: impl Fn(&Cluster) -> Blow) {
+    for step in Step::OF_A_MOVE {
+        let story = || {
+            let mut cluster = Cluster::start(Plan::calm([4, 3, 1], &[tolerance]))?;
+            cluster.put(0)?;
+            cluster.move_to(0, first_of(&cluster, 0))?;
+            cluster.settle()?;
+            cluster.lay(Ambush { step, blow: blow(&cluster) });
+            cluster.start_move(0, first_of(&cluster, 3));
+            cluster.start_load();
+            cluster.wait(4000)?;
+            assert!(!cluster.is_ambush_waiting(), "{step:?} was never taken");
+            cluster.heal();
+            cluster.finish()
+        };
+        assert_eq!(story(), Ok(()), "at {step:?}");
+    }
+}
+
+#[test]
+fn either_end_may_be_killed_paused_cut_off_or_stalled_at_each_step() {
+    for tolerance in [Tolerance::LOCAL, Tolerance::REGIONAL] {
+        for end in [End::Sender, End::Receiver] {
+            for harm in [Harm::PowerCut, Harm::Pause, Harm::StalledDisk] {
+                ambush_every_step(tolerance, |_| Blow::Strike(end, harm, 2000));
+            }
+            let cut = |cluster: &Cluster| Harm::Cut(cluster.all(), Way::Both);
+            ambush_every_step(tolerance, |cluster| Blow::Strike(end, cut(cluster), 2000));
+        }
+    }
+}
+
+#[test]
+fn each_message_may_be_lost_late_or_repeated() {
+    for tolerance in [Tolerance::LOCAL, Tolerance::REGIONAL] {
+        for blow in [Blow::Lose, Blow::Delay(1500), Blow::Repeat(1500)] {
+            ambush_every_step(tolerance, |_| blow);
+        }
+    }
+}
+
+#[test]
+fn after_touring_24_zones_an_election_needs_only_the_present_ones() -> Result<(), Violation> {
+    for tolerance in [Tolerance::LOCAL, Tolerance::REGIONAL] {
+        let mut cluster = Cluster::start(Plan::calm([24, 3, 1], &[tolerance]))?;
+        for zone in 0..24 {
+            cluster.put(0)?;
+            cluster.move_to(0, first_of(&cluster, zone))?;
+        }
+        cluster.settle()?;
+        let (present, leader) = (cluster.members(0), cluster.leader(0).expect("it has settled"));
+        assert_eq!(cluster.holders(0).len(), 3 * tolerance.data_groups());
+        assert!((cluster.holders(0) - present).is_empty(), "the rest hold only tombstones");
+
+        cluster.isolate(cluster.all() - present);
+        cluster.inflict(Harm::PowerCut.on(leader));
+        cluster.put(0)?;
+        assert!(cluster.leader(0).is_some_and(|heir| heir != leader && present.contains(heir)));
+
+        cluster.heal();
+        cluster.finish()?;
+    }
+    Ok(())
+}

@@ -1,0 +1,28 @@
+//! The random runs that every change must pass.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use edgeward_sim::{Plan, campaign, run};
+
+#[test]
+fn two_thousand_seeds_keep_every_promise_and_reach_every_rare_state() {
+    let summary = campaign(0..2000, std::thread::available_parallelism().unwrap().get());
+    assert!(summary.violations.is_empty(), "{summary}");
+    assert_eq!(summary.unreached(), [], "{summary}");
+}
+
+#[test]
+fn a_replay_tells_the_same_story_and_telling_it_changes_nothing() {
+    let replay = |seed| {
+        let lines = Rc::new(RefCell::new(Vec::new()));
+        let sink = Rc::clone(&lines);
+        let sink = move |line: &str| sink.borrow_mut().push(line.to_owned());
+        (run(Plan::draw(seed), Some(Box::new(sink))), lines.take())
+    };
+    let (report, lines) = replay(7);
+    assert!(lines.iter().any(|line| line.contains("FAULT")));
+    assert!(replay(7) == (report.clone(), lines));
+    assert_eq!(run(Plan::draw(7), None), report);
+    assert_ne!(run(Plan::draw(8), None).fingerprint, report.fingerprint);
+}
