@@ -48,7 +48,7 @@ impl Cluster {
         let mut delay = self.one_way(from, to) + self.dice.within(0..=weather.jitter);
         match blow {
             Some(Blow::Repeat(ms)) => {
-                self.agenda.after(delay + ms * MS, Event::Arrive(packet.clone()))
+                self.agenda.after(delay + ms * MS, Event::Arrive(packet.clone()));
             }
             Some(Blow::Delay(ms)) => delay += ms * MS,
             _ => {}

@@ -188,7 +188,7 @@ impl Cluster {
             match self.call(node, partition, operation)? {
                 Ok(answer) => return Ok(answer),
                 Err(it) if it.fate() != Fate::Refused && self.agenda.now() < limit => {
-                    self.wait(100)?
+                    self.wait(100)?;
                 }
                 Err(failure) => {
                     let id = partition.map(|partition| self.addresses[partition].id());

@@ -79,6 +79,9 @@ impl Cluster {
             _ => {}
         }
         self.read_back()?;
+        if self.dice.percent(5) {
+            self.check_remains()?;
+        }
         self.judge(true)
     }
 

@@ -6,6 +6,7 @@ mod disks;
 mod durability;
 mod history;
 mod recovery;
+mod remains;
 
 use std::collections::BTreeSet;
 
@@ -93,7 +94,7 @@ impl Checks {
             Some(Command::Write { id, .. })
                 if !self.closing.contains(&log) && !self.answers.committed(id, now) =>
             {
-                tally.note(Rare::ProposedTwice)
+                tally.note(Rare::ProposedTwice);
             }
             _ => {}
         }

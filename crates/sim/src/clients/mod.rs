@@ -204,7 +204,8 @@ impl Cluster {
                 Operation::Move { site } | Operation::Pin { site: Some(site) },
                 Answer::Located(at),
             ) => {
-                if !self.topology.site_named(site).is_some_and(|it| it.nodes.contains(&at.leader)) {
+                let nodes = self.topology.site_named(site).map(|site| &site.nodes);
+                if !nodes.is_some_and(|nodes| nodes.contains(&at.leader)) {
                     return Err(Violation::WrongAnswer(format!("a move to {site} gave {at:?}")));
                 }
             }

@@ -62,6 +62,8 @@ fn after_touring_24_zones_an_election_needs_only_the_present_ones() -> Result<()
         assert_eq!(cluster.holders(0).len(), 3 * tolerance.data_groups());
         assert!((cluster.holders(0) - present).is_empty(), "the rest hold only tombstones");
 
+        cluster.check_remains()?;
+
         cluster.isolate(cluster.all() - present);
         cluster.inflict(Harm::PowerCut.on(leader));
         cluster.put(0)?;
