@@ -1,6 +1,6 @@
 //! A checked topology, indexed for quick questions.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -80,6 +80,7 @@ impl Topology {
     pub fn new(file: TopologyFile) -> Result<Self, TopologyError> {
         check_names(&file)?;
         let (mut zones, mut sites, mut nodes) = (Vec::new(), Vec::<Site>::new(), Vec::new());
+        let site_ids = number_sites(&file);
         for (entry, id) in file.zones.iter().zip((0..).map(ZoneId)) {
             let round_trips_ms = round_trips_from(&file, id)?;
             let mut neighbours: Vec<_> = (0..).map(ZoneId).take(file.zones.len()).collect();
@@ -89,7 +90,7 @@ impl Topology {
             let mut zone =
                 Zone { id, name, sites: vec![], nodes: vec![], neighbours, round_trips_ms };
             for entry in &entry.sites {
-                let site = SiteId(sites.len() as u16);
+                let site = site_ids[entry.name.as_str()];
                 let present = entry.nodes.iter().filter(|node| node.state != NodeState::Removed);
                 let present: Vec<_> = present.map(|node| node.id).collect();
                 zone.sites.push(site);
@@ -110,6 +111,7 @@ impl Topology {
             }
             zones.push(zone);
         }
+        sites.sort_by_key(|site| site.id);
         Ok(Self { file, zones, sites, nodes })
     }
 
@@ -184,6 +186,11 @@ impl Topology {
         self.node(node).is_some_and(|node| node.state == NodeState::Active)
     }
 
+    /// Whether `node` is gone for good.
+    pub fn is_removed(&self, node: NodeId) -> bool {
+        self.node(node).is_some_and(|node| node.state == NodeState::Removed)
+    }
+
     /// Whether `zone` has enough active nodes for one group.
     pub fn zone_holds(&self, zone: ZoneId, tolerance: Tolerance) -> bool {
         let active = self.zone(zone).nodes.iter().filter(|node| self.is_active(**node));
@@ -238,6 +245,14 @@ fn check_names(file: &TopologyFile) -> Result<(), TopologyError> {
         }
     }
     Ok(())
+}
+
+/// Founding sites in the order of the file, and then the others in the order in which they were
+/// added. Running nodes hold on to these numbers, so a new site must not shift them.
+fn number_sites(file: &TopologyFile) -> BTreeMap<&str, SiteId> {
+    let mut sites: Vec<_> = file.zones.iter().flat_map(|zone| &zone.sites).collect();
+    sites.sort_by_key(|site| site.nodes.iter().map(|node| node.added.then_some(node.id)).min());
+    sites.iter().zip(0..).map(|(site, id)| (site.name.as_str(), SiteId(id))).collect()
 }
 
 fn round_trips_from(file: &TopologyFile, id: ZoneId) -> Result<Vec<u32>, TopologyError> {
