@@ -8,7 +8,7 @@ use prost::Message;
 
 fn main() -> Result<(), Box<dyn Error>> {
     println!("cargo::rerun-if-changed=../../proto");
-    let files = ["edgeward/v1/edgeward.proto", "edgeward/v1/console.proto"];
+    let files = ["edgeward", "cluster", "console"].map(|name| format!("edgeward/v1/{name}.proto"));
     let descriptors = protox::compile(files, ["../../proto"])?;
     let out = PathBuf::from(env::var("OUT_DIR")?);
     fs::write(out.join("descriptors.bin"), descriptors.encode_to_vec())?;

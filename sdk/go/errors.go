@@ -56,6 +56,7 @@ const (
 	ErrTooManyWatches      = Reason(pb.Reason_REASON_TOO_MANY_WATCHES)
 	ErrUnreachable         = Reason(pb.Reason_REASON_UNREACHABLE)
 	ErrTooManyConnections  = Reason(pb.Reason_REASON_TOO_MANY_CONNECTIONS)
+	ErrNotPlaced           = Reason(pb.Reason_REASON_NOT_PLACED)
 	ErrBadToken            = Reason(pb.Reason_REASON_BAD_TOKEN)
 	ErrTokenExpired        = Reason(pb.Reason_REASON_TOKEN_EXPIRED)
 	ErrTokenRevoked        = Reason(pb.Reason_REASON_TOKEN_REVOKED)

@@ -33,7 +33,9 @@ impl Reason {
             Self::Overloaded | Self::TooManyWatches | Self::TooManyConnections => {
                 Code::ResourceExhausted
             }
-            Self::NotServing | Self::Unavailable | Self::Unreachable => Code::Unavailable,
+            Self::NotServing | Self::Unavailable | Self::NotPlaced | Self::Unreachable => {
+                Code::Unavailable
+            }
             Self::TimedOut => Code::DeadlineExceeded,
             Self::BadToken | Self::TokenExpired | Self::TokenRevoked => Code::Unauthenticated,
             Self::Forbidden => Code::PermissionDenied,
@@ -42,6 +44,7 @@ impl Reason {
             Self::CannotPlace
             | Self::Pinned
             | Self::CatalogFull
+            | Self::UnsafeChange
             | Self::PartitionFull
             | Self::NotAnInteger => Code::FailedPrecondition,
             Self::NoSuchRoute => Code::Unimplemented,

@@ -1,4 +1,4 @@
-//! The public API, generated from `proto/edgeward/v1/edgeward.proto`, and the few conventions
+//! The public API, generated from the files in `proto/edgeward/v1`, and the few conventions
 //! around it that clients and servers must share. It knows nothing of how requests are served.
 
 mod codec;

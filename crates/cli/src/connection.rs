@@ -82,7 +82,7 @@ pub(crate) fn advice(error: &Error) -> Option<String> {
         Reason::Unreachable => {
             "check that the cluster runs, and that --address and --ca are its own"
         }
-        Reason::Unavailable | Reason::NotServing | Reason::TimedOut => {
+        Reason::Unavailable | Reason::NotPlaced | Reason::NotServing | Reason::TimedOut => {
             "try again; `edgeward status` shows what is down"
         }
         Reason::NoSuchKeyspace => "`edgeward keyspace list` shows those that exist",

@@ -18,6 +18,7 @@ use crate::jobs::{Asker, JobKey, Jobs};
 use crate::pacer::Pacer;
 use crate::partitions::Index;
 use crate::peers::{Peers, Witnessed};
+use crate::scrub::Stretch;
 use crate::time::ms;
 use crate::{
     Answer, Catalog, Event, Failure, Fate, Instant, Now, Phase, Response, Settings, Totals, Trace,
@@ -55,6 +56,9 @@ pub(crate) struct Context {
     /// What partitions want the router to do.
     pub(crate) chores: VecDeque<(Chore, Index)>,
     pub(crate) farewells: Farewells,
+
+    /// Leaders' requests for a checksum, each waiting for its slot to be applied.
+    pub(crate) questions: Vec<(Index, NodeId, Stretch)>,
 
     pub(crate) elections: Pacer,
     pub(crate) copies: Pacer,
@@ -117,6 +121,7 @@ impl Context {
             timers: BinaryHeap::new(),
             chores: VecDeque::new(),
             farewells: Farewells::default(),
+            questions: Vec::new(),
             elections: Pacer::new(ms(50)),
             copies: Pacer::new(ms(20)),
             terms: 0,
@@ -147,6 +152,12 @@ impl Context {
 
     pub(crate) fn site_of(&self, node: NodeId) -> Option<SiteId> {
         self.catalog.topology.node(node).map(|node| node.site)
+    }
+
+    /// A node that was added knows that the cluster has it only once it is sent the catalog.
+    pub(crate) fn is_admitted(&self) -> bool {
+        let me = self.catalog.topology.node(self.me.node);
+        self.catalog.edition > 0 || me.is_some_and(|me| !me.added)
     }
 
     /// Whether a zone seems to have gone as a whole, so that its unwatched nodes are suspect too.

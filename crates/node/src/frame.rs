@@ -10,6 +10,7 @@ use edgeward_topology::NodeId;
 use serde::{Deserialize, Serialize};
 
 use crate::charter::Charter;
+use crate::scrub::Audit;
 use crate::{Catalog, Reason, Request, Response};
 
 /// Raised whenever a frame's encoding changes.
@@ -83,10 +84,11 @@ pub(crate) enum Pace {
     Fast,
 }
 
-/// How busy a node is as a leader.
+/// How busy a node is as a leader, and how much it holds.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Load {
     pub(crate) partitions: u32,
+    pub(crate) replicas: u32,
     pub(crate) requests_per_second: u32,
 }
 
@@ -125,6 +127,7 @@ pub(crate) enum Parcel {
     },
     CatalogWanted,
     Catalog(Box<Catalog>),
+    Audit(PartitionId, Box<Audit>),
 }
 
 /// A trial vote, which changes nothing on disk.

@@ -6,7 +6,8 @@
 //! - `partition` serves it there, and fails over, moves and repairs the partition;
 //! - `placement` says where a partition should be;
 //! - `peers` knows who is alive, and batches what is said to each;
-//! - `disk` turns changes into log records and saves, and reads them back.
+//! - `disk` turns changes into log records and saves, and reads them back;
+//! - `scrub` looks for damage in the background.
 
 mod boot;
 mod catalog;
@@ -25,6 +26,7 @@ mod placement;
 mod report;
 mod request;
 mod routing;
+mod scrub;
 mod settings;
 mod sweep;
 mod time;

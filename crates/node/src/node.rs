@@ -119,7 +119,8 @@ impl Node {
     pub fn flush(&mut self, now: Now) {
         self.cx.clock = now;
         self.boot_check.advance(&mut self.cx);
-        if self.cx.phase == Phase::Checking && self.boot_check.is_done(&self.cx) {
+        let is_checked = self.boot_check.is_done(&self.cx) && self.cx.is_admitted();
+        if self.cx.phase == Phase::Checking && is_checked {
             self.cx.phase = Phase::Serving;
         }
         self.upkeep.run(&mut self.partitions, &mut self.router, &mut self.cx);
@@ -303,6 +304,9 @@ impl Node {
                 if let Some(index) = self.partitions.find_or_add(id, floor, cx) {
                     self.partitions[index].handle_transfer(from, *transfer, cx);
                 }
+            }
+            Parcel::Audit(id, audit) => {
+                self.upkeep.scrubber.handle_audit(from, id, *audit, &mut self.partitions, cx);
             }
             Parcel::Baton(id, baton) => {
                 if let Some(partition) = self.partitions.get_mut(id) {

@@ -1,5 +1,6 @@
 //! What a node tells its driver about itself, for logs, metrics and operators.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -26,6 +27,9 @@ pub enum Event {
     Collected { partition: PartitionId, after: Duration },
     /// A peer that this node depends on went silent, or came back.
     PeerChanged { peer: NodeId, up: bool },
+    /// Replicas of a partition that this node leads differ at one slot. Those that a majority
+    /// contradicts are told to distrust their disks; with no majority, there are none.
+    Diverged { partition: PartitionId, outvoted: Vec<NodeId> },
     /// [`crate::Catalog`] has a new edition.
     CatalogChanged,
 }
@@ -39,7 +43,7 @@ pub enum Phase {
     Serving,
     /// Handing off what it leads, because it was asked to stop.
     Leaving,
-    /// It leads nothing and owes no answer: the driver may stop it.
+    /// It leads nothing and owes no answer, or it has been removed: the driver may stop it.
     Left,
     /// Its disk is old or damaged, for the reason given. The driver must stop it, set the disk
     /// aside, and start a node on an empty disk with a new incarnation. But see
@@ -81,6 +85,12 @@ pub struct Census {
     pub leaderless: u64,
     /// Partitions that it leads with a member down, or not yet filled.
     pub short_of_replicas: u64,
+    /// Replicas that have a member which is down or gone.
+    pub exposed: u64,
+    /// The members that are draining or gone, and how many of its replicas still have each.
+    pub stranded: BTreeMap<Member, u64>,
+    /// The catalog's edition when the count began.
+    pub edition: u64,
     /// The live intents of the partitions that it leads, summed.
     pub live_intents: u64,
     /// The most live intents that one of those has.
@@ -123,6 +133,12 @@ pub struct Totals {
     pub beats: u64,
     /// Bytes of state copied to other nodes.
     pub copied_bytes: u64,
+    /// Bytes of state read back to look for damage.
+    pub scrubbed_bytes: u64,
+    /// Times that the scrubber has reached the last of its replicas.
+    pub scrub_passes: u64,
+    /// Stretches of keys for which every data member gave its checksum.
+    pub comparisons: u64,
 }
 
 /// A step that only a simulator wants to see. See [`crate::Settings::trace`].

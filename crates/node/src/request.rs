@@ -240,6 +240,8 @@ pub enum Failure {
     NoSuchSite(String),
     #[error("the partition cannot be placed there: {0}")]
     CannotPlace(String),
+    #[error("the partition cannot be placed there just now, since {0}: try again")]
+    NotPlaced(String),
     #[error("a later move, to {0}, overtook this one")]
     Overtaken(String),
     #[error("the partition is pinned to {0}: unpin it first")]
@@ -252,7 +254,9 @@ impl Failure {
     /// What the caller may conclude.
     pub fn fate(&self) -> Fate {
         match self {
-            Self::Overloaded | Self::NotServing | Self::Unavailable(_) => Fate::Retry,
+            Self::Overloaded | Self::NotServing | Self::Unavailable(_) | Self::NotPlaced(_) => {
+                Fate::Retry
+            }
             Self::TimedOut | Self::Rejected(Rejection::RequestIdExpired) => Fate::Unknown,
             Self::NoSuchKeyspace(_)
             | Self::NoSuchPartition

@@ -23,6 +23,10 @@ pub struct Settings {
     pub repair_after: Duration,
     /// How fast state is copied to other nodes, beyond small copies for planned moves.
     pub copy_bytes_per_second: u64,
+    /// How fast stored state is read back and compared with other replicas'. Zero for never.
+    pub scrub_bytes_per_second: u64,
+    /// The least time from the start of one such pass over all replicas to the start of the next.
+    pub scrub_every: Duration,
     /// The requests a second, as leader, at which a node counts as full.
     pub full_rate: u32,
     /// In a cluster of up to this many nodes, any two talk directly. In a larger one, those that
@@ -44,6 +48,8 @@ impl Settings {
             follow: true,
             repair_after: Duration::from_secs(20),
             copy_bytes_per_second: 24 << 20,
+            scrub_bytes_per_second: 1 << 20,
+            scrub_every: Duration::from_secs(3600),
             full_rate: 100_000,
             mesh_limit: 96,
             trace: false,

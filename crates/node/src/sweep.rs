@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
+use edgeward_paxos::Member;
 use edgeward_topology::NodeId;
 
 use crate::context::Context;
@@ -104,6 +105,9 @@ impl Sweep {
         pass.at = end;
         if end == partitions.len() {
             self.census = self.pass.take().expect("under way").census;
+            // A follower's members change with no notice, and somebody waits for this count.
+            let is_awaited = |member: &Member| !cx.catalog.topology.is_removed(member.node);
+            cx.census_is_stale |= self.census.stranded.keys().any(is_awaited);
             watch_surroundings(cx);
             cx.peers.end_sweep(now);
             self.lazy_at = now + LAZY_GAP + LAZY_GAP_PER_PARTITION * end as u32;
@@ -127,7 +131,8 @@ impl Sweep {
         }
         cx.census_is_stale = false;
         let purpose = Purpose { tidy, ..self.next.take().unwrap_or_default() };
-        self.pass = Some(Pass { purpose, at: 0, census: Census::default() });
+        let census = Census { edition: cx.catalog.edition, ..Census::default() };
+        self.pass = Some(Pass { purpose, at: 0, census });
     }
 }
 

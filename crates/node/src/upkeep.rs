@@ -10,8 +10,9 @@ use crate::disk::{Checkpointer, LogRecord};
 use crate::frame::{Health, Load, Parcel};
 use crate::jobs::Asker;
 use crate::partitions::{Index, Partitions};
-use crate::placement::Balancer;
+use crate::placement::{Balancer, Spreader};
 use crate::routing::Router;
+use crate::scrub::Scrubber;
 use crate::sweep::Sweep;
 use crate::time::ms;
 use crate::{Census, Event, Failure, Instant, Operation, Phase};
@@ -31,6 +32,8 @@ pub(crate) struct Upkeep {
     sweep: Sweep,
     checkpointer: Checkpointer,
     balancer: Balancer,
+    spreader: Spreader,
+    pub(crate) scrubber: Scrubber,
     health: Health,
     pub(crate) disk_is_low: bool,
     disk_is_stalled: bool,
@@ -53,6 +56,8 @@ impl Upkeep {
             sweep: Sweep::default(),
             checkpointer: Checkpointer::default(),
             balancer: Balancer::default(),
+            spreader: Spreader::default(),
+            scrubber: Scrubber::default(),
             health: Health::Unwell,
             disk_is_low: false,
             disk_is_stalled: false,
@@ -80,7 +85,7 @@ impl Upkeep {
     }
 
     pub(crate) fn load(&self, cx: &Context) -> Load {
-        self.balancer.load(cx)
+        self.balancer.load(self.census().replicas as u32, cx)
     }
 
     pub(crate) fn takes_requests(&self, cx: &Context) -> bool {
@@ -124,6 +129,9 @@ impl Upkeep {
         }
         if std::mem::take(&mut cx.catalog_is_new) {
             self.sweep.note_new_catalog(cx);
+            if cx.catalog.topology.is_removed(cx.me.node) && !cx.is_untrusted() {
+                cx.phase = Phase::Left;
+            }
         }
         self.check_health(cx);
         if now >= self.tick_at {
@@ -165,7 +173,11 @@ impl Upkeep {
             self.balancer.measure(cx);
             if self.health == Health::Well {
                 self.balancer.shed(partitions, cx);
+                self.spreader.spread(partitions, cx);
             }
+        }
+        if self.health == Health::Well {
+            self.scrubber.step(partitions, self.sweep.census(), cx);
         }
         if cx.phase == Phase::Leaving {
             self.finish_leaving(cx);

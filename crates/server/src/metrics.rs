@@ -85,6 +85,7 @@ pub(crate) struct Metrics {
     handoffs: Counter,
     collections: Counter,
     peers_lost: Counter,
+    divergences: Counter,
 }
 
 impl Metrics {
@@ -107,6 +108,7 @@ impl Metrics {
                 self.collect.observe_us(after.as_micros() as u64);
             }
             Event::PeerChanged { up, .. } => _ = self.peers_lost.inc_by(u64::from(!up)),
+            Event::Diverged { .. } => _ = self.divergences.inc(),
             Event::Arrived { .. } | Event::CatalogChanged => {}
         }
     }
@@ -166,6 +168,7 @@ impl Metrics {
             ("first_elections", "New partitions first led here", &self.first_elections),
             ("election_messages", "Messages sent for elections", &self.election_messages),
             ("peers_lost", "Times that a peer went silent", &self.peers_lost),
+            ("divergences", "Comparisons in which replicas differed", &self.divergences),
             ("log_bytes", "Bytes written to the log", &self.log_bytes),
             ("shed_requests", "Requests refused before the node saw them", &self.shed_requests),
             ("dropped_frames", "Frames that their link had no room for", &self.dropped_frames),
@@ -202,6 +205,7 @@ fn register_status(registry: &mut Registry, status: &Status) {
         ("partitions_witnessed", "Partitions only witnessed here", census.witnessing),
         ("partitions_leaderless", "Replicas with no live leader", census.leaderless),
         ("partitions_short_of_replicas", "Led here, a member missing", census.short_of_replicas),
+        ("partitions_exposed", "Held here, a member missing; pauses scrubbing", census.exposed),
         ("tombstones", "Partitions that have left", census.tombstones),
         ("live_intents", "Summed over the partitions led here", census.live_intents),
         ("live_intents_max", "The most that one of those has", census.live_intents_max),
@@ -219,6 +223,9 @@ fn register_status(registry: &mut Registry, status: &Status) {
         ("overloads", "Requests that the node refused as overload", totals.overloads),
         ("frames", "Frames sent", totals.frames),
         ("beats", "Frames sent only to show life", totals.beats),
+        ("scrubbed_bytes", "State read back to look for damage", totals.scrubbed_bytes),
+        ("scrub_passes", "Times the scrubber reached its last replica", totals.scrub_passes),
+        ("comparisons", "Checksums that every replica gave", totals.comparisons),
         ("copied_bytes", "State copied to other nodes", totals.copied_bytes),
     ];
     for (name, help, value) in counters {

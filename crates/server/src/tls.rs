@@ -90,7 +90,10 @@ impl Identity {
             .verify_client_cert(&chain[0], &chain[1..], UnixTime::now())
             .map_err(blame(&path))?;
         if !names_node(&chain[0], cluster, me) {
-            return Err(blame(&path)(format!("it was not issued to {me} of this cluster")));
+            return Err(blame(&path)(format!(
+                "it was not issued to {me} of this cluster. If the topology file was edited, its \
+                 name and founding nodes must stay as they were, and new nodes need `added = true`"
+            )));
         }
         let (_, parsed) = x509_parser::parse_x509_certificate(&chain[0]).map_err(blame(&path))?;
         let expiry_unix_s = parsed.validity().not_after.timestamp();

@@ -171,6 +171,8 @@ fn draw_settings(dice: &mut Dice) -> Settings {
         copy_bytes_per_second: dice.pick(&[1 << 20, usual.copy_bytes_per_second]),
         full_rate: dice.pick(&[30, usual.full_rate, usual.full_rate]),
         mesh_limit: dice.pick(&[0, usual.mesh_limit, usual.mesh_limit]),
+        scrub_bytes_per_second: 64 << 20,
+        scrub_every: Duration::from_secs(dice.pick(&[0, 2, 3600])),
         trace: true,
         ..usual
     }

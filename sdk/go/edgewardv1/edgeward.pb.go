@@ -1,4 +1,4 @@
-// Edgeward's public API.
+// Edgeward's data API. cluster.proto, beside this file, describes and changes the cluster itself.
 //
 // A *keyspace* holds *partitions*. A partition is an ordered map of byte keys to versioned values,
 // and is linearizable: one order of writes, and a read sees every write acknowledged before it.
@@ -177,6 +177,9 @@ const (
 	Reason_REASON_UNREACHABLE Reason = 6
 	// RESOURCE_EXHAUSTED. The node has all the connections that it takes. Try another.
 	Reason_REASON_TOO_MANY_CONNECTIONS Reason = 7
+	// UNAVAILABLE. The partition cannot be created or moved there just now, because nodes are down
+	// or have only just come up. If it exists, it goes on being served where it is.
+	Reason_REASON_NOT_PLACED Reason = 8
 	// UNAUTHENTICATED. There is no token, or it is not this cluster's.
 	Reason_REASON_BAD_TOKEN Reason = 10
 	// UNAUTHENTICATED.
@@ -203,6 +206,8 @@ const (
 	Reason_REASON_PINNED Reason = 27
 	// FAILED_PRECONDITION. There are too many keyspaces, or too many revoked tokens.
 	Reason_REASON_CATALOG_FULL Reason = 28
+	// FAILED_PRECONDITION. The change to the topology would break a promise, or comes too early.
+	Reason_REASON_UNSAFE_CHANGE Reason = 29
 	// INVALID_ARGUMENT.
 	Reason_REASON_MALFORMED Reason = 30
 	// INVALID_ARGUMENT. A keyspace's or partition's name is empty, too long or reserved.
@@ -248,6 +253,7 @@ var (
 		5:  "REASON_TOO_MANY_WATCHES",
 		6:  "REASON_UNREACHABLE",
 		7:  "REASON_TOO_MANY_CONNECTIONS",
+		8:  "REASON_NOT_PLACED",
 		10: "REASON_BAD_TOKEN",
 		11: "REASON_TOKEN_EXPIRED",
 		12: "REASON_TOKEN_REVOKED",
@@ -261,6 +267,7 @@ var (
 		26: "REASON_OVERTAKEN",
 		27: "REASON_PINNED",
 		28: "REASON_CATALOG_FULL",
+		29: "REASON_UNSAFE_CHANGE",
 		30: "REASON_MALFORMED",
 		31: "REASON_BAD_NAME",
 		32: "REASON_EMPTY_KEY",
@@ -287,6 +294,7 @@ var (
 		"REASON_TOO_MANY_WATCHES":       5,
 		"REASON_UNREACHABLE":            6,
 		"REASON_TOO_MANY_CONNECTIONS":   7,
+		"REASON_NOT_PLACED":             8,
 		"REASON_BAD_TOKEN":              10,
 		"REASON_TOKEN_EXPIRED":          11,
 		"REASON_TOKEN_REVOKED":          12,
@@ -300,6 +308,7 @@ var (
 		"REASON_OVERTAKEN":              26,
 		"REASON_PINNED":                 27,
 		"REASON_CATALOG_FULL":           28,
+		"REASON_UNSAFE_CHANGE":          29,
 		"REASON_MALFORMED":              30,
 		"REASON_BAD_NAME":               31,
 		"REASON_EMPTY_KEY":              32,
@@ -346,56 +355,6 @@ func (Reason) EnumDescriptor() ([]byte, []int) {
 	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{2}
 }
 
-// What a token allows. Each level includes those before it.
-type Access int32
-
-const (
-	Access_ACCESS_READ  Access = 0
-	Access_ACCESS_WRITE Access = 1
-	Access_ACCESS_ADMIN Access = 2
-)
-
-// Enum value maps for Access.
-var (
-	Access_name = map[int32]string{
-		0: "ACCESS_READ",
-		1: "ACCESS_WRITE",
-		2: "ACCESS_ADMIN",
-	}
-	Access_value = map[string]int32{
-		"ACCESS_READ":  0,
-		"ACCESS_WRITE": 1,
-		"ACCESS_ADMIN": 2,
-	}
-)
-
-func (x Access) Enum() *Access {
-	p := new(Access)
-	*p = x
-	return p
-}
-
-func (x Access) String() string {
-	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
-}
-
-func (Access) Descriptor() protoreflect.EnumDescriptor {
-	return file_edgeward_v1_edgeward_proto_enumTypes[3].Descriptor()
-}
-
-func (Access) Type() protoreflect.EnumType {
-	return &file_edgeward_v1_edgeward_proto_enumTypes[3]
-}
-
-func (x Access) Number() protoreflect.EnumNumber {
-	return protoreflect.EnumNumber(x)
-}
-
-// Deprecated: Use Access.Descriptor instead.
-func (Access) EnumDescriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{3}
-}
-
 // What happened.
 type Edit_Kind int32
 
@@ -431,11 +390,11 @@ func (x Edit_Kind) String() string {
 }
 
 func (Edit_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_edgeward_v1_edgeward_proto_enumTypes[4].Descriptor()
+	return file_edgeward_v1_edgeward_proto_enumTypes[3].Descriptor()
 }
 
 func (Edit_Kind) Type() protoreflect.EnumType {
-	return &file_edgeward_v1_edgeward_proto_enumTypes[4]
+	return &file_edgeward_v1_edgeward_proto_enumTypes[3]
 }
 
 func (x Edit_Kind) Number() protoreflect.EnumNumber {
@@ -499,11 +458,11 @@ func (x MoveRecord_Cause) String() string {
 }
 
 func (MoveRecord_Cause) Descriptor() protoreflect.EnumDescriptor {
-	return file_edgeward_v1_edgeward_proto_enumTypes[5].Descriptor()
+	return file_edgeward_v1_edgeward_proto_enumTypes[4].Descriptor()
 }
 
 func (MoveRecord_Cause) Type() protoreflect.EnumType {
-	return &file_edgeward_v1_edgeward_proto_enumTypes[5]
+	return &file_edgeward_v1_edgeward_proto_enumTypes[4]
 }
 
 func (x MoveRecord_Cause) Number() protoreflect.EnumNumber {
@@ -513,182 +472,6 @@ func (x MoveRecord_Cause) Number() protoreflect.EnumNumber {
 // Deprecated: Use MoveRecord_Cause.Descriptor instead.
 func (MoveRecord_Cause) EnumDescriptor() ([]byte, []int) {
 	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{29, 0}
-}
-
-// Where a node is in its life.
-type NodeStatus_Phase int32
-
-const (
-	NodeStatus_PHASE_UNSPECIFIED NodeStatus_Phase = 0
-	// Asking its peers whether its disk is as new as they remember.
-	NodeStatus_PHASE_CHECKING NodeStatus_Phase = 1
-	NodeStatus_PHASE_SERVING  NodeStatus_Phase = 2
-	// Handing off what it leads, because it was asked to stop.
-	NodeStatus_PHASE_LEAVING NodeStatus_Phase = 3
-	NodeStatus_PHASE_LEFT    NodeStatus_Phase = 4
-	// Its disk is old or damaged. It is about to start again on an empty one.
-	NodeStatus_PHASE_UNTRUSTED NodeStatus_Phase = 5
-	// Opening its disk, or waiting for room on it.
-	NodeStatus_PHASE_OPENING NodeStatus_Phase = 6
-)
-
-// Enum value maps for NodeStatus_Phase.
-var (
-	NodeStatus_Phase_name = map[int32]string{
-		0: "PHASE_UNSPECIFIED",
-		1: "PHASE_CHECKING",
-		2: "PHASE_SERVING",
-		3: "PHASE_LEAVING",
-		4: "PHASE_LEFT",
-		5: "PHASE_UNTRUSTED",
-		6: "PHASE_OPENING",
-	}
-	NodeStatus_Phase_value = map[string]int32{
-		"PHASE_UNSPECIFIED": 0,
-		"PHASE_CHECKING":    1,
-		"PHASE_SERVING":     2,
-		"PHASE_LEAVING":     3,
-		"PHASE_LEFT":        4,
-		"PHASE_UNTRUSTED":   5,
-		"PHASE_OPENING":     6,
-	}
-)
-
-func (x NodeStatus_Phase) Enum() *NodeStatus_Phase {
-	p := new(NodeStatus_Phase)
-	*p = x
-	return p
-}
-
-func (x NodeStatus_Phase) String() string {
-	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
-}
-
-func (NodeStatus_Phase) Descriptor() protoreflect.EnumDescriptor {
-	return file_edgeward_v1_edgeward_proto_enumTypes[6].Descriptor()
-}
-
-func (NodeStatus_Phase) Type() protoreflect.EnumType {
-	return &file_edgeward_v1_edgeward_proto_enumTypes[6]
-}
-
-func (x NodeStatus_Phase) Number() protoreflect.EnumNumber {
-	return protoreflect.EnumNumber(x)
-}
-
-// Deprecated: Use NodeStatus_Phase.Descriptor instead.
-func (NodeStatus_Phase) EnumDescriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{46, 0}
-}
-
-// What the restore may take the place of. Each includes those before it.
-type RestorePartitionRequest_Replaces int32
-
-const (
-	// A partition that is written off, or in the middle of a restore.
-	RestorePartitionRequest_REPLACES_UNFINISHED RestorePartitionRequest_Replaces = 0
-	// A partition with no keys.
-	RestorePartitionRequest_REPLACES_EMPTY RestorePartitionRequest_Replaces = 1
-	// Live data too.
-	RestorePartitionRequest_REPLACES_ANYTHING RestorePartitionRequest_Replaces = 2
-)
-
-// Enum value maps for RestorePartitionRequest_Replaces.
-var (
-	RestorePartitionRequest_Replaces_name = map[int32]string{
-		0: "REPLACES_UNFINISHED",
-		1: "REPLACES_EMPTY",
-		2: "REPLACES_ANYTHING",
-	}
-	RestorePartitionRequest_Replaces_value = map[string]int32{
-		"REPLACES_UNFINISHED": 0,
-		"REPLACES_EMPTY":      1,
-		"REPLACES_ANYTHING":   2,
-	}
-)
-
-func (x RestorePartitionRequest_Replaces) Enum() *RestorePartitionRequest_Replaces {
-	p := new(RestorePartitionRequest_Replaces)
-	*p = x
-	return p
-}
-
-func (x RestorePartitionRequest_Replaces) String() string {
-	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
-}
-
-func (RestorePartitionRequest_Replaces) Descriptor() protoreflect.EnumDescriptor {
-	return file_edgeward_v1_edgeward_proto_enumTypes[7].Descriptor()
-}
-
-func (RestorePartitionRequest_Replaces) Type() protoreflect.EnumType {
-	return &file_edgeward_v1_edgeward_proto_enumTypes[7]
-}
-
-func (x RestorePartitionRequest_Replaces) Number() protoreflect.EnumNumber {
-	return protoreflect.EnumNumber(x)
-}
-
-// Deprecated: Use RestorePartitionRequest_Replaces.Descriptor instead.
-func (RestorePartitionRequest_Replaces) EnumDescriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{55, 0}
-}
-
-// One of these.
-type RestorePartitionResponse_Outcome int32
-
-const (
-	// The part is in.
-	RestorePartitionResponse_OUTCOME_LOADED RestorePartitionResponse_Outcome = 0
-	// This restore had finished already.
-	RestorePartitionResponse_OUTCOME_DONE RestorePartitionResponse_Outcome = 1
-	// The partition is in use, and was left alone.
-	RestorePartitionResponse_OUTCOME_OCCUPIED RestorePartitionResponse_Outcome = 2
-	// Another restore of it has begun since.
-	RestorePartitionResponse_OUTCOME_OVERTAKEN RestorePartitionResponse_Outcome = 3
-)
-
-// Enum value maps for RestorePartitionResponse_Outcome.
-var (
-	RestorePartitionResponse_Outcome_name = map[int32]string{
-		0: "OUTCOME_LOADED",
-		1: "OUTCOME_DONE",
-		2: "OUTCOME_OCCUPIED",
-		3: "OUTCOME_OVERTAKEN",
-	}
-	RestorePartitionResponse_Outcome_value = map[string]int32{
-		"OUTCOME_LOADED":    0,
-		"OUTCOME_DONE":      1,
-		"OUTCOME_OCCUPIED":  2,
-		"OUTCOME_OVERTAKEN": 3,
-	}
-)
-
-func (x RestorePartitionResponse_Outcome) Enum() *RestorePartitionResponse_Outcome {
-	p := new(RestorePartitionResponse_Outcome)
-	*p = x
-	return p
-}
-
-func (x RestorePartitionResponse_Outcome) String() string {
-	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
-}
-
-func (RestorePartitionResponse_Outcome) Descriptor() protoreflect.EnumDescriptor {
-	return file_edgeward_v1_edgeward_proto_enumTypes[8].Descriptor()
-}
-
-func (RestorePartitionResponse_Outcome) Type() protoreflect.EnumType {
-	return &file_edgeward_v1_edgeward_proto_enumTypes[8]
-}
-
-func (x RestorePartitionResponse_Outcome) Number() protoreflect.EnumNumber {
-	return protoreflect.EnumNumber(x)
-}
-
-// Deprecated: Use RestorePartitionResponse_Outcome.Descriptor instead.
-func (RestorePartitionResponse_Outcome) EnumDescriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{56, 0}
 }
 
 // A key as it is stored.
@@ -3688,1855 +3471,6 @@ func (x *Error) GetRequestId() string {
 	return ""
 }
 
-// Asks for the topology.
-type GetTopologyRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *GetTopologyRequest) Reset() {
-	*x = GetTopologyRequest{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[36]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *GetTopologyRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*GetTopologyRequest) ProtoMessage() {}
-
-func (x *GetTopologyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[36]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use GetTopologyRequest.ProtoReflect.Descriptor instead.
-func (*GetTopologyRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{36}
-}
-
-// The map of the cluster.
-type Topology struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Cluster string                 `protobuf:"bytes,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
-	// Rises with every change to the topology, the keyspaces or the revoked tokens.
-	Edition uint64           `protobuf:"varint,2,opt,name=edition,proto3" json:"edition,omitempty"`
-	Zones   []*Topology_Zone `protobuf:"bytes,3,rep,name=zones,proto3" json:"zones,omitempty"`
-	// The node that answered.
-	Node          uint32 `protobuf:"varint,4,opt,name=node,proto3" json:"node,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Topology) Reset() {
-	*x = Topology{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[37]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Topology) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Topology) ProtoMessage() {}
-
-func (x *Topology) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[37]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Topology.ProtoReflect.Descriptor instead.
-func (*Topology) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{37}
-}
-
-func (x *Topology) GetCluster() string {
-	if x != nil {
-		return x.Cluster
-	}
-	return ""
-}
-
-func (x *Topology) GetEdition() uint64 {
-	if x != nil {
-		return x.Edition
-	}
-	return 0
-}
-
-func (x *Topology) GetZones() []*Topology_Zone {
-	if x != nil {
-		return x.Zones
-	}
-	return nil
-}
-
-func (x *Topology) GetNode() uint32 {
-	if x != nil {
-		return x.Node
-	}
-	return 0
-}
-
-// Asks for the keyspaces.
-type ListKeyspacesRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ListKeyspacesRequest) Reset() {
-	*x = ListKeyspacesRequest{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[38]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ListKeyspacesRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ListKeyspacesRequest) ProtoMessage() {}
-
-func (x *ListKeyspacesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[38]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ListKeyspacesRequest.ProtoReflect.Descriptor instead.
-func (*ListKeyspacesRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{38}
-}
-
-// The keyspaces.
-type ListKeyspacesResponse struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// In order of name.
-	Keyspaces     []*Keyspace `protobuf:"bytes,1,rep,name=keyspaces,proto3" json:"keyspaces,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ListKeyspacesResponse) Reset() {
-	*x = ListKeyspacesResponse{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[39]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ListKeyspacesResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ListKeyspacesResponse) ProtoMessage() {}
-
-func (x *ListKeyspacesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[39]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ListKeyspacesResponse.ProtoReflect.Descriptor instead.
-func (*ListKeyspacesResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{39}
-}
-
-func (x *ListKeyspacesResponse) GetKeyspaces() []*Keyspace {
-	if x != nil {
-		return x.Keyspaces
-	}
-	return nil
-}
-
-// What the partitions of one keyspace have in common.
-type Keyspace struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Up to 64 lower-case letters, digits, dashes and underscores, beginning with a letter.
-	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	// The node failures that they survive in each zone.
-	FD uint32 `protobuf:"varint,2,opt,name=f_d,json=fD,proto3" json:"f_d,omitempty"`
-	// The whole-zone failures that they survive.
-	FZ uint32 `protobuf:"varint,3,opt,name=f_z,json=fZ,proto3" json:"f_z,omitempty"`
-	// How long after its issue a request ID's result is kept; 2 minutes if zero.
-	ResultTtlMs uint64 `protobuf:"varint,4,opt,name=result_ttl_ms,json=resultTtlMs,proto3" json:"result_ttl_ms,omitempty"`
-	// The zones that they are confined to. Empty for all.
-	Zones         []string `protobuf:"bytes,5,rep,name=zones,proto3" json:"zones,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Keyspace) Reset() {
-	*x = Keyspace{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[40]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Keyspace) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Keyspace) ProtoMessage() {}
-
-func (x *Keyspace) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[40]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Keyspace.ProtoReflect.Descriptor instead.
-func (*Keyspace) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{40}
-}
-
-func (x *Keyspace) GetName() string {
-	if x != nil {
-		return x.Name
-	}
-	return ""
-}
-
-func (x *Keyspace) GetFD() uint32 {
-	if x != nil {
-		return x.FD
-	}
-	return 0
-}
-
-func (x *Keyspace) GetFZ() uint32 {
-	if x != nil {
-		return x.FZ
-	}
-	return 0
-}
-
-func (x *Keyspace) GetResultTtlMs() uint64 {
-	if x != nil {
-		return x.ResultTtlMs
-	}
-	return 0
-}
-
-func (x *Keyspace) GetZones() []string {
-	if x != nil {
-		return x.Zones
-	}
-	return nil
-}
-
-// Asks for a token.
-type CreateTokenRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Who it is for. It appears in logs.
-	Subject string `protobuf:"bytes,1,opt,name=subject,proto3" json:"subject,omitempty"`
-	Access  Access `protobuf:"varint,2,opt,name=access,proto3,enum=edgeward.v1.Access" json:"access,omitempty"`
-	// Empty for all.
-	Keyspaces []string `protobuf:"bytes,3,rep,name=keyspaces,proto3" json:"keyspaces,omitempty"`
-	// How long it lasts; 30 days if zero.
-	TtlMs         uint64 `protobuf:"varint,4,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *CreateTokenRequest) Reset() {
-	*x = CreateTokenRequest{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[41]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *CreateTokenRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*CreateTokenRequest) ProtoMessage() {}
-
-func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[41]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use CreateTokenRequest.ProtoReflect.Descriptor instead.
-func (*CreateTokenRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{41}
-}
-
-func (x *CreateTokenRequest) GetSubject() string {
-	if x != nil {
-		return x.Subject
-	}
-	return ""
-}
-
-func (x *CreateTokenRequest) GetAccess() Access {
-	if x != nil {
-		return x.Access
-	}
-	return Access_ACCESS_READ
-}
-
-func (x *CreateTokenRequest) GetKeyspaces() []string {
-	if x != nil {
-		return x.Keyspaces
-	}
-	return nil
-}
-
-func (x *CreateTokenRequest) GetTtlMs() uint64 {
-	if x != nil {
-		return x.TtlMs
-	}
-	return 0
-}
-
-// A token. The cluster does not keep it.
-type Token struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// What to revoke it by. Not a secret.
-	Id string `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	// What to send after "Bearer".
-	Secret        string `protobuf:"bytes,2,opt,name=secret,proto3" json:"secret,omitempty"`
-	ExpiresAtMs   uint64 `protobuf:"varint,3,opt,name=expires_at_ms,json=expiresAtMs,proto3" json:"expires_at_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Token) Reset() {
-	*x = Token{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[42]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Token) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Token) ProtoMessage() {}
-
-func (x *Token) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[42]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Token.ProtoReflect.Descriptor instead.
-func (*Token) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{42}
-}
-
-func (x *Token) GetId() string {
-	if x != nil {
-		return x.Id
-	}
-	return ""
-}
-
-func (x *Token) GetSecret() string {
-	if x != nil {
-		return x.Secret
-	}
-	return ""
-}
-
-func (x *Token) GetExpiresAtMs() uint64 {
-	if x != nil {
-		return x.ExpiresAtMs
-	}
-	return 0
-}
-
-// Names a token to end.
-type RevokeTokenRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *RevokeTokenRequest) Reset() {
-	*x = RevokeTokenRequest{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[43]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *RevokeTokenRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*RevokeTokenRequest) ProtoMessage() {}
-
-func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[43]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use RevokeTokenRequest.ProtoReflect.Descriptor instead.
-func (*RevokeTokenRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{43}
-}
-
-func (x *RevokeTokenRequest) GetId() string {
-	if x != nil {
-		return x.Id
-	}
-	return ""
-}
-
-// The revocation is saved, and spreading.
-type RevokeTokenResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *RevokeTokenResponse) Reset() {
-	*x = RevokeTokenResponse{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[44]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *RevokeTokenResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*RevokeTokenResponse) ProtoMessage() {}
-
-func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[44]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use RevokeTokenResponse.ProtoReflect.Descriptor instead.
-func (*RevokeTokenResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{44}
-}
-
-// Asks a node how it is doing.
-type GetStatusRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *GetStatusRequest) Reset() {
-	*x = GetStatusRequest{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[45]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *GetStatusRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*GetStatusRequest) ProtoMessage() {}
-
-func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[45]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
-func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{45}
-}
-
-// A node's view of itself and its surroundings.
-type NodeStatus struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Node  uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
-	// Changes when the node starts again on an empty disk.
-	Incarnation uint32           `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	Site        string           `protobuf:"bytes,3,opt,name=site,proto3" json:"site,omitempty"`
-	Zone        string           `protobuf:"bytes,4,opt,name=zone,proto3" json:"zone,omitempty"`
-	Phase       NodeStatus_Phase `protobuf:"varint,5,opt,name=phase,proto3,enum=edgeward.v1.NodeStatus_Phase" json:"phase,omitempty"`
-	// Why, for `PHASE_UNTRUSTED`.
-	PhaseDetail string `protobuf:"bytes,6,opt,name=phase_detail,json=phaseDetail,proto3" json:"phase_detail,omitempty"`
-	// Whether its disk has stopped finishing writes.
-	DiskStalled bool               `protobuf:"varint,7,opt,name=disk_stalled,json=diskStalled,proto3" json:"disk_stalled,omitempty"`
-	Peers       []*NodeStatus_Peer `protobuf:"bytes,8,rep,name=peers,proto3" json:"peers,omitempty"`
-	Census      *Census            `protobuf:"bytes,9,opt,name=census,proto3" json:"census,omitempty"`
-	Totals      *Totals            `protobuf:"bytes,10,opt,name=totals,proto3" json:"totals,omitempty"`
-	Events      *EventCounts       `protobuf:"bytes,11,opt,name=events,proto3" json:"events,omitempty"`
-	// Of its copy of the topology and keyspaces.
-	Edition       uint64 `protobuf:"varint,12,opt,name=edition,proto3" json:"edition,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *NodeStatus) Reset() {
-	*x = NodeStatus{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[46]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *NodeStatus) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*NodeStatus) ProtoMessage() {}
-
-func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[46]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
-func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{46}
-}
-
-func (x *NodeStatus) GetNode() uint32 {
-	if x != nil {
-		return x.Node
-	}
-	return 0
-}
-
-func (x *NodeStatus) GetIncarnation() uint32 {
-	if x != nil {
-		return x.Incarnation
-	}
-	return 0
-}
-
-func (x *NodeStatus) GetSite() string {
-	if x != nil {
-		return x.Site
-	}
-	return ""
-}
-
-func (x *NodeStatus) GetZone() string {
-	if x != nil {
-		return x.Zone
-	}
-	return ""
-}
-
-func (x *NodeStatus) GetPhase() NodeStatus_Phase {
-	if x != nil {
-		return x.Phase
-	}
-	return NodeStatus_PHASE_UNSPECIFIED
-}
-
-func (x *NodeStatus) GetPhaseDetail() string {
-	if x != nil {
-		return x.PhaseDetail
-	}
-	return ""
-}
-
-func (x *NodeStatus) GetDiskStalled() bool {
-	if x != nil {
-		return x.DiskStalled
-	}
-	return false
-}
-
-func (x *NodeStatus) GetPeers() []*NodeStatus_Peer {
-	if x != nil {
-		return x.Peers
-	}
-	return nil
-}
-
-func (x *NodeStatus) GetCensus() *Census {
-	if x != nil {
-		return x.Census
-	}
-	return nil
-}
-
-func (x *NodeStatus) GetTotals() *Totals {
-	if x != nil {
-		return x.Totals
-	}
-	return nil
-}
-
-func (x *NodeStatus) GetEvents() *EventCounts {
-	if x != nil {
-		return x.Events
-	}
-	return nil
-}
-
-func (x *NodeStatus) GetEdition() uint64 {
-	if x != nil {
-		return x.Edition
-	}
-	return 0
-}
-
-// What a node holds. A second or so old.
-type Census struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Partitions that it leads.
-	Leading uint64 `protobuf:"varint,1,opt,name=leading,proto3" json:"leading,omitempty"`
-	// Partitions whose data it holds, those that it leads included.
-	Replicas uint64 `protobuf:"varint,2,opt,name=replicas,proto3" json:"replicas,omitempty"`
-	// Partitions for which it is only a witness.
-	Witnessing uint64 `protobuf:"varint,3,opt,name=witnessing,proto3" json:"witnessing,omitempty"`
-	// Partitions that have left only a tombstone.
-	Tombstones uint64 `protobuf:"varint,4,opt,name=tombstones,proto3" json:"tombstones,omitempty"`
-	// Replicas whose leader is down or unknown.
-	Leaderless uint64 `protobuf:"varint,5,opt,name=leaderless,proto3" json:"leaderless,omitempty"`
-	// Partitions that it leads with a member down, or not yet filled.
-	ShortOfReplicas uint64 `protobuf:"varint,6,opt,name=short_of_replicas,json=shortOfReplicas,proto3" json:"short_of_replicas,omitempty"`
-	// The live intents of the partitions that it leads, summed.
-	LiveIntents uint64 `protobuf:"varint,7,opt,name=live_intents,json=liveIntents,proto3" json:"live_intents,omitempty"`
-	// The most live intents that one of those has.
-	LiveIntentsMax uint64 `protobuf:"varint,8,opt,name=live_intents_max,json=liveIntentsMax,proto3" json:"live_intents_max,omitempty"`
-	// Memory used by cached state.
-	CachedBytes   uint64 `protobuf:"varint,9,opt,name=cached_bytes,json=cachedBytes,proto3" json:"cached_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Census) Reset() {
-	*x = Census{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[47]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Census) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Census) ProtoMessage() {}
-
-func (x *Census) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[47]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Census.ProtoReflect.Descriptor instead.
-func (*Census) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{47}
-}
-
-func (x *Census) GetLeading() uint64 {
-	if x != nil {
-		return x.Leading
-	}
-	return 0
-}
-
-func (x *Census) GetReplicas() uint64 {
-	if x != nil {
-		return x.Replicas
-	}
-	return 0
-}
-
-func (x *Census) GetWitnessing() uint64 {
-	if x != nil {
-		return x.Witnessing
-	}
-	return 0
-}
-
-func (x *Census) GetTombstones() uint64 {
-	if x != nil {
-		return x.Tombstones
-	}
-	return 0
-}
-
-func (x *Census) GetLeaderless() uint64 {
-	if x != nil {
-		return x.Leaderless
-	}
-	return 0
-}
-
-func (x *Census) GetShortOfReplicas() uint64 {
-	if x != nil {
-		return x.ShortOfReplicas
-	}
-	return 0
-}
-
-func (x *Census) GetLiveIntents() uint64 {
-	if x != nil {
-		return x.LiveIntents
-	}
-	return 0
-}
-
-func (x *Census) GetLiveIntentsMax() uint64 {
-	if x != nil {
-		return x.LiveIntentsMax
-	}
-	return 0
-}
-
-func (x *Census) GetCachedBytes() uint64 {
-	if x != nil {
-		return x.CachedBytes
-	}
-	return 0
-}
-
-// What a node has done since it started.
-type Totals struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Writes answered as leader.
-	Writes uint64 `protobuf:"varint,1,opt,name=writes,proto3" json:"writes,omitempty"`
-	// Reads answered as leader.
-	Reads uint64 `protobuf:"varint,2,opt,name=reads,proto3" json:"reads,omitempty"`
-	// Requests passed to another node.
-	Forwards uint64 `protobuf:"varint,3,opt,name=forwards,proto3" json:"forwards,omitempty"`
-	// Forwarded requests that came back with a better hint.
-	Redirects uint64 `protobuf:"varint,4,opt,name=redirects,proto3" json:"redirects,omitempty"`
-	// Questions and hints sent to the directory.
-	DirectoryRequests uint64 `protobuf:"varint,5,opt,name=directory_requests,json=directoryRequests,proto3" json:"directory_requests,omitempty"`
-	// Requests refused as overload.
-	Overloads uint64 `protobuf:"varint,6,opt,name=overloads,proto3" json:"overloads,omitempty"`
-	// Frames sent to other nodes.
-	Frames uint64 `protobuf:"varint,7,opt,name=frames,proto3" json:"frames,omitempty"`
-	// Those of them that were sent only to show that this node is alive.
-	Beats uint64 `protobuf:"varint,8,opt,name=beats,proto3" json:"beats,omitempty"`
-	// Bytes of state copied to other nodes.
-	CopiedBytes   uint64 `protobuf:"varint,9,opt,name=copied_bytes,json=copiedBytes,proto3" json:"copied_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Totals) Reset() {
-	*x = Totals{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[48]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Totals) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Totals) ProtoMessage() {}
-
-func (x *Totals) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[48]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Totals.ProtoReflect.Descriptor instead.
-func (*Totals) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{48}
-}
-
-func (x *Totals) GetWrites() uint64 {
-	if x != nil {
-		return x.Writes
-	}
-	return 0
-}
-
-func (x *Totals) GetReads() uint64 {
-	if x != nil {
-		return x.Reads
-	}
-	return 0
-}
-
-func (x *Totals) GetForwards() uint64 {
-	if x != nil {
-		return x.Forwards
-	}
-	return 0
-}
-
-func (x *Totals) GetRedirects() uint64 {
-	if x != nil {
-		return x.Redirects
-	}
-	return 0
-}
-
-func (x *Totals) GetDirectoryRequests() uint64 {
-	if x != nil {
-		return x.DirectoryRequests
-	}
-	return 0
-}
-
-func (x *Totals) GetOverloads() uint64 {
-	if x != nil {
-		return x.Overloads
-	}
-	return 0
-}
-
-func (x *Totals) GetFrames() uint64 {
-	if x != nil {
-		return x.Frames
-	}
-	return 0
-}
-
-func (x *Totals) GetBeats() uint64 {
-	if x != nil {
-		return x.Beats
-	}
-	return 0
-}
-
-func (x *Totals) GetCopiedBytes() uint64 {
-	if x != nil {
-		return x.CopiedBytes
-	}
-	return 0
-}
-
-// What has happened to a node since it started.
-type EventCounts struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Elections won, apart from new partitions' first.
-	Elections uint64 `protobuf:"varint,1,opt,name=elections,proto3" json:"elections,omitempty"`
-	// Elections won as a new partition's first leader.
-	FirstElections uint64 `protobuf:"varint,2,opt,name=first_elections,json=firstElections,proto3" json:"first_elections,omitempty"`
-	// Messages sent for `elections`, summed.
-	ElectionMessages uint64 `protobuf:"varint,3,opt,name=election_messages,json=electionMessages,proto3" json:"election_messages,omitempty"`
-	// Zones whose votes `elections` needed, summed.
-	ElectionZones uint64 `protobuf:"varint,4,opt,name=election_zones,json=electionZones,proto3" json:"election_zones,omitempty"`
-	// Handoffs taken up.
-	Takeovers uint64 `protobuf:"varint,5,opt,name=takeovers,proto3" json:"takeovers,omitempty"`
-	// Times that the intents before this node's were collected.
-	Collections uint64 `protobuf:"varint,6,opt,name=collections,proto3" json:"collections,omitempty"`
-	// Times that a peer went silent.
-	PeersLost uint64 `protobuf:"varint,7,opt,name=peers_lost,json=peersLost,proto3" json:"peers_lost,omitempty"`
-	// The most zones that one of `elections` needed.
-	ElectionZonesMax uint64 `protobuf:"varint,8,opt,name=election_zones_max,json=electionZonesMax,proto3" json:"election_zones_max,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
-}
-
-func (x *EventCounts) Reset() {
-	*x = EventCounts{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[49]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *EventCounts) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*EventCounts) ProtoMessage() {}
-
-func (x *EventCounts) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[49]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use EventCounts.ProtoReflect.Descriptor instead.
-func (*EventCounts) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{49}
-}
-
-func (x *EventCounts) GetElections() uint64 {
-	if x != nil {
-		return x.Elections
-	}
-	return 0
-}
-
-func (x *EventCounts) GetFirstElections() uint64 {
-	if x != nil {
-		return x.FirstElections
-	}
-	return 0
-}
-
-func (x *EventCounts) GetElectionMessages() uint64 {
-	if x != nil {
-		return x.ElectionMessages
-	}
-	return 0
-}
-
-func (x *EventCounts) GetElectionZones() uint64 {
-	if x != nil {
-		return x.ElectionZones
-	}
-	return 0
-}
-
-func (x *EventCounts) GetTakeovers() uint64 {
-	if x != nil {
-		return x.Takeovers
-	}
-	return 0
-}
-
-func (x *EventCounts) GetCollections() uint64 {
-	if x != nil {
-		return x.Collections
-	}
-	return 0
-}
-
-func (x *EventCounts) GetPeersLost() uint64 {
-	if x != nil {
-		return x.PeersLost
-	}
-	return 0
-}
-
-func (x *EventCounts) GetElectionZonesMax() uint64 {
-	if x != nil {
-		return x.ElectionZonesMax
-	}
-	return 0
-}
-
-// Asks for a keyspace's partitions.
-type ListPartitionsRequest struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	Keyspace string                 `protobuf:"bytes,1,opt,name=keyspace,proto3" json:"keyspace,omitempty"`
-	// Empty for the first page.
-	PageToken     []byte `protobuf:"bytes,2,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ListPartitionsRequest) Reset() {
-	*x = ListPartitionsRequest{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[50]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ListPartitionsRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ListPartitionsRequest) ProtoMessage() {}
-
-func (x *ListPartitionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[50]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ListPartitionsRequest.ProtoReflect.Descriptor instead.
-func (*ListPartitionsRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{50}
-}
-
-func (x *ListPartitionsRequest) GetKeyspace() string {
-	if x != nil {
-		return x.Keyspace
-	}
-	return ""
-}
-
-func (x *ListPartitionsRequest) GetPageToken() []byte {
-	if x != nil {
-		return x.PageToken
-	}
-	return nil
-}
-
-// Some partitions, in no useful order. A page may be empty and still not be the last.
-type ListPartitionsResponse struct {
-	state   protoimpl.MessageState          `protogen:"open.v1"`
-	Entries []*ListPartitionsResponse_Entry `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
-	// Absent after the last page.
-	NextPageToken []byte `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3,oneof" json:"next_page_token,omitempty"`
-	// The zones whose fence for this keyspace is not yet settled.
-	OpenFences    []string `protobuf:"bytes,3,rep,name=open_fences,json=openFences,proto3" json:"open_fences,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ListPartitionsResponse) Reset() {
-	*x = ListPartitionsResponse{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[51]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ListPartitionsResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ListPartitionsResponse) ProtoMessage() {}
-
-func (x *ListPartitionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[51]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ListPartitionsResponse.ProtoReflect.Descriptor instead.
-func (*ListPartitionsResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{51}
-}
-
-func (x *ListPartitionsResponse) GetEntries() []*ListPartitionsResponse_Entry {
-	if x != nil {
-		return x.Entries
-	}
-	return nil
-}
-
-func (x *ListPartitionsResponse) GetNextPageToken() []byte {
-	if x != nil {
-		return x.NextPageToken
-	}
-	return nil
-}
-
-func (x *ListPartitionsResponse) GetOpenFences() []string {
-	if x != nil {
-		return x.OpenFences
-	}
-	return nil
-}
-
-// What a backup keeps of a partition besides its keys.
-type PartitionSummary struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	// When the whole partition expires, in milliseconds since 1970.
-	ExpiresAtMs *uint64 `protobuf:"varint,2,opt,name=expires_at_ms,json=expiresAtMs,proto3,oneof" json:"expires_at_ms,omitempty"`
-	// Every request that it has applied was issued before this.
-	HorizonMs     uint64 `protobuf:"varint,3,opt,name=horizon_ms,json=horizonMs,proto3" json:"horizon_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *PartitionSummary) Reset() {
-	*x = PartitionSummary{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[52]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *PartitionSummary) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*PartitionSummary) ProtoMessage() {}
-
-func (x *PartitionSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[52]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use PartitionSummary.ProtoReflect.Descriptor instead.
-func (*PartitionSummary) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{52}
-}
-
-func (x *PartitionSummary) GetVersion() uint64 {
-	if x != nil {
-		return x.Version
-	}
-	return 0
-}
-
-func (x *PartitionSummary) GetExpiresAtMs() uint64 {
-	if x != nil && x.ExpiresAtMs != nil {
-		return *x.ExpiresAtMs
-	}
-	return 0
-}
-
-func (x *PartitionSummary) GetHorizonMs() uint64 {
-	if x != nil {
-		return x.HorizonMs
-	}
-	return 0
-}
-
-// Asks for one page of a partition.
-type ExportPartitionRequest struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	Keyspace  string                 `protobuf:"bytes,1,opt,name=keyspace,proto3" json:"keyspace,omitempty"`
-	Partition []byte                 `protobuf:"bytes,2,opt,name=partition,proto3" json:"partition,omitempty"`
-	// The first key, inclusive.
-	Start         []byte `protobuf:"bytes,3,opt,name=start,proto3" json:"start,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ExportPartitionRequest) Reset() {
-	*x = ExportPartitionRequest{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[53]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ExportPartitionRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ExportPartitionRequest) ProtoMessage() {}
-
-func (x *ExportPartitionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[53]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ExportPartitionRequest.ProtoReflect.Descriptor instead.
-func (*ExportPartitionRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{53}
-}
-
-func (x *ExportPartitionRequest) GetKeyspace() string {
-	if x != nil {
-		return x.Keyspace
-	}
-	return ""
-}
-
-func (x *ExportPartitionRequest) GetPartition() []byte {
-	if x != nil {
-		return x.Partition
-	}
-	return nil
-}
-
-func (x *ExportPartitionRequest) GetStart() []byte {
-	if x != nil {
-		return x.Start
-	}
-	return nil
-}
-
-// One page. Pages of different versions are made one snapshot by watching the changes between.
-type ExportPartitionResponse struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Summary *PartitionSummary      `protobuf:"bytes,1,opt,name=summary,proto3" json:"summary,omitempty"`
-	Deleted bool                   `protobuf:"varint,2,opt,name=deleted,proto3" json:"deleted,omitempty"`
-	Items   []*Item                `protobuf:"bytes,3,rep,name=items,proto3" json:"items,omitempty"`
-	// The `start` of the next page. Absent after the last.
-	Next []byte `protobuf:"bytes,4,opt,name=next,proto3,oneof" json:"next,omitempty"`
-	// The leader's site and zone.
-	Site string `protobuf:"bytes,5,opt,name=site,proto3" json:"site,omitempty"`
-	Zone string `protobuf:"bytes,6,opt,name=zone,proto3" json:"zone,omitempty"`
-	// The site that it is pinned to.
-	Pinned        *string `protobuf:"bytes,7,opt,name=pinned,proto3,oneof" json:"pinned,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ExportPartitionResponse) Reset() {
-	*x = ExportPartitionResponse{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[54]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ExportPartitionResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ExportPartitionResponse) ProtoMessage() {}
-
-func (x *ExportPartitionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[54]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ExportPartitionResponse.ProtoReflect.Descriptor instead.
-func (*ExportPartitionResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{54}
-}
-
-func (x *ExportPartitionResponse) GetSummary() *PartitionSummary {
-	if x != nil {
-		return x.Summary
-	}
-	return nil
-}
-
-func (x *ExportPartitionResponse) GetDeleted() bool {
-	if x != nil {
-		return x.Deleted
-	}
-	return false
-}
-
-func (x *ExportPartitionResponse) GetItems() []*Item {
-	if x != nil {
-		return x.Items
-	}
-	return nil
-}
-
-func (x *ExportPartitionResponse) GetNext() []byte {
-	if x != nil {
-		return x.Next
-	}
-	return nil
-}
-
-func (x *ExportPartitionResponse) GetSite() string {
-	if x != nil {
-		return x.Site
-	}
-	return ""
-}
-
-func (x *ExportPartitionResponse) GetZone() string {
-	if x != nil {
-		return x.Zone
-	}
-	return ""
-}
-
-func (x *ExportPartitionResponse) GetPinned() string {
-	if x != nil && x.Pinned != nil {
-		return *x.Pinned
-	}
-	return ""
-}
-
-// One part of a restore. Repeating a part changes nothing.
-type RestorePartitionRequest struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	Keyspace  string                 `protobuf:"bytes,1,opt,name=keyspace,proto3" json:"keyspace,omitempty"`
-	Partition []byte                 `protobuf:"bytes,2,opt,name=partition,proto3" json:"partition,omitempty"`
-	// If the partition must be created, it is led as near to this site as can be.
-	Site string `protobuf:"bytes,3,opt,name=site,proto3" json:"site,omitempty"`
-	// The same in all parts of one restore, and in no other's.
-	Mark uint64 `protobuf:"fixed64,4,opt,name=mark,proto3" json:"mark,omitempty"`
-	// Counts from zero.
-	Number   uint32                           `protobuf:"varint,5,opt,name=number,proto3" json:"number,omitempty"`
-	Last     bool                             `protobuf:"varint,6,opt,name=last,proto3" json:"last,omitempty"`
-	Replaces RestorePartitionRequest_Replaces `protobuf:"varint,7,opt,name=replaces,proto3,enum=edgeward.v1.RestorePartitionRequest_Replaces" json:"replaces,omitempty"`
-	Source   *PartitionSummary                `protobuf:"bytes,8,opt,name=source,proto3" json:"source,omitempty"`
-	// All get one new version, above the source's and the partition's own.
-	Items         []*Item `protobuf:"bytes,9,rep,name=items,proto3" json:"items,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *RestorePartitionRequest) Reset() {
-	*x = RestorePartitionRequest{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[55]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *RestorePartitionRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*RestorePartitionRequest) ProtoMessage() {}
-
-func (x *RestorePartitionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[55]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use RestorePartitionRequest.ProtoReflect.Descriptor instead.
-func (*RestorePartitionRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{55}
-}
-
-func (x *RestorePartitionRequest) GetKeyspace() string {
-	if x != nil {
-		return x.Keyspace
-	}
-	return ""
-}
-
-func (x *RestorePartitionRequest) GetPartition() []byte {
-	if x != nil {
-		return x.Partition
-	}
-	return nil
-}
-
-func (x *RestorePartitionRequest) GetSite() string {
-	if x != nil {
-		return x.Site
-	}
-	return ""
-}
-
-func (x *RestorePartitionRequest) GetMark() uint64 {
-	if x != nil {
-		return x.Mark
-	}
-	return 0
-}
-
-func (x *RestorePartitionRequest) GetNumber() uint32 {
-	if x != nil {
-		return x.Number
-	}
-	return 0
-}
-
-func (x *RestorePartitionRequest) GetLast() bool {
-	if x != nil {
-		return x.Last
-	}
-	return false
-}
-
-func (x *RestorePartitionRequest) GetReplaces() RestorePartitionRequest_Replaces {
-	if x != nil {
-		return x.Replaces
-	}
-	return RestorePartitionRequest_REPLACES_UNFINISHED
-}
-
-func (x *RestorePartitionRequest) GetSource() *PartitionSummary {
-	if x != nil {
-		return x.Source
-	}
-	return nil
-}
-
-func (x *RestorePartitionRequest) GetItems() []*Item {
-	if x != nil {
-		return x.Items
-	}
-	return nil
-}
-
-// What came of one part.
-type RestorePartitionResponse struct {
-	state         protoimpl.MessageState           `protogen:"open.v1"`
-	Outcome       RestorePartitionResponse_Outcome `protobuf:"varint,1,opt,name=outcome,proto3,enum=edgeward.v1.RestorePartitionResponse_Outcome" json:"outcome,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *RestorePartitionResponse) Reset() {
-	*x = RestorePartitionResponse{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[56]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *RestorePartitionResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*RestorePartitionResponse) ProtoMessage() {}
-
-func (x *RestorePartitionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[56]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use RestorePartitionResponse.ProtoReflect.Descriptor instead.
-func (*RestorePartitionResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{56}
-}
-
-func (x *RestorePartitionResponse) GetOutcome() RestorePartitionResponse_Outcome {
-	if x != nil {
-		return x.Outcome
-	}
-	return RestorePartitionResponse_OUTCOME_LOADED
-}
-
-// Asks one node about some partitions.
-type InspectPartitionsRequest struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	Keyspace string                 `protobuf:"bytes,1,opt,name=keyspace,proto3" json:"keyspace,omitempty"`
-	// At most 1,000.
-	Partitions    [][]byte `protobuf:"bytes,2,rep,name=partitions,proto3" json:"partitions,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *InspectPartitionsRequest) Reset() {
-	*x = InspectPartitionsRequest{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[57]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *InspectPartitionsRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*InspectPartitionsRequest) ProtoMessage() {}
-
-func (x *InspectPartitionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[57]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use InspectPartitionsRequest.ProtoReflect.Descriptor instead.
-func (*InspectPartitionsRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{57}
-}
-
-func (x *InspectPartitionsRequest) GetKeyspace() string {
-	if x != nil {
-		return x.Keyspace
-	}
-	return ""
-}
-
-func (x *InspectPartitionsRequest) GetPartitions() [][]byte {
-	if x != nil {
-		return x.Partitions
-	}
-	return nil
-}
-
-// One node's records.
-type InspectPartitionsResponse struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Only for the partitions that it knows.
-	Records []*InspectPartitionsResponse_Record `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
-	// Of its copy of the topology and keyspaces, before it looked.
-	Edition uint64 `protobuf:"varint,2,opt,name=edition,proto3" json:"edition,omitempty"`
-	// The zone of each node that the records name, removed nodes included.
-	Zones         map[uint32]string `protobuf:"bytes,3,rep,name=zones,proto3" json:"zones,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *InspectPartitionsResponse) Reset() {
-	*x = InspectPartitionsResponse{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[58]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *InspectPartitionsResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*InspectPartitionsResponse) ProtoMessage() {}
-
-func (x *InspectPartitionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[58]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use InspectPartitionsResponse.ProtoReflect.Descriptor instead.
-func (*InspectPartitionsResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{58}
-}
-
-func (x *InspectPartitionsResponse) GetRecords() []*InspectPartitionsResponse_Record {
-	if x != nil {
-		return x.Records
-	}
-	return nil
-}
-
-func (x *InspectPartitionsResponse) GetEdition() uint64 {
-	if x != nil {
-		return x.Edition
-	}
-	return 0
-}
-
-func (x *InspectPartitionsResponse) GetZones() map[uint32]string {
-	if x != nil {
-		return x.Zones
-	}
-	return nil
-}
-
-// Fences a zone, or says that its lost partitions have all been written off.
-type FenceZoneRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// It must be one that does not survive the loss of a zone.
-	Keyspace string `protobuf:"bytes,1,opt,name=keyspace,proto3" json:"keyspace,omitempty"`
-	Zone     string `protobuf:"bytes,2,opt,name=zone,proto3" json:"zone,omitempty"`
-	// If set, the zone may serve again those partitions that the directory still names.
-	Settled       bool `protobuf:"varint,3,opt,name=settled,proto3" json:"settled,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *FenceZoneRequest) Reset() {
-	*x = FenceZoneRequest{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[59]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *FenceZoneRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*FenceZoneRequest) ProtoMessage() {}
-
-func (x *FenceZoneRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[59]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use FenceZoneRequest.ProtoReflect.Descriptor instead.
-func (*FenceZoneRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{59}
-}
-
-func (x *FenceZoneRequest) GetKeyspace() string {
-	if x != nil {
-		return x.Keyspace
-	}
-	return ""
-}
-
-func (x *FenceZoneRequest) GetZone() string {
-	if x != nil {
-		return x.Zone
-	}
-	return ""
-}
-
-func (x *FenceZoneRequest) GetSettled() bool {
-	if x != nil {
-		return x.Settled
-	}
-	return false
-}
-
-// The fence is saved, and spreading.
-type FenceZoneResponse struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The first edition that has it.
-	Edition       uint64 `protobuf:"varint,1,opt,name=edition,proto3" json:"edition,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *FenceZoneResponse) Reset() {
-	*x = FenceZoneResponse{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[60]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *FenceZoneResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*FenceZoneResponse) ProtoMessage() {}
-
-func (x *FenceZoneResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[60]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use FenceZoneResponse.ProtoReflect.Descriptor instead.
-func (*FenceZoneResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{60}
-}
-
-func (x *FenceZoneResponse) GetEdition() uint64 {
-	if x != nil {
-		return x.Edition
-	}
-	return 0
-}
-
-// Gives a partition up.
-type WriteOffPartitionRequest struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	Keyspace  string                 `protobuf:"bytes,1,opt,name=keyspace,proto3" json:"keyspace,omitempty"`
-	Partition []byte                 `protobuf:"bytes,2,opt,name=partition,proto3" json:"partition,omitempty"`
-	// It must be fenced, and the fence not yet settled.
-	Zone string `protobuf:"bytes,3,opt,name=zone,proto3" json:"zone,omitempty"`
-	// From the listing by which it was judged lost.
-	EntryVersion  uint64 `protobuf:"varint,4,opt,name=entry_version,json=entryVersion,proto3" json:"entry_version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *WriteOffPartitionRequest) Reset() {
-	*x = WriteOffPartitionRequest{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[61]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *WriteOffPartitionRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*WriteOffPartitionRequest) ProtoMessage() {}
-
-func (x *WriteOffPartitionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[61]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use WriteOffPartitionRequest.ProtoReflect.Descriptor instead.
-func (*WriteOffPartitionRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{61}
-}
-
-func (x *WriteOffPartitionRequest) GetKeyspace() string {
-	if x != nil {
-		return x.Keyspace
-	}
-	return ""
-}
-
-func (x *WriteOffPartitionRequest) GetPartition() []byte {
-	if x != nil {
-		return x.Partition
-	}
-	return nil
-}
-
-func (x *WriteOffPartitionRequest) GetZone() string {
-	if x != nil {
-		return x.Zone
-	}
-	return ""
-}
-
-func (x *WriteOffPartitionRequest) GetEntryVersion() uint64 {
-	if x != nil {
-		return x.EntryVersion
-	}
-	return 0
-}
-
-// What came of it.
-type WriteOffPartitionResponse struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// False if the partition has shown a sign of life since it was listed.
-	WrittenOff    bool `protobuf:"varint,1,opt,name=written_off,json=writtenOff,proto3" json:"written_off,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *WriteOffPartitionResponse) Reset() {
-	*x = WriteOffPartitionResponse{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[62]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *WriteOffPartitionResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*WriteOffPartitionResponse) ProtoMessage() {}
-
-func (x *WriteOffPartitionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[62]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use WriteOffPartitionResponse.ProtoReflect.Descriptor instead.
-func (*WriteOffPartitionResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{62}
-}
-
-func (x *WriteOffPartitionResponse) GetWrittenOff() bool {
-	if x != nil {
-		return x.WrittenOff
-	}
-	return false
-}
-
 // Sets a key.
 type Action_Put struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -5549,7 +3483,7 @@ type Action_Put struct {
 
 func (x *Action_Put) Reset() {
 	*x = Action_Put{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[63]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5561,7 +3495,7 @@ func (x *Action_Put) String() string {
 func (*Action_Put) ProtoMessage() {}
 
 func (x *Action_Put) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[63]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5608,7 +3542,7 @@ type Action_Delete struct {
 
 func (x *Action_Delete) Reset() {
 	*x = Action_Delete{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[64]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5620,7 +3554,7 @@ func (x *Action_Delete) String() string {
 func (*Action_Delete) ProtoMessage() {}
 
 func (x *Action_Delete) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[64]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5654,7 +3588,7 @@ type Action_Add struct {
 
 func (x *Action_Add) Reset() {
 	*x = Action_Add{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[65]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5666,7 +3600,7 @@ func (x *Action_Add) String() string {
 func (*Action_Add) ProtoMessage() {}
 
 func (x *Action_Add) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[65]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5706,7 +3640,7 @@ type Action_Get struct {
 
 func (x *Action_Get) Reset() {
 	*x = Action_Get{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[66]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5718,7 +3652,7 @@ func (x *Action_Get) String() string {
 func (*Action_Get) ProtoMessage() {}
 
 func (x *Action_Get) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[66]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5752,7 +3686,7 @@ type ActionResult_Got struct {
 
 func (x *ActionResult_Got) Reset() {
 	*x = ActionResult_Got{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[67]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5764,7 +3698,7 @@ func (x *ActionResult_Got) String() string {
 func (*ActionResult_Got) ProtoMessage() {}
 
 func (x *ActionResult_Got) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[67]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5800,7 +3734,7 @@ type CreatePartitionsResponse_Creation struct {
 
 func (x *CreatePartitionsResponse_Creation) Reset() {
 	*x = CreatePartitionsResponse_Creation{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[68]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5812,7 +3746,7 @@ func (x *CreatePartitionsResponse_Creation) String() string {
 func (*CreatePartitionsResponse_Creation) ProtoMessage() {}
 
 func (x *CreatePartitionsResponse_Creation) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[68]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5859,7 +3793,7 @@ type Intent_Group struct {
 
 func (x *Intent_Group) Reset() {
 	*x = Intent_Group{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[69]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5871,7 +3805,7 @@ func (x *Intent_Group) String() string {
 func (*Intent_Group) ProtoMessage() {}
 
 func (x *Intent_Group) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[69]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5892,390 +3826,6 @@ func (x *Intent_Group) GetNodes() []uint32 {
 		return x.Nodes
 	}
 	return nil
-}
-
-// Sites that are a couple of milliseconds apart, and that may fail together.
-type Topology_Zone struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Sites []*Topology_Site       `protobuf:"bytes,2,rep,name=sites,proto3" json:"sites,omitempty"`
-	// To each zone, in the order of `Topology.zones`.
-	RoundTripsMs []uint32 `protobuf:"varint,3,rep,packed,name=round_trips_ms,json=roundTripsMs,proto3" json:"round_trips_ms,omitempty"`
-	// Where to draw it on a map: x and y, each from 0 to 1. May be empty.
-	Position      []float32 `protobuf:"fixed32,4,rep,packed,name=position,proto3" json:"position,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Topology_Zone) Reset() {
-	*x = Topology_Zone{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[70]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Topology_Zone) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Topology_Zone) ProtoMessage() {}
-
-func (x *Topology_Zone) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[70]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Topology_Zone.ProtoReflect.Descriptor instead.
-func (*Topology_Zone) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{37, 0}
-}
-
-func (x *Topology_Zone) GetName() string {
-	if x != nil {
-		return x.Name
-	}
-	return ""
-}
-
-func (x *Topology_Zone) GetSites() []*Topology_Site {
-	if x != nil {
-		return x.Sites
-	}
-	return nil
-}
-
-func (x *Topology_Zone) GetRoundTripsMs() []uint32 {
-	if x != nil {
-		return x.RoundTripsMs
-	}
-	return nil
-}
-
-func (x *Topology_Zone) GetPosition() []float32 {
-	if x != nil {
-		return x.Position
-	}
-	return nil
-}
-
-// One building or rack.
-type Topology_Site struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	// Without removed nodes.
-	Nodes         []*Topology_Node `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Topology_Site) Reset() {
-	*x = Topology_Site{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[71]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Topology_Site) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Topology_Site) ProtoMessage() {}
-
-func (x *Topology_Site) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[71]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Topology_Site.ProtoReflect.Descriptor instead.
-func (*Topology_Site) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{37, 1}
-}
-
-func (x *Topology_Site) GetName() string {
-	if x != nil {
-		return x.Name
-	}
-	return ""
-}
-
-func (x *Topology_Site) GetNodes() []*Topology_Node {
-	if x != nil {
-		return x.Nodes
-	}
-	return nil
-}
-
-// One server process.
-type Topology_Node struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Id    uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	// As host:port.
-	ClientAddress string `protobuf:"bytes,2,opt,name=client_address,json=clientAddress,proto3" json:"client_address,omitempty"`
-	// Its partitions are being handed to others.
-	Draining      bool `protobuf:"varint,3,opt,name=draining,proto3" json:"draining,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Topology_Node) Reset() {
-	*x = Topology_Node{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[72]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Topology_Node) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Topology_Node) ProtoMessage() {}
-
-func (x *Topology_Node) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[72]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Topology_Node.ProtoReflect.Descriptor instead.
-func (*Topology_Node) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{37, 2}
-}
-
-func (x *Topology_Node) GetId() uint32 {
-	if x != nil {
-		return x.Id
-	}
-	return 0
-}
-
-func (x *Topology_Node) GetClientAddress() string {
-	if x != nil {
-		return x.ClientAddress
-	}
-	return ""
-}
-
-func (x *Topology_Node) GetDraining() bool {
-	if x != nil {
-		return x.Draining
-	}
-	return false
-}
-
-// A node that this one keeps in touch with.
-type NodeStatus_Peer struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Node          uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
-	Up            bool                   `protobuf:"varint,2,opt,name=up,proto3" json:"up,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *NodeStatus_Peer) Reset() {
-	*x = NodeStatus_Peer{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[73]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *NodeStatus_Peer) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*NodeStatus_Peer) ProtoMessage() {}
-
-func (x *NodeStatus_Peer) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[73]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use NodeStatus_Peer.ProtoReflect.Descriptor instead.
-func (*NodeStatus_Peer) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{46, 0}
-}
-
-func (x *NodeStatus_Peer) GetNode() uint32 {
-	if x != nil {
-		return x.Node
-	}
-	return 0
-}
-
-func (x *NodeStatus_Peer) GetUp() bool {
-	if x != nil {
-		return x.Up
-	}
-	return false
-}
-
-// What the directory holds for one partition.
-type ListPartitionsResponse_Entry struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	Partition []byte                 `protobuf:"bytes,1,opt,name=partition,proto3" json:"partition,omitempty"`
-	// Changes whenever the entry does.
-	EntryVersion uint64 `protobuf:"varint,2,opt,name=entry_version,json=entryVersion,proto3" json:"entry_version,omitempty"`
-	// The zones of its members, a moment ago. None if it is written off and not yet restored.
-	Zones []string `protobuf:"bytes,3,rep,name=zones,proto3" json:"zones,omitempty"`
-	// The zone with which its previous generation was lost, if it was.
-	LostWith *string `protobuf:"bytes,4,opt,name=lost_with,json=lostWith,proto3,oneof" json:"lost_with,omitempty"`
-	// The ballot that had those members.
-	Floor         *Ballot `protobuf:"bytes,5,opt,name=floor,proto3" json:"floor,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ListPartitionsResponse_Entry) Reset() {
-	*x = ListPartitionsResponse_Entry{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[74]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ListPartitionsResponse_Entry) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ListPartitionsResponse_Entry) ProtoMessage() {}
-
-func (x *ListPartitionsResponse_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[74]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ListPartitionsResponse_Entry.ProtoReflect.Descriptor instead.
-func (*ListPartitionsResponse_Entry) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{51, 0}
-}
-
-func (x *ListPartitionsResponse_Entry) GetPartition() []byte {
-	if x != nil {
-		return x.Partition
-	}
-	return nil
-}
-
-func (x *ListPartitionsResponse_Entry) GetEntryVersion() uint64 {
-	if x != nil {
-		return x.EntryVersion
-	}
-	return 0
-}
-
-func (x *ListPartitionsResponse_Entry) GetZones() []string {
-	if x != nil {
-		return x.Zones
-	}
-	return nil
-}
-
-func (x *ListPartitionsResponse_Entry) GetLostWith() string {
-	if x != nil && x.LostWith != nil {
-		return *x.LostWith
-	}
-	return ""
-}
-
-func (x *ListPartitionsResponse_Entry) GetFloor() *Ballot {
-	if x != nil {
-		return x.Floor
-	}
-	return nil
-}
-
-// Its record of one partition.
-type InspectPartitionsResponse_Record struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	Partition []byte                 `protobuf:"bytes,1,opt,name=partition,proto3" json:"partition,omitempty"`
-	// Oldest first, so the first is the floor. Empty if it knows that the name is vacant.
-	LiveIntents   []*Intent `protobuf:"bytes,2,rep,name=live_intents,json=liveIntents,proto3" json:"live_intents,omitempty"`
-	Leading       bool      `protobuf:"varint,3,opt,name=leading,proto3" json:"leading,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *InspectPartitionsResponse_Record) Reset() {
-	*x = InspectPartitionsResponse_Record{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[75]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *InspectPartitionsResponse_Record) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*InspectPartitionsResponse_Record) ProtoMessage() {}
-
-func (x *InspectPartitionsResponse_Record) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[75]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use InspectPartitionsResponse_Record.ProtoReflect.Descriptor instead.
-func (*InspectPartitionsResponse_Record) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{58, 0}
-}
-
-func (x *InspectPartitionsResponse_Record) GetPartition() []byte {
-	if x != nil {
-		return x.Partition
-	}
-	return nil
-}
-
-func (x *InspectPartitionsResponse_Record) GetLiveIntents() []*Intent {
-	if x != nil {
-		return x.LiveIntents
-	}
-	return nil
-}
-
-func (x *InspectPartitionsResponse_Record) GetLeading() bool {
-	if x != nil {
-		return x.Leading
-	}
-	return false
 }
 
 var File_edgeward_v1_edgeward_proto protoreflect.FileDescriptor
@@ -6552,200 +4102,7 @@ const file_edgeward_v1_edgeward_proto_rawDesc = "" +
 	"\x06leader\x18\x04 \x01(\rH\x00R\x06leader\x88\x01\x01\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x05 \x01(\tR\trequestIdB\t\n" +
-	"\a_leader\"\x14\n" +
-	"\x12GetTopologyRequest\"\xbe\x03\n" +
-	"\bTopology\x12\x18\n" +
-	"\acluster\x18\x01 \x01(\tR\acluster\x12\x18\n" +
-	"\aedition\x18\x02 \x01(\x04R\aedition\x120\n" +
-	"\x05zones\x18\x03 \x03(\v2\x1a.edgeward.v1.Topology.ZoneR\x05zones\x12\x12\n" +
-	"\x04node\x18\x04 \x01(\rR\x04node\x1a\x8e\x01\n" +
-	"\x04Zone\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\x120\n" +
-	"\x05sites\x18\x02 \x03(\v2\x1a.edgeward.v1.Topology.SiteR\x05sites\x12$\n" +
-	"\x0eround_trips_ms\x18\x03 \x03(\rR\froundTripsMs\x12\x1a\n" +
-	"\bposition\x18\x04 \x03(\x02R\bposition\x1aL\n" +
-	"\x04Site\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\x120\n" +
-	"\x05nodes\x18\x02 \x03(\v2\x1a.edgeward.v1.Topology.NodeR\x05nodes\x1aY\n" +
-	"\x04Node\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\rR\x02id\x12%\n" +
-	"\x0eclient_address\x18\x02 \x01(\tR\rclientAddress\x12\x1a\n" +
-	"\bdraining\x18\x03 \x01(\bR\bdraining\"\x16\n" +
-	"\x14ListKeyspacesRequest\"L\n" +
-	"\x15ListKeyspacesResponse\x123\n" +
-	"\tkeyspaces\x18\x01 \x03(\v2\x15.edgeward.v1.KeyspaceR\tkeyspaces\"z\n" +
-	"\bKeyspace\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0f\n" +
-	"\x03f_d\x18\x02 \x01(\rR\x02fD\x12\x0f\n" +
-	"\x03f_z\x18\x03 \x01(\rR\x02fZ\x12\"\n" +
-	"\rresult_ttl_ms\x18\x04 \x01(\x04R\vresultTtlMs\x12\x14\n" +
-	"\x05zones\x18\x05 \x03(\tR\x05zones\"\x90\x01\n" +
-	"\x12CreateTokenRequest\x12\x18\n" +
-	"\asubject\x18\x01 \x01(\tR\asubject\x12+\n" +
-	"\x06access\x18\x02 \x01(\x0e2\x13.edgeward.v1.AccessR\x06access\x12\x1c\n" +
-	"\tkeyspaces\x18\x03 \x03(\tR\tkeyspaces\x12\x15\n" +
-	"\x06ttl_ms\x18\x04 \x01(\x04R\x05ttlMs\"S\n" +
-	"\x05Token\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
-	"\x06secret\x18\x02 \x01(\tR\x06secret\x12\"\n" +
-	"\rexpires_at_ms\x18\x03 \x01(\x04R\vexpiresAtMs\"$\n" +
-	"\x12RevokeTokenRequest\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\tR\x02id\"\x15\n" +
-	"\x13RevokeTokenResponse\"\x12\n" +
-	"\x10GetStatusRequest\"\xfe\x04\n" +
-	"\n" +
-	"NodeStatus\x12\x12\n" +
-	"\x04node\x18\x01 \x01(\rR\x04node\x12 \n" +
-	"\vincarnation\x18\x02 \x01(\rR\vincarnation\x12\x12\n" +
-	"\x04site\x18\x03 \x01(\tR\x04site\x12\x12\n" +
-	"\x04zone\x18\x04 \x01(\tR\x04zone\x123\n" +
-	"\x05phase\x18\x05 \x01(\x0e2\x1d.edgeward.v1.NodeStatus.PhaseR\x05phase\x12!\n" +
-	"\fphase_detail\x18\x06 \x01(\tR\vphaseDetail\x12!\n" +
-	"\fdisk_stalled\x18\a \x01(\bR\vdiskStalled\x122\n" +
-	"\x05peers\x18\b \x03(\v2\x1c.edgeward.v1.NodeStatus.PeerR\x05peers\x12+\n" +
-	"\x06census\x18\t \x01(\v2\x13.edgeward.v1.CensusR\x06census\x12+\n" +
-	"\x06totals\x18\n" +
-	" \x01(\v2\x13.edgeward.v1.TotalsR\x06totals\x120\n" +
-	"\x06events\x18\v \x01(\v2\x18.edgeward.v1.EventCountsR\x06events\x12\x18\n" +
-	"\aedition\x18\f \x01(\x04R\aedition\x1a*\n" +
-	"\x04Peer\x12\x12\n" +
-	"\x04node\x18\x01 \x01(\rR\x04node\x12\x0e\n" +
-	"\x02up\x18\x02 \x01(\bR\x02up\"\x90\x01\n" +
-	"\x05Phase\x12\x15\n" +
-	"\x11PHASE_UNSPECIFIED\x10\x00\x12\x12\n" +
-	"\x0ePHASE_CHECKING\x10\x01\x12\x11\n" +
-	"\rPHASE_SERVING\x10\x02\x12\x11\n" +
-	"\rPHASE_LEAVING\x10\x03\x12\x0e\n" +
-	"\n" +
-	"PHASE_LEFT\x10\x04\x12\x13\n" +
-	"\x0fPHASE_UNTRUSTED\x10\x05\x12\x11\n" +
-	"\rPHASE_OPENING\x10\x06\"\xba\x02\n" +
-	"\x06Census\x12\x18\n" +
-	"\aleading\x18\x01 \x01(\x04R\aleading\x12\x1a\n" +
-	"\breplicas\x18\x02 \x01(\x04R\breplicas\x12\x1e\n" +
-	"\n" +
-	"witnessing\x18\x03 \x01(\x04R\n" +
-	"witnessing\x12\x1e\n" +
-	"\n" +
-	"tombstones\x18\x04 \x01(\x04R\n" +
-	"tombstones\x12\x1e\n" +
-	"\n" +
-	"leaderless\x18\x05 \x01(\x04R\n" +
-	"leaderless\x12*\n" +
-	"\x11short_of_replicas\x18\x06 \x01(\x04R\x0fshortOfReplicas\x12!\n" +
-	"\flive_intents\x18\a \x01(\x04R\vliveIntents\x12(\n" +
-	"\x10live_intents_max\x18\b \x01(\x04R\x0eliveIntentsMax\x12!\n" +
-	"\fcached_bytes\x18\t \x01(\x04R\vcachedBytes\"\x8e\x02\n" +
-	"\x06Totals\x12\x16\n" +
-	"\x06writes\x18\x01 \x01(\x04R\x06writes\x12\x14\n" +
-	"\x05reads\x18\x02 \x01(\x04R\x05reads\x12\x1a\n" +
-	"\bforwards\x18\x03 \x01(\x04R\bforwards\x12\x1c\n" +
-	"\tredirects\x18\x04 \x01(\x04R\tredirects\x12-\n" +
-	"\x12directory_requests\x18\x05 \x01(\x04R\x11directoryRequests\x12\x1c\n" +
-	"\toverloads\x18\x06 \x01(\x04R\toverloads\x12\x16\n" +
-	"\x06frames\x18\a \x01(\x04R\x06frames\x12\x14\n" +
-	"\x05beats\x18\b \x01(\x04R\x05beats\x12!\n" +
-	"\fcopied_bytes\x18\t \x01(\x04R\vcopiedBytes\"\xb5\x02\n" +
-	"\vEventCounts\x12\x1c\n" +
-	"\telections\x18\x01 \x01(\x04R\telections\x12'\n" +
-	"\x0ffirst_elections\x18\x02 \x01(\x04R\x0efirstElections\x12+\n" +
-	"\x11election_messages\x18\x03 \x01(\x04R\x10electionMessages\x12%\n" +
-	"\x0eelection_zones\x18\x04 \x01(\x04R\relectionZones\x12\x1c\n" +
-	"\ttakeovers\x18\x05 \x01(\x04R\ttakeovers\x12 \n" +
-	"\vcollections\x18\x06 \x01(\x04R\vcollections\x12\x1d\n" +
-	"\n" +
-	"peers_lost\x18\a \x01(\x04R\tpeersLost\x12,\n" +
-	"\x12election_zones_max\x18\b \x01(\x04R\x10electionZonesMax\"R\n" +
-	"\x15ListPartitionsRequest\x12\x1a\n" +
-	"\bkeyspace\x18\x01 \x01(\tR\bkeyspace\x12\x1d\n" +
-	"\n" +
-	"page_token\x18\x02 \x01(\fR\tpageToken\"\xfd\x02\n" +
-	"\x16ListPartitionsResponse\x12C\n" +
-	"\aentries\x18\x01 \x03(\v2).edgeward.v1.ListPartitionsResponse.EntryR\aentries\x12+\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\fH\x00R\rnextPageToken\x88\x01\x01\x12\x1f\n" +
-	"\vopen_fences\x18\x03 \x03(\tR\n" +
-	"openFences\x1a\xbb\x01\n" +
-	"\x05Entry\x12\x1c\n" +
-	"\tpartition\x18\x01 \x01(\fR\tpartition\x12#\n" +
-	"\rentry_version\x18\x02 \x01(\x04R\fentryVersion\x12\x14\n" +
-	"\x05zones\x18\x03 \x03(\tR\x05zones\x12 \n" +
-	"\tlost_with\x18\x04 \x01(\tH\x00R\blostWith\x88\x01\x01\x12)\n" +
-	"\x05floor\x18\x05 \x01(\v2\x13.edgeward.v1.BallotR\x05floorB\f\n" +
-	"\n" +
-	"_lost_withB\x12\n" +
-	"\x10_next_page_token\"\x86\x01\n" +
-	"\x10PartitionSummary\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\x04R\aversion\x12'\n" +
-	"\rexpires_at_ms\x18\x02 \x01(\x04H\x00R\vexpiresAtMs\x88\x01\x01\x12\x1d\n" +
-	"\n" +
-	"horizon_ms\x18\x03 \x01(\x04R\thorizonMsB\x10\n" +
-	"\x0e_expires_at_ms\"h\n" +
-	"\x16ExportPartitionRequest\x12\x1a\n" +
-	"\bkeyspace\x18\x01 \x01(\tR\bkeyspace\x12\x1c\n" +
-	"\tpartition\x18\x02 \x01(\fR\tpartition\x12\x14\n" +
-	"\x05start\x18\x03 \x01(\fR\x05start\"\x87\x02\n" +
-	"\x17ExportPartitionResponse\x127\n" +
-	"\asummary\x18\x01 \x01(\v2\x1d.edgeward.v1.PartitionSummaryR\asummary\x12\x18\n" +
-	"\adeleted\x18\x02 \x01(\bR\adeleted\x12'\n" +
-	"\x05items\x18\x03 \x03(\v2\x11.edgeward.v1.ItemR\x05items\x12\x17\n" +
-	"\x04next\x18\x04 \x01(\fH\x00R\x04next\x88\x01\x01\x12\x12\n" +
-	"\x04site\x18\x05 \x01(\tR\x04site\x12\x12\n" +
-	"\x04zone\x18\x06 \x01(\tR\x04zone\x12\x1b\n" +
-	"\x06pinned\x18\a \x01(\tH\x01R\x06pinned\x88\x01\x01B\a\n" +
-	"\x05_nextB\t\n" +
-	"\a_pinned\"\xa2\x03\n" +
-	"\x17RestorePartitionRequest\x12\x1a\n" +
-	"\bkeyspace\x18\x01 \x01(\tR\bkeyspace\x12\x1c\n" +
-	"\tpartition\x18\x02 \x01(\fR\tpartition\x12\x12\n" +
-	"\x04site\x18\x03 \x01(\tR\x04site\x12\x12\n" +
-	"\x04mark\x18\x04 \x01(\x06R\x04mark\x12\x16\n" +
-	"\x06number\x18\x05 \x01(\rR\x06number\x12\x12\n" +
-	"\x04last\x18\x06 \x01(\bR\x04last\x12I\n" +
-	"\breplaces\x18\a \x01(\x0e2-.edgeward.v1.RestorePartitionRequest.ReplacesR\breplaces\x125\n" +
-	"\x06source\x18\b \x01(\v2\x1d.edgeward.v1.PartitionSummaryR\x06source\x12'\n" +
-	"\x05items\x18\t \x03(\v2\x11.edgeward.v1.ItemR\x05items\"N\n" +
-	"\bReplaces\x12\x17\n" +
-	"\x13REPLACES_UNFINISHED\x10\x00\x12\x12\n" +
-	"\x0eREPLACES_EMPTY\x10\x01\x12\x15\n" +
-	"\x11REPLACES_ANYTHING\x10\x02\"\xc1\x01\n" +
-	"\x18RestorePartitionResponse\x12G\n" +
-	"\aoutcome\x18\x01 \x01(\x0e2-.edgeward.v1.RestorePartitionResponse.OutcomeR\aoutcome\"\\\n" +
-	"\aOutcome\x12\x12\n" +
-	"\x0eOUTCOME_LOADED\x10\x00\x12\x10\n" +
-	"\fOUTCOME_DONE\x10\x01\x12\x14\n" +
-	"\x10OUTCOME_OCCUPIED\x10\x02\x12\x15\n" +
-	"\x11OUTCOME_OVERTAKEN\x10\x03\"V\n" +
-	"\x18InspectPartitionsRequest\x12\x1a\n" +
-	"\bkeyspace\x18\x01 \x01(\tR\bkeyspace\x12\x1e\n" +
-	"\n" +
-	"partitions\x18\x02 \x03(\fR\n" +
-	"partitions\"\xfb\x02\n" +
-	"\x19InspectPartitionsResponse\x12G\n" +
-	"\arecords\x18\x01 \x03(\v2-.edgeward.v1.InspectPartitionsResponse.RecordR\arecords\x12\x18\n" +
-	"\aedition\x18\x02 \x01(\x04R\aedition\x12G\n" +
-	"\x05zones\x18\x03 \x03(\v21.edgeward.v1.InspectPartitionsResponse.ZonesEntryR\x05zones\x1ax\n" +
-	"\x06Record\x12\x1c\n" +
-	"\tpartition\x18\x01 \x01(\fR\tpartition\x126\n" +
-	"\flive_intents\x18\x02 \x03(\v2\x13.edgeward.v1.IntentR\vliveIntents\x12\x18\n" +
-	"\aleading\x18\x03 \x01(\bR\aleading\x1a8\n" +
-	"\n" +
-	"ZonesEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\\\n" +
-	"\x10FenceZoneRequest\x12\x1a\n" +
-	"\bkeyspace\x18\x01 \x01(\tR\bkeyspace\x12\x12\n" +
-	"\x04zone\x18\x02 \x01(\tR\x04zone\x12\x18\n" +
-	"\asettled\x18\x03 \x01(\bR\asettled\"-\n" +
-	"\x11FenceZoneResponse\x12\x18\n" +
-	"\aedition\x18\x01 \x01(\x04R\aedition\"\x8d\x01\n" +
-	"\x18WriteOffPartitionRequest\x12\x1a\n" +
-	"\bkeyspace\x18\x01 \x01(\tR\bkeyspace\x12\x1c\n" +
-	"\tpartition\x18\x02 \x01(\fR\tpartition\x12\x12\n" +
-	"\x04zone\x18\x03 \x01(\tR\x04zone\x12#\n" +
-	"\rentry_version\x18\x04 \x01(\x04R\fentryVersion\"<\n" +
-	"\x19WriteOffPartitionResponse\x12\x1f\n" +
-	"\vwritten_off\x18\x01 \x01(\bR\n" +
-	"writtenOff*\x93\x01\n" +
+	"\a_leader*\x93\x01\n" +
 	"\aCompare\x12\x11\n" +
 	"\rCOMPARE_EQUAL\x10\x00\x12\x15\n" +
 	"\x11COMPARE_NOT_EQUAL\x10\x01\x12\x10\n" +
@@ -6757,7 +4114,7 @@ const file_edgeward_v1_edgeward_proto_rawDesc = "" +
 	"\fFATE_UNKNOWN\x10\x00\x12\x0e\n" +
 	"\n" +
 	"FATE_RETRY\x10\x01\x12\x10\n" +
-	"\fFATE_REFUSED\x10\x02*\xc9\a\n" +
+	"\fFATE_REFUSED\x10\x02*\xfa\a\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11REASON_OVERLOADED\x10\x01\x12\x16\n" +
@@ -6766,7 +4123,8 @@ const file_edgeward_v1_edgeward_proto_rawDesc = "" +
 	"\x10REASON_TIMED_OUT\x10\x04\x12\x1b\n" +
 	"\x17REASON_TOO_MANY_WATCHES\x10\x05\x12\x16\n" +
 	"\x12REASON_UNREACHABLE\x10\x06\x12\x1f\n" +
-	"\x1bREASON_TOO_MANY_CONNECTIONS\x10\a\x12\x14\n" +
+	"\x1bREASON_TOO_MANY_CONNECTIONS\x10\a\x12\x15\n" +
+	"\x11REASON_NOT_PLACED\x10\b\x12\x14\n" +
 	"\x10REASON_BAD_TOKEN\x10\n" +
 	"\x12\x18\n" +
 	"\x14REASON_TOKEN_EXPIRED\x10\v\x12\x18\n" +
@@ -6780,7 +4138,8 @@ const file_edgeward_v1_edgeward_proto_rawDesc = "" +
 	"\x13REASON_CANNOT_PLACE\x10\x19\x12\x14\n" +
 	"\x10REASON_OVERTAKEN\x10\x1a\x12\x11\n" +
 	"\rREASON_PINNED\x10\x1b\x12\x17\n" +
-	"\x13REASON_CATALOG_FULL\x10\x1c\x12\x14\n" +
+	"\x13REASON_CATALOG_FULL\x10\x1c\x12\x18\n" +
+	"\x14REASON_UNSAFE_CHANGE\x10\x1d\x12\x14\n" +
 	"\x10REASON_MALFORMED\x10\x1e\x12\x13\n" +
 	"\x0fREASON_BAD_NAME\x10\x1f\x12\x14\n" +
 	"\x10REASON_EMPTY_KEY\x10 \x12\x18\n" +
@@ -6796,11 +4155,7 @@ const file_edgeward_v1_edgeward_proto_rawDesc = "" +
 	"\x18REASON_REQUEST_ID_REUSED\x103\x12!\n" +
 	"\x1dREASON_REQUEST_ID_FROM_FUTURE\x104\x12\x1d\n" +
 	"\x19REASON_REQUEST_ID_EXPIRED\x105\x12\x17\n" +
-	"\x13REASON_CHANGES_GONE\x106*=\n" +
-	"\x06Access\x12\x0f\n" +
-	"\vACCESS_READ\x10\x00\x12\x10\n" +
-	"\fACCESS_WRITE\x10\x01\x12\x10\n" +
-	"\fACCESS_ADMIN\x10\x022\xbe\a\n" +
+	"\x13REASON_CHANGES_GONE\x1062\xbe\a\n" +
 	"\x04Data\x128\n" +
 	"\x03Get\x12\x17.edgeward.v1.GetRequest\x1a\x18.edgeward.v1.GetResponse\x12;\n" +
 	"\x04Scan\x12\x18.edgeward.v1.ScanRequest\x1a\x19.edgeward.v1.ScanResponse\x12D\n" +
@@ -6815,20 +4170,7 @@ const file_edgeward_v1_edgeward_proto_rawDesc = "" +
 	"\x10CreatePartitions\x12$.edgeward.v1.CreatePartitionsRequest\x1a%.edgeward.v1.CreatePartitionsResponse\x127\n" +
 	"\x04Move\x12\x18.edgeward.v1.MoveRequest\x1a\x15.edgeward.v1.Location\x125\n" +
 	"\x03Pin\x12\x17.edgeward.v1.PinRequest\x1a\x15.edgeward.v1.Location\x12=\n" +
-	"\x06Stream\x12\x16.edgeward.v1.CallBatch\x1a\x17.edgeward.v1.ReplyBatch(\x010\x012\xf1\a\n" +
-	"\aCluster\x12E\n" +
-	"\vGetTopology\x12\x1f.edgeward.v1.GetTopologyRequest\x1a\x15.edgeward.v1.Topology\x12C\n" +
-	"\tGetStatus\x12\x1d.edgeward.v1.GetStatusRequest\x1a\x17.edgeward.v1.NodeStatus\x12V\n" +
-	"\rListKeyspaces\x12!.edgeward.v1.ListKeyspacesRequest\x1a\".edgeward.v1.ListKeyspacesResponse\x12>\n" +
-	"\x0eCreateKeyspace\x12\x15.edgeward.v1.Keyspace\x1a\x15.edgeward.v1.Keyspace\x12B\n" +
-	"\vCreateToken\x12\x1f.edgeward.v1.CreateTokenRequest\x1a\x12.edgeward.v1.Token\x12P\n" +
-	"\vRevokeToken\x12\x1f.edgeward.v1.RevokeTokenRequest\x1a .edgeward.v1.RevokeTokenResponse\x12Y\n" +
-	"\x0eListPartitions\x12\".edgeward.v1.ListPartitionsRequest\x1a#.edgeward.v1.ListPartitionsResponse\x12\\\n" +
-	"\x0fExportPartition\x12#.edgeward.v1.ExportPartitionRequest\x1a$.edgeward.v1.ExportPartitionResponse\x12_\n" +
-	"\x10RestorePartition\x12$.edgeward.v1.RestorePartitionRequest\x1a%.edgeward.v1.RestorePartitionResponse\x12b\n" +
-	"\x11InspectPartitions\x12%.edgeward.v1.InspectPartitionsRequest\x1a&.edgeward.v1.InspectPartitionsResponse\x12J\n" +
-	"\tFenceZone\x12\x1d.edgeward.v1.FenceZoneRequest\x1a\x1e.edgeward.v1.FenceZoneResponse\x12b\n" +
-	"\x11WriteOffPartition\x12%.edgeward.v1.WriteOffPartitionRequest\x1a&.edgeward.v1.WriteOffPartitionResponseB\"Z edgeward.dev/edgeward/edgewardv1b\x06proto3"
+	"\x06Stream\x12\x16.edgeward.v1.CallBatch\x1a\x17.edgeward.v1.ReplyBatch(\x010\x01B\"Z edgeward.dev/edgeward/edgewardv1b\x06proto3"
 
 var (
 	file_edgeward_v1_edgeward_proto_rawDescOnce sync.Once
@@ -6842,225 +4184,142 @@ func file_edgeward_v1_edgeward_proto_rawDescGZIP() []byte {
 	return file_edgeward_v1_edgeward_proto_rawDescData
 }
 
-var file_edgeward_v1_edgeward_proto_enumTypes = make([]protoimpl.EnumInfo, 9)
-var file_edgeward_v1_edgeward_proto_msgTypes = make([]protoimpl.MessageInfo, 77)
+var file_edgeward_v1_edgeward_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
+var file_edgeward_v1_edgeward_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
 var file_edgeward_v1_edgeward_proto_goTypes = []any{
 	(Compare)(0),                              // 0: edgeward.v1.Compare
 	(Fate)(0),                                 // 1: edgeward.v1.Fate
 	(Reason)(0),                               // 2: edgeward.v1.Reason
-	(Access)(0),                               // 3: edgeward.v1.Access
-	(Edit_Kind)(0),                            // 4: edgeward.v1.Edit.Kind
-	(MoveRecord_Cause)(0),                     // 5: edgeward.v1.MoveRecord.Cause
-	(NodeStatus_Phase)(0),                     // 6: edgeward.v1.NodeStatus.Phase
-	(RestorePartitionRequest_Replaces)(0),     // 7: edgeward.v1.RestorePartitionRequest.Replaces
-	(RestorePartitionResponse_Outcome)(0),     // 8: edgeward.v1.RestorePartitionResponse.Outcome
-	(*Item)(nil),                              // 9: edgeward.v1.Item
-	(*GetRequest)(nil),                        // 10: edgeward.v1.GetRequest
-	(*GetResponse)(nil),                       // 11: edgeward.v1.GetResponse
-	(*ScanRequest)(nil),                       // 12: edgeward.v1.ScanRequest
-	(*ScanResponse)(nil),                      // 13: edgeward.v1.ScanResponse
-	(*OutcomeRequest)(nil),                    // 14: edgeward.v1.OutcomeRequest
-	(*OutcomeResponse)(nil),                   // 15: edgeward.v1.OutcomeResponse
-	(*PutRequest)(nil),                        // 16: edgeward.v1.PutRequest
-	(*DeleteRequest)(nil),                     // 17: edgeward.v1.DeleteRequest
-	(*TransactRequest)(nil),                   // 18: edgeward.v1.TransactRequest
-	(*Condition)(nil),                         // 19: edgeward.v1.Condition
-	(*Action)(nil),                            // 20: edgeward.v1.Action
-	(*DeletePartitionRequest)(nil),            // 21: edgeward.v1.DeletePartitionRequest
-	(*ExpirePartitionRequest)(nil),            // 22: edgeward.v1.ExpirePartitionRequest
-	(*WriteResponse)(nil),                     // 23: edgeward.v1.WriteResponse
-	(*ActionResult)(nil),                      // 24: edgeward.v1.ActionResult
-	(*WatchRequest)(nil),                      // 25: edgeward.v1.WatchRequest
-	(*WatchResponse)(nil),                     // 26: edgeward.v1.WatchResponse
-	(*Change)(nil),                            // 27: edgeward.v1.Change
-	(*Edit)(nil),                              // 28: edgeward.v1.Edit
-	(*CreatePartitionsRequest)(nil),           // 29: edgeward.v1.CreatePartitionsRequest
-	(*CreatePartitionsResponse)(nil),          // 30: edgeward.v1.CreatePartitionsResponse
-	(*CreatePartitionRequest)(nil),            // 31: edgeward.v1.CreatePartitionRequest
-	(*LocateRequest)(nil),                     // 32: edgeward.v1.LocateRequest
-	(*MoveRequest)(nil),                       // 33: edgeward.v1.MoveRequest
-	(*PinRequest)(nil),                        // 34: edgeward.v1.PinRequest
-	(*Location)(nil),                          // 35: edgeward.v1.Location
-	(*Ballot)(nil),                            // 36: edgeward.v1.Ballot
-	(*Intent)(nil),                            // 37: edgeward.v1.Intent
-	(*MoveRecord)(nil),                        // 38: edgeward.v1.MoveRecord
-	(*CallBatch)(nil),                         // 39: edgeward.v1.CallBatch
-	(*Call)(nil),                              // 40: edgeward.v1.Call
-	(*ReplyBatch)(nil),                        // 41: edgeward.v1.ReplyBatch
-	(*Reply)(nil),                             // 42: edgeward.v1.Reply
-	(*TransferRecord)(nil),                    // 43: edgeward.v1.TransferRecord
-	(*Error)(nil),                             // 44: edgeward.v1.Error
-	(*GetTopologyRequest)(nil),                // 45: edgeward.v1.GetTopologyRequest
-	(*Topology)(nil),                          // 46: edgeward.v1.Topology
-	(*ListKeyspacesRequest)(nil),              // 47: edgeward.v1.ListKeyspacesRequest
-	(*ListKeyspacesResponse)(nil),             // 48: edgeward.v1.ListKeyspacesResponse
-	(*Keyspace)(nil),                          // 49: edgeward.v1.Keyspace
-	(*CreateTokenRequest)(nil),                // 50: edgeward.v1.CreateTokenRequest
-	(*Token)(nil),                             // 51: edgeward.v1.Token
-	(*RevokeTokenRequest)(nil),                // 52: edgeward.v1.RevokeTokenRequest
-	(*RevokeTokenResponse)(nil),               // 53: edgeward.v1.RevokeTokenResponse
-	(*GetStatusRequest)(nil),                  // 54: edgeward.v1.GetStatusRequest
-	(*NodeStatus)(nil),                        // 55: edgeward.v1.NodeStatus
-	(*Census)(nil),                            // 56: edgeward.v1.Census
-	(*Totals)(nil),                            // 57: edgeward.v1.Totals
-	(*EventCounts)(nil),                       // 58: edgeward.v1.EventCounts
-	(*ListPartitionsRequest)(nil),             // 59: edgeward.v1.ListPartitionsRequest
-	(*ListPartitionsResponse)(nil),            // 60: edgeward.v1.ListPartitionsResponse
-	(*PartitionSummary)(nil),                  // 61: edgeward.v1.PartitionSummary
-	(*ExportPartitionRequest)(nil),            // 62: edgeward.v1.ExportPartitionRequest
-	(*ExportPartitionResponse)(nil),           // 63: edgeward.v1.ExportPartitionResponse
-	(*RestorePartitionRequest)(nil),           // 64: edgeward.v1.RestorePartitionRequest
-	(*RestorePartitionResponse)(nil),          // 65: edgeward.v1.RestorePartitionResponse
-	(*InspectPartitionsRequest)(nil),          // 66: edgeward.v1.InspectPartitionsRequest
-	(*InspectPartitionsResponse)(nil),         // 67: edgeward.v1.InspectPartitionsResponse
-	(*FenceZoneRequest)(nil),                  // 68: edgeward.v1.FenceZoneRequest
-	(*FenceZoneResponse)(nil),                 // 69: edgeward.v1.FenceZoneResponse
-	(*WriteOffPartitionRequest)(nil),          // 70: edgeward.v1.WriteOffPartitionRequest
-	(*WriteOffPartitionResponse)(nil),         // 71: edgeward.v1.WriteOffPartitionResponse
-	(*Action_Put)(nil),                        // 72: edgeward.v1.Action.Put
-	(*Action_Delete)(nil),                     // 73: edgeward.v1.Action.Delete
-	(*Action_Add)(nil),                        // 74: edgeward.v1.Action.Add
-	(*Action_Get)(nil),                        // 75: edgeward.v1.Action.Get
-	(*ActionResult_Got)(nil),                  // 76: edgeward.v1.ActionResult.Got
-	(*CreatePartitionsResponse_Creation)(nil), // 77: edgeward.v1.CreatePartitionsResponse.Creation
-	(*Intent_Group)(nil),                      // 78: edgeward.v1.Intent.Group
-	(*Topology_Zone)(nil),                     // 79: edgeward.v1.Topology.Zone
-	(*Topology_Site)(nil),                     // 80: edgeward.v1.Topology.Site
-	(*Topology_Node)(nil),                     // 81: edgeward.v1.Topology.Node
-	(*NodeStatus_Peer)(nil),                   // 82: edgeward.v1.NodeStatus.Peer
-	(*ListPartitionsResponse_Entry)(nil),      // 83: edgeward.v1.ListPartitionsResponse.Entry
-	(*InspectPartitionsResponse_Record)(nil),  // 84: edgeward.v1.InspectPartitionsResponse.Record
-	nil,                                       // 85: edgeward.v1.InspectPartitionsResponse.ZonesEntry
+	(Edit_Kind)(0),                            // 3: edgeward.v1.Edit.Kind
+	(MoveRecord_Cause)(0),                     // 4: edgeward.v1.MoveRecord.Cause
+	(*Item)(nil),                              // 5: edgeward.v1.Item
+	(*GetRequest)(nil),                        // 6: edgeward.v1.GetRequest
+	(*GetResponse)(nil),                       // 7: edgeward.v1.GetResponse
+	(*ScanRequest)(nil),                       // 8: edgeward.v1.ScanRequest
+	(*ScanResponse)(nil),                      // 9: edgeward.v1.ScanResponse
+	(*OutcomeRequest)(nil),                    // 10: edgeward.v1.OutcomeRequest
+	(*OutcomeResponse)(nil),                   // 11: edgeward.v1.OutcomeResponse
+	(*PutRequest)(nil),                        // 12: edgeward.v1.PutRequest
+	(*DeleteRequest)(nil),                     // 13: edgeward.v1.DeleteRequest
+	(*TransactRequest)(nil),                   // 14: edgeward.v1.TransactRequest
+	(*Condition)(nil),                         // 15: edgeward.v1.Condition
+	(*Action)(nil),                            // 16: edgeward.v1.Action
+	(*DeletePartitionRequest)(nil),            // 17: edgeward.v1.DeletePartitionRequest
+	(*ExpirePartitionRequest)(nil),            // 18: edgeward.v1.ExpirePartitionRequest
+	(*WriteResponse)(nil),                     // 19: edgeward.v1.WriteResponse
+	(*ActionResult)(nil),                      // 20: edgeward.v1.ActionResult
+	(*WatchRequest)(nil),                      // 21: edgeward.v1.WatchRequest
+	(*WatchResponse)(nil),                     // 22: edgeward.v1.WatchResponse
+	(*Change)(nil),                            // 23: edgeward.v1.Change
+	(*Edit)(nil),                              // 24: edgeward.v1.Edit
+	(*CreatePartitionsRequest)(nil),           // 25: edgeward.v1.CreatePartitionsRequest
+	(*CreatePartitionsResponse)(nil),          // 26: edgeward.v1.CreatePartitionsResponse
+	(*CreatePartitionRequest)(nil),            // 27: edgeward.v1.CreatePartitionRequest
+	(*LocateRequest)(nil),                     // 28: edgeward.v1.LocateRequest
+	(*MoveRequest)(nil),                       // 29: edgeward.v1.MoveRequest
+	(*PinRequest)(nil),                        // 30: edgeward.v1.PinRequest
+	(*Location)(nil),                          // 31: edgeward.v1.Location
+	(*Ballot)(nil),                            // 32: edgeward.v1.Ballot
+	(*Intent)(nil),                            // 33: edgeward.v1.Intent
+	(*MoveRecord)(nil),                        // 34: edgeward.v1.MoveRecord
+	(*CallBatch)(nil),                         // 35: edgeward.v1.CallBatch
+	(*Call)(nil),                              // 36: edgeward.v1.Call
+	(*ReplyBatch)(nil),                        // 37: edgeward.v1.ReplyBatch
+	(*Reply)(nil),                             // 38: edgeward.v1.Reply
+	(*TransferRecord)(nil),                    // 39: edgeward.v1.TransferRecord
+	(*Error)(nil),                             // 40: edgeward.v1.Error
+	(*Action_Put)(nil),                        // 41: edgeward.v1.Action.Put
+	(*Action_Delete)(nil),                     // 42: edgeward.v1.Action.Delete
+	(*Action_Add)(nil),                        // 43: edgeward.v1.Action.Add
+	(*Action_Get)(nil),                        // 44: edgeward.v1.Action.Get
+	(*ActionResult_Got)(nil),                  // 45: edgeward.v1.ActionResult.Got
+	(*CreatePartitionsResponse_Creation)(nil), // 46: edgeward.v1.CreatePartitionsResponse.Creation
+	(*Intent_Group)(nil),                      // 47: edgeward.v1.Intent.Group
 }
 var file_edgeward_v1_edgeward_proto_depIdxs = []int32{
-	9,  // 0: edgeward.v1.GetResponse.item:type_name -> edgeward.v1.Item
-	9,  // 1: edgeward.v1.ScanResponse.items:type_name -> edgeward.v1.Item
-	23, // 2: edgeward.v1.OutcomeResponse.written:type_name -> edgeward.v1.WriteResponse
-	44, // 3: edgeward.v1.OutcomeResponse.rejected:type_name -> edgeward.v1.Error
-	19, // 4: edgeward.v1.TransactRequest.conditions:type_name -> edgeward.v1.Condition
-	20, // 5: edgeward.v1.TransactRequest.actions:type_name -> edgeward.v1.Action
+	5,  // 0: edgeward.v1.GetResponse.item:type_name -> edgeward.v1.Item
+	5,  // 1: edgeward.v1.ScanResponse.items:type_name -> edgeward.v1.Item
+	19, // 2: edgeward.v1.OutcomeResponse.written:type_name -> edgeward.v1.WriteResponse
+	40, // 3: edgeward.v1.OutcomeResponse.rejected:type_name -> edgeward.v1.Error
+	15, // 4: edgeward.v1.TransactRequest.conditions:type_name -> edgeward.v1.Condition
+	16, // 5: edgeward.v1.TransactRequest.actions:type_name -> edgeward.v1.Action
 	0,  // 6: edgeward.v1.Condition.compare:type_name -> edgeward.v1.Compare
-	72, // 7: edgeward.v1.Action.put:type_name -> edgeward.v1.Action.Put
-	73, // 8: edgeward.v1.Action.delete:type_name -> edgeward.v1.Action.Delete
-	74, // 9: edgeward.v1.Action.add:type_name -> edgeward.v1.Action.Add
-	75, // 10: edgeward.v1.Action.get:type_name -> edgeward.v1.Action.Get
-	24, // 11: edgeward.v1.WriteResponse.results:type_name -> edgeward.v1.ActionResult
-	76, // 12: edgeward.v1.ActionResult.got:type_name -> edgeward.v1.ActionResult.Got
-	27, // 13: edgeward.v1.WatchResponse.changes:type_name -> edgeward.v1.Change
-	28, // 14: edgeward.v1.Change.edits:type_name -> edgeward.v1.Edit
-	4,  // 15: edgeward.v1.Edit.kind:type_name -> edgeward.v1.Edit.Kind
-	77, // 16: edgeward.v1.CreatePartitionsResponse.creations:type_name -> edgeward.v1.CreatePartitionsResponse.Creation
-	36, // 17: edgeward.v1.Location.ballot:type_name -> edgeward.v1.Ballot
-	37, // 18: edgeward.v1.Location.live_intents:type_name -> edgeward.v1.Intent
-	38, // 19: edgeward.v1.Location.moves:type_name -> edgeward.v1.MoveRecord
-	36, // 20: edgeward.v1.Intent.ballot:type_name -> edgeward.v1.Ballot
-	78, // 21: edgeward.v1.Intent.data_groups:type_name -> edgeward.v1.Intent.Group
-	78, // 22: edgeward.v1.Intent.witness_groups:type_name -> edgeward.v1.Intent.Group
-	5,  // 23: edgeward.v1.MoveRecord.cause:type_name -> edgeward.v1.MoveRecord.Cause
-	40, // 24: edgeward.v1.CallBatch.calls:type_name -> edgeward.v1.Call
-	10, // 25: edgeward.v1.Call.get:type_name -> edgeward.v1.GetRequest
-	16, // 26: edgeward.v1.Call.put:type_name -> edgeward.v1.PutRequest
-	17, // 27: edgeward.v1.Call.delete:type_name -> edgeward.v1.DeleteRequest
-	12, // 28: edgeward.v1.Call.scan:type_name -> edgeward.v1.ScanRequest
-	18, // 29: edgeward.v1.Call.transact:type_name -> edgeward.v1.TransactRequest
-	14, // 30: edgeward.v1.Call.outcome:type_name -> edgeward.v1.OutcomeRequest
-	25, // 31: edgeward.v1.Call.watch:type_name -> edgeward.v1.WatchRequest
-	31, // 32: edgeward.v1.Call.create_partition:type_name -> edgeward.v1.CreatePartitionRequest
-	21, // 33: edgeward.v1.Call.delete_partition:type_name -> edgeward.v1.DeletePartitionRequest
-	22, // 34: edgeward.v1.Call.expire_partition:type_name -> edgeward.v1.ExpirePartitionRequest
-	32, // 35: edgeward.v1.Call.locate:type_name -> edgeward.v1.LocateRequest
-	33, // 36: edgeward.v1.Call.move:type_name -> edgeward.v1.MoveRequest
-	34, // 37: edgeward.v1.Call.pin:type_name -> edgeward.v1.PinRequest
-	42, // 38: edgeward.v1.ReplyBatch.replies:type_name -> edgeward.v1.Reply
-	44, // 39: edgeward.v1.Reply.error:type_name -> edgeward.v1.Error
-	11, // 40: edgeward.v1.Reply.get:type_name -> edgeward.v1.GetResponse
-	23, // 41: edgeward.v1.Reply.write:type_name -> edgeward.v1.WriteResponse
-	13, // 42: edgeward.v1.Reply.scan:type_name -> edgeward.v1.ScanResponse
-	15, // 43: edgeward.v1.Reply.outcome:type_name -> edgeward.v1.OutcomeResponse
-	26, // 44: edgeward.v1.Reply.watch:type_name -> edgeward.v1.WatchResponse
-	35, // 45: edgeward.v1.Reply.location:type_name -> edgeward.v1.Location
+	41, // 7: edgeward.v1.Action.put:type_name -> edgeward.v1.Action.Put
+	42, // 8: edgeward.v1.Action.delete:type_name -> edgeward.v1.Action.Delete
+	43, // 9: edgeward.v1.Action.add:type_name -> edgeward.v1.Action.Add
+	44, // 10: edgeward.v1.Action.get:type_name -> edgeward.v1.Action.Get
+	20, // 11: edgeward.v1.WriteResponse.results:type_name -> edgeward.v1.ActionResult
+	45, // 12: edgeward.v1.ActionResult.got:type_name -> edgeward.v1.ActionResult.Got
+	23, // 13: edgeward.v1.WatchResponse.changes:type_name -> edgeward.v1.Change
+	24, // 14: edgeward.v1.Change.edits:type_name -> edgeward.v1.Edit
+	3,  // 15: edgeward.v1.Edit.kind:type_name -> edgeward.v1.Edit.Kind
+	46, // 16: edgeward.v1.CreatePartitionsResponse.creations:type_name -> edgeward.v1.CreatePartitionsResponse.Creation
+	32, // 17: edgeward.v1.Location.ballot:type_name -> edgeward.v1.Ballot
+	33, // 18: edgeward.v1.Location.live_intents:type_name -> edgeward.v1.Intent
+	34, // 19: edgeward.v1.Location.moves:type_name -> edgeward.v1.MoveRecord
+	32, // 20: edgeward.v1.Intent.ballot:type_name -> edgeward.v1.Ballot
+	47, // 21: edgeward.v1.Intent.data_groups:type_name -> edgeward.v1.Intent.Group
+	47, // 22: edgeward.v1.Intent.witness_groups:type_name -> edgeward.v1.Intent.Group
+	4,  // 23: edgeward.v1.MoveRecord.cause:type_name -> edgeward.v1.MoveRecord.Cause
+	36, // 24: edgeward.v1.CallBatch.calls:type_name -> edgeward.v1.Call
+	6,  // 25: edgeward.v1.Call.get:type_name -> edgeward.v1.GetRequest
+	12, // 26: edgeward.v1.Call.put:type_name -> edgeward.v1.PutRequest
+	13, // 27: edgeward.v1.Call.delete:type_name -> edgeward.v1.DeleteRequest
+	8,  // 28: edgeward.v1.Call.scan:type_name -> edgeward.v1.ScanRequest
+	14, // 29: edgeward.v1.Call.transact:type_name -> edgeward.v1.TransactRequest
+	10, // 30: edgeward.v1.Call.outcome:type_name -> edgeward.v1.OutcomeRequest
+	21, // 31: edgeward.v1.Call.watch:type_name -> edgeward.v1.WatchRequest
+	27, // 32: edgeward.v1.Call.create_partition:type_name -> edgeward.v1.CreatePartitionRequest
+	17, // 33: edgeward.v1.Call.delete_partition:type_name -> edgeward.v1.DeletePartitionRequest
+	18, // 34: edgeward.v1.Call.expire_partition:type_name -> edgeward.v1.ExpirePartitionRequest
+	28, // 35: edgeward.v1.Call.locate:type_name -> edgeward.v1.LocateRequest
+	29, // 36: edgeward.v1.Call.move:type_name -> edgeward.v1.MoveRequest
+	30, // 37: edgeward.v1.Call.pin:type_name -> edgeward.v1.PinRequest
+	38, // 38: edgeward.v1.ReplyBatch.replies:type_name -> edgeward.v1.Reply
+	40, // 39: edgeward.v1.Reply.error:type_name -> edgeward.v1.Error
+	7,  // 40: edgeward.v1.Reply.get:type_name -> edgeward.v1.GetResponse
+	19, // 41: edgeward.v1.Reply.write:type_name -> edgeward.v1.WriteResponse
+	9,  // 42: edgeward.v1.Reply.scan:type_name -> edgeward.v1.ScanResponse
+	11, // 43: edgeward.v1.Reply.outcome:type_name -> edgeward.v1.OutcomeResponse
+	22, // 44: edgeward.v1.Reply.watch:type_name -> edgeward.v1.WatchResponse
+	31, // 45: edgeward.v1.Reply.location:type_name -> edgeward.v1.Location
 	2,  // 46: edgeward.v1.Error.reason:type_name -> edgeward.v1.Reason
 	1,  // 47: edgeward.v1.Error.fate:type_name -> edgeward.v1.Fate
-	79, // 48: edgeward.v1.Topology.zones:type_name -> edgeward.v1.Topology.Zone
-	49, // 49: edgeward.v1.ListKeyspacesResponse.keyspaces:type_name -> edgeward.v1.Keyspace
-	3,  // 50: edgeward.v1.CreateTokenRequest.access:type_name -> edgeward.v1.Access
-	6,  // 51: edgeward.v1.NodeStatus.phase:type_name -> edgeward.v1.NodeStatus.Phase
-	82, // 52: edgeward.v1.NodeStatus.peers:type_name -> edgeward.v1.NodeStatus.Peer
-	56, // 53: edgeward.v1.NodeStatus.census:type_name -> edgeward.v1.Census
-	57, // 54: edgeward.v1.NodeStatus.totals:type_name -> edgeward.v1.Totals
-	58, // 55: edgeward.v1.NodeStatus.events:type_name -> edgeward.v1.EventCounts
-	83, // 56: edgeward.v1.ListPartitionsResponse.entries:type_name -> edgeward.v1.ListPartitionsResponse.Entry
-	61, // 57: edgeward.v1.ExportPartitionResponse.summary:type_name -> edgeward.v1.PartitionSummary
-	9,  // 58: edgeward.v1.ExportPartitionResponse.items:type_name -> edgeward.v1.Item
-	7,  // 59: edgeward.v1.RestorePartitionRequest.replaces:type_name -> edgeward.v1.RestorePartitionRequest.Replaces
-	61, // 60: edgeward.v1.RestorePartitionRequest.source:type_name -> edgeward.v1.PartitionSummary
-	9,  // 61: edgeward.v1.RestorePartitionRequest.items:type_name -> edgeward.v1.Item
-	8,  // 62: edgeward.v1.RestorePartitionResponse.outcome:type_name -> edgeward.v1.RestorePartitionResponse.Outcome
-	84, // 63: edgeward.v1.InspectPartitionsResponse.records:type_name -> edgeward.v1.InspectPartitionsResponse.Record
-	85, // 64: edgeward.v1.InspectPartitionsResponse.zones:type_name -> edgeward.v1.InspectPartitionsResponse.ZonesEntry
-	9,  // 65: edgeward.v1.ActionResult.Got.item:type_name -> edgeward.v1.Item
-	44, // 66: edgeward.v1.CreatePartitionsResponse.Creation.error:type_name -> edgeward.v1.Error
-	80, // 67: edgeward.v1.Topology.Zone.sites:type_name -> edgeward.v1.Topology.Site
-	81, // 68: edgeward.v1.Topology.Site.nodes:type_name -> edgeward.v1.Topology.Node
-	36, // 69: edgeward.v1.ListPartitionsResponse.Entry.floor:type_name -> edgeward.v1.Ballot
-	37, // 70: edgeward.v1.InspectPartitionsResponse.Record.live_intents:type_name -> edgeward.v1.Intent
-	10, // 71: edgeward.v1.Data.Get:input_type -> edgeward.v1.GetRequest
-	12, // 72: edgeward.v1.Data.Scan:input_type -> edgeward.v1.ScanRequest
-	14, // 73: edgeward.v1.Data.Outcome:input_type -> edgeward.v1.OutcomeRequest
-	32, // 74: edgeward.v1.Data.Locate:input_type -> edgeward.v1.LocateRequest
-	25, // 75: edgeward.v1.Data.Watch:input_type -> edgeward.v1.WatchRequest
-	16, // 76: edgeward.v1.Data.Put:input_type -> edgeward.v1.PutRequest
-	17, // 77: edgeward.v1.Data.Delete:input_type -> edgeward.v1.DeleteRequest
-	18, // 78: edgeward.v1.Data.Transact:input_type -> edgeward.v1.TransactRequest
-	21, // 79: edgeward.v1.Data.DeletePartition:input_type -> edgeward.v1.DeletePartitionRequest
-	22, // 80: edgeward.v1.Data.ExpirePartition:input_type -> edgeward.v1.ExpirePartitionRequest
-	29, // 81: edgeward.v1.Data.CreatePartitions:input_type -> edgeward.v1.CreatePartitionsRequest
-	33, // 82: edgeward.v1.Data.Move:input_type -> edgeward.v1.MoveRequest
-	34, // 83: edgeward.v1.Data.Pin:input_type -> edgeward.v1.PinRequest
-	39, // 84: edgeward.v1.Data.Stream:input_type -> edgeward.v1.CallBatch
-	45, // 85: edgeward.v1.Cluster.GetTopology:input_type -> edgeward.v1.GetTopologyRequest
-	54, // 86: edgeward.v1.Cluster.GetStatus:input_type -> edgeward.v1.GetStatusRequest
-	47, // 87: edgeward.v1.Cluster.ListKeyspaces:input_type -> edgeward.v1.ListKeyspacesRequest
-	49, // 88: edgeward.v1.Cluster.CreateKeyspace:input_type -> edgeward.v1.Keyspace
-	50, // 89: edgeward.v1.Cluster.CreateToken:input_type -> edgeward.v1.CreateTokenRequest
-	52, // 90: edgeward.v1.Cluster.RevokeToken:input_type -> edgeward.v1.RevokeTokenRequest
-	59, // 91: edgeward.v1.Cluster.ListPartitions:input_type -> edgeward.v1.ListPartitionsRequest
-	62, // 92: edgeward.v1.Cluster.ExportPartition:input_type -> edgeward.v1.ExportPartitionRequest
-	64, // 93: edgeward.v1.Cluster.RestorePartition:input_type -> edgeward.v1.RestorePartitionRequest
-	66, // 94: edgeward.v1.Cluster.InspectPartitions:input_type -> edgeward.v1.InspectPartitionsRequest
-	68, // 95: edgeward.v1.Cluster.FenceZone:input_type -> edgeward.v1.FenceZoneRequest
-	70, // 96: edgeward.v1.Cluster.WriteOffPartition:input_type -> edgeward.v1.WriteOffPartitionRequest
-	11, // 97: edgeward.v1.Data.Get:output_type -> edgeward.v1.GetResponse
-	13, // 98: edgeward.v1.Data.Scan:output_type -> edgeward.v1.ScanResponse
-	15, // 99: edgeward.v1.Data.Outcome:output_type -> edgeward.v1.OutcomeResponse
-	35, // 100: edgeward.v1.Data.Locate:output_type -> edgeward.v1.Location
-	26, // 101: edgeward.v1.Data.Watch:output_type -> edgeward.v1.WatchResponse
-	23, // 102: edgeward.v1.Data.Put:output_type -> edgeward.v1.WriteResponse
-	23, // 103: edgeward.v1.Data.Delete:output_type -> edgeward.v1.WriteResponse
-	23, // 104: edgeward.v1.Data.Transact:output_type -> edgeward.v1.WriteResponse
-	23, // 105: edgeward.v1.Data.DeletePartition:output_type -> edgeward.v1.WriteResponse
-	23, // 106: edgeward.v1.Data.ExpirePartition:output_type -> edgeward.v1.WriteResponse
-	30, // 107: edgeward.v1.Data.CreatePartitions:output_type -> edgeward.v1.CreatePartitionsResponse
-	35, // 108: edgeward.v1.Data.Move:output_type -> edgeward.v1.Location
-	35, // 109: edgeward.v1.Data.Pin:output_type -> edgeward.v1.Location
-	41, // 110: edgeward.v1.Data.Stream:output_type -> edgeward.v1.ReplyBatch
-	46, // 111: edgeward.v1.Cluster.GetTopology:output_type -> edgeward.v1.Topology
-	55, // 112: edgeward.v1.Cluster.GetStatus:output_type -> edgeward.v1.NodeStatus
-	48, // 113: edgeward.v1.Cluster.ListKeyspaces:output_type -> edgeward.v1.ListKeyspacesResponse
-	49, // 114: edgeward.v1.Cluster.CreateKeyspace:output_type -> edgeward.v1.Keyspace
-	51, // 115: edgeward.v1.Cluster.CreateToken:output_type -> edgeward.v1.Token
-	53, // 116: edgeward.v1.Cluster.RevokeToken:output_type -> edgeward.v1.RevokeTokenResponse
-	60, // 117: edgeward.v1.Cluster.ListPartitions:output_type -> edgeward.v1.ListPartitionsResponse
-	63, // 118: edgeward.v1.Cluster.ExportPartition:output_type -> edgeward.v1.ExportPartitionResponse
-	65, // 119: edgeward.v1.Cluster.RestorePartition:output_type -> edgeward.v1.RestorePartitionResponse
-	67, // 120: edgeward.v1.Cluster.InspectPartitions:output_type -> edgeward.v1.InspectPartitionsResponse
-	69, // 121: edgeward.v1.Cluster.FenceZone:output_type -> edgeward.v1.FenceZoneResponse
-	71, // 122: edgeward.v1.Cluster.WriteOffPartition:output_type -> edgeward.v1.WriteOffPartitionResponse
-	97, // [97:123] is the sub-list for method output_type
-	71, // [71:97] is the sub-list for method input_type
-	71, // [71:71] is the sub-list for extension type_name
-	71, // [71:71] is the sub-list for extension extendee
-	0,  // [0:71] is the sub-list for field type_name
+	5,  // 48: edgeward.v1.ActionResult.Got.item:type_name -> edgeward.v1.Item
+	40, // 49: edgeward.v1.CreatePartitionsResponse.Creation.error:type_name -> edgeward.v1.Error
+	6,  // 50: edgeward.v1.Data.Get:input_type -> edgeward.v1.GetRequest
+	8,  // 51: edgeward.v1.Data.Scan:input_type -> edgeward.v1.ScanRequest
+	10, // 52: edgeward.v1.Data.Outcome:input_type -> edgeward.v1.OutcomeRequest
+	28, // 53: edgeward.v1.Data.Locate:input_type -> edgeward.v1.LocateRequest
+	21, // 54: edgeward.v1.Data.Watch:input_type -> edgeward.v1.WatchRequest
+	12, // 55: edgeward.v1.Data.Put:input_type -> edgeward.v1.PutRequest
+	13, // 56: edgeward.v1.Data.Delete:input_type -> edgeward.v1.DeleteRequest
+	14, // 57: edgeward.v1.Data.Transact:input_type -> edgeward.v1.TransactRequest
+	17, // 58: edgeward.v1.Data.DeletePartition:input_type -> edgeward.v1.DeletePartitionRequest
+	18, // 59: edgeward.v1.Data.ExpirePartition:input_type -> edgeward.v1.ExpirePartitionRequest
+	25, // 60: edgeward.v1.Data.CreatePartitions:input_type -> edgeward.v1.CreatePartitionsRequest
+	29, // 61: edgeward.v1.Data.Move:input_type -> edgeward.v1.MoveRequest
+	30, // 62: edgeward.v1.Data.Pin:input_type -> edgeward.v1.PinRequest
+	35, // 63: edgeward.v1.Data.Stream:input_type -> edgeward.v1.CallBatch
+	7,  // 64: edgeward.v1.Data.Get:output_type -> edgeward.v1.GetResponse
+	9,  // 65: edgeward.v1.Data.Scan:output_type -> edgeward.v1.ScanResponse
+	11, // 66: edgeward.v1.Data.Outcome:output_type -> edgeward.v1.OutcomeResponse
+	31, // 67: edgeward.v1.Data.Locate:output_type -> edgeward.v1.Location
+	22, // 68: edgeward.v1.Data.Watch:output_type -> edgeward.v1.WatchResponse
+	19, // 69: edgeward.v1.Data.Put:output_type -> edgeward.v1.WriteResponse
+	19, // 70: edgeward.v1.Data.Delete:output_type -> edgeward.v1.WriteResponse
+	19, // 71: edgeward.v1.Data.Transact:output_type -> edgeward.v1.WriteResponse
+	19, // 72: edgeward.v1.Data.DeletePartition:output_type -> edgeward.v1.WriteResponse
+	19, // 73: edgeward.v1.Data.ExpirePartition:output_type -> edgeward.v1.WriteResponse
+	26, // 74: edgeward.v1.Data.CreatePartitions:output_type -> edgeward.v1.CreatePartitionsResponse
+	31, // 75: edgeward.v1.Data.Move:output_type -> edgeward.v1.Location
+	31, // 76: edgeward.v1.Data.Pin:output_type -> edgeward.v1.Location
+	37, // 77: edgeward.v1.Data.Stream:output_type -> edgeward.v1.ReplyBatch
+	64, // [64:78] is the sub-list for method output_type
+	50, // [50:64] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_edgeward_v1_edgeward_proto_init() }
@@ -7126,21 +4385,17 @@ func file_edgeward_v1_edgeward_proto_init() {
 		(*Reply_Location)(nil),
 	}
 	file_edgeward_v1_edgeward_proto_msgTypes[35].OneofWrappers = []any{}
-	file_edgeward_v1_edgeward_proto_msgTypes[51].OneofWrappers = []any{}
-	file_edgeward_v1_edgeward_proto_msgTypes[52].OneofWrappers = []any{}
-	file_edgeward_v1_edgeward_proto_msgTypes[54].OneofWrappers = []any{}
-	file_edgeward_v1_edgeward_proto_msgTypes[63].OneofWrappers = []any{}
-	file_edgeward_v1_edgeward_proto_msgTypes[68].OneofWrappers = []any{}
-	file_edgeward_v1_edgeward_proto_msgTypes[74].OneofWrappers = []any{}
+	file_edgeward_v1_edgeward_proto_msgTypes[36].OneofWrappers = []any{}
+	file_edgeward_v1_edgeward_proto_msgTypes[41].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_edgeward_v1_edgeward_proto_rawDesc), len(file_edgeward_v1_edgeward_proto_rawDesc)),
-			NumEnums:      9,
-			NumMessages:   77,
+			NumEnums:      5,
+			NumMessages:   43,
 			NumExtensions: 0,
-			NumServices:   2,
+			NumServices:   1,
 		},
 		GoTypes:           file_edgeward_v1_edgeward_proto_goTypes,
 		DependencyIndexes: file_edgeward_v1_edgeward_proto_depIdxs,

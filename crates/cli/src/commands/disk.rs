@@ -2,10 +2,12 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use edgeward_storage::folder;
 use edgeward_topology::{NodeId, Topology};
 
+use super::remote::reliance;
+use crate::connection::Options;
 use crate::topology_file::TopologyArg;
 
 #[derive(clap::Args)]
@@ -37,14 +39,25 @@ enum Action {
         #[arg(long)]
         json: bool,
     },
-    /// Delete the old or damaged disks that a node has set aside. The node may be running
-    Prune {
-        #[command(flatten)]
-        data: Data,
-        /// Delete them, and not only list them
-        #[arg(long)]
-        yes: bool,
-    },
+    /// Delete the disks that a running node has set aside, if no partition relies on them
+    Prune(Prune),
+}
+
+#[derive(clap::Args)]
+struct Prune {
+    /// The node's number in the topology
+    #[arg(long, env = "EDGEWARD_ID", value_name = "NUMBER")]
+    id: Option<u16>,
+    #[command(flatten)]
+    data: Data,
+    /// Delete them, and not only check that it is safe
+    #[arg(long)]
+    yes: bool,
+    /// Do not ask the cluster. They may hold the last copy of a partition
+    #[arg(long)]
+    force: bool,
+    #[command(flatten)]
+    options: Options,
 }
 
 #[derive(clap::Args)]
@@ -58,7 +71,7 @@ pub(crate) fn run(args: Args) -> anyhow::Result<()> {
     match args.action {
         Action::Found { id, topology, data } => found(&data.path, &topology.read()?, NodeId(id)),
         Action::Inspect { data, json } => inspect(&data.path, json),
-        Action::Prune { data, yes } => prune(&data.path, yes),
+        Action::Prune(args) => prune(&args),
     }
 }
 
@@ -80,18 +93,32 @@ fn inspect(data: &Path, json: bool) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn prune(data: &Path, yes: bool) -> anyhow::Result<()> {
+fn prune(args: &Prune) -> anyhow::Result<()> {
+    let data = &args.data.path;
     let remains = folder::remains(data)?;
     for disk in &remains {
         println!("{}  {} bytes", disk.path.display(), disk.bytes);
     }
     if remains.is_empty() {
         println!("No disk has been set aside.");
-    } else if yes {
-        folder::delete_remains(data)?;
-        println!("Deleted.");
-    } else {
-        println!("Once `edgeward status` shows no partition short of replicas, add --yes.");
+        return Ok(());
     }
+    if !args.force {
+        let node = NodeId(args.id.context("give the node's number with --id")?);
+        let ask =
+            async { anyhow::Ok(reliance(&args.options.connect().await?, &[node], true).await?) };
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        if let Some(why) = runtime.block_on(ask)?.obstacle {
+            bail!("they are kept, since not every partition has replaced them: {why}");
+        }
+        println!("No partition relies on them any more.");
+    }
+    if !args.yes {
+        println!("Add --yes to delete them.");
+        return Ok(());
+    }
+    ensure!(folder::remains(data)? == remains, "another disk has just been set aside: try again");
+    folder::delete_remains(data)?;
+    println!("Deleted.");
     Ok(())
 }

@@ -75,6 +75,12 @@ struct Tuning {
     #[arg(long, env = "EDGEWARD_COPY_MB_PER_S", value_name = "MIB")]
     #[arg(value_parser = clap::value_parser!(u32).range(1..))]
     copy_mb_per_s: Option<u32>,
+    /// How fast stored state is read back and compared with other replicas'. 0 turns that off
+    #[arg(long, env = "EDGEWARD_SCRUB_KB_PER_S", value_name = "KIB")]
+    scrub_kb_per_s: Option<u32>,
+    /// The least time between the starts of two passes of that
+    #[arg(long, env = "EDGEWARD_SCRUB_EVERY_S", value_name = "SECONDS")]
+    scrub_every_s: Option<u32>,
     /// The requests a second, as leader, at which this node counts as full
     #[arg(long, env = "EDGEWARD_FULL_RATE", value_name = "RATE")]
     #[arg(value_parser = clap::value_parser!(u32).range(1..))]
@@ -136,11 +142,14 @@ impl Tuning {
         let usual = Settings::new(me);
         let seconds = |seconds: u32| Duration::from_secs(seconds.into());
         let copy_rate = self.copy_mb_per_s.map(|mebibytes| bytes(mebibytes) as u64);
+        let scrub_rate = self.scrub_kb_per_s.map(|kibibytes| u64::from(kibibytes) << 10);
         Settings {
             cache_bytes: self.cache_mb.map_or(usual.cache_bytes, bytes),
             checkpoint_bytes: self.checkpoint_mb.map_or(usual.checkpoint_bytes, bytes),
             repair_after: self.repair_after_s.map_or(usual.repair_after, seconds),
             copy_bytes_per_second: copy_rate.unwrap_or(usual.copy_bytes_per_second),
+            scrub_bytes_per_second: scrub_rate.unwrap_or(usual.scrub_bytes_per_second),
+            scrub_every: self.scrub_every_s.map_or(usual.scrub_every, seconds),
             full_rate: self.full_rate.unwrap_or(usual.full_rate),
             follow: !self.no_follow,
             ..usual

@@ -2,13 +2,14 @@
 
 Generate the stubs, and put their folder on PYTHONPATH:
 
-    python -m grpc_tools.protoc -Iproto --python_out=OUT --grpc_python_out=OUT edgeward/v1/edgeward.proto
+    python -m grpc_tools.protoc -Iproto --python_out=OUT --grpc_python_out=OUT proto/edgeward/v1/*.proto
 """
 
 import os
 import time
 
 import grpc
+from edgeward.v1 import cluster_pb2, cluster_pb2_grpc
 from edgeward.v1 import edgeward_pb2 as pb
 from edgeward.v1 import edgeward_pb2_grpc as stubs
 from grpc_health.v1 import health_pb2, health_pb2_grpc
@@ -23,7 +24,7 @@ with open(os.environ["EDGEWARD_CA"], "rb") as ca:
     )
 address = os.environ["EDGEWARD_ADDRESS"].split(",")[0]
 channel = grpc.secure_channel(address, credentials, [("grpc.enable_http_proxy", 0)])
-data, cluster = stubs.DataStub(channel), stubs.ClusterStub(channel)
+data, cluster = stubs.DataStub(channel), cluster_pb2_grpc.ClusterStub(channel)
 ADA = {"keyspace": "local", "partition": b"ada"}
 PATIENCE = 60
 
@@ -57,7 +58,7 @@ def failure(method, request):
 health = health_pb2_grpc.HealthStub(channel).Check(health_pb2.HealthCheckRequest())
 assert health.status == health.SERVING
 assert "edgeward.v1.Data" in ProtoReflectionDescriptorDatabase(channel).get_services()
-sites = [site for zone in cluster.GetTopology(pb.GetTopologyRequest()).zones for site in zone.sites]
+sites = [site for zone in cluster.GetTopology(cluster_pb2.GetTopologyRequest()).zones for site in zone.sites]
 
 # Partitions are made where they are asked for.
 creation = pb.CreatePartitionsRequest(keyspace="local", partitions=[b"ada", b""], site=sites[1].name)

@@ -10,7 +10,7 @@ use crate::support::{BINARY, TestCluster, until};
 const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
 
 /// Runs a script that stops at its first failure, with `edgeward` pointed at the cluster.
-fn shell(cluster: &TestCluster, script: &str) -> Output {
+pub(crate) fn shell(cluster: &TestCluster, script: &str) -> Output {
     let addresses: Vec<_> = cluster.topology().nodes().map(|node| &*node.client_address).collect();
     let programs = Path::new(BINARY).parent().unwrap().display();
     let mut command = Command::new("bash");
@@ -23,7 +23,7 @@ fn shell(cluster: &TestCluster, script: &str) -> Output {
 
 /// Checks the exit code, and returns standard output and then standard error.
 #[track_caller]
-fn run(cluster: &TestCluster, code: i32, script: &str) -> String {
+pub(crate) fn run(cluster: &TestCluster, code: i32, script: &str) -> String {
     let output = shell(cluster, script);
     let text = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
     assert_eq!(output.status.code(), Some(code), "{script}\n{text}");
@@ -31,7 +31,7 @@ fn run(cluster: &TestCluster, code: i32, script: &str) -> String {
 }
 
 #[track_caller]
-fn check(cluster: &TestCluster, steps: &[(&str, i32, &str)]) {
+pub(crate) fn check(cluster: &TestCluster, steps: &[(&str, i32, &str)]) {
     for (arguments, code, expected) in steps {
         let text = run(cluster, *code, &format!("edgeward {arguments}"));
         assert!(text.contains(expected), "edgeward {arguments}\n{text}");
@@ -57,7 +57,7 @@ fn a_python_client_needs_only_the_proto() {
     let script = r#"
         python=$(scripts/python-env)
         "$python" -m grpc_tools.protoc -Iproto --python_out="$OUT" --grpc_python_out="$OUT" \
-          edgeward/v1/edgeward.proto
+          edgeward/v1/edgeward.proto edgeward/v1/cluster.proto
         PYTHONPATH=$OUT "$python" crates/cli/tests/processes/client.py"#;
     run(&TestCluster::running(2, &[]), 0, script);
 }

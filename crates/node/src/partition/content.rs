@@ -116,6 +116,29 @@ impl Partition {
         cx.intact(result)
     }
 
+    /// Like [`Self::with_state`], but leaves the cache as it was. `None` too if there is no state.
+    pub(super) fn peek<T>(
+        &mut self,
+        cx: &mut Context,
+        action: impl FnOnce(&mut State, &mut dyn Pages) -> Result<T, Damage>,
+    ) -> Option<T> {
+        if self.replica.acceptor().log().applied() == Slot(0) {
+            return None;
+        }
+        let (was_loaded, was_used) = (self.content.state.is_some(), self.content.used);
+        let result = self.with_state(cx, action);
+        self.content.used = was_used;
+        if !was_loaded {
+            self.content.state = None;
+            self.account(cx);
+        }
+        result
+    }
+
+    pub(super) fn has_head(&self) -> bool {
+        self.content.has_head
+    }
+
     pub(super) fn apply_committed(&mut self, cx: &mut Context) {
         let mut applied = false;
         while let Some((slot, value)) = self.replica.next_committed() {
@@ -127,6 +150,9 @@ impl Partition {
             let result = self.with_state(cx, |state, pages| state.apply(&value, pages));
             if let Some(result) = result.flatten().filter(|_| self.is_leading()) {
                 self.answer_write(slot, result, cx);
+            }
+            if !cx.questions.is_empty() {
+                self.answer_questions(cx);
             }
             applied = true;
         }

@@ -154,7 +154,7 @@ impl Partition {
         }
         match &mut self.term().plan {
             Some(plan) => plan.add_asker(key),
-            None => return Err(Failure::Unavailable("too few nodes are up there".into())),
+            None => return Err(crate::placement::too_few_nodes()),
         }
         Ok(())
     }

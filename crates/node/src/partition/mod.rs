@@ -4,6 +4,7 @@
 //! only while it is needed: a [`Term`] while leading, a [`Vigil`] while something is amiss, and
 //! [`Transfers`] during a copy.
 
+mod audit;
 mod content;
 mod controls;
 mod copies;
@@ -16,7 +17,7 @@ mod watch;
 
 use std::cmp::Reverse;
 
-use edgeward_paxos::{Intents, Member, Message, Notice, PartitionId, Replica};
+use edgeward_paxos::{Intents, Member, Message, Notice, PartitionId, Reach, Replica};
 use edgeward_storage::Lsn;
 use edgeward_topology::NodeId;
 
@@ -123,6 +124,7 @@ impl Partition {
         let floor = &self.intents().floor().configuration;
         if self.holds_data(cx) {
             census.replicas += 1;
+            self.survey_members(census, cx);
         } else if floor.members().contains(&cx.me) {
             census.witnessing += 1;
         } else {
@@ -139,6 +141,18 @@ impl Partition {
         if purpose.tidy {
             self.tidy(cx);
         }
+    }
+
+    fn survey_members(&self, census: &mut Census, cx: &Context) {
+        let mut is_exposed = false;
+        for member in self.intents().live().flat_map(|live| live.members()) {
+            let reach = cx.peers.reach(*member);
+            is_exposed |= reach != Reach::Up;
+            if reach == Reach::Gone || !cx.catalog.topology.is_active(member.node) {
+                *census.stranded.entry(*member).or_default() += 1;
+            }
+        }
+        census.exposed += u64::from(is_exposed);
     }
 
     /// Where the partition is, as far as this node knows.

@@ -12,7 +12,7 @@ use super::Partition;
 use crate::context::Context;
 use crate::frame::Pace;
 use crate::jobs::JobKey;
-use crate::placement::{Placer, regroup};
+use crate::placement::{Placer, Swap, regroup};
 use crate::time::ms;
 use crate::{Failure, Instant, Phase, Reason};
 
@@ -30,6 +30,8 @@ pub(super) struct Plan {
     pub(super) reason: Reason,
     heir: NodeId,
     configuration: Configuration,
+    /// A follower that is to be replaced although nothing is wrong with it.
+    swap: Option<Swap>,
     /// What a node must hold to count as warm. It is sent the rest as it comes.
     target: Slot,
     askers: Vec<JobKey>,
@@ -77,13 +79,34 @@ impl Partition {
         (is_free && cx.now() - term.since > BALANCE_DWELL).then(|| term.demand.rate(cx.now()))
     }
 
+    /// Its configuration, if a follower may be replaced for balance.
+    pub(crate) fn configuration_if_movable(&self, cx: &Context) -> Option<&Configuration> {
+        let is_free = self.term.as_ref().is_some_and(|term| term.plan.is_none());
+        (is_free && self.is_whole(cx)).then(|| self.leader().configuration())
+    }
+
     pub(crate) fn start_plan(&mut self, heir: NodeId, reason: Reason, cx: &mut Context) {
-        let Some(configuration) = self.placer(cx).ok().and_then(|it| it.configure(heir)) else {
-            return;
-        };
+        self.start(heir, reason, None, cx);
+    }
+
+    pub(crate) fn start_swap(&mut self, swap: Swap, cx: &mut Context) {
+        self.start(cx.me.node, Reason::Balanced, Some(swap), cx);
+    }
+
+    fn configure(&self, heir: NodeId, swap: Option<Swap>, cx: &Context) -> Option<Configuration> {
+        let configuration = self.placer(cx).ok()?.configure(heir)?;
+        Some(match swap {
+            Some(swap) => swap.apply(configuration, cx),
+            None => configuration,
+        })
+    }
+
+    fn start(&mut self, heir: NodeId, reason: Reason, swap: Option<Swap>, cx: &mut Context) {
+        let Some(configuration) = self.configure(heir, swap, cx) else { return };
         let megabytes = self.with_state(cx, |state, _| Ok(state.size() >> 20)).unwrap_or(0);
         let deadline = cx.now() + WARM_WITHIN + Duration::from_secs(megabytes);
         self.set_plan(heir, reason, configuration, deadline, cx);
+        self.term().plan.as_mut().expect("just set").swap = swap;
         self.warm(cx);
     }
 
@@ -156,7 +179,7 @@ impl Partition {
         let now = cx.now();
         let is_declaring = self.leader().is_declaring();
         let Some(plan) = &mut self.term().plan else { return };
-        let (heir, is_late) = (plan.heir, now >= plan.deadline);
+        let (heir, swap, is_late) = (plan.heir, plan.swap, now >= plan.deadline);
         if now < plan.replan_at {
             let at = plan.replan_at;
             return self.wake(at, cx);
@@ -171,7 +194,8 @@ impl Partition {
             }
             return;
         }
-        let configuration = self.placer(cx).ok().and_then(|placer| placer.configure(heir));
+        let is_wanted = heir == cx.me.node || cx.catalog.topology.is_active(heir);
+        let configuration = self.configure(heir, swap, cx).filter(|_| is_wanted);
         let is_pointless = heir == cx.me.node
             && configuration.as_ref() == Some(self.leader().configuration())
             && !self.has_abandoned_hop();
@@ -181,7 +205,7 @@ impl Partition {
                 self.warm(cx);
             }
             None => {
-                let failure = Failure::Unavailable("the new site's nodes do not answer".into());
+                let failure = Failure::NotPlaced("its nodes do not answer, or are draining".into());
                 self.cancel_plan(&failure, cx);
                 self.review_soon(cx);
             }
@@ -277,6 +301,7 @@ impl Partition {
             reason,
             heir,
             configuration,
+            swap: None,
             target,
             askers,
             is_background,

@@ -200,9 +200,9 @@ impl Partition {
         let term = self.term();
         let was_handed = term.since == term.ballot_since && ballot.hop > 0;
         cx.report(Event::Collected { partition, after: cx.now() - term.ballot_since });
-        // The directory made the first configuration itself.
-        if (ballot.round, ballot.hop) != (1, 0) {
-            term.publish_at = cx.now() + if was_handed { Duration::ZERO } else { PUBLISH_AFTER };
+        if self.has_moved() {
+            self.term().publish_at =
+                cx.now() + if was_handed { Duration::ZERO } else { PUBLISH_AFTER };
         }
         self.wake(cx.now(), cx);
         self.review_soon(cx);
@@ -250,6 +250,11 @@ impl Partition {
         census.short_of_replicas += u64::from(!self.is_whole(cx));
         if self.term().is_system {
             census.leading_system += 1;
+            // Its entry may be an old one that arrived late, and name nodes that are being removed.
+            if purpose.register_all && self.leader().has_collected() && self.has_moved() {
+                self.term().publish_at = cx.now();
+                self.wake(cx.now(), cx);
+            }
         } else {
             census.note_rate(self.term().demand.rate(cx.now()), || self.charter().address());
         }
@@ -304,6 +309,12 @@ impl Partition {
                 cx.send(node, Parcel::Register(self.id(), Box::new(self.hint(cx))));
             }
         }
+    }
+
+    /// The directory made the first configuration itself, so it need not be told of that.
+    fn has_moved(&self) -> bool {
+        let ballot = self.leader().ballot();
+        (ballot.round, ballot.hop) != (1, 0)
     }
 
     fn watch_members(&self, cx: &mut Context) {

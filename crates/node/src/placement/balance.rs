@@ -24,8 +24,8 @@ pub(crate) struct Balancer {
 }
 
 impl Balancer {
-    pub(crate) fn load(&self, cx: &Context) -> Load {
-        Load { partitions: cx.terms, requests_per_second: self.rate as u32 }
+    pub(crate) fn load(&self, replicas: u32, cx: &Context) -> Load {
+        Load { partitions: cx.terms, replicas, requests_per_second: self.rate as u32 }
     }
 
     pub(crate) fn measure(&mut self, cx: &Context) {

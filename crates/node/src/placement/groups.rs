@@ -49,8 +49,9 @@ impl<'a> Placer<'a> {
         let usable = self.rotated(&site.nodes).filter(|node| self.is_usable(*node));
         let heir =
             usable.min_by_key(|node| (super::is_full(*node, self.cx), !self.holds_data(*node)));
-        heir.filter(|_| !self.cx.is_dark(site.zone))
-            .ok_or_else(|| Failure::Unavailable(format!("no node at {} is up", site.name)))
+        heir.filter(|_| !self.cx.is_dark(site.zone)).ok_or_else(|| {
+            Failure::NotPlaced(format!("no node at {} is up and takes partitions", site.name))
+        })
     }
 
     /// The node that should lead as near to `site` as the keyspace and the failures allow.
@@ -214,6 +215,11 @@ impl<'a> Placer<'a> {
     fn rotated<T: Copy>(&self, items: &'a [T]) -> impl Iterator<Item = T> + use<'a, T> {
         rotated(items, self.id.0)
     }
+}
+
+/// For when [`Placer::configure`] finds nothing.
+pub(crate) fn too_few_nodes() -> Failure {
+    Failure::NotPlaced("too few nodes there or nearby have been up for the last few seconds".into())
 }
 
 /// The same groups in a new order, for when there is no time to find others: this node's first,

@@ -3,9 +3,11 @@
 mod balance;
 mod demand;
 mod groups;
+mod spread;
 mod teams;
 
 pub(crate) use balance::{Balancer, is_full};
 pub(crate) use demand::Demand;
-pub(crate) use groups::{Placer, SETTLE, regroup, successors};
+pub(crate) use groups::{Placer, SETTLE, regroup, successors, too_few_nodes};
+pub(crate) use spread::{Spreader, Swap};
 pub(crate) use teams::partners;

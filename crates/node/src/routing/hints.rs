@@ -4,6 +4,7 @@ use edgeward_paxos::{Floor, PartitionId};
 use edgeward_topology::{NodeId, Topology, ZoneId};
 use rustc_hash::FxHashMap;
 
+use super::vacancy::NOBODY;
 use crate::frame::Hint;
 
 /// The cache holds at most twice this.
@@ -89,6 +90,10 @@ impl Hints {
 /// has more than one.
 pub(crate) fn registrars(topology: &Topology, zone: ZoneId, id: PartitionId) -> [NodeId; 2] {
     let nodes = &topology.zone(zone).nodes;
+    // Only a removed node can find its zone empty, and it is about to fall silent.
+    if nodes.is_empty() {
+        return [NOBODY; 2];
+    }
     let site = |node: NodeId| topology.node(node).map(|node| node.site);
     let at = |hash: u64| (hash % nodes.len() as u64) as usize;
     let first = nodes[at(id.0 >> 40)];

@@ -248,6 +248,7 @@ impl Router {
         targets.retain(|node| *node != cx.me.node);
         targets.sort_by_cached_key(|node| cx.zone_of(*node).is_none_or(|zone| cx.is_dark(zone)));
 
+        let is_defunct = is_defunct(hint, cx);
         let job = cx.jobs.get_mut(key).expect("the caller has just seen it");
         job.heard_of = hint.ballot;
         let id = job.request.address.id();
@@ -257,7 +258,7 @@ impl Router {
             let floor = self.hints.first_floor(id).filter(|floor| floor.ballot == hint.ballot);
             return forward(key, *to, relay, floor.cloned(), cx);
         }
-        if job.searches > 0 && targets.is_empty() {
+        if job.searches > 0 && targets.is_empty() && !is_defunct {
             return cx.fail(key, unavailable([&hint.configuration].into_iter(), cx));
         }
         self.hints.remove(id);
@@ -310,6 +311,11 @@ fn forward(key: JobKey, to: NodeId, relay: bool, floor: Option<Floor>, cx: &mut 
     let (job, ballot, floor) = (key.data().as_ffi(), job.heard_of, floor.map(Box::new));
     cx.totals.forwards += 1;
     cx.send(to, Parcel::Forward(Box::new(Forward { job, request, life, ballot, relay, floor })));
+}
+
+/// Whether its members have all been removed. The partition left them first, so it is elsewhere.
+fn is_defunct(hint: &Hint, cx: &Context) -> bool {
+    hint.configuration.data_members().iter().all(|it| cx.catalog.topology.is_removed(it.node))
 }
 
 /// Whether asking again could not change the answer.

@@ -8,13 +8,13 @@ use edgeward_topology::NodeId;
 use rand::seq::IndexedRandom;
 
 use super::directory::{self, Entry};
-use super::{Router, forward, founding_floors, registrars, vacancy};
+use super::{Router, forward, founding_floors, is_defunct, registrars, vacancy};
 use crate::context::{Chore, Context};
 use crate::frame::{Hint, Pace, Parcel};
 use crate::jobs::{Asker, Errand, JobKey};
 use crate::partition::Partition;
 use crate::partitions::Partitions;
-use crate::placement::Placer;
+use crate::placement::{Placer, too_few_nodes};
 use crate::time::ms;
 use crate::{Address, Answer, Failure, Instant, Operation, Response, SYSTEM_KEYSPACE};
 
@@ -51,8 +51,13 @@ impl Router {
         *unanswered = unanswered.saturating_sub(1);
         let is_done = *unanswered == 0;
         let known = search.pointer.as_ref().map(|pointer| pointer.ballot);
-        match hint.filter(|hint| Some(hint.ballot) >= known) {
-            Some(hint) if hint.fresh && hint.ballot.round > 0 => return self.found(id, hint, cx),
+        // The root has no directory to fall back on, so a quick answer that is no news must not
+        // keep a slower one from being heard.
+        let is_news = |hint: &Hint| Some(hint.ballot) > known || search.address != Address::root();
+        match hint.filter(|hint| Some(hint.ballot) >= known && !is_defunct(hint, cx)) {
+            Some(hint) if hint.fresh && hint.ballot.round > 0 && is_news(&hint) => {
+                return self.found(id, hint, cx);
+            }
             Some(pointer) => search.pointer = Some(pointer),
             None => {}
         }
@@ -83,7 +88,13 @@ impl Router {
             // Every node can work out where these began, and most are still there.
             true if is_unknown && **address.keyspace() == *SYSTEM_KEYSPACE => self.give_up(id, cx),
             _ if address == Address::root() => {
-                let nodes: Vec<_> = cx.catalog.topology.nodes().map(|node| node.id).collect();
+                let nodes: Vec<_> = cx
+                    .catalog
+                    .topology
+                    .zones()
+                    .iter()
+                    .flat_map(|zone| zone.nodes.clone())
+                    .collect();
                 let nodes: Vec<_> =
                     nodes.choose_multiple(&mut cx.rng, ROOT_ASKED).copied().collect();
                 self.ask_nodes(id, &nodes, ROOT_WITHIN, cx);
@@ -347,8 +358,7 @@ fn plan_creation(
     if cx.zone_of(leader) != Some(cx.zone) && !matches!(job.asker, Asker::Peer { .. }) {
         return Ok(Creation::At(leader));
     }
-    let too_few = || Failure::Unavailable("too few nodes are up to create it".into());
-    let configuration = placer.configure(leader).ok_or_else(too_few)?;
+    let configuration = placer.configure(leader).ok_or_else(too_few_nodes)?;
     let floor = match vacancy {
         Some(vacancy) => directory::next_floor(vacancy, configuration.clone()),
         None => directory::first_floor(address, configuration.clone()),

@@ -15,7 +15,7 @@ use crate::charter::Charter;
 use crate::{Address, Answer, Failure, Operation};
 
 /// A configuration cannot be empty, so a vacancy's names this.
-const NOBODY: NodeId = NodeId(u16::MAX);
+pub(super) const NOBODY: NodeId = NodeId(u16::MAX);
 
 /// What the directory says about one partition.
 #[derive(Clone, Debug)]
@@ -27,7 +27,7 @@ pub struct Listing {
     /// The last floor that was published.
     pub floor: Ballot,
     /// That floor's members. None for a name that is vacant.
-    pub members: Vec<NodeId>,
+    pub members: Vec<Member>,
     /// The zone with which the generation before was lost, if it was.
     pub lost_with: Option<String>,
     first_version: Version,
@@ -42,13 +42,13 @@ impl Listing {
     /// Reads one key of a directory partition.
     pub fn decode(item: &Item) -> Option<Self> {
         let Entry { floor, .. } = Entry::decode(&item.value)?;
-        let members = floor.configuration.members().iter().map(|member| member.node);
+        let members = floor.configuration.members().iter().copied();
         let charter = Charter::of(&floor);
         Some(Self {
             address: charter.address(),
             entry_version: item.version,
             floor: floor.ballot,
-            members: members.filter(|node| *node != NOBODY).collect(),
+            members: members.filter(|member| member.node != NOBODY).collect(),
             lost_with: charter.lost_with.map(str::to_owned),
             first_version: charter.version,
         })

@@ -230,6 +230,9 @@ impl Life {
         let (phase, metrics) = (self.node.phase().clone(), &driver.port.shared.metrics);
         if self.reported_phase.replace(phase.clone()).as_ref() != Some(&phase) {
             tracing::info!(?phase, "new phase");
+            if self.node.catalog().topology.is_removed(driver.config.settings.me) {
+                tracing::warn!("this node has been removed from the cluster, and may be stopped");
+            }
         }
         driver.port.publish_status(Some(self.node.status()));
         metrics.disk_low.set(self.disk_is_low.into());
@@ -285,6 +288,9 @@ fn log_event(event: &Event) {
         Event::PeerChanged { peer, up: true } => tracing::info!(%peer, "a peer is back"),
         Event::PeerChanged { peer, up: false } => tracing::warn!(%peer, "a peer went silent"),
         Event::CatalogChanged => tracing::info!("the catalog changed"),
+        Event::Diverged { partition, outvoted } => {
+            tracing::error!(%partition, ?outvoted, "the replicas of a partition differ");
+        }
         // It repeats the event before it, and adds only a name that is the client's business.
         Event::Arrived { .. } => {}
         // Thousands of these come at once when a node is lost.

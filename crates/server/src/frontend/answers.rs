@@ -60,6 +60,7 @@ pub(super) fn failure(failure: &Failure) -> Error {
         Failure::Overloaded => Reason::Overloaded,
         Failure::NotServing => Reason::NotServing,
         Failure::Unavailable(_) => Reason::Unavailable,
+        Failure::NotPlaced(_) => Reason::NotPlaced,
         Failure::TimedOut => Reason::TimedOut,
         Failure::NoSuchKeyspace(_) => Reason::NoSuchKeyspace,
         Failure::NoSuchPartition => Reason::NoSuchPartition,

@@ -65,7 +65,8 @@ async fn try_change(
     };
     let mut new = old.clone();
     change(&mut new)?;
-    if new == old {
+    // Until the first edition is saved, each node goes by its own file, which may have been edited.
+    if new == old && old.edition > 0 {
         return Ok(old);
     }
     new.edition += 1;

@@ -1,5 +1,7 @@
 //! The cluster service: the topology, keyspaces, tokens and this node's status.
 
+use std::sync::Arc;
+
 use edgeward_api::cluster_server::Cluster;
 use edgeward_api::{self as api, Access, Error, Reason};
 use edgeward_node::{Catalog, Census, Keyspace, Phase, Totals};
@@ -9,9 +11,10 @@ use tonic::{Request, Response, Status};
 use super::answers::{number, place};
 use super::caller::Caller;
 use super::data::timeout;
+use super::lines::Lines;
 use super::recovery::Recovery;
 use super::requests::check_keyspace_name;
-use super::{Grant, TokenKey, change_catalog, token};
+use super::{Grant, TokenKey, change_catalog, membership, token};
 use crate::NodeHandle;
 
 const MAX_KEYSPACES: usize = 1000;
@@ -20,6 +23,7 @@ const RESULT_TTLS_MS: std::ops::RangeInclusive<u64> = 1000..=24 * 60 * 60 * 1000
 
 pub(super) struct Service {
     pub(super) key: TokenKey,
+    pub(super) lines: Arc<Lines>,
 }
 
 type Answer<T> = Result<Response<T>, Status>;
@@ -31,7 +35,12 @@ impl Cluster for Service {
         request: Request<api::GetTopologyRequest>,
     ) -> Answer<api::Topology> {
         let handle = &Caller::of(&request).handle;
-        Ok(Response::new(topology(&handle.catalog(), handle.me())))
+        let catalog = handle.catalog();
+        // A client takes the node that answers for its neighbour.
+        if catalog.topology.is_removed(handle.me()) {
+            return Err(Error::new(Reason::NotServing, "this node has been removed").into());
+        }
+        Ok(Response::new(topology(&catalog, handle.me())))
     }
 
     async fn get_status(&self, request: Request<api::GetStatusRequest>) -> Answer<api::NodeStatus> {
@@ -78,6 +87,39 @@ impl Cluster for Service {
         change_catalog(&caller.handle, timeout(&request), revoke).await?;
         tracing::info!(token = id, "revoked a token");
         Ok(Response::new(api::RevokeTokenResponse {}))
+    }
+
+    async fn get_topology_file(
+        &self,
+        request: Request<api::GetTopologyFileRequest>,
+    ) -> Answer<api::TopologyFile> {
+        Ok(Response::new(membership::read(&Caller::of(&request), timeout(&request)).await?))
+    }
+
+    async fn apply_topology_file(
+        &self,
+        request: Request<api::TopologyFile>,
+    ) -> Answer<api::TopologyFile> {
+        let (caller, toml) = (Caller::of(&request), &request.get_ref().toml);
+        Ok(Response::new(membership::apply(&caller, timeout(&request), toml).await?))
+    }
+
+    async fn set_node_state(
+        &self,
+        request: Request<api::SetNodeStateRequest>,
+    ) -> Answer<api::TopologyFile> {
+        let (caller, timeout) = (Caller::of(&request), timeout(&request));
+        let set = membership::set_state(&caller, &self.lines, timeout, request.get_ref());
+        Ok(Response::new(set.await?))
+    }
+
+    async fn get_reliance(
+        &self,
+        request: Request<api::GetRelianceRequest>,
+    ) -> Answer<api::Reliance> {
+        let (caller, timeout) = (Caller::of(&request), timeout(&request));
+        let survey = membership::reliance(&caller, &self.lines, timeout, request.get_ref());
+        Ok(Response::new(survey.await?))
     }
 
     async fn list_partitions(
@@ -214,7 +256,7 @@ macro_rules! mirror {
     };
 }
 
-fn status(handle: &NodeHandle) -> api::NodeStatus {
+pub(super) fn status(handle: &NodeHandle) -> api::NodeStatus {
     use api::node_status::{Peer, Phase as Shown};
     let (catalog, counts) = (handle.catalog(), handle.counts());
     let (site, zone) = place(handle.me(), &catalog.topology);
@@ -247,9 +289,14 @@ fn status(handle: &NodeHandle) -> api::NodeStatus {
 }
 
 fn census(census: &Census) -> api::Census {
+    let stranded = census.stranded.iter().map(|(member, &partitions)| api::Stranded {
+        node: number(member.node),
+        incarnation: member.incarnation.0,
+        partitions,
+    });
     mirror!(census => Census {
         leading, replicas, witnessing, tombstones, leaderless, short_of_replicas, live_intents,
-        live_intents_max, cached_bytes
+        live_intents_max, cached_bytes, edition; stranded: stranded.collect()
     })
 }
 

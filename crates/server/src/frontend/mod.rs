@@ -12,10 +12,13 @@ mod data;
 mod gate;
 mod health;
 mod http;
+mod lines;
+mod membership;
 mod meter;
 mod overview;
 mod quota;
 mod recovery;
+mod reliance;
 mod requests;
 mod stream;
 mod token;
@@ -40,6 +43,7 @@ use tower::ServiceExt;
 
 pub use self::catalog::change_catalog;
 use self::gate::{Connection, Gate};
+use self::lines::Lines;
 use self::quota::{Pools, Quota};
 pub use self::token::{Grant, TokenKey};
 use crate::tls::Tls;
@@ -71,7 +75,8 @@ impl Frontend {
     /// `tls` is for the questions that it puts to other nodes.
     pub(crate) fn with_tls(handle: NodeHandle, token_key: [u8; 32], tls: Option<Tls>) -> Self {
         let key = TokenKey::new(token_key);
-        let overview = overview::Service::new(handle.clone(), key.clone(), tls);
+        let lines = Arc::new(Lines::new(handle.clone(), key.clone(), tls));
+        let overview = overview::Service::new(handle.clone(), lines.clone());
         let reflection = || {
             tonic_reflection::server::Builder::configure()
                 .register_encoded_file_descriptor_set(DESCRIPTORS)
@@ -79,7 +84,7 @@ impl Frontend {
         };
         let data = DataServer::new(data::Service).max_decoding_message_size(MAX_REQUEST_BYTES);
         let grpc = Routes::new(data)
-            .add_service(ClusterServer::new(cluster::Service { key: key.clone() }))
+            .add_service(ClusterServer::new(cluster::Service { key: key.clone(), lines }))
             .add_service(ConsoleServer::new(overview))
             .add_service(reflection().build_v1().expect("the build checked the descriptors"))
             .add_service(reflection().build_v1alpha().expect("the build checked the descriptors"))

@@ -229,7 +229,7 @@ impl Recovery {
     }
 
     fn entry(&self, listing: Listing) -> api::list_partitions_response::Entry {
-        let mut zones: Vec<_> = listing.members.iter().map(|node| self.zone_of(*node)).collect();
+        let mut zones: Vec<_> = listing.members.iter().map(|it| self.zone_of(it.node)).collect();
         zones.dedup();
         api::list_partitions_response::Entry {
             partition: listing.address.name().clone(),
@@ -267,7 +267,7 @@ fn answer(response: Response) -> Result<Answer, Error> {
 }
 
 /// Skipping an entry would leave a partition out of a backup unnoticed.
-fn decode(item: &Item) -> Result<Listing, Error> {
+pub(super) fn decode(item: &Item) -> Result<Listing, Error> {
     let unreadable = || Error::new(Reason::Malformed, "this node cannot read the directory");
     Listing::decode(item).ok_or_else(unreadable)
 }

@@ -1,6 +1,7 @@
 //! The commands that talk to a running cluster.
 
 mod backup;
+mod cluster;
 mod keys;
 mod keyspace;
 mod lost;
@@ -19,6 +20,7 @@ use bytes::Bytes;
 use edgeward_client::{Error, Fate, Partition};
 use serde_json::json;
 
+pub(crate) use self::cluster::reliance;
 use self::output::Output;
 use crate::connection::{Options, advice};
 
@@ -59,6 +61,8 @@ pub(crate) enum Command {
     Restore(Remote<backup::Restore>),
     /// List or restore the partitions of a zone that is gone for good
     Lost(Remote<lost::Args>),
+    /// Add, drain or remove nodes, sites and zones
+    Cluster(Remote<cluster::Args>),
     /// Create or revoke tokens
     Token(Remote<token::Args>),
     /// Show every node, what is wrong, and what to do about it
@@ -98,6 +102,7 @@ pub(crate) fn run(command: Command) -> Result<ExitCode> {
         Command::Backup(remote) => execute(remote),
         Command::Restore(remote) => execute(remote),
         Command::Lost(remote) => execute(remote),
+        Command::Cluster(remote) => execute(remote),
         Command::Token(remote) => execute(remote),
         Command::Status(remote) => execute(remote),
     }

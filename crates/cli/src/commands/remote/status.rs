@@ -90,7 +90,7 @@ impl Report<'_> {
     }
 
     fn census(&self) -> Census {
-        self.status.as_ref().ok().and_then(|status| status.census).unwrap_or_default()
+        self.status.as_ref().ok().and_then(|status| status.census.clone()).unwrap_or_default()
     }
 
     fn to_json(&self) -> serde_json::Value {
@@ -201,7 +201,7 @@ fn problems(reports: &[Report]) -> Vec<String> {
     problems
 }
 
-fn names(nodes: &[u32]) -> String {
+pub(super) fn names(nodes: &[u32]) -> String {
     let named: Vec<_> = nodes.iter().take(MAX_NAMED_NODES).map(|node| format!("n{node}")).collect();
     match nodes.len() - named.len() {
         0 => named.join(", "),

@@ -4,11 +4,10 @@
 //! to the nodes of its own zone. With 24 zones of 40 nodes, nobody dials more than 62 others. Both
 //! steps keep their answer for a moment, so a hundred viewers cost the cluster what one does.
 
-mod lines;
 mod summary;
 
 use std::collections::BTreeMap;
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use edgeward_api::console_server::Console;
@@ -21,11 +20,9 @@ use futures_util::stream::FuturesUnordered;
 use tokio::time::{Instant, timeout};
 use tonic::{Request, Response, Status};
 
-use self::lines::Lines;
-use super::TokenKey;
 use super::caller::Caller;
+use super::lines::Lines;
 use crate::NodeHandle;
-use crate::tls::Tls;
 
 const FRESH_FOR: Duration = Duration::from_millis(400);
 /// A node of the same zone that takes longer is shown as unreachable.
@@ -38,7 +35,7 @@ const DELEGATES_PER_ROUND: usize = 3;
 
 pub(super) struct Service {
     handle: NodeHandle,
-    lines: Lines,
+    lines: Arc<Lines>,
     zone: Cache,
     cluster: Cache,
     /// For each zone, the place in [`delegates`] at which to begin.
@@ -69,9 +66,9 @@ impl Console for Service {
 }
 
 impl Service {
-    pub(super) fn new(handle: NodeHandle, key: TokenKey, tls: Option<Tls>) -> Self {
+    pub(super) fn new(handle: NodeHandle, lines: Arc<Lines>) -> Self {
         let (zone, cluster, turns) = Default::default();
-        Self { lines: Lines::new(handle.clone(), key, tls), handle, zone, cluster, turns }
+        Self { handle, lines, zone, cluster, turns }
     }
 
     async fn gather_cluster(&self) -> Overview {

@@ -8,9 +8,12 @@ use std::io;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use edgeward_api::cluster_client::ClusterClient;
 use edgeward_api::console_client::ConsoleClient;
 use edgeward_api::get_overview_request::Scope;
-use edgeward_api::{Access, CreateTokenRequest, GetOverviewRequest, Overview};
+use edgeward_api::{
+    Access, CreateTokenRequest, GetOverviewRequest, GetStatusRequest, NodeStatus, Overview,
+};
 use edgeward_topology::NodeId;
 use hyper_util::rt::TokioIo;
 use tokio::net::TcpStream;
@@ -50,17 +53,39 @@ impl Lines {
         limit: Duration,
     ) -> Option<Overview> {
         let ask = async {
-            let mut request = tonic::Request::new(GetOverviewRequest { scope: scope.into() });
-            request.metadata_mut().insert("authorization", self.authorization().parse()?);
-            let mut client = ConsoleClient::new(self.line(node).await?);
-            Ok::<_, tower::BoxError>(client.get_overview(request).await?.into_inner())
+            let request = self.request(GetOverviewRequest { scope: scope.into() })?;
+            Ok(ConsoleClient::new(self.line(node).await?).get_overview(request).await?)
         };
+        self.within(limit, node, ask).await
+    }
+
+    /// Likewise.
+    pub(super) async fn status(&self, node: NodeId, limit: Duration) -> Option<NodeStatus> {
+        let ask = async {
+            let request = self.request(GetStatusRequest {})?;
+            Ok(ClusterClient::new(self.line(node).await?).get_status(request).await?)
+        };
+        self.within(limit, node, ask).await
+    }
+
+    fn request<T>(&self, message: T) -> Result<tonic::Request<T>, tower::BoxError> {
+        let mut request = tonic::Request::new(message);
+        request.metadata_mut().insert("authorization", self.authorization().parse()?);
+        Ok(request)
+    }
+
+    async fn within<T>(
+        &self,
+        limit: Duration,
+        node: NodeId,
+        ask: impl Future<Output = Result<tonic::Response<T>, tower::BoxError>>,
+    ) -> Option<T> {
         let answer = timeout(limit, ask).await.unwrap_or_else(|late| Err(late.into()));
         let forget = |error: &_| {
-            tracing::debug!(%node, %error, "a node gave no overview");
+            tracing::debug!(%node, %error, "a node gave no answer");
             self.open.lock().expect("no holder panics").remove(&node);
         };
-        answer.inspect_err(forget).ok()
+        answer.inspect_err(forget).ok().map(tonic::Response::into_inner)
     }
 
     /// Answers are shared among viewers, so they are gathered with a token that is none of theirs.

@@ -1,0 +1,192 @@
+//! `edgeward cluster`: growing and shrinking a running cluster.
+
+use std::io::{IsTerminal, stderr};
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail};
+use edgeward_client::api::set_node_state_request::State;
+use edgeward_client::api::{
+    GetRelianceRequest, GetTopologyFileRequest, Reliance, SetNodeStateRequest, TopologyFile,
+};
+use edgeward_client::{Client, Error, Fate};
+use edgeward_topology::{NodeId, Topology};
+use serde_json::json;
+
+use super::Run;
+use super::output::Output;
+use crate::connection::Options;
+
+const POLL: Duration = Duration::from_secs(1);
+/// After this long with no progress, the likely reasons are given.
+const STUCK_AFTER: Duration = Duration::from_secs(60);
+
+#[derive(clap::Args)]
+pub(crate) struct Args {
+    #[command(subcommand)]
+    action: Action,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// Print the cluster's topology file, to edit or to start a node from
+    Topology,
+    /// Add the nodes, sites and zones that a file has more, and take its addresses and round trips
+    Apply {
+        /// What `edgeward cluster topology` printed, edited. New nodes need `added = true`
+        file: PathBuf,
+    },
+    /// Hand everything that some nodes hold to others, and show the progress
+    ///
+    /// The drain goes on if this command is interrupted. Run it again to keep watching.
+    Drain {
+        #[command(flatten)]
+        nodes: Nodes,
+        /// Only start it
+        #[arg(long)]
+        no_wait: bool,
+    },
+    /// Call a drain off
+    Undrain(Nodes),
+    /// Remove drained nodes for good. They may be running or dead
+    Remove(Nodes),
+}
+
+#[derive(clap::Args)]
+struct Nodes {
+    /// Nodes (such as n7), sites or zones. Write site:NAME or zone:NAME if a name means several
+    #[arg(required = true, value_name = "NODE|SITE|ZONE")]
+    names: Vec<String>,
+}
+
+impl Run for Args {
+    async fn run(self, options: &Options, output: &mut Output) -> Result<bool> {
+        let client = options.connect().await?;
+        let read = async {
+            Ok(client.cluster(None).await?.get_topology_file(GetTopologyFileRequest {}).await?)
+        };
+        let file = client.in_time(read).await?;
+        let topology = Topology::parse(&file.toml)?;
+        let (nodes, state, news) = match &self.action {
+            Action::Topology if output.is_json => return output.show(&file, "").map(|()| true),
+            Action::Topology => return output.raw(file.toml.as_bytes()).map(|()| true),
+            Action::Apply { file } => {
+                let toml = std::fs::read_to_string(file);
+                let toml = toml.with_context(|| format!("cannot read {}", file.display()))?;
+                return apply(&client, &topology, toml, output).await.map(|()| true);
+            }
+            Action::Drain { nodes, .. } => (nodes, State::Draining, "Draining {}."),
+            Action::Undrain(nodes) => (nodes, State::Active, "{} may take partitions again."),
+            Action::Remove(nodes) => {
+                (nodes, State::Removed, "Removed {}. Stop them when you like.")
+            }
+        };
+        let nodes = nodes.resolve(&topology)?;
+        let request = SetNodeStateRequest { nodes: numbers(&nodes), state: state.into() };
+        let set = async { Ok(client.cluster(None).await?.set_node_state(request).await?) };
+        let edition = client.in_time(set).await?.edition;
+        if output.is_json {
+            output.line(json!({ "nodes": numbers(&nodes), "edition": edition }))?;
+        } else {
+            output.line(news.replace("{}", &names(&nodes)))?;
+        }
+        if let Action::Drain { no_wait: false, .. } = self.action {
+            watch_drain(&client, &nodes, output).await?;
+        }
+        Ok(true)
+    }
+}
+
+/// Asks what still relies on some nodes, or on the disks that they have set aside.
+pub(crate) async fn reliance(
+    client: &Client,
+    nodes: &[NodeId],
+    past_disks: bool,
+) -> Result<Reliance, Error> {
+    let request = GetRelianceRequest { nodes: numbers(nodes), past_disks };
+    client.in_time(async { Ok(client.cluster(None).await?.get_reliance(request).await?) }).await
+}
+
+async fn apply(client: &Client, old: &Topology, toml: String, output: &mut Output) -> Result<()> {
+    let file = TopologyFile { toml, edition: 0 };
+    let apply = async { Ok(client.cluster(None).await?.apply_topology_file(file).await?) };
+    let file = client.in_time(apply).await?;
+    let new = Topology::parse(&file.toml)?;
+    let added: Vec<_> = new.nodes().map(|it| it.id).filter(|it| old.node(*it).is_none()).collect();
+    let news = match added[..] {
+        [] => "Applied. No node is new.".to_owned(),
+        _ => format!(
+            "Added {}. Give each a certificate (`edgeward certs issue`) and this file, and start \
+             it on an empty folder.",
+            names(&added)
+        ),
+    };
+    output.show(&file, &news)
+}
+
+async fn watch_drain(client: &Client, nodes: &[NodeId], output: &mut Output) -> Result<()> {
+    let (mut shown, mut since) = (String::new(), Instant::now());
+    // On a terminal each line of progress replaces the last.
+    let (erase, end) = if stderr().is_terminal() { ("\r\x1b[K", "") } else { ("", "\n") };
+    loop {
+        let progress = match reliance(client, nodes, false).await {
+            Ok(done @ Reliance { obstacle: None, .. }) => {
+                eprint!("{erase}");
+                return output.show(&done, "Drained. `edgeward cluster remove` is now safe.");
+            }
+            Ok(Reliance { leading, memberships, obstacle: Some(obstacle) }) => {
+                format!("leading {leading}, members of {memberships}; {obstacle}")
+            }
+            Err(error) if error.fate() == Fate::Refused => return Err(error.into()),
+            Err(error) => format!("cannot tell just now: {error}"),
+        };
+        if progress != shown {
+            eprint!("{erase}{progress}{end}");
+            (shown, since) = (progress, Instant::now());
+        } else if since.elapsed() > STUCK_AFTER {
+            eprintln!(
+                "{erase}No progress. Partitions move only with a quorum: see `edgeward status`."
+            );
+            (shown, since) = (String::new(), Instant::now());
+        }
+        tokio::time::sleep(POLL).await;
+    }
+}
+
+impl Nodes {
+    fn resolve(&self, topology: &Topology) -> Result<Vec<NodeId>> {
+        let mut all = Vec::new();
+        for name in &self.names {
+            let within = |kind| name.strip_prefix(kind).unwrap_or(name);
+            let number = name.strip_prefix('n').unwrap_or(name).parse().ok();
+            let node = number.and_then(|number| topology.node(NodeId(number)));
+            let site = topology.site_named(within("site:")).map(|site| site.id);
+            let zone = topology.zone_named(within("zone:")).map(|zone| zone.id);
+            let nodes = topology.nodes();
+            match (node, site, zone) {
+                (Some(node), None, None) => all.push(node.id),
+                (None, Some(site), None) => {
+                    all.extend(nodes.filter(|it| it.site == site).map(|it| it.id));
+                }
+                (None, None, Some(zone)) => {
+                    all.extend(nodes.filter(|it| it.zone == zone).map(|it| it.id));
+                }
+                (None, None, None) => bail!("there is no node, site or zone named {name}"),
+                _ => {
+                    bail!("{name} means several things: write site:{name}, zone:{name} or a number")
+                }
+            }
+        }
+        all.sort_unstable();
+        all.dedup();
+        Ok(all)
+    }
+}
+
+fn numbers(nodes: &[NodeId]) -> Vec<u32> {
+    nodes.iter().map(|node| node.0.into()).collect()
+}
+
+fn names(nodes: &[NodeId]) -> String {
+    super::status::names(&numbers(nodes))
+}

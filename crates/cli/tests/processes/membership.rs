@@ -1,0 +1,174 @@
+//! Clusters grow and shrink under load, by the commands of docs/runbooks/membership.md.
+
+use std::fs;
+
+use edgeward_client::Client;
+use edgeward_local::loopback_addresses;
+use edgeward_topology::{NodeId, TopologyFile};
+
+use crate::clients::{check, run};
+use crate::players::Players;
+use crate::support::{PATIENCE, ROUND_TRIP_MS, TestCluster, until};
+
+/// Starts only the founders of a grid. Each of the other nodes has its certificate waiting.
+fn founded(shape: [usize; 3], is_founder: impl Fn(u16) -> bool) -> TestCluster {
+    let file = TopologyFile::grid(shape, |_, _| ROUND_TRIP_MS, loopback_addresses());
+    let mut file = TopologyFile { directory_partitions: 4, ..file };
+    let sites = file.zones.iter_mut().flat_map(|zone| &mut zone.sites);
+    sites.flat_map(|site| &mut site.nodes).for_each(|node| node.added = !is_founder(node.id.0));
+    let cluster = TestCluster::create(file, &[]);
+    fs::write(cluster.topology_path(), file_of(&cluster, &is_founder)).unwrap();
+    start(&cluster, cluster.nodes().iter().map(|node| node.0).filter(|it| is_founder(*it)));
+    cluster
+}
+
+fn file_of(cluster: &TestCluster, keep: impl Fn(u16) -> bool) -> String {
+    let mut file = cluster.topology().file().clone();
+    for zone in &mut file.zones {
+        zone.sites.iter_mut().for_each(|site| site.nodes.retain(|node| keep(node.id.0)));
+        zone.sites.retain(|site| !site.nodes.is_empty());
+    }
+    file.zones.retain(|zone| !zone.sites.is_empty());
+    file.to_toml()
+}
+
+fn start(cluster: &TestCluster, nodes: impl IntoIterator<Item = u16>) {
+    nodes.into_iter().for_each(|node| cluster.start(NodeId(node)).unwrap());
+    cluster.wait_ready(PATIENCE).unwrap();
+}
+
+/// Applies a file with the nodes to keep, and starts the `new` ones from what the cluster then has.
+fn grow(cluster: &TestCluster, keep: impl Fn(u16) -> bool, new: &[u16]) {
+    fs::write(cluster.folder().join("grown.toml"), file_of(cluster, keep)).unwrap();
+    check(cluster, &[("cluster apply $OUT/grown.toml", 0, &format!("Added n{}", new[0]))]);
+    run(cluster, 0, "edgeward cluster topology >$OUT/topology.toml");
+    start(cluster, new.iter().copied());
+}
+
+fn destroy(cluster: &TestCluster, nodes: impl IntoIterator<Item = u16>) {
+    for node in nodes.into_iter().map(NodeId) {
+        cluster.kill(node).unwrap();
+        fs::remove_dir_all(cluster.data_folder(node)).unwrap();
+    }
+}
+
+async fn client_of(cluster: &TestCluster, node: u16) -> Client {
+    let builder = Client::builder([&cluster.topology().node(NodeId(node)).unwrap().client_address]);
+    let builder = builder.ca_pem(fs::read(cluster.ca_path()).unwrap()).timeout(PATIENCE);
+    builder.token(cluster.token().unwrap()).connect().await.unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn a_new_node_and_a_new_site_take_their_share() {
+    // Node 1 joins node 0 at its site, and node 6 is alone at a new one.
+    let cluster = founded([1, 4, 2], |node| [0, 2, 4].contains(&node));
+    let client = client_of(&cluster, 0).await;
+    let players = Players::start(&client, &["local"], 300).await;
+    grow(&cluster, |node| [0, 1, 2, 4, 6].contains(&node), &[1, 6]);
+    cluster.until_metric(NodeId(1), "partitions_leading", |leading| leading >= 75.0);
+    cluster.until_metric(NodeId(6), "partitions_held", |held| held >= 120.0);
+
+    // A dead node is drained and removed like any other.
+    destroy(&cluster, [2]);
+    check(&cluster, &[("cluster drain n2", 0, "Drained."), ("cluster remove n2", 0, "Removed n2")]);
+    until("all to be well", || {
+        crate::clients::shell(&cluster, "edgeward status --check").status.success()
+    });
+    players.stop().await.check(&client).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn everything_is_found_once_all_founders_are_gone() {
+    let cluster = founded([3, 3, 1], |node| node < 3);
+    let client = client_of(&cluster, 0).await;
+    let players = Players::start(&client, &["local"], 60).await;
+    client.partition("local", "p59").pin("z0-s1").await.unwrap();
+    grow(&cluster, |node| node < 6, &[3, 4, 5]);
+    check(&cluster, &[("cluster drain z0", 0, "Drained."), ("cluster remove z0", 0, "n0, n1, n2")]);
+    cluster.until_logged(NodeId(0), "has been removed");
+    assert!(!cluster.is_ready(NodeId(0)));
+    destroy(&cluster, 0..3);
+    let history = players.stop().await;
+
+    // These have no record of anything, and the others have forgotten every hint.
+    cluster.kill_all().unwrap();
+    start(&cluster, 3..6);
+    grow(&cluster, |_| true, &[6, 7, 8]);
+    let newcomer = client_of(&cluster, 6).await;
+    let keyspace =
+        edgeward_client::api::Keyspace { name: "late".into(), f_d: 1, ..Default::default() };
+    newcomer.create_keyspace(keyspace).await.unwrap();
+    newcomer.partition("late", "first").put("key", "value").await.unwrap();
+    history.check(&newcomer).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn a_zone_can_go_once_another_keeps_the_promise() {
+    let cluster = founded([4, 3, 1], |node| node < 9);
+    let client = client_of(&cluster, 0).await;
+    let players = Players::start(&client, &["local", "regional"], 30).await;
+    check(
+        &cluster,
+        &[
+            ("cluster drain z0", 1, "keyspace regional could not keep its promise"),
+            ("cluster remove z0", 1, "keyspace regional could not keep its promise"),
+        ],
+    );
+    grow(&cluster, |_| true, &[9, 10, 11]);
+    check(
+        &cluster,
+        &[
+            ("cluster drain n0", 1, "add a node first, or drain the whole zone"),
+            ("cluster remove z0", 1, "drain it first"),
+            ("cluster drain z0", 0, "Drained."),
+            ("cluster remove z0", 0, "Removed"),
+            ("cluster undrain z0", 1, "which is final"),
+        ],
+    );
+    destroy(&cluster, 0..3);
+    cluster.until_metric(NodeId(9), "partitions_witnessed", |count| count > 0.0);
+    players.stop().await.check(&client).await;
+    for node in 3..12 {
+        let log = fs::read_to_string(cluster.log_path(NodeId(node))).unwrap();
+        assert!(!log.contains(&cluster.token().unwrap()), "a secret was logged");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn nodes_that_hold_the_only_copies_are_not_removed() {
+    let cluster = founded([4, 3, 1], |_| true);
+    let history = Players::start(&client_of(&cluster, 0).await, &["local"], 8).await.stop().await;
+    (0..3).for_each(|node| cluster.kill(NodeId(node)).unwrap());
+    check(&cluster, &[("cluster drain z0 --no-wait", 0, "Draining")]);
+    // The root and the directory move out by themselves. No node that answers knows of the rest.
+    until("the directory's word", || {
+        let said = run(&cluster, 1, "edgeward cluster remove z0");
+        said.contains("the drain has not finished: the directory still places 8 partitions")
+    });
+    start(&cluster, 0..3);
+    check(&cluster, &[("cluster drain z0", 0, "Drained."), ("cluster remove z0", 0, "Removed")]);
+    destroy(&cluster, 0..3);
+    history.check(&client_of(&cluster, 3).await).await;
+}
+
+#[test]
+fn a_node_serves_only_once_a_sound_file_has_added_it() {
+    let cluster = founded([1, 4, 1], |node| node < 3);
+    let whole = file_of(&cluster, |_| true);
+    fs::write(cluster.topology_path(), &whole).unwrap();
+    cluster.start(NodeId(3)).unwrap();
+    cluster.until_metric(NodeId(3), "peers_down", |down| down == 3.0);
+    assert!(!cluster.is_ready(NodeId(3)));
+
+    fs::write(cluster.folder().join("bad.toml"), whole.replace("added = true", "")).unwrap();
+    check(
+        &cluster,
+        &[
+            ("cluster apply $OUT/bad.toml", 1, "needs `added = true`"),
+            ("cluster apply $OUT/topology.toml", 0, "Added n3"),
+        ],
+    );
+    cluster.wait_ready(PATIENCE).unwrap();
+    let mut logs = (0..4).map(|node| fs::read_to_string(cluster.log_path(NodeId(node))).unwrap());
+    assert!(logs.any(|log| log.contains("apply a topology file")), "admin actions are logged");
+}

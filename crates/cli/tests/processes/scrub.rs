@@ -1,0 +1,118 @@
+//! Damage that no request touches is found, the disk is refilled, and only then may it be deleted.
+
+use bytes::Bytes;
+use edgeward_storage::{Lsn, Save, Table, folder};
+use edgeward_topology::NodeId;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::clients::{run, shell};
+use crate::players::Players;
+use crate::support::{TestCluster, until};
+
+const VICTIM: NodeId = NodeId(1);
+const MARK: &[u8] = b"an irreplaceable value";
+const EAGER: [&str; 6] =
+    ["--checkpoint-mb", "1", "--scrub-every-s", "1", "--scrub-kb-per-s", "100000"];
+
+/// Changes every saved head or page that holds [`MARK`]. The engine's own checksums stay right, as
+/// they would if memory had failed before the save. Returns whether there was any.
+fn plant(cluster: &TestCluster, spoil: impl Fn(&mut Vec<u8>)) -> bool {
+    let (path, id) = (cluster.data_folder(VICTIM), cluster.topology().cluster_id());
+    let mut disk = folder::open(&path, id, VICTIM.0, 1, folder::Options::default()).unwrap();
+    let mut changes = Vec::new();
+    let mut visit = |key: &[u8], value: Bytes| {
+        if let Some(at) = value.windows(MARK.len()).position(|window| window == MARK) {
+            let mut value = value.to_vec();
+            value[at] ^= 1;
+            spoil(&mut value);
+            changes.push((Table::Pages, key.to_vec(), Some(value.into())));
+        }
+    };
+    disk.recovered.reader.scan(Table::Pages, &[], &mut visit).unwrap();
+    let covers = Some(Lsn(disk.recovered.last.0 - disk.recovered.records.len() as u64));
+    !changes.is_empty() && disk.saver.save(Save { id: 1, changes, covers }).is_ok()
+}
+
+/// Returns the cluster once the victim has set its disk aside, and has been refilled.
+async fn check_is_found(value: Vec<u8>, spoil: impl Fn(&mut Vec<u8>), saying: &str) -> TestCluster {
+    let cluster = TestCluster::running(1, &EAGER);
+    let client = cluster.client().await;
+    let (precious, filler) =
+        (client.partition("local", "precious"), client.partition("local", "filler"));
+    precious.put("key", value.clone()).await.unwrap();
+    precious.get("key").await.unwrap();
+    let players = Players::start(&client, &["local"], 8).await;
+    let mut is_planted = false;
+    while !is_planted {
+        // Until the value has left the log for the engine.
+        for _ in 0..8 {
+            filler.put("key", vec![0; 256 << 10]).await.unwrap();
+        }
+        cluster.kill(VICTIM).unwrap();
+        is_planted = plant(&cluster, &spoil);
+        cluster.start(VICTIM).unwrap();
+    }
+    cluster.until_logged(VICTIM, saying);
+    cluster.until_metric(VICTIM, "disks_set_aside_total", |disks| disks == 1.0);
+
+    let prune = "edgeward disk prune --id 1 --data $OUT/n1/data --yes";
+    until("the refill", || shell(&cluster, prune).status.success());
+    assert!(!cluster.data_folder(VICTIM).join("remains-1").exists());
+    for node in [NodeId(0), NodeId(2)] {
+        assert_eq!(cluster.metric(node, "edgeward_disks_set_aside_total").unwrap(), 0.0);
+    }
+    precious.move_to("z0-s1").await.unwrap();
+    assert_eq!(precious.get("key").await.unwrap().item.unwrap().value, value);
+    players.stop().await.check(&client).await;
+    cluster
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn a_rotten_page_is_found_unasked() {
+    check_is_found(MARK.repeat(5000), |_| {}, "does not match its hash").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn a_replica_that_differs_is_outvoted() {
+    // A small value is kept in the head. With its checksum mended, only other replicas can tell.
+    let mend = |head: &mut Vec<u8>| {
+        let (fields, checksum) = head.split_last_chunk_mut().unwrap();
+        *checksum = xxh3_64(fields).to_le_bytes();
+    };
+    let cluster = check_is_found(MARK.to_vec(), mend, "differs from the majority").await;
+    let found = |node: &NodeId| cluster.metric(*node, "edgeward_divergences_total").unwrap() > 0.0;
+    let log = |node: &NodeId| std::fs::read_to_string(cluster.log_path(*node)).unwrap();
+    assert!(cluster.nodes().iter().any(|it| found(it) && log(it).contains("partition differ")));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn sound_replicas_agree_while_they_are_written_to() {
+    let cluster = TestCluster::running(1, &EAGER);
+    let client = cluster.client().await;
+    let load = crate::load::Load::start(&client, "local");
+    cluster.until_metric(NodeId(0), "comparisons_total", |count| count >= 40.0);
+    load.finish().await;
+    for node in cluster.nodes() {
+        assert_eq!(cluster.metric(*node, "edgeward_divergences_total").unwrap(), 0.0);
+        assert_eq!(cluster.metric(*node, "edgeward_disks_set_aside_total").unwrap(), 0.0);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn a_disk_that_was_set_aside_is_kept_while_a_partition_may_need_it() {
+    // The other zones keep the root and the directory going.
+    let cluster = TestCluster::running(3, &[]);
+    cluster.client().await.partition("local", "precious").put("key", MARK).await.unwrap();
+    for node in [NodeId(0), VICTIM] {
+        cluster.kill(node).unwrap();
+    }
+    folder::set_aside(&cluster.data_folder(VICTIM)).unwrap();
+    cluster.start(VICTIM).unwrap();
+    cluster.wait_ready(crate::support::PATIENCE).unwrap();
+    let prune = "edgeward disk prune --id 1 --data $OUT/n1/data --yes";
+    until("the reason", || run(&cluster, 1, prune).contains("still count them as members"));
+
+    cluster.start(NodeId(0)).unwrap();
+    until("the refill", || shell(&cluster, prune).status.success());
+    assert!(!cluster.data_folder(VICTIM).join("remains-1").exists());
+}

@@ -1,0 +1,117 @@
+//! A partition's part in scrubbing: reading back what is stored, and summing up its keys.
+
+use bytes::Bytes;
+use edgeward_paxos::{Member, Slot};
+use edgeward_store::{Damage, Finding, Found, PageId, Pages, Read, State};
+use edgeward_topology::NodeId;
+use rand::Rng;
+
+use super::Partition;
+use crate::context::Context;
+use crate::disk::{Key, encode};
+use crate::frame::Parcel;
+use crate::scrub::{Audit, Stretch, Sum};
+
+/// A stretch also ends where any page of a scan does, at about a megabyte.
+const STRETCH_KEYS: u32 = 256;
+/// Questions that wait for their slot. A leader has one out at a time, so more are stale.
+const MAX_QUESTIONS: usize = 16;
+
+impl Partition {
+    /// Reads its stored row and head, and returns the pages to read and the bytes read. `None` if
+    /// there is nothing to scrub.
+    pub(crate) fn scrub_head(&mut self, cx: &mut Context) -> Option<(Vec<PageId>, u64)> {
+        if !self.has_head() {
+            return self.is_leading().then(Default::default);
+        }
+        let read = || {
+            let row = cx.shelf.get(Key::Row(self.id()))?;
+            let head = cx.shelf.get(Key::Head(self.id()))?;
+            Ok((State::open(&head)?.page_ids(), (row.len() + head.len()) as u64))
+        };
+        let read = read();
+        cx.intact(read)
+    }
+
+    /// Returns the bytes that it read.
+    pub(crate) fn scrub_page(&mut self, page: PageId, cx: &mut Context) -> u64 {
+        let damage = match cx.shelf.get(Key::Page(self.id(), page)) {
+            Ok(bytes) if PageId::of(&bytes) == page => return bytes.len() as u64,
+            Ok(_) => Damage(format!("a page of {} does not match its hash", self.id())),
+            Err(damage) => damage,
+        };
+        // Pages are deleted all the time, once the state has no more need of them.
+        if self.peek(cx, |state, _| Ok(state.page_ids().contains(&page))) == Some(true) {
+            cx.distrust(damage.to_string());
+        }
+        0
+    }
+
+    /// Asks the other data members about the stretch from `start`, if it leads. Returns that
+    /// stretch, its own sum, and all the data members.
+    pub(crate) fn ask_members(
+        &mut self,
+        start: Bytes,
+        cx: &mut Context,
+    ) -> Option<(Stretch, Sum, Vec<Member>)> {
+        let leader = self.replica.leader().filter(|leader| leader.is_current())?;
+        let (members, generation) =
+            (leader.configuration().data_members().to_vec(), leader.ballot().generation);
+        let sum = self.sum(&start, cx)?;
+        let stretch = Stretch { number: cx.rng.random(), generation, slot: self.applied(), start };
+        for member in &members {
+            if *member != cx.me {
+                let question = Box::new(Audit::Question(stretch.clone()));
+                cx.send(member.node, Parcel::Audit(self.id(), question));
+            }
+        }
+        // The followers of a quiet partition have not heard of its last commit. This tells them,
+        // and costs no write.
+        self.replica.begin_read();
+        self.flush_soon(cx);
+        Some((stretch, sum, members))
+    }
+
+    pub(crate) fn handle_question(&mut self, from: NodeId, stretch: Stretch, cx: &mut Context) {
+        cx.questions.retain(|(_, asker, _)| *asker != from);
+        if cx.questions.len() >= MAX_QUESTIONS {
+            cx.questions.remove(0);
+        }
+        cx.questions.push((self.index, from, stretch));
+        self.answer_questions(cx);
+    }
+
+    /// Called after each slot while any question waits. One whose slot has passed goes unanswered.
+    #[cold]
+    pub(super) fn answer_questions(&mut self, cx: &mut Context) {
+        let is_due =
+            |(index, _, it): &(_, _, Stretch)| *index == self.index && it.slot <= self.applied();
+        let Some(at) = cx.questions.iter().position(is_due) else { return };
+        let (_, asker, Stretch { number, generation, slot, start }) = cx.questions.remove(at);
+        if (generation, slot) == (self.intents().floor().ballot.generation, self.applied())
+            && let Some(Sum { checksum, .. }) = self.sum(&start, cx)
+        {
+            cx.send(asker, Parcel::Audit(self.id(), Box::new(Audit::Answer { number, checksum })));
+        }
+    }
+
+    fn applied(&self) -> Slot {
+        self.replica.acceptor().log().applied()
+    }
+
+    fn sum(&mut self, start: &Bytes, cx: &mut Context) -> Option<Sum> {
+        self.peek(cx, |state, pages| sum(state, start.clone(), pages))
+    }
+}
+
+/// The digest covers how the state came about, and the scan what it now holds. Neither depends on
+/// how the keys are cut into pages, which differs between replicas.
+fn sum(state: &mut State, start: Bytes, pages: &mut dyn Pages) -> Result<Sum, Damage> {
+    let found = state.read(&Read::Scan { start, end: None, limit: STRETCH_KEYS }, pages)?;
+    let bytes = encode(&(state.digest(), state.note(), &found));
+    let next = match found {
+        Ok(Found { finding: Finding::Items { next, .. }, .. }) => next,
+        _ => None,
+    };
+    Ok(Sum { checksum: PageId::of(&bytes).0 as u64, bytes: bytes.len() as u64, next })
+}

@@ -1,0 +1,104 @@
+//! Gives a node that was added its share of its zone's replicas.
+//!
+//! Nothing else would: a leader keeps its members for as long as they work. Only added nodes are
+//! filled like this, because founding ones are in teams, which an even count would break up.
+
+use edgeward_paxos::Configuration;
+use edgeward_topology::NodeId;
+
+use super::SETTLE;
+use crate::context::Context;
+use crate::partitions::{Index, Partitions};
+
+/// A member is replaced only if it holds a quarter more than the newcomer, and this many more.
+const LEAST_GAP: u32 = 16;
+const SWAPS_PER_SECOND: u32 = 64;
+const LOOKS_PER_SECOND: usize = 4096;
+
+/// The replacement of one follower.
+#[derive(Clone, Copy)]
+pub(crate) struct Swap {
+    old: NodeId,
+    new: NodeId,
+}
+
+#[derive(Default)]
+pub(crate) struct Spreader {
+    /// Where the search for partitions goes on.
+    hand: u32,
+}
+
+impl Spreader {
+    /// Called once a second. Each call closes only part of the gap, because counts are known late,
+    /// and every leader of the zone is doing the same.
+    pub(crate) fn spread(&mut self, partitions: &mut Partitions, cx: &mut Context) {
+        let Some((newcomer, gap)) = choose_newcomer(cx) else { return };
+        let nodes = cx.catalog.topology.zone(cx.zone).nodes.len() as u32;
+        let most = SWAPS_PER_SECOND.saturating_sub(cx.background_plans);
+        let mut swaps = gap.div_ceil(4 * nodes).min(most);
+        for _ in 0..partitions.len().min(LOOKS_PER_SECOND) {
+            if swaps == 0 {
+                return;
+            }
+            self.hand = (self.hand + 1) % partitions.len() as u32;
+            let partition = &mut partitions[Index(self.hand)];
+            let current = partition.configuration_if_movable(cx);
+            if let Some(swap) = current.and_then(|current| Swap::choose(current, newcomer, cx)) {
+                partition.start_swap(swap, cx);
+                swaps -= 1;
+            }
+        }
+    }
+}
+
+impl Swap {
+    /// `configuration` with the swap made, if it still can be.
+    pub(crate) fn apply(self, configuration: Configuration, cx: &Context) -> Configuration {
+        let is_member = configuration.members().iter().any(|member| member.node == self.new);
+        if is_member || !is_usable(self.new, cx) {
+            return configuration;
+        }
+        let mut groups: Vec<_> = configuration.groups().map(<[_]>::to_vec).collect();
+        for member in groups[0].iter_mut().filter(|member| member.node == self.old) {
+            *member = cx.peers.member(self.new);
+        }
+        Configuration::new(groups)
+    }
+
+    /// The fullest follower in this zone whose place `new` can take without sharing a site.
+    fn choose(current: &Configuration, new: NodeId, cx: &Context) -> Option<Self> {
+        let group = || current.groups().take(1).flatten().map(|member| member.node);
+        let leaves_room =
+            |old: &NodeId| group().all(|it| it == *old || cx.site_of(it) != cx.site_of(new));
+        let followers = group().filter(|node| *node != cx.me.node).filter(leaves_room);
+        let old = followers.max_by_key(|node| replicas(*node, cx))?;
+        is_fuller(replicas(old, cx), replicas(new, cx)).then_some(Self { old, new })
+    }
+}
+
+/// An added node of this zone that has too few, and how many fewer than the fullest.
+fn choose_newcomer(cx: &mut Context) -> Option<(NodeId, u32)> {
+    let topology = &cx.catalog.topology;
+    let nodes = topology.zone(cx.zone).nodes.iter().copied().filter(|it| is_usable(*it, cx));
+    let most = nodes.clone().map(|node| replicas(node, cx)).max()?;
+    let added = nodes.filter(|node| topology.node(*node).is_some_and(|node| node.added));
+    let short: Vec<_> = added.filter(|node| is_fuller(most, replicas(*node, cx))).collect();
+    // At random, since the emptiest may be one that this node's partitions have no place for.
+    let newcomer = *rand::seq::IndexedRandom::choose(&short[..], &mut cx.rng)?;
+    Some((newcomer, most - replicas(newcomer, cx)))
+}
+
+fn is_fuller(replicas: u32, than: u32) -> bool {
+    replicas > than + than / 4 + LEAST_GAP
+}
+
+fn replicas(node: NodeId, cx: &Context) -> u32 {
+    cx.peers.load(node).replicas
+}
+
+fn is_usable(node: NodeId, cx: &Context) -> bool {
+    node != cx.me.node
+        && cx.catalog.topology.is_active(node)
+        && cx.peers.is_confirmed(cx.peers.member(node))
+        && !cx.peers.just_returned(node, SETTLE, cx.now())
+}

@@ -1,0 +1,225 @@
+//! Looks for damage that no request has come upon yet, a little at a time.
+//!
+//! The scrubber visits each replica in turn and reads its stored pages. If the node leads the
+//! partition, it then has the data members compare checksums of their keys, one stretch after
+//! another, each at one slot. A replica that the majority contradicts distrusts its disk.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use edgeward_paxos::{Member, PartitionId, Slot};
+use edgeward_store::PageId;
+use rand::Rng;
+use serde::{Deserialize, Serialize};
+
+use crate::context::Context;
+use crate::frame::Parcel;
+use crate::partitions::{Index, Partitions};
+use crate::time::ms;
+use crate::{Census, Event, Instant};
+
+/// What a read is charged besides its bytes, so that tiny partitions are paced too.
+const READ_BYTES: u64 = 16 << 10;
+/// How many partitions with nothing to read are passed over in one step.
+const SKIPS_PER_STEP: usize = 256;
+/// Besides two round trips.
+const ANSWERS_WITHIN: Duration = ms(200);
+
+/// What the members of a partition tell each other to compare their state.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Audit {
+    Question(Stretch),
+    Answer {
+        number: u64,
+        checksum: u64,
+    },
+    /// To a member that the majority contradicts. It is named, in case the disk is another by now.
+    Outvoted {
+        member: Member,
+        slot: Slot,
+    },
+}
+
+/// Some keys of a partition, as they are after one slot.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Stretch {
+    /// Drawn at random, and repeated by the answers.
+    pub(crate) number: u64,
+    pub(crate) generation: u32,
+    pub(crate) slot: Slot,
+    pub(crate) start: Bytes,
+}
+
+/// What one replica makes of a stretch.
+pub(crate) struct Sum {
+    pub(crate) checksum: u64,
+    pub(crate) bytes: u64,
+    /// Where the next stretch starts, if there is one.
+    pub(crate) next: Option<Bytes>,
+}
+
+#[derive(Default)]
+pub(crate) struct Scrubber {
+    /// The next partition, while a pass is under way.
+    hand: Option<u32>,
+    pass_at: Option<Instant>,
+    step_at: Instant,
+    visit: Option<Visit>,
+    comparison: Option<Comparison>,
+}
+
+/// What is left to do at one partition.
+struct Visit {
+    index: Index,
+    pages: Vec<PageId>,
+    compare_from: Option<Bytes>,
+}
+
+struct Comparison {
+    partition: PartitionId,
+    stretch: Stretch,
+    members: Vec<Member>,
+    answers: Vec<(Member, u64)>,
+    until: Instant,
+}
+
+impl Scrubber {
+    /// Called every tick. It makes one read at most.
+    pub(crate) fn step(&mut self, partitions: &mut Partitions, census: &Census, cx: &mut Context) {
+        let now = cx.now();
+        let is_over = |it: &mut Comparison| it.answers.len() == it.members.len() || now >= it.until;
+        if let Some(comparison) = self.comparison.take_if(is_over) {
+            comparison.conclude(cx);
+        }
+        // What it finds costs this node its whole disk. While a partition here is a member short,
+        // that would be a second failure, and one whose time this node had chosen.
+        let rate = cx.settings.scrub_bytes_per_second;
+        if rate == 0 || census.exposed > 0 || now < self.step_at || self.comparison.is_some() {
+            return;
+        }
+        let bytes = match self.visit.take() {
+            Some(visit) => self.go_on(visit, partitions, cx),
+            None => self.begin_visit(partitions, cx),
+        };
+        cx.totals.scrubbed_bytes += bytes;
+        self.step_at = now + Duration::from_secs_f64((READ_BYTES + bytes) as f64 / rate as f64);
+    }
+
+    pub(crate) fn handle_audit(
+        &mut self,
+        from: Member,
+        id: PartitionId,
+        audit: Audit,
+        partitions: &mut Partitions,
+        cx: &mut Context,
+    ) {
+        match audit {
+            Audit::Question(stretch) => {
+                if let Some(partition) = partitions.get_mut(id) {
+                    partition.handle_question(from.node, stretch, cx);
+                }
+            }
+            Audit::Answer { number, checksum } => {
+                if let Some(it) = self.comparison.as_mut().filter(|it| it.stretch.number == number)
+                    && it.members.contains(&from)
+                    && it.answers.iter().all(|(member, _)| *member != from)
+                {
+                    it.answers.push((from, checksum));
+                }
+            }
+            Audit::Outvoted { member, slot } if member == cx.me => give_in(id, slot, cx),
+            Audit::Outvoted { .. } => {}
+        }
+    }
+
+    /// Returns the bytes that it read.
+    fn begin_visit(&mut self, partitions: &mut Partitions, cx: &mut Context) -> u64 {
+        let (now, every) = (cx.now(), cx.settings.scrub_every);
+        if self.hand.is_none() && now >= *self.pass_at.get_or_insert(now + every / 8) {
+            // Anywhere, or a node that restarts often would never reach its last partitions.
+            let is_first = cx.totals.scrub_passes == 0;
+            let start = if is_first { cx.rng.random_range(0..=partitions.len()) } else { 0 };
+            (self.hand, self.pass_at) = (Some(start as u32), Some(now + every));
+        }
+        for _ in 0..SKIPS_PER_STEP {
+            let Some(index) = self.hand.map(Index) else { break };
+            self.hand = Some(index.0 + 1).filter(|next| *next as usize <= partitions.len());
+            if self.hand.is_none() {
+                cx.totals.scrub_passes += 1;
+            } else if let Some((pages, bytes)) = partitions[index].scrub_head(cx) {
+                self.keep(Visit { index, pages, compare_from: Some(Bytes::new()) }, partitions);
+                return bytes;
+            }
+        }
+        0
+    }
+
+    fn go_on(&mut self, mut visit: Visit, partitions: &mut Partitions, cx: &mut Context) -> u64 {
+        let (partition, mut bytes) = (&mut partitions[visit.index], 0);
+        if let Some(page) = visit.pages.pop() {
+            bytes = partition.scrub_page(page, cx);
+        } else if let Some(start) = visit.compare_from.take()
+            && let Some((stretch, sum, members)) = partition.ask_members(start, cx)
+        {
+            (visit.compare_from, bytes) = (sum.next, sum.bytes);
+            let until = cx.now() + ANSWERS_WITHIN + cx.peers.furthest(&members) * 2;
+            let (partition, answers) = (partition.replica().id(), vec![(cx.me, sum.checksum)]);
+            self.comparison = Some(Comparison { partition, stretch, members, answers, until });
+        }
+        self.keep(visit, partitions);
+        bytes
+    }
+
+    fn keep(&mut self, visit: Visit, partitions: &Partitions) {
+        let will_compare = visit.compare_from.is_some() && partitions[visit.index].is_leading();
+        self.visit = (will_compare || !visit.pages.is_empty()).then_some(visit);
+    }
+}
+
+impl Comparison {
+    fn conclude(self, cx: &mut Context) {
+        let Self { partition, stretch: Stretch { slot, .. }, members, answers, .. } = self;
+        cx.totals.comparisons += u64::from(answers.len() == members.len());
+        if answers.iter().all(|(_, checksum)| *checksum == answers[0].1) {
+            return;
+        }
+        let outvoted = outvoted(&answers, members.len());
+        let nodes = outvoted.iter().map(|member| member.node).collect();
+        cx.report(Event::Diverged { partition, outvoted: nodes });
+        for member in outvoted {
+            if member == cx.me {
+                give_in(partition, slot, cx);
+            } else {
+                let audit = Box::new(Audit::Outvoted { member, slot });
+                cx.send(member.node, Parcel::Audit(partition, audit));
+            }
+        }
+    }
+}
+
+/// Those who differ from most of all the members. Silence is no vote, so if there is no such
+/// majority nobody is outvoted: a guess could throw away the only right copy.
+fn outvoted<M: Copy>(answers: &[(M, u64)], members: usize) -> Vec<M> {
+    let votes = |checksum: u64| answers.iter().filter(|(_, other)| *other == checksum).count();
+    let Some((_, right)) = answers.iter().find(|(_, it)| votes(*it) > members / 2) else {
+        return Vec::new();
+    };
+    answers.iter().filter(|(_, checksum)| checksum != right).map(|(member, _)| *member).collect()
+}
+
+fn give_in(partition: PartitionId, slot: Slot, cx: &mut Context) {
+    cx.distrust(format!("its copy of {partition} differs from the majority's at slot {}", slot.0));
+}
+
+#[cfg(test)]
+mod tests {
+    use super::outvoted;
+
+    #[test]
+    fn only_a_majority_of_all_members_outvotes() {
+        assert_eq!(outvoted(&[('a', 1), ('b', 2), ('c', 2)], 3), ['a']);
+        assert_eq!(outvoted(&[('a', 1), ('b', 2), ('c', 3)], 3), []);
+        assert_eq!(outvoted(&[('a', 1), ('b', 2)], 3), []);
+        assert_eq!(outvoted(&[('a', 1), ('b', 2), ('c', 2), ('d', 2)], 6), []);
+    }
+}

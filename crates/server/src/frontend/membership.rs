@@ -1,0 +1,155 @@
+//! Changes to the topology, and the refusal of those that would break a promise.
+
+use std::time::Duration;
+
+use edgeward_api::set_node_state_request::State;
+use edgeward_api::{self as api, Error, Reason};
+use edgeward_node::Catalog;
+use edgeward_topology::{ChangeError, NodeId, NodeState, Topology, TopologyFile, ZoneId};
+
+use super::caller::Caller;
+use super::change_catalog;
+use super::lines::Lines;
+use super::reliance::{Subject, survey};
+
+/// Reads through the root partition, since this node's copy may be behind.
+pub(super) async fn read(caller: &Caller, timeout: Duration) -> Result<api::TopologyFile, Error> {
+    caller.admin(None, "read the topology file")?;
+    Ok(file(&change_catalog(&caller.handle, timeout, |_| Ok(())).await?))
+}
+
+pub(super) async fn apply(
+    caller: &Caller,
+    timeout: Duration,
+    toml: &str,
+) -> Result<api::TopologyFile, Error> {
+    caller.admin(None, "apply a topology file")?;
+    let edited = TopologyFile::parse(toml).map_err(|it| Error::new(Reason::Malformed, it))?;
+    let amend = |catalog: &mut Catalog| {
+        catalog.topology = catalog.topology.amended(edited.clone()).map_err(refusal)?;
+        Ok(())
+    };
+    let catalog = change_catalog(&caller.handle, timeout, amend).await?;
+    let nodes = catalog.topology.nodes().count();
+    tracing::info!(edition = catalog.edition, nodes, "applied a topology file");
+    Ok(file(&catalog))
+}
+
+pub(super) async fn set_state(
+    caller: &Caller,
+    lines: &Lines,
+    timeout: Duration,
+    request: &api::SetNodeStateRequest,
+) -> Result<api::TopologyFile, Error> {
+    let action =
+        format!("set nodes {:.400} to {:?}", format!("{:?}", request.nodes), request.state());
+    caller.admin(None, &action)?;
+    let nodes = nodes(&request.nodes)?;
+    let state = match request.state() {
+        State::Active => NodeState::Active,
+        State::Draining => NodeState::Draining,
+        State::Removed => NodeState::Removed,
+        State::Unspecified => return Err(Error::new(Reason::Malformed, "no state was given")),
+    };
+    let surveyed = match state {
+        NodeState::Removed => Some(check_drained(caller, lines, timeout, &nodes).await?),
+        NodeState::Active | NodeState::Draining => None,
+    };
+    let set = |catalog: &mut Catalog| {
+        let new = catalog.topology.with_state(&nodes, state).map_err(refusal)?;
+        // The drain could have been called off and begun again since the survey.
+        if new != catalog.topology && surveyed.is_some_and(|edition| edition != catalog.edition) {
+            let message = "the catalog changed while the drain was being checked: try again";
+            return Err(Error::new(Reason::UnsafeChange, message));
+        }
+        check_promises(catalog, &new).map_err(|why| Error::new(Reason::UnsafeChange, why))?;
+        catalog.topology = new;
+        Ok(())
+    };
+    Ok(file(&change_catalog(&caller.handle, timeout, set).await?))
+}
+
+pub(super) async fn reliance(
+    caller: &Caller,
+    lines: &Lines,
+    timeout: Duration,
+    request: &api::GetRelianceRequest,
+) -> Result<api::Reliance, Error> {
+    // It is asked every second while a drain is watched, and changes nothing, so it is not logged.
+    caller.grant.allows(api::Access::Admin, None)?;
+    let nodes = nodes(&request.nodes)?;
+    let catalog = change_catalog(&caller.handle, timeout, |_| Ok(())).await?;
+    let subject = if request.past_disks {
+        catalog.topology.with_state(&nodes, NodeState::Draining).map_err(refusal)?;
+        Subject::PastDisks(&nodes)
+    } else {
+        catalog.topology.with_state(&nodes, NodeState::Removed).map_err(refusal)?;
+        Subject::Draining(&nodes)
+    };
+    survey(subject, &catalog, &caller.handle, lines).await
+}
+
+/// Returns the catalog's edition for which it holds.
+async fn check_drained(
+    caller: &Caller,
+    lines: &Lines,
+    timeout: Duration,
+    nodes: &[NodeId],
+) -> Result<u64, Error> {
+    let catalog = change_catalog(&caller.handle, timeout, |_| Ok(())).await?;
+    let drained = catalog.topology.with_state(nodes, NodeState::Draining).map_err(refusal)?;
+    check_promises(&catalog, &drained).map_err(|why| Error::new(Reason::UnsafeChange, why))?;
+    catalog.topology.with_state(nodes, NodeState::Removed).map_err(refusal)?;
+    match survey(Subject::Draining(nodes), &catalog, &caller.handle, lines).await?.obstacle {
+        None => Ok(catalog.edition),
+        Some(why) => {
+            Err(Error::new(Reason::UnsafeChange, format!("the drain has not finished: {why}")))
+        }
+    }
+}
+
+/// Every keyspace that has a place must keep one.
+fn check_promises(catalog: &Catalog, new: &Topology) -> Result<(), String> {
+    let old = &catalog.topology;
+    let active =
+        |zone: ZoneId| new.zone(zone).nodes.iter().filter(|it| new.is_active(**it)).count();
+    for (name, keyspace) in &catalog.keyspaces {
+        let holds =
+            |it: &Topology| it.check_holds(keyspace.tolerance, |zone| keyspace.allows(zone));
+        if let (Ok(()), Err(error)) = (holds(old), holds(new)) {
+            return Err(format!("keyspace {name} could not keep its promise: {error}"));
+        }
+        // Its partitions would all leave the zone, which is seldom what draining one node is for.
+        for zone in old.zones().iter().filter(|zone| keyspace.allows(zone)) {
+            let (left, tolerance) = (active(zone.id), keyspace.tolerance);
+            if old.zone_holds(zone.id, tolerance) && (1..tolerance.group_size()).contains(&left) {
+                return Err(format!(
+                    "zone {} would keep {left} active node(s), and keyspace {name} ({tolerance}) \
+                     needs {}: add a node first, or drain the whole zone",
+                    zone.name,
+                    tolerance.group_size()
+                ));
+            }
+        }
+    }
+    if !new.nodes().any(|node| new.is_active(node.id)) {
+        return Err("no node would be left".into());
+    }
+    Ok(())
+}
+
+fn nodes(numbers: &[u32]) -> Result<Vec<NodeId>, Error> {
+    let nodes = numbers.iter().map(|number| u16::try_from(*number).ok().map(NodeId));
+    let nodes = nodes.collect::<Option<Vec<_>>>().filter(|nodes| !nodes.is_empty());
+    nodes.ok_or_else(|| Error::new(Reason::Malformed, "name at least one node, by its number"))
+}
+
+fn file(catalog: &Catalog) -> api::TopologyFile {
+    api::TopologyFile { toml: catalog.topology.file().to_toml(), edition: catalog.edition }
+}
+
+#[allow(clippy::needless_pass_by_value, reason = "it is made for `map_err`")]
+fn refusal(error: ChangeError) -> Error {
+    let is_malformed = matches!(error, ChangeError::Invalid(_) | ChangeError::NoSuchNode(_));
+    Error::new(if is_malformed { Reason::Malformed } else { Reason::UnsafeChange }, error)
+}

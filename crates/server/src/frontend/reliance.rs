@@ -1,0 +1,168 @@
+//! Finds out whether any partition still relies on some disks.
+//!
+//! Their own nodes cannot tell, and may be dead. So two others are asked. The other nodes know the
+//! moves under way, but only of partitions that they hold. The directory knows every partition,
+//! also one that nobody who answers holds, and must itself point elsewhere before the disks go.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use edgeward_api::node_status::Phase;
+use edgeward_api::{self as api, Error, NodeStatus};
+use edgeward_node::{Address, Answer, Catalog, Incarnation, Listing, Member, Operation, Request};
+use edgeward_store::{Finding, Found, Read};
+use edgeward_topology::{NodeId, NodeState};
+use futures_util::future::join_all;
+use futures_util::{StreamExt, TryStreamExt, stream};
+
+use super::lines::Lines;
+use super::{answers, cluster, recovery};
+use crate::NodeHandle;
+
+const STATUS_WITHIN: Duration = Duration::from_secs(2);
+const NODES_AT_ONCE: usize = 256;
+const DIRECTORY_PARTITIONS_AT_ONCE: usize = 16;
+const ENTRIES_AT_ONCE: u32 = 2000;
+const READ_WITHIN_MS: u32 = 5000;
+/// Of the lagging partitions in each partition of the directory, this many are woken each time.
+const WOKEN_AT_ONCE: usize = 64;
+const WAKE_WITHIN_MS: u32 = 500;
+
+/// The disks in question.
+#[derive(Clone, Copy)]
+pub(super) enum Subject<'a> {
+    /// All that these nodes have had.
+    Draining(&'a [NodeId]),
+    /// All but their present ones.
+    PastDisks(&'a [NodeId]),
+}
+
+struct Survey<'a> {
+    subject: Subject<'a>,
+    catalog: &'a Catalog,
+    handle: &'a NodeHandle,
+    /// Of the nodes that serve.
+    statuses: BTreeMap<NodeId, NodeStatus>,
+}
+
+pub(super) async fn survey(
+    subject: Subject<'_>,
+    catalog: &Catalog,
+    handle: &NodeHandle,
+    lines: &Lines,
+) -> Result<api::Reliance, Error> {
+    let present = catalog.topology.nodes().filter(|node| node.state != NodeState::Removed);
+    let present: Vec<_> = present.map(|node| node.id).collect();
+    let ask = |node| async move {
+        let own = (node == handle.me()).then(|| cluster::status(handle));
+        let status = if own.is_some() { own } else { lines.status(node, STATUS_WITHIN).await };
+        status.filter(|it| it.phase() == Phase::Serving).map(|status| (node, status))
+    };
+    let answers: Vec<_> = stream::iter(present).map(ask).buffered(NODES_AT_ONCE).collect().await;
+    let survey =
+        Survey { subject, catalog, handle, statuses: answers.into_iter().flatten().collect() };
+
+    let mut reliance = api::Reliance::default();
+    if let Subject::Draining(nodes) = subject {
+        for census in nodes.iter().filter_map(|node| survey.statuses.get(node)?.census.as_ref()) {
+            reliance.leading += census.leading;
+            reliance.memberships += census.replicas + census.witnessing;
+        }
+    }
+    reliance.obstacle = match survey.obstacle_at_nodes() {
+        None => survey.obstacle_in_directory().await?,
+        obstacle => obstacle,
+    };
+    Ok(reliance)
+}
+
+impl Survey<'_> {
+    fn concerns(&self, node: NodeId, incarnation: u32) -> bool {
+        match self.subject {
+            Subject::Draining(nodes) => nodes.contains(&node),
+            Subject::PastDisks(nodes) => {
+                nodes.contains(&node)
+                    && self.statuses.get(&node).is_none_or(|it| it.incarnation != incarnation)
+            }
+        }
+    }
+
+    fn obstacle_at_nodes(&self) -> Option<String> {
+        if let Subject::PastDisks(nodes) = self.subject
+            && let Some(node) = nodes.iter().find(|node| !self.statuses.contains_key(node))
+        {
+            return Some(format!("{node} is not serving"));
+        }
+        let mut replicas = 0;
+        for (node, status) in &self.statuses {
+            let Some(census) =
+                status.census.as_ref().filter(|it| it.edition >= self.catalog.edition)
+            else {
+                return Some(format!("{node} has yet to act on the latest topology"));
+            };
+            // A node that is dead moves nothing. One that only cannot be asked may.
+            let mut alive = status.peers.iter().filter(|it| it.up).map(|it| NodeId(it.node as u16));
+            let is_hidden = |peer: &NodeId| {
+                !self.statuses.contains_key(peer) && !self.catalog.topology.is_removed(*peer)
+            };
+            if let Some(peer) = alive.find(is_hidden) {
+                return Some(format!("{peer} seems to be up, but does not say what it holds"));
+            }
+            let stranded = census.stranded.iter();
+            let ours = stranded.filter(|it| self.concerns(NodeId(it.node as u16), it.incarnation));
+            replicas += ours.map(|it| it.partitions).sum::<u64>();
+        }
+        (replicas > 0).then(|| format!("{replicas} replicas still count them as members"))
+    }
+
+    async fn obstacle_in_directory(&self) -> Result<Option<String>, Error> {
+        let indexes = stream::iter(0..self.catalog.topology.file().directory_partitions);
+        let scans = indexes.map(|index| self.lagging(index)).buffered(DIRECTORY_PARTITIONS_AT_ONCE);
+        let found: Vec<_> = scans.try_collect().await?;
+        let count: u64 = found.iter().map(|(count, _)| count).sum();
+        let some: Vec<_> = found.into_iter().flat_map(|(_, some)| some).collect();
+        let Some(example) = some.first().cloned() else { return Ok(None) };
+        // A partition that was created and never used has no leader to move it.
+        join_all(some.into_iter().map(|it| self.call(it, Operation::Locate, WAKE_WITHIN_MS))).await;
+        let (keyspace, name) = (example.keyspace(), example.name().escape_ascii());
+        Ok(Some(format!(
+            "the directory still places {count} partitions there, such as {keyspace}/{name}"
+        )))
+    }
+
+    /// How many of one directory partition's entries name the disks, and some of those.
+    async fn lagging(&self, index: u16) -> Result<(u64, Vec<Address>), Error> {
+        let (mut count, mut some, mut next) = (0, Vec::new(), Some(Bytes::new()));
+        while let Some(start) = next {
+            let scan = Operation::Read(Read::Scan { start, end: None, limit: ENTRIES_AT_ONCE });
+            let answer = self.call(Address::directory(index), scan, READ_WITHIN_MS).await?;
+            let Answer::Found(Found { finding: Finding::Items { items, next: after }, .. }) =
+                answer
+            else {
+                unreachable!("a scan gives items");
+            };
+            for item in &items {
+                let Listing { address, members, .. } = recovery::decode(item)?;
+                let concerns =
+                    |Member { node, incarnation: Incarnation(it) }| self.concerns(node, it);
+                if members.into_iter().any(concerns) {
+                    count += 1;
+                    some.extend((some.len() < WOKEN_AT_ONCE).then_some(address));
+                }
+            }
+            next = after;
+        }
+        Ok((count, some))
+    }
+
+    async fn call(
+        &self,
+        address: Address,
+        operation: Operation,
+        timeout_ms: u32,
+    ) -> Result<Answer, Error> {
+        let request = Request { address, origin: self.handle.me(), timeout_ms, operation };
+        self.handle.call(request).await.result.map_err(|failure| answers::failure(&failure))
+    }
+}
