@@ -1,0 +1,95 @@
+// Package check judges a record against each promise. It knows the .proto and the documents, and
+// nothing of how nodes work.
+package check
+
+import (
+	"fmt"
+	"sync"
+
+	"edgeward.dev/audit/record"
+)
+
+// Promise is one row of the verdict.
+type Promise string
+
+// The five promises, and those of the documents.
+const (
+	NothingLost  Promise = "1. Nothing acknowledged is lost"
+	Linearizable Promise = "2. Linearizable"
+	OneValue     Promise = "3. One value per version"
+	AtMostOnce   Promise = "4. At most once"
+	FirstResult  Promise = "4. A retry gets the first result"
+	NotApplied   Promise = "4. What is refused never applies"
+	Answered     Promise = "5. Nothing is silently dropped"
+	Serves       Promise = "5. Serves within f_d and f_z"
+	Watches      Promise = "Watches are complete and ordered"
+	DarkZone     Promise = "A dark zone refuses retryably"
+	CutOffZone   Promise = "A cut-off zone serves and elects"
+	Recovers     Promise = "Nodes stay up, and repair unasked"
+	Credentials  Promise = "No entry without credentials"
+	BadInput     Promise = "Bad input stops no node"
+)
+
+// Promises is every promise, in the order of the table.
+var Promises = []Promise{NothingLost, Linearizable, OneValue, AtMostOnce, FirstResult, NotApplied,
+	Answered, Serves, Watches, DarkZone, CutOffZone, Recovers, Credentials, BadInput}
+
+// Verdict gathers findings. Its zero value is ready, and it is safe to share.
+type Verdict struct {
+	mutex      sync.Mutex
+	checked    map[Promise]int
+	violations map[Promise][]string
+}
+
+// Count notes that n more things were held against a promise.
+func (v *Verdict) Count(promise Promise, n int) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	if v.checked == nil {
+		v.checked, v.violations = map[Promise]int{}, map[Promise][]string{}
+	}
+	v.checked[promise] += n
+}
+
+// Require counts one check, and notes a violation unless it holds.
+func (v *Verdict) Require(promise Promise, holds bool, format string, args ...any) {
+	v.Count(promise, 1)
+	if !holds {
+		v.mutex.Lock()
+		defer v.mutex.Unlock()
+		v.violations[promise] = append(v.violations[promise], fmt.Sprintf(format, args...))
+	}
+}
+
+// Of returns how much was checked for a promise, and what was wrong.
+func (v *Verdict) Of(promise Promise) (int, []string) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	return v.checked[promise], v.violations[promise]
+}
+
+// judge checks one partition.
+type judge struct {
+	*record.Partition
+	verdict *Verdict
+	writes  map[string]*write
+	clean   bool
+}
+
+// Partition adds one partition's findings to the verdict, and tells whether it kept every promise.
+func Partition(verdict *Verdict, history *record.Partition, pauses []record.Pause) bool {
+	j := &judge{Partition: history, verdict: verdict, writes: gather(history), clean: true}
+	j.receipts()
+	j.retries()
+	j.linearizable()
+	j.versions()
+	j.watches()
+	j.answers(pauses)
+	j.windows()
+	return j.clean
+}
+
+func (j *judge) require(promise Promise, holds bool, format string, args ...any) {
+	j.clean = j.clean && holds
+	j.verdict.Require(promise, holds, "%v: "+format, append([]any{j.Partition}, args...)...)
+}

@@ -1,0 +1,159 @@
+package check
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"edgeward.dev/audit/pb"
+	"edgeward.dev/audit/record"
+	"github.com/anishathalye/porcupine"
+)
+
+// A search that is cut short proves nothing, so it counts as a violation.
+const searchLimit = 5 * time.Minute
+
+// state is the registers' values, empty where absent. It has no version: the order is found from
+// values and real time alone, so a cluster cannot vouch for itself.
+type state [len(record.Registers)]string
+
+// step gives the states that can follow one operation; none if it cannot happen here.
+type step func(state) []any
+
+var model = porcupine.NondeterministicModel{
+	Init: func() []any { return []any{state{}} },
+	Step: func(before, input, _ any) []any { return input.(step)(before.(state)) },
+}
+
+func (j *judge) linearizable() {
+	var operations []porcupine.Operation
+	add := func(start, end time.Duration, s step) {
+		operations = append(operations, porcupine.Operation{Input: s, Call: int64(start), Return: int64(end)})
+	}
+	for _, attempt := range j.Attempts {
+		if attempt.Reply.GetGet() != nil || attempt.Reply.GetScan() != nil && len(attempt.Call.GetScan().GetStart()) == 0 {
+			add(attempt.Start, attempt.End, func(s state) []any { return only(s, s.shows(attempt)) })
+		}
+	}
+	for _, w := range j.writes {
+		counted := w.receipt != "" && j.Last != nil
+		switch {
+		case w.refused():
+			// Left out, so that any trace of it is a violation. So is one with no receipt.
+		case w.result != nil:
+			add(w.start, w.end, func(s state) []any {
+				after, result := s.apply(w)
+				return only(after, w.deletesAll || sameValues(result, w.result))
+			})
+		case counted && j.receiptOf(w) != nil:
+			add(w.start, w.end, func(s state) []any {
+				after, result := s.apply(w)
+				return only(after, result.FailedCondition == nil)
+			})
+		case !counted:
+			add(w.start, w.end, func(s state) []any {
+				after, _ := s.apply(w)
+				return []any{s, after}
+			})
+		}
+	}
+	if len(operations) == 0 {
+		return
+	}
+	result := porcupine.CheckOperationsTimeout(model.ToModel(), operations, searchLimit)
+	j.verdict.Count(Linearizable, len(operations)-1)
+	j.require(Linearizable, result == porcupine.Ok, "Porcupine says %s of %d operations", result, len(operations))
+}
+
+func only(s state, possible bool) []any {
+	if possible {
+		return []any{s}
+	}
+	return nil
+}
+
+// at returns a register. Any other key is a receipt, which is absent before its one write.
+func (s *state) at(key []byte) *string {
+	if i := slices.Index(record.Registers[:], string(key)); i >= 0 {
+		return &s[i]
+	}
+	return new(string)
+}
+
+func (s state) shows(read *record.Attempt) bool {
+	if get := read.Reply.GetGet(); get != nil {
+		return *s.at(read.Call.GetGet().Key) == string(get.Item.GetValue())
+	}
+	var seen state
+	for _, item := range read.Reply.GetScan().Items {
+		*seen.at(item.Key) = string(item.Value)
+	}
+	return seen == s
+}
+
+// apply is docs/data-model.md, for the conditions and actions that the load uses.
+func (s state) apply(w *write) (state, *pb.WriteResponse) {
+	response := &pb.WriteResponse{}
+	if w.deletesAll {
+		return state{}, response
+	}
+	for i, condition := range w.conditions {
+		if !holds(condition, *s.at(condition.Key)) {
+			index := uint32(i)
+			return s, &pb.WriteResponse{FailedCondition: &index}
+		}
+	}
+	for _, action := range w.actions {
+		result := &pb.ActionResult{}
+		switch kind := action.Kind.(type) {
+		case *pb.Action_Put_:
+			*s.at(kind.Put.Key) = string(kind.Put.Value)
+		case *pb.Action_Delete_:
+			result.Kind = &pb.ActionResult_Existed{Existed: *s.at(kind.Delete.Key) != ""}
+			*s.at(kind.Delete.Key) = ""
+		case *pb.Action_Add_:
+			sum := integer(*s.at(kind.Add.Key)) + kind.Add.Delta
+			*s.at(kind.Add.Key) = strconv.FormatInt(sum, 10)
+			result.Kind = &pb.ActionResult_Sum{Sum: sum}
+		case *pb.Action_Get_:
+			item := &pb.Item{Value: []byte(*s.at(kind.Get.Key))}
+			result.Kind = &pb.ActionResult_Got_{Got: &pb.ActionResult_Got{Item: item}}
+		}
+		response.Results = append(response.Results, result)
+	}
+	return s, response
+}
+
+func integer(text string) int64 {
+	n, _ := strconv.ParseInt(text, 10, 64) // An absent key is zero.
+	return n
+}
+
+func holds(condition *pb.Condition, stored string) bool {
+	var order int
+	switch test := condition.Test.(type) {
+	case *pb.Condition_Exists:
+		return test.Exists == (stored != "")
+	case *pb.Condition_Value:
+		if stored == "" {
+			return false
+		}
+		order = strings.Compare(stored, string(test.Value))
+	case *pb.Condition_Integer:
+		order = cmp.Compare(integer(stored), test.Integer)
+	}
+	// In the order of pb.Compare.
+	return [...]bool{order == 0, order != 0, order < 0, order <= 0, order > 0, order >= 0}[condition.Compare]
+}
+
+func sameValues(a, b *pb.WriteResponse) bool {
+	return (a.FailedCondition == nil) == (b.FailedCondition == nil) &&
+		a.GetFailedCondition() == b.GetFailedCondition() &&
+		slices.EqualFunc(a.Results, b.Results, func(a, b *pb.ActionResult) bool {
+			return a.GetExisted() == b.GetExisted() && a.GetSum() == b.GetSum() &&
+				bytes.Equal(a.GetGot().GetItem().GetValue(), b.GetGot().GetItem().GetValue())
+		})
+}

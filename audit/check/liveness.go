@@ -1,0 +1,51 @@
+package check
+
+import (
+	"slices"
+
+	"edgeward.dev/audit/pb"
+	"edgeward.dev/audit/record"
+)
+
+// answers requires one answer to each call whose connection held. The load is well-formed, so a
+// final refusal is as wrong as silence.
+func (j *judge) answers(pauses []record.Pause) {
+	for _, a := range j.Attempts {
+		excused := a.Silent && slices.ContainsFunc(pauses, func(p record.Pause) bool {
+			return p.Node == a.Node && p.Start < a.End && a.Start < p.End
+		})
+		placing := a.Call.GetMove() != nil || a.Call.GetPin() != nil || a.Call.GetLocate() != nil
+		final := a.Reply.GetError().GetFate() == pb.Fate_FATE_REFUSED && !placing &&
+			!a.Failed(pb.Reason_REASON_REQUEST_ID_FROM_FUTURE) // A node's clock may have been set back.
+		j.require(Answered, (!a.Silent || excused) && a.Extra == 0 && !final,
+			"%v (silent: %v, extra replies: %d)", a, a.Silent, a.Extra)
+	}
+}
+
+func (j *judge) windows() {
+	for _, window := range j.Windows {
+		if window.Demand == record.Refuses {
+			j.refuses(window)
+			continue
+		}
+		served := false
+		for _, w := range j.writes {
+			served = served || w.changed() && w.start >= window.Start && w.acknowledged <= window.End
+		}
+		promise := map[record.Demand]Promise{record.Serves: Serves, record.ServesCutOff: CutOffZone}[window.Demand]
+		j.require(promise, served, "took no write from %v to %v, during %s", window.Start, window.End, window.Fault)
+	}
+}
+
+func (j *judge) refuses(window record.Window) {
+	retryable := false
+	for _, a := range j.Attempts {
+		if a.Start < window.Start || a.End > window.End || a.Reply == nil {
+			continue
+		}
+		fate := a.Reply.GetError().GetFate()
+		j.require(DarkZone, !a.Succeeded() && fate != pb.Fate_FATE_REFUSED, "%v, during %s", a, window.Fault)
+		retryable = retryable || fate == pb.Fate_FATE_RETRY && parse(a.Call) != nil
+	}
+	j.require(DarkZone, retryable, "refused no write retryably from %v to %v", window.Start, window.End)
+}

@@ -1,0 +1,222 @@
+// Package faults breaks a cluster in one way after another, and notes in the record what the
+// documents promise meanwhile.
+package faults
+
+import (
+	"fmt"
+	"log"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"edgeward.dev/audit/check"
+	"edgeward.dev/audit/client"
+	"edgeward.dev/audit/cluster"
+	"edgeward.dev/audit/load"
+	"edgeward.dev/audit/pb"
+	"edgeward.dev/audit/record"
+)
+
+// Director plays scenes. Each starts from a whole cluster, so it knows how many faults are in force.
+type Director struct {
+	Cluster *cluster.Processes
+	Load    *load.Load
+	Verdict *check.Verdict
+	RNG     *rand.Rand
+
+	// Played counts the scenes by name.
+	Played map[string]int
+	Pauses []record.Pause
+
+	scene string
+	rules cluster.Rules
+}
+
+// Play goes through the named scenes, or all, in shuffled rounds. It ends when the time is up, but
+// not before the first round is over.
+func (d *Director) Play(names []string, duration time.Duration) error {
+	chosen := slices.DeleteFunc(slices.Clone(scenes), func(s scene) bool { return len(names) > 0 && !slices.Contains(names, s.name) })
+	if len(chosen) < len(names) {
+		return fmt.Errorf("the scenes are %s", strings.Join(Names(), ","))
+	}
+	d.Played, d.scene = map[string]int{}, "the start"
+	end, whole := record.Now()+duration, d.mend()
+	for round := 0; whole && (round == 0 || record.Now() < end); round++ {
+		for _, i := range d.RNG.Perm(len(chosen)) {
+			if !whole || round > 0 && record.Now() > end {
+				break
+			}
+			d.scene = chosen[i].name
+			d.Played[d.scene]++
+			chosen[i].play(d)
+			whole = d.mend()
+		}
+	}
+	return nil
+}
+
+// Names lists the scenes.
+func Names() (names []string) {
+	for _, s := range scenes {
+		names = append(names, s.name)
+	}
+	return names
+}
+
+func (d *Director) say(format string, args ...any) {
+	log.Printf("%7.2f %s: %s", record.Now().Seconds(), d.scene, fmt.Sprintf(format, args...))
+}
+
+// mend ends every fault, and waits until the cluster has repaired itself.
+func (d *Director) mend() bool {
+	d.rules = cluster.Healthy()
+	d.Cluster.SetRules(d.rules)
+	d.thaw()
+	d.Cluster.StartStopped()
+	d.say("mended")
+	var problem string
+	whole := load.Eventually(func() bool {
+		problem = d.problem()
+		return problem == ""
+	})
+	d.Verdict.Require(check.Recovers, whole, "%v after %s: %s", load.Patience, d.scene, problem)
+	return whole
+}
+
+// problem is empty if every node has been seen serving with its partitions whole. Racing moves keep
+// some partition short at most instants, so each node is given a while.
+func (d *Director) problem() string {
+	problems := make([]string, len(d.Load.Nodes))
+	for _, settle := range []time.Duration{0, 1200 * time.Millisecond} { // A census is a second old.
+		time.Sleep(settle)
+		load.Each(d.Load.Nodes, func(node *client.Node) {
+			for range 40 {
+				status := d.status(node.ID)
+				census := status.GetCensus()
+				if status.GetPhase() == pb.NodeStatus_PHASE_SERVING && (settle == 0 || census.GetShortOfReplicas()+census.GetLeaderless() == 0) {
+					problems[node.ID] = ""
+					return
+				}
+				problems[node.ID] = fmt.Sprintf("n%d is %v with %v. ", node.ID, status.GetPhase(), census)
+				time.Sleep(100 * time.Millisecond)
+			}
+		})
+		if problem := strings.Join(problems, ""); problem != "" {
+			return problem
+		}
+	}
+	return ""
+}
+
+// status is nil if the node does not answer.
+func (d *Director) status(id int) *pb.NodeStatus {
+	status := &pb.NodeStatus{}
+	if d.Load.Nodes[id].Ask(client.Cluster+"GetStatus", &pb.GetStatusRequest{}, status) != nil {
+		return nil
+	}
+	return status
+}
+
+// leader is who leads a pinned `local` partition in a zone, so that faults hit where they hurt.
+func (d *Director) leader(zone int) int {
+	request := &pb.LocateRequest{Keyspace: "local", Partition: fmt.Append(nil, "pinned-", zone)}
+	location, asked := &pb.Location{}, load.Pick(d.RNG, d.Cluster.Zones[zone])
+	if d.Load.Nodes[asked].Ask(client.Data+"Locate", request, location) != nil || d.Cluster.Nodes[location.Leader].Zone != zone {
+		return asked
+	}
+	return int(location.Leader)
+}
+
+func (d *Director) zone() int { return d.RNG.IntN(len(d.Cluster.Zones)) }
+
+// victims is the leaders of one zone, or of several: f_d is per zone.
+func (d *Director) victims() (ids []int) {
+	for _, zone := range d.RNG.Perm(len(d.Cluster.Zones))[:load.Pick(d.RNG, []int{1, 1, 2, len(d.Cluster.Zones)})] {
+		ids = append(ids, d.leader(zone))
+	}
+	d.say("nodes %v", ids)
+	return ids
+}
+
+func without(ids []int, gone ...int) []int {
+	return slices.DeleteFunc(slices.Clone(ids), func(id int) bool { return slices.Contains(gone, id) })
+}
+
+func (d *Director) others(ids ...int) []int { return without(d.Cluster.All(), ids...) }
+
+func (d *Director) linger() { time.Sleep(time.Duration(300+d.RNG.IntN(2500)) * time.Millisecond) }
+
+func (d *Director) kill(ids ...int) { d.Cluster.Stop(syscall.SIGKILL, ids...) }
+
+func (d *Director) freeze(ids ...int) {
+	for _, id := range ids {
+		d.Pauses = append(d.Pauses, record.Pause{Node: id, Start: record.Now()})
+	}
+	d.Cluster.Signal(syscall.SIGSTOP, ids...)
+}
+
+func (d *Director) thaw() {
+	for i := range d.Pauses {
+		if pause := &d.Pauses[i]; pause.End == 0 {
+			d.Cluster.Signal(syscall.SIGCONT, pause.Node)
+			pause.End = record.Now()
+		}
+	}
+}
+
+func (d *Director) cut(from, to []int) {
+	d.rules.Cuts = append(d.rules.Cuts, cluster.Cut{From: from, To: to})
+	d.Cluster.SetRules(d.rules)
+}
+
+func (d *Director) isolate(ids ...int) {
+	d.cut(ids, d.others(ids...))
+	d.cut(d.others(ids...), ids)
+}
+
+func (d *Director) afflict(faults cluster.NodeFaults, ids ...int) {
+	for _, id := range ids {
+		d.rules.Nodes[id] = faults
+	}
+	d.Cluster.SetRules(d.rules)
+}
+
+// demand probes the chosen partitions through some nodes, and notes what was promised of them.
+func (d *Director) demand(demand record.Demand, through []int, chosen func(*load.Partition) bool) {
+	// Nodes read new rules within a moment. A write that slipped in before would prove nothing.
+	time.Sleep(200 * time.Millisecond)
+	wanted := (*record.Attempt).Succeeded
+	if demand == record.Refuses {
+		wanted = (*record.Attempt).NotApplied
+	}
+	window := record.Window{Demand: demand, Fault: d.scene, Start: record.Now()}
+	partitions := slices.DeleteFunc(slices.Clone(d.Load.Partitions), func(p *load.Partition) bool { return !chosen(p) })
+	load.Each(partitions, func(p *load.Partition) {
+		if !d.Load.Probe(p, through, wanted) {
+			d.say("%v is not as promised", p)
+		}
+	})
+	d.say("probed %d partitions in %.2f s", len(partitions), (record.Now() - window.Start).Seconds())
+	d.linger()
+	window.End = record.Now()
+	for _, p := range partitions {
+		p.Update(func() { p.Windows = append(p.Windows, window) })
+	}
+}
+
+// survive demands service of every partition whose f_d and f_z cover the loss of these nodes.
+func (d *Director) survive(lost ...int) {
+	d.demand(record.Serves, d.others(lost...), func(p *load.Partition) bool {
+		zonesLost := 0
+		for zone, nodes := range d.Cluster.Zones {
+			elsewhere := p.Fz == 0 && p.Kind == load.Pinned && p.Zone != zone
+			if len(nodes)-len(without(nodes, lost...)) > p.Fd && !elsewhere {
+				zonesLost++
+			}
+		}
+		// A fleeting partition may need the directory, for which nothing here is worked out.
+		return zonesLost <= p.Fz && (p.Kind != load.Fleeting || len(lost) <= 1)
+	})
+}

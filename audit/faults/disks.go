@@ -1,0 +1,101 @@
+package faults
+
+import (
+	"io/fs"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"edgeward.dev/audit/cluster"
+	"edgeward.dev/audit/load"
+)
+
+// forget brings a node back with less than it had, and then kills a neighbour, so that what was
+// refilled is needed.
+func forget(harm func(*Director, int)) func(*Director) {
+	return func(d *Director) {
+		zone := d.zone()
+		id := d.leader(zone)
+		d.say("node %d", id)
+		d.keepCopy(id)
+		d.linger()
+		d.kill(id)
+		harm(d, id)
+		d.Cluster.Start(id)
+		d.survive(id)
+		if neighbour := load.Pick(d.RNG, without(d.Cluster.Zones[zone], id)); d.mend() {
+			d.say("then its neighbour, %d", neighbour)
+			d.kill(neighbour)
+			d.survive(neighbour)
+		}
+	}
+}
+
+// amnesia leaves the latest writes on one stopped node. The two that run, one that missed them and
+// one that forgot them, look like a majority, and must not act as one.
+func (d *Director) amnesia() {
+	zone := len(d.Cluster.Zones) - 1 - d.RNG.IntN(3)
+	keeper := d.leader(zone)
+	rest := without(d.Cluster.Zones[zone], keeper)
+	forgetful, behind := rest[0], rest[1]
+	d.say("node %d keeps, %d forgets, %d is behind", keeper, forgetful, behind)
+	d.keepCopy(forgetful)
+	d.isolate(behind)
+	d.survive(behind)
+	d.kill(keeper, forgetful)
+	load.Pick(d.RNG, []func(int){d.wipe, d.rollBack})(forgetful)
+	d.Cluster.SetRules(cluster.Healthy())
+	d.Cluster.Start(forgetful)
+	time.Sleep(8 * time.Second)
+}
+
+func (d *Director) keepCopy(id int) {
+	d.freeze(id)
+	time.Sleep(50 * time.Millisecond)
+	cluster.Must(os.RemoveAll(d.Cluster.Path("copy")))
+	cluster.Must(exec.Command("cp", "-a", d.Cluster.Data(id), d.Cluster.Path("copy")).Run())
+	d.thaw()
+}
+
+func (d *Director) wipe(id int) { cluster.Must(os.RemoveAll(d.Cluster.Data(id))) }
+
+func (d *Director) rollBack(id int) {
+	d.wipe(id)
+	cluster.Must(os.Rename(d.Cluster.Path("copy"), d.Cluster.Data(id)))
+}
+
+// corruptDisk damages the log, the engine or everything. Damage that nothing has read yet would
+// count against f_d in later scenes, so a disk that is still in use at the end is wiped.
+func (d *Director) corruptDisk() {
+	id := d.leader(d.zone())
+	before, part := d.status(id).GetIncarnation(), load.Pick(d.RNG, []string{"/disk/log-", "/disk/engine/", "/disk/"})
+	d.kill(id)
+	d.say("node %d, in %s", id, part)
+	cluster.Must(filepath.WalkDir(d.Cluster.Data(id), func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() || !strings.Contains(path, part) || d.RNG.IntN(2) == 0 {
+			return err
+		}
+		content, err := os.ReadFile(path)
+		if err != nil || len(content) == 0 {
+			return err
+		}
+		switch at := d.RNG.IntN(len(content)); d.RNG.IntN(4) {
+		case 0:
+			content = content[:at]
+		case 1:
+			clear(content[at:min(at+8192, len(content))])
+		default:
+			content[at] ^= 1 << d.RNG.IntN(8)
+		}
+		return os.WriteFile(path, content, 0o644)
+	}))
+	d.Cluster.Start(id)
+	d.survive(id)
+	if status := d.status(id); status != nil && status.Incarnation == before {
+		d.say("unnoticed so far")
+		d.kill(id)
+		d.wipe(id)
+	}
+}

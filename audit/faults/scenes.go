@@ -1,0 +1,171 @@
+package faults
+
+import (
+	"slices"
+	"syscall"
+	"time"
+
+	"edgeward.dev/audit/cluster"
+	"edgeward.dev/audit/load"
+	"edgeward.dev/audit/record"
+)
+
+// A scene leaves its faults in force, for the director to mend.
+type scene struct {
+	name string
+	play func(*Director)
+}
+
+var scenes = []scene{
+	{"kill", lose((*Director).kill)},
+	{"freeze", lose((*Director).freeze)},
+	{"terminate", lose(func(d *Director, ids ...int) { d.Cluster.Stop(syscall.SIGTERM, ids...) })},
+	{"isolate", lose(func(d *Director, ids ...int) {
+		for _, id := range ids {
+			d.isolate(id)
+		}
+	})},
+	{"mute", lose(func(d *Director, ids ...int) { d.cut(ids, d.Cluster.All()) })},
+	{"deaf", lose(func(d *Director, ids ...int) { d.cut(d.Cluster.All(), ids) })},
+	{"disk-stalled", lose(func(d *Director, ids ...int) { d.afflict(cluster.NodeFaults{DiskStalled: true}, ids...) })},
+	{"disk-full", lose(func(d *Director, ids ...int) { d.afflict(cluster.NodeFaults{DiskFull: true}, ids...) })},
+	{"disk-wiped", forget((*Director).wipe)},
+	{"disk-old", forget((*Director).rollBack)},
+	{"disk-corrupt", (*Director).corruptDisk},
+	{"amnesia", (*Director).amnesia},
+	{"partial", (*Director).partial},
+	{"lossy", (*Director).lossy},
+	{"clock", (*Director).clock},
+	{"site", (*Director).site},
+	{"dark-zone", (*Director).darkZone},
+	{"cut-off-zone", (*Director).cutOffZone},
+	{"two-zones", (*Director).twoZones},
+	{"blackout", (*Director).blackout},
+	{"storm", (*Director).storm},
+}
+
+func lose(fault func(*Director, ...int)) func(*Director) {
+	return func(d *Director) {
+		ids := d.victims()
+		fault(d, ids...)
+		d.survive(ids...)
+	}
+}
+
+// partial cuts a leader from some nodes, which still reach it through others.
+func (d *Director) partial() {
+	zone := d.zone()
+	leader := d.leader(zone)
+	some := []int{load.Pick(d.RNG, without(d.Cluster.Zones[zone], leader))}
+	for _, id := range d.others(d.Cluster.Zones[zone]...) {
+		if d.RNG.IntN(2) == 0 {
+			some = append(some, id)
+		}
+	}
+	d.say("node %d from %v", leader, some)
+	d.cut([]int{leader}, some)
+	d.cut(some, []int{leader})
+	d.survive(leader)
+}
+
+func (d *Director) lossy() {
+	d.rules.ZoneLoss, d.rules.FarLoss, d.rules.JitterUs = 0.05, 0.1, 20_000
+	d.afflict(cluster.NodeFaults{DiskDelayUs: 30_000}, d.victims()...)
+	d.survive()
+}
+
+// clock sets one clock wrong, which the design says cannot push the horizon of request IDs ahead.
+func (d *Director) clock() {
+	id := d.leader(d.zone())
+	for range 2 {
+		offset := load.Pick(d.RNG, []time.Duration{20 * time.Second, 10 * time.Minute, 24 * time.Hour}) * time.Duration(1-2*d.RNG.IntN(2))
+		d.say("node %d by %v", id, offset)
+		d.afflict(cluster.NodeFaults{ClockOffsetMs: offset.Milliseconds()}, id)
+		d.survive()
+	}
+}
+
+// site is two nodes in a zone of five, which only f_d = 2 is sure to survive.
+func (d *Director) site() {
+	site := d.Cluster.Nodes[d.leader(d.RNG.IntN(2))].Site
+	ids := slices.DeleteFunc(d.Cluster.All(), func(id int) bool { return d.Cluster.Nodes[id].Site != site })
+	d.say("nodes %v", ids)
+	d.kill(ids...)
+	d.survive(ids...)
+}
+
+func pinnedAlone(zone int) func(*load.Partition) bool {
+	return func(p *load.Partition) bool { return p.Kind == load.Pinned && p.Fz == 0 && p.Zone == zone }
+}
+
+// darkZone also takes a node from each other zone half the time: f_d and f_z at once.
+func (d *Director) darkZone() {
+	zone := d.zone()
+	lost := slices.Clone(d.Cluster.Zones[zone])
+	if d.RNG.IntN(2) == 0 {
+		for other := range d.Cluster.Zones {
+			if other != zone {
+				lost = append(lost, d.leader(other))
+			}
+		}
+	}
+	d.say("nodes %v", lost)
+	d.kill(lost...)
+	d.survive(lost...)
+	d.demand(record.Refuses, d.others(lost...), pinnedAlone(zone))
+}
+
+func (d *Director) cutOffZone() {
+	zone := d.zone()
+	nodes := d.Cluster.Zones[zone]
+	d.say("nodes %v", nodes)
+	d.isolate(nodes...)
+	d.demand(record.ServesCutOff, nodes, pinnedAlone(zone))
+	d.survive(nodes...)
+	leader := d.leader(zone)
+	d.say("and its leader, %d", leader)
+	d.kill(leader)
+	d.demand(record.ServesCutOff, without(nodes, leader), pinnedAlone(zone))
+}
+
+// twoZones is within f_z = 2, and beyond what `regional` promises.
+func (d *Director) twoZones() {
+	order := d.RNG.Perm(len(d.Cluster.Zones))
+	killed, frozen := d.Cluster.Zones[order[0]], d.Cluster.Zones[order[1]]
+	d.say("nodes %v and %v", killed, frozen)
+	d.kill(killed...)
+	d.freeze(frozen...)
+	d.survive(slices.Concat(killed, frozen)...)
+}
+
+func (d *Director) blackout() {
+	d.kill(d.Cluster.All()...)
+	d.linger()
+}
+
+// storm piles faults up faster than elections settle. Nothing is demanded but right answers.
+func (d *Director) storm() {
+	for range 25 {
+		id := load.Pick(d.RNG, d.Cluster.All())
+		switch d.RNG.IntN(8) {
+		case 0:
+			d.kill(id)
+		case 1:
+			d.freeze(id)
+		case 2:
+			d.isolate(d.Cluster.Zones[d.zone()]...)
+		case 3:
+			d.cut(d.Cluster.Zones[d.zone()], d.Cluster.Zones[d.zone()])
+		case 4:
+			d.afflict(cluster.NodeFaults{DiskStalled: true}, id)
+		case 5:
+			d.isolate(id)
+		default:
+			d.rules = cluster.Healthy()
+			d.Cluster.SetRules(d.rules)
+			d.thaw()
+			d.Cluster.StartStopped()
+		}
+		time.Sleep(time.Duration(d.RNG.IntN(500)) * time.Millisecond)
+	}
+}

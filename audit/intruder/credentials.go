@@ -1,0 +1,188 @@
+package intruder
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"os"
+	"slices"
+	"time"
+
+	"edgeward.dev/audit/check"
+	"edgeward.dev/audit/client"
+	"edgeward.dev/audit/cluster"
+	"edgeward.dev/audit/load"
+	"edgeward.dev/audit/pb"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+	"google.golang.org/protobuf/types/dynamicpb"
+)
+
+// needs is the access that the .proto asks for. Any method that is not here needs admin.
+var needs = map[pb.Access][]protoreflect.Name{
+	pb.Access_ACCESS_READ: {"Get", "Scan", "Outcome", "Locate", "Watch"},
+	pb.Access_ACCESS_WRITE: {"Put", "Delete", "Transact", "DeletePartition", "ExpirePartition",
+		"CreatePartitions", "Move", "Pin", "Stream"},
+}
+
+var anyToken = []protoreflect.Name{"GetTopology", "GetStatus", "ListKeyspaces", "GetOverview"}
+
+func (in *intruder) issue(request *pb.CreateTokenRequest) (*pb.Token, error) {
+	token, err := &pb.Token{}, error(nil)
+	request.Subject = "intruder"
+	load.Eventually(func() bool {
+		err = in.nodes[0].Ask(client.Cluster+"CreateToken", request, token)
+		return err == nil
+	})
+	return token, err
+}
+
+// badTokens are those that must open nothing, by what is wrong with them.
+func (in *intruder) badTokens(rng *rand.Rand) (map[string]string, error) {
+	foreign, err := in.foreign.AdminToken()
+	expired, expiredErr := in.issue(&pb.CreateTokenRequest{Access: pb.Access_ACCESS_ADMIN, TtlMs: 1})
+	revoked, revokedErr := in.issue(&pb.CreateTokenRequest{Access: pb.Access_ACCESS_ADMIN})
+	if err := errors.Join(err, expiredErr, revokedErr); err != nil {
+		return nil, err
+	}
+	load.Eventually(func() bool {
+		return in.nodes[0].Ask(client.Cluster+"RevokeToken", &pb.RevokeTokenRequest{Id: revoked.Id}, &pb.RevokeTokenResponse{}) == nil
+	})
+	// A revocation takes a moment to spread. A node that it never reaches fails below.
+	load.Each(in.nodes, func(node *client.Node) {
+		load.Eventually(func() bool {
+			return in.fetch(context.Background(), node.ID, "GET", "/v1/get-status", revoked.Secret, nil) == http.StatusUnauthorized
+		})
+	})
+	tokens := map[string]string{"absent": "", "nonsense": "letmein", "foreign": foreign, "expired": expired.Secret,
+		"revoked": revoked.Secret, "short": in.admin[:len(in.admin)-8], "long": in.admin + "AAAA"}
+	for range 20 {
+		forged, at := []byte(in.admin), rng.IntN(len(in.admin)-1)
+		forged[at] = map[bool]byte{false: 'A', true: 'B'}[forged[at] == 'A']
+		tokens[fmt.Sprint("altered at ", at)] = string(forged)
+	}
+	return tokens, nil
+}
+
+func (in *intruder) tokens(rng *rand.Rand) error {
+	bad, err := in.badTokens(rng)
+	reader, readerErr := in.issue(&pb.CreateTokenRequest{Access: pb.Access_ACCESS_READ})
+	writer, writerErr := in.issue(&pb.CreateTokenRequest{Access: pb.Access_ACCESS_WRITE})
+	elsewhere, elsewhereErr := in.issue(&pb.CreateTokenRequest{Access: pb.Access_ACCESS_ADMIN, Keyspaces: []string{"regional"}})
+	if err := errors.Join(err, readerErr, writerErr, elsewhereErr); err != nil {
+		return err
+	}
+	ctx := context.Background()
+	for _, method := range methods() {
+		node, body := load.Pick(rng, in.nodes), plausible(method.Input())
+		for flaw, token := range bad {
+			bearing := client.Bearing(ctx, token)
+			if token == "" {
+				bearing = ctx
+			}
+			_, err := call(bearing, node, method, body)
+			in.verdict.Require(check.Credentials, status.Code(err) == codes.Unauthenticated, "%s with a token that is %s: %v", method.Name(), flaw, err)
+			for _, path := range []string{route(method), "/v1/kv/local/p/k", "/metrics/.." + route(method)} {
+				code := in.fetch(ctx, node.ID, load.Pick(rng, []string{"GET", "POST", "PUT", "DELETE"}), path, token, []byte("{}"))
+				in.verdict.Require(check.Credentials, code >= 400 && code < 500 && code != http.StatusBadRequest, "%s with a token that is %s: HTTP %d", path, flaw, code)
+			}
+		}
+		reads, writes := slices.Contains(needs[pb.Access_ACCESS_READ], method.Name()), slices.Contains(needs[pb.Access_ACCESS_WRITE], method.Name())
+		for who, weak := range map[*pb.Token]bool{elsewhere: true, reader: !reads, writer: !reads && !writes} {
+			if weak && !slices.Contains(anyToken, method.Name()) {
+				failure, err := call(client.Bearing(ctx, who.Secret), node, method, body)
+				in.verdict.Require(check.Credentials, failure.GetReason() == pb.Reason_REASON_FORBIDDEN, "%s with too weak a token: %v, %v", method.Name(), failure, err)
+			}
+		}
+	}
+	return nil
+}
+
+// plausible is a request about the `local` keyspace that is sound enough to reach the access check.
+func plausible(kind protoreflect.MessageDescriptor) []byte {
+	var message proto.Message = dynamicpb.NewMessage(kind)
+	values := map[protoreflect.Name]any{"keyspace": "local", "name": "local", "site": "z0-s0", "zone": "z0",
+		"partition": []byte("p"), "key": []byte("k"), "request_id": fmt.Append(nil, time.Now().UnixMilli(), "-x")}
+	for name, value := range values {
+		if field := kind.Fields().ByName(name); field != nil && !field.IsList() && field.Message() == nil {
+			message.ProtoReflect().Set(field, protoreflect.ValueOf(value))
+		}
+	}
+	if kind.Name() == "CallBatch" {
+		put := &pb.PutRequest{Keyspace: "local", Partition: []byte("p"), Key: []byte("k")}
+		message = &pb.CallBatch{Calls: []*pb.Call{{Request: &pb.Call_Put{Put: put}}}}
+	}
+	body, err := proto.Marshal(message)
+	cluster.Must(err)
+	return body
+}
+
+// peerPort claims to be node 1 at node 0's peer port. A node hangs up on those it rejects, and with
+// node 1's real key it must not, which shows that the attempts get as far as they could.
+func (in *intruder) peerPort(rng *rand.Rand) error {
+	for _, attempt := range []struct {
+		name    string
+		secrets *cluster.Layout
+		key     string
+		secure  bool
+		welcome bool
+	}{
+		{"no TLS", nil, "", false, false},
+		{"no certificate", nil, "", true, false},
+		{"another authority's certificate", in.foreign, "n1", true, false},
+		{"another node's certificate", in.Layout, "n2", true, false},
+		{"the right certificate", in.Layout, "n1", true, true},
+	} {
+		config := &tls.Config{InsecureSkipVerify: true}
+		if l := attempt.secrets; l != nil {
+			certificate, err := tls.LoadX509KeyPair(l.Path("secrets", attempt.key+".pem"), l.Path("secrets", attempt.key+".key"))
+			if err != nil {
+				return err
+			}
+			config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &certificate, nil }
+		}
+		conn, err := in.greet(attempt.secure)
+		if err != nil {
+			return err
+		}
+		if attempt.secure {
+			conn = tls.Client(conn, config)
+		}
+		wait := map[bool]time.Duration{true: time.Second, false: 20 * time.Second}[attempt.welcome]
+		cluster.Must(conn.SetDeadline(time.Now().Add(wait)))
+		read, err := conn.Read(make([]byte, 1))
+		admitted := read > 0 || errors.Is(err, os.ErrDeadlineExceeded)
+		in.verdict.Require(check.Credentials, admitted == attempt.welcome, "the peer port, with %s: %v", attempt.name, err)
+		_ = conn.SetDeadline(time.Now().Add(time.Second))
+		_, _ = conn.Write(append(binary.LittleEndian.AppendUint32(nil, 4096), noise(rng, 4096)...))
+		conn.Close()
+	}
+	return nil
+}
+
+// greet exchanges the 24 bytes that come before TLS. A node tells anyone the first 18, which name
+// the format and the cluster. The rest is from, to, lane, and whether TLS follows.
+func (in *intruder) greet(secure bool) (conn net.Conn, err error) {
+	hello := make([]byte, 24)
+	for round := range 2 {
+		if conn, err = net.Dial("tcp", in.Nodes[0].PeerAddress); err != nil {
+			return nil, err
+		}
+		copy(hello[18:], []byte{1, 0, 0, 0, 1, map[bool]byte{true: 1}[secure]})
+		if _, err = conn.Write(hello); err == nil {
+			_, err = io.ReadFull(conn, hello)
+		}
+		if err != nil || round == 0 {
+			conn.Close()
+		}
+	}
+	return conn, err
+}

@@ -1,0 +1,251 @@
+// Package load keeps partitions busy with colliding reads, writes, retries, moves and watches, sent
+// to any node whatever its health, and records all of it.
+package load
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"edgeward.dev/audit/client"
+	"edgeward.dev/audit/cluster"
+	"edgeward.dev/audit/pb"
+	"edgeward.dev/audit/record"
+)
+
+// Patience is how long anything that must happen in the end may take. It is no measure of speed.
+const Patience = time.Minute
+
+// Kind is how a partition is used.
+type Kind int
+
+const (
+	// Roaming partitions are moved by racing clients.
+	Roaming Kind = iota
+	// Pinned partitions stay in one zone, so it is known what a fault must do to them.
+	Pinned
+	// Fleeting partitions are deleted, left until they are forgotten, and used again.
+	Fleeting
+	// Newborn partitions are created by racing writes in the midst of faults, and then left idle.
+	Newborn
+)
+
+// Partition is a history, and how it is to be made.
+type Partition struct {
+	*record.Partition
+	Kind   Kind
+	Fd, Fz int
+	// Zone is where a pinned partition is.
+	Zone int
+	// Clients mostly ask the nodes of one zone, which changes, so that the partition follows them.
+	crowd   atomic.Int32
+	watched atomic.Uint64
+}
+
+// Load is every client.
+type Load struct {
+	Layout *cluster.Layout
+	Nodes  []*client.Node
+	Seed   uint64
+	// Size is how many roaming partitions each keyspace has.
+	Size int
+	// Rest is the longest that a client waits between requests.
+	Rest time.Duration
+
+	// Partitions leaves the newborn out until Finish has returned.
+	Partitions []*Partition
+	newborn    []*Partition
+
+	serial                   atomic.Uint64
+	stopping                 atomic.Bool
+	clients, calls, watchers sync.WaitGroup
+	stopWatching             context.CancelFunc
+}
+
+// Eventually tries until it succeeds or Patience runs out.
+func Eventually(try func() bool) bool {
+	for deadline := time.Now().Add(Patience); time.Now().Before(deadline); time.Sleep(50 * time.Millisecond) {
+		if try() {
+			return true
+		}
+	}
+	return false
+}
+
+// Each runs do for all items at once, and waits.
+func Each[T any](items []T, do func(T)) {
+	var group sync.WaitGroup
+	for _, item := range items {
+		group.Go(func() { do(item) })
+	}
+	group.Wait()
+}
+
+// Pick returns one item at random.
+func Pick[T any](rng *rand.Rand, items []T) T { return items[rng.IntN(len(items))] }
+
+func (l *Load) newRNG() *rand.Rand { return rand.New(rand.NewPCG(l.Seed, l.serial.Add(1))) }
+
+// keyspaces is the ready-made ones, and those others that the layout can hold.
+func (l *Load) keyspaces() []*pb.Keyspace {
+	keyspaces := []*pb.Keyspace{{Name: "local", FD: 1}, {Name: "regional", FD: 1, FZ: 1},
+		{Name: "brief", FD: 1, ResultTtlMs: uint64(briefResults.Milliseconds())}}
+	if slices.ContainsFunc(l.Layout.Zones, func(nodes []int) bool { return len(nodes) >= 5 }) {
+		keyspaces = append(keyspaces, &pb.Keyspace{Name: "wide", FD: 2})
+	}
+	if len(l.Layout.Zones) >= 5 {
+		keyspaces = append(keyspaces, &pb.Keyspace{Name: "global", FD: 1, FZ: 2})
+	}
+	return keyspaces
+}
+
+func newPartition(keyspace *pb.Keyspace, kind Kind, name string, number int) *Partition {
+	history := &record.Partition{Keyspace: keyspace.Name, Name: fmt.Sprint(name, "-", number), Deleted: kind == Fleeting}
+	return &Partition{Partition: history, Kind: kind, Fd: int(keyspace.FD), Fz: int(keyspace.FZ), Zone: number}
+}
+
+// Start makes the keyspaces and partitions, and sets the clients going.
+func (l *Load) Start() error {
+	for i, keyspace := range l.keyspaces() {
+		var err error
+		if i >= 2 && !Eventually(func() bool {
+			err = l.Nodes[0].Ask(client.Cluster+"CreateKeyspace", keyspace, &pb.Keyspace{})
+			return err == nil
+		}) {
+			return fmt.Errorf("creating keyspace %s: %w", keyspace.Name, err)
+		}
+		for n := range l.Size {
+			if keyspace.ResultTtlMs != 0 {
+				l.Partitions = append(l.Partitions, newPartition(keyspace, Fleeting, "fleeting", n))
+			} else {
+				l.Partitions = append(l.Partitions, newPartition(keyspace, Roaming, "roaming", n))
+			}
+		}
+		for zone, nodes := range l.Layout.Zones {
+			if keyspace.ResultTtlMs == 0 && len(nodes) > 2*int(keyspace.FD) {
+				l.Partitions = append(l.Partitions, newPartition(keyspace, Pinned, "pinned", zone))
+			}
+		}
+	}
+	if err := l.place(); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	l.stopWatching = cancel
+	for _, p := range l.Partitions {
+		l.startClients(p, l.stopping.Load)
+		if rng := l.newRNG(); p.Kind != Pinned {
+			l.clients.Go(func() { l.move(p, rng) })
+		}
+		for range 2 {
+			rng := l.newRNG()
+			l.watchers.Go(func() { l.watch(ctx, p, rng) })
+		}
+	}
+	l.clients.Go(l.bear)
+	return nil
+}
+
+// place waits until every node knows every keyspace, then creates and pins.
+func (l *Load) place() error {
+	for _, node := range l.Nodes {
+		list := &pb.ListKeyspacesResponse{}
+		if !Eventually(func() bool {
+			return node.Ask(client.Cluster+"ListKeyspaces", &pb.ListKeyspacesRequest{}, list) == nil && len(list.Keyspaces) >= len(l.keyspaces())
+		}) {
+			return fmt.Errorf("node %d did not learn the keyspaces", node.ID)
+		}
+	}
+	var failure atomic.Pointer[Partition]
+	Each(l.Partitions, func(p *Partition) {
+		placed := l.Probe(p, l.Layout.Zones[0], (*record.Attempt).Succeeded)
+		if p.Kind == Pinned {
+			node := l.Layout.Nodes[l.Layout.Zones[p.Zone][0]]
+			pin := &pb.Call_Pin{Pin: &pb.PinRequest{Keyspace: p.Keyspace, Partition: []byte(p.Name), Site: &node.Site}}
+			placed = placed && Eventually(func() bool { return l.Nodes[node.ID].Unary(&pb.Call{Request: pin}).Succeeded() })
+		}
+		if !placed {
+			failure.Store(p)
+		}
+	})
+	if p := failure.Load(); p != nil {
+		return fmt.Errorf("%v could not be created and placed on a healthy cluster", p)
+	}
+	return nil
+}
+
+func (l *Load) startClients(p *Partition, done func() bool) {
+	for range 3 {
+		w := &worker{Load: l, p: p, rng: l.newRNG()}
+		l.clients.Go(func() {
+			for !done() {
+				w.step()
+			}
+		})
+	}
+}
+
+func (l *Load) bear() {
+	keyspaces := slices.DeleteFunc(l.keyspaces(), func(k *pb.Keyspace) bool { return k.ResultTtlMs != 0 })
+	for n := 0; !l.stopping.Load(); n++ {
+		p, until := newPartition(keyspaces[n%len(keyspaces)], Newborn, "newborn", n), record.Now()+time.Second
+		l.newborn = append(l.newborn, p)
+		l.startClients(p, func() bool { return record.Now() > until })
+		time.Sleep(2 * time.Second / time.Duration(l.Size))
+	}
+}
+
+// Probe sends fresh writes to the given nodes until one's answer is as wanted.
+func (l *Load) Probe(p *Partition, through []int, wanted func(*record.Attempt) bool) bool {
+	w := &worker{Load: l, p: p, rng: l.newRNG()}
+	return Eventually(func() bool {
+		attempt := await(w.send(w.transaction(w.newID(), false), Pick(w.rng, through)))
+		return attempt != nil && wanted(attempt)
+	})
+}
+
+// Finish stops the clients, and reads each partition for the last time. Every fault must have ended.
+func (l *Load) Finish() {
+	l.stopping.Store(true)
+	l.clients.Wait()
+	l.calls.Wait()
+	l.Partitions = append(l.Partitions, l.newborn...)
+	Each(l.Partitions, func(p *Partition) {
+		start := record.Now()
+		l.Probe(p, l.Layout.All(), (*record.Attempt).Succeeded)
+		p.Windows = append(p.Windows, record.Window{Fault: "the calm at the end", Start: start, End: record.Now()})
+	})
+	l.calls.Wait()
+	Each(l.Partitions, func(p *Partition) {
+		rng := l.newRNG()
+		if Eventually(func() bool { return p.scanWhole(Pick(rng, l.Nodes)) }) && p.Kind <= Pinned {
+			Eventually(func() bool { return p.watched.Load() >= p.Last.Version })
+		}
+	})
+	l.stopWatching()
+	l.watchers.Wait()
+}
+
+func (p *Partition) scanWhole(node *client.Node) bool {
+	snapshot := &record.Snapshot{Items: map[string]*pb.Item{}}
+	for start := []byte(nil); ; {
+		request := &pb.ScanRequest{Keyspace: p.Keyspace, Partition: []byte(p.Name), Start: start, Limit: 1000}
+		attempt := node.Unary(&pb.Call{Request: &pb.Call_Scan{Scan: request}})
+		p.Attempts = append(p.Attempts, attempt)
+		page := attempt.Reply.GetScan()
+		if page == nil || start != nil && page.Version != snapshot.Version {
+			return false
+		}
+		for _, item := range page.Items {
+			snapshot.Items[string(item.Key)] = item
+		}
+		if snapshot.Version, start = page.Version, page.Next; start == nil {
+			p.Last = snapshot
+			return true
+		}
+	}
+}

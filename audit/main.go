@@ -1,0 +1,155 @@
+// Command audit checks a real cluster against Edgeward's promises, from the outside. It shares no
+// code with what it checks. See docs/guarantees.md, and run it with scripts/audit.
+package main
+
+import (
+	"flag"
+	"fmt"
+	"log"
+	"math/rand/v2"
+	"os"
+	"runtime"
+	"strconv"
+	"strings"
+	"syscall"
+	"time"
+
+	"edgeward.dev/audit/check"
+	"edgeward.dev/audit/cluster"
+	"edgeward.dev/audit/faults"
+	"edgeward.dev/audit/intruder"
+	"edgeward.dev/audit/load"
+	"edgeward.dev/audit/record"
+)
+
+var (
+	binary     = flag.String("edgeward", "edgeward", "the program to check")
+	seed       = flag.Uint64("seed", rand.Uint64N(1e9), "draws the faults, the requests and the nodes' settings")
+	duration   = flag.Duration("duration", 5*time.Minute, "how long to play scenes, though each is played at least once")
+	sceneNames = flag.String("scenes", "", "play only some of "+strings.Join(faults.Names(), ","))
+	zones      = flag.String("zones", "5,5,3,3,3", "the nodes in each zone. (2,0) needs a zone of five, and (1,2) five zones")
+	size       = flag.Int("partitions", 6, "roaming partitions in each keyspace")
+	rest       = flag.Duration("rest", 20*time.Millisecond, "the longest that a client waits between requests")
+	inputs     = flag.Int("bad-inputs", 20000, "how many hostile requests to send")
+	folder     = flag.String("folder", "", "for the cluster's files (default: a new one, kept only if something is wrong)")
+	hosts      = flag.String("hosts", "", "check nodes that you start, and break, on these machines; needs -folder")
+	prepare    = flag.Bool("prepare", false, "with -hosts: only write the topology and secrets to the folder")
+)
+
+// Below the range that the kernel gives to outgoing connections.
+const firstPort = 7400
+
+func main() {
+	flag.Parse()
+	log.SetFlags(log.Ltime | log.Lmicroseconds)
+	runtime.LockOSThread() // Nodes die with the thread that started them.
+	kept, err := run()
+	if err != nil {
+		log.Fatal(err)
+	} else if !kept {
+		os.Exit(1)
+	}
+}
+
+func list(text string) []string {
+	return strings.FieldsFunc(text, func(r rune) bool { return r == ',' })
+}
+
+func run() (kept bool, err error) {
+	var sizes []int
+	for _, text := range list(*zones) {
+		n, err := strconv.Atoi(text)
+		if err != nil || n < 3 {
+			return false, fmt.Errorf("a zone needs three nodes or more, not %q", text)
+		}
+		sizes = append(sizes, n)
+	}
+	if len(sizes) < 3 || *size < 1 || *rest <= 0 || *hosts != "" && *folder == "" {
+		return false, fmt.Errorf("three zones, a partition and some rest are needed, and -hosts needs -folder")
+	}
+	if *hosts != "" {
+		layout := cluster.NewLayout(*binary, *folder, sizes, list(*hosts), firstPort)
+		if *prepare {
+			return true, layout.Prepare()
+		}
+		return audit(layout, nil)
+	}
+	if *folder == "" {
+		if *folder, err = os.MkdirTemp("", "edgeward-audit-"); err != nil {
+			return false, err
+		}
+		defer func() {
+			if kept {
+				err = os.RemoveAll(*folder)
+			}
+		}()
+	}
+	// A loopback address of its own keeps this run clear of any other.
+	pid := os.Getpid()
+	host := fmt.Sprintf("127.%d.%d.%d", 128+pid>>16, pid>>8&255, pid&255)
+	layout := cluster.NewLayout(*binary, *folder, sizes, []string{host}, firstPort)
+	if err := layout.Prepare(); err != nil {
+		return false, err
+	}
+	return audit(layout, &cluster.Processes{Layout: layout})
+}
+
+// audit has no processes if the nodes are on other machines.
+func audit(layout *cluster.Layout, processes *cluster.Processes) (bool, error) {
+	log.Printf("seed %d, in %s", *seed, layout.Folder)
+	verdict, rng := &check.Verdict{}, rand.New(rand.NewPCG(*seed, 0))
+	nodes, err := layout.Dial()
+	if err != nil {
+		return false, err
+	}
+	clients := &load.Load{Layout: layout, Nodes: nodes, Seed: *seed, Size: *size, Rest: *rest}
+	director := &faults.Director{Cluster: processes, Load: clients, Verdict: verdict, RNG: rng}
+	if processes != nil {
+		// Small settings bring checkpoints, evictions and replacements into a short run.
+		processes.Flags = []string{"--checkpoint-mb", load.Pick(rng, []string{"1", "4", "16"}),
+			"--cache-mb", load.Pick(rng, []string{"1", "256"}), "--repair-after-s", load.Pick(rng, []string{"2", "20"}),
+			"--io-threads", load.Pick(rng, []string{"0", "0", "1"})}
+		processes.Died = func(id int, how string) {
+			log.Printf("node %d: %s", id, how)
+			verdict.Require(check.Recovers, false, "node %d: %s", id, how)
+		}
+		log.Print("nodes run with ", processes.Flags)
+		processes.Found()
+		defer processes.Stop(syscall.SIGKILL, layout.All()...)
+	}
+	if err := clients.Start(); err != nil {
+		return false, err
+	}
+	log.Print("the load is running")
+	if processes == nil {
+		time.Sleep(*duration)
+	} else if err := director.Play(list(*sceneNames), *duration); err != nil {
+		return false, err
+	}
+	clients.Finish()
+	log.Print("the load has ended")
+	for _, node := range nodes {
+		node.Close()
+	}
+	if err := intruder.Attack(layout, verdict, rng, *inputs); err != nil {
+		return false, err
+	}
+	log.Print("checking the record")
+	judge(verdict, clients, director.Pauses)
+	return report(os.Stdout, verdict, clients, director.Played), nil
+}
+
+// judge leaves the history of each partition that broke a promise in the cluster's folder.
+func judge(verdict *check.Verdict, clients *load.Load, pauses []record.Pause) {
+	turns := make(chan struct{}, min(runtime.NumCPU(), 6))
+	load.Each(clients.Partitions, func(p *load.Partition) {
+		turns <- struct{}{}
+		defer func() { <-turns }()
+		if !check.Partition(verdict, p.Partition, pauses) {
+			file, err := os.Create(clients.Layout.Path(p.Keyspace + "-" + p.Name + ".history"))
+			cluster.Must(err)
+			defer file.Close()
+			p.Dump(file)
+		}
+	})
+}

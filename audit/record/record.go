@@ -1,0 +1,134 @@
+// Package record holds what clients sent and got back, and what was done to the cluster meanwhile.
+// It draws no conclusions. All times are from one monotonic clock.
+package record
+
+import (
+	"fmt"
+	"io"
+	"sync"
+	"time"
+
+	"edgeward.dev/audit/pb"
+)
+
+// The keys of a partition. Registers are few, so that requests collide.
+const (
+	RegisterPrefix = "k/"
+	Counter        = "k/n"
+	// A transaction adds one to a key of its own under ReceiptPrefix, so the last scan tells how
+	// many times each was applied, whatever has been overwritten since.
+	ReceiptPrefix = "r/"
+)
+
+// Registers are in key order.
+var Registers = [...]string{"k/a", "k/b", "k/c", Counter}
+
+var origin = time.Now()
+
+// Now is the time on the record's clock.
+func Now() time.Duration { return time.Since(origin) }
+
+// Attempt is one call to one node.
+type Attempt struct {
+	Node       int
+	Start, End time.Duration
+	Call       *pb.Call
+	// Reply is nil if the connection broke, or the node was silent.
+	Reply *pb.Reply
+	// Silent means that the connection held, and no answer came until long after the deadline.
+	Silent bool
+	// Extra counts replies after the first.
+	Extra int
+}
+
+// Succeeded tells whether the answer is something other than an error.
+func (a *Attempt) Succeeded() bool { return a.Reply != nil && a.Reply.GetError() == nil }
+
+// NotApplied tells whether the node promised that this attempt will never take effect.
+func (a *Attempt) NotApplied() bool { return a.Reply.GetError().GetFate() != pb.Fate_FATE_UNKNOWN }
+
+// Failed tells whether the answer is an error with this reason.
+func (a *Attempt) Failed(reason pb.Reason) bool { return a.Reply.GetError().GetReason() == reason }
+
+func (a *Attempt) String() string {
+	return fmt.Sprintf("%.4f..%.4f n%d %.300v => %.400v",
+		a.Start.Seconds(), a.End.Seconds(), a.Node, a.Call, a.Reply)
+}
+
+// Watch is everything that one watcher received, across reconnections.
+type Watch struct {
+	// The first is a progress mark that says where the watch began.
+	Responses []*pb.WatchResponse
+	// Gone means that it ended with REASON_CHANGES_GONE, after going Unheard for that long.
+	Gone    bool
+	Unheard time.Duration
+}
+
+// Demand is what the documents promise of a partition during some fault.
+type Demand int
+
+const (
+	// Serves means that a write is acknowledged.
+	Serves Demand = iota
+	// ServesCutOff is the same, inside a zone that reaches no other.
+	ServesCutOff
+	// Refuses means that nothing succeeds, and that errors invite a retry.
+	Refuses
+)
+
+// Window is a time during which a demand held.
+type Window struct {
+	Demand     Demand
+	Fault      string
+	Start, End time.Duration
+}
+
+// Snapshot is a whole partition at one version.
+type Snapshot struct {
+	Version uint64
+	Items   map[string]*pb.Item
+}
+
+// Partition is one partition's history.
+type Partition struct {
+	Keyspace, Name string
+	// Deleted means that the load deletes the whole partition now and then, so it has no receipts.
+	Deleted bool
+
+	mutex    sync.Mutex
+	Attempts []*Attempt
+	Watches  []*Watch
+	Windows  []Window
+	// Last is read once every fault has ended and every call has returned. Nil if that failed.
+	Last *Snapshot
+}
+
+func (p *Partition) String() string { return p.Keyspace + "/" + p.Name }
+
+// Update runs change while nobody else writes to the history.
+func (p *Partition) Update(change func()) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	change()
+}
+
+// Dump writes the history for people to read.
+func (p *Partition) Dump(out io.Writer) {
+	for _, window := range p.Windows {
+		fmt.Fprintf(out, "window %+v\n", window)
+	}
+	for _, attempt := range p.Attempts {
+		fmt.Fprintln(out, attempt)
+	}
+	for i, watch := range p.Watches {
+		for _, response := range watch.Responses {
+			fmt.Fprintf(out, "watch %d: %.600v\n", i, response)
+		}
+	}
+}
+
+// Pause is a time during which a node was frozen, and so owed nobody an answer.
+type Pause struct {
+	Node       int
+	Start, End time.Duration
+}
