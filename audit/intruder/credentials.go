@@ -156,16 +156,29 @@ func (in *intruder) peerPort(rng *rand.Rand) error {
 		if attempt.secure {
 			conn = tls.Client(conn, config)
 		}
-		wait := map[bool]time.Duration{true: time.Second, false: 20 * time.Second}[attempt.welcome]
-		cluster.Must(conn.SetDeadline(time.Now().Add(wait)))
-		read, err := conn.Read(make([]byte, 1))
-		admitted := read > 0 || errors.Is(err, os.ErrDeadlineExceeded)
-		in.verdict.Require(check.Credentials, admitted == attempt.welcome, "the peer port, with %s: %v", attempt.name, err)
+		admitted := listensTo(conn)
+		in.verdict.Require(check.Credentials, admitted == attempt.welcome, "the peer port, with %s, admitted: %v", attempt.name, admitted)
 		_ = conn.SetDeadline(time.Now().Add(time.Second))
-		_, _ = conn.Write(append(binary.LittleEndian.AppendUint32(nil, 4096), noise(rng, 4096)...))
+		_, _ = conn.Write(noise(rng, 4096))
 		conn.Close()
 	}
 	return nil
+}
+
+// listensTo tells whether the node takes in what is sent. It may end its own half of a connection
+// that it admits, if it has another with that peer, so only a failed write shows a rejection.
+func listensTo(conn net.Conn) bool {
+	cluster.Must(conn.SetDeadline(time.Now().Add(10 * time.Second)))
+	if read, err := conn.Read(make([]byte, 1)); read > 0 || errors.Is(err, os.ErrDeadlineExceeded) {
+		return true
+	}
+	for _, b := range append(binary.LittleEndian.AppendUint32(nil, 4096), 0, 0, 0, 0) {
+		if _, err := conn.Write([]byte{b}); err != nil {
+			return false
+		}
+		time.Sleep(50 * time.Millisecond)
+	}
+	return true
 }
 
 // greet exchanges the 24 bytes that come before TLS. A node tells anyone the first 18, which name
