@@ -30,8 +30,6 @@ pub struct Config {
     pub io_threads: usize,
     /// How long a busy node gathers input between turns. Zero acts on each input at once.
     pub flush_window: Duration,
-    /// Syncs the log on the node's own thread.
-    pub sync_inline: bool,
     /// The most client connections.
     pub max_connections: u32,
     /// With less room than this on its disk, the node steps aside.

@@ -61,9 +61,6 @@ struct Tuning {
     )]
     #[arg(value_parser = clap::value_parser!(u64).range(..=5000))]
     flush_window_us: u64,
-    /// Sync the log on the node's own thread
-    #[arg(long)]
-    sync_inline: bool,
     /// Memory for partitions' cached state
     #[arg(long, env = "EDGEWARD_CACHE_MB", value_name = "MIB")]
     cache_mb: Option<u32>,
@@ -134,7 +131,6 @@ pub(crate) fn run(args: Args) -> anyhow::Result<()> {
         metrics_address: args.metrics_address,
         io_threads: tuning.io_threads.into(),
         flush_window: Duration::from_micros(tuning.flush_window_us),
-        sync_inline: tuning.sync_inline,
         max_connections: tuning.max_connections,
         min_free_bytes: bytes(tuning.min_free_mb) as u64,
         faults: testing.faults,

@@ -3,8 +3,8 @@
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::sync::mpsc::{self, RecvTimeoutError};
-use std::sync::{Arc, Mutex};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
@@ -37,7 +37,6 @@ pub(super) struct DiskThreads {
     log: mpsc::Sender<LogJob>,
     saves: mpsc::Sender<Save>,
     threads: [JoinHandle<()>; 2],
-    inline: (Arc<Mutex<Log>>, Worker),
 }
 
 /// What both threads need.
@@ -54,27 +53,17 @@ impl DiskThreads {
         let ((log_jobs, log_queue), (saves, save_queue)) = (mpsc::channel(), mpsc::channel());
         let worker = || Worker { around: around.clone(), report: report.clone() };
         let cuts = log_jobs.clone();
-        let log = Arc::new(Mutex::new(log));
-        let inline = (log.clone(), worker());
         let threads = [
-            worker().spawn("log", move |worker| worker.write_log(&log, log_queue))?,
+            worker().spawn("log", move |worker| worker.write_log(log, &log_queue))?,
             worker().spawn("saver", move |worker| worker.save(saver, &save_queue, &cuts))?,
         ];
-        Ok(Self { events, log: log_jobs, saves, threads, inline })
+        Ok(Self { events, log: log_jobs, saves, threads })
     }
 
     // A thread that takes no more jobs has reported why, so these three need no error.
 
     pub(super) fn append(&self, batch: Batch) {
         self.log.send(LogJob::Append(batch)).ok();
-    }
-
-    /// Writes and syncs on the calling thread.
-    pub(super) fn append_inline(&self, batch: Batch) {
-        let (log, worker) = &self.inline;
-        if let Err(error) = worker.write_log(log, [LogJob::Append(batch)]) {
-            worker.tell(DiskEvent::Failed(error));
-        }
     }
 
     pub(super) fn save(&self, save: Save) {
@@ -87,8 +76,8 @@ impl DiskThreads {
 
     /// Blocks until the threads have let go of the disk.
     pub(super) fn close(self) {
-        let Self { events, log, saves, threads, inline } = self;
-        drop((events, log, saves, inline));
+        let Self { events, log, saves, threads } = self;
+        drop((events, log, saves));
         for thread in threads {
             thread.join().expect("a worker catches its panics");
         }
@@ -116,14 +105,9 @@ impl Worker {
         })
     }
 
-    fn write_log(
-        &self,
-        log: &Mutex<Log>,
-        jobs: impl IntoIterator<Item = LogJob>,
-    ) -> Result<(), Error> {
+    fn write_log(&self, mut log: Log, jobs: &mpsc::Receiver<LogJob>) -> Result<(), Error> {
         let metrics = &self.around.shared.metrics;
         for job in jobs {
-            let mut log = log.lock().expect("a panic ends the node");
             match job {
                 LogJob::Append(batch) => {
                     let (start_us, size) = (now_us(), batch.size());

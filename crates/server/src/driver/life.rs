@@ -80,17 +80,6 @@ impl Life {
             if let Err(ending) = self.turn(driver, first) {
                 return ending;
             }
-            if driver.config.sync_inline
-                && !self.log_is_busy
-                && let Some(batch) = self.node.poll_batch()
-            {
-                // Frames leave first, so that the followers sync at the same time.
-                let_others_run().await;
-                self.log_is_busy = true;
-                self.disk.append_inline(batch);
-                // Reads what arrived meanwhile, before the next turn.
-                tokio::task::yield_now().await;
-            }
         }
     }
 
@@ -200,7 +189,6 @@ impl Life {
     fn hand_out(&mut self, driver: &mut Driver, now_us: u64) {
         // What piles up during one sync makes the next batch: that is the group commit.
         if !self.log_is_busy
-            && !driver.config.sync_inline
             && let Some(batch) = self.node.poll_batch()
         {
             self.log_is_busy = true;
