@@ -71,9 +71,8 @@ impl Life {
         driver.port.publish_catalog(self.node.catalog());
         driver.map_faults();
         loop {
-            let release_us = driver.next_release_us().unwrap_or(u64::MAX);
-            driver.window.plan_nap(release_us);
-            let due_us = self.due_us().min(release_us);
+            driver.sit_out_window().await;
+            let due_us = self.due_us().min(driver.next_release_us().unwrap_or(u64::MAX));
             let first = poll_fn(|cx| self.poll_input(driver, cx, due_us)).await;
             driver.release_frames(now_us());
             let_others_run().await;

@@ -47,14 +47,17 @@ impl Window {
         self.last_turn_us = now_us;
     }
 
-    /// Plans the next nap, which ends by `due_us`. A quiet node takes none, because it would wake to
-    /// find nothing.
-    pub(super) fn plan_nap(&self, due_us: u64) {
-        if self.mean_gap_us < 2 * self.length_us {
-            // Ending on a multiple lines turns up with the ticks on which delayed frames leave.
-            let end_us = (self.last_turn_us + 1).next_multiple_of(self.length_us);
-            self.nap_until_us.store(end_us.min(due_us), Relaxed);
-        }
+    /// When the next turn may come, if that is still ahead. A quiet node has no window, because it
+    /// would wake at the end to find nothing.
+    pub(super) fn end_us(&self, now_us: u64) -> Option<u64> {
+        // Ending on a multiple lines turns up with the ticks on which delayed frames leave.
+        let end_us = || (self.last_turn_us + 1).next_multiple_of(self.length_us);
+        (self.mean_gap_us < 2 * self.length_us).then(end_us).filter(|end_us| now_us < *end_us)
+    }
+
+    /// Makes the thread sleep until then, as soon as it has nothing left to do.
+    pub(super) fn plan_nap(&self, until_us: u64) {
+        self.nap_until_us.store(until_us, Relaxed);
     }
 }
 
@@ -62,17 +65,16 @@ impl Window {
 mod tests {
     use super::*;
 
-    fn nap_after_turns(length_us: u64, gap_us: u64) -> u64 {
+    fn wait_after_turns(length_us: u64, gap_us: u64) -> Option<u64> {
         let mut window = Window::new(Duration::from_micros(length_us));
         (1..=40).for_each(|turn| window.note_turn(turn * gap_us));
-        window.plan_nap(u64::MAX);
-        window.nap_until_us.load(Relaxed).saturating_sub(40 * gap_us)
+        window.end_us(40 * gap_us).map(|end_us| end_us - 40 * gap_us)
     }
 
     #[test]
-    fn only_a_busy_node_with_a_window_naps() {
-        assert_eq!(nap_after_turns(500, 100), 500);
-        assert_eq!(nap_after_turns(500, 5000), 0);
-        assert_eq!(nap_after_turns(0, 1), 0);
+    fn only_a_busy_node_with_a_window_waits() {
+        assert_eq!(wait_after_turns(500, 100), Some(500));
+        assert_eq!(wait_after_turns(500, 5000), None);
+        assert_eq!(wait_after_turns(0, 1), None);
     }
 }
