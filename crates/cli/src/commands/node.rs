@@ -8,6 +8,7 @@ use std::time::Duration;
 use edgeward_node::Settings;
 use edgeward_server::{Config, Secrets};
 use edgeward_topology::NodeId;
+use tracing_appender::non_blocking::NonBlockingBuilder;
 use tracing_subscriber::EnvFilter;
 
 use crate::topology_file::TopologyArg;
@@ -57,7 +58,7 @@ struct Tuning {
         long,
         env = "EDGEWARD_FLUSH_WINDOW_US",
         value_name = "MICROSECONDS",
-        default_value_t = 0
+        default_value_t = 500
     )]
     #[arg(value_parser = clap::value_parser!(u64).range(..=5000))]
     flush_window_us: u64,
@@ -111,7 +112,10 @@ struct Testing {
 
 pub(crate) fn run(args: Args) -> anyhow::Result<()> {
     let logger = tracing_subscriber::fmt().with_env_filter(EnvFilter::try_new(&args.log)?);
-    let logger = logger.with_writer(stderr).with_target(false).log_internal_errors(false);
+    // A full pipe or a stalled disk behind standard error must cost lines, not hold the node up.
+    let writer = NonBlockingBuilder::default().buffered_lines_limit(4096).thread_name("logger");
+    let (writer, _flush_on_return) = writer.finish(stderr());
+    let logger = logger.with_writer(writer).with_target(false).log_internal_errors(false);
     if args.log_json {
         logger.json().flatten_event(true).init();
     } else {
