@@ -10,9 +10,6 @@ use crate::timeline::Timeline;
 use crate::verdict::Breach;
 use crate::{Key, Kind, Operation, Record, Verdict, Violation, porcupine, replay, scans, watch};
 
-/// Each unknown write can double Porcupine's search, so it is not given partitions with more.
-const SEARCHABLE_UNKNOWN_MAX: usize = 8;
-
 /// What a history is held to, beyond linearizability and at-most-once.
 #[derive(Clone, Debug, Default)]
 pub struct Rules {
@@ -45,6 +42,8 @@ pub struct Sampling {
     pub one_in: u32,
     /// Longer histories are passed over: the search needs memory in the square of their length.
     pub operations_max: usize,
+    /// So are those with more unknown writes, each of which can double the search.
+    pub unknown_max: usize,
     /// How long the search may take on each.
     pub patience: Duration,
 }
@@ -110,7 +109,7 @@ fn check_by_search(
     let draw = xxhash_rust::xxh3::xxh3_64(&partition.to_le_bytes());
     let chosen = draw.is_multiple_of(sampling.one_in.into()) || verdict.doubtful_versions > 0;
     let operations = timeline.answered.len() + timeline.unknown.len();
-    let searchable = timeline.unknown.len() <= SEARCHABLE_UNKNOWN_MAX;
+    let searchable = timeline.unknown.len() <= sampling.unknown_max;
     if !chosen || !searchable || operations > sampling.operations_max {
         return Ok(());
     }

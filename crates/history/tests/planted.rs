@@ -170,7 +170,12 @@ fn silence_is_excused_only_by_a_fault() {
 
 #[test]
 fn porcupine_rejects_a_stale_read_by_its_value_alone() {
-    let sampling = Sampling { one_in: 1, operations_max: 9, patience: Duration::from_secs(60) };
+    let sampling = Sampling {
+        one_in: 1,
+        operations_max: 9,
+        unknown_max: 8,
+        patience: Duration::from_secs(60),
+    };
     let rules = Rules { sampling: Some(sampling), ..Rules::default() };
     let history = [put([0, 1], 1, 1), put([2, 3], 2, 2), get([4, 6], 1, 2)];
     expect_under(&rules, &history, &[Kind::WrongAnswer, Kind::NotLinearizable]);

@@ -107,7 +107,12 @@ fn honest_histories_pass_however_many_outcomes_are_unknown() {
 
 #[test]
 fn porcupine_agrees_about_honest_histories() {
-    let sampling = Sampling { one_in: 1, operations_max: 99, patience: Duration::from_secs(60) };
+    let sampling = Sampling {
+        one_in: 1,
+        operations_max: 99,
+        unknown_max: 8,
+        patience: Duration::from_secs(60),
+    };
     let rules = Rules { sampling: Some(sampling), ..Rules::default() };
     let verdict = check((0..200).flat_map(|seed| Honest::history(seed, 60, 0.05)), &rules);
     assert!(verdict.passed(), "{verdict:#?}");

@@ -290,6 +290,7 @@ impl<'a> Run<'a> {
             sampling: Some(Sampling {
                 one_in: (self.plan.partitions.len() / 500).clamp(1, 50) as u32,
                 operations_max: 5000,
+                unknown_max: 8,
                 patience: Duration::from_secs(1),
             }),
         };

@@ -53,13 +53,22 @@ impl History {
         join_all((0..PARTITIONS).map(|partition| self.run_partition(partition, storm))).await;
         let retries = self.sdk.ask(self.order(0, 0, PATIENT_MS, Task::Retries)).await.count;
         let patience = Duration::from_secs(2);
-        let sampling = Some(Sampling { one_in: 1, operations_max: 5000, patience });
+        let sampling = Some(Sampling {
+            one_in: 1,
+            operations_max: usize::MAX,
+            unknown_max: usize::MAX,
+            patience,
+        });
         let rules =
             Rules { read_back: true, inventory: Some(INVENTORY), sampling, ..Rules::default() };
         let records = self.records.into_inner().expect("no holder panics");
         let verdict = tokio::task::block_in_place(|| check(records, &rules));
         println!("{}: {retries} retries and hedges at one site, {verdict:?}", self.sdk.name());
         assert!(verdict.passed(), "{}: {:#?}", self.sdk.name(), verdict.examples);
+        assert_eq!(
+            verdict.porcupine_partitions + verdict.porcupine_undecided,
+            u64::from(PARTITIONS)
+        );
         assert!(retries > 0, "the faults never made {} try again", self.sdk.name());
     }
 
