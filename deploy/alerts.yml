@@ -58,6 +58,20 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} found its disk old or damaged"
           description: "It is being refilled. Its log says what was wrong. Check the device, prune, and restart the node to clear this."
+      - alert: EdgewardReplicasDiffer
+        expr: increase(edgeward_divergences_total[1d]) > 0
+        for: 0m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} leads a partition whose replicas differed"
+          description: "Its log names the partition, and who was outvoted. Check that host's memory. If nobody was, take a backup."
+      - alert: EdgewardScrubbingPaused
+        expr: edgeward_partitions_exposed > 0
+        for: 1d
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has not looked for damage for a day"
+          description: "It waits while its partitions are a member short. Bring that node back, or replace it."
       - alert: EdgewardSlowSync
         expr: histogram_quantile(0.99, sum by (le, instance) (rate(edgeward_sync_seconds_bucket[5m]))) > 0.01
         for: 10m

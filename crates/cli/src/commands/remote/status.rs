@@ -105,7 +105,10 @@ impl Report<'_> {
     /// What is wrong with this node, and what to do.
     fn trouble(&self) -> Option<&'static str> {
         let Ok(status) = &self.status else {
-            return Some("no answer. Check the process, its log, and the way to its address.");
+            return Some(
+                "no answer. Check the process, its log, and the way to its address. If it is gone \
+                 for good, `edgeward cluster drain` and `remove` it.",
+            );
         };
         Some(match status.phase() {
             _ if status.disk_stalled => {
@@ -113,6 +116,9 @@ impl Report<'_> {
             }
             Phase::Serving => return None,
             Phase::Opening => "opening the disk. If that lasts, check for free space.",
+            Phase::Checking if status.edition == 0 && status.incarnation != 0 => {
+                "new, and waiting for the cluster. Check its topology file and its log."
+            }
             Phase::Checking => {
                 "asking peers whether the disk is current. Start those that are down."
             }
