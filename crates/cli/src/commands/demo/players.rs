@@ -26,7 +26,8 @@ const FAR_JOURNEYS: f64 = 0.4;
 /// The chance of going back, after each write.
 const HOMESICKNESS: f64 = 0.03;
 const WRITE_TIMEOUT: Duration = Duration::from_millis(1500);
-const LOOK_TIMEOUT: Duration = Duration::from_secs(3);
+/// Longer than a node takes to give up on a silent zone, and shorter than the page waits.
+const LOOK_TIMEOUT: Duration = Duration::from_secs(4);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub(super) struct Town {

@@ -77,7 +77,7 @@ impl Service {
             true => Some(self.zone.get(self.gather_zone()).await),
             false => self.ask_zone(zone, &catalog.topology).await,
         };
-        let zones: Vec<_> = catalog.topology.zones().iter().map(|zone| gather(zone)).collect();
+        let zones: Vec<_> = catalog.topology.zones().iter().map(gather).collect();
         summary::merge(&self.handle, join_all(zones).await.into_iter().flatten())
     }
 
