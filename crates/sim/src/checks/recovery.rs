@@ -41,9 +41,9 @@ impl Cluster {
         let leading = |(member, replica): (Member, &'_ Replica)| replica.leader().map(|_| member);
         let leaders: Vec<_> = self.replicas(id, well).filter_map(leading).collect();
         let floors = self.replicas(id, well).map(|(_, it)| it.acceptor().intents().floor());
-        let is_nobody = |member: &Member| self.topology.node(member.node).is_none();
-        let newest = floors.max_by_key(|floor| floor.ballot);
-        if newest.is_some_and(|floor| floor.configuration.members().iter().all(is_nobody)) {
+        let newest = floors.map(|floor| floor.ballot).max().unwrap_or_default();
+        // It has retired. If its name has been taken again, the members hear so with the first request.
+        if newest.generation > 0 && newest.round == 0 && leaders.is_empty() {
             let holder = self.replicas(id, well).find(|(_, it)| !it.acceptor().log().is_empty());
             return holder.map_or(Ok(()), |(by, _)| Err(format!("retired, but not on {by}")));
         }
