@@ -54,6 +54,8 @@ pub(crate) struct Header {
     pub(crate) wants: Pace,
     /// Set if it has been waiting to hear from the receiver in vain.
     pub(crate) deaf: bool,
+    /// Set if it has heard from the receiver in the last few seconds.
+    pub(crate) hears: bool,
     pub(crate) unix_ms: u64,
     pub(crate) edition: u64,
     pub(crate) load: Load,
@@ -260,6 +262,11 @@ impl Frame {
         self.parcels.iter().any(|parcel| matches!(parcel, Parcel::Forward(_)))
     }
 
+    /// Each thing in it, in words.
+    pub fn parts(&self) -> impl Iterator<Item = impl fmt::Display> {
+        self.parcels.iter()
+    }
+
     /// Appends the encoding to `out`.
     pub fn encode(&self, out: &mut Vec<u8>) {
         postcard::to_io(self, out).expect("writing to memory cannot fail");
@@ -287,20 +294,19 @@ impl Frame {
     }
 }
 
-/// One line for each parcel.
-impl fmt::Display for Frame {
+impl fmt::Display for Parcel {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.parcels.iter().try_for_each(|parcel| match parcel {
-            Parcel::Paxos(partition, message) => writeln!(f, "{partition} {message:?}"),
-            Parcel::Failover(partition, poll) => writeln!(f, "{partition} {poll:?}"),
-            Parcel::Transfer(partition, transfer) => writeln!(f, "{partition} {transfer:?}"),
-            Parcel::Forward(forward) => {
+        match self {
+            Self::Paxos(partition, message) => write!(f, "{partition} {message:?}"),
+            Self::Failover(partition, poll) => write!(f, "{partition} {poll:?}"),
+            Self::Transfer(partition, transfer) => write!(f, "{partition} {transfer:?}"),
+            Self::Forward(forward) => {
                 let Forward { job, request, ballot, relay, .. } = &**forward;
                 let (verb, id) = (if *relay { "Relay" } else { "Forward" }, request.address.id());
-                writeln!(f, "{id} {verb} job {job} at {ballot}: {:?}", request.operation)
+                write!(f, "{id} {verb} job {job} at {ballot}: {:?}", request.operation)
             }
-            other => writeln!(f, "{other:?}"),
-        })
+            other => write!(f, "{other:?}"),
+        }
     }
 }
 

@@ -393,6 +393,7 @@ impl Node {
             health: self.upkeep.health(),
             wants: Pace::None,
             deaf: false,
+            hears: false,
             unix_ms: self.cx.clock.unix_ms,
             edition: self.cx.catalog.edition,
             load: self.upkeep.load(&self.cx),

@@ -7,7 +7,7 @@ use edgeward_node::Frame;
 use crate::agenda::{Micros, SECOND};
 
 /// A line about a large value is cut short.
-const LONGEST_LINE: usize = 600;
+const LONGEST_LINE: usize = 800;
 
 /// Takes the lines of a transcript.
 pub type Sink = Box<dyn FnMut(&str)>;
@@ -24,15 +24,18 @@ impl Transcript {
 
     pub(crate) fn say(&mut self, now: Micros, what: fmt::Arguments<'_>) {
         if let Some(sink) = &mut self.sink {
-            let what = what.to_string();
-            sink(&format!("{:3}.{:06} {what:.LONGEST_LINE$}", now / SECOND, now % SECOND));
+            let mut line = Line(format!("{:3}.{:06} ", now / SECOND, now % SECOND));
+            if fmt::write(&mut line, what).is_err() {
+                line.0.push('…');
+            }
+            sink(&line.0);
         }
     }
 
     /// A line for each thing in the frame, so none for a beat.
     pub(crate) fn frame(&mut self, now: Micros, way: fmt::Arguments<'_>, frame: &Frame) {
         if self.sink.is_some() {
-            frame.to_string().lines().for_each(|line| self.say(now, format_args!("{way} {line}")));
+            frame.parts().for_each(|part| self.say(now, format_args!("{way} {part}")));
         }
     }
 
@@ -43,6 +46,16 @@ impl Transcript {
 
     pub(crate) fn fingerprint(&self) -> u64 {
         self.fingerprint
+    }
+}
+
+/// Refuses text once it is full, so that the rest of a large value is not even formatted.
+struct Line(String);
+
+impl fmt::Write for Line {
+    fn write_str(&mut self, text: &str) -> fmt::Result {
+        self.0.push_str(text);
+        if self.0.len() < LONGEST_LINE { Ok(()) } else { Err(fmt::Error) }
     }
 }
 

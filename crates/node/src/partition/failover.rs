@@ -174,11 +174,7 @@ impl Partition {
     /// A follower watches the leader's group closely, since it holds those who rank first.
     pub(super) fn watch_leader(&self, cx: &mut Context) {
         let (now, has_failed) = (cx.now(), self.vigil.as_ref().is_some_and(|it| it.failures > 0));
-        // If it cannot hear those that it keeps asking, they must be told, or they take it for well.
-        for member in self.intents().live().filter(|_| has_failed).flat_map(Configuration::members)
-        {
-            cx.peers.watch(member.node, Pace::Slow, now);
-        }
+
         for live in self.intents().live().filter(|live| live.holds_data(cx.me)) {
             let closely = match has_failed {
                 true => live.members().len(),

@@ -46,6 +46,7 @@ pub(super) struct Peer {
     heard_at: Option<Instant>,
     /// Silence before this is not held against it, because it had not been asked to speak.
     excused_until: Instant,
+    watched_since: Instant,
     silent: bool,
 
     /// How closely we watch it, and the most asked for in this sweep and the last.
@@ -87,6 +88,7 @@ impl Peer {
             returned: false,
             heard_at: None,
             excused_until: Instant(0),
+            watched_since: Instant(0),
             silent: false,
             wanted: Pace::None,
             wanted_lately: [Pace::None; 2],
@@ -131,6 +133,9 @@ impl Peer {
         let connecting = if self.verdict == Verdict::Up { Duration::ZERO } else { CONNECTING };
         let trips = if self.verdict == Verdict::Up { 1 } else { 4 };
         self.excused_until = now + connecting + self.round_trip * trips;
+        if self.wanted == Pace::None {
+            self.watched_since = now;
+        }
         self.wanted = pace;
         true
     }
@@ -176,8 +181,11 @@ impl Peer {
                 (header.position.boot, header.health, header.load);
             self.clock_base_ms = clock_base_ms(Now { instant: now, unix_ms: header.unix_ms });
             (self.asked, self.silent) = (header.wants, false);
-            // A link that works only one way is of no use.
-            let is_up = header.health != Health::Unwell && !header.deaf;
+            // A link that works only one way is of no use. A peer that does not watch us cannot
+            // know that it is deaf, but we can, once we have been calling to it for long enough.
+            let is_overdue = self.verdict == Verdict::Down || now - self.watched_since > SLOW.1;
+            let is_deaf = header.deaf || is_overdue && !header.hears;
+            let is_up = header.health != Health::Unwell && !is_deaf;
             if self.wanted != Pace::None {
                 self.pronounce(if is_up { Verdict::Up } else { Verdict::Down }, now);
             }
@@ -218,7 +226,8 @@ impl Peer {
                 self.sent
             }
         };
-        Header { sequence, wants: self.wanted, deaf: self.silent, ..header }
+        let hears = self.heard_at.is_some_and(|at| now - at < SLOW.1);
+        Header { sequence, wants: self.wanted, deaf: self.silent, hears, ..header }
     }
 
     fn timing(&self, pace: Pace) -> (Duration, Duration) {
