@@ -160,7 +160,8 @@ impl NodePort {
     pub fn publish_status(&self, status: Option<Status>) {
         let ready =
             |status: &Status| status.phase == edgeward_node::Phase::Serving && !status.disk_stalled;
-        self.shared.ready.store(status.as_ref().is_some_and(ready), Relaxed);
+        let has_room = self.shared.metrics.disk_low.get() == 0;
+        self.shared.ready.store(has_room && status.as_ref().is_some_and(ready), Relaxed);
         if let Some(status) = &status {
             self.shared.activity.note_totals(&status.totals, edgeward_link::now_us());
         }

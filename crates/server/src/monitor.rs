@@ -26,7 +26,7 @@ async fn metrics(State(handle): State<NodeHandle>) -> impl IntoResponse {
 
 async fn readiness(State(handle): State<NodeHandle>) -> (StatusCode, &'static str) {
     let why_not = match handle.status().as_deref() {
-        None if handle.metrics().disk_low.get() != 0 => "waiting for room on the disk\n",
+        _ if handle.metrics().disk_low.get() != 0 => "waiting for room on the disk\n",
         None => "opening the disk\n",
         Some(status) => match status.phase {
             Phase::Serving if status.disk_stalled => "the disk has stalled\n",

@@ -46,6 +46,16 @@ fn a_folder_serves_one_process_one_node_and_one_founding() {
 }
 
 #[test]
+fn a_node_with_too_little_room_does_not_say_that_it_is_ready() {
+    let cluster = TestCluster::create(grid(1), &["--min-free-mb", "4000000000"]);
+    cluster.start_all().unwrap();
+    cluster.until_metric(FIRST, "disk_low", |low| low == 1.0);
+    cluster.until_metric(FIRST, "checking", |checking| checking == 0.0);
+    assert!(!cluster.is_ready(FIRST));
+    assert_eq!(cluster.metric(FIRST, "edgeward_ready").unwrap(), 0.0);
+}
+
+#[test]
 fn a_node_will_not_start_with_anothers_certificate() {
     let cluster = TestCluster::create(grid(1), &[]);
     let secrets = cluster.secrets();

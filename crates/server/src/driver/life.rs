@@ -233,8 +233,8 @@ impl Life {
                 tracing::warn!("this node has been removed from the cluster, and may be stopped");
             }
         }
-        driver.port.publish_status(Some(self.node.status()));
         metrics.disk_low.set(self.disk_is_low.into());
+        driver.port.publish_status(Some(self.node.status()));
         self.report_at_us = now_us + REPORT_PERIOD_US;
         match (phase, self.stage) {
             (Phase::Untrusted(why), _) => {
