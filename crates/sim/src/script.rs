@@ -201,7 +201,7 @@ impl Cluster {
         }
     }
 
-    fn call(
+    pub(crate) fn call(
         &mut self,
         node: NodeId,
         partition: Option<usize>,

@@ -20,6 +20,8 @@ use crate::agenda::Micros;
 pub(crate) struct History {
     records: Vec<Record>,
     writes: BTreeMap<RequestId, Known>,
+    /// Partitions that were given up, and whose clients have lost writes by the operator's choice.
+    forgotten: Vec<u32>,
 }
 
 struct Known {
@@ -79,12 +81,17 @@ impl History {
         Ok(())
     }
 
+    pub(crate) fn forget(&mut self, partition: usize) {
+        self.forgotten.push(partition as u32);
+    }
+
     pub(crate) fn is_acknowledged(&self, id: RequestId) -> bool {
         self.writes.get(&id).is_some_and(|known| known.acknowledged_at.is_some())
     }
 
     /// Returns the number of records. With `read_back`, scans must have followed the last writes.
     pub(crate) fn finish(&mut self, read_back: bool) -> Result<u64, Violation> {
+        self.records.retain(|record| !self.forgotten.contains(&record.partition));
         let rules = Rules { read_back, ..Rules::default() };
         let verdict = history::check(std::mem::take(&mut self.records), &rules);
         match verdict.examples.first() {

@@ -8,8 +8,6 @@ mod history;
 mod recovery;
 mod remains;
 
-use std::collections::BTreeSet;
-
 use bytes::Bytes;
 use edgeward_paxos::{Member, PartitionId, Slot};
 use edgeward_store::Command;
@@ -18,6 +16,7 @@ use edgeward_topology::Topology;
 pub(crate) use history::{key, key_prefix};
 
 use crate::agenda::Micros;
+use crate::loss::Replaced;
 use crate::{Plan, Rare, Tally};
 
 /// A broken promise.
@@ -55,9 +54,7 @@ pub(crate) struct Checks {
     pub(crate) answers: answers::Answers,
     pub(crate) disks: disks::Disks,
     pub(crate) history: history::History,
-    /// Logs that may have retired. A write in those can be committed and yet not applied, so only
-    /// the history can tell whether its refusal was true.
-    closing: BTreeSet<LogId>,
+    pub(crate) replaced: Replaced,
 }
 
 impl Checks {
@@ -68,7 +65,7 @@ impl Checks {
             answers: answers::Answers::new(plan.flush_window),
             disks: disks::Disks::default(),
             history: history::History::default(),
-            closing: BTreeSet::new(),
+            replaced: Replaced::default(),
         }
     }
 
@@ -89,14 +86,10 @@ impl Checks {
         if log.1 > 0 && slot == Slot(1) {
             tally.note(Rare::UsedAgain);
         }
-        match Command::decode(value) {
-            Some(Command::Retire(_)) => _ = self.closing.insert(log),
-            Some(Command::Write { id, .. })
-                if !self.closing.contains(&log) && !self.answers.committed(id, now) =>
-            {
-                tally.note(Rare::ProposedTwice);
-            }
-            _ => {}
+        if let Some(Command::Write { id, .. }) = Command::decode(value)
+            && !self.answers.committed(id, now)
+        {
+            tally.note(Rare::ProposedTwice);
         }
         Ok(true)
     }

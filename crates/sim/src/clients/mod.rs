@@ -28,10 +28,12 @@ pub(crate) struct Clients {
     leaders: BTreeMap<usize, NodeId>,
     /// Every write, with its partition.
     pub(crate) writes: Vec<(usize, RequestId)>,
+    /// Where calls that name no partition go. They are left out of the history.
+    pub(crate) unrecorded: Address,
 }
 
 pub(crate) struct Call {
-    /// `None` for the root partition.
+    /// `None` for [`Clients::unrecorded`].
     pub(crate) partition: Option<usize>,
     pub(crate) operation: Operation,
     pub(crate) site: SiteId,
@@ -61,7 +63,7 @@ impl Clients {
     pub(crate) fn new(plan: &Plan, topology: &Topology, dice: &mut Dice) -> Self {
         let (calls, attempts, leaders, writes) = Default::default();
         let workload = Workload::new(plan, topology, dice);
-        Self { workload, calls, attempts, tickets: 0, leaders, writes }
+        Self { workload, calls, attempts, tickets: 0, leaders, writes, unrecorded: Address::root() }
     }
 
     pub(crate) fn is_idle(&self) -> bool {
@@ -92,7 +94,10 @@ impl Cluster {
             return Ok(());
         }
         let request = Request {
-            address: call.partition.map_or_else(Address::root, |at| self.addresses[at].clone()),
+            address: call
+                .partition
+                .map_or(&self.clients.unrecorded, |at| &self.addresses[at])
+                .clone(),
             origin: self.topology.site(call.site).nodes[0],
             timeout_ms: call.timeout_ms,
             operation: call.operation.clone(),
@@ -106,6 +111,8 @@ impl Cluster {
             request.address.id(),
             request.operation
         );
+        let catalog = self.node(node).expect("it runs").catalog().clone();
+        self.checks.replaced.asked(ticket, self.clients.calls[number].partition, &catalog);
         self.clients.attempts.insert(ticket, (number, now));
         self.checks.answers.asked(node, ticket, &request, now);
         self.input(node, Input::Request(ticket, request))
@@ -121,6 +128,7 @@ impl Cluster {
         self.checks.answers.answered(node, ticket, &response, self.agenda.now())?;
         let number = self.clients.attempts[&ticket].0;
         if let Ok(answer) = &response.result {
+            self.checks.replaced.answered(ticket, answer)?;
             self.inspect(number, answer)?;
         }
         if let (Some(partition), Some(leader)) =

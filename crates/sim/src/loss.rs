@@ -1,0 +1,218 @@
+//! A zone is given up while partitions move in and out of it, and then it comes back after all.
+//!
+//! The steps are the operator's: fence the zone, write off what it held, settle the fence, restore.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use edgeward_node::{
+    Address, Answer, CATALOG_KEY, Catalog, Failure, Fate, Listing, Operation, Ticket,
+};
+use edgeward_store::{
+    Action, Finding, Obstacle, Read, Rejection, Replaces, Restore, Summary, Transaction, Version,
+    Write,
+};
+use edgeward_topology::{NodeId, NodeState, Tolerance, Topology, ZoneId};
+
+use crate::agenda::{MS, SECOND};
+use crate::machine::EPOCH_MS;
+use crate::transcript::say;
+use crate::{Cluster, Harm, Nodes, Plan, Sink, Violation, Way};
+
+const PARTITIONS: usize = 5;
+const GONE: ZoneId = ZoneId(0);
+
+/// The promise that a node which knows of the fence never answers from a replaced generation.
+#[derive(Default)]
+pub(crate) struct Replaced {
+    /// The version at which each replaced partition began again.
+    versions: BTreeMap<usize, Version>,
+    /// The attempts that began at such a node, after their partition was written off.
+    strict: BTreeMap<Ticket, Version>,
+}
+
+/// Runs the story that `seed` stands for, and returns how many partitions were replaced.
+pub fn lose_zone(seed: u64, sink: Option<Sink>) -> Result<usize, Violation> {
+    let (drawn, shape) = (Plan::draw(seed), [3 + seed as usize % 2, 3, 1]);
+    let Plan { partitions, result_ttl_ms, .. } = Plan::calm(shape, &[Tolerance::LOCAL; PARTITIONS]);
+    let mut plan = Plan { shape, partitions, result_ttl_ms, ..drawn };
+    // A strict node would wait for the lost zone before it served again.
+    plan.settings.strict = false;
+    let mut cluster = Cluster::new(plan, sink);
+    cluster.lose_zone()?;
+    Ok(cluster.checks.replaced.versions.len())
+}
+
+impl Replaced {
+    pub(crate) fn asked(&mut self, ticket: Ticket, partition: Option<usize>, catalog: &Catalog) {
+        let version = partition.and_then(|partition| self.versions.get(&partition));
+        self.strict.extend(version.filter(|_| !catalog.fences.is_empty()).map(|it| (ticket, *it)));
+    }
+
+    pub(crate) fn answered(&mut self, ticket: Ticket, answer: &Answer) -> Result<(), Violation> {
+        let version = match answer {
+            Answer::Written(written) => written.version,
+            Answer::Found(found) => found.version,
+            _ => return Ok(()),
+        };
+        // The first version is the empty partition's, which awaits its restore.
+        match self.strict.remove(&ticket).filter(|first| version <= *first) {
+            Some(_) => Err(Violation::WrongAnswer(format!("a replaced partition gave {answer:?}"))),
+            None => Ok(()),
+        }
+    }
+}
+
+impl Cluster {
+    fn lose_zone(&mut self) -> Result<(), Violation> {
+        let (inside, outside) = (self.zone(GONE), self.all() - self.zone(GONE));
+        self.create_keyspaces()?;
+        self.recover()?;
+        self.start_load();
+        self.wait(1000)?;
+        for partition in 0..PARTITIONS {
+            let is_inside = self.leader(partition).is_some_and(|node| inside.contains(node));
+            let to = if is_inside && self.dice.percent(70) { outside } else { inside };
+            let to = self.dice.pick_from(to.iter()).expect("no zone is empty");
+            self.start_move(partition, to);
+            let pause = self.dice.within(0..=100);
+            self.wait(pause)?;
+        }
+        let harm = self.dice.pick(&[Harm::Cut(outside, Way::Both), Harm::PowerCut]);
+        self.inflict(harm.on(inside));
+        self.wait(3000)?;
+
+        let is_removed = self.dice.percent(30);
+        self.fence(outside, false, is_removed)?;
+        let lost: Vec<_> = self.judge_lost(outside)?;
+        say!(self, "LOST {:?}", lost.iter().map(|it| it.1.address.id()).collect::<Vec<_>>());
+        if self.dice.percent(25) {
+            self.heal();
+            self.wait(1000)?;
+        }
+        lost.iter().try_for_each(|(partition, listing)| self.write_off(*partition, listing))?;
+        self.fence(outside, true, is_removed)?;
+        let replaced: Vec<_> = self.checks.replaced.versions.keys().copied().collect();
+        replaced.into_iter().try_for_each(|partition| self.restore_empty(partition))?;
+        // Those that were not judged lost must be able to do without the zone.
+        (0..PARTITIONS).try_for_each(|partition| self.put(partition))?;
+
+        self.heal();
+        self.await_edition(inside, self.edition(outside))?;
+        self.wait(2000)?;
+        self.stop_load();
+        if is_removed {
+            self.inflict(Harm::Kill.on(inside));
+        }
+        self.recover()?;
+        self.read_back()?;
+        self.judge(true).map(drop)
+    }
+
+    /// Lost are those that no survivor leads, and that have a live intent in the zone.
+    fn judge_lost(&mut self, outside: Nodes) -> Result<Vec<(usize, Listing)>, Violation> {
+        let mut lost = Vec::new();
+        for partition in 0..PARTITIONS {
+            let listing = self.listing(partition)?;
+            let replicas = || self.replicas(listing.address.id(), outside).map(|(_, it)| it);
+            let intents = || replicas().map(|replica| replica.acceptor().intents());
+            let floors = intents().map(|it| it.floor());
+            let floors = floors.map(|it| (it.ballot, it.configuration.members()[0].node));
+            let (floor, home) =
+                floors.chain([(listing.floor, listing.members[0])]).max().expect("one");
+            let above = intents().flat_map(|it| it.above()).filter(|it| it.highest > floor);
+            let live: BTreeSet<_> = above.map(|it| it.configuration.members()[0].node).collect();
+            let is_led = replicas().any(|replica| replica.leader().is_some());
+            if !is_led && live.into_iter().chain([home]).any(|node| !outside.contains(node)) {
+                lost.push((partition, listing));
+            }
+        }
+        Ok(lost)
+    }
+
+    fn write_off(&mut self, partition: usize, listing: &Listing) -> Result<(), Violation> {
+        let (home, _) = Listing::place(&listing.address, &self.topology).expect("it has an entry");
+        let (zone, now_ms) = (&self.topology.zone(GONE).name, EPOCH_MS + self.agenda.now() / MS);
+        let write = listing.write_off(zone, now_ms).decode().expect("it was just encoded");
+        self.ask_system(&home, |cluster| cluster.identify(&write))?;
+        if self.listing(partition)?.members.is_empty() {
+            self.checks.replaced.versions.insert(partition, Version(now_ms * 1000));
+            self.checks.history.forget(partition);
+        }
+        Ok(())
+    }
+
+    fn restore_empty(&mut self, partition: usize) -> Result<(), Violation> {
+        let address = self.addresses[partition].clone();
+        for (number, is_last) in [(0, false), (1, true)] {
+            let (replaces, source, items) = (Replaces::Unfinished, Summary::default(), Vec::new());
+            let part = Restore { mark: 1, number, is_last, replaces, source, items };
+            let write = Write::Restore(Box::new(part));
+            self.ask_system(&address, |cluster| cluster.identify(&write))?;
+            self.wait(200)?;
+        }
+        Ok(())
+    }
+
+    fn fence(&mut self, outside: Nodes, is_settled: bool, remove: bool) -> Result<(), Violation> {
+        let mut catalogs = outside.iter().filter_map(|node| Some(self.node(node)?.catalog()));
+        let mut catalog = Catalog::clone(catalogs.next().expect("the survivors run"));
+        catalog.fence(&self.topology.zone(GONE).name, "local", is_settled);
+        catalog.edition += 1;
+        let mut file = catalog.topology.file().clone();
+        let nodes = file.zones[GONE.index()].sites.iter_mut().flat_map(|site| &mut site.nodes);
+        nodes.filter(|_| remove).for_each(|node| node.state = NodeState::Removed);
+        catalog.topology = Topology::new(file).expect("removed nodes keep their entries");
+        let put = Action::Put { key: CATALOG_KEY.into(), value: catalog.encode(), ttl_ms: None };
+        let write = Write::Transaction(Transaction { conditions: Vec::new(), actions: vec![put] });
+        self.ask_system(&Address::root(), |cluster| cluster.identify(&write))?;
+        self.await_edition(outside, catalog.edition)
+    }
+
+    fn listing(&mut self, partition: usize) -> Result<Listing, Violation> {
+        let place = Listing::place(&self.addresses[partition], &self.topology);
+        let (home, key) = place.expect("it has an entry");
+        let answer = self.ask_system(&home, |_| Operation::Read(Read::Get { key: key.clone() }))?;
+        let listing = match &answer {
+            Some(Answer::Found(found)) if let Finding::Item(Some(item)) = &found.finding => {
+                Listing::decode(item)
+            }
+            _ => None,
+        };
+        listing.ok_or_else(|| Violation::WrongAnswer("the directory has lost an entry".into()))
+    }
+
+    /// Tries at the survivors until it succeeds, and keeps no history. `None` means that an earlier
+    /// attempt has finished the restore.
+    fn ask_system(
+        &mut self,
+        address: &Address,
+        operation: impl Fn(&mut Self) -> Operation,
+    ) -> Result<Option<Answer>, Violation> {
+        let (outside, limit) = (self.all() - self.zone(GONE), self.agenda.now() + 20 * SECOND);
+        self.clients.unrecorded = address.clone();
+        loop {
+            let node = self.dice.pick_from(outside.iter()).expect("there are survivors");
+            let operation = operation(self);
+            match self.call(node, None, operation)? {
+                Ok(answer) => return Ok(Some(answer)),
+                Err(Failure::Rejected(Rejection::NotRestored(Obstacle::Done))) => return Ok(None),
+                Err(it) if it.fate() != Fate::Refused && self.agenda.now() < limit => {
+                    self.wait(100)?
+                }
+                Err(it) => return Err(Violation::Stuck(format!("{}: {it}", address.id()))),
+            }
+        }
+    }
+
+    fn edition(&self, nodes: Nodes) -> u64 {
+        let edition = |node: NodeId| self.node(node).map_or(0, |node| node.catalog().edition);
+        nodes.iter().map(edition).min().unwrap_or(0)
+    }
+
+    fn await_edition(&mut self, nodes: Nodes, edition: u64) -> Result<(), Violation> {
+        match self.advance(10 * SECOND, |cluster| cluster.edition(nodes) >= edition)? {
+            true => Ok(()),
+            false => Err(Violation::Stuck(format!("the fence did not reach all of {nodes:?}"))),
+        }
+    }
+}
