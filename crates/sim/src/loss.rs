@@ -14,6 +14,7 @@ use edgeward_store::{
 use edgeward_topology::{NodeId, NodeState, Tolerance, Topology, ZoneId};
 
 use crate::agenda::{MS, SECOND};
+use crate::clients::Call;
 use crate::machine::EPOCH_MS;
 use crate::transcript::say;
 use crate::{Cluster, Harm, Nodes, Plan, Sink, Violation, Way};
@@ -26,7 +27,8 @@ const GONE: ZoneId = ZoneId(0);
 pub(crate) struct Replaced {
     /// The version at which each replaced partition began again.
     versions: BTreeMap<usize, Version>,
-    /// The attempts that began at such a node, after their partition was written off.
+    /// The attempts that began at such a node after their partition was written off, each with
+    /// the version that its answer must be above.
     strict: BTreeMap<Ticket, Version>,
 }
 
@@ -43,9 +45,16 @@ pub fn lose_zone(seed: u64, sink: Option<Sink>) -> Result<usize, Violation> {
 }
 
 impl Replaced {
-    pub(crate) fn asked(&mut self, ticket: Ticket, partition: Option<usize>, catalog: &Catalog) {
-        let version = partition.and_then(|partition| self.versions.get(&partition));
-        self.strict.extend(version.filter(|_| !catalog.fences.is_empty()).map(|it| (ticket, *it)));
+    pub(crate) fn asked(&mut self, ticket: Ticket, call: &Call, catalog: &Catalog) {
+        let first = call.partition.and_then(|partition| self.versions.get(&partition));
+        let Some(&first) = first.filter(|_| !catalog.fences.is_empty()) else { return };
+        let is_old = matches!(
+            call.operation,
+            Operation::Write { id, .. } | Operation::Read(Read::Outcome(id))
+                if id.issued_ms() < first.0 / 1000
+        );
+        // A request from before the write-off has an unknown outcome, so no version will do.
+        self.strict.insert(ticket, if is_old { Version(u64::MAX) } else { first });
     }
 
     pub(crate) fn answered(&mut self, ticket: Ticket, answer: &Answer) -> Result<(), Violation> {
@@ -82,6 +91,10 @@ impl Cluster {
         self.wait(3000)?;
 
         let is_removed = self.dice.percent(30);
+        if is_removed && self.topology.zones().len() == Tolerance::REGIONAL.groups() {
+            // Two zones cannot hold partitions that survive the loss of one.
+            self.checks.durability.lower_to(Tolerance::LOCAL);
+        }
         self.fence(outside, false, is_removed)?;
         let lost: Vec<_> = self.judge_lost(outside)?;
         say!(self, "LOST {:?}", lost.iter().map(|it| it.1.address.id()).collect::<Vec<_>>());

@@ -95,6 +95,13 @@ impl Durability {
         self.check(log, slot, "at its commit")
     }
 
+    /// For a cluster that has shrunk, so that no partition can be expected to survive more.
+    pub(crate) fn lower_to(&mut self, most: Tolerance) {
+        for it in self.tolerances.values_mut() {
+            *it = Tolerance { f_d: it.f_d.min(most.f_d), f_z: it.f_z.min(most.f_z) };
+        }
+    }
+
     fn apply(
         &mut self,
         by: Member,

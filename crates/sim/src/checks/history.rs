@@ -49,6 +49,9 @@ impl History {
         operation: &Operation,
         result: &Result<Answer, Failure>,
     ) -> Result<(), Violation> {
+        if self.forgotten.contains(&(partition as u32)) {
+            return Ok(());
+        }
         let seen = match (operation, result) {
             (Operation::Write { id, body }, _) => {
                 self.introduce(partition, span.start, *id, body);

@@ -112,7 +112,7 @@ impl Cluster {
             request.operation
         );
         let catalog = self.node(node).expect("it runs").catalog().clone();
-        self.checks.replaced.asked(ticket, self.clients.calls[number].partition, &catalog);
+        self.checks.replaced.asked(ticket, &self.clients.calls[number], &catalog);
         self.clients.attempts.insert(ticket, (number, now));
         self.checks.answers.asked(node, ticket, &request, now);
         self.input(node, Input::Request(ticket, request))
