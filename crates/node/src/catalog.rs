@@ -94,6 +94,12 @@ impl Catalog {
         self.fences.push(Fence { zone, keyspace, edition: self.edition + 1, is_settled });
     }
 
+    /// The edition of the keyspace's latest fence, or zero.
+    pub(crate) fn latest_fence(&self, keyspace: &str) -> u64 {
+        let fences = self.fences.iter().filter(|fence| fence.keyspace == keyspace);
+        fences.map(|fence| fence.edition).max().unwrap_or(0)
+    }
+
     /// Whether a node whose catalog has this edition has yet to learn that it is fenced.
     pub(crate) fn has_fenced_since(&self, edition: u64, node: NodeId) -> bool {
         self.fences.iter().any(|it| it.edition > edition && it.encloses(node, &self.topology))

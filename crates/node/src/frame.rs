@@ -198,6 +198,9 @@ pub(crate) struct Forward {
     pub(crate) relay: bool,
     /// A first floor, of which the members may not have heard.
     pub(crate) floor: Option<Box<Floor>>,
+    /// The edition of the keyspace's latest fence. A receiver that has yet to learn of it might
+    /// answer from a generation that has been replaced.
+    pub(crate) fence: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -326,7 +326,7 @@ impl Node {
     }
 
     fn handle_forward(&mut self, header: &Header, forward: Forward) {
-        let Forward { job, request, life, ballot, relay, floor } = forward;
+        let Forward { job, request, life, ballot, relay, floor, fence } = forward;
         // An earlier life may have had this very frame, and refused the write or proposed it.
         if matches!(request.operation, Operation::Write { .. })
             && life.is_some_and(|it| it != self.life)
@@ -338,6 +338,9 @@ impl Node {
         let asker = Asker::Peer { node: header.from.node, life: header.life, job, relay };
         if let Some(failure) = self.refusal() {
             return self.refuse(asker, failure);
+        }
+        if fence > self.cx.catalog.edition {
+            return self.refuse(asker, Failure::NotServing);
         }
         if let Some(floor) = floor {
             self.partitions.learn(request.address.id(), &floor, &mut self.cx);

@@ -258,7 +258,8 @@ impl Router {
             let floor = self.hints.first_floor(id).filter(|floor| floor.ballot == hint.ballot);
             return forward(key, *to, relay, floor.cloned(), cx);
         }
-        if job.searches > 0 && targets.is_empty() && !is_defunct {
+        // The first search may have got no further than this zone, whose hint can be as stale.
+        if job.searches > 1 && targets.is_empty() && !is_defunct {
             return cx.fail(key, unavailable([&hint.configuration].into_iter(), cx));
         }
         self.hints.remove(id);
@@ -310,7 +311,9 @@ fn forward(key: JobKey, to: NodeId, relay: bool, floor: Option<Floor>, cx: &mut 
     request.timeout_ms = (job.deadline - now).saturating_sub(round_trip).as_millis() as u32;
     let (job, ballot, floor) = (key.data().as_ffi(), job.heard_of, floor.map(Box::new));
     cx.totals.forwards += 1;
-    cx.send(to, Parcel::Forward(Box::new(Forward { job, request, life, ballot, relay, floor })));
+    let fence = cx.catalog.latest_fence(request.address.keyspace());
+    let forward = Forward { job, request, life, ballot, relay, floor, fence };
+    cx.send(to, Parcel::Forward(Box::new(forward)));
 }
 
 /// Whether its members have all been removed. The partition left them first, so it is elsewhere.
