@@ -28,9 +28,12 @@ pub struct Manifest {
     pub f_z: u32,
     pub result_ttl_ms: u64,
     pub zones: Vec<String>,
-    /// Every write that was acknowledged before this is in it, unless its partition is missing.
+    /// Every write that was acknowledged before this is in it, unless its partition is missing
+    /// or the backup is salvaged.
     pub started_ms: u64,
     pub finished_ms: u64,
+    /// The lost zone, if it holds only what other zones had of the partitions lost there.
+    pub salvaged: Option<String>,
     pub partitions: u64,
     pub keys: u64,
     /// Of the segments.
@@ -53,7 +56,7 @@ struct Sealed<T> {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Image {
     pub(crate) name: Bytes,
-    /// It has every write that was acknowledged before this.
+    /// It has every write that was acknowledged before this. Zero for one that was salvaged.
     pub(crate) read_at_ms: u64,
     pub(crate) version: u64,
     pub(crate) expires_at_ms: Option<u64>,
@@ -166,6 +169,17 @@ impl Writer {
         self.manifest.bytes += bytes.len() as u64;
         self.manifest.segments.push(hash(&bytes));
         self.place.write(&file, bytes).await
+    }
+}
+
+impl Image {
+    /// From a page that holds the whole partition.
+    pub(crate) fn of(name: Bytes, read_at_ms: u64, page: api::ExportPartitionResponse) -> Self {
+        let api::ExportPartitionResponse { summary, items, site, zone, pinned, .. } = page;
+        let api::PartitionSummary { version, expires_at_ms, horizon_ms } =
+            summary.unwrap_or_default();
+        let keys = items.into_iter().map(Held::of).collect();
+        Self { name, read_at_ms, version, expires_at_ms, horizon_ms, site, zone, pinned, keys }
     }
 }
 

@@ -1,7 +1,8 @@
 //! Backups, restores, and the recovery from a lost zone. It knows only the public API.
 //!
 //! `take` reads a keyspace into a [`Place`], in the files that `format` describes. `restore` loads
-//! them again, and `lost` does so for the partitions that `survey` finds to have gone with a zone.
+//! them again, and `lost` does so for the partitions that `survey` finds to have gone with a zone,
+//! once `salvage` has saved what is left of them elsewhere.
 //! Nodes keep no state for any of this, so every command can be stopped and run again.
 
 mod admin;
@@ -9,13 +10,15 @@ mod format;
 mod lost;
 mod place;
 mod restore;
+mod salvage;
 mod survey;
 mod take;
 
 pub use admin::{Admin, Pace};
 pub use format::{Backup, Manifest};
-pub use lost::{Recovery, Replacement, replace};
+pub use lost::{Recovery, Replacement, Saved, replace, saved};
 pub use place::Place;
 pub use restore::{Restored, Target, restore};
-pub use survey::{Loss, Survey, survey};
+pub use salvage::salvage;
+pub use survey::{Loss, Remnant, Survey, survey};
 pub use take::take;

@@ -15,7 +15,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use crate::format::Image;
 use crate::restore::{Loader, hash, usable_sites};
 use crate::survey::{judge, tolerance};
-use crate::{Admin, Backup, Loss, Survey};
+use crate::{Admin, Backup, Loss, Remnant, Survey};
 
 /// What is to be replaced, and with what.
 pub struct Recovery<'a> {
@@ -23,9 +23,9 @@ pub struct Recovery<'a> {
     pub keyspace: &'a str,
     /// The zone that is gone.
     pub zone: &'a str,
-    /// A backup of the keyspace.
-    pub backup: Option<&'a Backup>,
-    /// Whether a partition that the backup lacks starts again empty. Otherwise nothing is done.
+    /// Of the keyspace. Each partition comes from the one that has its highest version.
+    pub backups: &'a [Backup],
+    /// Whether a partition that they all lack starts again empty. Otherwise nothing is done.
     pub empty_if_missing: bool,
     /// Where the partitions go. If empty, to the nearest zone that the keyspace allows.
     pub sites: Vec<String>,
@@ -36,8 +36,18 @@ pub struct Recovery<'a> {
 pub struct Replacement {
     /// Its name.
     pub partition: Bytes,
-    /// Writes that were acknowledged after this may be lost. `None` if it starts again empty.
-    pub backed_up_ms: Option<u64>,
+    /// What it was restored to. `None` if it starts again empty.
+    pub saved: Option<Saved>,
+}
+
+/// The best that some backups have of one partition.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Saved {
+    /// Later versions are lost.
+    pub version: u64,
+    /// It has every write that was acknowledged before this, if any such time is known.
+    pub complete_ms: Option<u64>,
+    backup: usize,
 }
 
 /// Verifies the backup, and only then gives up what `survey` found lost and restores it.
@@ -51,53 +61,78 @@ pub async fn replace(
         bail!("n{node} of zone {} answers, so the zone is not gone", recovery.zone);
     }
     let names = lost.iter().map(|loss| &loss.partition).chain(&awaiting);
-    let times = recovery.check(admin, &names.cloned().collect()).await?;
+    let saved = recovery.check(admin, &names.cloned().collect()).await?;
+    check_salvaged(&lost, &saved)?;
     let (sites, total) = (recovery.sites(admin).await?, (lost.len() + awaiting.len()) as u64);
     let mut loader = Loader::new(admin, recovery.keyspace, Replaces::Unfinished, sites, total)?;
-    loader.mark = hash(recovery.backup.map_or("", |backup| &backup.manifest.name).as_bytes());
+    let sources = recovery.backups.iter().map(|backup| backup.manifest.name.as_str());
+    loader.mark = hash(sources.collect::<String>().as_bytes());
 
     let mut names: BTreeSet<_> = awaiting.into_iter().collect();
     if !lost.is_empty() {
-        names.extend(recovery.write_off(admin, lost).await?);
+        names.extend(recovery.write_off(admin, lost, &saved).await?);
     } else if is_fence_open {
         recovery.fence(admin, true).await?;
     }
-    if let Some(backup) = recovery.backup.filter(|_| !names.is_empty()) {
+    for (at, backup) in recovery.backups.iter().enumerate().filter(|_| !names.is_empty()) {
+        let is_best =
+            |image: &Image| names.contains(&image.name) && saved[&image.name].backup == at;
         for number in 0..backup.manifest.segments.len() {
-            let images = backup.segment(number).await?.into_iter();
-            loader.load_all(images.filter(|image| names.contains(&image.name))).await?;
+            loader.load_all(backup.segment(number).await?.into_iter().filter(is_best)).await?;
         }
     }
-    let lacking = names.iter().filter(|name| !times.contains_key(*name));
+    let lacking = names.iter().filter(|name| !saved.contains_key(*name));
     loader.load_all(lacking.map(|name| Image { name: name.clone(), ..Image::default() })).await?;
     loader.finish().occupied.iter().for_each(|name| _ = names.remove(name));
-    let replacement =
-        |partition| Replacement { backed_up_ms: times.get(&partition).copied(), partition };
+    let replacement = |partition| Replacement { saved: saved.get(&partition).copied(), partition };
     Ok(names.into_iter().map(replacement).collect())
 }
 
-impl Backup {
-    /// Verifies the backup, and says when each of these partitions was read, if it has them.
-    pub async fn times_of(&self, names: &BTreeSet<Bytes>) -> Result<BTreeMap<Bytes, u64>> {
-        let mut times = BTreeMap::new();
+/// Verifies the backups, and says what they have of these partitions.
+pub async fn saved(backups: &[Backup], names: &BTreeSet<Bytes>) -> Result<BTreeMap<Bytes, Saved>> {
+    let mut all = BTreeMap::<Bytes, Saved>::new();
+    for (at, backup) in backups.iter().enumerate() {
         let note = |image: &Image| {
-            times.extend(names.get(&image.name).map(|name| (name.clone(), image.read_at_ms)));
+            let Some(name) = names.get(&image.name) else { return };
+            let read_ms = Some(image.read_at_ms).filter(|ms| *ms > 0);
+            let this = Saved { version: image.version, complete_ms: read_ms, backup: at };
+            let best = all.entry(name.clone()).or_insert(this);
+            // A later version has all that an earlier one had, so it is complete for as long.
+            *best = Saved { complete_ms: best.complete_ms.max(read_ms), ..this.max(*best) };
         };
-        self.verify_each(note).await?;
-        Ok(times)
+        backup.verify_each(note).await?;
     }
+    Ok(all)
+}
+
+/// Writing a partition off deletes its remnants, so none may be the best there is.
+fn check_salvaged(lost: &[Loss], saved: &BTreeMap<Bytes, Saved>) -> Result<()> {
+    for Loss { partition, remnant, .. } in lost {
+        let version = saved.get(partition).map_or(0, |saved| saved.version);
+        if let Some(Remnant { node, .. }) = remnant.filter(|it| it.version > version) {
+            bail!(
+                "n{node} has a newer copy of {} than any backup. Save it with `edgeward lost \
+                 salvage`, and give that backup too, with another --from",
+                partition.escape_ascii()
+            );
+        }
+    }
+    Ok(())
 }
 
 impl Recovery<'_> {
-    async fn check(&self, admin: &Admin, names: &BTreeSet<Bytes>) -> Result<BTreeMap<Bytes, u64>> {
-        let mut times = BTreeMap::new();
-        if let Some(backup @ Backup { manifest, place }) = self.backup {
+    async fn check(
+        &self,
+        admin: &Admin,
+        names: &BTreeSet<Bytes>,
+    ) -> Result<BTreeMap<Bytes, Saved>> {
+        for Backup { manifest, place } in self.backups {
             let (cluster, keyspace) = (&manifest.cluster, &manifest.keyspace);
             let is_ours = *cluster == admin.client.topology().cluster && keyspace == self.keyspace;
             ensure!(is_ours, "{place} is a backup of keyspace {keyspace} in cluster {cluster}");
-            times = backup.times_of(names).await?;
         }
-        let mut lacking = names.iter().filter(|name| !times.contains_key(*name));
+        let saved = saved(self.backups, names).await?;
+        let mut lacking = names.iter().filter(|name| !saved.contains_key(*name));
         if let Some(first) = lacking.next().filter(|_| !self.empty_if_missing) {
             let (first, count) = (first.escape_ascii(), lacking.count() + 1);
             bail!(
@@ -105,7 +140,7 @@ impl Recovery<'_> {
                  use a newer backup, or --empty-if-missing to start them again with no keys"
             );
         }
-        Ok(times)
+        Ok(saved)
     }
 
     async fn sites(&self, admin: &Admin) -> Result<Vec<String>> {
@@ -127,12 +162,18 @@ impl Recovery<'_> {
     }
 
     /// Returns the names of those that were written off.
-    async fn write_off(&self, admin: &Admin, lost: Vec<Loss>) -> Result<Vec<Bytes>> {
+    async fn write_off(
+        &self,
+        admin: &Admin,
+        lost: Vec<Loss>,
+        saved: &BTreeMap<Bytes, Saved>,
+    ) -> Result<Vec<Bytes>> {
         let edition = self.fence(admin, false).await?;
         // Judged again, now that nothing more can move out of the zone.
         let entries = lost.into_iter().map(|loss| loss.entry).collect();
         let f_d = tolerance(admin, self.keyspace).await?;
         let lost = judge(admin, self.keyspace, self.zone, entries, (f_d, edition)).await?;
+        check_salvaged(&lost, saved)?;
         let names = RefCell::new(Vec::new());
         let write_off = async |Loss { partition, entry, .. }| {
             let (keyspace, zone) = (self.keyspace.into(), self.zone.into());

@@ -30,6 +30,10 @@ const INSPECTED_AT_ONCE: usize = 1000;
 /// What became of a keyspace's partitions when a zone went.
 #[derive(Debug, Default)]
 pub struct Survey {
+    /// Whose partitions.
+    pub keyspace: String,
+    /// The zone that went.
+    pub zone: String,
     /// The zone's nodes that answer. If there are any, nothing counts as lost.
     pub answering: Vec<u32>,
     /// In order of name.
@@ -46,16 +50,25 @@ pub struct Survey {
 pub struct Loss {
     /// Its name.
     pub partition: Bytes,
-    /// Whether it was caught between this zone and another. Nodes there may hold a copy of unknown
-    /// age, which is dropped when it is written off.
-    pub was_moving: bool,
+    /// The best copy outside the zone, which there may be if the partition was moving.
+    pub remnant: Option<Remnant>,
     pub(crate) entry: Entry,
+}
+
+/// A copy that a surviving node has of a lost partition. Writing the partition off deletes it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Remnant {
+    /// How far it has come.
+    pub version: u64,
+    /// Who has it.
+    pub node: u32,
 }
 
 /// All that the survivors know of one partition.
 #[derive(Default)]
 struct Evidence {
     is_led: bool,
+    remnant: Option<Remnant>,
     /// Each with the zone of its members.
     floor: Option<(Rank, String)>,
     intents: BTreeMap<Rank, String>,
@@ -79,6 +92,7 @@ pub async fn survey(admin: &Admin, keyspace: &str, zone: &str) -> Result<Survey>
     listing.entries.sort_by(|a, b| a.partition.cmp(&b.partition));
     let is_fence_open = listing.open_fences.iter().any(|it| it == zone);
     let mut survey = Survey { answering, is_fence_open, ..Survey::default() };
+    (survey.keyspace, survey.zone) = (keyspace.into(), zone.into());
 
     if survey.answering.is_empty() {
         let silent = silent_entries(admin, keyspace, &listing.entries).await;
@@ -123,7 +137,7 @@ pub(crate) async fn judge(
     while let Some((zone, node, pages)) = answers.next().await {
         let Zone { name, .. }: &Zone = zone;
         match pages {
-            Some(pages) => pages.into_iter().for_each(|page| weigh(page, &mut evidence)),
+            Some(pages) => pages.into_iter().for_each(|page| weigh(node, page, &mut evidence)),
             None => silent.entry(name).or_default().push(format!("n{node}")),
         }
     }
@@ -134,25 +148,23 @@ pub(crate) async fn judge(
     }
     let verdict = |entry: Entry| {
         let evidence = evidence.remove(&entry.partition).unwrap_or_default();
-        let was_moving = evidence.verdict(&entry, zone)?;
-        Some(Loss { partition: entry.partition.clone(), was_moving, entry })
+        let (partition, remnant) = (entry.partition.clone(), evidence.remnant);
+        evidence.needs(zone, &entry).then_some(Loss { partition, remnant, entry })
     };
     Ok(entries.into_iter().filter_map(verdict).collect())
 }
 
 impl Evidence {
-    /// `None` if the partition does not need `zone`, and otherwise whether it was on the move.
-    fn verdict(self, entry: &Entry, zone: &str) -> Option<bool> {
-        let listed = (rank(entry.floor), entry.zones.first()?.clone());
-        let (floor, home) = self.floor.into_iter().chain([listed]).max()?;
-        let above = self.intents.into_iter().filter(|(ballot, _)| *ballot > floor);
-        let live: Vec<_> = above.map(|(_, zone)| zone).chain([home]).collect();
-        let is_lost = !self.is_led && live.iter().any(|it| it == zone);
-        is_lost.then(|| live.iter().any(|it| it != zone))
+    /// Whether the partition has no leader, and can elect none without `zone`.
+    fn needs(self, zone: &str, entry: &Entry) -> bool {
+        let listed = (rank(entry.floor), entry.zones.first().cloned().unwrap_or_default());
+        let (floor, home) = self.floor.unwrap_or_default().max(listed);
+        let mut above = self.intents.into_iter().filter(|(ballot, _)| *ballot > floor);
+        !self.is_led && (home == zone || above.any(|(_, it)| it == zone))
     }
 }
 
-fn weigh(page: InspectPartitionsResponse, all: &mut BTreeMap<Bytes, Evidence>) {
+fn weigh(node: u32, page: InspectPartitionsResponse, all: &mut BTreeMap<Bytes, Evidence>) {
     for record in page.records {
         let evidence = all.entry(record.partition).or_default();
         let mut intents = record.live_intents.iter().map(|intent| {
@@ -161,6 +173,8 @@ fn weigh(page: InspectPartitionsResponse, all: &mut BTreeMap<Bytes, Evidence>) {
             (rank(intent.ballot), zone.cloned().unwrap_or_default())
         });
         evidence.is_led |= record.leading;
+        evidence.remnant =
+            evidence.remnant.max(record.copy.map(|version| Remnant { version, node }));
         evidence.floor = evidence.floor.take().max(intents.next());
         evidence.intents.extend(intents);
     }
@@ -204,7 +218,8 @@ async fn silent_entries(admin: &Admin, keyspace: &str, entries: &[Entry]) -> Vec
 async fn unrestored(admin: &Admin, keyspace: &str, entries: Vec<Entry>) -> Vec<Bytes> {
     let if_closed = async |Entry { partition, .. }| {
         let start = Bytes::from_static(&[u8::MAX; 16]);
-        let request = ExportPartitionRequest { keyspace: keyspace.into(), partition, start };
+        let (keyspace, own_copy) = (keyspace.into(), false);
+        let request = ExportPartitionRequest { keyspace, partition, start, own_copy };
         let page = admin.attempt(async |mut it| it.export_partition(request.clone()).await).await;
         page.is_err().then_some(request.partition)
     };
@@ -226,26 +241,27 @@ mod tests {
     use super::*;
 
     /// Ballots are given by their hop. The zone that has gone is "gone".
-    fn verdict(listed: (u32, &str), seen: &[(u32, &str)], is_led: bool) -> Option<bool> {
+    fn is_lost(listed: (u32, &str), seen: &[(u32, &str)], is_led: bool) -> bool {
         let floor = Some(Ballot { hop: listed.0, ..Ballot::default() });
         let entry = Entry { floor, zones: vec![listed.1.into()], ..Entry::default() };
         let mut seen = seen.iter().map(|(hop, zone)| ((0, 0, 0, *hop), (*zone).to_owned()));
-        Evidence { is_led, floor: seen.next(), intents: seen.collect() }.verdict(&entry, "gone")
+        let (floor, intents) = (seen.next(), seen.collect());
+        Evidence { is_led, remnant: None, floor, intents }.needs("gone", &entry)
     }
 
     #[test]
     fn the_newest_floor_decides_whoever_has_it() {
-        assert_eq!(verdict((1, "gone"), &[], false), Some(false));
-        assert_eq!(verdict((1, "gone"), &[(2, "here")], false), None, "it had moved out");
-        assert_eq!(verdict((1, "here"), &[(2, "gone")], false), Some(false), "it had moved in");
-        assert_eq!(verdict((3, "here"), &[(1, "here"), (2, "gone")], false), None, "and out again");
+        assert!(is_lost((1, "gone"), &[], false));
+        assert!(!is_lost((1, "gone"), &[(2, "here")], false), "it had moved out");
+        assert!(is_lost((1, "here"), &[(2, "gone")], false), "it had moved in");
+        assert!(!is_lost((3, "here"), &[(1, "here"), (2, "gone")], false), "and out again");
     }
 
     #[test]
     fn a_move_that_was_cut_short_is_lost_unless_somebody_leads() {
         for (from, to) in [("gone", "here"), ("here", "gone")] {
-            assert_eq!(verdict((1, from), &[(1, from), (2, to)], false), Some(true));
-            assert_eq!(verdict((1, from), &[(1, from), (2, to)], true), None);
+            assert!(is_lost((1, from), &[(1, from), (2, to)], false));
+            assert!(!is_lost((1, from), &[(1, from), (2, to)], true));
         }
     }
 }

@@ -67,7 +67,7 @@ pub async fn take(admin: &Admin, keyspace: &str, root: &Place, partial: bool) ->
     writer.finish().await
 }
 
-async fn describe(admin: &Admin, name: &str) -> Result<Manifest> {
+pub(crate) async fn describe(admin: &Admin, name: &str) -> Result<Manifest> {
     let keyspace = admin.keyspace(name).await?;
     let keyspace = keyspace.with_context(|| format!("there is no keyspace named {name:?}"))?;
     let time = humantime::format_rfc3339_seconds(SystemTime::now()).to_string();
@@ -106,26 +106,13 @@ impl Source<'_> {
     async fn read(&self, large: &Semaphore, images: &mpsc::Sender<Image>) -> Result<(), Error> {
         let read_at_ms = unix_ms();
         let first = self.page(Bytes::new()).await?;
-        let (mut page, mut _permit) = (first, None);
-        if page.next.is_some() {
-            _permit = large.acquire().await.ok();
-            page = self.read_large().await?;
-        }
+        let (_permit, page) = match first.next {
+            None => (None, first),
+            Some(_) => (large.acquire().await.ok(), self.read_large().await?),
+        };
         if !page.deleted {
-            let summary = page.summary.unwrap_or_default();
-            let image = Image {
-                name: self.name.clone(),
-                read_at_ms,
-                version: summary.version,
-                expires_at_ms: summary.expires_at_ms,
-                horizon_ms: summary.horizon_ms,
-                site: page.site,
-                zone: page.zone,
-                pinned: page.pinned,
-                keys: page.items.into_iter().map(Held::of).collect(),
-            };
             // If the writer has gone, its own error ends the backup.
-            images.send(image).await.ok();
+            images.send(Image::of(self.name.clone(), read_at_ms, page)).await.ok();
         }
         Ok(())
     }
@@ -183,7 +170,9 @@ impl Source<'_> {
 
     async fn page(&self, start: Bytes) -> Result<ExportPartitionResponse, Error> {
         let (keyspace, partition) = (self.keyspace.into(), self.name.clone());
-        self.admin.export(ExportPartitionRequest { keyspace, partition, start }).await
+        self.admin
+            .export(ExportPartitionRequest { keyspace, partition, start, own_copy: false })
+            .await
     }
 
     async fn step(&self, watch: &mut Watch) -> Result<WatchResponse, Error> {
@@ -221,6 +210,6 @@ impl Overlay {
     }
 }
 
-fn unix_ms() -> u64 {
+pub(crate) fn unix_ms() -> u64 {
     SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64
 }

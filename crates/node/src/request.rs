@@ -95,7 +95,8 @@ pub enum Operation {
     /// Moves the leader to the named site and keeps it there. `None` lets it follow again.
     Pin { site: Option<String> },
     /// One page for a backup. It is linearizable, and does not draw the partition towards it.
-    Export { start: Bytes },
+    /// With `own_copy` the node that is asked reads what it has applied, however old that is.
+    Export { start: Bytes, own_copy: bool },
     /// What the node that is asked knows of the partition. It is never passed on.
     Inspect,
 }
@@ -148,6 +149,8 @@ pub struct Inspection {
     pub live_intents: Vec<IntentView>,
     /// Whether the node leads it.
     pub is_leading: bool,
+    /// The version of the node's copy, if it has one that could be exported.
+    pub copy: Option<Version>,
 }
 
 /// Where a partition is, as its leader sees it.

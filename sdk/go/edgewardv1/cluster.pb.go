@@ -1841,7 +1841,9 @@ type ExportPartitionRequest struct {
 	Keyspace  string                 `protobuf:"bytes,1,opt,name=keyspace,proto3" json:"keyspace,omitempty"`
 	Partition []byte                 `protobuf:"bytes,2,opt,name=partition,proto3" json:"partition,omitempty"`
 	// The first key, inclusive.
-	Start         []byte `protobuf:"bytes,3,opt,name=start,proto3" json:"start,omitempty"`
+	Start []byte `protobuf:"bytes,3,opt,name=start,proto3" json:"start,omitempty"`
+	// Reads this very node's copy, however old. It is for partitions that can have no leader.
+	OwnCopy       bool `protobuf:"varint,4,opt,name=own_copy,json=ownCopy,proto3" json:"own_copy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1895,6 +1897,13 @@ func (x *ExportPartitionRequest) GetStart() []byte {
 		return x.Start
 	}
 	return nil
+}
+
+func (x *ExportPartitionRequest) GetOwnCopy() bool {
+	if x != nil {
+		return x.OwnCopy
+	}
+	return false
 }
 
 // One page. Pages of different versions are made one snapshot by watching the changes between.
@@ -2822,8 +2831,10 @@ type InspectPartitionsResponse_Record struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Partition []byte                 `protobuf:"bytes,1,opt,name=partition,proto3" json:"partition,omitempty"`
 	// Oldest first, so the first is the floor. Empty if it knows that the name is vacant.
-	LiveIntents   []*Intent `protobuf:"bytes,2,rep,name=live_intents,json=liveIntents,proto3" json:"live_intents,omitempty"`
-	Leading       bool      `protobuf:"varint,3,opt,name=leading,proto3" json:"leading,omitempty"`
+	LiveIntents []*Intent `protobuf:"bytes,2,rep,name=live_intents,json=liveIntents,proto3" json:"live_intents,omitempty"`
+	Leading     bool      `protobuf:"varint,3,opt,name=leading,proto3" json:"leading,omitempty"`
+	// The version of its copy, if it has one.
+	Copy          *uint64 `protobuf:"varint,4,opt,name=copy,proto3,oneof" json:"copy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2877,6 +2888,13 @@ func (x *InspectPartitionsResponse_Record) GetLeading() bool {
 		return x.Leading
 	}
 	return false
+}
+
+func (x *InspectPartitionsResponse_Record) GetCopy() uint64 {
+	if x != nil && x.Copy != nil {
+		return *x.Copy
+	}
+	return 0
 }
 
 var File_edgeward_v1_cluster_proto protoreflect.FileDescriptor
@@ -3040,11 +3058,12 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\rexpires_at_ms\x18\x02 \x01(\x04H\x00R\vexpiresAtMs\x88\x01\x01\x12\x1d\n" +
 	"\n" +
 	"horizon_ms\x18\x03 \x01(\x04R\thorizonMsB\x10\n" +
-	"\x0e_expires_at_ms\"h\n" +
+	"\x0e_expires_at_ms\"\x83\x01\n" +
 	"\x16ExportPartitionRequest\x12\x1a\n" +
 	"\bkeyspace\x18\x01 \x01(\tR\bkeyspace\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\fR\tpartition\x12\x14\n" +
-	"\x05start\x18\x03 \x01(\fR\x05start\"\x87\x02\n" +
+	"\x05start\x18\x03 \x01(\fR\x05start\x12\x19\n" +
+	"\bown_copy\x18\x04 \x01(\bR\aownCopy\"\x87\x02\n" +
 	"\x17ExportPartitionResponse\x127\n" +
 	"\asummary\x18\x01 \x01(\v2\x1d.edgeward.v1.PartitionSummaryR\asummary\x12\x18\n" +
 	"\adeleted\x18\x02 \x01(\bR\adeleted\x12'\n" +
@@ -3080,15 +3099,17 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\bkeyspace\x18\x01 \x01(\tR\bkeyspace\x12\x1e\n" +
 	"\n" +
 	"partitions\x18\x02 \x03(\fR\n" +
-	"partitions\"\xfb\x02\n" +
+	"partitions\"\x9e\x03\n" +
 	"\x19InspectPartitionsResponse\x12G\n" +
 	"\arecords\x18\x01 \x03(\v2-.edgeward.v1.InspectPartitionsResponse.RecordR\arecords\x12\x18\n" +
 	"\aedition\x18\x02 \x01(\x04R\aedition\x12G\n" +
-	"\x05zones\x18\x03 \x03(\v21.edgeward.v1.InspectPartitionsResponse.ZonesEntryR\x05zones\x1ax\n" +
+	"\x05zones\x18\x03 \x03(\v21.edgeward.v1.InspectPartitionsResponse.ZonesEntryR\x05zones\x1a\x9a\x01\n" +
 	"\x06Record\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\fR\tpartition\x126\n" +
 	"\flive_intents\x18\x02 \x03(\v2\x13.edgeward.v1.IntentR\vliveIntents\x12\x18\n" +
-	"\aleading\x18\x03 \x01(\bR\aleading\x1a8\n" +
+	"\aleading\x18\x03 \x01(\bR\aleading\x12\x17\n" +
+	"\x04copy\x18\x04 \x01(\x04H\x00R\x04copy\x88\x01\x01B\a\n" +
+	"\x05_copy\x1a8\n" +
 	"\n" +
 	"ZonesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
@@ -3268,6 +3289,7 @@ func file_edgeward_v1_cluster_proto_init() {
 	file_edgeward_v1_cluster_proto_msgTypes[22].OneofWrappers = []any{}
 	file_edgeward_v1_cluster_proto_msgTypes[24].OneofWrappers = []any{}
 	file_edgeward_v1_cluster_proto_msgTypes[37].OneofWrappers = []any{}
+	file_edgeward_v1_cluster_proto_msgTypes[38].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

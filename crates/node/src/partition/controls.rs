@@ -3,8 +3,8 @@
 //! They take turns, in the order in which they reach the leader, so of two racing moves the later
 //! wins. A move is answered by the heir, once it has committed the record of its arrival.
 
-use edgeward_paxos::{Ballot, Configuration};
-use edgeward_store::{Command, Rejection};
+use edgeward_paxos::{Ballot, Configuration, Slot};
+use edgeward_store::{Command, Rejection, Stage, State};
 use edgeward_topology::{SiteId, ZoneId};
 use serde::{Deserialize, Serialize};
 
@@ -94,10 +94,17 @@ impl Partition {
         Some(page.map(|page| Answer::Exported(Box::new(Exported { page, pinned }))))
     }
 
-    pub(crate) fn inspect(&self) -> Box<Inspection> {
+    pub(crate) fn inspect(&mut self, cx: &mut Context) -> Box<Inspection> {
         let is_vacant = is_vacant(&self.intents().floor().configuration);
         let live_intents = if is_vacant { Vec::new() } else { self.live_intents() };
-        Box::new(Inspection { live_intents, is_leading: self.is_leading() })
+        let has_applied = self.replica.acceptor().log().applied() > Slot(0);
+        let version = |state: &State| (state.stage() == Stage::Open).then(|| state.version());
+        let copy = has_applied.then(|| self.with_state(cx, |state, _| Ok(version(state)))?);
+        Box::new(Inspection { live_intents, is_leading: self.is_leading(), copy: copy.flatten() })
+    }
+
+    pub(crate) fn export_own_copy(&mut self, start: &[u8], cx: &mut Context) -> Option<Answer> {
+        self.inspect(cx).copy.and_then(|_| self.export(start, cx)?.ok())
     }
 
     fn live_intents(&self) -> Vec<IntentView> {

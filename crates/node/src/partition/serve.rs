@@ -102,7 +102,7 @@ impl Partition {
                     let found = self.with_state(cx, |state, pages| state.read(&read, pages));
                     found.map(|found| found.map(Answer::Found))
                 }
-                Some(Operation::Export { start }) => self.export(&start, cx),
+                Some(Operation::Export { start, .. }) => self.export(&start, cx),
                 Some(_) if self.stage(cx) == Some(Stage::Retired) => Some(Err(Rejection::Closed)),
                 Some(_) => self.location(cx).map(|location| Ok(Answer::Located(location))),
                 None => None,

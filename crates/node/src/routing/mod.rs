@@ -26,7 +26,7 @@ pub(crate) use vacancy::is_vacant;
 use crate::context::Context;
 use crate::frame::{Forward, Hint, Outcome, Pace, Parcel, Reply};
 use crate::jobs::{Asker, Job, JobKey, Place};
-use crate::partition::WATCH_WAIT;
+use crate::partition::{Partition, WATCH_WAIT};
 use crate::partitions::Partitions;
 use crate::time::ms;
 use crate::{Answer, Failure, Instant, Operation, Response, SYSTEM_KEYSPACE};
@@ -55,8 +55,9 @@ impl Router {
         job.place = Place::Held;
         let id = job.request.address.id();
         let mut partition = partitions.get_mut(id);
-        if matches!(job.request.operation, Operation::Inspect) {
-            let result = Ok(Answer::Inspected(partition.map(|partition| partition.inspect())));
+        if let Operation::Inspect | Operation::Export { own_copy: true, .. } = job.request.operation
+        {
+            let result = answer_alone(job.request.operation.clone(), partition, cx);
             return cx.finish(key, Response { leader: None, result });
         }
         if let Some(partition) = partition.as_mut().filter(|partition| partition.is_leading()) {
@@ -290,6 +291,20 @@ pub(crate) fn unavailable<'a>(
         true => "its members have not elected one yet".into(),
         false => format!("too few of its members in zone {} can be reached", names.join(" and ")),
     })
+}
+
+/// Answers from this node's own record, whoever leads.
+fn answer_alone(
+    operation: Operation,
+    partition: Option<&mut Partition>,
+    cx: &mut Context,
+) -> Result<Answer, Failure> {
+    match operation {
+        Operation::Export { start, .. } => {
+            partition.and_then(|it| it.export_own_copy(&start, cx)).ok_or(Failure::NoSuchPartition)
+        }
+        _ => Ok(Answer::Inspected(partition.map(|partition| partition.inspect(cx)))),
+    }
 }
 
 fn forward(key: JobKey, to: NodeId, relay: bool, floor: Option<Floor>, cx: &mut Context) {

@@ -77,7 +77,8 @@ impl Recovery {
     ) -> Result<api::ExportPartitionResponse, Error> {
         self.admit(&request.keyspace, None)?;
         let address = address(&request.keyspace, &request.partition)?;
-        let response = self.call(address, Operation::Export { start: request.start }, None).await;
+        let export = Operation::Export { start: request.start, own_copy: request.own_copy };
+        let response = self.call(address, export, None).await;
         let leader = response.leader.unwrap_or(self.caller.handle.me());
         let Answer::Exported(exported) = answer(response)? else { unreachable!("it exported") };
         let (page, (site, zone)) = (exported.page, answers::place(leader, self.topology()));
@@ -142,6 +143,7 @@ impl Recovery {
                 partition,
                 live_intents: seen.live_intents.into_iter().map(answers::intent).collect(),
                 leading: seen.is_leading,
+                copy: seen.copy.map(|version| version.0),
             });
         }
         Ok(response)

@@ -169,7 +169,7 @@ async fn list(root: &Place, output: &mut Output) -> Result<bool> {
     Ok(true)
 }
 
-fn show(backup: &Backup, state: &str, output: &mut Output) -> Result<()> {
+pub(super) fn show(backup: &Backup, state: &str, output: &mut Output) -> Result<()> {
     if output.is_json {
         return output.line(object(backup, state));
     }
@@ -180,6 +180,7 @@ fn row(Backup { place, manifest }: &Backup, state: &str) -> String {
     let (started, mebibytes) =
         (relative_time(manifest.started_ms), manifest.bytes as f64 / 1048576.0);
     let state = match manifest.missing.len() {
+        0 if let Some(zone) = &manifest.salvaged => format!("{state}, salvaged from {zone}"),
         0 => state.to_owned(),
         count => format!("{state}, but for {count} partitions"),
     };

@@ -3,12 +3,12 @@
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Result, ensure};
-use bytes::Bytes;
-use edgeward_backup::{Backup, Recovery, Replacement, Survey};
-use serde_json::json;
+use edgeward_backup::{Backup, Place, Recovery, Replacement, Saved, Survey};
+use futures_util::future::try_join_all;
+use serde_json::{Value as Json, json};
 
 use super::Run;
-use super::backup::{Pacing, open};
+use super::backup::{Pacing, open, show};
 use super::output::{Output, printable};
 use crate::connection::Options;
 
@@ -22,7 +22,15 @@ pub(crate) struct Args {
 enum Action {
     /// List the partitions that went with a zone. It changes nothing
     List(Subject),
-    /// Give those partitions up, and restore them elsewhere from a backup
+    /// Back up the copies that other zones have of those that were moving. It changes nothing
+    Salvage {
+        #[command(flatten)]
+        subject: Subject,
+        /// A folder, or s3://BUCKET/PREFIX
+        #[arg(long, value_name = "LOCATION")]
+        to: String,
+    },
+    /// Give the partitions up, and restore them elsewhere from a backup
     Restore {
         #[command(flatten)]
         subject: Subject,
@@ -44,16 +52,19 @@ struct Subject {
     /// One whose partitions live in a single zone
     #[arg(long, default_value = "local")]
     keyspace: String,
-    /// A backup of the keyspace, as `edgeward backup list` shows it
+    /// A backup of the keyspace, as `edgeward backup list` shows it. Of several, each partition
+    /// comes from the one that has it newest
     #[arg(long, value_name = "BACKUP")]
-    from: Option<String>,
+    from: Vec<String>,
     #[command(flatten)]
     pacing: Pacing,
 }
 
 impl Run for Args {
     async fn run(self, options: &Options, output: &mut Output) -> Result<bool> {
-        let (Action::List(subject) | Action::Restore { subject, .. }) = &self.action;
+        let (Action::List(subject)
+        | Action::Salvage { subject, .. }
+        | Action::Restore { subject, .. }) = &self.action;
         let Subject { zone, keyspace, from, pacing } = subject;
         if let Action::Restore { confirm, .. } = &self.action {
             ensure!(
@@ -62,65 +73,79 @@ impl Run for Args {
                  `edgeward lost list {zone}` shows what is affected. To go on, add --confirm {zone}"
             );
         }
-        let backup = match from {
-            Some(location) => Some(open(location).await?),
-            None => None,
-        };
-        let (backup, admin) = (backup.as_ref(), pacing.connect(options).await?);
+        let backups = &try_join_all(from.iter().map(|location| open(location))).await?;
+        let admin = pacing.connect(options).await?;
         let survey = edgeward_backup::survey(&admin, keyspace, zone).await?;
-        let Action::Restore { empty_if_missing, ref at, .. } = self.action else {
-            return list(subject, &survey, backup, output).await;
-        };
-        let recovery = Recovery { keyspace, zone, backup, empty_if_missing, sites: at.clone() };
-        let replaced = edgeward_backup::replace(&admin, &recovery, survey).await?;
-        report(subject, &replaced, output)
+        match &self.action {
+            Action::List(_) => list(&survey, backups, output).await?,
+            Action::Salvage { to, .. } => {
+                let backup = edgeward_backup::salvage(&admin, &survey, &Place::open(to)?).await?;
+                show(&backup, "complete", output)?;
+            }
+            Action::Restore { empty_if_missing, at, .. } => {
+                let (empty_if_missing, sites) = (*empty_if_missing, at.clone());
+                let recovery = Recovery { keyspace, zone, backups, empty_if_missing, sites };
+                let replaced = edgeward_backup::replace(&admin, &recovery, survey).await?;
+                report(subject, &replaced, output)?;
+            }
+        }
+        Ok(true)
     }
 }
 
-async fn list(
-    Subject { zone, keyspace, .. }: &Subject,
-    survey: &Survey,
-    backup: Option<&Backup>,
-    output: &mut Output,
-) -> Result<bool> {
-    let state = |was_moving| if was_moving { "lost while moving" } else { "lost" };
-    let lost = survey.lost.iter().map(|loss| (&loss.partition, state(loss.was_moving)));
-    let all: Vec<_> = lost.chain(survey.awaiting.iter().map(|it| (it, "written off"))).collect();
-    let times = match backup {
-        Some(backup) => backup.times_of(&all.iter().map(|it| it.0.clone()).collect()).await?,
-        None => Default::default(),
-    };
+async fn list(survey: &Survey, backups: &[Backup], output: &mut Output) -> Result<()> {
+    let Survey { keyspace, zone, .. } = survey;
+    let lost = survey.lost.iter().map(|loss| (&loss.partition, "lost", loss.remnant));
+    let awaiting = survey.awaiting.iter().map(|name| (name, "written off", None));
+    let all: Vec<_> = lost.chain(awaiting).collect();
+    let names = all.iter().map(|(name, ..)| (*name).clone()).collect();
+    let saved = edgeward_backup::saved(backups, &names).await?;
+    let mut table = "PARTITION\tSTATE\tIN THE BACKUPS\tON OTHER NODES\n".to_owned();
+    let mut objects = Vec::new();
+    for (name, state, remnant) in all {
+        let (saved, name) = (saved.get(name).copied(), printable(name));
+        let copy = remnant.map(|it| json!({ "node": it.node, "version": it.version }));
+        objects.push(
+            json!({ "partition": name, "state": state, "saved": object(saved), "copy": copy }),
+        );
+        let saved = saved.map_or("-".into(), describe);
+        let copy =
+            remnant.map_or("-".into(), |it| format!("version {} on n{}", it.version, it.node));
+        table += &format!("{keyspace}/{name}\t{state}\t{saved}\t{copy}\n");
+    }
+    let escaped: Vec<_> = survey.escaped.iter().map(|name| printable(name)).collect();
     if output.is_json {
-        let object = |&(name, state): &(&Bytes, _)| json!({ "partition": printable(name), "state": state, "backed_up_ms": times.get(name) });
-        let lost: Vec<_> = all.iter().map(object).collect();
-        let escaped: Vec<_> = survey.escaped.iter().map(|name| printable(name)).collect();
-        output.line(json!({ "lost": lost, "escaped": escaped, "answering": survey.answering }))?;
-        return Ok(true);
+        let answering = &survey.answering;
+        return output.line(json!({ "lost": objects, "escaped": escaped, "answering": answering }));
     }
-    let mut table = format!("PARTITION\tSTATE\t{}\n", backup.map_or("", |_| "BACKED UP"));
-    for (name, state) in &all {
-        let when = backup.map(|_| times.get(*name).map_or("not in the backup".into(), time));
-        table +=
-            &format!("{keyspace}/{}\t{state}\t{}\n", printable(name), when.unwrap_or_default());
-    }
-    if !all.is_empty() {
+    if !objects.is_empty() {
         output.table(&table)?;
+    }
+    for name in escaped {
+        output.line(format!("{keyspace}/{name} was last listed there, but is alive."))?;
     }
     output.line(match survey.answering.first() {
         Some(node) => format!("n{node} of zone {zone} answers, so the zone is not gone."),
-        None => format!("{} partitions of {keyspace} went with zone {zone}.", all.len()),
-    })?;
-    for name in survey.escaped.iter().map(|name| printable(name)) {
-        output.line(format!("{keyspace}/{name} was last listed there, but is alive."))?;
-    }
-    Ok(true)
+        None => format!("{} partitions of {keyspace} went with zone {zone}.", objects.len()),
+    })
 }
 
-fn report(
-    Subject { zone, keyspace, .. }: &Subject,
-    replaced: &[Replacement],
-    output: &mut Output,
-) -> Result<bool> {
+fn report(subject: &Subject, replaced: &[Replacement], output: &mut Output) -> Result<()> {
+    let Subject { zone, keyspace, .. } = subject;
+    let (mut table, mut objects) = ("PARTITION\tWHAT MAY BE LOST\n".to_owned(), Vec::new());
+    for Replacement { partition, saved } in replaced {
+        let (name, empty) = (printable(partition), "everything: it starts again empty".into());
+        let loss = saved.map_or(empty, |saved| format!("writes after {}", describe(saved)));
+        table += &format!("{keyspace}/{name}\t{loss}\n");
+        objects.push(json!({ "partition": name, "saved": object(*saved) }));
+    }
+    if output.is_json {
+        output.line(json!({ "restored": objects }))?;
+    } else {
+        output.table(if replaced.is_empty() { "" } else { &table })?;
+        output
+            .line(format!("Restored {} partitions that went with zone {zone}.", replaced.len()))?;
+    }
     if !replaced.is_empty() {
         eprintln!(
             "warning: if zone {zone} comes back, it stops serving the old partitions as soon as it \
@@ -128,26 +153,15 @@ fn report(
              whatever they write there is lost."
         );
     }
-    if output.is_json {
-        let object = |it: &Replacement| json!({ "partition": printable(&it.partition), "backed_up_ms": it.backed_up_ms });
-        output.line(json!({ "restored": replaced.iter().map(object).collect::<Vec<_>>() }))?;
-        return Ok(true);
-    }
-    let mut table = "PARTITION\tWHAT MAY BE LOST\n".to_owned();
-    for Replacement { partition, backed_up_ms } in replaced {
-        let loss = match backed_up_ms {
-            Some(unix_ms) => format!("writes after {}", time(unix_ms)),
-            None => "everything: it starts again empty".into(),
-        };
-        table += &format!("{keyspace}/{}\t{loss}\n", printable(partition));
-    }
-    if !replaced.is_empty() {
-        output.table(&table)?;
-    }
-    output.line(format!("Restored {} partitions that went with zone {zone}.", replaced.len()))?;
-    Ok(true)
+    Ok(())
 }
 
-fn time(unix_ms: &u64) -> String {
-    humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_millis(*unix_ms)).to_string()
+fn object(saved: Option<Saved>) -> Option<Json> {
+    saved.map(|it| json!({ "version": it.version, "complete_ms": it.complete_ms }))
+}
+
+fn describe(Saved { version, complete_ms, .. }: Saved) -> String {
+    let time = |ms| humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_millis(ms));
+    let until = complete_ms.map(|ms| format!(" (all until {})", time(ms)));
+    format!("version {version}{}", until.unwrap_or_default())
 }

@@ -1,14 +1,18 @@
 //! A zone is given up, and comes back after all.
 
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use edgeward_client::{Fate, Partition, Reason, RequestId, Transaction};
 use edgeward_link::{Cut, End, Rules};
+use futures_util::future::try_join_all;
 use serde_json::{Value as Json, json};
 
 use super::text;
 use super::witness::Witnesses;
-use crate::support::{PATIENCE, TestCluster};
+use crate::support::{PATIENCE, TestCluster, grid, until};
 
 fn names(list: &Json) -> Vec<&str> {
     list.as_array().unwrap().iter().map(|it| it["partition"].as_str().unwrap()).collect()
@@ -53,7 +57,7 @@ async fn a_lost_zones_partitions_are_replaced_and_its_return_does_not_bring_them
     cluster.zone("z2").into_iter().for_each(|node| cluster.kill(node).unwrap());
     let listed = cluster.run(&format!("lost list z2 --from {backup}"));
     assert_eq!(names(&listed["lost"]), ["idle", "kept", "young"]);
-    assert_eq!(listed["lost"][2]["backed_up_ms"], json!(null));
+    assert_eq!(listed["lost"][2]["saved"], json!(null));
     cluster.refused(&format!("lost restore z2 --from {backup}"), "--confirm z2");
     cluster.refused(&restore, "the backup lacks 1 of the partitions, such as young");
     let restore = format!("{restore} --empty-if-missing");
@@ -84,4 +88,54 @@ async fn a_lost_zones_partitions_are_replaced_and_its_return_does_not_bring_them
     assert_eq!(text(&kept, "gold").await.unwrap(), "7");
     bystanders.finish().await;
     regional.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn what_was_moving_when_the_zone_went_is_kept_if_any_other_zone_has_it() {
+    let cluster = TestCluster::create(grid(3), &[]);
+    cluster.set_rules(&Rules { delay_scale: 1.0, ..Rules::harmless() }).unwrap();
+    cluster.start_and_wait();
+    let client = cluster.client().await;
+    let all: Vec<_> = (10..58).map(|n| client.partition("local", n.to_string())).collect();
+    try_join_all(all.iter().map(|it| it.put("gold", "1").into_future())).await.unwrap();
+    let backup = cluster.back_up("local", "");
+    try_join_all(all.iter().map(|it| it.put("gold", "2").into_future())).await.unwrap();
+
+    let moves = Arc::new(AtomicUsize::new(0));
+    let commute = |(partition, number): (&Partition, u64)| {
+        let (partition, moves) = (partition.clone(), moves.clone());
+        tokio::spawn(async move {
+            tokio::time::sleep(Duration::from_millis(20 * number)).await;
+            for site in ["z2-s0", "z1-s0"].into_iter().cycle() {
+                moves.fetch_add(partition.move_to(site).await.is_ok().into(), Relaxed);
+            }
+        })
+    };
+    let commuters: Vec<_> = all.iter().zip(0..).map(commute).collect();
+    until("moves", || moves.load(Relaxed) > 6 * all.len());
+    cluster.zone("z2").into_iter().for_each(|node| cluster.pause(node).unwrap());
+    commuters.iter().for_each(|commuter| commuter.abort());
+
+    let listed = cluster.run("lost list z2");
+    let lost = listed["lost"].as_array().unwrap();
+    assert!(!lost.is_empty(), "nothing was in the zone");
+    let mut restore = format!("lost restore z2 --from {backup} --confirm z2");
+    if lost.iter().any(|it| !it["copy"].is_null()) {
+        cluster.refused(&restore, "has a newer copy");
+        let salvaged = cluster.run("lost salvage z2 --to backups");
+        restore += &format!(" --from {}", salvaged["backup"].as_str().unwrap());
+    }
+    assert_eq!(names(&cluster.run(&restore)["restored"]), names(&listed["lost"]));
+    println!("{listed}");
+
+    // The zone wakes with leaders that never noticed it was away.
+    cluster.zone("z2").into_iter().for_each(|node| cluster.resume(node).unwrap());
+    let inside = cluster.client_at("z2-s0").await;
+    for partition in &all {
+        let name = str::from_utf8(partition.name()).unwrap();
+        let is_gone = lost.iter().any(|it| it["partition"] == name && it["copy"].is_null());
+        assert_eq!(text(partition, "gold").await.unwrap(), if is_gone { "1" } else { "2" });
+        partition.put("gold", "3").await.unwrap();
+        until_gold(&inside.partition("local", name.to_owned()), "3").await;
+    }
 }

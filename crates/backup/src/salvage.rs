@@ -1,0 +1,52 @@
+//! Saves what surviving nodes have of partitions that were moving when their zone went.
+//!
+//! Such a copy cannot be elected on, since the lost zone may have committed more. It is often far
+//! newer than the last backup, though. It goes into a backup of its own before the partition is
+//! written off, so that it outlives an interrupted recovery.
+
+use anyhow::{Result, anyhow, ensure};
+use bytes::Bytes;
+use edgeward_client::api::{ExportPartitionRequest, ExportPartitionResponse};
+
+use crate::format::{Image, Writer};
+use crate::take::{describe, unix_ms};
+use crate::{Admin, Backup, Place, Remnant, Survey};
+
+/// Writes every remnant that `survey` found into a new folder of `root`. Changes nothing else.
+pub async fn salvage(admin: &Admin, survey: &Survey, root: &Place) -> Result<Backup> {
+    let mut writer = Writer::new(root, describe(admin, &survey.keyspace).await?);
+    writer.manifest.salvaged = Some(survey.zone.clone());
+    for loss in &survey.lost {
+        let Some(remnant) = loss.remnant else { continue };
+        let whole = read(admin, &survey.keyspace, &loss.partition, remnant).await;
+        let (name, node) = (loss.partition.escape_ascii(), remnant.node);
+        let whole = whole.map_err(|error| anyhow!("cannot read {name} from n{node}: {error}"))?;
+        writer.add(&Image::of(loss.partition.clone(), 0, whole)).await?;
+    }
+    writer.manifest.finished_ms = unix_ms();
+    writer.finish().await
+}
+
+async fn read(
+    admin: &Admin,
+    keyspace: &str,
+    name: &Bytes,
+    remnant: Remnant,
+) -> Result<ExportPartitionResponse> {
+    let mut cluster = admin.client.cluster(Some(remnant.node)).await?;
+    let (mut items, mut start) = (Vec::new(), Bytes::new());
+    loop {
+        let (keyspace, partition) = (keyspace.into(), name.clone());
+        let request = ExportPartitionRequest { keyspace, partition, start, own_copy: true };
+        let page = admin.client.in_time(async { Ok(cluster.export_partition(request).await?) });
+        let mut page = page.await?;
+        let version = page.summary.unwrap_or_default().version;
+        ensure!(version == remnant.version, "it is changing, so it may not be lost");
+        admin.pay_for(&page.items).await;
+        items.append(&mut page.items);
+        match page.next.take() {
+            Some(next) => start = next,
+            None => return Ok(ExportPartitionResponse { items, ..page }),
+        }
+    }
+}
