@@ -3,7 +3,6 @@
 //! The fence comes first and is settled last, so that a zone which returns in the middle cannot
 //! find a partition still in the directory, and go on serving it after it has been written off.
 
-use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
@@ -169,28 +168,41 @@ impl Recovery<'_> {
         saved: &BTreeMap<Bytes, Saved>,
     ) -> Result<Vec<Bytes>> {
         let edition = self.fence(admin, false).await?;
-        // Judged again, now that nothing more can move out of the zone.
-        let entries = lost.into_iter().map(|loss| loss.entry).collect();
         let f_d = tolerance(admin, self.keyspace).await?;
-        let lost = judge(admin, self.keyspace, self.zone, entries, (f_d, edition)).await?;
-        check_salvaged(&lost, saved)?;
-        let names = RefCell::new(Vec::new());
-        let write_off = async |Loss { partition, entry, .. }| {
-            let (keyspace, zone) = (self.keyspace.into(), self.zone.into());
-            let entry_version = entry.entry_version;
-            let request = WriteOffPartitionRequest { keyspace, partition, zone, entry_version };
-            let call = admin.call(async |mut it| it.write_off_partition(request.clone()).await);
-            let response = call.await.map_err(|error| {
-                let name = request.partition.escape_ascii();
-                anyhow!("cannot write off {name}: {error}. Run the same command again to resume")
-            })?;
-            names.borrow_mut().extend(response.written_off.then_some(request.partition));
-            anyhow::Ok(())
-        };
-        let lost = stream::iter(lost).map(Ok);
-        lost.try_for_each_concurrent(admin.pace.parallel, &write_off).await?;
+        let mut entries: Vec<_> = lost.into_iter().map(|loss| loss.entry).collect();
+        let mut written_off = Vec::new();
+        // Only an entry that changes keeps this going, and a zone that is gone sends few more.
+        while !entries.is_empty() {
+            // Judged again, now that nothing more can move out of the zone.
+            let lost = judge(admin, self.keyspace, self.zone, entries, (f_d, edition)).await?;
+            check_salvaged(&lost, saved)?;
+            let calls = stream::iter(lost).map(|loss| self.write_off_one(admin, loss));
+            let results: Vec<_> = calls.buffered(admin.pace.parallel).try_collect().await?;
+            let mut changed = BTreeSet::new();
+            for (name, is_done) in results {
+                if is_done { written_off.push(name) } else { changed.extend([name]) }
+            }
+            entries = Vec::new();
+            if !changed.is_empty() {
+                entries = admin.list(self.keyspace).await?.entries;
+                entries.retain(|entry| changed.contains(&entry.partition));
+            }
+        }
         self.fence(admin, true).await?;
-        Ok(names.take())
+        Ok(written_off)
+    }
+
+    /// It is not done if the directory's entry has changed since the partition was judged.
+    async fn write_off_one(&self, admin: &Admin, loss: Loss) -> Result<(Bytes, bool)> {
+        let (keyspace, zone) = (self.keyspace.into(), self.zone.into());
+        let (partition, entry_version) = (loss.partition, loss.entry.entry_version);
+        let request = WriteOffPartitionRequest { keyspace, partition, zone, entry_version };
+        let call = admin.call(async |mut it| it.write_off_partition(request.clone()).await);
+        let response = call.await.map_err(|error| {
+            let name = request.partition.escape_ascii();
+            anyhow!("cannot write off {name}: {error}. Run the same command again to resume")
+        })?;
+        Ok((request.partition, response.written_off))
     }
 
     async fn fence(&self, admin: &Admin, settled: bool) -> Result<u64> {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use edgeward_paxos::{Envelope, Incarnation, Member, Message, PartitionId, Reach, Replica};
 use edgeward_storage::{Batch, Error, Lsn, Recovered, Save};
-use edgeward_topology::{NodeId, NodeState, Topology};
+use edgeward_topology::{NodeId, Topology};
 use rand::Rng;
 
 use crate::boot::BootCheck;
@@ -352,8 +352,7 @@ impl Node {
 
     fn refusal(&self) -> Option<Failure> {
         let cx = &self.cx;
-        let me = cx.catalog.topology.node(cx.me.node);
-        if !self.upkeep.takes_requests(cx) || me.is_some_and(|me| me.state == NodeState::Removed) {
+        if !self.upkeep.takes_requests(cx) {
             return Some(Failure::NotServing);
         }
         let is_behind =

@@ -96,13 +96,17 @@ impl Cluster {
             self.checks.durability.lower_to(Tolerance::LOCAL);
         }
         self.fence(outside, false, is_removed)?;
-        let lost: Vec<_> = self.judge_lost(outside)?;
+        let mut lost = self.judge_lost(outside, 0..PARTITIONS)?;
         say!(self, "LOST {:?}", lost.iter().map(|it| it.1.address.id()).collect::<Vec<_>>());
         if self.dice.percent(25) {
             self.heal();
             self.wait(1000)?;
         }
-        lost.iter().try_for_each(|(partition, listing)| self.write_off(*partition, listing))?;
+        while !lost.is_empty() {
+            lost.iter().try_for_each(|(partition, listing)| self.write_off(*partition, listing))?;
+            lost.retain(|(partition, _)| !self.checks.replaced.versions.contains_key(partition));
+            lost = self.judge_lost(outside, lost.iter().map(|(partition, _)| *partition))?;
+        }
         self.fence(outside, true, is_removed)?;
         let replaced: Vec<_> = self.checks.replaced.versions.keys().copied().collect();
         replaced.into_iter().try_for_each(|partition| self.restore_empty(partition))?;
@@ -122,16 +126,20 @@ impl Cluster {
     }
 
     /// Lost are those that no survivor leads, and that have a live intent in the zone.
-    fn judge_lost(&mut self, outside: Nodes) -> Result<Vec<(usize, Listing)>, Violation> {
+    fn judge_lost(
+        &mut self,
+        outside: Nodes,
+        partitions: impl Iterator<Item = usize>,
+    ) -> Result<Vec<(usize, Listing)>, Violation> {
         let mut lost = Vec::new();
-        for partition in 0..PARTITIONS {
+        for partition in partitions {
             let listing = self.listing(partition)?;
             let replicas = || self.replicas(listing.address.id(), outside).map(|(_, it)| it);
             let intents = || replicas().map(|replica| replica.acceptor().intents());
             let floors = intents().map(|it| it.floor());
             let floors = floors.map(|it| (it.ballot, it.configuration.members()[0].node));
             let (floor, home) =
-                floors.chain([(listing.floor, listing.members[0])]).max().expect("one");
+                floors.chain([(listing.floor, listing.members[0].node)]).max().expect("one");
             let above = intents().flat_map(|it| it.above()).filter(|it| it.highest > floor);
             let live: BTreeSet<_> = above.map(|it| it.configuration.members()[0].node).collect();
             let is_led = replicas().any(|replica| replica.leader().is_some());

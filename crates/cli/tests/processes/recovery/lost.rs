@@ -111,14 +111,16 @@ async fn what_was_moving_when_the_zone_went_is_kept_if_any_other_zone_has_it() {
             }
         })
     };
-    let commuters: Vec<_> = all.iter().zip(0..).map(commute).collect();
+    // Which of the others are caught is left to chance, and whichever are must come out right.
+    all[0].pin("z2-s1").await.unwrap();
+    let commuters: Vec<_> = all[1..].iter().zip(0..).map(commute).collect();
     until("moves", || moves.load(Relaxed) > 6 * all.len());
     cluster.zone("z2").into_iter().for_each(|node| cluster.pause(node).unwrap());
     commuters.iter().for_each(|commuter| commuter.abort());
 
     let listed = cluster.run("lost list z2");
     let lost = listed["lost"].as_array().unwrap();
-    assert!(!lost.is_empty(), "nothing was in the zone");
+    assert_eq!(lost[0]["partition"], "10");
     let mut restore = format!("lost restore z2 --from {backup} --confirm z2");
     if lost.iter().any(|it| !it["copy"].is_null()) {
         cluster.refused(&restore, "has a newer copy");
@@ -126,7 +128,6 @@ async fn what_was_moving_when_the_zone_went_is_kept_if_any_other_zone_has_it() {
         restore += &format!(" --from {}", salvaged["backup"].as_str().unwrap());
     }
     assert_eq!(names(&cluster.run(&restore)["restored"]), names(&listed["lost"]));
-    println!("{listed}");
 
     // The zone wakes with leaders that never noticed it was away.
     cluster.zone("z2").into_iter().for_each(|node| cluster.resume(node).unwrap());
@@ -138,4 +139,31 @@ async fn what_was_moving_when_the_zone_went_is_kept_if_any_other_zone_has_it() {
         partition.put("gold", "3").await.unwrap();
         until_gold(&inside.partition("local", name.to_owned()), "3").await;
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_lost_zone_can_be_removed_and_then_serves_nothing_if_it_returns() {
+    let cluster = TestCluster::running(4, &[]);
+    let (outside, inside) = (cluster.client().await, cluster.client_at("z3-s0").await);
+    let (new, old) = (outside.partition("local", "ada"), inside.partition("local", "ada"));
+    old.put("gold", "1").await.unwrap();
+    cluster.zone("z3").into_iter().for_each(|node| cluster.pause(node).unwrap());
+    let restored = cluster.run("lost restore z3 --confirm z3 --empty-if-missing");
+    assert_eq!(names(&restored["restored"]), ["ada"]);
+    new.put("gold", "2").await.unwrap();
+    for words in ["cluster drain z3", "cluster remove z3"] {
+        let output = cluster.operator(words).output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+    }
+    assert_eq!(cluster.run("lost list z3")["lost"], json!([]));
+
+    for node in cluster.zone("z3") {
+        cluster.resume(node).unwrap();
+    }
+    for node in cluster.zone("z3") {
+        cluster.until_logged(node, "phase=Left");
+    }
+    assert!(old.get("gold").timeout(Duration::from_secs(1)).await.is_err());
+    assert_eq!(text(&new, "gold").await.unwrap(), "2");
+    cluster.zone("z3").into_iter().for_each(|node| cluster.kill(node).unwrap());
 }
