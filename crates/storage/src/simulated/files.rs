@@ -1,6 +1,6 @@
 //! A directory in memory, which remembers what a power cut could still undo.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use rand::Rng;
@@ -96,7 +96,8 @@ impl Directory {
     fn sync_names(&mut self) {
         self.unsynced_changes.clear();
         self.synced_names = self.names.clone();
-        let is_named = |inode: &Inode| self.names.values().any(|named| named == inode);
+        let named: BTreeSet<_> = self.names.values().collect();
+        let is_named = |inode: &Inode| named.contains(inode);
         self.contents.retain(|inode, _| is_named(inode));
         self.overwritten.retain(|(inode, _), _| is_named(inode));
     }
