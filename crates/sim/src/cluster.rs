@@ -1,6 +1,6 @@
 //! The simulated world, and the loop that moves it on.
 
-use edgeward_node::{Address, Node};
+use edgeward_node::{Address, Catalog, Node};
 use edgeward_topology::{NodeId, Topology, ZoneId};
 
 use crate::agenda::{Agenda, Event, Micros};
@@ -18,6 +18,8 @@ use crate::{Nodes, Plan, Sink, Tally, Violation};
 pub struct Cluster {
     pub(crate) plan: Plan,
     pub(crate) topology: Topology,
+    /// The last that was written.
+    pub(crate) catalog: Catalog,
     pub(crate) addresses: Vec<Address>,
     pub(crate) agenda: Agenda,
     pub(crate) dice: Dice,
@@ -44,6 +46,7 @@ impl Cluster {
             nemesis: Nemesis::new(&mut dice),
             clients: Clients::new(&plan, &topology, &mut dice),
             checks: Checks::new(&plan, &topology),
+            catalog: Catalog::founding(topology.clone()),
             faults: Faults::default(),
             tally: Tally::default(),
             transcript: Transcript::new(sink),

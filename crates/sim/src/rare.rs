@@ -41,7 +41,7 @@ rare! {
     Reelected: "a partition that had lost its leader elected another",
     MovedOnRequest: "a partition moved because a client asked",
     Followed: "a partition followed its requests",
-    Drained: "a leaving node handed off",
+    Drained: "a node that was leaving or being drained handed off",
     Repaired: "a member was replaced",
     Overtaken: "a move was overtaken by a later one",
     ChunkedCopy: "a copy was sent in chunks",

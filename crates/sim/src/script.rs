@@ -3,7 +3,7 @@
 use edgeward_node::{Answer, CATALOG_KEY, Catalog, Failure, Fate, Keyspace, Operation};
 use edgeward_paxos::Replica;
 use edgeward_store::{Action, Read, Transaction, Write};
-use edgeward_topology::{NodeId, SiteId};
+use edgeward_topology::{NodeId, NodeState, SiteId, Topology};
 
 use crate::agenda::{MS, Micros, SECOND};
 use crate::checks::key;
@@ -93,6 +93,17 @@ impl Cluster {
         self.begin_call(Call { via: self.leader(partition), ..call }, 0);
     }
 
+    /// Asks that a node's partitions go elsewhere, and does not wait for that.
+    pub fn drain(&mut self, node: NodeId) -> Result<(), Violation> {
+        let mut file = self.catalog.topology.file().clone();
+        let sites = file.zones.iter_mut().flat_map(|zone| &mut zone.sites);
+        for entry in sites.flat_map(|site| &mut site.nodes).filter(|entry| entry.id == node) {
+            entry.state = NodeState::Draining;
+        }
+        let topology = Topology::new(file).expect("only a state has changed");
+        self.publish(Catalog { topology, ..self.catalog.clone() })
+    }
+
     /// Waits until every partition has one leader and one live intent, is as whole as it can be,
     /// and has left no replica behind.
     pub fn settle(&mut self) -> Result<(), Violation> {
@@ -118,19 +129,16 @@ impl Cluster {
     }
 
     pub(crate) fn create_keyspaces(&mut self) -> Result<(), Violation> {
-        let founding = Catalog::founding(self.topology.clone());
-        let mut catalog = Catalog { edition: 1, ..founding.clone() };
+        let mut catalog = self.catalog.clone();
         for partition in &self.plan.partitions {
             let result_ttl_ms = self.plan.result_ttl_ms;
             let settings = Keyspace { result_ttl_ms, ..Keyspace::new(partition.tolerance) };
             catalog.keyspaces.insert(keyspace(partition.tolerance), settings);
         }
-        if catalog.keyspaces == founding.keyspaces {
+        if catalog == self.catalog {
             return Ok(());
         }
-        let put = Action::Put { key: CATALOG_KEY.into(), value: catalog.encode(), ttl_ms: None };
-        let write = Write::Transaction(Transaction { conditions: Vec::new(), actions: vec![put] });
-        self.insist(None, |cluster| cluster.identify(&write))?;
+        self.publish(catalog)?;
         let has_it =
             |cluster: &Self, id| cluster.node(id).is_some_and(|it| it.catalog().edition == 1);
         match self.advance(COMMIT_WITHIN, |it| it.all().iter().all(|node| has_it(it, node)))? {
@@ -172,6 +180,16 @@ impl Cluster {
         self.checks.answers.finish(self.agenda.now())?;
         self.abandon_all_attempts();
         self.checks.history.finish(was_read_back)
+    }
+
+    /// Writes the next edition of the catalog.
+    fn publish(&mut self, catalog: Catalog) -> Result<(), Violation> {
+        let catalog = Catalog { edition: self.catalog.edition + 1, ..catalog };
+        let put = Action::Put { key: CATALOG_KEY.into(), value: catalog.encode(), ttl_ms: None };
+        let write = Write::Transaction(Transaction { conditions: Vec::new(), actions: vec![put] });
+        self.insist(None, |cluster| cluster.identify(&write))?;
+        self.catalog = catalog;
+        Ok(())
     }
 
     /// Tries at nodes that no fault strikes, until the operation succeeds.

@@ -50,6 +50,7 @@ impl Cluster {
             say!(self, "{} is {partition:?}", address.id());
         }
         self.create_keyspaces()?;
+        self.drain_a_spare()?;
         if self.dice.percent(5) {
             self.nemesis.is_reckless = true;
             self.suffer()?;
@@ -83,6 +84,18 @@ impl Cluster {
             self.check_remains()?;
         }
         self.judge(true)
+    }
+
+    /// Now and then, so that its partitions are leaving it when the faults begin.
+    fn drain_a_spare(&mut self) -> Result<(), Violation> {
+        let [_, sites, per_site] = self.plan.shape;
+        let groups = self.catalog.keyspaces.values().map(|it| it.tolerance.group_size());
+        if Some(sites * per_site) <= groups.max() || !self.dice.percent(15) {
+            return Ok(());
+        }
+        (0..self.addresses.len()).try_for_each(|partition| self.put(partition))?;
+        let node = self.dice.pick_from(self.members(0).iter()).unwrap_or_default();
+        self.drain(node)
     }
 
     /// Some seconds of load and faults. Afterwards the network still loses a little.

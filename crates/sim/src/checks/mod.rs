@@ -25,6 +25,8 @@ use crate::{Plan, Rare, Tally};
 pub enum Violation {
     #[error("two values were committed in one slot: {0}")]
     TwoValues(String),
+    #[error("replicas differ after the same slots: {0}")]
+    Diverged(String),
     #[error("a committed value is on too few disks: {0}")]
     NotDurable(String),
     #[error("a request was not answered once and in time: {0}")]

@@ -62,7 +62,8 @@ impl Cluster {
         for member in configuration.members() {
             let is_there =
                 well.contains(member.node) && self.machines[member.node.index()].member == *member;
-            if !is_there && self.can_replace(member.node, has, well) {
+            let is_welcome = is_there && self.catalog.topology.is_active(member.node);
+            if !is_welcome && self.can_replace(member.node, has, well) {
                 return Err(format!("still counts on {member}: {by} leads {configuration:?}"));
             }
             let held = self.replicas(id, member.node.into()).next().map(|it| it.1.acceptor());
@@ -82,7 +83,8 @@ impl Cluster {
 
     /// Whether its zone has a spare node, or else is lost and there is a spare zone.
     fn can_replace(&self, node: NodeId, tolerance: Tolerance, well: Nodes) -> bool {
-        let left = |zone| (self.zone(zone) & well).len();
+        let is_active = |node: &NodeId| self.catalog.topology.is_active(*node);
+        let left = |zone| (self.zone(zone) & well).iter().filter(is_active).count();
         let whole = self.topology.zones().iter().filter(|it| left(it.id) >= tolerance.group_size());
         match left(self.zone_of(node)) {
             0 => whole.count() >= tolerance.groups(),
