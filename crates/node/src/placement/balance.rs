@@ -10,6 +10,7 @@ use crate::{Instant, Reason};
 /// A node sheds only if it has this much more than the other, as a ratio and as a number.
 const RATIO: f32 = 1.5;
 const LEAST_RATE_GAP: f32 = 1000.0;
+const BUSY_SHARE: f32 = 0.2;
 const LEAST_COUNT_GAP: u32 = 32;
 const MOVES_PER_SECOND: usize = 32;
 const LOOKS_PER_SECOND: usize = 2048;
@@ -70,7 +71,9 @@ impl Balancer {
             self.rate > cx.settings.full_rate as f32 && site().all(|node| is_full(node, cx));
         let idlest = if is_site_full { zone().min_by_key(rate) } else { site().min_by_key(rate) }?;
         let gap = self.rate - rate(&idlest) as f32;
-        if gap > LEAST_RATE_GAP && self.rate > RATIO * rate(&idlest) as f32 {
+        // A node with plenty of room gains nothing by shedding, and each move breaks up a team.
+        let is_busy = self.rate > cx.settings.full_rate as f32 * BUSY_SHARE;
+        if is_busy && gap > LEAST_RATE_GAP && self.rate > RATIO * rate(&idlest) as f32 {
             return Some((idlest, gap / 8.0, MOVES_PER_SECOND));
         }
         // By count only toward a node that is no busier, or the two rules would undo each other.
