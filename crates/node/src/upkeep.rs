@@ -97,7 +97,7 @@ impl Upkeep {
     }
 
     pub(crate) fn next_deadline(&self, cx: &Context) -> Instant {
-        if self.is_busy { cx.now() } else { self.tick_at }
+        if self.is_busy { cx.now() } else { self.tick_at.min(cx.peers.next_deadline(cx.now())) }
     }
 
     pub(crate) fn leave(&mut self, cx: &mut Context) {

@@ -66,7 +66,7 @@ pub(super) struct Peer {
     /// The same for its last few other lives, whose frames may still be on their way.
     heard_before: Vec<(u32, (u64, u64))>,
     sent: u64,
-    sent_at: Instant,
+    pub(super) sent_at: Instant,
     pub(super) queued: bool,
     pub(super) queues: [Vec<Parcel>; 2],
 }

@@ -17,6 +17,9 @@ use crate::{Instant, Totals};
 
 /// Frames are cut at about this size.
 const FRAME_BYTES: usize = 1 << 20;
+/// A peer in another zone gets one frame in each period of this length at most. That is little
+/// beside the round trip, and frames cost far more than what is in them.
+const FAR_PERIOD_US: u64 = 2000;
 /// A connection is counted on for this long after it last delivered a frame.
 const CONNECTED_FOR: Duration = ms(20_000);
 /// How often a watched peer is sent an empty frame directly, to get a connection opened.
@@ -63,16 +66,23 @@ impl Peers {
                 self.relay(self.queued[at], gateway, header, now);
             }
         }
-        for node in self.queued.drain(..) {
+        self.queued.retain(|&node| {
             let peer = self.table[node.index()].as_mut().expect("queued");
-            if peer.queued {
+            let must_wait = peer.queued && !peer.near && now < next_far_turn(peer.sent_at);
+            if peer.queued && !must_wait {
                 seal(peer, header, now, |lane, frame| {
                     totals.frames += 1;
                     totals.beats += u64::from(frame.is_beat());
                     self.frames.push_back((node, lane, frame));
                 });
             }
-        }
+            must_wait
+        });
+    }
+
+    /// When the frames that `seal_frames` held back may leave.
+    pub(crate) fn next_deadline(&self, now: Instant) -> Instant {
+        if self.queued.is_empty() { Instant::NEVER } else { next_far_turn(now) }
     }
 
     pub(crate) fn poll_frame(&mut self) -> Option<(NodeId, Lane, Frame)> {
@@ -100,6 +110,10 @@ impl Peers {
         }
         parcels.into_iter().for_each(|(lane, parcel)| self.send(gateway, lane, parcel));
     }
+}
+
+fn next_far_turn(after: Instant) -> Instant {
+    Instant((after.0 + 1).next_multiple_of(FAR_PERIOD_US))
 }
 
 /// Empties a peer's queues into frames, of which there is at least one, in the commit lane.
