@@ -6,6 +6,6 @@ mod shaper;
 mod tcp;
 
 pub use alarm::{Alarm, now_us};
-pub use rules::{Cut, End, NodeFaults, Path, Place, Rules, RulesError};
+pub use rules::{Cut, End, NodeFaults, Path, Place, Rules, RulesError, TICK_US};
 pub use shaper::Shaper;
 pub use tcp::tune;

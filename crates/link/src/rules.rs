@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 /// Delayed data is released on ticks this far apart, so that neighbours share one wake-up. Rounding
 /// to the nearest keeps the error within half of it, and the mean error at zero.
-const TICK_US: u64 = 250;
+pub const TICK_US: u64 = 250;
 
 /// The faults in force. The default is the topology's round trips, and nothing else.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -58,7 +58,7 @@ struct Tuning {
         long,
         env = "EDGEWARD_FLUSH_WINDOW_US",
         value_name = "MICROSECONDS",
-        default_value_t = 500
+        default_value_t = 1000
     )]
     #[arg(value_parser = clap::value_parser!(u64).range(..=5000))]
     flush_window_us: u64,

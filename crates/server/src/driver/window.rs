@@ -8,20 +8,24 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use edgeward_link::now_us;
+use edgeward_link::{TICK_US, now_us};
+use edgeward_topology::NodeId;
 
 pub(crate) struct Window {
     length_us: u64,
+    /// Nodes that share a machine must not all wake at once.
+    phase_us: u64,
     last_turn_us: u64,
     mean_gap_us: u64,
     nap_until_us: Arc<AtomicU64>,
 }
 
 impl Window {
-    pub(crate) fn new(length: Duration) -> Self {
+    pub(crate) fn new(length: Duration, me: NodeId) -> Self {
         let length_us = length.as_micros() as u64;
         Self {
             length_us,
+            phase_us: u64::from(me.0) * TICK_US % length_us.max(1),
             last_turn_us: 0,
             mean_gap_us: 4 * length_us,
             nap_until_us: Arc::default(),
@@ -50,8 +54,10 @@ impl Window {
     /// When the next turn may come, if that is still ahead. A quiet node has no window, because it
     /// would wake at the end to find nothing.
     pub(super) fn end_us(&self, now_us: u64) -> Option<u64> {
-        // Ending on a multiple lines turns up with the ticks on which delayed frames leave.
-        let end_us = || (self.last_turn_us + 1).next_multiple_of(self.length_us);
+        // Ending on a tick lines turns up with the ticks on which delayed frames leave.
+        let end_us = || {
+            (self.last_turn_us + 1 + self.phase_us).next_multiple_of(self.length_us) - self.phase_us
+        };
         (self.mean_gap_us < 2 * self.length_us).then(end_us).filter(|end_us| now_us < *end_us)
     }
 
@@ -66,7 +72,7 @@ mod tests {
     use super::*;
 
     fn wait_after_turns(length_us: u64, gap_us: u64) -> Option<u64> {
-        let mut window = Window::new(Duration::from_micros(length_us));
+        let mut window = Window::new(Duration::from_micros(length_us), NodeId(0));
         (1..=40).for_each(|turn| window.note_turn(turn * gap_us));
         window.end_us(40 * gap_us).map(|end_us| end_us - 40 * gap_us)
     }
