@@ -117,9 +117,15 @@ func (p Partition) pages(ctx context.Context, keys Range) iter.Seq2[Page, error]
 }
 
 func itemFrom(item *pb.Item) Item {
-	converted := Item{Key: string(item.GetKey()), Value: item.GetValue(), Version: item.GetVersion()}
-	if item != nil && item.ExpiresAtMs != nil {
-		converted.Expires = time.UnixMilli(int64(*item.ExpiresAtMs))
+	if item == nil {
+		return Item{}
 	}
-	return converted
+	return Item{string(item.Key), item.Value, item.Version, expiry(item.ExpiresAtMs)}
+}
+
+func expiry(unixMs *uint64) time.Time {
+	if unixMs == nil {
+		return time.Time{}
+	}
+	return time.UnixMilli(int64(*unixMs))
 }

@@ -143,7 +143,7 @@ func (r *router) keepLinks() {
 		reach = min(reach, len(routes.tiers))
 		last, nearest := routes.tiers[reach-1], routes.nearestUsable()
 		switch {
-		case nearest < 0 && reach < len(routes.tiers) && isHopeless(last, time.Since(since)):
+		case nearest < 0 && reach < len(routes.tiers) && isHopeless(routes.tiers[:reach], time.Since(since)):
 			reach, since = reach+1, time.Now()
 		case nearest >= 0 && reach > max(homeTiers, nearest+1) && !slices.ContainsFunc(last, isBusy):
 			reach--
@@ -268,8 +268,9 @@ func (r *routes) nearestUsable() int {
 	return slices.IndexFunc(r.tiers, func(t []*link) bool { return slices.ContainsFunc(t, isUsable) })
 }
 
-func isHopeless(tier []*link, waited time.Duration) bool {
-	return !slices.ContainsFunc(tier, func(l *link) bool {
+// isHopeless looks at all the tiers in reach, because the last is empty if a zone has one site.
+func isHopeless(tiers [][]*link, waited time.Duration) bool {
+	return !slices.ContainsFunc(slices.Concat(tiers...), func(l *link) bool {
 		return !l.failed.Load() && waited < tierPatience+l.roundTrip*handshakeRoundTrips
 	})
 }

@@ -35,6 +35,8 @@ type Edit struct {
 	Kind  EditKind
 	Key   string
 	Value []byte
+	// Expires is when a key that was put will be removed, or zero.
+	Expires time.Time
 	// Expired says whether time caused a deletion.
 	Expired bool
 }
@@ -110,7 +112,7 @@ func (p Partition) changes(ctx context.Context, prefix string, after *uint64) (U
 	for _, change := range reply.GetWatch().GetChanges() {
 		edits := make([]Edit, len(change.Edits))
 		for i, edit := range change.Edits {
-			edits[i] = Edit{EditKind(edit.Kind), string(edit.Key), edit.Value, edit.Expired}
+			edits[i] = Edit{EditKind(edit.Kind), string(edit.Key), edit.Value, expiry(edit.ExpiresAtMs), edit.Expired}
 		}
 		update.Changes = append(update.Changes, Change{change.Version, edits})
 	}
