@@ -60,8 +60,11 @@ pub(crate) struct Sum {
 
 #[derive(Default)]
 pub(crate) struct Scrubber {
-    /// The next partition, while a pass is under way.
-    hand: Option<u32>,
+    /// The partition last visited.
+    hand: usize,
+    /// How many partitions there were when this pass began, and how many of them are left.
+    count: usize,
+    left: usize,
     pass_at: Option<Instant>,
     step_at: Instant,
     visit: Option<Visit>,
@@ -135,18 +138,17 @@ impl Scrubber {
     /// Returns the bytes that it read.
     fn begin_visit(&mut self, partitions: &mut Partitions, cx: &mut Context) -> u64 {
         let (now, every) = (cx.now(), cx.settings.scrub_every);
-        if self.hand.is_none() && now >= *self.pass_at.get_or_insert(now + every / 8) {
+        if self.left == 0 && now >= *self.pass_at.get_or_insert(now + every / 8) {
             // Anywhere, or a node that restarts often would never reach its last partitions.
-            let is_first = cx.totals.scrub_passes == 0;
-            let start = if is_first { cx.rng.random_range(0..=partitions.len()) } else { 0 };
-            (self.hand, self.pass_at) = (Some(start as u32), Some(now + every));
+            self.hand = cx.rng.random_range(0..=partitions.len());
+            (self.count, self.left) = (partitions.len(), partitions.len());
+            self.pass_at = Some(now + every);
         }
-        for _ in 0..SKIPS_PER_STEP {
-            let Some(index) = self.hand.map(Index) else { break };
-            self.hand = Some(index.0 + 1).filter(|next| *next as usize <= partitions.len());
-            if self.hand.is_none() {
-                cx.totals.scrub_passes += 1;
-            } else if let Some((pages, bytes)) = partitions[index].scrub_head(cx) {
+        for _ in 0..SKIPS_PER_STEP.min(self.left) {
+            (self.hand, self.left) = ((self.hand + 1) % self.count, self.left - 1);
+            cx.totals.scrub_passes += u64::from(self.left == 0);
+            let index = Index(self.hand as u32);
+            if let Some((pages, bytes)) = partitions[index].scrub_head(cx) {
                 self.keep(Visit { index, pages, compare_from: Some(Bytes::new()) }, partitions);
                 return bytes;
             }
