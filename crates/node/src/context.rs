@@ -150,6 +150,11 @@ impl Context {
         self.catalog.topology.node(node).map(|node| node.zone)
     }
 
+    /// Whether `node` is in this node's zone.
+    pub(crate) fn is_near(&self, node: NodeId) -> bool {
+        self.zone_of(node) == Some(self.zone)
+    }
+
     pub(crate) fn site_of(&self, node: NodeId) -> Option<SiteId> {
         self.catalog.topology.node(node).map(|node| node.site)
     }

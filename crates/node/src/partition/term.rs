@@ -56,6 +56,8 @@ pub(super) struct Term {
     /// How many resends in a row have seen nothing committed.
     resends: u8,
     publish_at: Instant,
+    /// Whether the other zones are yet to hear that the partition has come to this one.
+    is_unannounced: bool,
 }
 
 impl Term {
@@ -81,6 +83,7 @@ impl Term {
             resend_at: Instant::NEVER,
             resends: 0,
             publish_at: Instant::NEVER,
+            is_unannounced: false,
         }
     }
 
@@ -153,6 +156,8 @@ impl Partition {
         {
             cx.report(Event::Arrived { address: self.charter().address(), from, reason });
         }
+        let is_new_to_zone = is_new && before.is_none_or(|before| !cx.is_near(before));
+        self.term().is_unannounced |= is_new_to_zone;
         if !cx.settings.collect {
             self.replica.stop_collecting();
         }
@@ -200,6 +205,9 @@ impl Partition {
         let term = self.term();
         let was_handed = term.since == term.ballot_since && ballot.hop > 0;
         cx.report(Event::Collected { partition, after: cx.now() - term.ballot_since });
+        if std::mem::take(&mut self.term().is_unannounced) {
+            self.announce(cx);
+        }
         if self.has_moved() {
             self.term().publish_at =
                 cx.now() + if was_handed { Duration::ZERO } else { PUBLISH_AFTER };
@@ -297,6 +305,18 @@ impl Partition {
         if cx.zone_of(heir) != Some(cx.zone) {
             for node in registrars(&cx.catalog.topology, cx.zone, self.id()) {
                 cx.send(node, Parcel::Register(self.id(), Box::new(self.hint(cx))));
+            }
+        }
+    }
+
+    /// Tells one registrar in each other zone, so that players who turn up there need not wait for
+    /// the directory. Moves inside the zone are not announced: its nodes pass requests on.
+    fn announce(&self, cx: &mut Context) {
+        let (catalog, hint) = (cx.catalog.clone(), self.hint(cx));
+        for zone in &catalog.topology.zone(cx.zone).neighbours {
+            let [node, _] = registrars(&catalog.topology, *zone, self.id());
+            if cx.peers.is_node_up(node) {
+                cx.send(node, Parcel::Register(self.id(), Box::new(hint.clone())));
             }
         }
     }

@@ -11,11 +11,14 @@ use crate::frame::Hint;
 const GENERATION: usize = 14_000;
 /// Beyond this a registrar's entries are only cached, and the directory is asked more often.
 const MAX_REGISTERED: usize = 1 << 20;
+/// From this size on, it takes no more partitions of other zones. Its share of those grows with the
+/// cluster, and the directory can stand in for it.
+const MAX_WITH_OTHER_ZONES: usize = 28_000;
 
 #[derive(Default)]
 pub(super) struct Hints {
-    /// The partitions led in this zone whose registrar this node is. Leaders tell it again when
-    /// it restarts, so this need not be saved.
+    /// The partitions whose registrar this node is: all that are led in this zone, whose leaders
+    /// tell it again when it restarts, and those of other zones that it has heard of and has room for.
     registered: FxHashMap<PartitionId, Hint>,
     /// When the first is full it becomes the second, and the second is forgotten.
     cached: [FxHashMap<PartitionId, Cached>; 2],
@@ -71,9 +74,12 @@ impl Hints {
             return;
         }
         self.registered.remove(&id);
-        if is_here && self.registered.len() < MAX_REGISTERED {
+        if super::is_vacant(&hint.configuration) {
+            return;
+        }
+        if self.registered.len() < if is_here { MAX_REGISTERED } else { MAX_WITH_OTHER_ZONES } {
             self.registered.insert(id, hint);
-        } else if !super::is_vacant(&hint.configuration) {
+        } else if is_here {
             self.insert(id, hint);
         }
     }

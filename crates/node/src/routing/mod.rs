@@ -74,6 +74,8 @@ impl Router {
             job.heard_of = job.heard_of.max(cached.ballot);
         }
         let (heard_of, has_waited, may_forward) = (job.heard_of, job.has_waited, job.may_forward());
+        let is_first_try = job.misses == 0 && job.searches <= 1;
+        let (asker, has_searched) = (job.asker, job.searches > 0);
         let own = partition.as_ref().map(|partition| partition.hint(cx));
         let own_ballot = own.as_ref().map(|hint| hint.ballot);
         let is_elsewhere =
@@ -83,9 +85,14 @@ impl Router {
         if elsewhere.is_none() && partition.is_some_and(|it| it.park(key, is_behind, cx)) {
             return;
         }
-        if !may_forward {
-            let hint = elsewhere.map(|hint| Hint { fresh: false, ..hint }).or(own);
-            return cx.redirect(key, hint);
+        // Sending a request back to another zone, only for it to come here again, costs far more
+        // than passing it on.
+        let is_from_afar = matches!(asker, Asker::Peer { node, .. } if !cx.is_near(node));
+        let leader = elsewhere.as_ref().or(own.as_ref()).and_then(|hint| hint.leader);
+        let is_led_nearby = leader.is_some_and(|leader| cx.is_near(leader));
+        if !(may_forward || is_from_afar && is_led_nearby && is_first_try) {
+            let hint = elsewhere.map(|hint| Hint { fresh: hint.fresh && has_searched, ..hint });
+            return cx.redirect(key, hint.or(own));
         }
         // A tombstone is followed only once a search has found nothing newer, and has cached it.
         let cached = cached.filter(|hint| Some(hint.ballot) >= own_ballot);
@@ -128,7 +135,7 @@ impl Router {
     }
 
     pub(crate) fn handle_register(&mut self, id: PartitionId, hint: Hint, cx: &Context) {
-        let is_here = hint.leader.and_then(|leader| cx.zone_of(leader)) == Some(cx.zone);
+        let is_here = hint.leader.is_some_and(|leader| cx.is_near(leader));
         self.hints.register(id, hint, is_here);
     }
 
