@@ -218,7 +218,7 @@ impl Cluster {
                 Ok(answer) => return Ok(Some(answer)),
                 Err(Failure::Rejected(Rejection::NotRestored(Obstacle::Done))) => return Ok(None),
                 Err(it) if it.fate() != Fate::Refused && self.agenda.now() < limit => {
-                    self.wait(100)?
+                    self.wait(100)?;
                 }
                 Err(it) => return Err(Violation::Stuck(format!("{}: {it}", address.id()))),
             }
