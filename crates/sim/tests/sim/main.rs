@@ -4,5 +4,6 @@ mod lost_zone;
 mod mistakes;
 mod moves;
 mod regressions;
+mod retirement;
 mod seeds;
 mod tolerances;
