@@ -128,16 +128,22 @@ impl Acceptor {
         &mut self,
         ballot: Ballot,
         first: Slot,
-        values: Values,
+        mut values: Values,
         known: Chosen,
         port: &mut Port<'_>,
     ) -> Message {
         assert!(ballot >= self.promised, "accepting below the promise");
         let end = first.plus(values.len());
         self.promised = ballot;
-        self.log.accept(ballot, first, &values);
+        // Leaders repeat what a slow disk has not answered, and writing it again would slow that
+        // disk further. Earlier records have those values, and the vote waits for them too.
+        let is_held = |offset: &usize| self.log.holds(first.plus(*offset), ballot);
+        let held = (0..values.len()).take_while(is_held).count();
+        values.drain(..held);
+        self.log.accept(ballot, first.plus(held), &values);
         self.log.learn(known);
-        port.write(Record::Accepted { ballot, first, values, chosen: self.log.chosen() });
+        let chosen = self.log.chosen();
+        port.write(Record::Accepted { ballot, first: first.plus(held), values, chosen });
         Message::Accepted { ballot, first, end, whole: self.log.whole() }
     }
 

@@ -100,6 +100,11 @@ impl Log {
         self.entries.range(self.position(slot).unwrap_or_else(|at| at)..)
     }
 
+    /// Whether accepting `slot` in `ballot` would change no entry.
+    pub(crate) fn holds(&self, slot: Slot, ballot: Ballot) -> bool {
+        slot <= self.commit() || self.get(slot).is_some_and(|entry| entry.ballot == ballot)
+    }
+
     pub(crate) fn accept(&mut self, ballot: Ballot, first: Slot, values: &[Bytes]) {
         self.restamp(ballot);
         for (offset, value) in values.iter().enumerate() {
