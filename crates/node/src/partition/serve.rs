@@ -12,6 +12,8 @@ use crate::{Answer, Failure, Instant, Operation};
 
 /// One partition may not take more than its share of a node's jobs.
 const MAX_QUEUED: usize = 16_384;
+/// A write is compared with this many of the oldest in flight, which are the ones that get repeated.
+const REPEAT_SEARCH: usize = 32;
 
 impl Partition {
     /// Takes a job for a partition that this node leads.
@@ -29,6 +31,9 @@ impl Partition {
             return cx.answer(key, Err(Failure::Overloaded));
         }
         let (agreed_ms, is_restoring) = (cx.agreed_ms(), term.tenure.stage == Stage::Restoring);
+        if self.join_original(key, cx) {
+            return;
+        }
         let Some(job) = cx.jobs.get_mut(key) else { return };
         let origin = job.request.origin;
         match &job.request.operation {
@@ -65,6 +70,21 @@ impl Partition {
         self.flush_soon(cx);
     }
 
+    /// Lets a retry or a hedge wait for the slot that already holds its write. Proposing it again
+    /// would be harmless, but would add load just when commits are slow.
+    fn join_original(&mut self, key: JobKey, cx: &mut Context) -> bool {
+        let operation = |key| cx.jobs.get(key).map(|job| &job.request.operation);
+        let Some(write @ Operation::Write { .. }) = operation(key) else { return false };
+        let writes = &mut self.term().writes;
+        let mut oldest = writes.iter().take(REPEAT_SEARCH);
+        let Some(at) = oldest.position(|(_, other)| operation(*other) == Some(write)) else {
+            return false;
+        };
+        writes.insert(at + 1, (writes[at].0, key));
+        cx.jobs.get_mut(key).expect("just seen").doubts += 1;
+        true
+    }
+
     /// Proposes a command of the leader's own.
     pub(super) fn command(&mut self, command: &Command, cx: &mut Context) {
         self.term().own_command = self.replica.propose(command.encode());
@@ -85,7 +105,11 @@ impl Partition {
         cx: &mut Context,
     ) {
         // A term ends before another ballot's value can be applied, so this slot holds that write.
-        if let Some((_, job)) = self.term().writes.pop_front_if(|(waiting, _)| *waiting == slot) {
+        let waiting = self.term().writes.iter().take_while(|(waiting, _)| *waiting == slot).count();
+        for result in std::iter::repeat_n(result, waiting) {
+            let Some((_, job)) = self.term.as_mut().and_then(|term| term.writes.pop_front()) else {
+                return;
+            };
             cx.totals.writes += 1;
             self.conclude(job, result.map(Answer::Written), cx);
         }
