@@ -4,7 +4,7 @@ use std::rc::Rc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use edgeward_api::{CreatePartitionRequest, Fate, call::Request};
+use edgeward_api::{CreatePartitionRequest, Error, Fate, MoveRequest, Reason, call::Request};
 use edgeward_history::Key;
 use futures_util::{StreamExt, TryStreamExt, stream};
 
@@ -14,57 +14,75 @@ use super::workload::{self, Draft, Query};
 use crate::plan::Class;
 use crate::tally::Worst;
 
-/// How many partitions the whole cluster works on at once, and the least that one client does.
-const AT_ONCE: usize = 8192;
-const AT_ONCE_PER_CLIENT_MIN: usize = 128;
+/// How many partitions a client works on at once, if that takes a few bytes each, and if it takes
+/// all their data. With more, nodes fall so far behind that they take each other for dead.
+const SMALL_AT_ONCE: usize = 256;
+const BULKY_AT_ONCE: usize = 48;
 const FILLS_AT_ONCE_PER_PARTITION: usize = 4;
 const SET_UP_PATIENCE: Duration = Duration::from_secs(90);
 /// A partition that takes no write for this long after the faults have ended is unavailable.
 const HEAL_PATIENCE: Duration = Duration::from_secs(30);
 const PAGE_KEYS: u32 = 1000;
 
-/// Creates the partitions whose players begin at this site, and fills them.
+/// Creates the partitions whose players begin at this site, fills them, and brings back any whose
+/// leader has left meanwhile, so that every run begins alike.
 pub(crate) async fn set_up(driver: Rc<Driver>) -> Result<()> {
     let driver = &*driver;
-    for_each_partition(driver, 0, |number| async move {
-        create(driver, number)
-            .await
-            .with_context(|| format!("cannot create partition {number}"))?;
-        let drafts = workload::fill(&driver.plan, number, &mut driver.rng.borrow_mut());
-        let fill = |draft| async move {
-            let response = driver.insist(&mut Errand::new(number, draft), SET_UP_PATIENCE).await;
-            let errors = || driver.desk.tally.borrow().errors.clone();
-            response.map(drop).with_context(|| format!("cannot fill {number}: {:?}", errors()))
-        };
-        stream::iter(drafts)
-            .map(Ok)
-            .try_for_each_concurrent(FILLS_AT_ONCE_PER_PARTITION, fill)
+    let site = || driver.plan.topology.site(driver.site).name.clone();
+    for_each_partition(driver, 0, SMALL_AT_ONCE, |number| {
+        let (keyspace, partition) = wire::address(&driver.plan, number);
+        let request = CreatePartitionRequest { keyspace, partition, site: site() };
+        place(driver, number, Request::CreatePartition(request))
+    })
+    .await?;
+    for_each_partition(driver, 0, BULKY_AT_ONCE, |number| fill(driver, number)).await?;
+    for_each_partition(driver, 0, SMALL_AT_ONCE, |number| async move {
+        let location = driver.locate(number, driver.deadline()).await;
+        if location.is_some_and(|location| location.site == site()) {
+            return Ok(());
+        }
+        let (keyspace, partition) = wire::address(&driver.plan, number);
+        place(driver, number, Request::Move(MoveRequest { keyspace, partition, site: site() }))
             .await
     })
     .await
 }
 
-async fn create(driver: &Driver, number: u32) -> Result<()> {
+async fn place(driver: &Driver, number: u32, request: Request) -> Result<()> {
     let give_up = Instant::now() + SET_UP_PATIENCE;
     loop {
-        let (keyspace, partition) = wire::address(&driver.plan, number);
-        let site = driver.plan.topology.site(driver.site).name.clone();
-        let request =
-            Request::CreatePartition(CreatePartitionRequest { keyspace, partition, site });
-        match driver.place(number, request, driver.deadline()).await {
-            Err(error) if error.fate() != Fate::Refused && Instant::now() < give_up => {
+        match driver.place(number, request.clone(), driver.deadline()).await {
+            Err(error) if is_passing(&error) && Instant::now() < give_up => {
                 tokio::time::sleep(RETRY_PAUSE).await;
             }
-            result => return Ok(result.map(drop)?),
+            result => {
+                return result.map(drop).with_context(|| format!("cannot place partition {number}"));
+            }
         }
     }
+}
+
+fn is_passing(error: &Error) -> bool {
+    error.fate() != Fate::Refused || error.reason() == Reason::Overtaken
+}
+
+async fn fill(driver: &Driver, number: u32) -> Result<()> {
+    let drafts = workload::fill(&driver.plan, number, &mut driver.rng.borrow_mut());
+    let write = |draft| async move {
+        let response = driver.insist(&mut Errand::new(number, draft), SET_UP_PATIENCE).await;
+        let errors = || driver.desk.tally.borrow().errors.clone();
+        response
+            .map(drop)
+            .with_context(|| format!("cannot fill partition {number}: {:?}", errors()))
+    };
+    stream::iter(drafts).map(Ok).try_for_each_concurrent(FILLS_AT_ONCE_PER_PARTITION, write).await
 }
 
 /// Counts the partitions that take no write although every fault is over.
 pub(crate) async fn probe_after_heal(driver: Rc<Driver>) -> Result<()> {
     let driver = &*driver;
     let give_up = Instant::now() + HEAL_PATIENCE;
-    for_each_partition(driver, u64::MAX, |number| async move {
+    for_each_partition(driver, u64::MAX, SMALL_AT_ONCE, |number| async move {
         let patience = give_up.saturating_duration_since(Instant::now()).max(RETRY_PAUSE);
         if driver.insist(&mut Errand::new(number, Draft::probe()), patience).await.is_none() {
             driver.desk.tally.borrow_mut().unavailable_after_heal += 1;
@@ -78,7 +96,7 @@ pub(crate) async fn probe_after_heal(driver: Rc<Driver>) -> Result<()> {
 pub(crate) async fn read_back(driver: Rc<Driver>) -> Result<()> {
     let driver = &*driver;
     let give_up = Instant::now() + HEAL_PATIENCE;
-    for_each_partition(driver, u64::MAX, |number| async move {
+    for_each_partition(driver, u64::MAX, BULKY_AT_ONCE, |number| async move {
         let mut start = 0;
         while start < Key::MAX {
             let query = Query::Scan { keys: start..Key::MAX, limit: PAGE_KEYS };
@@ -96,7 +114,7 @@ pub(crate) async fn read_back(driver: Rc<Driver>) -> Result<()> {
 /// Looks how far each partition's quorums have crept.
 pub(crate) async fn inspect_settled(driver: Rc<Driver>) -> Result<()> {
     let driver = &*driver;
-    for_each_partition(driver, u64::MAX, |number| async move {
+    for_each_partition(driver, u64::MAX, SMALL_AT_ONCE, |number| async move {
         let location = driver.locate(number, HEAL_PATIENCE).await;
         let counts = location.map(|it| [it.live_intents.len(), it.election_zones.len()]);
         let [intents, zones] = counts.map_or([u64::MAX; 2], |counts| counts.map(|it| it as u64));
@@ -115,12 +133,12 @@ pub(crate) async fn inspect_settled(driver: Rc<Driver>) -> Result<()> {
 async fn for_each_partition<F: Future<Output = Result<()>>>(
     driver: &Driver,
     at_us: u64,
+    at_once: usize,
     chore: impl Fn(u32) -> F,
 ) -> Result<()> {
     let plan = &driver.plan;
     let is_ours = |&number: &u32| driver.serves(number, plan.partition(number).home_at(at_us));
     let mut numbers: Vec<_> = plan.numbers().filter(is_ours).collect();
     numbers.sort_by_key(|&number| plan.partition(number).fill_bytes.is_none());
-    let at_once = (AT_ONCE * numbers.len() / plan.partitions.len()).max(AT_ONCE_PER_CLIENT_MIN);
     stream::iter(numbers).map(Ok).try_for_each_concurrent(at_once, chore).await
 }

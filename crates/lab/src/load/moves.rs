@@ -8,14 +8,13 @@ use edgeward_api::{self as api, Reason, call::Request};
 use super::driver::Driver;
 use super::meter::second;
 use super::wire;
-use crate::plan::{FOLLOW_LIMIT_US, Move, MoveKind, SECOND_US};
+use crate::plan::{FOLLOW_LIMIT_US, Move, MoveKind};
 use crate::tally::{Count, Measure};
 
 /// Long enough to copy a big partition at a pace that spares its neighbours.
 const MOVE_PATIENCE: Duration = Duration::from_secs(30);
 /// How often the lab looks whether a leader has followed, and so the error of that time.
 const FOLLOW_POLL: Duration = Duration::from_millis(250);
-const COLLECT_LIMIT_US: u64 = 10 * SECOND_US;
 
 /// Run by the client at the site that the players have moved to.
 pub(super) async fn make(driver: Rc<Driver>, number: u32, step: Move) {
@@ -39,10 +38,6 @@ pub(super) async fn make(driver: Rc<Driver>, number: u32, step: Move) {
     };
     if plan.steady.contains(&step.at_us) {
         driver.desk.tally.borrow_mut().time(measure, duration);
-    }
-    if let (true, Ok(location)) = (plan.scenario.moves.tour, result) {
-        let duration = await_collection(&driver, number, location).await;
-        driver.desk.tally.borrow_mut().time(Measure::Collect, duration);
     }
 }
 
@@ -72,26 +67,6 @@ async fn await_follow(driver: &Driver, number: u32, step: &Move) {
         if plan.steady.start <= step.at_us && limit_us <= plan.steady.end {
             driver.desk.tally.borrow_mut().time(Measure::Follow, duration);
         }
-    }
-}
-
-/// From the new leader's answer until no intent older than its own is live.
-async fn await_collection(driver: &Driver, number: u32, moved: api::Location) -> Option<u64> {
-    let order =
-        |ballot: Option<api::Ballot>| ballot.map(|b| (b.generation, b.round, b.candidate, b.hop));
-    let (since_us, ballot) = (driver.now_us(), order(moved.ballot));
-    let mut location = Some(moved);
-    loop {
-        let waited_us = driver.now_us() - since_us;
-        let oldest = location.and_then(|it| order(it.live_intents.first()?.ballot));
-        if oldest.is_some() && oldest >= ballot {
-            return Some(waited_us);
-        }
-        if waited_us > COLLECT_LIMIT_US {
-            return None;
-        }
-        tokio::time::sleep(Duration::from_micros(20_000.max(waited_us / 8))).await;
-        location = driver.locate(number, driver.deadline()).await;
     }
 }
 

@@ -8,8 +8,8 @@ use edgeward_topology::NodeId;
 
 use super::{disk, usage};
 use crate::clock::Clock;
-use crate::plan::SECOND_US;
-use crate::tally::{Count, Tally};
+use crate::plan::{SECOND_US, micros};
+use crate::tally::{Count, Measure, Tally};
 
 /// Nodes are asked for their metrics this far apart, so that asking makes no burst of its own.
 const STAGGER_US: u64 = 5000;
@@ -68,6 +68,8 @@ struct Sampler {
     second: Option<usize>,
     pid: Option<u32>,
     last: BTreeMap<Count, u64>,
+    /// How many collections have been seen of each duration.
+    collections: BTreeMap<Option<u64>, u64>,
     tally: Tally,
 }
 
@@ -82,6 +84,7 @@ impl Sampler {
         let pid = cluster.pid(node);
         if std::mem::replace(&mut self.pid, pid) != pid {
             self.last.clear();
+            self.collections.clear();
         }
         let Some(usage) = pid.and_then(usage) else { return };
         self.counter(Count::ServerCpuUs, usage.cpu_us);
@@ -93,6 +96,12 @@ impl Sampler {
         }
         for (count, name) in LEVELS {
             self.level(count, total(&text, name));
+        }
+        for (duration, count) in buckets(&text, "edgeward_collect_seconds") {
+            let seen = self.collections.insert(duration, count).unwrap_or(0);
+            for _ in (seen..count).filter(|_| self.second.is_some()) {
+                self.tally.time(Measure::Collect, duration);
+            }
         }
     }
 
@@ -113,4 +122,30 @@ fn total(metrics: &str, name: &str) -> u64 {
     let rests = metrics.lines().filter_map(|line| line.strip_prefix(name));
     let values = rests.filter(|rest| rest.starts_with([' ', '{']));
     values.filter_map(|rest| rest.rsplit(' ').next()?.parse::<f64>().ok()).sum::<f64>() as u64
+}
+
+/// A histogram of seconds: each bucket's upper bound in microseconds, if it has one, and its count.
+fn buckets(metrics: &str, name: &str) -> Vec<(Option<u64>, u64)> {
+    let mut below = 0;
+    let bucket = |line: &str| {
+        let rest = line.strip_prefix(name)?.strip_prefix("_bucket{le=\"")?;
+        let (bound, within) = rest.split_once("\"} ")?;
+        let (bound, within) = (bound.parse::<f64>().ok()?, within.parse::<u64>().ok()?);
+        let count = within.saturating_sub(std::mem::replace(&mut below, within));
+        Some((bound.is_finite().then(|| micros(bound)), count))
+    };
+    metrics.lines().filter_map(bucket).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn series_are_told_from_those_that_begin_alike() {
+        let text = "a 1\na_max 7\nb{r=\"x\"} 2\nb{r=\"y\"} 3\n\
+                    c_bucket{le=\"0.5\"} 2\nc_bucket{le=\"+Inf\"} 3\nc_count 3\n";
+        assert_eq!(["a", "b", "b{r=\"y\"}"].map(|name| total(text, name)), [1, 5, 3]);
+        assert_eq!(buckets(text, "c"), [(Some(500_000), 2), (None, 1)]);
+    }
 }
