@@ -10,7 +10,7 @@ use crate::checks::key;
 use crate::clients::Call;
 use crate::plan::keyspace;
 use crate::transcript::say;
-use crate::{Cluster, Nodes, Plan, Violation};
+use crate::{Cluster, Nodes, Plan, Sink, Violation};
 
 /// How long a partition may refuse once its faults are within the tolerance.
 const COMMIT_WITHIN: Micros = 20 * SECOND;
@@ -26,6 +26,11 @@ impl Cluster {
         let mut cluster = Self::new(plan, None);
         cluster.create_keyspaces()?;
         Ok(cluster)
+    }
+
+    /// Tells `sink` all that happens from now on.
+    pub fn tell(&mut self, sink: Sink) {
+        self.transcript.sink = Some(sink);
     }
 
     /// Lets time pass.

@@ -13,7 +13,7 @@ const LONGEST_LINE: usize = 800;
 pub type Sink = Box<dyn FnMut(&str)>;
 
 pub(crate) struct Transcript {
-    sink: Option<Sink>,
+    pub(crate) sink: Option<Sink>,
     fingerprint: u64,
 }
 
