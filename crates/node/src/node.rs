@@ -61,10 +61,8 @@ impl Node {
                 partitions.learn(id, &floor, &mut cx);
             }
         }
-        // A disk with a new incarnation has no past to be behind.
-        let is_new =
-            last == Lsn(0) && me.incarnation != Incarnation::FOUNDING && files_are_original;
-        let witnesses = if is_new { BTreeSet::new() } else { witnesses(&partitions, &cx) };
+        // Even an empty log is checked: a rollback can reach back to the day the disk was made.
+        let witnesses = witnesses(&partitions, &cx);
         let found = cx.journal.position();
         let boot_check = BootCheck::new(found, files_are_original, witnesses, now.instant);
         let life = cx.rng.random();

@@ -43,6 +43,8 @@ pub(super) struct Peer {
     pub(super) verdict_since: Instant,
     /// Whether the verdict is up, and was down before.
     pub(super) returned: bool,
+    /// Whether it is down after having been up, or for its silence.
+    has_failed: bool,
     heard_at: Option<Instant>,
     /// Silence before this is not held against it, because it had not been asked to speak.
     excused_until: Instant,
@@ -86,6 +88,7 @@ impl Peer {
             verdict: Verdict::Unknown,
             verdict_since: Instant(0),
             returned: false,
+            has_failed: false,
             heard_at: None,
             excused_until: Instant(0),
             watched_since: Instant(0),
@@ -203,7 +206,7 @@ impl Peer {
         if self.wanted == Pace::None || silence <= self.timing(self.wanted).1 + slack {
             return false;
         }
-        self.silent = true;
+        (self.silent, self.has_failed) = (true, true);
         self.pronounce(Verdict::Down, now)
     }
 
@@ -241,7 +244,9 @@ impl Peer {
     fn pronounce(&mut self, verdict: Verdict, now: Instant) -> bool {
         let is_news = verdict != self.verdict;
         if is_news {
-            self.returned = self.verdict == Verdict::Down;
+            // One that is first met while it starts has not failed, as far as we know.
+            self.returned = self.verdict == Verdict::Down && self.has_failed;
+            self.has_failed = self.verdict == Verdict::Up || self.silent;
             (self.verdict, self.verdict_since) = (verdict, now);
         }
         is_news

@@ -106,7 +106,9 @@ impl Peers {
             parcels.push((lane, Parcel::Relay { to, lane, frame: bytes.into() }));
         });
         if peer.wanted != Pace::None && now >= peer.knock_at {
-            (peer.knock_at, peer.queued) = (now + KNOCK_EVERY, true);
+            peer.knock_at = now + KNOCK_EVERY;
+            // At once: if it waited for its turn, it would be relayed like the rest.
+            seal(peer, header, now, |lane, frame| self.frames.push_back((to, lane, frame)));
         }
         parcels.into_iter().for_each(|(lane, parcel)| self.send(gateway, lane, parcel));
     }
