@@ -286,6 +286,7 @@ impl Cluster {
     }
 
     fn follow_phase(&mut self, id: NodeId) -> Result<(), Violation> {
+        let was_asked_to_leave = self.faults.has(id, Harm::Leave);
         let process = self.running(id);
         match process.node.phase().clone() {
             Phase::Serving if !process.has_served => {
@@ -296,6 +297,8 @@ impl Cluster {
                 adopted.or_else(|error| self.handle_disk_error(id, &error))
             }
             Phase::Checking | Phase::Serving | Phase::Leaving => Ok(()),
+            // A node that was removed stays up, and turns clients away.
+            Phase::Left if !was_asked_to_leave => Ok(()),
             Phase::Left => {
                 say!(self, "{id} has left");
                 self.tally.note(Rare::LeftGracefully);

@@ -1,7 +1,8 @@
 //! Bugs that seeds found, each as a story, since a seed changes its meaning with the code.
 
 use edgeward_node::{Answer, Ballot, Fate, Operation};
-use edgeward_sim::{Ambush, Blow, Cluster, Harm, Nodes, Plan, Step, Violation};
+use edgeward_sim::{Ambush, Blow, Cluster, Harm, Nodes, Plan, Rare, Step, Violation};
+use edgeward_storage::simulated::Restore;
 use edgeward_topology::{NodeId, Tolerance};
 
 fn first(nodes: Nodes) -> NodeId {
@@ -78,5 +79,20 @@ fn a_dark_witness_zone_with_no_spare_sets_off_no_endless_repairs() -> Result<(),
     let before = ballot(&mut cluster, leader)?;
     cluster.wait(120_000)?;
     assert_eq!(ballot(&mut cluster, leader)?, before);
+    cluster.finish()
+}
+
+#[test]
+fn a_rollback_to_a_replaced_disks_first_moment_is_found() -> Result<(), Violation> {
+    let (mut cluster, node) = settled(Plan::calm([1, 3, 1], &[Tolerance::LOCAL]))?;
+    cluster.inflict_for(Harm::StalledDisk.on(node), 1000);
+    cluster.wipe(node);
+    cluster.wait(500)?;
+    cluster.back_up(node);
+    cluster.wait(1000)?;
+    cluster.settle()?;
+    assert!(cluster.restore(Restore::BlockRollback));
+    cluster.wait(1000)?;
+    assert_eq!(cluster.tally().get(Rare::RollbackCaught), 1);
     cluster.finish()
 }
