@@ -56,7 +56,7 @@ With the leaders' check of the fence switched off, 51 of 60 seeds fail.
 
 Random runs are weak on retirement. With reads allowed on a retired partition, 2,000 seeds noticed
 nothing, although a name was used again 231 times in them: the window is one round trip. So scripted
-tests strike at every 8 ms of a retirement.
+tests strike at every 8 ms of a retirement, and those catch it.
 
 ## Left as it is
 
