@@ -56,7 +56,9 @@ async fn place(driver: &Driver, number: u32, request: Request) -> Result<()> {
                 tokio::time::sleep(RETRY_PAUSE).await;
             }
             result => {
-                return result.map(drop).with_context(|| format!("cannot place partition {number}"));
+                return result
+                    .map(drop)
+                    .with_context(|| format!("cannot place partition {number}"));
             }
         }
     }

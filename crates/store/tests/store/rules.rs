@@ -111,7 +111,11 @@ fn a_watcher_sees_transactions_whole_and_expiry() {
         change(
             2,
             vec![
-                Edit::Put { key: text("a/1"), value: text("1"), expires_at_ms: None },
+                Edit::Put {
+                    key: text("a/1"),
+                    value: text("1"),
+                    expires_at_ms: Some(START_MS + 10),
+                },
                 deleted("a/0", false),
             ],
         ),
