@@ -88,6 +88,21 @@ impl Node {
         }
     }
 
+    /// Takes many requests, which is quicker than taking them one by one.
+    pub fn handle_requests(&mut self, now: Now, requests: Vec<(Ticket, Request)>) {
+        let find = |(_, request): &(_, Request)| self.partitions.find(request.address.id());
+        let indexes: Vec<_> = requests.iter().map(find).collect();
+        let mut requests = requests.into_iter();
+        for at in 0..indexes.len() {
+            self.partitions.look_ahead(&indexes, at, |partition, later, step| {
+                partition.prefetch(step);
+                requests.as_slice()[later - at].1.prefetch(step);
+            });
+            let (ticket, request) = requests.next().expect("there is an index for each");
+            self.handle_request(now, ticket, request);
+        }
+    }
+
     /// Says that the batches up to `through` are on disk.
     pub fn handle_synced(&mut self, now: Now, through: Lsn) {
         self.cx.clock = now;
@@ -235,10 +250,27 @@ impl Node {
         if header.edition > self.cx.catalog.edition {
             self.upkeep.want_catalog(header.from.node, &mut self.cx);
         }
-        for parcel in parcels {
+        self.handle_parcels(&header, (route, arrival), parcels);
+    }
+
+    fn handle_parcels(&mut self, header: &Header, how: (Route, Arrival), parcels: Vec<Parcel>) {
+        let (route, arrival) = how;
+        let find = |parcel: &Parcel| match parcel {
+            Parcel::Paxos(id, _) => self.partitions.find(*id),
+            _ => None,
+        };
+        let indexes: Vec<_> = parcels.iter().map(find).collect();
+        let mut parcels = parcels.into_iter();
+        for at in 0..indexes.len() {
+            self.partitions.look_ahead(&indexes, at, |partition, later, step| {
+                if let Parcel::Paxos(_, message) = &parcels.as_slice()[later - at] {
+                    partition.prefetch_for(message, step);
+                }
+            });
+            let parcel = parcels.next().expect("there is an index for each");
             // A frame is relayed once at most.
             if route == Route::Direct || !matches!(parcel, Parcel::Relay { .. }) {
-                self.handle_parcel(&header, arrival, parcel);
+                self.handle_parcel(header, arrival, parcel);
             }
         }
     }

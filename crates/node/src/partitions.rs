@@ -1,6 +1,7 @@
 //! The table of every partition that this node has a record of.
 
 use edgeward_paxos::{Floor, Intents, PartitionId, Replica};
+use edgeward_prefetch::{self as prefetch, Step};
 use rustc_hash::FxHashMap;
 
 use crate::context::Context;
@@ -42,6 +43,22 @@ impl Partitions {
 
     pub(crate) fn get_mut(&mut self, id: PartitionId) -> Option<&mut Partition> {
         self.find(id).map(|index| &mut self[index])
+    }
+
+    /// Call it before working on the partition at `at` in `list`. `visit` is given later ones, by
+    /// their place in the list, to ask for the memory that they will need.
+    #[inline]
+    pub(crate) fn look_ahead(
+        &self,
+        list: &[Option<Index>],
+        at: usize,
+        visit: impl Fn(&Partition, usize, Step),
+    ) {
+        prefetch::ahead(at, |later, step| match (list.get(later), step) {
+            (Some(Some(index)), Step::Record) => prefetch::value(&self[*index]),
+            (Some(Some(index)), _) => visit(&self[*index], later, step),
+            _ => {}
+        });
     }
 
     /// A node with no record of a partition takes part as an empty acceptor, given a floor.

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use edgeward_paxos::{Ballot, PartitionId};
+use edgeward_prefetch::Step;
 use edgeward_store::{Body, Changes, Export, Found, Read, Rejection, RequestId, Version, Written};
 use edgeward_topology::NodeId;
 use serde::{Deserialize, Serialize};
@@ -273,6 +274,13 @@ impl Failure {
 }
 
 impl Request {
+    /// It was made on another thread, and so is in another core's cache.
+    pub(crate) fn prefetch(&self, step: Step) {
+        if let (Step::Lists, Operation::Write { body, .. }) = (step, &self.operation) {
+            body.prefetch();
+        }
+    }
+
     /// Roughly its size in memory or on the wire.
     pub(crate) fn size(&self) -> usize {
         200 + if let Operation::Write { body, .. } = &self.operation { body.size() } else { 0 }

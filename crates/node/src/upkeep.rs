@@ -1,6 +1,6 @@
 //! Everything that a node does because time has passed, each in steps short enough not to be felt.
 
-use std::cmp::Reverse;
+use std::collections::binary_heap::PeekMut;
 use std::time::Duration;
 
 use edgeward_topology::NodeId;
@@ -239,13 +239,20 @@ impl Upkeep {
 
 /// Returns whether more are due.
 fn run_timers(partitions: &mut Partitions, cx: &mut Context) -> bool {
-    for _ in 0..TIMERS_PER_FLUSH {
-        match cx.timers.peek() {
-            Some(&Reverse((at, index))) if at <= cx.now() => {
-                cx.timers.pop();
-                partitions[index].handle_timer(at, cx);
-            }
-            _ => return false,
+    let (now, mut left) = (cx.now(), TIMERS_PER_FLUSH);
+    while left > 0 {
+        let pop = || {
+            let first = cx.timers.peek_mut().filter(|first| first.0.0 <= now)?;
+            Some(PeekMut::pop(first).0).map(|(at, index)| (at, Some(index)))
+        };
+        let (times, indexes): (Vec<_>, Vec<_>) = std::iter::from_fn(pop).take(left).unzip();
+        if times.is_empty() {
+            return false;
+        }
+        left -= times.len();
+        for (place, (at, index)) in times.into_iter().zip(indexes.iter().flatten()).enumerate() {
+            partitions.look_ahead(&indexes, place, |partition, _, step| partition.prefetch(step));
+            partitions[*index].handle_timer(at, cx);
         }
     }
     true

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
+use edgeward_prefetch::{self as prefetch, Step};
 use serde::{Deserialize, Serialize};
 
 use crate::{Ballot, Slot};
@@ -103,6 +104,17 @@ impl Log {
     /// Whether accepting `slot` in `ballot` would change no entry.
     pub(crate) fn holds(&self, slot: Slot, ballot: Ballot) -> bool {
         slot <= self.commit() || self.get(slot).is_some_and(|entry| entry.ballot == ballot)
+    }
+
+    #[inline]
+    pub(crate) fn prefetch(&self, step: Step) {
+        match (step, self.entries.front()) {
+            (Step::Parts, _) => prefetch::queue(&self.entries),
+            // The oldest is about to be applied or dropped. Its count of references can be asked
+            // for only by reading it.
+            (Step::Key, Some(entry)) => _ = std::hint::black_box(entry.value.is_unique()),
+            _ => {}
+        }
     }
 
     pub(crate) fn accept(&mut self, ballot: Ballot, first: Slot, values: &[Bytes]) {

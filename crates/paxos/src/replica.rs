@@ -1,6 +1,7 @@
 //! One node's part in one partition: always an acceptor, and at times a candidate or a leader.
 
 use bytes::Bytes;
+use edgeward_prefetch::Step;
 
 use crate::candidate::Candidate;
 use crate::leader::{Inheritance, inherit};
@@ -85,6 +86,15 @@ impl Replica {
     /// The next committed value to apply.
     pub fn next_committed(&mut self) -> Option<(Slot, Bytes)> {
         self.acceptor.log.next_committed()
+    }
+
+    /// Asks for the memory that taking a proposal or a message will need.
+    #[inline]
+    pub fn prefetch(&self, step: Step) {
+        self.acceptor.log.prefetch(step);
+        if let Role::Leader(leader) = &self.role {
+            leader.prefetch(step);
+        }
     }
 
     /// The acceptor without its applied slots, to be saved beside the state.

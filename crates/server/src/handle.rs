@@ -8,7 +8,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 use edgeward_node::{Catalog, Failure, MoveRecord, Operation, Request, Response, Status};
 use edgeward_store::Read;
 use edgeward_topology::NodeId;
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{OwnedSemaphorePermit, mpsc, watch};
 
 use crate::activity::Activity;
 use crate::metrics::{EventCounts, Metrics};
@@ -18,9 +18,9 @@ const MOST_WEIGHT: usize = 128 << 20;
 /// About what an unanswered request costs in memory, besides its own bytes.
 const BASE_WEIGHT: usize = 1024;
 
-/// Where responses go, each with its request's tag. A stream needs only one, and gets batches by
-/// draining it with `recv_many`. Its owner bounds it, by bounding the requests that it submits.
-pub type ReplySink = mpsc::UnboundedSender<(u64, Response)>;
+/// Where responses go, each with its request's tag. They travel in batches, since whatever is done
+/// once a request across two threads is dear. Its owner bounds it, by bounding what it submits.
+pub type ReplySink = mpsc::UnboundedSender<Vec<(u64, Response)>>;
 
 /// What connections see of the node. It outlives restarts of the node inside the process.
 #[derive(Clone)]
@@ -42,6 +42,8 @@ pub struct Submission {
     pub requests: Vec<(u64, Request)>,
     /// Where their responses go.
     pub sink: ReplySink,
+    /// The room that they take in the node's queue, if their sender counts it.
+    pub(crate) _seats: Option<OwnedSemaphorePermit>,
 }
 
 pub(crate) struct Shared {
@@ -76,7 +78,10 @@ impl NodeHandle {
 
     /// Passes tagged requests to the node, and never waits. Each is answered exactly once.
     pub fn submit(&self, requests: Vec<(u64, Request)>, sink: &ReplySink) {
-        let submission = Submission { requests, sink: sink.clone() };
+        self.pass_on(Submission { requests, sink: sink.clone(), _seats: None });
+    }
+
+    pub(crate) fn pass_on(&self, submission: Submission) {
         let weight = submission.weight();
         if self.shared.weight.fetch_add(weight, Relaxed) >= MOST_WEIGHT {
             self.shared.release(weight);
@@ -94,7 +99,7 @@ impl NodeHandle {
         self.submit(vec![(0, request)], &sink);
         drop(sink);
         let lost = Response { leader: None, result: Err(Failure::TimedOut) };
-        replies.recv().await.map_or(lost, |(_, response)| response)
+        replies.recv().await.and_then(|mut batch| batch.pop()).map_or(lost, |(_, response)| response)
     }
 
     /// Which node this is.
@@ -215,10 +220,9 @@ impl Submission {
     }
 
     fn refuse(self, failure: &Failure) {
-        for (tag, _) in self.requests {
-            // A client that has hung up needs no answer.
-            let _ = self.sink.send((tag, Response { leader: None, result: Err(failure.clone()) }));
-        }
+        let refuse = |(tag, _)| (tag, Response { leader: None, result: Err(failure.clone()) });
+        // A client that has hung up needs no answer.
+        let _ = self.sink.send(self.requests.into_iter().map(refuse).collect());
     }
 }
 
@@ -256,7 +260,7 @@ mod tests {
             Request { address: Address::root(), origin: NodeId(0), timeout_ms: 1, operation };
         let (sink, mut replies) = mpsc::unbounded_channel();
         (0..5).for_each(|tag| handle.submit(vec![(tag, request.clone())], &sink));
-        let (tag, response) = replies.try_recv().unwrap();
+        let (tag, response) = replies.try_recv().unwrap().remove(0);
         assert_eq!((tag, response.result), (4, Err(Failure::Overloaded)));
 
         let first = port.submissions.try_recv().unwrap();

@@ -39,6 +39,11 @@ impl Body {
         is_restore(&self.0)
     }
 
+    /// Asks the processor for its bytes.
+    pub fn prefetch(&self) {
+        edgeward_prefetch::slice(&self.0);
+    }
+
     /// The encoded size in bytes.
     pub fn size(&self) -> usize {
         self.0.len()
@@ -95,6 +100,11 @@ const MAX_RESTORED_VERSION: Version = Version(1 << 62);
 
 pub(crate) fn is_restore(body: &[u8]) -> bool {
     body.first() == Some(&RESTORE)
+}
+
+/// The key of a write that is one put.
+pub(crate) fn plain_put_key(body: &[u8]) -> Option<&[u8]> {
+    postcard::from_bytes(body.strip_prefix(&PLAIN_PUT)?).ok()
 }
 
 impl<'a> WriteView<'a> {

@@ -43,9 +43,7 @@ impl Command {
     /// The bytes for [`crate::State::apply`]. They are never empty: empty bytes do nothing.
     pub fn encode(&self) -> Bytes {
         match self {
-            Self::Write { id, body, clock } => {
-                [&[WRITE][..], &clock.encode(), &id.0.to_le_bytes(), &body.0].concat()
-            }
+            Self::Write { id, body, clock } => return Self::encode_write(*id, body, *clock),
             Self::Tick(clock) => [&[TICK][..], &clock.encode()].concat(),
             Self::Retire(clock) => [&[RETIRE][..], &clock.encode()].concat(),
             Self::Annotate(note) => [&[ANNOTATE][..], note].concat(),
@@ -54,6 +52,11 @@ impl Command {
             }
         }
         .into()
+    }
+
+    /// The same as encoding a [`Command::Write`], for a caller that keeps the body.
+    pub fn encode_write(id: RequestId, body: &Body, clock: Clock) -> Bytes {
+        [&[WRITE][..], &clock.encode(), &id.0.to_le_bytes(), &body.0].concat().into()
     }
 
     /// The reverse of [`Command::encode`], sharing `bytes`. `None` if they are empty or malformed.

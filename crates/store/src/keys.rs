@@ -80,6 +80,22 @@ impl Keys {
         self.branches[1..].partition_point(|branch| *branch.start <= *key)
     }
 
+    #[inline]
+    pub(crate) fn prefetch_index(&self) {
+        match &self.branches[..] {
+            [only] => only.leaf.cached().prefetch_index(),
+            several => edgeward_prefetch::slice(several),
+        }
+    }
+
+    /// With several leaves, finding the key would itself wait for memory.
+    #[inline]
+    pub(crate) fn prefetch_key(&self, key: &[u8]) {
+        if let [only] = &self.branches[..] {
+            only.leaf.cached().prefetch_key(key);
+        }
+    }
+
     /// Reads no large value.
     pub(crate) fn record(
         &mut self,

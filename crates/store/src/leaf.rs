@@ -15,6 +15,8 @@ pub(crate) const MAX_SMALL_VALUE_BYTES: usize = 8 << 10;
 /// A leaf that grows past either of these is split.
 const MAX_BYTES: usize = 32 << 10;
 const MAX_RECORDS: usize = 512;
+/// How much of a record is asked for before its size is known.
+const USUAL_RECORD_BYTES: usize = 256;
 
 /// Flags that share two bytes with the key's length.
 const EXPIRES: u16 = 1 << 15;
@@ -143,6 +145,20 @@ impl Leaf {
         tagged
             .map(|(index, pointer)| (index, pointer.record(&self.bytes)))
             .find(|(_, record)| record.key == key)
+    }
+
+    #[inline]
+    pub(crate) fn prefetch_index(&self) {
+        edgeward_prefetch::slice(&self.pointers);
+    }
+
+    #[inline]
+    pub(crate) fn prefetch_key(&self, key: &[u8]) {
+        let tag = tag(key);
+        if let Some(pointer) = self.pointers.iter().find(|pointer| pointer.tag == tag) {
+            let rest = &self.bytes[pointer.offset.into()..];
+            edgeward_prefetch::slice(&rest[..rest.len().min(USUAL_RECORD_BYTES)]);
+        }
     }
 
     pub(crate) fn get(&self, key: &[u8]) -> Option<Record<'_>> {

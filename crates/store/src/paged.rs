@@ -107,6 +107,12 @@ impl<T: Content> Paged<T> {
         (self.place != Place::Memory).then_some(self.id)
     }
 
+    /// What is in memory, which may be nothing.
+    #[inline]
+    pub(crate) fn cached(&self) -> &T {
+        &self.content
+    }
+
     /// The caller may rearrange the content, as [`Content::encode`] may.
     #[inline]
     pub(crate) fn load(&mut self, pager: &mut Pager) -> Result<&mut T, Damage> {

@@ -103,6 +103,11 @@ impl Results {
         Ok(())
     }
 
+    #[inline]
+    pub(crate) fn prefetch(&self) {
+        self.newest.run.cached().prefetch();
+    }
+
     /// When the latest ID was issued. Replicas agree on it, unless it is before the horizon.
     pub(crate) fn newest_ms(&self) -> u64 {
         self.newest.last.issued_ms()

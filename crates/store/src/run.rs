@@ -76,6 +76,11 @@ impl Run {
         self.receipts.insert(self.position(id), Receipt { id, fingerprint, outcome });
     }
 
+    #[inline]
+    pub(crate) fn prefetch(&self) {
+        edgeward_prefetch::tail(&self.receipts);
+    }
+
     fn add_detail(&mut self, write: impl FnOnce(&mut Vec<u8>)) -> u64 {
         let offset = self.details.len();
         write(&mut self.details);

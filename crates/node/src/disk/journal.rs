@@ -10,6 +10,9 @@ use super::LogRecord;
 use crate::Instant;
 use crate::frame::Position;
 
+/// A batch starts with room for as much as the last one held, up to this.
+const MOST_ROOM: usize = 256 << 10;
+
 /// Gathers log records into batches, and knows which are synced.
 pub(crate) struct Journal {
     batch: Batch,
@@ -65,7 +68,8 @@ impl Journal {
         let last = self.batch.last();
         self.in_flight.push_back(InFlight { last, write, position: self.pushed, since: now });
         self.bytes_written += self.batch.size_on_disk() as u64;
-        Some(std::mem::replace(&mut self.batch, Batch::after(last)))
+        let next = Batch::after(last).with_room(self.batch.size().min(MOST_ROOM));
+        Some(std::mem::replace(&mut self.batch, next))
     }
 
     /// Returns the last of the protocol's records that is now synced.

@@ -135,6 +135,10 @@ impl Partition {
         result
     }
 
+    pub(super) fn cached_state(&self) -> Option<&State> {
+        self.content.state.as_deref()
+    }
+
     pub(super) fn has_head(&self) -> bool {
         self.content.has_head
     }

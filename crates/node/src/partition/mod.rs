@@ -11,6 +11,7 @@ mod copies;
 mod failover;
 mod generation;
 mod moves;
+mod prefetch;
 mod serve;
 mod term;
 mod watch;

@@ -45,9 +45,8 @@ impl Partition {
                 let ttl_ms = keyspace.map_or(DEFAULT_RESULT_TTL_MS, |it| it.result_ttl_ms);
                 let clock =
                     Clock { now_ms: agreed_ms, horizon_ms: agreed_ms.saturating_sub(ttl_ms) };
-                let command = Command::Write { id: *id, body: body.clone(), clock };
+                let slot = self.replica.propose(Command::encode_write(*id, body, clock));
                 job.doubts += 1;
-                let slot = self.replica.propose(command.encode());
                 self.term().writes.push_back((slot, key));
                 self.note_request(origin, cx);
             }

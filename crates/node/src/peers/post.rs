@@ -121,7 +121,9 @@ fn next_far_turn(after: Instant) -> Instant {
 /// Empties a peer's queues into frames, of which there is at least one, in the commit lane.
 fn seal(peer: &mut Peer, header: Header, now: Instant, mut emit: impl FnMut(Lane, Frame)) {
     for lane in [Lane::Commit, Lane::Bulk] {
-        let mut parcels = std::mem::take(&mut peer.queues[lane as usize]);
+        // The next turn will most likely have about as many.
+        let queue = &mut peer.queues[lane as usize];
+        let mut parcels = std::mem::replace(queue, Vec::with_capacity(queue.len().min(1024)));
         let mut is_owed = lane == Lane::Commit;
         while std::mem::take(&mut is_owed) || !parcels.is_empty() {
             let rest = parcels.split_off(fitting(&parcels));

@@ -8,6 +8,7 @@ mod replication;
 use std::collections::VecDeque;
 
 use bytes::Bytes;
+use edgeward_prefetch::{self as prefetch, Step};
 
 pub(crate) use handoff::inherit;
 pub use reads::ReadRound;
@@ -181,6 +182,19 @@ impl Leader {
         self.resend_reads(port);
         self.resend_declaration(acceptor, port);
         self.resend_floor(acceptor, reach, port);
+    }
+
+    #[inline]
+    pub(crate) fn prefetch(&self, step: Step) {
+        match step {
+            Step::Parts => prefetch::value(self),
+            Step::Lists => {
+                prefetch::slice(&self.followers);
+                prefetch::slice(self.configuration.members());
+                prefetch::queue(&self.votes);
+            }
+            Step::Record | Step::Key => {}
+        }
     }
 
     /// Gives back the room that a burst left.

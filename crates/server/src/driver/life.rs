@@ -20,9 +20,9 @@ const LEAVE_TIMEOUT_US: u64 = 20_000_000;
 /// How long clients then get to finish and hang up.
 const DRAIN_TIMEOUT_US: u64 = 2_000_000;
 const DRAIN_PERIOD_US: u64 = 10_000;
-/// Bounds a turn, so that a flood of requests cannot hold up votes and beats.
-const MOST_REQUESTS_PER_TURN: usize = 4096;
-const MOST_ARRIVALS_PER_TURN: usize = 1024;
+/// These bound a turn, so that no flood can hold up votes and beats.
+const MOST_REQUESTS_PER_TURN: usize = 1024;
+const MOST_PARCELS_PER_TURN: usize = 8192;
 
 pub(super) struct Life {
     node: Node,
@@ -125,11 +125,13 @@ impl Life {
         while let Ok(event) = self.disk.events.try_recv() {
             inputs += self.take(driver, now, Input::Disk(event))?;
         }
-        for _ in 0..MOST_ARRIVALS_PER_TURN {
-            let Ok(arrival) = driver.peers.arrivals.try_recv() else { break };
+        while inputs < MOST_PARCELS_PER_TURN
+            && let Ok(arrival) = driver.peers.arrivals.try_recv()
+        {
             inputs += self.take(driver, now, Input::Frames(arrival))?;
         }
-        let most = inputs + MOST_REQUESTS_PER_TURN;
+        // Work that peers have begun comes first: a node that is behind with it starts little.
+        let most = inputs + if inputs < MOST_PARCELS_PER_TURN { MOST_REQUESTS_PER_TURN } else { 1 };
         while inputs < most
             && let Ok(submission) = driver.port.submissions.try_recv()
         {
@@ -162,16 +164,20 @@ impl Life {
             Input::Disk(DiskEvent::Saved(id)) => self.node.handle_saved(now, id),
             Input::Disk(DiskEvent::Failed(error)) => return Err(Ending::Disk(error)),
             Input::Frames(Arrival { from, frames, .. }) => {
+                let count = frames.iter().map(|frame| 1 + frame.parts().count()).sum();
                 if driver.link_faults.as_ref().is_none_or(|faults| faults.hears(from)) {
                     frames.into_iter().for_each(|frame| self.node.handle_frame(now, frame));
                 }
+                return Ok(count);
             }
-            Input::Requests(Submission { requests, sink }) => {
+            Input::Requests(Submission { requests, .. }) if requests.is_empty() => {}
+            Input::Requests(Submission { requests, sink, .. }) => {
                 let count = requests.len();
-                for (tag, request) in requests {
-                    let ticket = self.tickets.issue(&request, sink.clone(), tag, now.instant.0);
-                    self.node.handle_request(now, ticket, request);
-                }
+                let group = self.tickets.open_group(sink, count);
+                let issue = |(tag, request)| {
+                    (self.tickets.issue(&request, group, tag, now.instant.0), request)
+                };
+                self.node.handle_requests(now, requests.into_iter().map(issue).collect());
                 return Ok(count);
             }
             Input::Order(Control::Stop) if self.is_leaving() => return Err(Ending::Stopped),

@@ -19,11 +19,21 @@ const SAMPLE: u64 = 8;
 pub(super) struct Tickets {
     open: Slab<Open>,
     serial: u64,
+    groups: Slab<Group>,
+    /// The groups with responses to send.
+    answered: Vec<usize>,
+}
+
+/// The requests of one submission, whose responses leave together.
+struct Group {
+    sink: ReplySink,
+    unanswered: usize,
+    responses: Vec<(u64, Response)>,
 }
 
 struct Open {
     ticket: Ticket,
-    sink: ReplySink,
+    group: usize,
     tag: u64,
     weight: usize,
     kind: Kind,
@@ -42,13 +52,19 @@ enum Kind {
 
 impl Tickets {
     pub(super) fn new() -> Self {
-        Self { open: Slab::new(), serial: rand::random::<u64>() >> (65 - SERIAL_BITS) }
+        let serial = rand::random::<u64>() >> (65 - SERIAL_BITS);
+        Self { open: Slab::new(), serial, groups: Slab::new(), answered: Vec::new() }
+    }
+
+    /// Exactly `count` tickets, and at least one, must then be issued in the group.
+    pub(super) fn open_group(&mut self, sink: ReplySink, count: usize) -> usize {
+        self.groups.insert(Group { sink, unanswered: count, responses: Vec::new() })
     }
 
     pub(super) fn issue(
         &mut self,
         request: &Request,
-        sink: ReplySink,
+        group: usize,
         tag: u64,
         now_us: u64,
     ) -> Ticket {
@@ -69,7 +85,7 @@ impl Tickets {
         };
         self.open.insert(Open {
             ticket,
-            sink,
+            group,
             tag,
             weight: weight(request),
             kind,
@@ -100,8 +116,21 @@ impl Tickets {
                 }
             }
             weight += open.weight;
+            let group = &mut self.groups[open.group];
+            if group.responses.is_empty() {
+                group.responses.reserve_exact(group.unanswered.min(64));
+                self.answered.push(open.group);
+            }
+            group.responses.push((open.tag, response));
+            group.unanswered -= 1;
+        }
+        for index in self.answered.drain(..) {
+            let group = &mut self.groups[index];
             // A client that has hung up needs no answer.
-            let _ = open.sink.send((open.tag, response));
+            let _ = group.sink.send(std::mem::take(&mut group.responses));
+            if group.unanswered == 0 {
+                self.groups.remove(index);
+            }
         }
         shared.release(weight);
     }

@@ -13,6 +13,7 @@ mod gate;
 mod health;
 mod http;
 mod lines;
+mod lobby;
 mod membership;
 mod meter;
 mod overview;

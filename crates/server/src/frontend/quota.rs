@@ -36,7 +36,7 @@ impl Pool {
         }
     }
 
-    fn refusal(self) -> Error {
+    pub(super) fn refusal(self) -> Error {
         match self {
             Self::Calls | Self::Uploads => {
                 Error::new(Reason::Overloaded, "too many requests are under way: slow down")

@@ -6,7 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use edgeward_api::{Call, CallBatch, Error, Fate, Reason, Reply, ReplyBatch, reply};
-use edgeward_node::{Request, Response};
+use edgeward_link::now_us;
+use edgeward_node::Response;
 use prost::Message;
 use slab::Slab;
 use tokio::sync::mpsc;
@@ -15,8 +16,9 @@ use tonic::{Code, Status, Streaming};
 
 use super::caller::{Admitted, Caller, DEFAULT_TIMEOUT, Keyspaces};
 use super::gate::too_large;
+use super::lobby::Lobby;
 use super::quota::{LARGE_REPLY_BYTES, Pool, Room};
-use crate::ReplySink;
+use crate::{ReplySink, Submission};
 
 /// A batch is ended once it passes this size.
 const BATCH_BYTES: usize = 256 << 10;
@@ -34,6 +36,7 @@ pub(super) fn open(caller: Arc<Caller>, inbound: Streaming<CallBatch>) -> Replie
         caller,
         sink,
         keyspaces: Keyspaces::default(),
+        lobby: Lobby::new(),
         unanswered: Slab::new(),
         unread: VecDeque::new(),
         owes_batch: true,
@@ -48,6 +51,7 @@ struct Session {
     caller: Arc<Caller>,
     sink: ReplySink,
     keyspaces: Keyspaces,
+    lobby: Lobby,
     /// The client's tag for each of the node's, which need not be unique.
     unanswered: Slab<(u64, Admitted)>,
     /// With their sizes.
@@ -60,7 +64,7 @@ impl Session {
     async fn run(
         mut self,
         mut inbound: Streaming<CallBatch>,
-        mut responses: mpsc::UnboundedReceiver<(u64, Response)>,
+        mut responses: mpsc::UnboundedReceiver<Vec<(u64, Response)>>,
         outbound: mpsc::Sender<Result<ReplyBatch, Status>>,
     ) {
         let handle = self.caller.handle.clone();
@@ -71,6 +75,7 @@ impl Session {
             tokio::select! {
                 biased;
                 _ = responses.recv_many(&mut answered, usize::MAX) => self.take(&mut answered),
+                () = self.lobby.seat_freed(), if !self.lobby.is_empty() => self.pass_on(),
                 slot = outbound.reserve(), if self.has_output() => {
                     let batch = self.batch(!is_open);
                     match slot {
@@ -104,34 +109,43 @@ impl Session {
             return;
         }
         let token = self.caller.check_token(&self.caller.handle.catalog());
-        let mut requests = Vec::with_capacity(batch.calls.len());
+        let now_us = now_us();
         for call in batch.calls {
             let tag = call.tag;
-            match token.clone().and_then(|()| self.admit(call)) {
-                Ok((admitted, request)) => {
-                    requests.push((self.unanswered.insert((tag, admitted)) as u64, request));
-                }
-                Err(error) => self.refuse(tag, error),
+            if let Err(error) = token.clone().and_then(|()| self.admit(call, now_us)) {
+                self.refuse(tag, error);
             }
         }
-        if !requests.is_empty() {
-            self.caller.handle.submit(requests, &self.sink);
-        }
+        self.pass_on();
     }
 
-    fn admit(&mut self, call: Call) -> Result<(Admitted, Request), Error> {
+    fn admit(&mut self, call: Call, now_us: u64) -> Result<(), Error> {
         let empty =
             || Error::new(Reason::Malformed, "the call has no request that this node knows");
+        let request = call.request.ok_or_else(empty)?;
+        let Some(arrival) = self.lobby.let_in(request.address().1, now_us) else {
+            self.caller.handle.metrics().shed_requests.inc();
+            return Err(Pool::Calls.refusal());
+        };
         let timeout = match call.timeout_ms {
             0 => DEFAULT_TIMEOUT,
             given => Duration::from_millis(given.into()),
         };
-        self.caller.admit(call.request.ok_or_else(empty)?, timeout, &mut self.keyspaces)
+        let (admitted, request) = self.caller.admit(request, timeout, &mut self.keyspaces)?;
+        self.lobby.push(arrival, self.unanswered.insert((call.tag, admitted)) as u64, request);
+        Ok(())
     }
 
-    fn take(&mut self, answered: &mut Vec<(u64, Response)>) {
+    fn pass_on(&mut self) {
+        if let Some((requests, seats)) = self.lobby.take(now_us()) {
+            let (sink, _seats) = (self.sink.clone(), Some(seats));
+            self.caller.handle.pass_on(Submission { requests, sink, _seats });
+        }
+    }
+
+    fn take(&mut self, answered: &mut Vec<Vec<(u64, Response)>>) {
         let catalog = self.caller.handle.catalog();
-        for (ticket, response) in answered.drain(..) {
+        for (ticket, response) in answered.drain(..).flatten() {
             let (tag, admitted) = self.unanswered.remove(ticket as usize);
             let reply =
                 Reply { tag, response: Some(self.caller.finish(admitted, response, &catalog)) };

@@ -162,7 +162,7 @@ impl StandIn {
             for (tag, request, sink) in new.chain(std::mem::take(&mut self.waiting)) {
                 match self.answer(&request) {
                     Some(result) => {
-                        drop(sink.send((tag, Response { leader: Some(NodeId(0)), result })));
+                        drop(sink.send(vec![(tag, Response { leader: Some(NodeId(0)), result })]));
                     }
                     None => self.waiting.push((tag, request, sink)),
                 }

@@ -30,6 +30,12 @@ impl Batch {
         Self { after: last, last, bytes: Vec::new() }
     }
 
+    /// Sets memory aside for about `size` bytes of records, which saves copying as it grows.
+    pub fn with_room(mut self, size: usize) -> Self {
+        self.bytes.reserve(HEADER + size + size / 2);
+        self
+    }
+
     /// Adds one record, which `write` must append to the buffer, and returns its number.
     pub fn push(&mut self, write: impl FnOnce(&mut Vec<u8>)) -> Lsn {
         let start = self.bytes.len().max(HEADER) + size_of::<u32>();

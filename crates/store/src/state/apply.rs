@@ -1,10 +1,11 @@
 //! What each command does to a state.
 
 use bytes::Bytes;
+use edgeward_prefetch::{self as prefetch, Step};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Contents, Stage, State};
-use crate::body::{ActionView, NEVER, PutView, TestView, WriteView, deadline_ms, is_restore};
+use crate::body::{ActionView, NEVER, PutView, TestView, WriteView, deadline_ms, is_restore, plain_put_key};
 use crate::command::CommandView;
 use crate::history::{Edits, History};
 use crate::keys::{Entry, weight};
@@ -35,6 +36,21 @@ impl State {
         let result = contents.apply(command, &mut pager);
         self.torn = result.is_err();
         result
+    }
+
+    /// Asks for the memory that applying `command` will need.
+    #[inline]
+    pub fn prefetch(&self, command: &[u8], step: Step) {
+        let Contents { keys, results, .. } = &self.contents;
+        if step == Step::Lists {
+            prefetch::slice(command);
+            results.prefetch();
+            keys.prefetch_index();
+        } else if let Some(CommandView::Write { body, .. }) = CommandView::parse(command)
+            && let Some(key) = plain_put_key(body)
+        {
+            keys.prefetch_key(key);
+        }
     }
 }
 
