@@ -78,6 +78,8 @@ pub(crate) struct Load {
     pub(crate) visitor_share: f64,
     /// The load begins at this share of its rate, and reaches all of it half way through.
     pub(crate) ramp_from: f64,
+    /// If present, one client sends these writes on top of the load.
+    pub(crate) flood: Option<Flood>,
     /// Whether the players of each partition watch it.
     pub(crate) watch: bool,
     /// How many callers each client has that transfer items between partitions, and often crash.
@@ -87,6 +89,16 @@ pub(crate) struct Load {
     pub(crate) clients_per_site: usize,
     /// For each machine. Zero takes a fifth of its cores, or all that pinned nodes leave.
     pub(crate) threads: usize,
+}
+
+/// More writes than the cluster can take, from the first client of the first site. What it floods
+/// is left out of the usual figures, which then show what the others suffer.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Flood {
+    pub(crate) writes_per_s: f64,
+    /// Whether they all go to one partition. Otherwise they go to all of that client's.
+    pub(crate) one_partition: bool,
 }
 
 /// What the requests look like.
@@ -201,6 +213,10 @@ impl Scenario {
         ensure!(
             (0.0..=load.writes_per_s).contains(&load.hot_writes_per_s),
             "load.hot_writes_per_s is part of load.writes_per_s, and cannot be more"
+        );
+        ensure!(
+            load.flood.is_none() || load.mix == Mix::Puts && moves.per_min == 0.0,
+            "a flood needs load.mix = \"puts\" and no moves"
         );
         let shares = [partitions.regional_share, load.visitor_share, load.ramp_from];
         let shares = shares.into_iter().chain([moves.far_share, moves.racing_share]);
@@ -320,6 +336,7 @@ impl Default for Load {
             hot_writes_per_s: 5000.0,
             visitor_share: 0.02,
             ramp_from: 1.0,
+            flood: None,
             watch: false,
             traders: 0,
             deadline_s: 5.0,

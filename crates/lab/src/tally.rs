@@ -34,6 +34,8 @@ pub(crate) enum Measure {
     Repair(u8),
     Bystander(u8),
     Restart,
+    /// Until a request to a flooded partition failed.
+    Refusal,
     /// How long after they were due the lab sent its requests.
     Lateness,
 }
@@ -47,6 +49,8 @@ pub(crate) enum Series {
     RegionalRead,
     VisitorWrite,
     VisitorRead,
+    /// Any request to a partition that is being flooded.
+    Flooded,
 }
 
 /// Something that is counted second by second.
@@ -59,6 +63,8 @@ pub(crate) enum Count {
     /// Due in that second, as are failed moves.
     FailedRequests,
     FailedMoves,
+    /// Failed requests to partitions that are being flooded, which count as nothing else.
+    ShedRequests,
     /// Seen to the end by their callers, or left to others.
     Transfers,
     AbandonedTransfers,

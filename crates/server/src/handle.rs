@@ -99,7 +99,11 @@ impl NodeHandle {
         self.submit(vec![(0, request)], &sink);
         drop(sink);
         let lost = Response { leader: None, result: Err(Failure::TimedOut) };
-        replies.recv().await.and_then(|mut batch| batch.pop()).map_or(lost, |(_, response)| response)
+        replies
+            .recv()
+            .await
+            .and_then(|mut batch| batch.pop())
+            .map_or(lost, |(_, response)| response)
     }
 
     /// Which node this is.

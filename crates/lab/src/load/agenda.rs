@@ -15,7 +15,7 @@ use tokio::task::JoinSet;
 use super::driver::{Driver, Errand};
 use super::meter::Sent;
 use super::{moves, outage, trade, watch, workload};
-use crate::plan::{MoveKind, micros};
+use crate::plan::{HOT, MoveKind, micros};
 
 /// A request is failed unsent if a driver has this many tasks, so that memory stays bounded.
 const TASKS_MAX: usize = 100_000;
@@ -32,6 +32,7 @@ enum Event {
     Request(u32),
     Watch(u32),
     Visit,
+    Flood,
     /// By the partition, and the move's place in its list.
     Move(u32, u32),
     Rival(u32),
@@ -105,6 +106,7 @@ impl Agenda {
             visits: visits.map(|choice| (choice, visits_per_s)),
         };
         agenda.repeat(Event::Visit, 0);
+        agenda.repeat(Event::Flood, 0);
         for index in 0..2 * load.traders {
             agenda.tasks.spawn_local(trade::trade(Rc::clone(driver), index));
         }
@@ -141,6 +143,9 @@ impl Agenda {
                 (writes_per_s * self.requests_per_write, stay.during.end)
             }
             (Event::Visit, Some((_, per_s))) => (*per_s, plan.measured.end),
+            (Event::Flood, _) => {
+                (self.driver.flood().map_or(0.0, |flood| flood.writes_per_s), plan.measured.end)
+            }
             _ => return,
         };
         let due_us =
@@ -165,6 +170,11 @@ impl Agenda {
                 if plan.zone_of(home) != plan.zone_of(driver.site) && !dark {
                     self.send(number, true, due_us, now_us);
                 }
+            }
+            Event::Flood => {
+                let any = driver.stays.choose(&mut driver.rng.borrow_mut()).map(|it| it.partition);
+                let number = any.filter(|number| driver.floods(*number)).unwrap_or(HOT);
+                self.send(number, false, due_us, now_us);
             }
             Event::Watch(index) => _ = self.tasks.spawn_local(watch::watch(driver, index as usize)),
             Event::Move(number, index) => {

@@ -17,7 +17,8 @@ use super::watch::Watcher;
 use super::wire;
 use super::workload::{Draft, Query};
 use crate::clock::Clock;
-use crate::plan::{Plan, Stay};
+use crate::plan::{HOT, Plan, Stay};
+use crate::scenario::Flood;
 use crate::tally::Tally;
 
 /// The SDK backs off by itself. This only keeps a failure that it gives at once from spinning.
@@ -79,6 +80,15 @@ impl Driver {
     /// Whether this is the client that acts for a partition at `site`.
     pub(super) fn serves(&self, number: u32, site: SiteId) -> bool {
         site == self.site && lane_of(&self.plan, number) == self.lane
+    }
+
+    /// The flood, if this is the client that sends it.
+    pub(super) fn flood(&self) -> Option<Flood> {
+        self.plan.scenario.load.flood.filter(|_| self.serves(HOT, SiteId(0)))
+    }
+
+    pub(super) fn floods(&self, number: u32) -> bool {
+        self.flood().is_some_and(|flood| !flood.one_partition || number == HOT)
     }
 
     /// One attempt, within which the SDK may retry.

@@ -41,12 +41,16 @@ impl Driver {
         let (plan, now_us) = (&self.plan, self.now_us());
         let tally = &mut *self.desk.tally.borrow_mut();
         let latency = answered.then(|| now_us - sent.due_us);
+        let series = if self.floods(sent.number) { Series::Flooded } else { series(plan, sent) };
         match (answered, sent.is_write) {
             (true, true) => tally.count(Count::Writes, second(now_us), 1),
             (true, false) => tally.count(Count::Reads, second(now_us), 1),
+            (false, _) if series == Series::Flooded => {
+                tally.count(Count::ShedRequests, second(sent.due_us), 1);
+                return tally.time(Measure::Refusal, Some(now_us - sent.due_us));
+            }
             (false, _) => tally.count(Count::FailedRequests, second(sent.due_us), 1),
         }
-        let series = series(plan, sent);
         if matches!(series, Series::LocalWrite | Series::LocalRead | Series::RegionalWrite) {
             let bin = sent.due_us / bin_us(plan.measured.end);
             tally.time(Measure::Binned(series, bin as u16), latency);

@@ -11,7 +11,7 @@ const MS: f64 = 1e3;
 const S: f64 = 1e6;
 
 /// Each figure's name, what it is a quantile of, and its unit.
-const QUANTILES: [(&str, Measure, f64, f64); 25] = [
+const QUANTILES: [(&str, Measure, f64, f64); 27] = [
     ("local_write_p50_ms", Measure::Steady(Series::LocalWrite), 0.5, MS),
     ("local_write_p99_ms", Measure::Steady(Series::LocalWrite), 0.99, MS),
     ("local_write_p999_ms", Measure::Steady(Series::LocalWrite), 0.999, MS),
@@ -35,6 +35,8 @@ const QUANTILES: [(&str, Measure, f64, f64); 25] = [
     ("follow_p99_s", Measure::Follow, 0.99, S),
     ("collect_p99_ms", Measure::Collect, 0.99, MS),
     ("watch_p99_ms", Measure::Watch, 0.99, MS),
+    ("flooded_p99_ms", Measure::Steady(Series::Flooded), 0.99, MS),
+    ("refusal_p99_ms", Measure::Refusal, 0.99, MS),
     ("restart_to_serving_s", Measure::Restart, 1.0, S),
     ("lab_lateness_p99_ms", Measure::Lateness, 0.99, MS),
 ];
@@ -107,6 +109,8 @@ impl Figures {
         self.add("reads_per_s", tally.mean(Count::Reads, steady.clone()));
         self.add("moves_per_min", 60.0 * tally.mean(Count::Moves, steady.clone()));
         self.add("failed_requests", tally.sum(Count::FailedRequests, measured.clone()));
+        let shed_per_s = tally.mean(Count::ShedRequests, steady.clone());
+        self.add("shed_per_s", summary.scenario.load.flood.map(|_| shed_per_s));
         self.add("failed_moves", tally.sum(Count::FailedMoves, measured));
         self.add("elections", tally.sum(Count::Elections, 0..steady.end));
     }

@@ -5,7 +5,9 @@ use edgeward_prefetch::{self as prefetch, Step};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Contents, Stage, State};
-use crate::body::{ActionView, NEVER, PutView, TestView, WriteView, deadline_ms, is_restore, plain_put_key};
+use crate::body::{
+    ActionView, NEVER, PutView, TestView, WriteView, deadline_ms, is_restore, plain_put_key,
+};
 use crate::command::CommandView;
 use crate::history::{Edits, History};
 use crate::keys::{Entry, weight};
