@@ -157,6 +157,8 @@ pub(crate) struct Vote {
     pub(crate) leader: Option<Claim>,
     /// From a leader: whether it is keeping the asker up to date.
     pub(crate) is_following: bool,
+    /// From a candidate: whether the copy that it needs is arriving.
+    pub(crate) is_fetching: bool,
 }
 
 /// That a member leads a ballot, for as long as it is in this boot.

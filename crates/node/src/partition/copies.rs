@@ -163,6 +163,11 @@ impl Partition {
         self.transfers.as_ref().is_some_and(|transfers| transfers.incoming.is_some())
     }
 
+    pub(super) fn is_copy_arriving(&self, cx: &Context) -> bool {
+        let incoming = self.transfers.as_ref().and_then(|transfers| transfers.incoming.as_ref());
+        incoming.is_some_and(|incoming| cx.now() - incoming.active_at < RETRY_AFTER * 3)
+    }
+
     pub(super) fn cancel_outgoing_copies(&mut self) {
         if let Some(transfers) = &mut self.transfers {
             transfers.outgoing.clear();

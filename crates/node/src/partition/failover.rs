@@ -64,7 +64,7 @@ struct Trial {
     until: Instant,
     asked: Vec<Member>,
     voters: Vec<Member>,
-    /// Leaders that voters have vouched for.
+    /// Leaders that voters have vouched for, and candidates that may be about to win.
     objections: Vec<Member>,
 }
 
@@ -324,6 +324,9 @@ impl Partition {
         if self.vigil(cx).trial.take_if(|trial| now >= trial.until).is_some() {
             self.back_off(round_trip, cx);
         }
+        // A trial waits for its word, so it must be watched, in case that never comes.
+        let rival = self.other_candidate(cx);
+        rival.inspect(|rival| cx.peers.watch(rival.node, Pace::Fast, now));
         let earliest = self.vigil(cx).since + self.patience(round_trip, cx);
         let vigil = self.vigil.as_mut().expect("it is minding");
         if let Some(trial) = &vigil.trial {
@@ -346,7 +349,8 @@ impl Partition {
         }
         let until = now + (TRIAL_WITHIN + round_trip * 2) * (1 + vigil.failures.min(4));
         let (number, asked, voters) = (cx.rng.random(), vec![cx.me], vec![cx.me]);
-        vigil.trial = Some(Trial { number, until, asked, voters, objections: Vec::new() });
+        vigil.trial =
+            Some(Trial { number, until, asked, voters, objections: Vec::from_iter(rival) });
         vigil.has_turn = false;
         self.advance_trial(cx);
         until
@@ -391,16 +395,20 @@ impl Partition {
         let ranked = successors(configuration, self.id(), last);
         let ahead = ranked.take_while(|member| *member != cx.me);
         let ahead = ahead.filter(|it| cx.peers.is_up(*it) && !cx.peers.is_leaving(it.node)).count();
-        let is_other_standing = promised.round > 0
-            && promised.hop == 0
-            && self.claim.is_none_or(|claim| claim.member != promised.candidate)
-            && promised.candidate != cx.me
-            && cx.peers.is_up(promised.candidate);
+        let is_other_standing = self.other_candidate(cx).is_some();
         let log = self.replica.acceptor().log();
         // With a hole it would have to fetch a copy first.
         let steps = (ahead + usize::from(log.whole() < log.last())) as u32 + vigil.failures.min(1);
         (RANK_STEP + round_trip * 3) * steps
             + if is_other_standing { ELECTION_WITHIN + round_trip * 4 } else { Duration::ZERO }
+    }
+
+    /// The node that it last promised to, if that is up and has not been seen to win.
+    fn other_candidate(&self, cx: &Context) -> Option<Member> {
+        let Ballot { round, candidate, hop, .. } = self.replica.acceptor().promised();
+        let is_standing =
+            round > 0 && hop == 0 && self.claim.is_none_or(|claim| claim.member != candidate);
+        (is_standing && candidate != cx.me && cx.peers.is_up(candidate)).then_some(candidate)
     }
 
     /// The newest live configuration in which it holds data.
@@ -423,6 +431,7 @@ impl Partition {
             intents: Some(self.intents().clone()),
             leader,
             is_following: self.replica.leader().is_some_and(|leader| leader.sends_to(asker)),
+            is_fetching: self.replica.is_candidate() && self.is_copy_arriving(cx),
         }
     }
 
@@ -430,7 +439,12 @@ impl Partition {
         let Some(vigil) = &mut self.vigil else { return };
         let Some(trial) = vigil.trial.as_mut().filter(|it| it.number == vote.trial) else { return };
         vigil.rival = vigil.rival.max(vote.promised);
-        trial.voters.push(from);
+        // Outbid, it would have to start again, and rivals would share one sender's bandwidth.
+        if vote.is_fetching {
+            trial.objections.push(from);
+        } else {
+            trial.voters.push(from);
+        }
         trial.objections.extend(vote.leader.map(|claim| claim.member));
         if let Some(intents) = &vote.intents {
             self.replica.learn(intents, &mut cx.outbox);
