@@ -82,10 +82,13 @@ pub(crate) enum Count {
     Syncs,
     Forwards,
     Frames,
+    Beats,
+    DirectoryRequests,
     CopiedBytes,
     /// This and the rest are levels, summed over the nodes.
     RssBytes,
     DiskBytes,
+    Connections,
     Replicas,
     Leading,
     LiveIntents,

@@ -57,6 +57,17 @@ pub(crate) enum Input {
     Saved(u64),
 }
 
+impl Input {
+    pub(crate) fn give(self, node: &mut Node, now: Now) {
+        match self {
+            Self::Frame(frame) => node.handle_frame(now, frame),
+            Self::Request(ticket, request) => node.handle_request(now, ticket, request),
+            Self::Synced(last) => node.handle_synced(now, last),
+            Self::Saved(number) => node.handle_saved(now, number),
+        }
+    }
+}
+
 impl Machine {
     pub(crate) fn found(node: NodeId, topology: &Topology, plan: &Plan, dice: &mut Dice) -> Self {
         let drive = Drive::new(dice.any());
@@ -206,14 +217,7 @@ impl Cluster {
         let started = self.running(id).started;
         let now = self.clocks(id, started);
         let Process { node, inbox, .. } = self.running(id);
-        for input in inbox.drain(..) {
-            match input {
-                Input::Frame(frame) => node.handle_frame(now, frame),
-                Input::Request(ticket, request) => node.handle_request(now, ticket, request),
-                Input::Synced(last) => node.handle_synced(now, last),
-                Input::Saved(number) => node.handle_saved(now, number),
-            }
-        }
+        inbox.drain(..).for_each(|input| input.give(node, now));
         now
     }
 

@@ -86,6 +86,9 @@ struct Tuning {
     #[arg(long, env = "EDGEWARD_FULL_RATE", value_name = "RATE")]
     #[arg(value_parser = clap::value_parser!(u32).range(1..))]
     full_rate: Option<u32>,
+    /// In a cluster of more nodes than this, those that share no partition talk through gateways
+    #[arg(long, env = "EDGEWARD_MESH_LIMIT", value_name = "NODES")]
+    mesh_limit: Option<usize>,
     /// Move partitions only when asked, and never to follow their requests
     #[arg(long, env = "EDGEWARD_NO_FOLLOW")]
     no_follow: bool,
@@ -155,6 +158,7 @@ impl Tuning {
             scrub_bytes_per_second: scrub_rate.unwrap_or(usual.scrub_bytes_per_second),
             scrub_every: self.scrub_every_s.map_or(usual.scrub_every, seconds),
             full_rate: self.full_rate.unwrap_or(usual.full_rate),
+            mesh_limit: self.mesh_limit.unwrap_or(usual.mesh_limit),
             follow: !self.no_follow,
             ..usual
         }

@@ -1,10 +1,12 @@
-//! `edgeward sim`: replays one seed of the simulator, or runs many.
+//! `edgeward sim`: replays one seed of the simulator, runs many, or runs one very large cluster.
 
 use std::io::Write;
 use std::num::NonZero;
 
 use anyhow::{bail, ensure};
-use edgeward_sim::{Plan, campaign};
+use edgeward_node::Settings;
+use edgeward_sim::{Fleet, Plan, campaign};
+use edgeward_topology::NodeId;
 
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("which").required(true))]
@@ -21,6 +23,32 @@ pub(crate) struct Args {
     /// How many run at once [default: one for each core]
     #[arg(long, conflicts_with = "seed")]
     threads: Option<NonZero<usize>>,
+    /// Take one cluster of this many zones through a rush hour and a zone's loss, and print what
+    /// each node spent
+    #[arg(long, group = "which", value_name = "N")]
+    #[arg(value_parser = clap::value_parser!(u16).range(3..=200))]
+    zones: Option<u16>,
+    #[command(flatten, next_help_heading = "With --zones")]
+    fleet: FleetArgs,
+}
+
+#[derive(clap::Args)]
+struct FleetArgs {
+    /// Sites in each zone, with four nodes each
+    #[arg(long, default_value_t = 10, value_parser = clap::value_parser!(u16).range(3..=80))]
+    sites: u16,
+    /// Partitions for each node
+    #[arg(long, default_value = "417")]
+    partitions: NonZero<usize>,
+    /// Writes a second for each node, and as many reads
+    #[arg(long, default_value_t = 100)]
+    writes: u16,
+    /// How long the rush hour lasts
+    #[arg(long, default_value = "10")]
+    seconds: NonZero<u64>,
+    /// Have every two nodes talk directly
+    #[arg(long)]
+    no_gateways: bool,
 }
 
 pub(crate) fn run(args: &Args) -> anyhow::Result<()> {
@@ -28,6 +56,9 @@ pub(crate) fn run(args: &Args) -> anyhow::Result<()> {
         return replay(seed);
     }
     let threads = args.threads.map_or_else(std::thread::available_parallelism, Ok)?;
+    if let Some(zones) = args.zones {
+        return run_fleet(zones, args, threads.get());
+    }
     let end = args.from.saturating_add(args.seeds.unwrap_or_default());
     let summary = campaign(args.from..end, threads.get());
     println!("{summary}");
@@ -35,6 +66,33 @@ pub(crate) fn run(args: &Args) -> anyhow::Result<()> {
         bail!("promises were broken: see how with `edgeward sim --seed {seed}`");
     }
     Ok(())
+}
+
+fn run_fleet(zones: u16, args: &Args, threads: usize) -> anyhow::Result<()> {
+    let FleetArgs { sites, partitions, writes, seconds, no_gateways } = args.fleet;
+    let shape = [zones.into(), sites.into(), 4];
+    let nodes: usize = shape.iter().product();
+    let fleet = Fleet {
+        shape,
+        partitions: nodes * partitions.get(),
+        writes_per_s: nodes as u64 * u64::from(writes),
+        moves_per_min: nodes as u64 * 30_000 / 960,
+        seconds: seconds.get(),
+        mesh_limit: if no_gateways { usize::MAX } else { Settings::new(NodeId(0)).mesh_limit },
+        seed: args.from,
+    };
+    let mut figures = fleet.run(threads)?;
+    figures.extend(peak_memory_mb().map(|all| ("memory_mb_per_node", all / nodes as f64)));
+    for (name, value) in figures {
+        println!("{name:40} {value:12.1}");
+    }
+    Ok(())
+}
+
+fn peak_memory_mb() -> Option<f64> {
+    let status = std::fs::read_to_string("/proc/self/status").ok()?;
+    let line = status.lines().find_map(|line| line.strip_prefix("VmHWM:"))?;
+    Some(line.split_whitespace().next()?.parse::<f64>().ok()? * 1024.0 / 1e6)
 }
 
 fn replay(seed: u64) -> anyhow::Result<()> {

@@ -14,7 +14,7 @@ use crate::tally::{Count, Measure, Tally};
 /// Nodes are asked for their metrics this far apart, so that asking makes no burst of its own.
 const STAGGER_US: u64 = 5000;
 
-const COUNTERS: [(Count, &str); 12] = [
+const COUNTERS: [(Count, &str); 14] = [
     (Count::Elections, "edgeward_elections_total"),
     (Count::ElectionMessages, "edgeward_election_messages_total"),
     (Count::ElectionZones, "edgeward_election_zones_sum"),
@@ -26,10 +26,13 @@ const COUNTERS: [(Count, &str); 12] = [
     (Count::Syncs, "edgeward_sync_seconds_count"),
     (Count::Forwards, "edgeward_forwards_total"),
     (Count::Frames, "edgeward_frames_total"),
+    (Count::Beats, "edgeward_beats_total"),
+    (Count::DirectoryRequests, "edgeward_directory_requests_total"),
     (Count::CopiedBytes, "edgeward_copied_bytes_total"),
 ];
 
-const LEVELS: [(Count, &str); 4] = [
+const LEVELS: [(Count, &str); 5] = [
+    (Count::Connections, "edgeward_peer_connections"),
     (Count::Replicas, "edgeward_partitions_held"),
     (Count::Leading, "edgeward_partitions_leading"),
     (Count::LiveIntents, "edgeward_live_intents"),

@@ -171,6 +171,10 @@ impl Figures {
         self.add("rss_bytes_per_replica", ratio(mean(Count::RssBytes), mean(Count::Replicas)));
         self.add("disk_mb_per_node", mean(Count::DiskBytes) / 1e6 / summary.nodes as f64);
         self.add("frames_per_write", ratio(mean(Count::Frames), writes));
+        let per_node = |count| mean(count) / summary.nodes as f64;
+        self.add("connections_per_node", per_node(Count::Connections));
+        self.add("beats_per_s_per_node", per_node(Count::Beats));
+        self.add("directory_requests_per_s_per_node", per_node(Count::DirectoryRequests));
         let requests = writes + mean(Count::Reads);
         self.add("forwarded_percent", ratio(100.0 * mean(Count::Forwards), requests));
         self.add("handoffs_per_min", 60.0 * mean(Count::Takeovers));

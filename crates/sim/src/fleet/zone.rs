@@ -1,0 +1,135 @@
+//! One zone's nodes. A frame between two of them takes a millisecond, and so does a sync.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use edgeward_node::{Instant, Node, Now, Response, Settings, Status, Ticket};
+use edgeward_storage::{Label, Lsn, Recovered};
+use edgeward_topology::{NodeId, Topology, ZoneId};
+
+use super::engine::Engine;
+use super::zone_of;
+use crate::machine::{EPOCH_MS, Input};
+
+/// An input on its way to a node.
+pub(super) struct Delivery {
+    pub(super) at_ms: u64,
+    pub(super) to: NodeId,
+    pub(super) input: Input,
+}
+
+pub(super) struct Zone {
+    /// While it is, its nodes stand still, and all that is sent to them is lost.
+    pub(super) is_dark: bool,
+    id: ZoneId,
+    /// A grid numbers a zone's nodes without gaps.
+    first: usize,
+    machines: Vec<Machine>,
+    arrivals: BTreeMap<u64, Vec<Delivery>>,
+    departures: Vec<Delivery>,
+    answers: Vec<(u64, Ticket, Response)>,
+}
+
+struct Machine {
+    node: Node,
+    engine: Engine,
+    has_input: bool,
+    /// Each peer and lane that it has sent to, for which a server would have a connection.
+    links: BTreeSet<(NodeId, u8)>,
+}
+
+impl Zone {
+    pub(super) fn found(id: ZoneId, topology: &Topology, settings: &Settings, seed: u64) -> Self {
+        let found = |&me: &NodeId| {
+            let engine = Engine::default();
+            let recovered = Recovered {
+                label: Label { cluster: topology.cluster_id(), node: me.0, incarnation: 0 },
+                files_are_original: true,
+                reader: Box::new(engine.clone()),
+                records: Vec::new(),
+                last: Lsn(0),
+            };
+            let (settings, seed) = (Settings { me, ..settings.clone() }, seed << 16 | me.0 as u64);
+            let node = Node::start(settings, topology.clone(), recovered, seed, clock(0));
+            let node = node.expect("an empty disk has no damage");
+            Machine { node, engine, has_input: true, links: BTreeSet::new() }
+        };
+        let nodes = &topology.zone(id).nodes;
+        let (first, machines) = (nodes[0].index(), nodes.iter().map(found).collect());
+        let (is_dark, arrivals, departures, answers) = Default::default();
+        Self { is_dark, id, first, machines, arrivals, departures, answers }
+    }
+
+    pub(super) fn expect(&mut self, delivery: Delivery) {
+        if !self.is_dark {
+            self.arrivals.entry(delivery.at_ms).or_default().push(delivery);
+        }
+    }
+
+    pub(super) fn run(&mut self, window: Range<u64>, topology: &Topology) {
+        if self.is_dark {
+            return;
+        }
+        for at_ms in window {
+            while let Some(due) = self.arrivals.first_entry().filter(|due| *due.key() <= at_ms) {
+                for Delivery { to, input, .. } in due.remove() {
+                    let machine = &mut self.machines[to.index() - self.first];
+                    input.give(&mut machine.node, clock(at_ms));
+                    machine.has_input = true;
+                }
+            }
+            (0..self.machines.len()).for_each(|index| self.flush(index, at_ms, topology));
+        }
+    }
+
+    pub(super) fn take_departures(&mut self) -> Vec<Delivery> {
+        std::mem::take(&mut self.departures)
+    }
+
+    pub(super) fn take_answers(&mut self) -> Vec<(u64, Ticket, Response)> {
+        std::mem::take(&mut self.answers)
+    }
+
+    pub(super) fn statuses(&self) -> impl Iterator<Item = Status> {
+        self.machines.iter().map(|machine| machine.node.status())
+    }
+
+    pub(super) fn connections(&self) -> impl Iterator<Item = usize> {
+        self.machines.iter().map(|machine| machine.links.len())
+    }
+
+    fn flush(&mut self, index: usize, at_ms: u64, topology: &Topology) {
+        let (me, now) = (NodeId((self.first + index) as u16), clock(at_ms));
+        let Machine { node, engine, has_input, links } = &mut self.machines[index];
+        if !std::mem::take(has_input) && node.next_deadline() > now.instant {
+            return;
+        }
+        node.flush(now);
+        let soon = self.arrivals.entry(at_ms + 1).or_default();
+        let mut pass = |to, input| soon.push(Delivery { at_ms: at_ms + 1, to, input });
+        if let Some(batch) = node.poll_batch() {
+            pass(me, Input::Synced(batch.last()));
+        }
+        while let Some(save) = node.poll_save() {
+            pass(me, Input::Saved(save.id));
+            engine.save(save);
+        }
+        while let Some((to, lane, frame)) = node.poll_frame() {
+            links.insert((to, lane as u8));
+            let (zone, input) = (zone_of(to, topology), Input::Frame(frame));
+            if zone == self.id {
+                pass(to, input);
+            } else {
+                let at_ms = at_ms + topology.round_trip(self.id, zone).as_millis() as u64 / 2;
+                self.departures.push(Delivery { at_ms, to, input });
+            }
+        }
+        let responses = std::iter::from_fn(|| node.poll_response());
+        self.answers.extend(responses.map(|(ticket, response)| (at_ms + 1, ticket, response)));
+        while node.poll_event().is_some() {}
+    }
+}
+
+fn clock(at_ms: u64) -> Now {
+    Now { instant: Instant(at_ms * 1000), unix_ms: EPOCH_MS + at_ms }
+}
