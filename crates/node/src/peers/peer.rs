@@ -48,7 +48,7 @@ pub(super) struct Peer {
     heard_at: Option<Instant>,
     /// Silence before this is not held against it, because it had not been asked to speak.
     excused_until: Instant,
-    watched_since: Instant,
+    pub(super) watched_since: Instant,
     silent: bool,
 
     /// How closely we watch it, and the most asked for in this sweep and the last.

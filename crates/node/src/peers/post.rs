@@ -3,7 +3,7 @@
 //! Visitors, directory lookups and moves would in time connect every node to every other, and each
 //! first contact would wait some long round trips for a handshake. So in a large cluster a node
 //! keeps one connection to each other zone, to its gateway there, and reaches strangers through
-//! that. Peers that watch each other open a connection of their own, but never wait for it.
+//! that. Peers that go on watching each other open a connection of their own, but never wait for it.
 
 use std::time::Duration;
 
@@ -24,6 +24,9 @@ const FAR_PERIOD_US: u64 = 2000;
 const CONNECTED_FOR: Duration = ms(20_000);
 /// How often a watched peer is sent an empty frame directly, to get a connection opened.
 const KNOCK_EVERY: Duration = ms(200);
+/// A move between zones has its old and new members watch each other for a second or two. That is
+/// not worth connections, which would outlive it by minutes.
+const KNOCK_AFTER: Duration = ms(4000);
 /// How many of a zone's nodes are tried as the gateway before the zone is taken to be dark.
 const GATEWAY_CANDIDATES: usize = 3;
 
@@ -93,8 +96,8 @@ impl Peers {
         let peer = self.get(node)?;
         let is_connected = peer.heard_directly_at.is_some_and(|at| now - at < CONNECTED_FOR);
         let gateway = self.gateways.get(peer.zone.index()).copied().flatten()?;
-        let is_up = self.get(gateway).is_some_and(|gateway| gateway.verdict == Verdict::Up);
-        (!is_connected && gateway != node && is_up).then_some(gateway)
+        // One that has yet to answer will do, or a cold start would connect everybody to everybody.
+        (!is_connected && gateway != node && self.is_node_up(gateway)).then_some(gateway)
     }
 
     fn relay(&mut self, to: NodeId, gateway: NodeId, header: Header, now: Instant) {
@@ -105,7 +108,9 @@ impl Peers {
             frame.encode(&mut bytes);
             parcels.push((lane, Parcel::Relay { to, lane, frame: bytes.into() }));
         });
-        if peer.wanted != Pace::None && now >= peer.knock_at {
+        // One that seems down may only have lost its gateway.
+        let is_worth_it = now - peer.watched_since >= KNOCK_AFTER || peer.verdict == Verdict::Down;
+        if peer.wanted != Pace::None && is_worth_it && now >= peer.knock_at {
             peer.knock_at = now + KNOCK_EVERY;
             // At once: if it waited for its turn, it would be relayed like the rest.
             seal(peer, header, now, |lane, frame| self.frames.push_back((to, lane, frame)));
