@@ -18,8 +18,10 @@ use crate::partitions::{Index, Partitions};
 use crate::time::ms;
 use crate::{Census, Event, Instant};
 
-/// What a read is charged besides its bytes, so that tiny partitions are paced too.
-const READ_BYTES: u64 = 16 << 10;
+/// A step reads about this much, and is charged no less: a tiny partition costs a few cold reads
+/// and a round of frames all the same.
+const STEP_BYTES: u64 = 128 << 10;
+const PAGES_PER_STEP: usize = 16;
 /// How many partitions with nothing to read are passed over in one step.
 const SKIPS_PER_STEP: usize = 256;
 /// Besides two round trips.
@@ -87,7 +89,7 @@ struct Comparison {
 }
 
 impl Scrubber {
-    /// Called every tick. It makes one read at most.
+    /// Called every tick. It takes one step at most.
     pub(crate) fn step(&mut self, partitions: &mut Partitions, census: &Census, cx: &mut Context) {
         let now = cx.now();
         let is_over = |it: &mut Comparison| it.answers.len() == it.members.len() || now >= it.until;
@@ -105,7 +107,7 @@ impl Scrubber {
             None => self.begin_visit(partitions, cx),
         };
         cx.totals.scrubbed_bytes += bytes;
-        self.step_at = now + Duration::from_secs_f64((READ_BYTES + bytes) as f64 / rate as f64);
+        self.step_at = now + Duration::from_secs_f64(bytes.max(STEP_BYTES) as f64 / rate as f64);
     }
 
     pub(crate) fn handle_audit(
@@ -158,8 +160,11 @@ impl Scrubber {
 
     fn go_on(&mut self, mut visit: Visit, partitions: &mut Partitions, cx: &mut Context) -> u64 {
         let (partition, mut bytes) = (&mut partitions[visit.index], 0);
-        if let Some(page) = visit.pages.pop() {
-            bytes = partition.scrub_page(page, cx);
+        if !visit.pages.is_empty() {
+            for _ in 0..PAGES_PER_STEP {
+                let Some(page) = visit.pages.pop_if(|_| bytes < STEP_BYTES) else { break };
+                bytes += partition.scrub_page(page, cx);
+            }
         } else if let Some(start) = visit.compare_from.take()
             && let Some((stretch, sum, members)) = partition.ask_members(start, cx)
         {

@@ -78,8 +78,11 @@ impl Checkpointer {
         // it pays to let the log grow: the engine then writes a fraction of what the log does.
         let least = cx.settings.checkpoint_bytes as u64;
         let threshold = (4 * self.last_size).clamp(least, 8 * least);
-        let is_time = now - self.began.0 > LONGEST_GAP || now - self.still.1 > STILL_FOR;
-        cx.journal.bytes_written() - self.began.1 > threshold || is_time && !cx.dirty.is_empty()
+        let logged = cx.journal.bytes_written() - self.began.1;
+        // A follower's state also changes with no record, when it hears of a commit.
+        let has_come_to_rest = logged > 0 && now - self.still.1 > STILL_FOR;
+        let is_time = now - self.began.0 > LONGEST_GAP || has_come_to_rest;
+        logged > threshold || is_time && !cx.dirty.is_empty()
     }
 }
 

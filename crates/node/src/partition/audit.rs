@@ -82,17 +82,19 @@ impl Partition {
     }
 
     /// Called after each slot while any question waits. One whose slot has passed goes unanswered.
+    /// Returns whether one was due.
     #[cold]
-    pub(super) fn answer_questions(&mut self, cx: &mut Context) {
+    pub(super) fn answer_questions(&mut self, cx: &mut Context) -> bool {
         let is_due =
             |(index, _, it): &(_, _, Stretch)| *index == self.index && it.slot <= self.applied();
-        let Some(at) = cx.questions.iter().position(is_due) else { return };
+        let Some(at) = cx.questions.iter().position(is_due) else { return false };
         let (_, asker, Stretch { number, generation, slot, start }) = cx.questions.remove(at);
         if (generation, slot) == (self.intents().floor().ballot.generation, self.applied())
             && let Some(Sum { checksum, .. }) = self.sum(&start, cx)
         {
             cx.send(asker, Parcel::Audit(self.id(), Box::new(Audit::Answer { number, checksum })));
         }
+        true
     }
 
     fn applied(&self) -> Slot {

@@ -144,7 +144,8 @@ impl Partition {
     }
 
     pub(super) fn apply_committed(&mut self, cx: &mut Context) {
-        let mut applied = false;
+        let (mut applied, mut was_asked) = (false, false);
+        let was_evicted = self.content.state.is_none();
         while let Some((slot, value)) = self.replica.next_committed() {
             let (partition, generation) = (self.id(), self.intents().floor().ballot.generation);
             cx.trace(|| Trace::Committed { partition, generation, slot, value: value.clone() });
@@ -155,9 +156,7 @@ impl Partition {
             if let Some(result) = result.flatten().filter(|_| self.is_leading()) {
                 self.answer_write(slot, result, cx);
             }
-            if !cx.questions.is_empty() {
-                self.answer_questions(cx);
-            }
+            was_asked |= !cx.questions.is_empty() && self.answer_questions(cx);
             applied = true;
         }
         if applied {
@@ -165,6 +164,11 @@ impl Partition {
             self.mark_unsaved(cx);
             self.note_applied(cx);
             self.read_catalog_if_root(cx);
+        }
+        // Left in memory, it would keep an idle node sweeping for as long as scrubbing goes on.
+        if was_asked && was_evicted {
+            self.content.used = false;
+            self.evict_if_unused(cx);
         }
     }
 
