@@ -7,7 +7,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::clients::{run, shell};
 use crate::players::Players;
-use crate::support::{TestCluster, until};
+use crate::support::{PATIENCE, TestCluster, until};
 
 const VICTIM: NodeId = NodeId(1);
 const MARK: &[u8] = b"an irreplaceable value";
@@ -42,15 +42,19 @@ async fn check_is_found(value: Vec<u8>, spoil: impl Fn(&mut Vec<u8>), saying: &s
     precious.put("key", value.clone()).await.unwrap();
     precious.get("key").await.unwrap();
     let players = Players::start(&client, &["local"], 8).await;
-    let mut is_planted = false;
-    while !is_planted {
-        // Until the value has left the log for the engine.
-        for _ in 0..8 {
+    // The value must have left the log for the engine, which takes a checkpoint.
+    for attempt in 1.. {
+        assert!(attempt <= 8, "the value never reached the victim's engine");
+        for _ in 0..16 * attempt {
             filler.put("key", vec![0; 256 << 10]).await.unwrap();
         }
         cluster.kill(VICTIM).unwrap();
-        is_planted = plant(&cluster, &spoil);
+        let is_planted = plant(&cluster, &spoil);
         cluster.start(VICTIM).unwrap();
+        if is_planted {
+            break;
+        }
+        cluster.wait_ready(PATIENCE).unwrap();
     }
     cluster.until_logged(VICTIM, saying);
     cluster.until_metric(VICTIM, "disks_set_aside_total", |disks| disks == 1.0);
@@ -108,7 +112,7 @@ async fn a_disk_that_was_set_aside_is_kept_while_a_partition_may_need_it() {
     }
     folder::set_aside(&cluster.data_folder(VICTIM)).unwrap();
     cluster.start(VICTIM).unwrap();
-    cluster.wait_ready(crate::support::PATIENCE).unwrap();
+    cluster.wait_ready(PATIENCE).unwrap();
     let prune = "edgeward disk prune --id 1 --data $OUT/n1/data --yes";
     until("the reason", || run(&cluster, 1, prune).contains("still count them as members"));
 
