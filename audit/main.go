@@ -105,19 +105,18 @@ func audit(layout *cluster.Layout, processes *cluster.Processes) (bool, error) {
 	clients := &load.Load{Layout: layout, Nodes: nodes, Seed: *seed, Size: *size, Rest: *rest}
 	director := &faults.Director{Cluster: processes, Load: clients, Verdict: verdict, RNG: rng}
 	if processes != nil {
-		// Small settings bring checkpoints, evictions and replacements into a short run.
-		processes.Flags = []string{"--checkpoint-mb", load.Pick(rng, []string{"1", "4", "16"}),
-			"--cache-mb", load.Pick(rng, []string{"1", "256"}), "--repair-after-s", load.Pick(rng, []string{"2", "20"}),
-			"--io-threads", load.Pick(rng, []string{"0", "0", "1"})}
-		processes.Died = func(id int, how string) {
-			log.Printf("node %d: %s", id, how)
-			verdict.Require(check.Recovers, false, "node %d: %s", id, how)
-		}
-		log.Print("nodes run with ", processes.Flags)
-		processes.Found()
+		launch(processes, verdict, rng)
 		defer processes.Stop(syscall.SIGKILL, layout.All()...)
 	}
 	if err := clients.Start(); err != nil {
+		return false, err
+	}
+	attacker, err := intruder.New(layout, verdict)
+	if err != nil {
+		return false, err
+	}
+	stopHaunting, err := attacker.Haunt()
+	if err != nil {
 		return false, err
 	}
 	log.Print("the load is running")
@@ -126,17 +125,35 @@ func audit(layout *cluster.Layout, processes *cluster.Processes) (bool, error) {
 	} else if err := director.Play(list(*sceneNames), *duration); err != nil {
 		return false, err
 	}
+	stopHaunting()
 	clients.Finish()
 	log.Print("the load has ended")
 	for _, node := range nodes {
 		node.Close()
 	}
-	if err := intruder.Attack(layout, verdict, rng, *inputs); err != nil {
+	if err := attacker.Attack(rng, *inputs); err != nil {
 		return false, err
+	}
+	if processes != nil {
+		panics := processes.Panics()
+		verdict.Require(check.BadInput, len(panics) == 0, "%s", strings.Join(panics, "\n"))
 	}
 	log.Print("checking the record")
 	judge(verdict, clients, director.Pauses)
 	return report(os.Stdout, verdict, clients, director.Played), nil
+}
+
+func launch(processes *cluster.Processes, verdict *check.Verdict, rng *rand.Rand) {
+	// Small settings bring checkpoints, evictions and replacements into a short run.
+	processes.Flags = []string{"--checkpoint-mb", load.Pick(rng, []string{"1", "4", "16"}),
+		"--cache-mb", load.Pick(rng, []string{"1", "256"}), "--repair-after-s", load.Pick(rng, []string{"2", "20"}),
+		"--io-threads", load.Pick(rng, []string{"0", "0", "1"})}
+	processes.Died = func(id int, how string) {
+		log.Printf("node %d: %s", id, how)
+		verdict.Require(check.Recovers, false, "node %d: %s", id, how)
+	}
+	log.Print("nodes run with ", processes.Flags)
+	processes.Found()
 }
 
 // judge leaves the history of each partition that broke a promise in the cluster's folder.

@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"regexp"
 	"strconv"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -81,12 +83,22 @@ func (p *Processes) Found() {
 	for id := range p.Nodes {
 		_, err := p.Command(append([]string{"disk", "found"}, p.identity(id)...)...)
 		Must(err)
+		Copy(p.Data(id), p.Founding(id))
 	}
 	p.StartStopped()
 }
 
 // Data is a node's data folder.
 func (p *Processes) Data(id int) string { return p.Path(fmt.Sprintf("n%d", id)) }
+
+// Founding is a copy of a node's data folder from before its first start.
+func (p *Processes) Founding(id int) string { return p.Data(id) + ".founding" }
+
+// Copy replaces one folder with a copy of another, as a careful operator would make it.
+func Copy(from, to string) {
+	Must(os.RemoveAll(to))
+	Must(exec.Command("cp", "-a", from, to).Run())
+}
 
 func (p *Processes) identity(id int) []string {
 	return []string{"--id", strconv.Itoa(id), "--topology", p.Path("topology.toml"), "--data", p.Data(id)}
@@ -162,6 +174,23 @@ func (p *Processes) SetRules(rules Rules) {
 		p.Signal(syscall.SIGHUP, id)
 	}
 }
+
+// Panics finds them in the logs, since a node outlives one in a connection's task. Those of the
+// state engine are left out: docs/storage.md says that they are how it reports damaged files.
+func (p *Processes) Panics() (panics []string) {
+	for id := range p.Nodes {
+		log, err := os.ReadFile(p.Data(id) + ".log")
+		Must(err)
+		for _, found := range panicked.FindAllString(string(log), -1) {
+			if !strings.Contains(found, "lsm-tree") {
+				panics = append(panics, fmt.Sprintf("n%d %s", id, found))
+			}
+		}
+	}
+	return panics
+}
+
+var panicked = regexp.MustCompile(`panicked at .*\n.*`)
 
 // All is every node's number.
 func (l *Layout) All() (ids []int) {

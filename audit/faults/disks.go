@@ -3,7 +3,6 @@ package faults
 import (
 	"io/fs"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"time"
@@ -45,7 +44,7 @@ func (d *Director) amnesia() {
 	d.isolate(behind)
 	d.survive(behind)
 	d.kill(keeper, forgetful)
-	load.Pick(d.RNG, []func(int){d.wipe, d.rollBack})(forgetful)
+	load.Pick(d.RNG, []func(int){d.wipe, d.rollBack, d.refound})(forgetful)
 	d.Cluster.SetRules(cluster.Healthy())
 	d.Cluster.Start(forgetful)
 	time.Sleep(8 * time.Second)
@@ -54,17 +53,16 @@ func (d *Director) amnesia() {
 func (d *Director) keepCopy(id int) {
 	d.freeze(id)
 	time.Sleep(50 * time.Millisecond)
-	cluster.Must(os.RemoveAll(d.Cluster.Path("copy")))
-	cluster.Must(exec.Command("cp", "-a", d.Cluster.Data(id), d.Cluster.Path("copy")).Run())
+	cluster.Copy(d.Cluster.Data(id), d.Cluster.Path("copy"))
 	d.thaw()
 }
 
 func (d *Director) wipe(id int) { cluster.Must(os.RemoveAll(d.Cluster.Data(id))) }
 
-func (d *Director) rollBack(id int) {
-	d.wipe(id)
-	cluster.Must(os.Rename(d.Cluster.Path("copy"), d.Cluster.Data(id)))
-}
+func (d *Director) rollBack(id int) { cluster.Copy(d.Cluster.Path("copy"), d.Cluster.Data(id)) }
+
+// refound brings back the oldest disk of all, which votes although it is empty.
+func (d *Director) refound(id int) { cluster.Copy(d.Cluster.Founding(id), d.Cluster.Data(id)) }
 
 // corruptDisk damages the log, the engine or everything. Damage that nothing has read yet would
 // count against f_d in later scenes, so a disk that is still in use at the end is wiped.

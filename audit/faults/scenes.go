@@ -31,6 +31,7 @@ var scenes = []scene{
 	{"disk-full", lose(func(d *Director, ids ...int) { d.afflict(cluster.NodeFaults{DiskFull: true}, ids...) })},
 	{"disk-wiped", forget((*Director).wipe)},
 	{"disk-old", forget((*Director).rollBack)},
+	{"disk-founding", forget((*Director).refound)},
 	{"disk-corrupt", (*Director).corruptDisk},
 	{"amnesia", (*Director).amnesia},
 	{"partial", (*Director).partial},

@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"os"
 	"slices"
+	"sync"
 	"time"
 
 	"edgeward.dev/audit/check"
@@ -19,6 +20,7 @@ import (
 	"edgeward.dev/audit/cluster"
 	"edgeward.dev/audit/load"
 	"edgeward.dev/audit/pb"
+	"edgeward.dev/audit/record"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
@@ -35,7 +37,7 @@ var needs = map[pb.Access][]protoreflect.Name{
 
 var anyToken = []protoreflect.Name{"GetTopology", "GetStatus", "ListKeyspaces", "GetOverview"}
 
-func (in *intruder) issue(request *pb.CreateTokenRequest) (*pb.Token, error) {
+func (in *Intruder) issue(request *pb.CreateTokenRequest) (*pb.Token, error) {
 	token, err := &pb.Token{}, error(nil)
 	request.Subject = "intruder"
 	load.Eventually(func() bool {
@@ -45,25 +47,53 @@ func (in *intruder) issue(request *pb.CreateTokenRequest) (*pb.Token, error) {
 	return token, err
 }
 
-// badTokens are those that must open nothing, by what is wrong with them.
-func (in *intruder) badTokens(rng *rand.Rand) (map[string]string, error) {
-	foreign, err := in.foreign.AdminToken()
-	expired, expiredErr := in.issue(&pb.CreateTokenRequest{Access: pb.Access_ACCESS_ADMIN, TtlMs: 1})
-	revoked, revokedErr := in.issue(&pb.CreateTokenRequest{Access: pb.Access_ACCESS_ADMIN})
-	if err := errors.Join(err, expiredErr, revokedErr); err != nil {
-		return nil, err
+// revoked returns a token whose revocation has had time to reach every node.
+func (in *Intruder) revoked() (string, error) {
+	token, err := in.issue(&pb.CreateTokenRequest{Access: pb.Access_ACCESS_ADMIN})
+	if err != nil {
+		return "", err
 	}
 	load.Eventually(func() bool {
-		return in.nodes[0].Ask(client.Cluster+"RevokeToken", &pb.RevokeTokenRequest{Id: revoked.Id}, &pb.RevokeTokenResponse{}) == nil
+		return in.nodes[0].Ask(client.Cluster+"RevokeToken", &pb.RevokeTokenRequest{Id: token.Id}, &pb.RevokeTokenResponse{}) == nil
 	})
-	// A revocation takes a moment to spread. A node that it never reaches fails below.
 	load.Each(in.nodes, func(node *client.Node) {
 		load.Eventually(func() bool {
-			return in.fetch(context.Background(), node.ID, "GET", "/v1/get-status", revoked.Secret, nil) == http.StatusUnauthorized
+			return in.fetch(context.Background(), node.ID, "GET", "/v1/get-status", token.Secret, nil) == http.StatusUnauthorized
 		})
 	})
+	return token.Secret, nil
+}
+
+// Haunt keeps trying a revoked token at every node until it is stopped. A node that has lost its
+// disk has lost the revocation too, and must not serve the token's holder or give it a new one.
+func (in *Intruder) Haunt() (stop func(), err error) {
+	token, err := in.revoked()
+	ctx, cancel := context.WithCancel(client.Bearing(context.Background(), token))
+	var group sync.WaitGroup
+	for _, node := range in.nodes {
+		group.Go(func() {
+			for ; ctx.Err() == nil; time.Sleep(40 * time.Millisecond) {
+				get := &pb.GetRequest{Keyspace: "local", Partition: []byte("pinned-0"), Key: []byte("k/a")}
+				err := node.Conn.Invoke(ctx, client.Data+"Get", get, &pb.GetResponse{})
+				in.verdict.Require(check.Credentials, err != nil, "at %v, n%d let a revoked token read", record.Now(), node.ID)
+				err = node.Conn.Invoke(ctx, client.Cluster+"CreateToken", &pb.CreateTokenRequest{Subject: "ghost"}, &pb.Token{})
+				in.verdict.Require(check.Credentials, err != nil, "at %v, n%d let a revoked token make a new one", record.Now(), node.ID)
+			}
+		})
+	}
+	return func() { cancel(); group.Wait() }, err
+}
+
+// badTokens are those that must open nothing, by what is wrong with them.
+func (in *Intruder) badTokens(rng *rand.Rand) (map[string]string, error) {
+	expired, expiredErr := in.issue(&pb.CreateTokenRequest{Access: pb.Access_ACCESS_ADMIN, TtlMs: 1})
+	foreign, foreignErr := in.foreign.AdminToken()
+	revoked, revokedErr := in.revoked()
+	if err := errors.Join(expiredErr, foreignErr, revokedErr); err != nil {
+		return nil, err
+	}
 	tokens := map[string]string{"absent": "", "nonsense": "letmein", "foreign": foreign, "expired": expired.Secret,
-		"revoked": revoked.Secret, "short": in.admin[:len(in.admin)-8], "long": in.admin + "AAAA"}
+		"revoked": revoked, "short": in.admin[:len(in.admin)-8], "long": in.admin + "AAAA"}
 	for range 20 {
 		forged, at := []byte(in.admin), rng.IntN(len(in.admin)-1)
 		forged[at] = map[bool]byte{false: 'A', true: 'B'}[forged[at] == 'A']
@@ -72,7 +102,7 @@ func (in *intruder) badTokens(rng *rand.Rand) (map[string]string, error) {
 	return tokens, nil
 }
 
-func (in *intruder) tokens(rng *rand.Rand) error {
+func (in *Intruder) tokens(rng *rand.Rand) error {
 	bad, err := in.badTokens(rng)
 	reader, readerErr := in.issue(&pb.CreateTokenRequest{Access: pb.Access_ACCESS_READ})
 	writer, writerErr := in.issue(&pb.CreateTokenRequest{Access: pb.Access_ACCESS_WRITE})
@@ -127,7 +157,7 @@ func plausible(kind protoreflect.MessageDescriptor) []byte {
 
 // peerPort claims to be node 1 at node 0's peer port. A node hangs up on those it rejects, and with
 // node 1's real key it must not, which shows that the attempts get as far as they could.
-func (in *intruder) peerPort(rng *rand.Rand) error {
+func (in *Intruder) peerPort(rng *rand.Rand) error {
 	for _, attempt := range []struct {
 		name    string
 		secrets *cluster.Layout
@@ -183,7 +213,7 @@ func listensTo(conn net.Conn) bool {
 
 // greet exchanges the 24 bytes that come before TLS. A node tells anyone the first 18, which name
 // the format and the cluster. The rest is from, to, lane, and whether TLS follows.
-func (in *intruder) greet(secure bool) (conn net.Conn, err error) {
+func (in *Intruder) greet(secure bool) (conn net.Conn, err error) {
 	hello := make([]byte, 24)
 	for round := range 2 {
 		if conn, err = net.Dial("tcp", in.Nodes[0].PeerAddress); err != nil {

@@ -32,7 +32,7 @@ var edges = []uint64{0, 0, 1, 1, 2, 3, 255, 1000, 65536, math.MaxInt32, math.Max
 
 // badInput uses an administrator's token, to get as deep as input can. Answers are not judged:
 // what matters is that every node serves afterwards.
-func (in *intruder) badInput(rng *rand.Rand, inputs int) {
+func (in *Intruder) badInput(rng *rand.Rand, inputs int) {
 	targets := slices.DeleteFunc(methods(), func(m protoreflect.MethodDescriptor) bool {
 		return m.Parent().Name() == "Cluster" && !slices.Contains(harmless, m.Name())
 	})
@@ -48,7 +48,7 @@ func (in *intruder) badInput(rng *rand.Rand, inputs int) {
 	})
 }
 
-func (in *intruder) sendBad(rng *rand.Rand, method protoreflect.MethodDescriptor) {
+func (in *Intruder) sendBad(rng *rand.Rand, method protoreflect.MethodDescriptor) {
 	// Leaving without a deadline lets a request's own timeout be the hostile one.
 	ctx, cancel := context.WithCancel(context.Background())
 	defer time.AfterFunc(200*time.Millisecond, cancel).Stop()
@@ -78,7 +78,7 @@ func (in *intruder) sendBad(rng *rand.Rand, method protoreflect.MethodDescriptor
 }
 
 // spray writes noise to a port, bare or inside TLS.
-func (in *intruder) spray(rng *rand.Rand, node cluster.Node) {
+func (in *Intruder) spray(rng *rand.Rand, node cluster.Node) {
 	conn, err := net.DialTimeout("tcp", load.Pick(rng, []string{node.PeerAddress, node.ClientAddress}), time.Second)
 	if err != nil {
 		return

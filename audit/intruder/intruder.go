@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -26,7 +27,8 @@ import (
 	"google.golang.org/protobuf/reflect/protoregistry"
 )
 
-type intruder struct {
+// Intruder is given an administrator's token too, to make the weaker ones.
+type Intruder struct {
 	*cluster.Layout
 	verdict *check.Verdict
 	nodes   []*client.Node
@@ -37,35 +39,27 @@ type intruder struct {
 	foreign *cluster.Layout
 }
 
-// Attack leaves rubbish in the cluster, so it comes after the load.
-func Attack(layout *cluster.Layout, verdict *check.Verdict, rng *rand.Rand, inputs int) (err error) {
+// New connects to a running cluster.
+func New(layout *cluster.Layout, verdict *check.Verdict) (*Intruder, error) {
 	foreign := *layout
 	foreign.Folder = layout.Path(fmt.Sprint("foreign-", time.Now().Unix()))
-	in := &intruder{Layout: layout, verdict: verdict, foreign: &foreign}
-	if err = foreign.Prepare(); err != nil {
-		return err
-	}
-	if in.nodes, err = layout.Dial(); err != nil {
-		return err
-	}
-	if in.trust, err = layout.Trust(); err != nil {
-		return err
-	}
-	if in.admin, err = layout.AdminToken(); err != nil {
-		return err
-	}
-	in.web = &http.Client{Transport: &http.Transport{TLSClientConfig: in.trust}}
-	if err = in.tokens(rng); err != nil {
-		return err
-	}
-	if err = in.peerPort(rng); err != nil {
+	nodes, dialErr := layout.Dial()
+	trust, trustErr := layout.Trust()
+	admin, tokenErr := layout.AdminToken()
+	web := &http.Client{Transport: &http.Transport{TLSClientConfig: trust}}
+	return &Intruder{layout, verdict, nodes, trust, web, admin, &foreign}, errors.Join(dialErr, trustErr, tokenErr, foreign.Prepare())
+}
+
+// Attack leaves rubbish in the cluster, so it comes after the load.
+func (in *Intruder) Attack(rng *rand.Rand, inputs int) error {
+	if err := errors.Join(in.tokens(rng), in.peerPort(rng)); err != nil {
 		return err
 	}
 	in.badInput(rng, inputs)
 	load.Each(in.nodes, func(node *client.Node) {
 		put := &pb.PutRequest{Keyspace: "regional", Partition: fmt.Append(nil, "after-", node.ID), Key: []byte("k")}
 		alive := load.Eventually(func() bool { return node.Ask(client.Data+"Put", put, &pb.WriteResponse{}) == nil })
-		verdict.Require(check.BadInput, alive, "node %d takes no write after the attack", node.ID)
+		in.verdict.Require(check.BadInput, alive, "node %d takes no write after the attack", node.ID)
 	})
 	return nil
 }
@@ -132,7 +126,7 @@ func route(method protoreflect.MethodDescriptor) string {
 }
 
 // fetch returns the HTTP status, or zero if there was none.
-func (in *intruder) fetch(ctx context.Context, node int, verb, path, token string, body []byte) int {
+func (in *Intruder) fetch(ctx context.Context, node int, verb, path, token string, body []byte) int {
 	request, err := http.NewRequestWithContext(ctx, verb, "https://"+in.Nodes[node].ClientAddress+path, bytes.NewReader(body))
 	if err != nil {
 		return 0
