@@ -10,8 +10,8 @@ use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use prost::{Message, Name};
 use prost_reflect::{
-    DescriptorPool, DynamicMessage, EnumValueDescriptor, FieldDescriptor, Kind, MessageDescriptor,
-    ReflectMessage, Value,
+    DescriptorPool, DynamicMessage, EnumValueDescriptor, FieldDescriptor, Kind, MapKey,
+    MessageDescriptor, ReflectMessage, Value,
 };
 use serde_json::{Map, Value as Json, json};
 
@@ -83,7 +83,15 @@ fn write_value(kind: &Kind, value: &Value) -> Json {
         }
         Value::Message(message) => write_message(message),
         Value::List(values) => values.iter().map(|value| write_value(kind, value)).collect(),
-        Value::Map(_) => unreachable!("the API has no maps"),
+        Value::Map(entries) => {
+            let entry = kind.as_message().expect("a map is a list of messages");
+            let write = |(key, value): (&MapKey, _)| {
+                let key = write_value(kind, &key.clone().into());
+                let name = key.as_str().map_or_else(|| key.to_string(), str::to_owned);
+                (name, write_value(&entry.map_entry_value_field().kind(), value))
+            };
+            Json::Object(entries.iter().map(write).collect())
+        }
     }
 }
 
@@ -185,6 +193,13 @@ mod tests {
             "actions": [{ "add": { "key": "gold", "delta": -5 } }],
         });
         assert_eq!(to_json(&from_json::<TransactRequest>(&typed).unwrap()), typed);
+    }
+
+    #[test]
+    fn a_map_is_an_object() {
+        let zones = [(7, "europe".to_owned())].into();
+        let response = crate::InspectPartitionsResponse { zones, ..Default::default() };
+        assert_eq!(to_json(&response)["zones"], json!({ "7": "europe" }));
     }
 
     #[test]

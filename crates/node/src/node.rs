@@ -133,7 +133,8 @@ impl Node {
         self.cx.clock = now;
         self.boot_check.advance(&mut self.cx);
         let is_checked = self.boot_check.is_done(&self.cx) && self.cx.is_admitted();
-        if self.cx.phase == Phase::Checking && is_checked {
+        // An old catalog lacks revocations and fences.
+        if self.cx.phase == Phase::Checking && is_checked && !self.cx.catalog_may_be_old() {
             self.cx.phase = Phase::Serving;
         }
         self.upkeep.run(&mut self.partitions, &mut self.router, &mut self.cx);

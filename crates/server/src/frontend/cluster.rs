@@ -70,6 +70,13 @@ impl Cluster for Service {
     async fn create_token(&self, request: Request<api::CreateTokenRequest>) -> Answer<api::Token> {
         let caller = Caller::of(&request);
         caller.admin(None, "create token")?;
+        // Until it serves, this node's disk may be one that never heard of the caller's revocation.
+        if !caller.handle.is_ready() {
+            return Err(
+                Error::new(Reason::NotServing, "this node is not ready: try another").into()
+            );
+        }
+        caller.check_token(&caller.handle.catalog())?;
         let grant = Grant::new(request.into_inner(), caller.handle.unix_ms())?;
         let grant = grant.issued_by(&caller.grant);
         tracing::info!(token = grant.id(), ?grant, "issued a token");
