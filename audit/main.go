@@ -32,6 +32,7 @@ var (
 	rest       = flag.Duration("rest", 20*time.Millisecond, "the longest that a client waits between requests")
 	inputs     = flag.Int("bad-inputs", 20000, "how many hostile requests to send")
 	folder     = flag.String("folder", "", "for the cluster's files (default: a new one, kept only if something is wrong)")
+	keep       = flag.Bool("keep", false, "keep the logs and every history, even if nothing is wrong")
 	hosts      = flag.String("hosts", "", "check nodes that you start, and break, on these machines; needs -folder")
 	prepare    = flag.Bool("prepare", false, "with -hosts: only write the topology and secrets to the folder")
 )
@@ -79,7 +80,7 @@ func run() (kept bool, err error) {
 			return false, err
 		}
 		defer func() {
-			if kept {
+			if kept && !*keep {
 				err = os.RemoveAll(*folder)
 			}
 		}()
@@ -162,7 +163,7 @@ func judge(verdict *check.Verdict, clients *load.Load, pauses []record.Pause) {
 	load.Each(clients.Partitions, func(p *load.Partition) {
 		turns <- struct{}{}
 		defer func() { <-turns }()
-		if !check.Partition(verdict, p.Partition, pauses) {
+		if !check.Partition(verdict, p.Partition, pauses) || *keep {
 			file, err := os.Create(clients.Layout.Path(p.Keyspace + "-" + p.Name + ".history"))
 			cluster.Must(err)
 			defer file.Close()

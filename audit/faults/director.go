@@ -196,6 +196,8 @@ func (d *Director) demand(demand record.Demand, through []int, chosen func(*load
 	load.Each(partitions, func(p *load.Partition) {
 		if !d.Load.Probe(p, through, wanted) {
 			d.say("%v is not as promised", p)
+		} else if took := record.Now() - window.Start; took > 5*time.Second {
+			d.say("%v took %.1f s", p, took.Seconds())
 		}
 	})
 	d.say("probed %d partitions in %.2f s", len(partitions), (record.Now() - window.Start).Seconds())
