@@ -106,7 +106,7 @@ impl Partition {
             let is_news = |it: &Changes| {
                 !it.changes.is_empty()
                     || it.through < state.version()
-                    || it.through.0 > after.0 + 64
+                    || it.through.0 > after.0.saturating_add(64)
             };
             Ok((even_if_empty || changes.as_ref().map_or(true, is_news)).then_some(changes))
         });
