@@ -4,12 +4,13 @@ use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
 use std::sync::Arc;
 
-use edgeward_paxos::{Member, Outbox};
+use edgeward_paxos::{Configuration, Member, Outbox};
 use edgeward_storage::Reader;
 use edgeward_store::Damage;
 use edgeward_topology::{NodeId, SiteId, ZoneId};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
+use rustc_hash::FxHashSet;
 
 use crate::disk::{Journal, LogRecord, Shelf};
 use crate::farewells::Farewells;
@@ -26,6 +27,8 @@ use crate::{
 
 /// Events beyond this are dropped, if the driver does not take them.
 const MAX_EVENTS: usize = 1 << 18;
+
+const MAX_SHARED_CONFIGURATIONS: usize = 4096;
 
 pub(crate) struct Context {
     pub(crate) settings: Settings,
@@ -67,6 +70,7 @@ pub(crate) struct Context {
     /// How many of them are on a move or repair that nobody is waiting for.
     pub(crate) background_plans: u32,
     pub(crate) cached_bytes: usize,
+    configurations: FxHashSet<Configuration>,
     /// Whether some partition has changed its role since the last sweep began.
     pub(crate) census_is_stale: bool,
     /// Whether the catalog has changed since the node last acted on that.
@@ -127,6 +131,7 @@ impl Context {
             terms: 0,
             background_plans: 0,
             cached_bytes: 0,
+            configurations: FxHashSet::default(),
             census_is_stale: true,
             catalog_is_new: false,
             totals: Totals::default(),
@@ -144,6 +149,26 @@ impl Context {
     /// Milliseconds since 1970, as most of the peers have it.
     pub(crate) fn agreed_ms(&self) -> u64 {
         self.peers.agreed_ms(self.now())
+    }
+
+    /// Makes a configuration share its memory with equal ones that were seen lately.
+    pub(crate) fn share(&mut self, configuration: &mut Configuration) {
+        if let Some(shared) = self.configurations.get(configuration) {
+            return configuration.clone_from(shared);
+        }
+        if self.configurations.len() >= MAX_SHARED_CONFIGURATIONS {
+            self.configurations.clear();
+        }
+        self.configurations.insert(configuration.clone());
+    }
+
+    /// Gives back the room that a busy time left in the queues.
+    pub(crate) fn shrink(&mut self) {
+        self.outbox.shrink();
+        self.jobs.shrink();
+        self.timers.shrink_to_fit();
+        self.dirty.shrink_to_fit();
+        self.events.shrink_to_fit();
     }
 
     pub(crate) fn zone_of(&self, node: NodeId) -> Option<ZoneId> {

@@ -129,6 +129,13 @@ impl Jobs {
         self.table.contains_key(key)
     }
 
+    /// The table stays, since a new one would give out old keys again.
+    pub(crate) fn shrink(&mut self) {
+        self.unrouted.shrink_to_fit();
+        self.responses.shrink_to_fit();
+        self.errands_done.shrink_to_fit();
+    }
+
     /// The jobs that pass `test`.
     pub(crate) fn select(&self, test: impl Fn(&Job) -> bool) -> Vec<JobKey> {
         self.table.iter().filter(|(_, job)| test(job)).map(|(key, _)| key).collect()

@@ -17,6 +17,7 @@ mod disk;
 mod farewells;
 mod frame;
 mod jobs;
+mod lull;
 mod node;
 mod pacer;
 mod partition;

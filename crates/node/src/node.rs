@@ -90,7 +90,7 @@ impl Node {
 
     /// Takes many requests, which is quicker than taking them one by one.
     pub fn handle_requests(&mut self, now: Now, requests: Vec<(Ticket, Request)>) {
-        let find = |(_, request): &(_, Request)| self.partitions.find(request.address.id());
+        let find = |(_, request): &(_, Request)| self.partitions.guess(request.address.id());
         let indexes: Vec<_> = requests.iter().map(find).collect();
         let mut requests = requests.into_iter();
         for at in 0..indexes.len() {
@@ -251,13 +251,18 @@ impl Node {
         if header.edition > self.cx.catalog.edition {
             self.upkeep.want_catalog(header.from.node, &mut self.cx);
         }
-        self.handle_parcels(&header, (route, arrival), parcels);
+        self.take_each(parcels, |node, parcel| {
+            // A frame is relayed once at most.
+            if route == Route::Direct || !matches!(parcel, Parcel::Relay { .. }) {
+                node.handle_parcel(&header, arrival, parcel);
+            }
+        });
     }
 
-    fn handle_parcels(&mut self, header: &Header, how: (Route, Arrival), parcels: Vec<Parcel>) {
-        let (route, arrival) = how;
+    /// Passes parcels to `take` in order, having asked for their partitions' memory a little before.
+    fn take_each(&mut self, parcels: Vec<Parcel>, take: impl Fn(&mut Self, Parcel)) {
         let find = |parcel: &Parcel| match parcel {
-            Parcel::Paxos(id, _) => self.partitions.find(*id),
+            Parcel::Paxos(id, _) => self.partitions.guess(*id),
             _ => None,
         };
         let indexes: Vec<_> = parcels.iter().map(find).collect();
@@ -268,11 +273,7 @@ impl Node {
                     partition.prefetch_for(message, step);
                 }
             });
-            let parcel = parcels.next().expect("there is an index for each");
-            // A frame is relayed once at most.
-            if route == Route::Direct || !matches!(parcel, Parcel::Relay { .. }) {
-                self.handle_parcel(header, arrival, parcel);
-            }
+            take(self, parcels.next().expect("there is an index for each"));
         }
     }
 
@@ -403,9 +404,10 @@ impl Node {
             self.partitions[index].flush(&mut self.cx);
             worked = true;
         }
+        let mut own_votes = Vec::new();
         while let Some(Envelope { to, partition, message }) = self.cx.outbox.poll_send() {
             match message {
-                _ if to == self.cx.me => self.handle_message(to, partition, message),
+                _ if to == self.cx.me => own_votes.push(Parcel::Paxos(partition, message)),
                 _ if self.cx.peers.reach(to) == Reach::Gone => {}
                 Message::Copy(copy) => {
                     let partition = self.partitions.get_mut(partition).expect("it sent a copy");
@@ -415,6 +417,10 @@ impl Node {
             }
             worked = true;
         }
+        self.take_each(own_votes, |node, parcel| {
+            let Parcel::Paxos(id, message) = parcel else { unreachable!("it was put there above") };
+            node.handle_message(node.cx.me, id, message);
+        });
         worked
     }
 

@@ -1,8 +1,11 @@
 //! The table of every partition that this node has a record of.
 
+use std::hash::BuildHasher;
+
 use edgeward_paxos::{Floor, Intents, PartitionId, Replica};
 use edgeward_prefetch::{self as prefetch, Step};
-use rustc_hash::FxHashMap;
+use hashbrown::HashTable;
+use rustc_hash::FxBuildHasher;
 
 use crate::context::Context;
 use crate::partition::Partition;
@@ -17,7 +20,9 @@ pub(crate) struct Index(pub(crate) u32);
 #[derive(Default)]
 pub(crate) struct Partitions {
     chunks: Vec<Vec<Partition>>,
-    by_id: FxHashMap<PartitionId, Index>,
+    /// Each with a short hash of its ID. That keeps this small, and lets it grow without a visit
+    /// to every record.
+    by_id: HashTable<(u32, Index)>,
 }
 
 impl Partitions {
@@ -34,7 +39,15 @@ impl Partitions {
     }
 
     pub(crate) fn find(&self, id: PartitionId) -> Option<Index> {
-        self.by_id.get(&id).copied()
+        let short = short_hash(id);
+        let is_it = |it: &(u32, Index)| it.0 == short && self[it.1].replica().id() == id;
+        self.by_id.find(spread(short), is_it).map(|it| it.1)
+    }
+
+    /// Nearly always the same as `find`, and it reads no record.
+    pub(crate) fn guess(&self, id: PartitionId) -> Option<Index> {
+        let short = short_hash(id);
+        self.by_id.find(spread(short), |it| it.0 == short).map(|it| it.1)
     }
 
     pub(crate) fn get(&self, id: PartitionId) -> Option<&Partition> {
@@ -87,14 +100,25 @@ impl Partitions {
         id: PartitionId,
         make: impl FnOnce(Index) -> Partition,
     ) -> Index {
+        assert!(self.find(id).is_none(), "{id} was added twice");
         let index = Index(self.len() as u32);
         if self.len().is_multiple_of(CHUNK) {
-            self.chunks.push(Vec::new());
+            self.chunks.push(Vec::with_capacity(self.len().min(CHUNK)));
         }
         self.chunks.last_mut().expect("a chunk was just added").push(make(index));
-        assert!(self.by_id.insert(id, index).is_none(), "{id} was added twice");
+        let short = short_hash(id);
+        self.by_id.insert_unique(spread(short), (short, index), |it| spread(it.0));
         index
     }
+}
+
+fn short_hash(id: PartitionId) -> u32 {
+    FxBuildHasher.hash_one(id) as u32
+}
+
+/// The table uses both ends of a hash.
+fn spread(short: u32) -> u64 {
+    u64::from(short) << 32 | u64::from(short)
 }
 
 impl std::ops::Index<Index> for Partitions {

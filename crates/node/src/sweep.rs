@@ -45,6 +45,8 @@ pub(crate) struct Sweep {
 pub(crate) struct Purpose {
     is_urgent: bool,
     pub(crate) tidy: bool,
+    /// Whether state leaves memory even if it was used since the last tidying.
+    pub(crate) clear_out: bool,
     /// The partitions whose turn it is to ask their leader whether it still leads.
     pub(crate) to_check: Range<u32>,
     /// Registrars that may have lost or missed what they were told.
@@ -67,6 +69,10 @@ impl Sweep {
         let next = self.next.get_or_insert_default();
         next.is_urgent = true;
         next
+    }
+
+    pub(crate) fn clear_out(&mut self) {
+        self.next.get_or_insert_default().clear_out = true;
     }
 
     pub(crate) fn note_peer(&mut self, change: PeerChange, cx: &Context) {
@@ -98,7 +104,9 @@ impl Sweep {
         let Some(pass) = &mut self.pass else { return false };
         // Whoever waits for the next pass must not wait long for this one.
         let is_urgent = pass.purpose.is_urgent || self.next.as_ref().is_some_and(|it| it.is_urgent);
-        let end = partitions.len().min(pass.at + if is_urgent { URGENT_STEP } else { LAZY_STEP });
+        let is_lull = pass.purpose.clear_out || self.next.as_ref().is_some_and(|it| it.clear_out);
+        let step = if is_urgent || is_lull { URGENT_STEP } else { LAZY_STEP };
+        let end = partitions.len().min(pass.at + step);
         for at in pass.at..end {
             partitions[Index(at as u32)].survey(&pass.purpose, &mut pass.census, cx);
         }

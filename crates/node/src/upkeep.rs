@@ -9,6 +9,7 @@ use crate::context::Context;
 use crate::disk::{Checkpointer, LogRecord};
 use crate::frame::{Health, Load, Parcel};
 use crate::jobs::Asker;
+use crate::lull::Lull;
 use crate::partitions::{Index, Partitions};
 use crate::placement::{Balancer, Spreader};
 use crate::routing::Router;
@@ -31,6 +32,7 @@ const LINGER: Duration = ms(300);
 pub(crate) struct Upkeep {
     sweep: Sweep,
     checkpointer: Checkpointer,
+    lull: Lull,
     balancer: Balancer,
     spreader: Spreader,
     pub(crate) scrubber: Scrubber,
@@ -55,6 +57,7 @@ impl Upkeep {
         Self {
             sweep: Sweep::default(),
             checkpointer: Checkpointer::default(),
+            lull: Lull::default(),
             balancer: Balancer::default(),
             spreader: Spreader::default(),
             scrubber: Scrubber::default(),
@@ -171,6 +174,13 @@ impl Upkeep {
             }
             crate::farewells::repeat(partitions, cx);
             self.balancer.measure(cx);
+            self.lull.observe(cx);
+            // Only what has been saved can leave memory.
+            if cx.dirty.is_empty() && self.checkpointer.is_idle() && self.lull.take(now) {
+                self.sweep.clear_out();
+                router.shrink(partitions, cx);
+                cx.shrink();
+            }
             if self.health == Health::Well {
                 self.balancer.shed(partitions, cx);
                 self.spreader.spread(partitions, cx);

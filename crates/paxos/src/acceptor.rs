@@ -34,7 +34,7 @@ pub enum Record {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Acceptor {
     promised: Ballot,
-    intents: Intents,
+    pub(crate) intents: Intents,
     pub(crate) log: Log,
 }
 

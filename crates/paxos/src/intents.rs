@@ -47,6 +47,13 @@ impl Intents {
         Self { floor, above: Vec::new() }
     }
 
+    pub(crate) fn compact(&mut self, mut share: impl FnMut(&mut Configuration)) {
+        share(&mut self.floor.configuration);
+        self.floor.charter = Bytes::copy_from_slice(&self.floor.charter);
+        self.floor.leftovers.shrink_to_fit();
+        self.above.shrink_to_fit();
+    }
+
     /// The highest floor known.
     pub fn floor(&self) -> &Floor {
         &self.floor

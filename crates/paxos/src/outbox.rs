@@ -149,6 +149,12 @@ impl Outbox {
         self.held.len()
     }
 
+    /// Gives back the room that a burst left.
+    pub fn shrink(&mut self) {
+        self.held.shrink_to_fit();
+        self.ready.shrink_to_fit();
+    }
+
     pub(crate) fn port(&mut self, partition: PartitionId) -> Port<'_> {
         Port { partition, outbox: self }
     }

@@ -112,6 +112,15 @@ impl Replica {
         }
     }
 
+    /// Swaps its configurations for the equal ones that `share` gives, and its charter for a copy
+    /// that counts no references. Most of a node's partitions have one of a few configurations.
+    pub fn compact(&mut self, mut share: impl FnMut(&mut Configuration)) {
+        self.acceptor.intents.compact(&mut share);
+        if let Role::Leader(leader) = &mut self.role {
+            leader.compact(share);
+        }
+    }
+
     /// Takes one message.
     pub fn handle(&mut self, from: Member, message: Message, outbox: &mut Outbox) {
         let port = &mut outbox.port(self.id);

@@ -69,6 +69,10 @@ impl Checkpointer {
         true
     }
 
+    pub(crate) fn is_idle(&self) -> bool {
+        self.round.is_none()
+    }
+
     fn is_due(&mut self, cx: &Context) -> bool {
         let (now, synced) = (cx.now(), cx.journal.position().synced);
         if synced != self.still.0 {

@@ -88,9 +88,11 @@ impl Partition {
     }
 
     /// Gives back the memory of a partition that has gone quiet.
-    pub(super) fn tidy(&mut self, cx: &mut Context) {
-        if !self.is_unsaved && self.evict_if_unused(cx) {
-            self.shrink_term();
+    pub(super) fn tidy(&mut self, even_if_used: bool, cx: &mut Context) {
+        self.content.used &= !even_if_used;
+        if !self.is_unsaved && (self.evict_if_unused(cx) || even_if_used) {
+            self.shrink_term(cx);
+            self.replica.compact(|configuration| cx.share(configuration));
         }
     }
 

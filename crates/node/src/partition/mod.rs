@@ -139,8 +139,8 @@ impl Partition {
         if purpose.to_check.contains(&self.index.0) {
             self.check_claim(cx);
         }
-        if purpose.tidy {
-            self.tidy(cx);
+        if purpose.tidy || purpose.clear_out {
+            self.tidy(purpose.clear_out, cx);
         }
     }
 

@@ -284,8 +284,9 @@ impl Partition {
             && configuration.data_members().iter().all(|it| leader.holds(*it, leader.inherited()))
     }
 
-    pub(super) fn shrink_term(&mut self) {
+    pub(super) fn shrink_term(&mut self, cx: &mut Context) {
         if let Some(term) = &mut self.term {
+            term.tenure.led.iter_mut().for_each(|(_, configuration)| cx.share(configuration));
             term.writes.shrink_to_fit();
             term.reads.shrink_to_fit();
             term.controls.shrink_to_fit();

@@ -69,6 +69,14 @@ impl Hints {
         self.cached.iter_mut().for_each(|generation| _ = generation.remove(&id));
     }
 
+    /// Forgets the cached hints that pass `test`.
+    pub(super) fn forget(&mut self, test: impl Fn(PartitionId, &Hint) -> bool) {
+        for generation in &mut self.cached {
+            generation.retain(|id, cached| !test(*id, &cached.hint));
+            generation.shrink_to_fit();
+        }
+    }
+
     pub(super) fn register(&mut self, id: PartitionId, hint: Hint, is_here: bool) {
         if self.registered.get(&id).is_some_and(|known| known.ballot > hint.ballot) {
             return;

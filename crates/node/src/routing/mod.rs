@@ -166,6 +166,14 @@ impl Router {
         cx.send(from, Parcel::There(id, known.max_by_key(|hint| hint.ballot).map(Box::new)));
     }
 
+    /// Forgets the hints that the node's own records have overtaken.
+    pub(crate) fn shrink(&mut self, partitions: &Partitions, cx: &Context) {
+        self.hints.forget(|id, hint| {
+            let own = partitions.get(id).map(|partition| partition.hint(cx));
+            own.is_some_and(|own| own.fresh && own.ballot > hint.ballot)
+        });
+    }
+
     /// Routes again all that waits for a node that has gone silent, or for its zone.
     pub(crate) fn leave_peer(&mut self, node: NodeId, cx: &mut Context) {
         let dark = cx.zone_of(node).filter(|zone| cx.is_dark(*zone));

@@ -202,6 +202,13 @@ impl Leader {
         self.votes.shrink_to_fit();
     }
 
+    pub(crate) fn compact(&mut self, mut share: impl FnMut(&mut Configuration)) {
+        share(&mut self.configuration);
+        if let collection::Collection::Raised(untold) = &mut self.collection {
+            untold.shrink_to_fit();
+        }
+    }
+
     fn last_sent(&self) -> Slot {
         self.commit.plus(self.votes.len())
     }

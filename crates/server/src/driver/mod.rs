@@ -6,6 +6,7 @@
 
 mod disk;
 mod faults;
+mod huge_pages;
 mod life;
 mod tickets;
 mod window;
@@ -24,6 +25,7 @@ use tokio::time::{sleep, timeout};
 
 use self::disk::{DiskThreads, Surroundings};
 use self::faults::LinkFaults;
+use self::huge_pages::HugePages;
 use self::life::Life;
 pub(crate) use self::window::Window;
 use crate::handle::Shared;
@@ -58,6 +60,7 @@ pub(crate) struct Driver {
     orders: mpsc::Receiver<Control>,
     alarm: Alarm,
     window: Window,
+    huge_pages: HugePages,
     link_faults: Option<LinkFaults<Frame>>,
     disk_faults: watch::Sender<NodeFaults>,
 }
@@ -72,8 +75,17 @@ impl Driver {
         rules: Option<Rules>,
     ) -> std::io::Result<Self> {
         let (alarm, disk_faults) = (Alarm::new()?, watch::Sender::default());
-        let mut driver =
-            Self { config, port, peers, orders, alarm, window, link_faults: None, disk_faults };
+        let mut driver = Self {
+            config,
+            port,
+            peers,
+            orders,
+            alarm,
+            window,
+            huge_pages: HugePages::new(),
+            link_faults: None,
+            disk_faults,
+        };
         if let Some(rules) = rules {
             tracing::warn!("fault injection is on");
             driver.set_rules(rules);
