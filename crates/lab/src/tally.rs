@@ -27,6 +27,8 @@ pub(crate) enum Measure {
     RacingMove,
     Follow,
     Collect,
+    Sync,
+    Turn,
     Watch,
     /// By the outage's place in the plan.
     Recovery(u8),

@@ -39,6 +39,12 @@ const LEVELS: [(Count, &str); 5] = [
     (Count::ShortOfReplicas, "edgeward_partitions_short_of_replicas"),
 ];
 
+const HISTOGRAMS: [(Measure, &str); 3] = [
+    (Measure::Collect, "edgeward_collect_seconds"),
+    (Measure::Sync, "edgeward_sync_seconds"),
+    (Measure::Turn, "edgeward_turn_seconds"),
+];
+
 /// Samples from zero on `clock` until `end_us`. Each node has a thread, since it may be frozen.
 pub(crate) fn sample(cluster: Option<&Cluster>, clock: Clock, end_us: u64) -> Tally {
     thread::scope(|scope| {
@@ -71,8 +77,8 @@ struct Sampler {
     second: Option<usize>,
     pid: Option<u32>,
     last: BTreeMap<Count, u64>,
-    /// How many collections have been seen of each duration.
-    collections: BTreeMap<Option<u64>, u64>,
+    /// How many have been seen in each bucket of each histogram.
+    timings: BTreeMap<(&'static str, Option<u64>), u64>,
     tally: Tally,
 }
 
@@ -87,7 +93,7 @@ impl Sampler {
         let pid = cluster.pid(node);
         if std::mem::replace(&mut self.pid, pid) != pid {
             self.last.clear();
-            self.collections.clear();
+            self.timings.clear();
         }
         let Some(usage) = pid.and_then(usage) else { return };
         self.counter(Count::ServerCpuUs, usage.cpu_us);
@@ -100,10 +106,12 @@ impl Sampler {
         for (count, name) in LEVELS {
             self.level(count, total(&text, name));
         }
-        for (duration, count) in buckets(&text, "edgeward_collect_seconds") {
-            let seen = self.collections.insert(duration, count).unwrap_or(0);
-            for _ in (seen..count).filter(|_| self.second.is_some()) {
-                self.tally.time(Measure::Collect, duration);
+        for (measure, name) in HISTOGRAMS {
+            for (duration, count) in buckets(&text, name) {
+                let seen = self.timings.insert((name, duration), count).unwrap_or(0);
+                for _ in (seen..count).filter(|_| self.second.is_some()) {
+                    self.tally.time(measure, duration);
+                }
             }
         }
     }

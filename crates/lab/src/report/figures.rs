@@ -11,7 +11,7 @@ const MS: f64 = 1e3;
 const S: f64 = 1e6;
 
 /// Each figure's name, what it is a quantile of, and its unit.
-const QUANTILES: [(&str, Measure, f64, f64); 27] = [
+const QUANTILES: [(&str, Measure, f64, f64); 30] = [
     ("local_write_p50_ms", Measure::Steady(Series::LocalWrite), 0.5, MS),
     ("local_write_p99_ms", Measure::Steady(Series::LocalWrite), 0.99, MS),
     ("local_write_p999_ms", Measure::Steady(Series::LocalWrite), 0.999, MS),
@@ -34,6 +34,9 @@ const QUANTILES: [(&str, Measure, f64, f64); 27] = [
     ("follow_p50_s", Measure::Follow, 0.5, S),
     ("follow_p99_s", Measure::Follow, 0.99, S),
     ("collect_p99_ms", Measure::Collect, 0.99, MS),
+    ("sync_p50_ms", Measure::Sync, 0.5, MS),
+    ("sync_p99_ms", Measure::Sync, 0.99, MS),
+    ("turn_p99_ms", Measure::Turn, 0.99, MS),
     ("watch_p99_ms", Measure::Watch, 0.99, MS),
     ("flooded_p99_ms", Measure::Steady(Series::Flooded), 0.99, MS),
     ("refusal_p99_ms", Measure::Refusal, 0.99, MS),
