@@ -8,6 +8,7 @@ mod disk;
 mod faults;
 mod huge_pages;
 mod life;
+mod log_turns;
 mod tickets;
 mod window;
 
