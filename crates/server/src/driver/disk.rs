@@ -19,8 +19,7 @@ const ROOM_PERIOD: Duration = Duration::from_secs(1);
 const STALL_PERIOD: Duration = Duration::from_millis(5);
 
 pub(super) enum DiskEvent {
-    /// With how many microseconds it took.
-    Synced(Lsn, u64),
+    Synced(Lsn),
     Saved(u64),
     /// Nothing more will be written. After a failed sync, nobody knows what the disk holds.
     Failed(Error),
@@ -113,9 +112,8 @@ impl Worker {
                 LogJob::Append(batch) => {
                     let (start_us, size) = (now_us(), batch.size());
                     self.around.suffer()?;
-                    let (last, took_us) = (log.append(batch)?, now_us() - start_us);
-                    self.tell(DiskEvent::Synced(last, took_us));
-                    metrics.sync.observe_us(took_us);
+                    self.tell(DiskEvent::Synced(log.append(batch)?));
+                    metrics.sync.observe_us(now_us() - start_us);
                     metrics.log_bytes.inc_by(size as u64);
                 }
                 LogJob::Cut(checkpoint) => log.cut(checkpoint)?,

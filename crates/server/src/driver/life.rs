@@ -8,7 +8,6 @@ use edgeward_link::now_us;
 use edgeward_node::{Event, Frame, Node, Now, Phase};
 
 use super::disk::{DiskEvent, DiskThreads};
-use super::log_turns::LogTurns;
 use super::tickets::Tickets;
 use super::{Control, Driver, Ending, now};
 use crate::Submission;
@@ -30,7 +29,7 @@ pub(super) struct Life {
     disk: DiskThreads,
     tickets: Tickets,
     stage: Stage,
-    log_turns: LogTurns,
+    log_is_busy: bool,
     disk_is_low: bool,
     files_are_original: bool,
     reported_phase: Option<Phase>,
@@ -60,7 +59,7 @@ impl Life {
             disk,
             tickets: Tickets::new(),
             stage: Stage::Running,
-            log_turns: LogTurns::default(),
+            log_is_busy: false,
             disk_is_low: false,
             files_are_original,
             reported_phase: None,
@@ -98,7 +97,7 @@ impl Life {
     }
 
     fn due_us(&self) -> u64 {
-        self.node.next_deadline().0.min(self.report_at_us).min(self.log_turns.rest_ends_us())
+        self.node.next_deadline().0.min(self.report_at_us)
     }
 
     fn poll_input(
@@ -160,8 +159,8 @@ impl Life {
     /// Returns how many things the node was told.
     fn take(&mut self, driver: &mut Driver, now: Now, input: Input) -> Result<usize, Ending> {
         match input {
-            Input::Disk(DiskEvent::Synced(last, took_us)) => {
-                self.log_turns.end(took_us);
+            Input::Disk(DiskEvent::Synced(last)) => {
+                self.log_is_busy = false;
                 self.node.handle_synced(now, last);
             }
             Input::Disk(DiskEvent::Saved(id)) => self.node.handle_saved(now, id),
@@ -196,10 +195,10 @@ impl Life {
 
     fn hand_out(&mut self, driver: &mut Driver, now_us: u64) {
         // What piles up during one sync makes the next batch: that is the group commit.
-        if self.log_turns.may_begin(now_us)
+        if !self.log_is_busy
             && let Some(batch) = self.node.poll_batch()
         {
-            self.log_turns.begin(now_us);
+            self.log_is_busy = true;
             self.disk.append(batch);
         }
         while let Some(frame) = self.node.poll_frame() {

@@ -8,7 +8,6 @@ mod disk;
 mod faults;
 mod huge_pages;
 mod life;
-mod log_turns;
 mod tickets;
 mod window;
 
