@@ -25,7 +25,7 @@ pub fn run(config: Config) -> Result<(), ServerError> {
     if setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit }).is_err() {
         tracing::warn!(limit = limit.current, "cannot raise the limit on open files");
     }
-    let window = Window::new(config.flush_window, config.settings.me);
+    let window = Window::new(config.flush_window);
     let home = Builder::new_current_thread().enable_all().on_thread_park(window.nap()).build()?;
     let io = (config.io_threads > 0).then(|| {
         let mut builder = Builder::new_multi_thread();

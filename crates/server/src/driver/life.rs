@@ -148,6 +148,9 @@ impl Life {
         self.node.flush(now);
         let end_us = now_us();
         self.hand_out(driver, end_us);
+        if inputs > 0 {
+            driver.window.note_turn_ended(end_us);
+        }
         driver.port.shared.metrics.turn.observe_us(end_us - now.instant.0);
         if self.report_at_us <= end_us || self.reported_phase.as_ref() != Some(self.node.phase()) {
             driver.huge_pages.review();

@@ -9,24 +9,22 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use edgeward_link::{TICK_US, now_us};
-use edgeward_topology::NodeId;
 
 pub(crate) struct Window {
     length_us: u64,
-    /// Nodes that share a machine must not all wake at once.
-    phase_us: u64,
     last_turn_us: u64,
+    opened_us: u64,
     mean_gap_us: u64,
     nap_until_us: Arc<AtomicU64>,
 }
 
 impl Window {
-    pub(crate) fn new(length: Duration, me: NodeId) -> Self {
+    pub(crate) fn new(length: Duration) -> Self {
         let length_us = length.as_micros() as u64;
         Self {
             length_us,
-            phase_us: u64::from(me.0) * TICK_US % length_us.max(1),
             last_turn_us: 0,
+            opened_us: 0,
             mean_gap_us: 4 * length_us,
             nap_until_us: Arc::default(),
         }
@@ -48,16 +46,19 @@ impl Window {
     pub(super) fn note_turn(&mut self, now_us: u64) {
         let gap_us = (now_us - self.last_turn_us).min(4 * self.length_us);
         self.mean_gap_us = (7 * self.mean_gap_us + gap_us) / 8;
-        self.last_turn_us = now_us;
+        (self.last_turn_us, self.opened_us) = (now_us, now_us);
+    }
+
+    /// The window counts from the end of a turn, unless that was long and so is a window itself.
+    pub(super) fn note_turn_ended(&mut self, now_us: u64) {
+        self.opened_us = now_us.min(self.last_turn_us + self.length_us / 2);
     }
 
     /// When the next turn may come, if that is still ahead. A quiet node has no window, because it
     /// would wake at the end to find nothing.
     pub(super) fn end_us(&self, now_us: u64) -> Option<u64> {
         // Ending on a tick lines turns up with the ticks on which delayed frames leave.
-        let end_us = || {
-            (self.last_turn_us + 1 + self.phase_us).next_multiple_of(self.length_us) - self.phase_us
-        };
+        let end_us = || (self.opened_us + self.length_us + TICK_US / 2) / TICK_US * TICK_US;
         (self.mean_gap_us < 2 * self.length_us).then(end_us).filter(|end_us| now_us < *end_us)
     }
 
@@ -72,7 +73,7 @@ mod tests {
     use super::*;
 
     fn wait_after_turns(length_us: u64, gap_us: u64) -> Option<u64> {
-        let mut window = Window::new(Duration::from_micros(length_us), NodeId(0));
+        let mut window = Window::new(Duration::from_micros(length_us));
         (1..=40).for_each(|turn| window.note_turn(turn * gap_us));
         window.end_us(40 * gap_us).map(|end_us| end_us - 40 * gap_us)
     }
