@@ -17,13 +17,14 @@ was overwritten before anybody read it, which linearizability alone cannot.
 
 ## What it found
 
-Nothing acknowledged was lost and no history was wrong. All three findings were outside the replicated log.
+Nothing acknowledged was lost and no history was wrong. All four findings were outside the replicated log.
 
 | finding | cause | now |
 |---|---|---|
 | A node on an empty disk said `no_such_keyspace`, a final error, for about 200 ms, even to retries of applied writes | It answered from the topology file's catalog | The error is retryable. The simulator had just found this too |
 | A revoked admin token made fresh tokens at a node on an empty or old disk: 15 violations in one short run | The same catalog has no revocations, and making a token needs no quorum | A node serves only once it has the newest catalog that it has heard of, and issues tokens only while it serves |
 | `/v1/inspect-partitions` panicked its connection's task | The JSON writer held that the API has no maps, and one had been added since | Maps are written as objects |
+| A watch after version 2⁶⁴−2 killed the leader, in a debug build only | An addition overflowed. A release build wraps, so the same attack on it had shown nothing | It saturates. Send bad input to a debug build too |
 
 We went looking for the second because of the first: whatever else is in the catalog must be just as stale.
 
