@@ -10,7 +10,7 @@ use crate::dice::Dice;
 use crate::faults::{Faults, Nemesis};
 use crate::machine::Machine;
 use crate::transcript::Transcript;
-use crate::{Nodes, Plan, Sink, Tally, Violation};
+use crate::{Meter, Nodes, Plan, Sink, Tally, Violation};
 
 /// Real nodes with their clients, on a simulated network, disks and clock.
 ///
@@ -29,6 +29,8 @@ pub struct Cluster {
     pub(crate) clients: Clients,
     pub(crate) checks: Checks,
     pub(crate) tally: Tally,
+    /// Only while players play.
+    pub(crate) meter: Option<Meter>,
     pub(crate) transcript: Transcript,
 }
 
@@ -49,6 +51,7 @@ impl Cluster {
             catalog: Catalog::founding(topology.clone()),
             faults: Faults::default(),
             tally: Tally::default(),
+            meter: None,
             transcript: Transcript::new(sink),
             plan,
             topology,

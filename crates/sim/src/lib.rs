@@ -33,6 +33,7 @@ mod plan;
 mod rare;
 mod script;
 mod story;
+mod traffic;
 mod transcript;
 
 pub use campaign::{Summary, campaign};
@@ -45,4 +46,5 @@ pub use nodes::Nodes;
 pub use plan::{PartitionPlan, Plan};
 pub use rare::{Rare, Tally};
 pub use story::{Report, run};
+pub use traffic::{Meter, Move, Players, Served, Volume};
 pub use transcript::Sink;

@@ -265,6 +265,9 @@ impl Cluster {
         while let Some(event) = self.running(id).node.poll_event() {
             say!(self, "{id} {event:?}");
             self.tally.note_event(&event);
+            if let edgeward_node::Event::Arrived { address, .. } = &event {
+                self.meter_move(address, id);
+            }
             if let edgeward_node::Event::Diverged { partition, .. } = event {
                 return Err(Violation::Diverged(format!("{id} says so of {partition}")));
             }

@@ -30,6 +30,7 @@ impl Cluster {
         frame: Frame,
     ) -> Result<(), Violation> {
         let weather = self.plan.weather;
+        self.meter_frame(from, to, &frame);
         let blow = self.watch_for_step(from, to, lane, &frame);
         if self.faults.blocks(from, to, self.agenda.now(), &mut self.dice)
             || self.dice.per_mille(weather.lost)

@@ -3,7 +3,7 @@
 use edgeward_node::{Answer, CATALOG_KEY, Catalog, Failure, Fate, Keyspace, Operation};
 use edgeward_paxos::Replica;
 use edgeward_store::{Action, Read, Transaction, Write};
-use edgeward_topology::{NodeId, NodeState, SiteId, Topology};
+use edgeward_topology::{NodeId, NodeState, SiteId, Topology, ZoneId};
 
 use crate::agenda::{MS, Micros, SECOND};
 use crate::checks::key;
@@ -109,6 +109,15 @@ impl Cluster {
         self.publish(Catalog { topology, ..self.catalog.clone() })
     }
 
+    /// Confines every keyspace to `zones`, and does not wait for partitions to leave the others.
+    pub fn confine(&mut self, zones: &[ZoneId]) -> Result<(), Violation> {
+        let mut catalog = self.catalog.clone();
+        for keyspace in catalog.keyspaces.values_mut() {
+            keyspace.zones = zones.iter().map(|id| self.topology.zone(*id).name.clone()).collect();
+        }
+        self.publish(catalog)
+    }
+
     /// Waits until every partition has one leader and one live intent, is as whole as it can be,
     /// and has left no replica behind.
     pub fn settle(&mut self) -> Result<(), Violation> {
@@ -198,7 +207,7 @@ impl Cluster {
     }
 
     /// Tries at nodes that no fault strikes, until the operation succeeds.
-    fn insist(
+    pub(crate) fn insist(
         &mut self,
         partition: Option<usize>,
         operation: impl Fn(&mut Self) -> Operation,
@@ -244,7 +253,8 @@ impl Cluster {
         terms.max_by_key(|term| term.0).map(|(_, node, replica)| (node, replica))
     }
 
-    fn site_of(&self, node: NodeId) -> SiteId {
+    /// The site that a node is at.
+    pub fn site_of(&self, node: NodeId) -> SiteId {
         self.topology.node(node).expect("a node of this cluster").site
     }
 }

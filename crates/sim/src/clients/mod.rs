@@ -39,6 +39,8 @@ pub(crate) struct Call {
     pub(crate) site: SiteId,
     /// The node to ask, if the caller cares.
     pub(crate) via: Option<NodeId>,
+    /// When its first attempt begins.
+    pub(crate) due: Micros,
     pub(crate) timeout_ms: u32,
     pub(crate) tries_left: u32,
     /// The first final answer, or else the last failure once there are no more tries.
@@ -52,6 +54,7 @@ impl Call {
             operation,
             site,
             via: None,
+            due: 0,
             timeout_ms: 2000,
             tries_left: 1,
             result: None,
@@ -76,7 +79,7 @@ impl Cluster {
         if let (Some(partition), Operation::Write { id, .. }) = (call.partition, &call.operation) {
             self.clients.writes.push((partition, *id));
         }
-        self.clients.calls.push(call);
+        self.clients.calls.push(Call { due: self.agenda.now() + delay, ..call });
         self.agenda.after(delay, Event::Attempt(self.clients.calls.len() - 1));
         self.clients.calls.len() - 1
     }
@@ -171,6 +174,7 @@ impl Cluster {
             _ if call.result.is_some() => {}
             Err(failure) if failure.fate() != Fate::Refused => self.retry(number, failure),
             result => {
+                self.meter_answer(number, leader);
                 self.continue_watch(number, &result, leader);
                 if matches!(result, Err(Failure::Overtaken(_))) {
                     self.tally.note(Rare::Overtaken);
@@ -194,15 +198,20 @@ impl Cluster {
 
     /// As the SDK does, except that some go anywhere: any node must take any request.
     fn choose_node(&mut self, number: usize) -> NodeId {
-        let call = &self.clients.calls[number];
-        let site = self.topology.site(call.site);
-        let leader = call.partition.and_then(|partition| self.clients.leaders.get(&partition));
-        match (call.via, leader.filter(|leader| self.zone_of(**leader) == site.zone)) {
-            (Some(node), _) => node,
-            _ if self.dice.percent(15) => NodeId(self.dice.index(self.machines.len()) as u16),
-            (_, Some(leader)) => *leader,
-            (_, None) => self.dice.pick(&site.nodes),
+        let Call { via, partition, site, .. } = self.clients.calls[number];
+        match via {
+            Some(node) => node,
+            None if self.dice.percent(15) => NodeId(self.dice.index(self.machines.len()) as u16),
+            None => self.usual_node(partition, site),
         }
+    }
+
+    /// The cached leader if that is in the client's zone, or else a node at the client's site.
+    pub(crate) fn usual_node(&mut self, partition: Option<usize>, site: SiteId) -> NodeId {
+        let site = self.topology.site(site);
+        let leader = partition.and_then(|partition| self.clients.leaders.get(&partition));
+        let near = leader.copied().filter(|leader| self.zone_of(*leader) == site.zone);
+        near.unwrap_or_else(|| self.dice.pick(&site.nodes))
     }
 
     /// Checks and counts what the history does not cover.
