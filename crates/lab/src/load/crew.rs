@@ -251,7 +251,10 @@ impl Connector for Shaped {
         let (shaper, site, address) = (self.shaper.clone(), self.site, address.to_owned());
         Box::pin(async move {
             let stream = TcpStream::connect(address).await?;
-            edgeward_link::tune(&stream)?;
+            stream.set_nodelay(true)?;
+            if !edgeward_link::on_trial("untuned-clients") {
+                edgeward_link::tune(&stream)?;
+            }
             // Only the first connection, which fetches the topology, is to no node in particular.
             Ok(match node {
                 Some(node) => {
