@@ -4,10 +4,8 @@ mod alarm;
 mod rules;
 mod shaper;
 mod tcp;
-mod trial;
 
 pub use alarm::{Alarm, now_us};
 pub use rules::{Cut, End, NodeFaults, Path, Place, Rules, RulesError, TICK_US};
 pub use shaper::Shaper;
 pub use tcp::tune;
-pub use trial::on_trial;

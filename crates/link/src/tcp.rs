@@ -17,9 +17,6 @@ const TIMER_CHOICES_US: [c_int; 2] = [5_000, 20_000];
 /// Sends at once, and retransmits after milliseconds. Tells whether the kernel can do the latter.
 pub fn tune(stream: &TcpStream) -> io::Result<bool> {
     stream.set_nodelay(true)?;
-    if crate::on_trial("untuned") {
-        return Ok(false);
-    }
     let set_timers = |us| set(stream, TCP_RTO_MIN_US, us) && set(stream, TCP_DELACK_MAX_US, us);
     Ok(TIMER_CHOICES_US.into_iter().any(set_timers) && set(stream, TCP_RTO_MAX_MS, 1000))
 }

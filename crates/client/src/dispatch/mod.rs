@@ -290,9 +290,6 @@ impl Dispatcher {
 
     /// A way around a stalled stream, if the budget allows.
     fn detour(&mut self, index: usize) -> Option<u32> {
-        if edgeward_link::on_trial("unhedged") {
-            return None;
-        }
         let call = self.calls.get(index).filter(|call| call.may_hedge())?;
         let is_clear = |node, link: &Link| link.suspicion() == Suspicion::None && !call.is_at(node);
         let node = self.links.choose(call.hash, self.leaders.get(call.hash), is_clear)?;

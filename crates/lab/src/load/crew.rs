@@ -251,10 +251,7 @@ impl Connector for Shaped {
         let (shaper, site, address) = (self.shaper.clone(), self.site, address.to_owned());
         Box::pin(async move {
             let stream = TcpStream::connect(address).await?;
-            stream.set_nodelay(true)?;
-            if !edgeward_link::on_trial("untuned-clients") {
-                edgeward_link::tune(&stream)?;
-            }
+            edgeward_link::tune(&stream)?;
             // Only the first connection, which fetches the topology, is to no node in particular.
             Ok(match node {
                 Some(node) => {

@@ -40,10 +40,6 @@ pub(super) async fn dial<F>(
     let quick = CONNECT_TIMEOUT + 2 * round_trip(network, peer);
     let patience = if failures % 8 == 7 { 5 * quick } else { quick };
     let address = tokio::net::lookup_host(&entry.peer_address).await?.collect::<Vec<_>>();
-    if let Some(endpoint) = &network.quic {
-        let dialling = super::quic::dial(endpoint, address[0], hello(network, peer, lane));
-        return within(HANDSHAKE_TIMEOUT, dialling).await;
-    }
     let tcp = within(patience, async { Ok(TcpStream::connect(&address[..]).await?) }).await?;
     tune(network, &tcp, peer, lane)?;
     within(HANDSHAKE_TIMEOUT, introduce(network, tcp, hello(network, peer, lane))).await
@@ -102,7 +98,7 @@ pub(super) fn hello<F>(network: &Network<F>, to: NodeId, lane: Lane) -> Hello {
     Hello { cluster: network.cluster, from, to, lane, secure }
 }
 
-pub(super) async fn read_hello(stream: &mut (impl AsyncRead + Unpin)) -> Result<Hello, PeerError> {
+async fn read_hello(stream: &mut impl Io) -> Result<Hello, PeerError> {
     let mut bytes = [0; HELLO_BYTES];
     stream.read_exact(&mut bytes).await?;
     Hello::decode(&bytes)

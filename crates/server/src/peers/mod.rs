@@ -8,7 +8,6 @@ mod framing;
 mod handshake;
 mod hello;
 mod link;
-mod quic;
 #[cfg(test)]
 mod tests;
 
@@ -48,7 +47,6 @@ pub(crate) struct Network<F> {
     cluster: u64,
     tls: Option<Tls>,
     runtime: Handle,
-    quic: Option<quinn::Endpoint>,
     links: Mutex<HashMap<usize, LinkHandle<F>>>,
     inbox: mpsc::UnboundedSender<Arrival<F>>,
     inbox_room: Arc<Semaphore>,
@@ -94,13 +92,8 @@ impl<F: Wire> Peers<F> {
         let (inbox, arrivals) = mpsc::unbounded_channel();
         let inbox_room = Arc::new(Semaphore::new(INBOX_BYTES));
         let (links, warnings) = Default::default();
-        let address = handle.catalog().topology.node(handle.me()).map(|it| it.peer_address.parse());
-        let quic = tls.as_ref().and_then(|tls| quic::bind(tls, address?.ok()?));
-        let network =
-            Network { handle, cluster, tls, runtime, quic, links, inbox, inbox_room, warnings };
-        let network = Arc::new(network);
-        network.runtime.spawn(network.clone().accept_quic());
-        Self { arrivals, network, queues: Vec::new() }
+        let network = Network { handle, cluster, tls, runtime, links, inbox, inbox_room, warnings };
+        Self { arrivals, network: Arc::new(network), queues: Vec::new() }
     }
 
     /// Accepts peers' connections for ever.
@@ -136,21 +129,6 @@ impl<F: Wire> Peers<F> {
 }
 
 impl<F: Wire> Network<F> {
-    async fn accept_quic(self: Arc<Self>) {
-        let Some(endpoint) = &self.quic else { return };
-        while let Some(incoming) = endpoint.accept().await {
-            let (network, remote) = (self.clone(), incoming.remote_address());
-            tokio::spawn(async move {
-                match quic::answer(&network, incoming).await {
-                    Ok((peer, lane, stream)) => {
-                        _ = network.link(peer, lane).offers.try_send(stream)
-                    }
-                    Err(error) => network.report(remote, &error),
-                }
-            });
-        }
-    }
-
     async fn admit(self: &Arc<Self>, stream: TcpStream, remote: SocketAddr) {
         match handshake::answer(self, stream).await {
             // With no room for the offer the connection closes, and the peer dials again.
