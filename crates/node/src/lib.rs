@@ -13,6 +13,7 @@ mod boot;
 mod catalog;
 mod charter;
 mod context;
+mod crossing;
 mod disk;
 mod farewells;
 mod frame;
