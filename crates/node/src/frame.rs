@@ -130,10 +130,6 @@ pub(crate) enum Parcel {
     CatalogWanted,
     Catalog(Box<Catalog>),
     Audit(PartitionId, Box<Audit>),
-    /// For the receiver, which passes it on to these others in its zone.
-    ForAll(Vec<NodeId>, PartitionId, Message),
-    /// What this member sent in a `ForAll`, when it had this edition of the catalog.
-    PassedOn(Member, u64, PartitionId, Message),
 }
 
 /// A trial vote, which changes nothing on disk.
@@ -324,9 +320,7 @@ impl Parcel {
     pub(crate) fn size(&self) -> usize {
         let sum = |pages: &[Bytes]| pages.iter().map(Bytes::len).sum::<usize>();
         match self {
-            Self::Paxos(_, message) | Self::ForAll(.., message) | Self::PassedOn(.., message) => {
-                message.size()
-            }
+            Self::Paxos(_, message) => message.size(),
             Self::Transfer(_, transfer) => match &**transfer {
                 Transfer::Offer { copy, pages } => copy.image.len() + sum(pages),
                 Transfer::Want(pages) => 20 * pages.len(),
@@ -346,9 +340,7 @@ impl Parcel {
         match self {
             Self::Paxos(_, Message::Promise(promise)) => Some(promise.intents.floor()),
             Self::Paxos(_, Message::Refused { floor, .. }) => Some(floor),
-            Self::Paxos(_, message) | Self::ForAll(.., message) | Self::PassedOn(.., message) => {
-                message.floor()
-            }
+            Self::Paxos(_, message) => message.floor(),
             Self::Failover(_, poll) => match &**poll {
                 Poll::Question { intents, .. } => Some(intents.floor()),
                 Poll::Answer(vote) => vote.intents.as_ref().map(Intents::floor),

@@ -13,7 +13,6 @@ mod boot;
 mod catalog;
 mod charter;
 mod context;
-mod crossing;
 mod disk;
 mod farewells;
 mod frame;

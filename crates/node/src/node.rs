@@ -320,14 +320,6 @@ impl Node {
                 self.partitions.find(id).inspect(|it| cx.farewells.cross_off(from.node, *it));
             }
             Parcel::Paxos(id, message) => self.handle_message(from, id, message),
-            Parcel::ForAll(others, id, message) => {
-                for other in others {
-                    cx.send(other, Parcel::PassedOn(from, header.edition, id, message.clone()));
-                }
-                self.handle_message(from, id, message);
-            }
-            Parcel::PassedOn(by, edition, ..) if cx.catalog.has_fenced_since(edition, by.node) => {}
-            Parcel::PassedOn(by, _, id, message) => self.handle_message(by, id, message),
             Parcel::Failover(id, poll) => match (self.partitions.get_mut(id), *poll) {
                 (Some(partition), poll) => partition.handle_poll(from, poll, cx),
                 (None, Poll::Question { trial, .. }) => {
@@ -413,7 +405,6 @@ impl Node {
             worked = true;
         }
         let mut own_votes = Vec::new();
-        let mut crossing = crate::crossing::Crossing::default();
         while let Some(Envelope { to, partition, message }) = self.cx.outbox.poll_send() {
             match message {
                 _ if to == self.cx.me => own_votes.push(Parcel::Paxos(partition, message)),
@@ -422,16 +413,10 @@ impl Node {
                     let partition = self.partitions.get_mut(partition).expect("it sent a copy");
                     partition.offer(to, copy, &mut self.cx);
                 }
-                Message::Accept(_) | Message::Confirm { .. }
-                    if self.cx.settings.cross_once && !self.cx.is_near(to.node) =>
-                {
-                    crossing.add(to.node, partition, message, &mut self.cx);
-                }
                 message => self.cx.send(to.node, Parcel::Paxos(partition, message)),
             }
             worked = true;
         }
-        crossing.send(&mut self.cx);
         self.take_each(own_votes, |node, parcel| {
             let Parcel::Paxos(id, message) = parcel else { unreachable!("it was put there above") };
             node.handle_message(node.cx.me, id, message);

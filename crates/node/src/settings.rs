@@ -32,8 +32,6 @@ pub struct Settings {
     /// In a cluster of up to this many nodes, any two talk directly. In a larger one, those that
     /// share no partition talk through gateways.
     pub mesh_limit: usize,
-    /// Whether what is meant for a group in another zone is sent to one member, to pass on.
-    pub cross_once: bool,
     /// Whether to keep [`crate::Trace`]s, which must then be drained.
     pub trace: bool,
 }
@@ -54,7 +52,6 @@ impl Settings {
             scrub_every: Duration::from_secs(3600),
             full_rate: 100_000,
             mesh_limit: 96,
-            cross_once: false,
             trace: false,
         }
     }

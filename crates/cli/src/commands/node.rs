@@ -111,9 +111,6 @@ struct Testing {
     /// Never collect old intents, to show how elections then creep outward
     #[arg(long)]
     no_collect: bool,
-    /// Cross each long link once, and have one member there pass on to the others
-    #[arg(long)]
-    cross_once: bool,
 }
 
 pub(crate) fn run(args: Args) -> anyhow::Result<()> {
@@ -130,12 +127,7 @@ pub(crate) fn run(args: Args) -> anyhow::Result<()> {
 
     let (tuning, testing) = (args.tuning, args.testing);
     let (strict, collect) = (args.strict, !testing.no_collect);
-    let settings = Settings {
-        strict,
-        collect,
-        cross_once: testing.cross_once,
-        ..tuning.settings(NodeId(args.id))
-    };
+    let settings = Settings { strict, collect, ..tuning.settings(NodeId(args.id)) };
     Ok(edgeward_server::run(Config {
         settings,
         topology: args.topology.read()?,
