@@ -43,5 +43,5 @@ pub use request::{
     Operation, Reason, Request, Response, Ticket,
 };
 pub use routing::Listing;
-pub use settings::{Policy, Settings};
+pub use settings::Settings;
 pub use time::{Instant, Now};

@@ -19,8 +19,6 @@ pub struct Settings {
     pub collect: bool,
     /// Whether partitions follow their requests unasked.
     pub follow: bool,
-    /// How they decide to.
-    pub policy: Policy,
     /// How long a member may be silent before it is replaced.
     pub repair_after: Duration,
     /// How fast state is copied to other nodes, beyond small copies for planned moves.
@@ -38,22 +36,6 @@ pub struct Settings {
     pub trace: bool,
 }
 
-/// The placement policies that are being compared.
-#[derive(Clone, Copy, Debug)]
-pub enum Policy {
-    /// A run test and a slow significance test.
-    Tests,
-    /// Go wherever the last request came from, as WPaxos does.
-    FirstTouch,
-    /// Go to the site with the highest decaying count, as Akkio does.
-    Counts {
-        /// Counts fade to a third in this many seconds.
-        memory_s: u16,
-        /// The least time between two moves.
-        dwell_s: u16,
-    },
-}
-
 impl Settings {
     /// The defaults.
     pub fn new(me: NodeId) -> Self {
@@ -64,7 +46,6 @@ impl Settings {
             strict: false,
             collect: true,
             follow: true,
-            policy: Policy::Tests,
             repair_after: Duration::from_secs(20),
             copy_bytes_per_second: 24 << 20,
             scrub_bytes_per_second: 1 << 20,

@@ -1,8 +1,7 @@
 //! Prints what following the players gains and costs, for each kind of traffic.
 //!
-//! `cargo run --release -p edgeward-sim --example placement -- [SEED [POLICY]]`
+//! `cargo run --release -p edgeward-sim --example placement -- [SEED]`
 
-use edgeward_node::Policy;
 use edgeward_sim::{Cluster, Meter, Plan, Players, Violation};
 use edgeward_topology::{SiteId, Tolerance};
 
@@ -13,13 +12,6 @@ const NEXT_DOOR: SiteId = SiteId(1);
 const WORK: SiteId = SiteId(3);
 const ABROAD: [SiteId; 2] = [SiteId(6), SiteId(7)];
 const RUN_MS: u64 = 600_000;
-const POLICIES: [(&str, bool, Policy); 5] = [
-    ("never", false, Policy::Tests),
-    ("touch", true, Policy::FirstTouch),
-    ("quick-counts", true, Policy::Counts { memory_s: 5, dwell_s: 5 }),
-    ("slow-counts", true, Policy::Counts { memory_s: 30, dwell_s: 60 }),
-    ("tests", true, Policy::Tests),
-];
 
 /// A stretch of time, and each site's requests in it, in hundredths of the usual rate.
 type Spell = (u64, Vec<(SiteId, u64)>);
@@ -56,13 +48,10 @@ fn main() -> Result<(), Violation> {
     );
     for traffic in traffics() {
         for &rate in traffic.rates {
-            for (name, follow, policy) in POLICIES {
-                if std::env::args().nth(2).is_some_and(|only| only != name) {
-                    continue;
-                }
+            for (policy, follow) in [("never", false), ("following", true)] {
                 let mut plan = Plan::calm(SHAPE, &vec![Tolerance::LOCAL; (200 / rate) as usize]);
-                (plan.seed, plan.settings.follow, plan.settings.policy) = (seed, follow, policy);
-                println!("{} | {rate} | {name} | {}", traffic.name, run(plan, &traffic, rate)?);
+                (plan.seed, plan.settings.follow) = (seed, follow);
+                println!("{} | {rate} | {policy} | {}", traffic.name, run(plan, &traffic, rate)?);
             }
         }
     }

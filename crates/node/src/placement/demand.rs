@@ -72,22 +72,6 @@ impl Demand {
 
     /// Counts a request, and names a site if the leader should move there.
     pub(crate) fn record(&mut self, origin: SiteId, cx: &Context) -> Option<SiteId> {
-        match cx.settings.policy {
-            crate::Policy::Tests => self.test(origin, cx),
-            crate::Policy::FirstTouch => Some(origin).filter(|site| *site != cx.site),
-            crate::Policy::Counts { memory_s, dwell_s } => {
-                let elapsed = cx.now() - std::mem::replace(&mut self.weighed_at, cx.now());
-                let fade = (-elapsed.as_secs_f32() / f32::from(memory_s)).exp();
-                self.weights.iter_mut().for_each(|(_, weight)| *weight *= fade);
-                self.add_weight(origin);
-                let (busiest, _) = self.weights.into_iter().max_by(|a, b| a.1.total_cmp(&b.1))?;
-                let has_dwelt = (cx.now() - self.since).as_secs() >= dwell_s.into();
-                (has_dwelt && busiest != cx.site).then_some(busiest)
-            }
-        }
-    }
-
-    fn test(&mut self, origin: SiteId, cx: &Context) -> Option<SiteId> {
         let (now, topology) = (cx.now(), &cx.catalog.topology);
         let is_due = now - self.weighed_at >= WEIGH_EVERY;
         if is_due {
