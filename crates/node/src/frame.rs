@@ -184,7 +184,6 @@ pub(crate) enum Transfer {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Baton {
     pub(crate) reason: Reason,
-    pub(crate) mixing: f32,
 }
 
 /// A request on its way to a leader.

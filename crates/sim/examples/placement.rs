@@ -1,6 +1,6 @@
 //! Prints what following the players gains and costs, for each kind of traffic.
 //!
-//! `cargo run --release -p edgeward-sim --example placement -- [SEED]`
+//! `cargo run --release -p edgeward-sim --example placement -- [SEED [TRAFFIC]]`
 
 use edgeward_sim::{Cluster, Meter, Plan, Players, Violation};
 use edgeward_topology::{SiteId, Tolerance};
@@ -36,6 +36,12 @@ fn traffics() -> Vec<Traffic> {
         traffic("even split", &[1, 10, 200], vec![mix(50, 50)], false),
         traffic("70/30 split", &[1, 10], vec![mix(30, 70)], true),
         traffic("steady visitor", &[1, 10], vec![mix(95, 5)], false),
+        traffic(
+            "scattered",
+            &[1],
+            vec![(RUN_MS, (0..9).map(|it| (SiteId(it), 11)).collect())],
+            false,
+        ),
         traffic("bursty visitor", &[1], glance, false),
     ]
 }
@@ -43,16 +49,15 @@ fn traffics() -> Vec<Traffic> {
 fn main() -> Result<(), Violation> {
     let seed = std::env::args().nth(1).map_or(0, |seed| seed.parse().expect("a number"));
     println!(
-        "traffic | requests/s | policy | mean ms | p99 ms | at site % | moves, mean and most | \
+        "traffic | requests/s | mean ms | p99 ms | at site % | moves, mean and most | \
          bytes a request, all and far | s to follow, p50 and p99"
     );
-    for traffic in traffics() {
+    let only = std::env::args().nth(2).unwrap_or_default();
+    for traffic in traffics().into_iter().filter(|traffic| traffic.name.starts_with(&only)) {
         for &rate in traffic.rates {
-            for (policy, follow) in [("never", false), ("following", true)] {
-                let mut plan = Plan::calm(SHAPE, &vec![Tolerance::LOCAL; (200 / rate) as usize]);
-                (plan.seed, plan.settings.follow) = (seed, follow);
-                println!("{} | {rate} | {policy} | {}", traffic.name, run(plan, &traffic, rate)?);
-            }
+            let mut plan = Plan::calm(SHAPE, &vec![Tolerance::LOCAL; (200 / rate) as usize]);
+            plan.seed = seed;
+            println!("{} | {rate} | {}", traffic.name, run(plan, &traffic, rate)?);
         }
     }
     Ok(())

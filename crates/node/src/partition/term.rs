@@ -146,7 +146,8 @@ impl Partition {
                 let (from, reason) = (from.node, reason.unwrap_or(Reason::Repaired));
                 if from != cx.me.node {
                     term.arrival = Some((from, reason));
-                    baton.inspect(|baton| term.demand.set_mixing(baton.mixing));
+                    term.demand
+                        .set_drawn_from(cx.site_of(from).filter(|_| reason == Reason::Followed));
                 }
                 cx.report(Event::TookOver { partition, ballot, from, reason });
             }
@@ -297,7 +298,7 @@ impl Partition {
     pub(super) fn pass_baton(&mut self, heir: NodeId, cx: &mut Context) {
         let term = self.term();
         let reason = term.plan.as_ref().map_or(Reason::Repaired, |plan| plan.reason);
-        let baton = Box::new(Baton { reason, mixing: term.demand.mixing() });
+        let baton = Box::new(Baton { reason });
         cx.send(heir, Parcel::Baton(self.id(), baton));
     }
 

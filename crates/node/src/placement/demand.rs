@@ -1,9 +1,9 @@
 //! Where a partition's requests come from, and whether that calls for a move.
 //!
 //! Two tests run side by side. The quick one notices that the players have *left*: a run of
-//! requests from elsewhere that is too long to be chance. How long that is depends on how mixed the
-//! origins usually are, so a commuter is followed after a few requests, while a team split between
-//! two zones causes no flapping. The slow one notices that most, but not all, are elsewhere.
+//! requests from one other place that is too long to be chance. How long that is depends on how much
+//! the place usually sends, so a commuter is followed after three requests, while a team split
+//! between two zones causes no flapping. The slow one notices that most, but not all, are elsewhere.
 
 use std::time::Duration;
 
@@ -13,32 +13,50 @@ use crate::Instant;
 use crate::context::Context;
 use crate::time::ms;
 
-/// A run must be this unlikely, and last this long, to be believed.
-const CHANCE: f32 = 1e-5;
+/// A run must hold two requests more than its place sent out of the last `RUN_MEMORY`, within these
+/// limits. At one request a second, waiting for a fourth would too often take over ten seconds.
+const FEWEST_IN_RUN: u16 = 3;
+const MOST_IN_RUN: u16 = 24;
+const RUN_MEMORY: f32 = 128.0;
 const SHORTEST_RUN: Duration = ms(2000);
 /// What one request from home takes off a run. Not all of it: on a busy partition it is a visitor.
 const HOME_WEIGHT: u16 = 8;
-/// Even with no visitors so far, there may be some.
-const LEAST_MIXING: f32 = 0.05;
-const MIXING_MEMORY: f32 = 32.0;
 
-/// The slow test's weights fade to a third in this many seconds.
+/// A move was a mistake if its first few requests hold one from the place that was left, or this
+/// many from others. Then runs must be longer, until there have been enough requests to weigh.
+const STRAYS_OF_A_MISTAKE: u8 = 3;
+const PROBATION_REQUESTS: u8 = 8;
+const FEWEST_IN_RUN_AFTER_MISTAKE: u16 = 12;
+const WARY_REQUESTS: u8 = 64;
+
+/// Weights fade to a third in this many seconds or this many requests, whichever takes longer: a
+/// quiet partition would otherwise never gather enough for a clear majority.
 const MEMORY_SECONDS: f32 = 30.0;
+const MEMORY_REQUESTS: f32 = 256.0;
 const WEIGH_EVERY: Duration = ms(1000);
-/// It asks for a majority of this many standard deviations, and this share of the latency saved.
+/// The slow test asks for a majority of this many standard deviations, and this share of the
+/// latency saved.
 const DEVIATIONS: f32 = 4.0;
 const LEAST_SAVING: f32 = 0.33;
 const SLOW_DWELL: Duration = ms(10_000);
 
 pub(crate) struct Demand {
     since: Instant,
-    /// The share of requests that came from another site than the one before.
-    mixing: f32,
+    /// Since then, as far as it counts.
+    requests: u8,
+    drawn_from: Option<SiteId>,
+    strays: u8,
     previous: Option<SiteId>,
     run: Option<Run>,
     /// The busiest origins.
     weights: [(SiteId, f32); 4],
+    /// The weight of all origins, listed or not.
+    total: f32,
+    /// The same, but fading by time alone.
+    recent: f32,
     weighed_at: Instant,
+    /// Requests since then.
+    unweighed: u16,
 }
 
 #[derive(Clone, Copy)]
@@ -51,23 +69,30 @@ struct Run {
 
 impl Demand {
     pub(crate) fn new(now: Instant) -> Self {
-        let weights = Default::default();
-        Self { since: now, mixing: 0.0, previous: None, run: None, weights, weighed_at: now }
+        Self {
+            since: now,
+            requests: 0,
+            drawn_from: None,
+            strays: 0,
+            previous: None,
+            run: None,
+            weights: Default::default(),
+            total: 0.0,
+            recent: 0.0,
+            weighed_at: now,
+            unweighed: 0,
+        }
     }
 
-    pub(crate) fn mixing(&self) -> f32 {
-        self.mixing
-    }
-
-    pub(crate) fn set_mixing(&mut self, mixing: f32) {
-        self.mixing = mixing.clamp(0.0, 1.0);
+    /// Says that the last leader, at `site`, believed that the players had come here.
+    pub(crate) fn set_drawn_from(&mut self, site: Option<SiteId>) {
+        self.drawn_from = site;
     }
 
     /// Recent requests a second.
     pub(crate) fn rate(&self, now: Instant) -> f32 {
-        let total: f32 = self.weights.iter().map(|(_, weight)| weight).sum();
         let filled = 1.0 - fade(now - self.since).min(0.99);
-        total * fade(now - self.weighed_at) / (MEMORY_SECONDS * filled)
+        self.recent * fade(now - self.weighed_at) / (MEMORY_SECONDS * filled)
     }
 
     /// Counts a request, and names a site if the leader should move there.
@@ -75,22 +100,41 @@ impl Demand {
         let (now, topology) = (cx.now(), &cx.catalog.topology);
         let is_due = now - self.weighed_at >= WEIGH_EVERY;
         if is_due {
-            let fade = fade(now - std::mem::replace(&mut self.weighed_at, now));
-            self.weights.iter_mut().for_each(|(_, weight)| *weight *= fade);
+            self.fade_weights(now);
         }
-        self.add_weight(origin);
+        match self.drawn_from.filter(|_| self.requests < PROBATION_REQUESTS) {
+            Some(left) if is_one_place(left, origin, cx) => self.strays += STRAYS_OF_A_MISTAKE,
+            Some(_) if origin != cx.site => self.strays += 1,
+            _ => {}
+        }
         self.extend_run(origin, cx);
-        let has_switched = self.previous.replace(origin).is_some_and(|previous| previous != origin);
-        self.mixing += (f32::from(has_switched) - self.mixing) / MIXING_MEMORY;
+        self.add_weight(origin);
+        (self.previous, self.requests) = (Some(origin), self.requests.saturating_add(1));
 
-        let is_believed =
-            |run: &mut Run| run.length >= run.needed && now - run.since >= SHORTEST_RUN;
+        let is_wary = self.strays >= STRAYS_OF_A_MISTAKE && self.requests < WARY_REQUESTS;
+        let fewest = if is_wary { FEWEST_IN_RUN_AFTER_MISTAKE } else { FEWEST_IN_RUN };
+        // Only its own requests make a run older, or a visitor's burst would be believed afterwards.
+        let is_believed = |run: &mut Run| {
+            run.length >= run.needed.clamp(fewest, MOST_IN_RUN)
+                && now - run.since >= SHORTEST_RUN
+                && is_one_place(run.site, origin, cx)
+        };
         let left_for = self.run.take_if(is_believed).map(|run| run.site);
         let may_weigh = is_due && now - self.since >= SLOW_DWELL;
         left_for.or_else(|| may_weigh.then(|| self.clearly_better(cx.site, topology))?)
     }
 
+    fn fade_weights(&mut self, now: Instant) {
+        let by_time = fade(now - std::mem::replace(&mut self.weighed_at, now));
+        let by_count = (-f32::from(std::mem::take(&mut self.unweighed)) / MEMORY_REQUESTS).exp();
+        let kept = by_time.max(by_count);
+        self.weights.iter_mut().for_each(|(_, weight)| *weight *= kept);
+        (self.total, self.recent) = (self.total * kept, self.recent * by_time);
+    }
+
     fn add_weight(&mut self, origin: SiteId) {
+        (self.total, self.recent) = (self.total + 1.0, self.recent + 1.0);
+        self.unweighed = self.unweighed.saturating_add(1);
         if let Some((_, weight)) = self.weights.iter_mut().find(|(site, _)| *site == origin) {
             *weight += 1.0;
         } else if let Some(least) = self.weights.iter_mut().min_by(|a, b| a.1.total_cmp(&b.1)) {
@@ -120,11 +164,18 @@ impl Demand {
             Some(run) if run.length > 1 && self.previous != Some(origin) => {}
             _ if origin == cx.site => {}
             _ => {
-                let needed =
-                    (CHANCE.ln() / self.mixing.clamp(LEAST_MIXING, 0.7).ln()).ceil() as u16;
+                let needed = self.needed_from(origin, cx);
                 self.run = Some(Run { site: origin, length: 1, needed, since: cx.now() });
             }
         }
+    }
+
+    fn needed_from(&self, origin: SiteId, cx: &Context) -> u16 {
+        let listed: f32 = self.weights.iter().map(|(_, weight)| weight).sum();
+        let own = self.weights.iter().filter(|(site, _)| is_one_place(*site, origin, cx));
+        // With players at more sites than are listed, some of what was worn away was this place's.
+        let usual = own.map(|(_, weight)| weight).sum::<f32>() + (self.total - listed) / 2.0;
+        (usual * RUN_MEMORY / self.total.max(RUN_MEMORY)).round() as u16 + 2
     }
 
     fn clearly_better(&self, home: SiteId, topology: &Topology) -> Option<SiteId> {
@@ -141,6 +192,12 @@ impl Demand {
         let is_known = best.index() < topology.sites().len();
         (is_known && is_clear && cost(best) < (1.0 - LEAST_SAVING) * cost(home)).then_some(best)
     }
+}
+
+/// Seen from here, all the sites of another zone are one place.
+fn is_one_place(a: SiteId, b: SiteId, cx: &Context) -> bool {
+    let zone = |site: SiteId| cx.catalog.topology.sites().get(site.index()).map(|site| site.zone);
+    a == b || zone(a) == zone(b) && zone(a) != Some(cx.zone)
 }
 
 /// In milliseconds. The players' own site counts as nearest.

@@ -3,6 +3,7 @@
 mod lost_zone;
 mod mistakes;
 mod moves;
+mod placement;
 mod regressions;
 mod retirement;
 mod seeds;

@@ -1,0 +1,166 @@
+//! Where leaders go when nobody asks them to.
+
+use std::collections::BTreeSet;
+
+use edgeward_sim::{Cluster, Plan, Players, Violation};
+use edgeward_topology::{NodeId, SiteId, Tolerance, ZoneId};
+
+/// In clusters with three sites to a zone.
+const HOME: SiteId = SiteId(0);
+const NEXT_DOOR: SiteId = SiteId(1);
+const NEXT_ZONE: SiteId = SiteId(3);
+const MINUTE: u64 = 60_000;
+
+/// A cluster with every partition at home, and its players.
+struct Town {
+    cluster: Cluster,
+    count: usize,
+}
+
+impl Town {
+    fn new(shape: [usize; 3], count: usize) -> Result<Self, Violation> {
+        Self::from(Plan::calm(shape, &vec![Tolerance::LOCAL; count]))
+    }
+
+    fn from(plan: Plan) -> Result<Self, Violation> {
+        let (count, mut cluster) = (plan.partitions.len(), Cluster::start(plan)?);
+        (0..count).try_for_each(|partition| cluster.fill(partition, HOME))?;
+        cluster.settle()?;
+        Ok(Self { cluster, count })
+    }
+
+    /// Sends each partition so many requests a minute from each site. Returns how often each moved.
+    fn play(&mut self, rates: &[(SiteId, u64)], ms: u64) -> Result<Vec<usize>, Violation> {
+        let of = |partition| {
+            rates.iter().map(move |&(site, per_minute)| Players { partition, site, per_minute })
+        };
+        let players: Vec<_> = (0..self.count).flat_map(of).collect();
+        let mut moves = vec![0; self.count];
+        self.cluster.play(&players, ms)?.moves.iter().for_each(|it| moves[it.partition] += 1);
+        Ok(moves)
+    }
+
+    fn leaders(&self) -> impl Iterator<Item = NodeId> {
+        (0..self.count).map(|partition| self.cluster.leader(partition).expect("nothing has failed"))
+    }
+
+    fn sites(&self) -> BTreeSet<SiteId> {
+        self.leaders().map(|leader| self.cluster.site_of(leader)).collect()
+    }
+
+    fn most_led_by_one(&self) -> usize {
+        let led = |node| self.leaders().filter(|leader| *leader == node).count();
+        self.leaders().map(led).max().expect("there are partitions")
+    }
+}
+
+#[test]
+fn a_team_split_between_two_zones_moves_at_most_twice_in_ten_minutes() -> Result<(), Violation> {
+    for (per_second, count) in [(1, 30), (10, 5), (200, 1)] {
+        let mut town = Town::new([2, 3, 1], count)?;
+        let moves = town.play(&[HOME, NEXT_ZONE].map(|it| (it, 30 * per_second)), 10 * MINUTE)?;
+        assert!(moves.iter().all(|moves| *moves <= 2), "{moves:?} at {per_second} a second");
+        town.cluster.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_visitor_moves_nothing_whether_steady_or_in_bursts() -> Result<(), Violation> {
+    let mut town = Town::new([2, 3, 1], 10)?;
+    let mut moves = town.play(&[(HOME, 60)], MINUTE / 2)?;
+    moves.extend(town.play(&[(HOME, 60), (NEXT_ZONE, 3)], 2 * MINUTE)?);
+    for _ in 0..3 {
+        moves.extend(town.play(&[(HOME, 60), (NEXT_ZONE, 900)], 1000)?);
+        moves.extend(town.play(&[(HOME, 60)], MINUTE)?);
+    }
+    assert_eq!(moves.iter().sum::<usize>(), 0);
+    town.cluster.finish()
+}
+
+#[test]
+fn commuters_are_followed_with_one_move_and_nearly_always_in_ten_seconds() -> Result<(), Violation>
+{
+    let (mut town, mut late) = (Town::new([2, 3, 1], 100)?, 0);
+    for site in [NEXT_ZONE, HOME, NEXT_DOOR, HOME] {
+        let early = town.play(&[(site, 60)], 10_000)?;
+        late += early.iter().filter(|moves| **moves == 0).count();
+        let rest = town.play(&[(site, 60)], 20_000)?;
+        assert!(early.iter().zip(&rest).all(|(early, rest)| early + rest == 1));
+        assert_eq!(town.sites(), [site].into());
+    }
+    assert!(late <= 4, "{late} of 400 took longer, in simulated time");
+    town.cluster.finish()
+}
+
+#[test]
+fn a_clear_majority_draws_the_leader_once() -> Result<(), Violation> {
+    let mut town = Town::new([2, 3, 1], 5)?;
+    assert_eq!(town.play(&[(HOME, 180), (NEXT_ZONE, 420)], 2 * MINUTE)?, [1; 5]);
+    town.cluster.finish()
+}
+
+#[test]
+fn a_crowded_nodes_leaders_spread_over_its_site() -> Result<(), Violation> {
+    let mut town = Town::new([1, 3, 3], 150)?;
+    // Leaders gather on the one node that the site has left, and stay there when the rest return.
+    let others = town.cluster.all().iter().filter(|node| town.cluster.site_of(*node) == HOME);
+    let others: edgeward_sim::Nodes = others.skip(1).collect();
+    town.cluster.isolate(others);
+    town.play(&[(HOME, 60)], MINUTE / 2)?;
+    assert_eq!(town.most_led_by_one(), 150);
+
+    town.cluster.heal();
+    town.play(&[(HOME, 60)], MINUTE)?;
+    assert!(town.most_led_by_one() <= 75, "{} on one node", town.most_led_by_one());
+    assert_eq!(town.sites(), [HOME].into());
+    assert_eq!(town.play(&[(HOME, 60)], MINUTE / 2)?, [0; 150], "and then they rest");
+    town.cluster.finish()
+}
+
+#[test]
+fn a_full_sites_leaders_spread_over_its_zone_and_no_further() -> Result<(), Violation> {
+    let mut plan = Plan::calm([2, 3, 1], &[Tolerance::LOCAL; 60]);
+    plan.settings.full_rate = 1500;
+    let mut town = Town::from(plan)?;
+    town.play(&[(HOME, 2400)], MINUTE / 2)?;
+    assert!(town.most_led_by_one() * 40 <= 1600, "{} on one node", town.most_led_by_one());
+    assert!(town.leaders().all(|leader| town.cluster.zone_of(leader) == ZoneId(0)));
+    assert_eq!(town.play(&[(HOME, 2400)], MINUTE / 6)?, [0; 60], "they are not drawn back");
+    town.cluster.finish()
+}
+
+#[test]
+fn a_confined_keyspace_stays_in_its_zones_wherever_the_players_go() -> Result<(), Violation> {
+    let mut town = Town::from(Plan::calm([4, 3, 1], &[Tolerance::LOCAL, Tolerance::REGIONAL]))?;
+    town.cluster.confine(&[0, 2, 3].map(ZoneId))?;
+    town.play(&[(HOME, 600)], MINUTE / 6)?;
+    let barred = town.cluster.zone(ZoneId(1));
+    for (players, leaders) in [(NEXT_ZONE, HOME), (SiteId(6), SiteId(6))] {
+        town.play(&[(players, 600)], MINUTE / 2)?;
+        assert_eq!(town.sites(), [leaders].into());
+        let used = |partition| town.cluster.members(partition) | town.cluster.holders(partition);
+        assert!(((used(0) | used(1)) & barred).is_empty());
+    }
+    town.cluster.finish()
+}
+
+#[test]
+fn a_move_inside_a_zone_copies_at_most_one_replica() -> Result<(), Violation> {
+    for tolerance in [Tolerance::LOCAL, Tolerance::REGIONAL] {
+        let Town { mut cluster, .. } = Town::from(Plan::calm([3, 5, 2], &[tolerance]))?;
+        let mut copies = 0;
+        for node in cluster.zone(ZoneId(0)).iter() {
+            let before = cluster.holders(0);
+            let is_held = before.iter().any(|it| cluster.site_of(it) == cluster.site_of(node));
+            cluster.move_to(0, node)?;
+            cluster.settle()?;
+            let added = (cluster.holders(0) - before).len();
+            assert_eq!(added, usize::from(!is_held), "for a move to the site of {node}");
+            copies += added;
+        }
+        assert!(copies > 0, "a group of three cannot be at all five sites");
+        cluster.finish()?;
+    }
+    Ok(())
+}
