@@ -2,6 +2,7 @@ package edgeward
 
 import (
 	"context"
+	"net"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -36,11 +37,17 @@ func newDialer(s *settings) *dialer {
 		grpc.WithInitialConnWindowSize(windowBytes),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxResponseBytes)),
 	}}
-	if s.dial != nil {
-		d.options = append(d.options, grpc.WithContextDialer(s.dial))
+	dial := s.dial
+	if dial == nil {
+		dial = dialTCP
 	}
+	d.options = append(d.options, grpc.WithContextDialer(dial))
 	d.token.Store(&s.token)
 	return d
+}
+
+func dialTCP(ctx context.Context, address string) (net.Conn, error) {
+	return (&net.Dialer{Control: tune}).DialContext(ctx, "tcp", address)
 }
 
 func (d *dialer) connect(address string) (*grpc.ClientConn, error) {

@@ -42,7 +42,7 @@ pub trait Connector: Send + Sync + 'static {
     ) -> BoxFuture<'static, io::Result<Box<dyn Io>>>;
 }
 
-/// The usual [`Connector`].
+/// The usual [`Connector`]. On Linux 6.15 and later a lost packet costs milliseconds, not 200.
 #[derive(Clone, Copy, Debug)]
 pub struct Tcp;
 
@@ -55,6 +55,9 @@ impl Connector for Tcp {
         let connecting = TcpStream::connect(address.to_owned());
         Box::pin(async move {
             let stream = connecting.await?;
+            #[cfg(target_os = "linux")]
+            edgeward_link::tune(&stream)?;
+            #[cfg(not(target_os = "linux"))]
             stream.set_nodelay(true)?;
             Ok(Box::new(stream) as Box<dyn Io>)
         })

@@ -1,6 +1,7 @@
 //! Turns a TCP connection into one with a known peer: hellos first, then mutual TLS.
 
 use std::io;
+use std::sync::Once;
 use std::time::Duration;
 
 use edgeward_node::Lane;
@@ -107,7 +108,10 @@ async fn read_hello(stream: &mut impl Io) -> Result<Hello, PeerError> {
 /// Gives up on a silent peer early. A connection left in TCP's backoff would stay mute for as long
 /// again after the peer is back, whereas a fresh one is tried several times a second.
 fn tune<F>(network: &Network<F>, tcp: &TcpStream, peer: NodeId, lane: Lane) -> io::Result<()> {
-    edgeward_link::tune(tcp)?;
+    static WARNED: Once = Once::new();
+    if !edgeward_link::tune(tcp)? {
+        WARNED.call_once(|| tracing::warn!("before Linux 6.15, a lost packet can cost 200 ms"));
+    }
     let slack = Duration::from_secs(if matches!(lane, Lane::Bulk) { 5 } else { 1 });
     SockRef::from(tcp).set_tcp_user_timeout(Some(slack + 8 * round_trip(network, peer)))
 }

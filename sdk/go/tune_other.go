@@ -1,0 +1,8 @@
+//go:build !linux
+
+package edgeward
+
+import "syscall"
+
+// tune has nothing to set: only Linux lets a socket choose its retransmission timers.
+func tune(_, _ string, _ syscall.RawConn) error { return nil }
