@@ -29,6 +29,8 @@ pub struct Cluster {
     pub(crate) clients: Clients,
     pub(crate) checks: Checks,
     pub(crate) tally: Tally,
+    /// Apart from the rest, so that what players do stays the same when the nodes change.
+    pub(crate) players_dice: Dice,
     /// Only while players play.
     pub(crate) meter: Option<Meter>,
     pub(crate) transcript: Transcript,
@@ -51,6 +53,7 @@ impl Cluster {
             catalog: Catalog::founding(topology.clone()),
             faults: Faults::default(),
             tally: Tally::default(),
+            players_dice: Dice::new(plan.seed.reverse_bits() ^ 1),
             meter: None,
             transcript: Transcript::new(sink),
             plan,

@@ -77,16 +77,21 @@ impl Cluster {
         let weights: Vec<_> = players.iter().map(|it| (*it, it.per_minute)).collect();
         let per_minute: u64 = players.iter().map(|it| it.per_minute).sum();
         for _ in 0..milliseconds {
-            for _ in 0..(per_minute + self.dice.within(0..=MS_PER_MINUTE - 1)) / MS_PER_MINUTE {
-                let Players { partition, site, .. } = self.dice.weighted(&weights);
-                let operation = match (key(self.dice.within(0..=KEYS - 1)), self.dice.percent(50)) {
+            for _ in
+                0..(per_minute + self.players_dice.within(0..=MS_PER_MINUTE - 1)) / MS_PER_MINUTE
+            {
+                let Players { partition, site, .. } = self.players_dice.weighted(&weights);
+                let operation = match (
+                    key(self.players_dice.within(0..=KEYS - 1)),
+                    self.players_dice.percent(50),
+                ) {
                     (key, true) => Operation::Read(Read::Get { key }),
                     (key, false) => self.put_to(key),
                 };
                 let via = Some(self.usual_node(Some(partition), site));
                 let call =
                     Call { via, tries_left: 5, ..Call::new(Some(partition), operation, site) };
-                let delay = self.dice.within(0..=MS - 1);
+                let delay = self.players_dice.within(0..=MS - 1);
                 self.begin_call(call, delay);
             }
             self.wait(1)?;

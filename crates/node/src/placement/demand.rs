@@ -158,7 +158,10 @@ impl Demand {
             }
             Some(run) if nearer(run).is_gt() && zone(origin) == Some(cx.zone) => {
                 run.length = run.length.saturating_sub(HOME_WEIGHT);
-                self.run.take_if(|run| run.length == 0);
+                if self.run.take_if(|run| run.length == 0).is_some() {
+                    // It may be the first of a run from across town.
+                    self.extend_run(origin, cx);
+                }
             }
             // One request from a third place is a visitor. A second starts a run of its own.
             Some(run) if run.length > 1 && self.previous != Some(origin) => {}
