@@ -6,5 +6,6 @@ mod moves;
 mod placement;
 mod regressions;
 mod retirement;
+mod rolling;
 mod seeds;
 mod tolerances;

@@ -1,0 +1,44 @@
+//! A rolling restart fails no request and needs no election, on a clock that no busy machine slows.
+
+use edgeward_node::Phase;
+use edgeward_sim::{Cluster, Harm, Plan, Rare, Violation};
+use edgeward_topology::Tolerance;
+
+const PARTITIONS: usize = 24;
+
+/// Takes each node as soon as the one before serves, and so before that one has caught up.
+fn restart_every_node(seed: u64) -> Result<(), Violation> {
+    let tolerances = [Tolerance::LOCAL, Tolerance::REGIONAL].repeat(PARTITIONS / 2);
+    let shape = [3, 3, 1 + seed as usize % 2];
+    let mut plan = Plan::calm(shape, &tolerances);
+    plan.seed = seed;
+    let mut cluster = Cluster::start(plan)?;
+    (0..PARTITIONS).try_for_each(|partition| cluster.put(partition))?;
+    cluster.settle()?;
+    let mut turn = 0;
+    for node in cluster.all().iter() {
+        let others: Vec<_> = (cluster.all() - node).iter().collect();
+        let mut write = |cluster: &mut Cluster| {
+            turn += 1;
+            let answer = cluster.try_put(others[turn % others.len()], turn * 7 % PARTITIONS)?;
+            assert!(answer.is_ok(), "seed {seed}, while {node} restarts: {answer:?}");
+            Ok::<_, Violation>(())
+        };
+        cluster.inflict(Harm::Leave.on(node));
+        while cluster.node(node).is_some() {
+            write(&mut cluster)?;
+        }
+        (0..PARTITIONS).try_for_each(|_| write(&mut cluster))?;
+        cluster.heal();
+        while cluster.node(node).is_none_or(|it| *it.phase() != Phase::Serving) {
+            cluster.wait(1)?;
+        }
+    }
+    assert_eq!(cluster.tally().get(Rare::Reelected), 0, "seed {seed}");
+    cluster.finish()
+}
+
+#[test]
+fn a_rolling_restart_fails_no_request() -> Result<(), Violation> {
+    (0..8).try_for_each(restart_every_node)
+}
