@@ -128,7 +128,7 @@ impl Router {
                 job.doubts = job.doubts.saturating_sub(u32::from(!proposed));
                 if is_latest {
                     cx.totals.redirects += 1;
-                    self.handle_redirect(key, hint, cx);
+                    self.handle_redirect(key, hint, proposed, cx);
                 }
             }
         }
@@ -227,7 +227,13 @@ impl Router {
         }
     }
 
-    fn handle_redirect(&mut self, key: JobKey, hint: Option<Hint>, cx: &mut Context) {
+    fn handle_redirect(
+        &mut self,
+        key: JobKey,
+        hint: Option<Hint>,
+        proposed: bool,
+        cx: &mut Context,
+    ) {
         let job = cx.jobs.get_mut(key).expect("the caller has just seen it");
         job.place = Place::Held;
         let id = job.request.address.id();
@@ -243,8 +249,10 @@ impl Router {
                 hint.leader.filter(|_| hint.fresh).inspect(|it| self.hints.set_leader(id, *it));
                 job.place = Place::Resting { until: cx.clock.instant };
             }
+            // A node that has restarted is asked again, now that its reply has shown its new life.
+            // After a rolling restart the next member would only say the same.
             None => {
-                job.misses += 1;
+                job.misses += u32::from(!proposed);
                 cx.jobs.unrouted.push_back(key);
             }
             pointer => {

@@ -38,7 +38,8 @@ fn restart_every_node(seed: u64) -> Result<(), Violation> {
     cluster.finish()
 }
 
+/// In seed 125 a write once went from one restarted member to the next, until it met a dead one.
 #[test]
 fn a_rolling_restart_fails_no_request() -> Result<(), Violation> {
-    (0..8).try_for_each(restart_every_node)
+    (0..8).chain([125]).try_for_each(restart_every_node)
 }
