@@ -15,8 +15,8 @@ lapsed. A settled partition has no timer and is in no list.
 
 | watched | beat | silent after | why |
 |---|---|---|---|
-| every node of the zone | 40 ms | 140 ms | any of them may be forwarded a request at any moment |
-| data members in other zones | 80 ms | 320 ms | a zone's loss has a second to be mended, and a lost packet costs a long round trip |
+| every node of the zone | 40 ms | 125 ms | any of them may be forwarded a request at any moment |
+| data members in other zones | 80 ms | 260 ms | a zone's loss has a second to be mended, and a lost packet costs a long round trip |
 | witnesses, leftovers, partners, gateways | 1 s | 3.5 s | only repair and placement care |
 
 ## Options that we weighed and did not build
@@ -27,7 +27,7 @@ lapsed. A settled partition has no timer and is in no list.
 - **Reference counts of who needs which peer** have the same weakness. A watch simply lapses when two
   passes have not asked for it.
 - **Watching only those nodes of the zone that share a partition** saves beats in a zone of 40. But a
-  request forwarded to a dead stranger would then start the 140 ms clock only after the client had
+  request forwarded to a dead stranger would then start the 125 ms clock only after the client had
   spent its own 150 ms, which is past the target before any election begins.
 
 ## Not misfiring

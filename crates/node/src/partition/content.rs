@@ -16,6 +16,9 @@ use crate::{Address, CATALOG_KEY, Catalog, Trace};
 /// A state of this size keeps its recent slots through a save, for members that are a little behind.
 const DEAR_TO_COPY: u64 = 1 << 20;
 
+/// Sealing is done in one go, so a partition that is being filled is saved ahead of its turn.
+const MOST_UNSEALED_BYTES: u32 = 8 << 20;
+
 static ROOT: LazyLock<PartitionId> = LazyLock::new(|| Address::root().id());
 
 /// The state after the applied slots.
@@ -30,6 +33,8 @@ pub(super) struct Content {
     used: bool,
     /// Its share of the cache.
     bytes: u32,
+    /// How much has been applied to it since it was sealed.
+    unsealed_bytes: u32,
 }
 
 impl Partition {
@@ -160,12 +165,19 @@ impl Partition {
             }
             was_asked |= !cx.questions.is_empty() && self.answer_questions(cx);
             applied = true;
+            self.content.unsealed_bytes =
+                self.content.unsealed_bytes.saturating_add(value.len() as u32);
         }
         if applied {
             self.content.changed = true;
             self.mark_unsaved(cx);
             self.note_applied(cx);
             self.read_catalog_if_root(cx);
+            if self.content.unsealed_bytes > MOST_UNSEALED_BYTES
+                && cx.phase != crate::Phase::Checking
+            {
+                self.save(cx);
+            }
         }
         // Left in memory, it would keep an idle node sweeping for as long as scrubbing goes on.
         if was_asked && was_evicted {
@@ -216,6 +228,7 @@ impl Partition {
         if !std::mem::take(&mut self.content.changed) {
             return None;
         }
+        self.content.unsealed_bytes = 0;
         let sealed = self.content.state.as_mut().expect("changed state is never evicted").seal();
         for (page, bytes) in sealed.added {
             cx.shelf.set(Key::Page(id, page), Some(bytes));

@@ -42,6 +42,8 @@ pub(super) struct Vigil {
     /// When it may next ask, or resend.
     next_try: Instant,
     has_turn: bool,
+    /// Whether it is backing off because too few members were up.
+    is_cut_off: bool,
     /// Whether a voter could still hear a leader that this node cannot.
     was_overruled: bool,
     /// Requests that wait for a leader, and when the first came.
@@ -157,6 +159,12 @@ impl Partition {
         self.watch_leader(cx);
         let trouble = self.trouble(cx);
         census.leaderless += u64::from(matches!(trouble, Trouble::Leaderless | Trouble::Standing));
+        if self.vigil.as_ref().is_some_and(|it| it.is_cut_off) && self.has_reachable_quorums(cx) {
+            // The members are back, and all of them start again from their ranks.
+            let (now, vigil) = (cx.now(), self.vigil(cx));
+            (vigil.since, vigil.next_try, vigil.trial) = (now, now, None);
+            (vigil.is_cut_off, vigil.has_turn, vigil.failures) = (false, false, 0);
+        }
         if trouble != Trouble::None || self.vigil.is_some() {
             self.mind(cx);
         }
@@ -217,6 +225,7 @@ impl Partition {
                 failures: 0,
                 next_try: cx.now(),
                 has_turn: false,
+                is_cut_off: false,
                 was_overruled: false,
                 parked: Vec::new(),
                 parked_since: cx.now(),
@@ -360,7 +369,7 @@ impl Partition {
         let is_reachable = self.has_reachable_quorums(cx);
         let jitter = cx.rng.random_range(0.5..1.0);
         let (now, vigil) = (cx.now(), self.vigil(cx));
-        vigil.failures += 1;
+        (vigil.failures, vigil.is_cut_off) = (vigil.failures + 1, !is_reachable);
         // While quorums seem to be there, the next try may well work.
         let (base, longest) = match vigil.trouble {
             Trouble::Leaderless if is_reachable => (ms(10), ELECTION_WITHIN + round_trip),

@@ -25,10 +25,10 @@ use crate::{Catalog, Instant, Now};
 const RELAX_EVERY: Duration = Duration::from_millis(500);
 
 /// Each false alarm lengthens the timeouts by this, up to a limit. Otherwise a starved machine holds
-/// elections, which starve it further. The slack halves in about seven seconds.
+/// elections, which starve it further. The slack halves in about two seconds.
 const SLACK_STEP: Duration = ms(60);
 const MOST_SLACK: Duration = ms(2000);
-const SLACK_KEPT_PER_TICK: f32 = 0.998;
+const SLACK_KEPT_PER_TICK: f32 = 0.993;
 
 /// What a frame's header turned out to be.
 #[derive(Clone, Copy, PartialEq, Eq)]

@@ -12,8 +12,8 @@ use crate::{Instant, Now};
 
 /// How often a beat is sent on an idle link, and how long a silence means death. A little under a
 /// whole number of ticks, so that a tick that comes early does not skip a beat.
-const NEAR: (Duration, Duration) = (ms(35), ms(140));
-const FAR: (Duration, Duration) = (ms(75), ms(320));
+const NEAR: (Duration, Duration) = (ms(35), ms(125));
+const FAR: (Duration, Duration) = (ms(75), ms(260));
 const SLOW: (Duration, Duration) = (ms(990), ms(3500));
 /// Allowed for a first connection, besides its round trips.
 const CONNECTING: Duration = ms(500);
