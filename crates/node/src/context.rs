@@ -70,6 +70,8 @@ pub(crate) struct Context {
     /// How many of them are on a move or repair that nobody is waiting for.
     pub(crate) background_plans: u32,
     pub(crate) cached_bytes: usize,
+    /// Whether a copy has left pages that the next round of saving would delete.
+    pub(crate) has_spare_pages: bool,
     configurations: FxHashSet<Configuration>,
     /// Whether some partition has changed its role since the last sweep began.
     pub(crate) census_is_stale: bool,
@@ -131,6 +133,7 @@ impl Context {
             terms: 0,
             background_plans: 0,
             cached_bytes: 0,
+            has_spare_pages: false,
             configurations: FxHashSet::default(),
             census_is_stale: true,
             catalog_is_new: false,

@@ -46,6 +46,7 @@ impl Checkpointer {
     pub(crate) fn advance(&mut self, partitions: &mut Partitions, cx: &mut Context) -> bool {
         if self.round.is_none() && self.is_due(cx) {
             self.began = (cx.now(), cx.journal.bytes_written());
+            cx.has_spare_pages = false;
             let (covers, remaining) = (cx.journal.last(), std::mem::take(&mut cx.dirty));
             self.round = Some(Round { covers, remaining, saved_before: cx.shelf.bytes_written() });
         }
@@ -86,7 +87,7 @@ impl Checkpointer {
         let least = cx.settings.checkpoint_bytes as u64;
         let threshold = (4 * self.last_size).clamp(least, 8 * least);
         let logged = cx.journal.bytes_written() - self.began.1;
-        let is_worth_it = logged > 0 || now - self.began.0 > UNLOGGED_GAP;
+        let is_worth_it = logged > 0 || cx.has_spare_pages || now - self.began.0 > UNLOGGED_GAP;
         let has_come_to_rest = is_worth_it && now - self.still.1 > STILL_FOR;
         let is_time = now - self.began.0 > LONGEST_GAP || has_come_to_rest;
         logged > threshold || is_time && !cx.dirty.is_empty()

@@ -199,6 +199,7 @@ impl Partition {
         } else if self.spare_pages().is_empty() {
             self.transfers = None;
         } else {
+            cx.has_spare_pages = true;
             self.mark_unsaved(cx);
         }
     }
