@@ -46,6 +46,9 @@ struct FleetArgs {
     /// How long the rush hour lasts
     #[arg(long, default_value = "10")]
     seconds: NonZero<u64>,
+    /// First move every partition once inside its zone
+    #[arg(long)]
+    aged: bool,
     /// Have every two nodes talk directly
     #[arg(long)]
     no_gateways: bool,
@@ -69,7 +72,7 @@ pub(crate) fn run(args: &Args) -> anyhow::Result<()> {
 }
 
 fn run_fleet(zones: u16, args: &Args, threads: usize) -> anyhow::Result<()> {
-    let FleetArgs { sites, partitions, writes, seconds, no_gateways } = args.fleet;
+    let FleetArgs { sites, partitions, writes, seconds, aged, no_gateways } = args.fleet;
     let shape = [zones.into(), sites.into(), 4];
     let nodes: usize = shape.iter().product();
     let fleet = Fleet {
@@ -77,6 +80,7 @@ fn run_fleet(zones: u16, args: &Args, threads: usize) -> anyhow::Result<()> {
         partitions: nodes * partitions.get(),
         writes_per_s: nodes as u64 * u64::from(writes),
         moves_per_min: nodes as u64 * 30_000 / 960,
+        is_aged: aged,
         seconds: seconds.get(),
         mesh_limit: if no_gateways { usize::MAX } else { Settings::new(NodeId(0)).mesh_limit },
         seed: args.from,

@@ -36,6 +36,8 @@ pub struct Fleet {
     pub writes_per_s: u64,
     /// One in ten crosses zones.
     pub moves_per_min: u64,
+    /// Whether every partition first moves once inside its zone, as it would in a quarter of an hour.
+    pub is_aged: bool,
     /// How long the rush hour lasts.
     pub seconds: u64,
     /// As in [`Settings`].
@@ -66,6 +68,10 @@ impl Fleet {
         world.players.create_all();
         world.finish_calls("creating the partitions")?;
         figures.push(("set_up_s", world.now_ms as f64 / 1e3));
+        if self.is_aged {
+            world.players.move_all(&world.topology);
+            world.finish_calls("moving the partitions")?;
+        }
         world.advance(SETTLING_MS)?;
 
         let before = world.totals();
@@ -205,6 +211,7 @@ mod tests {
                 partitions,
                 writes_per_s,
                 moves_per_min,
+                is_aged: false,
                 seconds: 4,
                 mesh_limit,
                 seed: 1,

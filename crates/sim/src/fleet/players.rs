@@ -90,6 +90,13 @@ impl Players {
         self.chores = (0..self.partitions.len()).map(|it| self.call(it, Kind::Create, 0)).collect();
     }
 
+    pub(super) fn move_all(&mut self, topology: &Topology) {
+        for Partition { home, .. } in &mut self.partitions {
+            *home = self.dice.pick(&topology.zone(topology.site(*home).zone).sites);
+        }
+        self.chores = (0..self.partitions.len()).map(|it| self.call(it, Kind::Move, 0)).collect();
+    }
+
     pub(super) fn read_all(&mut self) {
         let numbers = 0..self.partitions.len();
         self.chores = numbers.map(|it| self.call(it, Kind::ReadBack, 0)).collect();
