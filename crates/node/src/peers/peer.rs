@@ -17,6 +17,9 @@ const FAR: (Duration, Duration) = (ms(75), ms(260));
 const SLOW: (Duration, Duration) = (ms(990), ms(3500));
 /// Allowed for a first connection, besides its round trips.
 const CONNECTING: Duration = ms(500);
+/// A move between zones has its old and new members watch each other for a second or two. That is
+/// not worth connections, which would outlive it by minutes.
+const PASSING: Duration = ms(4000);
 const LIVES_KEPT: usize = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -48,7 +51,9 @@ pub(super) struct Peer {
     heard_at: Option<Instant>,
     /// Silence before this is not held against it, because it had not been asked to speak.
     excused_until: Instant,
-    pub(super) watched_since: Instant,
+    watched_since: Instant,
+    /// When a watch was last asked for.
+    watched_at: Instant,
     silent: bool,
 
     /// How closely we watch it, and the most asked for in this sweep and the last.
@@ -92,6 +97,7 @@ impl Peer {
             heard_at: None,
             excused_until: Instant(0),
             watched_since: Instant(0),
+            watched_at: Instant(0),
             silent: false,
             wanted: Pace::None,
             wanted_lately: [Pace::None; 2],
@@ -123,13 +129,21 @@ impl Peer {
         self.silent && header.life == self.life && header.sequence == self.heard.0 + 1
     }
 
+    /// Whether it is watched for more than a passing reason, or may only have lost its gateway.
+    pub(super) fn deserves_connection(&self, now: Instant) -> bool {
+        // A watch lingers on a quiet node, so its age counts only up to its last use.
+        let used_at = if self.queues.iter().all(Vec::is_empty) { self.watched_at } else { now };
+        self.wanted != Pace::None
+            && (used_at - self.watched_since >= PASSING || self.verdict == Verdict::Down)
+    }
+
     pub(super) fn deaf_to_it(&self) -> bool {
         self.silent
     }
 
     /// Returns whether the watch became closer, which the peer must be told.
     pub(super) fn watch(&mut self, pace: Pace, now: Instant) -> bool {
-        self.wanted_lately[0] = self.wanted_lately[0].max(pace);
+        (self.wanted_lately[0], self.watched_at) = (self.wanted_lately[0].max(pace), now);
         if pace <= self.wanted {
             return false;
         }

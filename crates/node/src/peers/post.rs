@@ -10,8 +10,8 @@ use std::time::Duration;
 use edgeward_topology::{NodeId, Topology};
 
 use super::Peers;
-use super::peer::{Peer, Verdict};
-use crate::frame::{Frame, Header, Lane, Pace, Parcel};
+use super::peer::Peer;
+use crate::frame::{Frame, Header, Health, Lane, Pace, Parcel};
 use crate::time::ms;
 use crate::{Instant, Totals};
 
@@ -24,9 +24,6 @@ const FAR_PERIOD_US: u64 = 2000;
 const CONNECTED_FOR: Duration = ms(20_000);
 /// How often a watched peer is sent an empty frame directly, to get a connection opened.
 const KNOCK_EVERY: Duration = ms(200);
-/// A move between zones has its old and new members watch each other for a second or two. That is
-/// not worth connections, which would outlive it by minutes.
-const KNOCK_AFTER: Duration = ms(4000);
 /// How many of a zone's nodes are tried as the gateway before the zone is taken to be dark.
 const GATEWAY_CANDIDATES: usize = 3;
 
@@ -53,6 +50,8 @@ impl Peers {
                     gateway = Some(*node);
                     break;
                 }
+                // One that is still checking its disk can relay all the same.
+                gateway = gateway.or(Some(*node).filter(|node| self.may_hear(*node)));
             }
             self.gateways.push(gateway);
         }
@@ -97,20 +96,25 @@ impl Peers {
         let is_connected = peer.heard_directly_at.is_some_and(|at| now - at < CONNECTED_FOR);
         let gateway = self.gateways.get(peer.zone.index()).copied().flatten()?;
         // One that has yet to answer will do, or a cold start would connect everybody to everybody.
-        (!is_connected && gateway != node && self.is_node_up(gateway)).then_some(gateway)
+        (!is_connected && gateway != node && self.may_hear(gateway)).then_some(gateway)
+    }
+
+    fn may_hear(&self, node: NodeId) -> bool {
+        let is_only_unwell =
+            |peer: &Peer| peer.health == Health::Unwell && !peer.deaf_to_it() && !peer.removed;
+        self.is_node_up(node) || self.get(node).is_some_and(is_only_unwell)
     }
 
     fn relay(&mut self, to: NodeId, gateway: NodeId, header: Header, now: Instant) {
         let peer = self.table[to.index()].as_mut().expect("queued");
+        let must_knock = peer.deserves_connection(now) && now >= peer.knock_at;
         let mut parcels = Vec::new();
         seal(peer, header, now, |lane, frame| {
             let mut bytes = Vec::new();
             frame.encode(&mut bytes);
             parcels.push((lane, Parcel::Relay { to, lane, frame: bytes.into() }));
         });
-        // One that seems down may only have lost its gateway.
-        let is_worth_it = now - peer.watched_since >= KNOCK_AFTER || peer.verdict == Verdict::Down;
-        if peer.wanted != Pace::None && is_worth_it && now >= peer.knock_at {
+        if must_knock {
             peer.knock_at = now + KNOCK_EVERY;
             // At once: if it waited for its turn, it would be relayed like the rest.
             seal(peer, header, now, |lane, frame| self.frames.push_back((to, lane, frame)));
