@@ -139,11 +139,7 @@ impl<'a> Placer<'a> {
         let mut present: Vec<_> = members.copied().filter(|it| in_zone(it.node)).collect();
         present.sort_by_key(|member| (!peers.is_up(*member), *member != self.cx.me));
         let kept = || present.iter().copied().filter(|member| self.may_keep(*member));
-        let mut order = preference(self.topology, heir, zone, size);
-        order.sort_by_key(|node| {
-            let mixed = (self.id.0 ^ u64::from(node.0)).wrapping_mul(0x9e37_79b9_7f4a_7c15);
-            mixed.rotate_left(29).wrapping_mul(0xbf58_476d_1ce4_e5b9)
-        });
+        let order = preference(self.topology, heir, zone, size);
         let all = || order.iter().map(|node| peers.member(*node));
         let is_new_and_settled = |member: &Member| {
             self.is_usable(member.node)
