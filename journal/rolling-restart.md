@@ -12,4 +12,4 @@ rolling restart every member that it has not heard from since says the same, and
 patience. So it came to the one node that was down, and waited there until the write's time was up.
 
 The refusal itself shows the node's new life, so the sender now asks the same node again. 200 seeds
-then passed, half of them with background load. Whether this was the cause of those 28 is not known.
+then passed, half of them with background load. The same 18-node run then failed no request. Whether this was the cause of those 28 is not known.

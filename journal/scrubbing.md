@@ -31,19 +31,22 @@ run in which a good disk is distrusted. 1,500 fresh seeds passed.
 ## What it costs
 
 Three nodes with 170,000 one-key replicas each, idle; CPU of one node, over 15 to 30 s. The machine was
-heavily loaded, so runs with scrubbing off were made at the same time, except for the second row.
+heavily loaded, so runs with scrubbing off were made at the same time, where one is shown.
 
 | | scrubbing | off |
 |---|---|---|
 | first version, 50 steps a second | 6.2 to 22% | 1.2 to 1.3% |
 | no needless checkpoints, nothing left cached | 2.8 to 3.1% | |
 | and 8 steps a second | 1.3 to 1.5% | 0.9 to 1.3% |
+| and a checkpoint every 30 s after all | 1.5 to 1.6% | |
 
 I had expected the reads to be the cost. But the node that used the most was not even scrubbing, only
 answering. Hearing of its last commit made a follower load the state and apply it. That left the
 partition dirty while the log was still, which is the cue for a checkpoint, and left it cached, which
 keeps the sweep over all partitions running. Now a still log cues a checkpoint only if something was logged
-since the last, and a follower evicts what a question made it load. The two were not measured apart.
+since the last, and a follower evicts what a question made it load. The two were not measured apart. The
+first went too far: spare pages are also freed with no record, and two simulated seeds found them left on
+disk. Such changes now wait 30 s at most.
 
 What remained was about 0.3 ms a step, so a step is now charged as 128 KiB, and reads that much if it
 can. A pass over those replicas takes about eight hours by that arithmetic; no whole pass of that size

@@ -175,11 +175,16 @@ impl Cluster {
 
     /// Starts a node, and does not wait for it.
     pub fn start(&self, node: NodeId) -> Result<()> {
+        self.start_with(node, &[])
+    }
+
+    /// Likewise, with more flags for this one start.
+    pub fn start_with(&self, node: NodeId, args: &[&str]) -> Result<()> {
         ensure!(self.nodes.contains(&node), "{node} does not run on this machine");
         ensure!(self.pid(node).is_none(), "{node} is running already");
         let log = File::options().create(true).append(true).open(self.log_path(node))?;
         let mut command = self.node_command(node);
-        command.stdout(log.try_clone()?).stderr(log);
+        command.args(args).stdout(log.try_clone()?).stderr(log);
         let cores = self.spec.cores.get(&node).map_or(&[][..], Vec::as_slice);
         let child = self.launcher.launch(command, cores);
         self.children().insert(node, child.with_context(|| format!("cannot start {node}"))?);

@@ -11,8 +11,7 @@ use crate::support::{PATIENCE, TestCluster, until};
 
 const VICTIM: NodeId = NodeId(1);
 const MARK: &[u8] = b"an irreplaceable value";
-const EAGER: [&str; 6] =
-    ["--checkpoint-mb", "1", "--scrub-every-s", "1", "--scrub-kb-per-s", "100000"];
+const EAGER: &[&str] = &["--scrub-every-s", "1", "--scrub-kb-per-s", "100000"];
 
 /// Changes every saved head or page that holds [`MARK`]. The engine's own checksums stay right, as
 /// they would if memory had failed before the save. Returns whether there was any.
@@ -34,8 +33,13 @@ fn plant(cluster: &TestCluster, spoil: impl Fn(&mut Vec<u8>)) -> bool {
 }
 
 /// Returns the cluster once the victim has set its disk aside, and has been refilled.
-async fn check_is_found(value: Vec<u8>, spoil: impl Fn(&mut Vec<u8>), saying: &str) -> TestCluster {
-    let cluster = TestCluster::running(1, &EAGER);
+async fn check_is_found(
+    [for_all, for_victim]: [&[&str]; 2],
+    value: Vec<u8>,
+    spoil: impl Fn(&mut Vec<u8>),
+    saying: &str,
+) -> TestCluster {
+    let cluster = TestCluster::running(1, &[for_all, &["--checkpoint-mb", "1"]].concat());
     let client = cluster.client().await;
     let (precious, filler) =
         (client.partition("local", "precious"), client.partition("local", "filler"));
@@ -50,7 +54,7 @@ async fn check_is_found(value: Vec<u8>, spoil: impl Fn(&mut Vec<u8>), saying: &s
         }
         cluster.kill(VICTIM).unwrap();
         let is_planted = plant(&cluster, &spoil);
-        cluster.start(VICTIM).unwrap();
+        cluster.start_with(VICTIM, for_victim).unwrap();
         if is_planted {
             break;
         }
@@ -73,7 +77,8 @@ async fn check_is_found(value: Vec<u8>, spoil: impl Fn(&mut Vec<u8>), saying: &s
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn a_rotten_page_is_found_unasked() {
-    check_is_found(MARK.repeat(5000), |_| {}, "does not match its hash").await;
+    // Only the victim scrubs, or a comparison could come upon the page before its own reading does.
+    check_is_found([&[], EAGER], MARK.repeat(5000), |_| {}, "does not match its hash").await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
@@ -83,7 +88,8 @@ async fn a_replica_that_differs_is_outvoted() {
         let (fields, checksum) = head.split_last_chunk_mut().unwrap();
         *checksum = xxh3_64(fields).to_le_bytes();
     };
-    let cluster = check_is_found(MARK.to_vec(), mend, "differs from the majority").await;
+    let cluster =
+        check_is_found([EAGER, &[]], MARK.to_vec(), mend, "differs from the majority").await;
     let found = |node: &NodeId| cluster.metric(*node, "edgeward_divergences_total").unwrap() > 0.0;
     let log = |node: &NodeId| std::fs::read_to_string(cluster.log_path(*node)).unwrap();
     assert!(cluster.nodes().iter().any(|it| found(it) && log(it).contains("partition differ")));
@@ -91,7 +97,7 @@ async fn a_replica_that_differs_is_outvoted() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn sound_replicas_agree_while_they_are_written_to() {
-    let cluster = TestCluster::running(1, &EAGER);
+    let cluster = TestCluster::running(1, &[EAGER, &["--checkpoint-mb", "1"]].concat());
     let client = cluster.client().await;
     let load = crate::load::Load::start(&client, "local");
     cluster.until_metric(NodeId(0), "comparisons_total", |count| count >= 40.0);
