@@ -97,6 +97,8 @@ pub(crate) struct Load {
 #[serde(deny_unknown_fields)]
 pub(crate) struct Flood {
     pub(crate) writes_per_s: f64,
+    /// Larger values let one client send more than the nodes can take.
+    pub(crate) value_bytes: u16,
     /// Whether they all go to one partition. Otherwise they go to all of that client's.
     pub(crate) one_partition: bool,
 }

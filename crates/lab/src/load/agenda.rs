@@ -200,7 +200,11 @@ impl Agenda {
         }
         let driver = Rc::clone(&self.driver);
         if is_write {
-            let errand = Errand::new(number, workload::write(plan, number, rng));
+            let draft = match load.flood.filter(|_| driver.floods(number)) {
+                Some(flood) => workload::flood(plan, number, flood.value_bytes, rng),
+                None => workload::write(plan, number, rng),
+            };
+            let errand = Errand::new(number, draft);
             self.tasks.spawn_local(write(driver, sent, errand));
         } else {
             let query = workload::read(plan, number, rng);

@@ -81,6 +81,12 @@ pub(super) fn write(plan: &Plan, number: u32, rng: &mut SmallRng) -> Draft {
     }
 }
 
+pub(super) fn flood(plan: &Plan, number: u32, value_bytes: u16, rng: &mut SmallRng) -> Draft {
+    let key = FIRST_KEY + rng.random_range(0..plan.partition(number).keys);
+    let value = noise(SMALLEST_VALUE_BYTES.max(value_bytes.into()), rng);
+    Draft { conditions: Vec::new(), actions: vec![put(key, value)] }
+}
+
 pub(super) fn read(plan: &Plan, number: u32, rng: &mut SmallRng) -> Query {
     match rng.random_range(0..100) {
         0..3 => Query::Scan { keys: INVENTORY.keys, limit: SCAN_KEYS },
