@@ -18,7 +18,7 @@ use crate::time::ms;
 const FEWEST_IN_RUN: u16 = 3;
 const MOST_IN_RUN: u16 = 24;
 const RUN_MEMORY: f32 = 128.0;
-const SHORTEST_RUN: Duration = ms(2000);
+const SHORTEST_RUN: Duration = ms(1500);
 /// What one request from home takes off a run. Not all of it: on a busy partition it is a visitor.
 const HOME_WEIGHT: u16 = 8;
 
@@ -46,7 +46,8 @@ pub(crate) struct Demand {
     requests: u8,
     drawn_from: Option<SiteId>,
     strays: u8,
-    previous: Option<SiteId>,
+    /// The last request.
+    previous: Option<(SiteId, Instant)>,
     run: Option<Run>,
     /// The busiest origins.
     weights: [(SiteId, f32); 4],
@@ -109,7 +110,7 @@ impl Demand {
         }
         self.extend_run(origin, cx);
         self.add_weight(origin);
-        (self.previous, self.requests) = (Some(origin), self.requests.saturating_add(1));
+        (self.previous, self.requests) = (Some((origin, now)), self.requests.saturating_add(1));
 
         let is_wary = self.strays >= STRAYS_OF_A_MISTAKE && self.requests < WARY_REQUESTS;
         let fewest = if is_wary { FEWEST_IN_RUN_AFTER_MISTAKE } else { FEWEST_IN_RUN };
@@ -149,10 +150,11 @@ impl Demand {
             distance(topology, origin, run.site).cmp(&distance(topology, origin, cx.site))
         };
         let zone = |site| topology.sites().get(SiteId::index(site)).map(|site| site.zone);
+        let first_of_two = self.previous.filter(|(site, _)| is_one_place(*site, origin, cx));
         match &mut self.run {
             Some(run) if nearer(run).is_lt() && zone(origin) == zone(run.site) => {
                 run.length = (run.length + 1).min(1000);
-                if self.previous == Some(origin) {
+                if self.previous.is_some_and(|(site, _)| site == origin) {
                     run.site = origin;
                 }
             }
@@ -164,11 +166,13 @@ impl Demand {
                 }
             }
             // One request from a third place is a visitor. A second starts a run of its own.
-            Some(run) if run.length > 1 && self.previous != Some(origin) => {}
+            Some(_) if first_of_two.is_none() => {}
             _ if origin == cx.site => {}
             _ => {
                 let needed = self.needed_from(origin, cx);
-                self.run = Some(Run { site: origin, length: 1, needed, since: cx.now() });
+                let uncounted = first_of_two.filter(|_| self.run.is_some());
+                let (length, since) = uncounted.map_or((1, cx.now()), |(_, at)| (2, at));
+                self.run = Some(Run { site: origin, length, needed, since });
             }
         }
     }
