@@ -30,5 +30,5 @@ We ran the lab with and without it, alternately: 3 zones of 3 nodes, 1,500 write
 The machine's load average was 100 to 125 on 32 cores, so **these decide little**. Hedging was never
 worse at p99 under loss. We had guessed that it would also shorten recovery, and it did not: the
 election sets that time, not the client, and the hedged runs were the slower ones, for no reason that
-we found. It stays because the lab's losses cost 7 ms, as on tuned TCP, while the SDK's own sockets are
-not tuned and would lose 200 ms. This needs measuring again on a quiet machine, with real loss.
+we found. It stays because the lab's losses cost 7 ms, as on tuned TCP, while the SDK's own sockets were
+then not tuned and would lose 200 ms. It was [measured again with real loss](tcp-or-quic.md).
