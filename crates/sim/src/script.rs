@@ -2,7 +2,7 @@
 
 use edgeward_node::{Answer, CATALOG_KEY, Catalog, Failure, Fate, Keyspace, Operation};
 use edgeward_paxos::Replica;
-use edgeward_store::{Action, Read, Transaction, Write};
+use edgeward_store::{Action, Finding, Found, Read, Transaction, Write};
 use edgeward_topology::{NodeId, NodeState, SiteId, Topology, ZoneId};
 
 use crate::agenda::{MS, Micros, SECOND};
@@ -183,8 +183,14 @@ impl Cluster {
         self.wait(1)?;
         self.advance(LONGEST_CALL, |cluster| cluster.clients.is_idle())?;
         for partition in 0..self.addresses.len() {
-            let scan = Read::Scan { start: key(0), end: None, limit: 0 };
-            self.insist(Some(partition), |_| Operation::Read(scan.clone()))?;
+            let mut unread = Some(key(0));
+            while let Some(start) = unread.take() {
+                let scan = Read::Scan { start, end: None, limit: 0 };
+                let answer = self.insist(Some(partition), |_| Operation::Read(scan.clone()))?;
+                if let Answer::Found(Found { finding: Finding::Items { next, .. }, .. }) = answer {
+                    unread = next;
+                }
+            }
         }
         Ok(())
     }

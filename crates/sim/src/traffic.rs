@@ -12,6 +12,8 @@ use crate::{Cluster, Violation};
 /// Together these make a partition of about 10 KB.
 const KEYS: u64 = 50;
 const VALUE_BYTES: usize = 200;
+/// A large partition starts with just over a megabyte.
+const LARGE_VALUE_BYTES: usize = 22_000;
 const MS_PER_MINUTE: u64 = 60_000;
 
 /// Those of a partition's players who are at one site. Half of their requests are writes.
@@ -101,8 +103,10 @@ impl Cluster {
 
     /// Gives a partition all the keys that players use, with its leader at `site`.
     pub fn fill(&mut self, partition: usize, site: SiteId) -> Result<(), Violation> {
+        let is_large = self.plan.partitions[partition].is_large;
+        let bytes = if is_large { LARGE_VALUE_BYTES } else { VALUE_BYTES };
         let write = |cluster: &mut Self| {
-            let actions = (0..KEYS).map(|number| cluster.draw_value(key(number))).collect();
+            let actions = (0..KEYS).map(|number| cluster.draw_value(key(number), bytes)).collect();
             cluster.identify(&Write::Transaction(Transaction { conditions: Vec::new(), actions }))
         };
         self.insist(Some(partition), write)?;
@@ -138,12 +142,12 @@ impl Cluster {
     }
 
     fn put_to(&mut self, key: bytes::Bytes) -> Operation {
-        let actions = vec![self.draw_value(key)];
+        let actions = vec![self.draw_value(key, VALUE_BYTES)];
         self.identify(&Write::Transaction(Transaction { conditions: Vec::new(), actions }))
     }
 
-    fn draw_value(&mut self, key: bytes::Bytes) -> Action {
-        let value = format!("{:.<VALUE_BYTES$x}", self.dice.any());
+    fn draw_value(&mut self, key: bytes::Bytes, length: usize) -> Action {
+        let value = format!("{:.<length$x}", self.dice.any());
         Action::Put { key, value: value.into(), ttl_ms: None }
     }
 }

@@ -145,22 +145,37 @@ fn a_confined_keyspace_stays_in_its_zones_wherever_the_players_go() -> Result<()
     town.cluster.finish()
 }
 
+/// Takes a partition round a zone, and returns the most replicas that one move copied.
+fn most_copied_on_a_tour(tolerance: Tolerance, is_large: bool) -> Result<usize, Violation> {
+    let mut plan = Plan::calm([3, 5, 2], &[tolerance]);
+    plan.partitions[0].is_large = is_large;
+    let (Town { mut cluster, .. }, mut most) = (Town::from(plan)?, 0);
+    for node in cluster.zone(ZoneId(0)).iter() {
+        let before = cluster.holders(0);
+        let is_held = before.iter().any(|it| cluster.site_of(it) == cluster.site_of(node));
+        cluster.move_to(0, node)?;
+        cluster.settle()?;
+        let copied = cluster.holders(0) - before;
+        assert_eq!(copied.is_empty(), is_held, "for a move to the site of {node}");
+        most = most.max(copied.len());
+    }
+    cluster.finish().map(|()| most)
+}
+
 #[test]
-fn a_move_inside_a_zone_copies_at_most_one_replica() -> Result<(), Violation> {
+fn a_move_inside_a_zone_copies_at_most_one_replica_of_a_megabyte() -> Result<(), Violation> {
     for tolerance in [Tolerance::LOCAL, Tolerance::REGIONAL] {
-        let Town { mut cluster, .. } = Town::from(Plan::calm([3, 5, 2], &[tolerance]))?;
-        let mut copies = 0;
-        for node in cluster.zone(ZoneId(0)).iter() {
-            let before = cluster.holders(0);
-            let is_held = before.iter().any(|it| cluster.site_of(it) == cluster.site_of(node));
-            cluster.move_to(0, node)?;
-            cluster.settle()?;
-            let added = (cluster.holders(0) - before).len();
-            assert_eq!(added, usize::from(!is_held), "for a move to the site of {node}");
-            copies += added;
-        }
-        assert!(copies > 0, "a group of three cannot be at all five sites");
-        cluster.finish()?;
+        assert_eq!(most_copied_on_a_tour(tolerance, true)?, 1);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_small_partition_that_must_be_copied_anyway_joins_its_heirs_team() -> Result<(), Violation> {
+    for tolerance in [Tolerance::LOCAL, Tolerance::REGIONAL] {
+        // In the second zone too, where each team has a partner.
+        let every_replica = tolerance.group_size() * tolerance.data_groups();
+        assert_eq!(most_copied_on_a_tour(tolerance, false)?, every_replica);
     }
     Ok(())
 }
