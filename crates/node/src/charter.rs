@@ -1,11 +1,15 @@
 //! What a partition is, fixed when the directory creates it and carried in every floor.
 
 use bytes::Bytes;
-use edgeward_paxos::Floor;
+use edgeward_paxos::{Configuration, Floor};
 use edgeward_store::{State, Version};
+use edgeward_topology::NodeId;
 use serde::{Deserialize, Serialize};
 
 use crate::Address;
+
+/// A configuration cannot be empty, so a vacancy's names this.
+pub(crate) const NOBODY: NodeId = NodeId(u16::MAX);
 
 /// A partition's names, and where its generation's state begins.
 #[derive(Debug, Serialize, Deserialize)]
@@ -50,4 +54,9 @@ impl<'a> Charter<'a> {
             None => State::new(self.version, self.horizon_ms),
         }
     }
+}
+
+/// Whether this is a vacancy's configuration.
+pub(crate) fn is_vacant(configuration: &Configuration) -> bool {
+    configuration.members()[0].node == NOBODY
 }

@@ -14,12 +14,11 @@ use rustc_hash::FxHashSet;
 
 use crate::disk::{Journal, LogRecord, Shelf};
 use crate::farewells::Farewells;
-use crate::frame::{Hint, Lane, Outcome, Parcel, Position, Reply};
+use crate::frame::{Hint, Lane, Outcome, Parcel, Position, Reply, Stretch};
+use crate::index::Index;
 use crate::jobs::{Asker, JobKey, Jobs};
 use crate::pacer::Pacer;
-use crate::partitions::Index;
 use crate::peers::{Peers, Witnessed};
-use crate::scrub::Stretch;
 use crate::time::ms;
 use crate::{
     Answer, Catalog, Event, Failure, Fate, Instant, Now, Phase, Response, Settings, Totals, Trace,

@@ -3,14 +3,15 @@
 use std::fmt;
 
 use bytes::Bytes;
-use edgeward_paxos::{Ballot, Configuration, Copy, Floor, Intents, Member, Message, PartitionId};
+use edgeward_paxos::{
+    Ballot, Configuration, Copy, Floor, Intents, Member, Message, PartitionId, Slot,
+};
 use edgeward_storage::Lsn;
 use edgeward_store::PageId;
 use edgeward_topology::NodeId;
 use serde::{Deserialize, Serialize};
 
 use crate::charter::Charter;
-use crate::scrub::Audit;
 use crate::{Catalog, Reason, Request, Response};
 
 /// Raised whenever a frame's encoding changes.
@@ -184,6 +185,31 @@ pub(crate) enum Transfer {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Baton {
     pub(crate) reason: Reason,
+}
+
+/// What the members of a partition tell each other to compare their state.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Audit {
+    Question(Stretch),
+    Answer {
+        number: u64,
+        checksum: u64,
+    },
+    /// To a member that the majority contradicts. It is named, in case the disk is another by now.
+    Outvoted {
+        member: Member,
+        slot: Slot,
+    },
+}
+
+/// Some keys of a partition, as they are after one slot.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Stretch {
+    /// Drawn at random, and repeated by the answers.
+    pub(crate) number: u64,
+    pub(crate) generation: u32,
+    pub(crate) slot: Slot,
+    pub(crate) start: Bytes,
 }
 
 /// A request on its way to a leader.

@@ -1,13 +1,16 @@
 //! Many partitions as one deterministic state machine, with no I/O.
 //!
-//! `paxos` says what is safe; this crate decides when to do it. Start at [`Node`]. Below it:
+//! `paxos` says what is safe; this crate decides when to do it. Start at [`Node`]. Each of these
+//! imports only those below it:
 //!
+//! - `upkeep` does what is due because time has passed: sweeps, checkpoints, scrubbing, balancing;
 //! - `routing` gets a request to its partition's leader, wherever that is;
 //! - `partition` serves it there, and fails over, moves and repairs the partition;
 //! - `placement` says where a partition should be;
+//! - `context` is what all partitions share, and owns the next two;
+//! - `disk` turns changes into log records and saves;
 //! - `peers` knows who is alive, and batches what is said to each;
-//! - `disk` turns changes into log records and saves, and reads them back;
-//! - `scrub` looks for damage in the background.
+//! - `frame` is what nodes send each other.
 
 mod boot;
 mod catalog;
@@ -16,20 +19,19 @@ mod context;
 mod disk;
 mod farewells;
 mod frame;
+mod index;
 mod jobs;
-mod lull;
 mod node;
 mod pacer;
 mod partition;
 mod partitions;
 mod peers;
 mod placement;
+mod recovery;
 mod report;
 mod request;
 mod routing;
-mod scrub;
 mod settings;
-mod sweep;
 mod time;
 mod upkeep;
 

@@ -10,12 +10,13 @@ use rand::Rng;
 
 use crate::boot::BootCheck;
 use crate::context::Context;
-use crate::disk::{LogRecord, recover};
+use crate::disk::LogRecord;
 use crate::frame::{Forward, Header, Health, Outcome, Pace, Parcel, Poll, Reply, Transfer, Vote};
 use crate::jobs::Asker;
 use crate::partition::Partition;
 use crate::partitions::Partitions;
 use crate::peers::{Arrival, Route};
+use crate::recovery::recover;
 use crate::routing::{Router, founding_floors};
 use crate::upkeep::Upkeep;
 use crate::{

@@ -8,14 +8,11 @@ use hashbrown::HashTable;
 use rustc_hash::FxBuildHasher;
 
 use crate::context::Context;
+use crate::index::Index;
 use crate::partition::Partition;
 
 /// Chunks keep the table from being copied as it grows, which would be a pause.
 const CHUNK: usize = 256;
-
-/// A partition's place in the table. Records are never removed, so it stays valid.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct Index(pub(crate) u32);
 
 #[derive(Default)]
 pub(crate) struct Partitions {

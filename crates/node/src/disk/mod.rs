@@ -4,9 +4,7 @@
 //! head and some pages, with the number of the last record that it includes. A restart loads the
 //! rows and replays the later records. Once every partition has been saved, the log is cut.
 
-mod checkpoint;
 mod journal;
-mod recovery;
 mod shelf;
 
 use bytes::Bytes;
@@ -15,9 +13,7 @@ use edgeward_storage::Lsn;
 use edgeward_store::PageId;
 use serde::{Deserialize, Serialize};
 
-pub(crate) use checkpoint::Checkpointer;
 pub(crate) use journal::Journal;
-pub(crate) use recovery::recover;
 pub(crate) use shelf::{Key, Shelf};
 
 use crate::frame::Claim;

@@ -9,8 +9,15 @@ use rand::Rng;
 use super::Partition;
 use crate::context::Context;
 use crate::disk::{Key, encode};
-use crate::frame::Parcel;
-use crate::scrub::{Audit, Stretch, Sum};
+use crate::frame::{Audit, Parcel, Stretch};
+
+/// What one replica makes of a stretch.
+pub(crate) struct Sum {
+    pub(crate) checksum: u64,
+    pub(crate) bytes: u64,
+    /// Where the next stretch starts, if there is one.
+    pub(crate) next: Option<Bytes>,
+}
 
 /// A stretch also ends where any page of a scan does, at about a megabyte.
 const STRETCH_KEYS: u32 = 256;

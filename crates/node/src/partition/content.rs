@@ -10,7 +10,7 @@ use edgeward_store::{Damage, Finding, Pages, Read, State};
 use super::Partition;
 use crate::context::Context;
 use crate::disk::{Key, LogRecord, Row, encode};
-use crate::partitions::Index;
+use crate::index::Index;
 use crate::{Address, CATALOG_KEY, Catalog, Trace};
 
 /// A state of this size keeps its recent slots through a save, for members that are a little behind.

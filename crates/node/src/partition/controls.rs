@@ -9,10 +9,10 @@ use edgeward_topology::{SiteId, ZoneId};
 use serde::{Deserialize, Serialize};
 
 use super::Partition;
+use crate::charter::is_vacant;
 use crate::context::Context;
 use crate::disk::encode;
 use crate::jobs::JobKey;
-use crate::routing::is_vacant;
 use crate::{
     Answer, Exported, Failure, Inspection, IntentView, Location, MoveRecord, Operation, Reason,
 };

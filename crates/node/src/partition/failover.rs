@@ -14,7 +14,7 @@ use super::{Partition, boot_of};
 use crate::context::{Chore, Context};
 use crate::frame::{Baton, Claim, Pace, Parcel, Poll, Vote};
 use crate::jobs::JobKey;
-use crate::placement::{regroup, successors};
+use crate::placement::{regroup, successors, unavailable};
 use crate::time::ms;
 use crate::{Census, Failure, Instant, Phase};
 
@@ -94,7 +94,7 @@ impl Partition {
 
     /// Says which zone it is that cannot be reached.
     pub(crate) fn unavailable(&self, cx: &Context) -> Failure {
-        crate::routing::unavailable(self.intents().live(), cx)
+        unavailable(self.intents().live(), cx)
     }
 
     pub(crate) fn handle_baton(&mut self, baton: Baton, cx: &mut Context) {

@@ -20,7 +20,7 @@ use crate::charter::Charter;
 use crate::context::{Chore, Context};
 use crate::frame::Parcel;
 use crate::jobs::JobKey;
-use crate::routing::registrars;
+use crate::placement::registrars;
 use crate::time::ms;
 use crate::{Answer, Failure, Fence, Instant};
 

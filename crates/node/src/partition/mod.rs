@@ -17,6 +17,7 @@ mod term;
 mod watch;
 
 use std::cmp::Reverse;
+use std::ops::Range;
 
 use edgeward_paxos::{Intents, Member, Message, Notice, PartitionId, Reach, Replica};
 use edgeward_storage::Lsn;
@@ -32,8 +33,7 @@ use crate::charter::Charter;
 use crate::context::Context;
 use crate::disk::LogRecord;
 use crate::frame::{Claim, Hint};
-use crate::partitions::Index;
-use crate::sweep::Purpose;
+use crate::index::Index;
 use crate::{Census, Instant, Trace};
 
 pub(crate) struct Partition {
@@ -54,6 +54,20 @@ pub(crate) struct Partition {
     /// Whether it is in the context's list of that name.
     in_dirty: bool,
     in_unflushed: bool,
+}
+
+/// What a sweep does at each partition, besides counting it and waking it if need be.
+#[derive(Default)]
+pub(crate) struct Purpose {
+    pub(crate) is_urgent: bool,
+    pub(crate) tidy: bool,
+    /// Whether state leaves memory even if it was used since the last tidying.
+    pub(crate) clear_out: bool,
+    /// The partitions whose turn it is to ask their leader whether it still leads.
+    pub(crate) to_check: Range<u32>,
+    /// Registrars that may have lost or missed what they were told.
+    pub(crate) register_with: Vec<NodeId>,
+    pub(crate) register_all: bool,
 }
 
 impl Partition {

@@ -12,7 +12,7 @@ use super::Partition;
 use crate::context::Context;
 use crate::frame::Pace;
 use crate::jobs::JobKey;
-use crate::placement::{Placer, Swap, regroup};
+use crate::placement::{Placer, Swap, is_full, regroup};
 use crate::time::ms;
 use crate::{Failure, Instant, Phase, Reason};
 
@@ -131,7 +131,7 @@ impl Partition {
         let Some(better) = term.demand.record(site, cx) else { return };
         if term.is_informed && term.plan.is_none() && term.pinned.is_none() && !term.is_system {
             let heir = self.placer(cx).and_then(|placer| placer.heir_at(better));
-            if let Some(heir) = heir.ok().filter(|heir| !crate::placement::is_full(*heir, cx)) {
+            if let Some(heir) = heir.ok().filter(|heir| !is_full(*heir, cx)) {
                 self.start_plan(heir, Reason::Followed, cx);
             }
         }

@@ -6,15 +6,13 @@ use std::time::Duration;
 use edgeward_paxos::{Ballot, Leader, Origin, Reach, ReadRound, Slot};
 use edgeward_topology::{NodeId, SiteId};
 
-use super::Partition;
 use super::generation::Tenure;
 use super::moves::Plan;
+use super::{Partition, Purpose};
 use crate::context::{Chore, Context};
 use crate::frame::{Baton, Pace, Parcel};
 use crate::jobs::JobKey;
-use crate::placement::Demand;
-use crate::routing::registrars;
-use crate::sweep::Purpose;
+use crate::placement::{Demand, registrars};
 use crate::time::ms;
 use crate::{Census, Event, Instant, Reason, SYSTEM_KEYSPACE};
 

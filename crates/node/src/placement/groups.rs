@@ -55,8 +55,7 @@ impl<'a> Placer<'a> {
         let holds = self.topology.check_holds(tolerance, |zone| self.keyspace.allows(zone));
         holds.map_err(|error| Failure::CannotPlace(error.to_string()))?;
         let usable = self.rotated(&site.nodes).filter(|node| self.is_usable(*node));
-        let heir =
-            usable.min_by_key(|node| (super::is_full(*node, self.cx), !self.holds_data(*node)));
+        let heir = usable.min_by_key(|node| (is_full(*node, self.cx), !self.holds_data(*node)));
         heir.filter(|_| !self.cx.is_dark(site.zone)).ok_or_else(|| {
             Failure::NotPlaced(format!("no node at {} is up and takes partitions", site.name))
         })
@@ -227,9 +226,33 @@ impl<'a> Placer<'a> {
     }
 }
 
+/// Whether a node is too near its limit to be given more.
+pub(crate) fn is_full(node: NodeId, cx: &Context) -> bool {
+    cx.peers.load(node).requests_per_second > cx.settings.full_rate / 4 * 3
+}
+
 /// For when [`Placer::configure`] finds nothing.
 pub(crate) fn too_few_nodes() -> Failure {
     Failure::NotPlaced("too few nodes there or nearby have been up for the last few seconds".into())
+}
+
+/// A retryable failure that names the zones in which too few members can be reached.
+pub(crate) fn unavailable<'a>(
+    configurations: impl Iterator<Item = &'a Configuration>,
+    cx: &Context,
+) -> Failure {
+    let groups = configurations.flat_map(Configuration::groups);
+    let lost =
+        groups.filter(|it| it.iter().filter(|it| cx.peers.is_up(**it)).count() <= it.len() / 2);
+    let zones = lost.filter_map(|group| cx.zone_of(group[0].node));
+    let mut names: Vec<_> =
+        zones.map(|zone| cx.catalog.topology.zone(zone).name.as_str()).collect();
+    names.sort_unstable();
+    names.dedup();
+    Failure::Unavailable(match names.is_empty() {
+        true => "its members have not elected one yet".into(),
+        false => format!("too few of its members in zone {} can be reached", names.join(" and ")),
+    })
 }
 
 /// The same groups in a new order, for when there is no time to find others: this node's first,

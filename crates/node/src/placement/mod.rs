@@ -1,13 +1,13 @@
-//! Where a partition should be: which nodes hold it, and which of them leads.
+//! Where a partition should be: which nodes hold it, which of them leads, and which keep track of it.
 
-mod balance;
 mod demand;
 mod groups;
-mod spread;
+mod registrars;
+mod swap;
 mod teams;
 
-pub(crate) use balance::{Balancer, is_full};
 pub(crate) use demand::Demand;
-pub(crate) use groups::{Placer, SETTLE, regroup, successors, too_few_nodes};
-pub(crate) use spread::{Spreader, Swap};
+pub(crate) use groups::{Placer, SETTLE, is_full, regroup, successors, too_few_nodes, unavailable};
+pub(crate) use registrars::registrars;
+pub(crate) use swap::{Swap, choose_newcomer};
 pub(crate) use teams::partners;

@@ -1,10 +1,10 @@
 //! What a node remembers about partitions that it has no part in.
 
 use edgeward_paxos::{Floor, PartitionId};
-use edgeward_topology::{NodeId, Topology, ZoneId};
+use edgeward_topology::NodeId;
 use rustc_hash::FxHashMap;
 
-use super::vacancy::NOBODY;
+use crate::charter::is_vacant;
 use crate::frame::Hint;
 
 /// The cache holds at most twice this.
@@ -82,7 +82,7 @@ impl Hints {
             return;
         }
         self.registered.remove(&id);
-        if super::is_vacant(&hint.configuration) {
+        if is_vacant(&hint.configuration) {
             return;
         }
         if self.registered.len() < if is_here { MAX_REGISTERED } else { MAX_WITH_OTHER_ZONES } {
@@ -98,20 +98,4 @@ impl Hints {
         }
         self.cached[0].insert(id, cached);
     }
-}
-
-/// The two nodes of a zone that know whether a partition is led there, on different sites if it
-/// has more than one.
-pub(crate) fn registrars(topology: &Topology, zone: ZoneId, id: PartitionId) -> [NodeId; 2] {
-    let nodes = &topology.zone(zone).nodes;
-    // Only a removed node can find its zone empty, and it is about to fall silent.
-    if nodes.is_empty() {
-        return [NOBODY; 2];
-    }
-    let site = |node: NodeId| topology.node(node).map(|node| node.site);
-    let at = |hash: u64| (hash % nodes.len() as u64) as usize;
-    let first = nodes[at(id.0 >> 40)];
-    let others = || nodes.iter().copied().cycle().skip(at(id.1 >> 40)).take(nodes.len());
-    let second = others().find(|node| site(*node) != site(first));
-    [first, second.or_else(|| others().find(|node| *node != first)).unwrap_or(first)]
 }

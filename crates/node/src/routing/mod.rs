@@ -12,22 +12,21 @@ mod vacancy;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use edgeward_paxos::{Configuration, Floor, PartitionId};
+use edgeward_paxos::{Floor, PartitionId};
 use edgeward_topology::NodeId;
 use slotmap::{Key, KeyData};
 
 pub(crate) use directory::founding_floors;
 use hints::Hints;
-pub(crate) use hints::registrars;
 use search::Search;
 pub use vacancy::Listing;
-pub(crate) use vacancy::is_vacant;
 
 use crate::context::Context;
 use crate::frame::{Forward, Hint, Outcome, Pace, Parcel, Reply};
 use crate::jobs::{Asker, Job, JobKey, Place};
 use crate::partition::{Partition, WATCH_WAIT};
 use crate::partitions::Partitions;
+use crate::placement::unavailable;
 use crate::time::ms;
 use crate::{Answer, Failure, Instant, Operation, Response, SYSTEM_KEYSPACE};
 
@@ -295,25 +294,6 @@ impl Router {
             self.search(key, Some(hint.clone()), cx);
         }
     }
-}
-
-/// A retryable failure that names the zones in which too few members can be reached.
-pub(crate) fn unavailable<'a>(
-    configurations: impl Iterator<Item = &'a Configuration>,
-    cx: &Context,
-) -> Failure {
-    let groups = configurations.flat_map(Configuration::groups);
-    let lost =
-        groups.filter(|it| it.iter().filter(|it| cx.peers.is_up(**it)).count() <= it.len() / 2);
-    let zones = lost.filter_map(|group| cx.zone_of(group[0].node));
-    let mut names: Vec<_> =
-        zones.map(|zone| cx.catalog.topology.zone(zone).name.as_str()).collect();
-    names.sort_unstable();
-    names.dedup();
-    Failure::Unavailable(match names.is_empty() {
-        true => "its members have not elected one yet".into(),
-        false => format!("too few of its members in zone {} can be reached", names.join(" and ")),
-    })
 }
 
 /// Answers from this node's own record, whoever leads.

@@ -8,13 +8,14 @@ use edgeward_topology::NodeId;
 use rand::seq::IndexedRandom;
 
 use super::directory::{self, Entry};
-use super::{Router, forward, founding_floors, is_defunct, registrars, vacancy};
+use super::{Router, forward, founding_floors, is_defunct, vacancy};
+use crate::charter::is_vacant;
 use crate::context::{Chore, Context};
 use crate::frame::{Hint, Pace, Parcel};
 use crate::jobs::{Asker, Errand, JobKey};
 use crate::partition::Partition;
 use crate::partitions::Partitions;
-use crate::placement::{Placer, too_few_nodes};
+use crate::placement::{Placer, registrars, too_few_nodes};
 use crate::time::ms;
 use crate::{Address, Answer, Failure, Instant, Operation, Response, SYSTEM_KEYSPACE};
 
@@ -225,7 +226,7 @@ impl Router {
         if partitions.find(id).is_some() || is_first && entry.leader == cx.me.node {
             partitions.learn(id, &entry.floor, cx);
         }
-        if vacancy::is_vacant(&entry.floor.configuration) {
+        if is_vacant(&entry.floor.configuration) {
             self.hints.register(id, entry.hint(), false);
             return self.handle_absent(id, Some(entry.floor), cx);
         }

@@ -8,14 +8,11 @@
 use bytes::Bytes;
 use edgeward_paxos::{Ballot, Configuration, Floor, Member};
 use edgeward_store::{Body, Compare, Finding, Found, Item, Read, Rejection, Test, Version};
-use edgeward_topology::{NodeId, Topology};
+use edgeward_topology::Topology;
 
 use super::directory::{self, Entry};
-use crate::charter::Charter;
+use crate::charter::{Charter, NOBODY};
 use crate::{Address, Answer, Failure, Operation};
-
-/// A configuration cannot be empty, so a vacancy's names this.
-pub(super) const NOBODY: NodeId = NodeId(u16::MAX);
 
 /// What the directory says about one partition.
 #[derive(Clone, Debug)]
@@ -77,10 +74,6 @@ pub(super) fn after(ballot: Ballot, charter: &Charter<'_>) -> Entry {
         charter: charter.encode(),
     };
     Entry { floor, leader: NOBODY }
-}
-
-pub(crate) fn is_vacant(configuration: &Configuration) -> bool {
-    configuration.members()[0].node == NOBODY
 }
 
 /// What a name that is vacant or new answers, or `None` if the operation creates a partition.

@@ -1,54 +1,19 @@
-//! Gives a node that was added its share of its zone's replicas.
-//!
-//! Nothing else would: a leader keeps its members for as long as they work. Only added nodes are
-//! filled like this, because founding ones are in teams, which an even count would break up.
+//! Which follower gives its place to a node that was added.
 
 use edgeward_paxos::Configuration;
 use edgeward_topology::NodeId;
 
-use super::SETTLE;
+use super::groups::SETTLE;
 use crate::context::Context;
-use crate::partitions::{Index, Partitions};
 
 /// A member is replaced only if it holds a quarter more than the newcomer, and this many more.
 const LEAST_GAP: u32 = 16;
-const SWAPS_PER_SECOND: u32 = 64;
-const LOOKS_PER_SECOND: usize = 4096;
 
 /// The replacement of one follower.
 #[derive(Clone, Copy)]
 pub(crate) struct Swap {
     old: NodeId,
     new: NodeId,
-}
-
-#[derive(Default)]
-pub(crate) struct Spreader {
-    /// Where the search for partitions goes on.
-    hand: u32,
-}
-
-impl Spreader {
-    /// Called once a second. Each call closes only part of the gap, because counts are known late,
-    /// and every leader of the zone is doing the same.
-    pub(crate) fn spread(&mut self, partitions: &mut Partitions, cx: &mut Context) {
-        let Some((newcomer, gap)) = choose_newcomer(cx) else { return };
-        let nodes = cx.catalog.topology.zone(cx.zone).nodes.len() as u32;
-        let most = SWAPS_PER_SECOND.saturating_sub(cx.background_plans);
-        let mut swaps = gap.div_ceil(4 * nodes).min(most);
-        for _ in 0..partitions.len().min(LOOKS_PER_SECOND) {
-            if swaps == 0 {
-                return;
-            }
-            self.hand = (self.hand + 1) % partitions.len() as u32;
-            let partition = &mut partitions[Index(self.hand)];
-            let current = partition.configuration_if_movable(cx);
-            if let Some(swap) = current.and_then(|current| Swap::choose(current, newcomer, cx)) {
-                partition.start_swap(swap, cx);
-                swaps -= 1;
-            }
-        }
-    }
 }
 
 impl Swap {
@@ -66,7 +31,7 @@ impl Swap {
     }
 
     /// The fullest follower in this zone whose place `new` can take without sharing a site.
-    fn choose(current: &Configuration, new: NodeId, cx: &Context) -> Option<Self> {
+    pub(crate) fn choose(current: &Configuration, new: NodeId, cx: &Context) -> Option<Self> {
         let group = || current.groups().take(1).flatten().map(|member| member.node);
         let leaves_room =
             |old: &NodeId| group().all(|it| it == *old || cx.site_of(it) != cx.site_of(new));
@@ -77,7 +42,7 @@ impl Swap {
 }
 
 /// An added node of this zone that has too few, and how many fewer than the fullest.
-fn choose_newcomer(cx: &mut Context) -> Option<(NodeId, u32)> {
+pub(crate) fn choose_newcomer(cx: &mut Context) -> Option<(NodeId, u32)> {
     let topology = &cx.catalog.topology;
     let nodes = topology.zone(cx.zone).nodes.iter().copied().filter(|it| is_usable(*it, cx));
     let most = nodes.clone().map(|node| replicas(node, cx)).max()?;

@@ -4,10 +4,11 @@ use std::time::Duration;
 
 use edgeward_storage::Lsn;
 
-use super::{Facts, Key, encode};
 use crate::Instant;
 use crate::context::Context;
-use crate::partitions::{Index, Partitions};
+use crate::disk::{Facts, Key, encode};
+use crate::index::Index;
+use crate::partitions::Partitions;
 use crate::time::ms;
 
 /// A round also starts after this long, or once the log has been still for a while, so that a

@@ -7,8 +7,8 @@ use edgeward_paxos::{PartitionId, Replica};
 use edgeward_storage::{Error, Lsn, Table};
 use serde::de::DeserializeOwned;
 
-use super::{Facts, Journal, Key, LogRecord, Row};
 use crate::context::Context;
+use crate::disk::{Facts, Journal, Key, LogRecord, Row};
 use crate::frame::Position;
 use crate::partition::Partition;
 use crate::partitions::Partitions;

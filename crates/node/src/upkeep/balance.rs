@@ -4,7 +4,9 @@ use edgeward_topology::NodeId;
 
 use crate::context::Context;
 use crate::frame::Load;
-use crate::partitions::{Index, Partitions};
+use crate::index::Index;
+use crate::partitions::Partitions;
+use crate::placement::{SETTLE, is_full};
 use crate::{Instant, Reason};
 
 /// A node sheds only if it has this much more than the other, as a ratio and as a number.
@@ -63,7 +65,7 @@ impl Balancer {
             *node != cx.me.node
                 && topology.is_active(*node)
                 && cx.peers.is_confirmed(cx.peers.member(*node))
-                && !cx.peers.just_returned(*node, super::SETTLE, cx.now())
+                && !cx.peers.just_returned(*node, SETTLE, cx.now())
         };
         let site = || topology.site(cx.site).nodes.iter().copied().filter(is_usable);
         let zone = || topology.zone(cx.zone).nodes.iter().copied().filter(is_usable);
@@ -87,9 +89,4 @@ impl Balancer {
             MOVES_PER_SECOND.min(gap as usize / 8),
         ))
     }
-}
-
-/// Whether a node is too near its limit to be given more.
-pub(crate) fn is_full(node: NodeId, cx: &Context) -> bool {
-    cx.peers.load(node).requests_per_second > cx.settings.full_rate / 4 * 3
 }

@@ -4,15 +4,15 @@
 //! partitions that it led. On the way it counts them, and notes which peers still matter.
 
 use std::collections::BTreeSet;
-use std::ops::Range;
 use std::time::Duration;
 
 use edgeward_paxos::Member;
-use edgeward_topology::NodeId;
 
 use crate::context::Context;
 use crate::frame::Pace;
-use crate::partitions::{Index, Partitions};
+use crate::index::Index;
+use crate::partition::Purpose;
+use crate::partitions::Partitions;
 use crate::peers::PeerChange;
 use crate::placement::{SETTLE, partners};
 use crate::time::ms;
@@ -38,20 +38,6 @@ pub(crate) struct Sweep {
     tidy_at: Instant,
     check_from: u32,
     census: Census,
-}
-
-/// What a pass does at each partition, besides counting it and waking it if need be.
-#[derive(Default)]
-pub(crate) struct Purpose {
-    is_urgent: bool,
-    pub(crate) tidy: bool,
-    /// Whether state leaves memory even if it was used since the last tidying.
-    pub(crate) clear_out: bool,
-    /// The partitions whose turn it is to ask their leader whether it still leads.
-    pub(crate) to_check: Range<u32>,
-    /// Registrars that may have lost or missed what they were told.
-    pub(crate) register_with: Vec<NodeId>,
-    pub(crate) register_all: bool,
 }
 
 struct Pass {

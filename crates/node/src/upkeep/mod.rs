@@ -1,20 +1,32 @@
 //! Everything that a node does because time has passed, each in steps short enough not to be felt.
 
+mod balance;
+mod checkpoint;
+mod farewells;
+mod lull;
+mod scrub;
+mod spread;
+mod sweep;
+
 use std::collections::binary_heap::PeekMut;
 use std::time::Duration;
 
 use edgeward_topology::NodeId;
 
+use balance::Balancer;
+use checkpoint::Checkpointer;
+use lull::Lull;
+use scrub::Scrubber;
+use spread::Spreader;
+use sweep::Sweep;
+
 use crate::context::Context;
-use crate::disk::{Checkpointer, LogRecord};
+use crate::disk::LogRecord;
 use crate::frame::{Health, Load, Parcel};
+use crate::index::Index;
 use crate::jobs::Asker;
-use crate::lull::Lull;
-use crate::partitions::{Index, Partitions};
-use crate::placement::{Balancer, Spreader};
+use crate::partitions::Partitions;
 use crate::routing::Router;
-use crate::scrub::Scrubber;
-use crate::sweep::Sweep;
 use crate::time::ms;
 use crate::{Census, Event, Failure, Instant, Operation, Phase};
 
@@ -172,7 +184,7 @@ impl Upkeep {
             if !sightings.is_empty() && !self.disk_is_low && !self.disk_is_stalled {
                 cx.journal.push(&LogRecord::Witnessed(sightings));
             }
-            crate::farewells::repeat(partitions, cx);
+            farewells::repeat(partitions, cx);
             self.balancer.measure(cx);
             self.lull.observe(cx);
             // Only what has been saved can leave memory.

@@ -10,11 +10,11 @@ use bytes::Bytes;
 use edgeward_paxos::{Member, PartitionId, Slot};
 use edgeward_store::PageId;
 use rand::Rng;
-use serde::{Deserialize, Serialize};
 
 use crate::context::Context;
-use crate::frame::Parcel;
-use crate::partitions::{Index, Partitions};
+use crate::frame::{Audit, Parcel, Stretch};
+use crate::index::Index;
+use crate::partitions::Partitions;
 use crate::time::ms;
 use crate::{Census, Event, Instant};
 
@@ -26,39 +26,6 @@ const PAGES_PER_STEP: usize = 16;
 const SKIPS_PER_STEP: usize = 256;
 /// Besides two round trips.
 const ANSWERS_WITHIN: Duration = ms(200);
-
-/// What the members of a partition tell each other to compare their state.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum Audit {
-    Question(Stretch),
-    Answer {
-        number: u64,
-        checksum: u64,
-    },
-    /// To a member that the majority contradicts. It is named, in case the disk is another by now.
-    Outvoted {
-        member: Member,
-        slot: Slot,
-    },
-}
-
-/// Some keys of a partition, as they are after one slot.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Stretch {
-    /// Drawn at random, and repeated by the answers.
-    pub(crate) number: u64,
-    pub(crate) generation: u32,
-    pub(crate) slot: Slot,
-    pub(crate) start: Bytes,
-}
-
-/// What one replica makes of a stretch.
-pub(crate) struct Sum {
-    pub(crate) checksum: u64,
-    pub(crate) bytes: u64,
-    /// Where the next stretch starts, if there is one.
-    pub(crate) next: Option<Bytes>,
-}
 
 #[derive(Default)]
 pub(crate) struct Scrubber {
