@@ -1,16 +1,17 @@
 //! Runs the dispatcher on real time and real connections, and keeps its topology fresh.
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use edgeward_api::{Error, Reason, Topology, topology};
+use edgeward_api::{Error, Reason};
 use tokio::sync::{Notify, watch};
 use tokio::task::{AbortHandle, JoinSet};
 
 use crate::dial::Dialer;
-use crate::dispatch::{Dispatcher, Order, Pending};
+use crate::dispatch::{Dispatcher, Order};
 use crate::link;
+use crate::shared::{Shared, find};
 
 /// How long `connect` waits for the zone's streams, so that first calls go the shortest way.
 const WARM_UP: Duration = Duration::from_millis(250);
@@ -22,15 +23,6 @@ const CHECKS_PER_SEARCH: u32 = 10;
 pub(crate) struct Driver {
     pub(crate) shared: Arc<Shared>,
     _tasks: JoinSet<()>,
-}
-
-/// What callers and tasks all touch.
-pub(crate) struct Shared {
-    pub(crate) dialer: Dialer,
-    pub(crate) site: String,
-    pub(crate) topology: watch::Sender<Arc<Topology>>,
-    dispatcher: Mutex<Dispatcher>,
-    tick_now: Notify,
 }
 
 impl Driver {
@@ -63,35 +55,6 @@ impl Drop for Driver {
     fn drop(&mut self) {
         let error = Error::new(Reason::Unreachable, "the client was dropped");
         self.shared.with(|dispatcher| dispatcher.fail_all(&error));
-    }
-}
-
-impl Shared {
-    pub(crate) fn start(&self, now: Instant, call: Pending) {
-        if self.with(|dispatcher| dispatcher.start(now, call)) {
-            self.tick_now.notify_one();
-        }
-    }
-
-    /// Hands out the results that `action` settled, once the lock is free for their next calls.
-    pub(crate) fn with<T>(&self, action: impl FnOnce(&mut Dispatcher) -> T) -> T {
-        let mut dispatcher = self.lock();
-        let value = action(&mut dispatcher);
-        let finished = dispatcher.take_finished();
-        drop(dispatcher);
-        for (done, result) in finished {
-            done(result);
-        }
-        value
-    }
-
-    pub(crate) fn address(&self, node: u32) -> Option<String> {
-        find(&self.topology.borrow(), node).map(|(_, node)| node.client_address.clone())
-    }
-
-    fn lock(&self) -> MutexGuard<'_, Dispatcher> {
-        // After a panic in a task, callers must still get their errors.
-        self.dispatcher.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
 
@@ -148,9 +111,4 @@ async fn follow_topology(shared: Arc<Shared>, seeds: Vec<(Option<u32>, String)>)
             Err(error) => tracing::debug!(%error, "cannot refresh the topology"),
         }
     }
-}
-
-fn find(topology: &Topology, id: u32) -> Option<(&topology::Site, &topology::Node)> {
-    let mut sites = topology.zones.iter().flat_map(|zone| &zone.sites);
-    sites.find_map(|site| Some((site, site.nodes.iter().find(|node| node.id == id)?)))
 }

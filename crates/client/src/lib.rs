@@ -22,7 +22,7 @@
 //! was not applied and never will be, and [`Fate::Unknown`] that it applies once or never.
 //!
 //! `dispatch` decides where and when each call is sent, and does no I/O. `link` carries one
-//! node's stream, and `driver` joins the two. The other modules are the public face.
+//! node's stream, and `driver` joins the two through `shared`. The other modules are the public face.
 
 mod builder;
 mod client;
@@ -31,6 +31,7 @@ mod dispatch;
 mod driver;
 mod link;
 mod partition;
+mod shared;
 mod transaction;
 mod transfer;
 mod watch;

@@ -15,11 +15,8 @@ use http::{HeaderMap, header};
 use prost::Message;
 
 use crate::dial::unreachable;
-use crate::dispatch::LinkId;
-use crate::driver::Shared;
-
-/// A compression flag, and a length.
-pub(crate) const FRAME_HEADER_BYTES: usize = 5;
+use crate::dispatch::{FRAME_HEADER_BYTES, LinkId};
+use crate::shared::Shared;
 
 const PATH: &str = "/edgeward.v1.Data/Stream";
 const WINDOW_BYTES: u32 = 8 << 20;

@@ -23,6 +23,7 @@ use slab::Slab;
 use self::leaders::Leaders;
 use self::links::{Link, Links, State};
 pub(crate) use self::links::{LinkId, Order};
+pub(crate) use self::outbox::FRAME_HEADER_BYTES;
 pub(crate) use self::pending::{Done, Pending};
 use self::pending::{Kind, MAX_PENDING, Tag};
 use self::pulse::{Stake, Suspicion};

@@ -6,7 +6,8 @@ use bytes::{BufMut, Bytes, BytesMut};
 use edgeward_api::{Call, CallBatch};
 use prost::Message;
 
-use crate::link::FRAME_HEADER_BYTES;
+/// What gRPC puts before each message: a compression flag, and a length.
+pub(crate) const FRAME_HEADER_BYTES: usize = 5;
 
 /// A batch is ended near this size, so that the node can start on it while the rest arrives.
 const BATCH_BYTES: usize = 64 << 10;
