@@ -17,6 +17,7 @@ mod peers;
 mod reload;
 mod run;
 mod secrets;
+mod tasks;
 mod tls;
 
 pub use config::{Config, ServerError};

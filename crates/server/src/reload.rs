@@ -11,7 +11,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
 use crate::driver::Control;
-use crate::run::rethrow;
+use crate::tasks::rethrow;
 use crate::tls::Tls;
 use crate::{Config, NodeHandle, ServerError};
 

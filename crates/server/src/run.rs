@@ -1,6 +1,5 @@
 //! Puts a process together: threads, listeners, the driver, and signals.
 
-use std::panic::resume_unwind;
 use std::sync::Arc;
 
 use edgeward_node::{Catalog, Frame};
@@ -8,7 +7,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::runtime::{Builder, Handle};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::mpsc;
-use tokio::task::{JoinError, JoinSet};
+use tokio::task::JoinSet;
 
 use crate::clients::Clients;
 use crate::driver::{Control, Driver, Window};
@@ -16,6 +15,7 @@ use crate::frontend::Frontend;
 use crate::listener::bind;
 use crate::peers::Peers;
 use crate::reload::{Reloader, read_rules};
+use crate::tasks::rethrow;
 use crate::tls::Tls;
 use crate::{Config, NodeHandle, SecretsError, ServerError, monitor};
 
@@ -104,9 +104,4 @@ async fn listen(
         services.spawn_on(async { server.await.expect("axum retries every error") }, connections);
     }
     Ok(services)
-}
-
-/// A panic in one of the process's fixed parts is a broken invariant, and must end the process.
-pub(crate) fn rethrow<T>(ended: Result<T, JoinError>) -> T {
-    ended.unwrap_or_else(|error| resume_unwind(error.into_panic()))
 }

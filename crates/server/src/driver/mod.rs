@@ -30,7 +30,7 @@ use self::life::Life;
 pub(crate) use self::window::Window;
 use crate::handle::Shared;
 use crate::peers::Peers;
-use crate::run::rethrow;
+use crate::tasks::rethrow;
 use crate::{Config, NodePort, ServerError};
 
 /// The pause after a life that ended badly, so that a hopeless disk causes no busy loop.

@@ -8,7 +8,7 @@ use edgeward_node::{Address, Catalog, Request, Response};
 use edgeward_topology::NodeId;
 
 use super::answers::{self, Asked};
-use super::gate::Connection;
+use super::connection::Connection;
 use super::quota::{Pool, Room};
 use super::{Grant, requests};
 use crate::NodeHandle;

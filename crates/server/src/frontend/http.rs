@@ -24,11 +24,11 @@ use percent_encoding::percent_decode_str;
 use prost_reflect::{DynamicMessage, MessageDescriptor, MethodDescriptor};
 use serde_json::{Map, Value as Json, json};
 use tonic::codec::{Codec, DecodeBuf, Decoder};
-use tonic::{Code, Status, Streaming};
+use tonic::{Status, Streaming};
 use tonic_prost::ProstEncoder;
 
 use super::caller::Caller;
-use super::gate::{no_such_route, too_large};
+use super::refusal::{error_json, failure, json_response, no_such_route, too_large};
 
 /// The methods that change nothing, and so take GET as well as POST, begin with one of these.
 const QUESTIONS: [&str; 6] = ["Get", "List", "Locate", "Outcome", "Scan", "Watch"];
@@ -44,27 +44,6 @@ pub(super) fn routes(grpc: Router) -> Router {
         .with_state(grpc)
 }
 
-pub(super) fn failure(error: &Error) -> Response {
-    let status = match (error.reason(), error.reason().code()) {
-        (Reason::RequestTooLarge | Reason::ValueTooLarge | Reason::TransactionTooLarge, _) => {
-            StatusCode::PAYLOAD_TOO_LARGE
-        }
-        (Reason::ChangesGone | Reason::RequestIdExpired, _) => StatusCode::GONE,
-        (_, Code::InvalidArgument) => StatusCode::BAD_REQUEST,
-        (_, Code::Unauthenticated) => StatusCode::UNAUTHORIZED,
-        (_, Code::PermissionDenied) => StatusCode::FORBIDDEN,
-        (_, Code::NotFound | Code::Unimplemented) => StatusCode::NOT_FOUND,
-        (_, Code::AlreadyExists | Code::Aborted | Code::FailedPrecondition | Code::OutOfRange) => {
-            StatusCode::CONFLICT
-        }
-        (_, Code::ResourceExhausted) => StatusCode::TOO_MANY_REQUESTS,
-        (_, Code::Unavailable) => StatusCode::SERVICE_UNAVAILABLE,
-        (_, Code::DeadlineExceeded) => StatusCode::GATEWAY_TIMEOUT,
-        _ => StatusCode::INTERNAL_SERVER_ERROR,
-    };
-    answer(status, &error_json(error))
-}
-
 async fn index() -> Response {
     let route = |method: MethodDescriptor| {
         let fields: Vec<_> = method.input().fields().map(|field| field.name().to_owned()).collect();
@@ -74,7 +53,7 @@ async fn index() -> Response {
     let mut routes: Fields = methods().map(route).collect();
     routes.insert("GET, PUT or DELETE /v1/kv/{keyspace}/{partition}/{key}".into(), json!([]));
     routes.insert("GET /v1/kv/{keyspace}/{partition}".into(), json!([]));
-    answer(StatusCode::OK, &routes.into())
+    json_response(StatusCode::OK, &routes.into())
 }
 
 async fn by_method(State(grpc): State<Router>, request: Request) -> Response {
@@ -94,7 +73,7 @@ async fn by_method(State(grpc): State<Router>, request: Request) -> Response {
         Ok(if method.is_server_streaming() {
             lines(first, messages)
         } else {
-            answer(StatusCode::OK, &first)
+            json_response(StatusCode::OK, &first)
         })
     };
     serve.await.unwrap_or_else(|error| failure(&error))
@@ -125,8 +104,8 @@ async fn by_key(State(grpc): State<Router>, request: Request) -> Response {
             message.transcode_to::<edgeward_api::GetResponse>().ok().filter(|_| name == "get");
         Ok(match got.map(|got| got.item) {
             Some(Some(item)) if is_raw => item.value.into_response(),
-            Some(None) => answer(StatusCode::NOT_FOUND, &json::write_message(&message)),
-            _ => answer(StatusCode::OK, &json::write_message(&message)),
+            Some(None) => json_response(StatusCode::NOT_FOUND, &json::write_message(&message)),
+            _ => json_response(StatusCode::OK, &json::write_message(&message)),
         })
     };
     serve.await.unwrap_or_else(|error| failure(&error))
@@ -232,10 +211,6 @@ async fn first(messages: &mut Streaming<DynamicMessage>) -> Result<DynamicMessag
     messages.message().await?.ok_or_else(|| Error::new(Reason::Unspecified, "there was no answer"))
 }
 
-fn answer(status: StatusCode, json: &Json) -> Response {
-    (status, [(header::CONTENT_TYPE, "application/json")], format!("{json}\n")).into_response()
-}
-
 /// One line for each message, and a last one for the error that ends them.
 fn lines(first: Json, rest: Streaming<DynamicMessage>) -> Response {
     let rest = rest.map(|message| match message {
@@ -245,10 +220,6 @@ fn lines(first: Json, rest: Streaming<DynamicMessage>) -> Response {
     let lines =
         stream::iter([first]).chain(rest).map(|json| Ok::<_, Infallible>(format!("{json}\n")));
     ([(header::CONTENT_TYPE, "application/x-ndjson")], Body::from_stream(lines)).into_response()
-}
-
-fn error_json(error: &Error) -> Json {
-    json!({ "error": json::to_json(error) })
 }
 
 /// Reads responses of a type that is known only at run time.

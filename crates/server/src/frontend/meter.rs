@@ -9,7 +9,7 @@ use edgeward_api::Error;
 use hyper::body::Frame;
 use tonic::Status;
 
-use super::gate::Connection;
+use super::connection::Connection;
 use super::quota::{LARGE_REPLY_BYTES, Pool, Room};
 
 /// Holds room for what has been read of a request, until the reader drops it.

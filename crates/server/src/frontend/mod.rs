@@ -8,6 +8,7 @@ mod answers;
 mod caller;
 mod catalog;
 mod cluster;
+mod connection;
 mod data;
 mod gate;
 mod health;
@@ -19,6 +20,7 @@ mod meter;
 mod overview;
 mod quota;
 mod recovery;
+mod refusal;
 mod reliance;
 mod requests;
 mod stream;
@@ -43,7 +45,8 @@ use tonic_health::pb::health_server::HealthServer;
 use tower::ServiceExt;
 
 pub use self::catalog::change_catalog;
-use self::gate::{Connection, Gate};
+use self::connection::Connection;
+use self::gate::Gate;
 use self::lines::Lines;
 use self::quota::{Pools, Quota};
 pub use self::token::{Grant, TokenKey};
@@ -90,8 +93,8 @@ impl Frontend {
             .add_service(reflection().build_v1().expect("the build checked the descriptors"))
             .add_service(reflection().build_v1alpha().expect("the build checked the descriptors"))
             .into_axum_router()
-            .layer(axum::middleware::map_response(gate::explain_status));
-        let guarded = http::routes(grpc.clone()).merge(grpc).fallback(gate::no_such_route);
+            .layer(axum::middleware::map_response(refusal::explain_status));
+        let guarded = http::routes(grpc.clone()).merge(grpc).fallback(refusal::no_such_route);
         let gate = Gate { handle: handle.clone(), key };
         let guarded = guarded.layer(axum::middleware::from_fn_with_state(gate, gate::admit));
         // Load balancers and monitoring have no token, and these tell them nothing about the data.
@@ -145,7 +148,7 @@ impl Frontend {
         let service = hyper::service::service_fn(async |request: hyper::Request<Incoming>| {
             let message = "this node has all the connections that it takes: try another";
             let error = Error::new(Reason::TooManyConnections, message);
-            Ok::<_, Infallible>(gate::refuse(request.headers(), error))
+            Ok::<_, Infallible>(refusal::refuse(request.headers(), error))
         });
         let mut builder = auto::Builder::new(TokioExecutor::new());
         builder.http1().keep_alive(false);

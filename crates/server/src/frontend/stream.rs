@@ -15,9 +15,9 @@ use tokio_stream::wrappers::ReceiverStream;
 use tonic::{Code, Status, Streaming};
 
 use super::caller::{Admitted, Caller, DEFAULT_TIMEOUT, Keyspaces};
-use super::gate::too_large;
 use super::lobby::Lobby;
 use super::quota::{LARGE_REPLY_BYTES, Pool, Room};
+use super::refusal::too_large;
 use crate::{ReplySink, Submission};
 
 /// A batch is ended once it passes this size.
