@@ -11,8 +11,6 @@ use edgeward_topology::{NodeId, SiteId, Topology, TopologyFile};
 
 use crate::scenario::Cluster;
 
-pub(crate) const ZONES: usize = 24;
-
 /// Each region's place on the ring, in an order that gives small clusters long links too.
 const RING: [usize; 8] = [0, 3, 5, 1, 6, 2, 4, 7];
 
@@ -98,7 +96,7 @@ mod tests {
 
     #[test]
     fn zones_are_40_to_180_ms_apart_with_two_neighbours_within_60() {
-        for zones in [3, 6, ZONES] {
+        for zones in [3, 6, crate::scenario::MAX_ZONES] {
             for a in 0..zones {
                 let trips = || (0..zones).filter(|&b| b != a).map(|b| round_trip_ms(a, b));
                 assert!(trips().all(|trip| (40..=180).contains(&trip)));

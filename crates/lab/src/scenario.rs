@@ -6,6 +6,9 @@ use std::path::Path;
 use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 
+/// The map has places for this many.
+pub(crate) const MAX_ZONES: usize = 24;
+
 /// One experiment. Whatever a file leaves out is as in the city at peak.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -199,8 +202,7 @@ impl Scenario {
 
     fn validate(&self) -> Result<()> {
         let Self { cluster, partitions, load, moves, .. } = self;
-        let zones = crate::map::ZONES;
-        ensure!((1..=zones).contains(&cluster.zones), "cluster.zones must be 1 to {zones}");
+        ensure!((1..=MAX_ZONES).contains(&cluster.zones), "cluster.zones must be 1 to {MAX_ZONES}");
         let sizes = &cluster.nodes_per_site;
         ensure!(
             cluster.sites_per_zone > 0 && !sizes.is_empty() && !sizes.contains(&0),

@@ -1,13 +1,13 @@
 //! Creating and opening a disk, and the checks between its log and its engine.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
 
 use crate::files::Files;
 use crate::label::{self, Life};
 use crate::log::{self, Layout, Scan};
+use crate::progress::Progress;
 use crate::state::{Engine, Stamp, Tables};
 use crate::{Error, Label, Log, Lsn, Reader, Saver};
 
@@ -34,32 +34,6 @@ pub struct Recovered {
     pub records: Vec<(Lsn, Bytes)>,
     /// The last record ever appended; the next batch comes after it.
     pub last: Lsn,
-}
-
-/// How far the log and the engine have durably come. Each writes down the other's progress with
-/// its own data, so neither can be swapped for an older self unnoticed.
-#[derive(Default)]
-pub(crate) struct Progress {
-    synced: AtomicU64,
-    checkpoints: AtomicU64,
-}
-
-impl Progress {
-    pub(crate) fn synced(&self) -> Lsn {
-        Lsn(self.synced.load(Ordering::Acquire))
-    }
-
-    pub(crate) fn set_synced(&self, last: Lsn) {
-        self.synced.store(last.0, Ordering::Release);
-    }
-
-    pub(crate) fn checkpoints(&self) -> u64 {
-        self.checkpoints.load(Ordering::Acquire)
-    }
-
-    pub(crate) fn set_checkpoints(&self, count: u64) {
-        self.checkpoints.store(count, Ordering::Release);
-    }
 }
 
 /// Fills an empty directory and an empty engine. The caller makes this atomic.

@@ -14,6 +14,7 @@ mod files;
 pub mod folder;
 mod label;
 mod log;
+mod progress;
 pub mod simulated;
 mod state;
 mod summary;

@@ -17,9 +17,9 @@ pub(crate) use scan::Scan;
 pub(crate) use segment::Segment;
 use segment::{Supply, Workshop};
 
-use crate::disk::Progress;
 use crate::files::{AlignedBuffer, File, Files};
 use crate::label::Life;
+use crate::progress::Progress;
 use crate::{Checkpoint, Error};
 
 /// The most that a real disk or its page cache rewrites when asked to write less.

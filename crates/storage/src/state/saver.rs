@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 use super::{Stamp, Table, Tables};
-use crate::disk::Progress;
+use crate::progress::Progress;
 use crate::{Error, Lsn};
 
 /// One atomic change to the saved state.
