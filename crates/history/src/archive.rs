@@ -37,7 +37,7 @@ impl Archive {
     }
 
     /// The shard that holds a partition's records.
-    pub fn shard_of(&self, partition: u32) -> usize {
+    fn shard_of(&self, partition: u32) -> usize {
         partition as usize % self.shards()
     }
 

@@ -9,7 +9,7 @@ use axum::response::{IntoResponse, Redirect, Response};
 use axum::routing::get;
 
 /// The routes that the page calls. None of them changes anything, or shows a key or a value.
-pub const QUESTIONS: [&str; 3] = ["/v1/get-overview", "/v1/get-topology", "/v1/locate"];
+const QUESTIONS: [&str; 3] = ["/v1/get-overview", "/v1/get-topology", "/v1/locate"];
 
 /// Partitions' names come from clients, so nothing but these files may run. The page may connect
 /// anywhere, because it turns to the other nodes when its own dies.
@@ -57,7 +57,7 @@ pub fn pages() -> Router {
     })
 }
 
-/// Lets a page that came from one node put its [`QUESTIONS`] to another. Any origin may, and gains
+/// Lets a page that came from one node put its `QUESTIONS` to another. Any origin may, and gains
 /// nothing by it: a token is never a cookie, so a page can send only one that it was given.
 pub(crate) async fn allow_other_nodes_pages(request: Request, next: Next) -> Response {
     if !QUESTIONS.contains(&request.uri().path()) {

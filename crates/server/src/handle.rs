@@ -117,7 +117,7 @@ impl NodeHandle {
     }
 
     /// Follows the catalog.
-    pub fn watch_catalog(&self) -> watch::Receiver<Arc<Catalog>> {
+    pub(crate) fn watch_catalog(&self) -> watch::Receiver<Arc<Catalog>> {
         self.shared.catalog.subscribe()
     }
 
@@ -188,12 +188,12 @@ impl NodePort {
     }
 
     /// Tells connections to finish.
-    pub fn stop_connections(&self) {
+    pub(crate) fn stop_connections(&self) {
         self.shared.stopping.send_replace(true);
     }
 
     /// Answers requests that the node will not see.
-    pub fn turn_away(&self, submission: Submission) {
+    pub(crate) fn turn_away(&self, submission: Submission) {
         self.shared.release(submission.weight());
         submission.refuse(&Failure::NotServing);
     }

@@ -79,12 +79,6 @@ impl Plan {
         }
     }
 
-    /// The same, on links that lose this many frames in a thousand.
-    #[must_use]
-    pub fn losing(self, lost: u64) -> Self {
-        Self { weather: Weather { lost, ..self.weather }, ..self }
-    }
-
     /// The cluster that `seed` stands for.
     pub fn draw(seed: u64) -> Self {
         let dice = &mut Dice::new(!seed);

@@ -22,7 +22,7 @@ const SPREAD_TIME: Duration = Duration::from_secs(2);
 ///
 /// It starts over if somebody else gets in first, or if it cannot tell whether it was saved, so
 /// `change` must accept a catalog in which its work is already done.
-pub async fn change_catalog(
+pub(super) async fn change_catalog(
     handle: &NodeHandle,
     timeout: Duration,
     change: impl Fn(&mut Catalog) -> Result<(), Error>,

@@ -44,7 +44,7 @@ use tonic::service::Routes;
 use tonic_health::pb::health_server::HealthServer;
 use tower::ServiceExt;
 
-pub use self::catalog::change_catalog;
+use self::catalog::change_catalog;
 use self::connection::Connection;
 use self::gate::Gate;
 use self::lines::Lines;
