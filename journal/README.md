@@ -2,3 +2,58 @@
 
 One file for each key decision: the problem and how we knew, each option tried with its numbers,
 why we chose as we did, what failed, and what we guessed wrong.
+
+## The protocol
+
+- [A ballot for every handoff](handoff-ballots.md): why a move does not pass its ballot on, as DPaxos does.
+- [When an old intent may be forgotten](collection.md): the published rule loses data, and what we do instead.
+- [Ending a generation](generations.md): deleted partitions and lost zones, whose names live on.
+
+## Many partitions on many nodes
+
+- [Liveness by pairs](liveness-by-pairs.md): nodes watch each other, and a settled partition has no timer.
+- [Routing](routing.md): the node that was asked stays in charge of a request.
+- [Placement](placement.md): when a partition follows its players, and when it must not.
+- [Crossing the long link](crossing-the-long-link.md): three copies of a write between zones, or one.
+
+## What a partition holds
+
+- [Pages and hashing](pages-and-hashing.md): a head, and pages named by their hash.
+- [Request results](request-results.md): remembering millions of writes, so that none applies twice.
+- [Changes and expiry](changes-and-expiry.md): watches and lifetimes that cost nothing until they are used.
+
+## The disk
+
+- [Direct or buffered writes](log-direct-io.md): what one append to the log costs.
+- [Torn or damaged](torn-or-damaged.md): telling a power cut from rot in the last batch.
+- [An engine without a journal](engine-without-journal.md): why the state engine has no log of its own.
+- [Scrubbing](scrubbing.md): finding damage that nobody reads.
+
+## Speed and cost
+
+- [Threads and wake-ups](threads-and-wake-ups.md): one thread, a log thread, and a short nap.
+- [TCP or QUIC](tcp-or-quic.md): which keeps writes quick when packets are lost.
+- [One batched stream](batched-stream.md): what lies under the SDKs, in place of a gRPC call for each request.
+
+## Clients
+
+- [JSON and tokens](json-and-tokens.md): an HTTP API drawn from the `.proto`, and tokens that any node can check.
+- [Leaving a silent node](leaving-a-silent-node.md): how a client tells a dead node from a slow call.
+- [Transfer tickets](transfer-tickets.md): moving an item between partitions exactly once.
+- [Retries and transfers in two SDKs](sdk-retries-and-transfers.md): testing that a library neither doubles nor loses a write.
+
+## Operating
+
+- [Backup snapshots](backup-snapshots.md): one version of a large, busy partition.
+- [Safe removal](safe-removal.md): when a node may be removed, or an old disk deleted.
+- [A rolling restart that failed requests](rolling-restart.md): and why the busy machine was not to blame.
+- [The console](console.md): a live map that the nodes do not feel.
+
+## Checking and measuring
+
+- [Checking the protocol](checking-paxos.md): what models, walks and planted mistakes found.
+- [What the simulator found](what-the-simulator-found.md): the bugs around the protocol.
+- [The history checker](history-checker.md): judging every operation of a run, not a sample.
+- [An audit from the outside](independent-audit.md): a client and checker that share no code with the rest.
+- [How the lab measures](measuring.md): the choices that keep it honest.
+- [Injecting delay](injecting-delay.md): accurately, and without paying for it in CPU.

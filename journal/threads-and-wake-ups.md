@@ -17,8 +17,8 @@ So all variants ran *at the same moment*. Trust a column, and do not compare col
 |---|---|---|---|---|
 | one thread, flush at once | 299 / 9.7 | 323 / 8.8 | 341 / 8.3 | 481 / 6.1 |
 | window of 250 µs | 306 / 9.3 | 340 / 8.8 | 333 / 8.0 | 489 / 6.1 |
-| **window of 500 µs** | 267 / 9.9 | 313 / 9.3 | 306 / 8.0 | 426 / 6.5 |
-| window of 1,000 µs | 245 / 10.4 | 270 / 9.7 | 235 / 9.4 | 332 / 7.2 |
+| window of 500 µs | 267 / 9.9 | 313 / 9.3 | 306 / 8.0 | 426 / 6.5 |
+| **window of 1,000 µs** | 245 / 10.4 | 270 / 9.7 | 235 / 9.4 | 332 / 7.2 |
 | sync on the node's thread | 196 / 14.6 | 205 / 11.7 | 221 / 10.6 | 317 / 7.2 |
 | two I/O threads | 277 / 17.7 | 532 / 7.9 | 464 / 8.0 | 806 / 6.1 |
 
@@ -29,8 +29,9 @@ first window, in which 500 µs saved nothing, and three on a saturated machine, 
 whose thread is full.
 
 **The window** is a nap: the whole thread sleeps, deaf to its sockets, because a flush that is merely put off still lets every
-packet wake the thread. A node whose turns are more than two windows apart takes none. The default is 500 µs, which saved 3% to
-11% for at most half a millisecond. 1,000 µs saved 16% to 31% for about one, and is the choice where CPU is short.
+packet wake the thread. A node whose turns are more than two windows apart takes none. 500 µs saved 3% to 11% for at most
+half a millisecond, and was the first default. 1,000 µs saved 16% to 31% for about one, and is the default since commit 1dc46af,
+which also puts the windows of nodes that share a machine out of step.
 
 **Syncing on the node's thread** (commit 4de02e9) saved the most, about 35%: two wake-ups fewer per sync, and the sync is a nap
 of its own. But reads and votes then wait for the disk too, which added 1 to 5 ms at p50, and a node with a stalled disk could
