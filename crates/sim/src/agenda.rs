@@ -3,9 +3,9 @@
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
+use edgeward_node::{Frame, Member};
+use edgeward_storage::Lsn;
 use edgeward_topology::NodeId;
-
-use crate::network::Packet;
 
 /// A time since the run began, or a length of time, in microseconds.
 pub(crate) type Micros = u64;
@@ -25,6 +25,16 @@ pub(crate) enum Event {
     FaultEnds(u32),
     NextCall,
     Attempt(usize),
+}
+
+/// A frame on its way.
+#[derive(Clone)]
+pub(crate) struct Packet {
+    pub(crate) from: Member,
+    pub(crate) to: NodeId,
+    /// The sender's last synced vote, of which the frame makes the receiver a witness.
+    pub(crate) vouches_for: Lsn,
+    pub(crate) frame: Frame,
 }
 
 /// Events in order of time, and for equal times in the order that they were added.

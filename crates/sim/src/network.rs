@@ -1,25 +1,14 @@
 //! Carries frames between nodes, and loses, delays, repeats and reorders them.
 
-use edgeward_node::{Frame, Lane, MAX_FRAME_BYTES, Member};
-use edgeward_storage::Lsn;
+use edgeward_node::{Frame, Lane, MAX_FRAME_BYTES};
 use edgeward_topology::NodeId;
 
-use crate::agenda::{Event, MS, Micros, SECOND};
+use crate::agenda::{Event, MS, Micros, Packet, SECOND};
 use crate::machine::Input;
 use crate::{Blow, Cluster, Rare, Violation};
 
 /// One way, inside a zone.
 const NEAR: Micros = 400;
-
-/// A frame on its way.
-#[derive(Clone)]
-pub(crate) struct Packet {
-    from: Member,
-    to: NodeId,
-    /// The sender's last synced vote, of which the frame makes the receiver a witness.
-    vouches_for: Lsn,
-    frame: Frame,
-}
 
 impl Cluster {
     pub(crate) fn send(

@@ -23,6 +23,7 @@ mod recovery;
 mod refusal;
 mod reliance;
 mod requests;
+mod status;
 mod stream;
 mod token;
 

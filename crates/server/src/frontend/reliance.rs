@@ -17,7 +17,8 @@ use futures_util::future::join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
 
 use super::lines::Lines;
-use super::{answers, cluster, recovery};
+use super::status::status;
+use super::{answers, recovery};
 use crate::NodeHandle;
 
 const STATUS_WITHIN: Duration = Duration::from_secs(2);
@@ -55,7 +56,7 @@ pub(super) async fn survey(
     let present = catalog.topology.nodes().filter(|node| node.state != NodeState::Removed);
     let present: Vec<_> = present.map(|node| node.id).collect();
     let ask = |node| async move {
-        let own = (node == handle.me()).then(|| cluster::status(handle));
+        let own = (node == handle.me()).then(|| status(handle));
         let status = if own.is_some() { own } else { lines.status(node, STATUS_WITHIN).await };
         status.filter(|it| it.phase() == Phase::Serving).map(|status| (node, status))
     };

@@ -1,0 +1,65 @@
+//! This node's view of itself, as the API gives it.
+
+use edgeward_api as api;
+use edgeward_node::{Census, Phase, Totals};
+
+use super::answers::{number, place};
+use crate::NodeHandle;
+
+/// Copies the fields of the same name.
+macro_rules! mirror {
+    ($from:expr => $message:ident { $($field:ident),* $(; $other:ident: $value:expr)? }) => {
+        api::$message { $($field: $from.$field,)* $($other: $value)? }
+    };
+}
+
+pub(super) fn status(handle: &NodeHandle) -> api::NodeStatus {
+    use api::node_status::{Peer, Phase as Shown};
+    let (catalog, counts) = (handle.catalog(), handle.counts());
+    let (site, zone) = place(handle.me(), &catalog.topology);
+    let events = Some(mirror!(counts => EventCounts {
+        elections, first_elections, election_messages, election_zones, election_zones_max,
+        collections, peers_lost; takeovers: counts.handoffs
+    }));
+    let (node, edition) = (number(handle.me()), catalog.edition);
+    let known = api::NodeStatus { node, site, zone, events, edition, ..Default::default() };
+    let Some(status) = handle.status() else {
+        return api::NodeStatus { phase: Shown::Opening.into(), ..known };
+    };
+    let (phase, phase_detail) = match &status.phase {
+        Phase::Checking => (Shown::Checking, String::new()),
+        Phase::Serving => (Shown::Serving, String::new()),
+        Phase::Leaving => (Shown::Leaving, String::new()),
+        Phase::Left => (Shown::Left, String::new()),
+        Phase::Untrusted(why) => (Shown::Untrusted, why.clone()),
+    };
+    api::NodeStatus {
+        incarnation: status.member.incarnation.0,
+        phase: phase.into(),
+        phase_detail,
+        disk_stalled: status.disk_stalled,
+        peers: status.peers.iter().map(|&(node, up)| Peer { node: number(node), up }).collect(),
+        census: Some(census(&status.census)),
+        totals: Some(totals(&status.totals)),
+        ..known
+    }
+}
+
+fn census(census: &Census) -> api::Census {
+    let stranded = census.stranded.iter().map(|(member, &partitions)| api::Stranded {
+        node: number(member.node),
+        incarnation: member.incarnation.0,
+        partitions,
+    });
+    mirror!(census => Census {
+        leading, replicas, witnessing, tombstones, leaderless, short_of_replicas, live_intents,
+        live_intents_max, cached_bytes, edition; stranded: stranded.collect()
+    })
+}
+
+fn totals(totals: &Totals) -> api::Totals {
+    mirror!(totals => Totals {
+        writes, reads, forwards, redirects, directory_requests, overloads, frames, beats,
+        copied_bytes
+    })
+}
