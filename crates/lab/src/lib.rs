@@ -18,6 +18,7 @@ mod report;
 mod run;
 mod scenario;
 mod setting;
+mod shaped;
 mod steps;
 mod tally;
 
@@ -25,3 +26,4 @@ pub use map::Host;
 pub use report::{Report, merge};
 pub use run::{RunOptions, run};
 pub use setting::{Setting, make_secrets, serve_nodes};
+pub use shaped::Shaped;

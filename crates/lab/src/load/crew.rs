@@ -8,19 +8,19 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use edgeward_client::{Client, Connector, Io};
+use edgeward_client::Client;
 use edgeward_history::Archive;
 use edgeward_link::Shaper;
-use edgeward_topology::{NodeId, SiteId};
-use futures_util::future::{BoxFuture, LocalBoxFuture, try_join_all};
+use edgeward_topology::SiteId;
+use futures_util::future::{LocalBoxFuture, try_join_all};
 use rand::prelude::*;
-use tokio::net::TcpStream;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
 use super::driver::{Desk, Driver, lane_of};
 use crate::clock::Clock;
 use crate::machine::pin_thread;
 use crate::plan::{Plan, Stay};
+use crate::shaped::Shaped;
 use crate::tally::Tally;
 
 const CONNECT_PATIENCE: Duration = Duration::from_secs(60);
@@ -234,31 +234,4 @@ async fn take(seat: Seat, access: &Access, desk: &Rc<Desk>) -> Result<Rc<Driver>
     let rng = RefCell::new(SmallRng::seed_from_u64(plan.seed ^ stream));
     let (desk, watchers) = (Rc::clone(desk), RefCell::default());
     Ok(Rc::new(Driver { plan, site, lane, client, desk, stays, watchers, rng }))
-}
-
-/// Puts the plan's delays, losses and cuts on a client's connections.
-struct Shaped {
-    shaper: Shaper,
-    site: SiteId,
-}
-
-impl Connector for Shaped {
-    fn connect(
-        &self,
-        node: Option<u32>,
-        address: &str,
-    ) -> BoxFuture<'static, io::Result<Box<dyn Io>>> {
-        let (shaper, site, address) = (self.shaper.clone(), self.site, address.to_owned());
-        Box::pin(async move {
-            let stream = TcpStream::connect(address).await?;
-            edgeward_link::tune(&stream)?;
-            // Only the first connection, which fetches the topology, is to no node in particular.
-            Ok(match node {
-                Some(node) => {
-                    Box::new(shaper.wrap(stream, site, NodeId(node as u16))?) as Box<dyn Io>
-                }
-                None => Box::new(stream),
-            })
-        })
-    }
 }

@@ -1,20 +1,19 @@
 //! Simulated players. Each earns gold in a partition of their own, through the SDK of the site where
 //! they are, and now and then goes elsewhere. Nobody asks for a move: the partitions notice.
 
-use std::io;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use anyhow::Result;
 use edgeward_client::api::action_result::Kind;
-use edgeward_client::{BoxFuture, Client, Connector, Fate, Io, Transaction};
+use edgeward_client::{Client, Fate, Transaction};
+use edgeward_lab::Shaped;
 use edgeward_link::{Rules, Shaper};
 use edgeward_local::{Cluster, Demo};
-use edgeward_topology::{NodeId, Site, SiteId};
+use edgeward_topology::{Site, SiteId};
 use rand::seq::IteratorRandom;
 use rand::{random_bool, random_range};
 use serde::Serialize;
-use tokio::net::TcpStream;
 use tokio::time::{Instant, sleep};
 
 const NAMES: &str = "ada bo cleo dev eli fay gus hana ivo june kai lena milo nia omar pia quin rosa \
@@ -56,16 +55,16 @@ pub(super) struct Player {
     in_doubt: i64,
 }
 
-/// Gives a site's client the same delays as the nodes have among themselves.
-struct Shaped(Shaper, SiteId);
-
 impl Town {
     pub(super) async fn start(cluster: Arc<Cluster>, demo: &Demo, count: u16) -> Result<Arc<Self>> {
         let (topology, ca) = (cluster.topology(), std::fs::read(&demo.ca)?);
         let builder = || Client::builder(&demo.addresses).ca_pem(ca.clone()).token(&demo.token);
         let shaper = Shaper::new(topology.clone(), Rules::default());
         let connect = |site: &Site| {
-            builder().site(&site.name).connector(Shaped(shaper.clone(), site.id)).connect()
+            builder()
+                .site(&site.name)
+                .connector(Shaped { shaper: shaper.clone(), site: site.id })
+                .connect()
         };
         let clients = futures_util::future::try_join_all(topology.sites().iter().map(connect));
         let clients = tokio::time::timeout(CONNECT_TIMEOUT, clients).await??;
@@ -171,24 +170,6 @@ impl Player {
         self.wrong += u64::from(!(0..=self.in_doubt).contains(&others));
         self.in_doubt -= others.clamp(0, self.in_doubt);
         self.acknowledged += 1;
-    }
-}
-
-impl Connector for Shaped {
-    fn connect(
-        &self,
-        node: Option<u32>,
-        address: &str,
-    ) -> BoxFuture<'static, io::Result<Box<dyn Io>>> {
-        let (shaper, site, address) = (self.0.clone(), self.1, address.to_owned());
-        Box::pin(async move {
-            let stream = TcpStream::connect(address).await?;
-            edgeward_link::tune(&stream)?;
-            Ok(match node {
-                Some(node) => Box::new(shaper.wrap(stream, site, NodeId(node as u16))?),
-                None => Box::new(stream) as Box<dyn Io>,
-            })
-        })
     }
 }
 
