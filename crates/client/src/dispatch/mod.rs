@@ -1,6 +1,7 @@
 //! Decides where and when each call is sent, sent again, or given up. It does no I/O and reads no
 //! clock: inputs are `start`, `handle_*` and `tick`, and outputs are `poll_*` and `take_*`.
 
+mod budget;
 mod leaders;
 mod links;
 mod outbox;
@@ -20,6 +21,7 @@ use prost::Message;
 use rand::Rng;
 use slab::Slab;
 
+use self::budget::Budget;
 use self::leaders::Leaders;
 use self::links::{Link, Links, State};
 pub(crate) use self::links::{LinkId, Order};
@@ -66,25 +68,6 @@ pub struct Stats {
     pub silences: u64,
 }
 
-/// Allows extra attempts in proportion to successes, so that they cannot feed on themselves.
-struct Budget(f32);
-
-impl Budget {
-    const FULL: f32 = 200.0;
-    const PER_SUCCESS: f32 = 0.1;
-    const PER_SECOND: f32 = 20.0;
-
-    fn earn(&mut self, amount: f32) {
-        self.0 = (self.0 + amount).min(Self::FULL);
-    }
-
-    fn spend(&mut self) -> bool {
-        let allowed = self.0 >= 1.0;
-        self.0 -= f32::from(allowed);
-        allowed
-    }
-}
-
 pub(crate) struct Dispatcher {
     calls: Slab<Pending>,
     max_pending: usize,
@@ -121,8 +104,8 @@ impl Dispatcher {
             links,
             leaders: Leaders::new(),
             backoffs: BinaryHeap::new(),
-            hedges: Budget(Budget::FULL),
-            overload_retries: Budget(Budget::FULL),
+            hedges: Budget::full(),
+            overload_retries: Budget::full(),
             trouble: Error::new(Reason::Unreachable, "no node is serving"),
             newest_edition: (topology.edition, topology.node),
             busy_until: now + IDLE_TICK,
