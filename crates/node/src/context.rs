@@ -62,6 +62,10 @@ pub(crate) struct Context {
     /// Leaders' requests for a checksum, each waiting for its slot to be applied.
     pub(crate) questions: Vec<(Index, NodeId, Stretch)>,
 
+    /// After a failure, when the node expects to have worked through the elections that it set off.
+    /// Until then an answer that is late is only queued, so nothing is resent, no second successor
+    /// stands, and copies and repairs wait.
+    pub(crate) storm_until: Instant,
     pub(crate) elections: Pacer,
     pub(crate) copies: Pacer,
     /// How many partitions are led here.
@@ -127,6 +131,7 @@ impl Context {
             chores: VecDeque::new(),
             farewells: Farewells::default(),
             questions: Vec::new(),
+            storm_until: Instant(0),
             elections: Pacer::new(ms(50)),
             copies: Pacer::new(ms(20)),
             terms: 0,
@@ -171,6 +176,10 @@ impl Context {
         self.timers.shrink_to_fit();
         self.dirty.shrink_to_fit();
         self.events.shrink_to_fit();
+    }
+
+    pub(crate) fn is_in_storm(&self) -> bool {
+        self.now() < self.storm_until
     }
 
     pub(crate) fn zone_of(&self, node: NodeId) -> Option<ZoneId> {

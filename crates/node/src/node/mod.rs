@@ -263,6 +263,7 @@ impl Node {
             match message {
                 _ if to == self.cx.me => own_votes.push(Parcel::Paxos(partition, message)),
                 _ if self.cx.peers.reach(to) == Reach::Gone => {}
+                Message::Prepare { .. } if self.cx.is_in_storm() && !self.cx.peers.is_up(to) => {}
                 Message::Copy(copy) => {
                     let partition = self.partitions.get_mut(partition).expect("it sent a copy");
                     partition.offer(to, copy, &mut self.cx);

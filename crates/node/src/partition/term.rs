@@ -230,7 +230,10 @@ impl Partition {
     pub(super) fn tend_term(&mut self, cx: &mut Context) {
         let now = cx.now();
         if self.term.as_ref().is_some_and(|term| term.resend_at <= now) {
-            self.resend(cx);
+            match cx.is_in_storm() {
+                true => self.term().resend_at = cx.storm_until,
+                false => self.resend(cx),
+            }
         }
         if self.term.as_ref().is_some_and(|term| term.publish_at <= now) {
             self.term().publish_at = now + PUBLISH_AGAIN_AFTER;

@@ -190,7 +190,8 @@ impl Router {
         let now = cx.now();
         let is_due = |job: &Job| match job.place {
             _ if job.deadline < next_tick => true,
-            Place::Forwarded { until, .. } | Place::Resting { until } => until <= now,
+            Place::Forwarded { until, .. } => until.max(cx.storm_until) <= now,
+            Place::Resting { until } => until <= now,
             Place::Held => false,
         };
         for key in cx.jobs.select(is_due) {

@@ -164,8 +164,10 @@ impl Upkeep {
         if self.health != Health::Unwell {
             self.is_busy |= self.sweep.advance(partitions, cx);
             self.is_busy |= run_timers(partitions, cx);
-            start_repairs(partitions, cx);
-            send_copies(partitions, cx);
+            if !cx.is_in_storm() {
+                start_repairs(partitions, cx);
+                send_copies(partitions, cx);
+            }
         }
         // Also with a full disk, since cutting the log is what makes room.
         if cx.phase != Phase::Checking {

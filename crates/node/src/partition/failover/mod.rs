@@ -26,6 +26,10 @@ const ELECTION_WITHIN: Duration = ms(600);
 /// How long a request waits for a handoff that its sender has heard of, and this node has not.
 const HANDOFF_WITHIN: Duration = ms(200);
 
+/// What each replica that loses its leader adds to a storm, and how far ahead that may end.
+const STORM_PER_REPLICA: Duration = Duration::from_micros(200);
+const LONGEST_STORM: Duration = ms(2000);
+
 pub(super) struct Vigil {
     trouble: Trouble,
     /// When the trouble began, or last changed.
@@ -99,6 +103,9 @@ impl Partition {
         }
         let (now, promised) = (cx.now(), self.replica.acceptor().promised());
         let vigil = self.vigil(cx);
+        if (vigil.trouble, trouble) == (Trouble::None, Trouble::Leaderless) {
+            cx.storm_until = (cx.storm_until.max(now) + STORM_PER_REPLICA).min(now + LONGEST_STORM);
+        }
         if (trouble, promised) != (vigil.trouble, vigil.promised) {
             // Backing off is remembered across its own failed candidacies, but not a new leader.
             if matches!(trouble, Trouble::None | Trouble::Unfinished) {
@@ -276,6 +283,9 @@ impl Partition {
         let (now, round_trip, is_fetching) =
             (cx.now(), self.round_trip(cx), self.is_receiving_copy());
         let vigil = self.vigil(cx);
+        if cx.is_in_storm() && now > vigil.since {
+            return cx.storm_until;
+        }
         if now - vigil.since > ELECTION_WITHIN * 2 + round_trip * 6 && !is_fetching {
             vigil.failures += 1;
             self.replica.resign();

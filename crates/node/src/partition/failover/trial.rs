@@ -61,16 +61,19 @@ impl Partition {
 
     pub(super) fn tend_trial(&mut self, cx: &mut Context) -> Instant {
         let (now, round_trip) = (cx.now(), self.round_trip(cx));
-        if self.vigil(cx).trial.take_if(|trial| now >= trial.until).is_some() {
+        if self.vigil(cx).trial.take_if(|trial| now >= trial.until.max(cx.storm_until)).is_some() {
             self.back_off(round_trip, cx);
         }
         // A trial waits for its word, so it must be watched, in case that never comes.
         let rival = self.other_candidate(cx);
         rival.inspect(|rival| cx.peers.watch(rival.node, Pace::Fast, now));
-        let earliest = self.vigil(cx).since + self.patience(round_trip, cx);
+        let earliest = match self.patience(round_trip, cx) {
+            Duration::ZERO => now,
+            patience => (self.vigil(cx).since + patience).max(cx.storm_until),
+        };
         let vigil = self.vigil.as_mut().expect("it is minding");
         if let Some(trial) = &vigil.trial {
-            return trial.until;
+            return trial.until.max(cx.storm_until);
         }
         if self.replica.is_retired() && now < earliest {
             if now >= vigil.next_try {
@@ -217,8 +220,10 @@ impl Partition {
             return;
         };
         let (promised, intents) = (self.replica.acceptor().promised(), self.intents());
+        let jury = self.home_jury(cx);
         for member in intents.live().flat_map(Configuration::members) {
-            if !trial.asked.contains(member) && member.node != cx.me.node {
+            let is_needed = jury.is_none_or(|jury| jury.contains(member));
+            if is_needed && !trial.asked.contains(member) && member.node != cx.me.node {
                 trial.asked.push(*member);
                 let intents = intents.clone();
                 let question = Poll::Question { trial: trial.number, promised, intents };
@@ -247,18 +252,32 @@ impl Partition {
         }
         let own = self.own_configuration(cx)?;
         let voted = |member| trial.voters.contains(&member);
-        // The leader's own group hears it best. If most of that agrees that it is gone, asking
-        // other zones would only cost a long round trip.
-        let leaders_group = own.groups().next().expect("a configuration has a group");
-        let is_settled_at_home = self.intents().above().is_empty()
-            && self.vigil.as_ref().is_some_and(|vigil| vigil.failures == 0)
-            && self.claim.is_none_or(|claim| leaders_group.contains(&claim.member))
-            && leaders_group.iter().filter(|it| voted(**it)).count() > leaders_group.len() / 2
-            && leaders_group.contains(&cx.me)
-            && own.is_replication_quorum(|member| cx.peers.is_up(member));
-        let is_won =
-            is_settled_at_home || self.intents().live().all(|it| it.is_election_quorum(voted));
-        let is_alive = |member| voted(member) || own.holds_data(member) && cx.peers.is_up(member);
-        regroup(own, is_alive, cx).filter(|_| is_won)
+        match self.home_jury(cx) {
+            Some(jury) if jury.iter().filter(|it| voted(**it)).count() <= jury.len() / 2 => None,
+            Some(_) => regroup(own, |member| cx.peers.is_up(member), cx),
+            None => {
+                let is_alive = |it| voted(it) || own.holds_data(it) && cx.peers.is_up(it);
+                let is_won = self.intents().live().all(|live| live.is_election_quorum(voted));
+                regroup(own, is_alive, cx).filter(|_| is_won)
+            }
+        }
+    }
+
+    /// Its own group, if that is all that a first trial need ask: the leader's group hears the leader
+    /// best, so either this is that group, or that has gone as a whole. Asking other zones would then
+    /// only cost a long round trip.
+    fn home_jury(&self, cx: &Context) -> Option<&[Member]> {
+        let vigil = self.vigil.as_ref()?;
+        let is_first = vigil.trouble == Trouble::Leaderless && vigil.failures == 0;
+        let own =
+            self.own_configuration(cx).filter(|_| is_first && self.intents().above().is_empty())?;
+        let is_up = |member| cx.peers.is_up(member);
+        let leaders = own.groups().next()?;
+        let is_enough = match leaders.contains(&cx.me) {
+            true => own.is_replication_quorum(is_up),
+            false => own.is_election_quorum(is_up) && !leaders.iter().copied().any(is_up),
+        };
+        let is_usual = self.claim.is_none_or(|claim| leaders.contains(&claim.member));
+        own.groups().find(|group| group.contains(&cx.me)).filter(|_| is_enough && is_usual)
     }
 }
