@@ -32,8 +32,6 @@ pub(super) struct Plan {
     configuration: Configuration,
     /// A follower that is to be replaced although nothing is wrong with it.
     swap: Option<Swap>,
-    /// Whether the state was under a megabyte when the plan began.
-    is_small: bool,
     /// What a node must hold to count as warm. It is sent the rest as it comes.
     target: Slot,
     askers: Vec<JobKey>,
@@ -95,14 +93,8 @@ impl Partition {
         self.start(cx.me.node, Reason::Balanced, Some(swap), cx);
     }
 
-    fn configure(
-        &self,
-        heir: NodeId,
-        swap: Option<Swap>,
-        is_small: bool,
-        cx: &Context,
-    ) -> Option<Configuration> {
-        let configuration = self.placer(cx).ok()?.cheap_to_copy(is_small).configure(heir)?;
+    fn configure(&self, heir: NodeId, swap: Option<Swap>, cx: &Context) -> Option<Configuration> {
+        let configuration = self.placer(cx).ok()?.configure(heir)?;
         Some(match swap {
             Some(swap) => swap.apply(configuration, cx),
             None => configuration,
@@ -110,13 +102,11 @@ impl Partition {
     }
 
     fn start(&mut self, heir: NodeId, reason: Reason, swap: Option<Swap>, cx: &mut Context) {
+        let Some(configuration) = self.configure(heir, swap, cx) else { return };
         let megabytes = self.with_state(cx, |state, _| Ok(state.size() >> 20)).unwrap_or(0);
-        let is_small = megabytes == 0;
-        let Some(configuration) = self.configure(heir, swap, is_small, cx) else { return };
         let deadline = cx.now() + WARM_WITHIN + Duration::from_secs(megabytes);
         self.set_plan(heir, reason, configuration, deadline, cx);
-        let plan = self.term().plan.as_mut().expect("just set");
-        (plan.swap, plan.is_small) = (swap, is_small);
+        self.term().plan.as_mut().expect("just set").swap = swap;
         self.warm(cx);
     }
 
@@ -189,7 +179,7 @@ impl Partition {
         let now = cx.now();
         let is_declaring = self.leader().is_declaring();
         let Some(plan) = &mut self.term().plan else { return };
-        let Plan { heir, swap, is_small, deadline, .. } = **plan;
+        let (heir, swap, is_late) = (plan.heir, plan.swap, now >= plan.deadline);
         if now < plan.replan_at {
             let at = plan.replan_at;
             return self.wake(at, cx);
@@ -197,7 +187,7 @@ impl Partition {
         plan.replan_at = now + REPLAN_EVERY;
         plan.askers.retain(|job| cx.jobs.contains(*job));
         self.wake(now + REPLAN_EVERY, cx);
-        let has_failed = now >= deadline || !cx.peers.is_node_up(heir);
+        let has_failed = is_late || !cx.peers.is_node_up(heir);
         if is_declaring {
             if has_failed {
                 self.rescue(cx);
@@ -205,7 +195,7 @@ impl Partition {
             return;
         }
         let is_wanted = heir == cx.me.node || cx.catalog.topology.is_active(heir);
-        let configuration = self.configure(heir, swap, is_small, cx).filter(|_| is_wanted);
+        let configuration = self.configure(heir, swap, cx).filter(|_| is_wanted);
         let is_pointless = heir == cx.me.node
             && configuration.as_ref() == Some(self.leader().configuration())
             && !self.has_abandoned_hop();
@@ -312,7 +302,6 @@ impl Partition {
             heir,
             configuration,
             swap: None,
-            is_small: false,
             target,
             askers,
             is_background,

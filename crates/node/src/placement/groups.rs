@@ -1,4 +1,4 @@
-//! Chooses configurations and heirs. Present members stay, unless a move must copy the state anyway.
+//! Chooses configurations and heirs, keeping as many of the present members as it can.
 
 use std::borrow::Cow;
 use std::time::Duration;
@@ -21,7 +21,6 @@ pub(crate) struct Placer<'a> {
     id: PartitionId,
     keyspace: Cow<'a, Keyspace>,
     current: Option<&'a Configuration>,
-    is_cheap_to_copy: bool,
 }
 
 impl<'a> Placer<'a> {
@@ -33,14 +32,7 @@ impl<'a> Placer<'a> {
     ) -> Result<Self, Failure> {
         let found = cx.catalog.keyspace(keyspace);
         let keyspace = found.ok_or_else(|| Failure::NoSuchKeyspace(keyspace.into()))?;
-        let topology = &cx.catalog.topology;
-        Ok(Self { cx, topology, id, keyspace, current, is_cheap_to_copy: false })
-    }
-
-    /// If it is, an heir that needs a copy brings its whole team. Swapping only the heir in would
-    /// scatter the groups over the zone as time goes by, and double the frames.
-    pub(crate) fn cheap_to_copy(self, is_cheap_to_copy: bool) -> Self {
-        Self { is_cheap_to_copy, ..self }
+        Ok(Self { cx, topology: &cx.catalog.topology, id, keyspace, current })
     }
 
     /// The node that should lead at `site`: a member if there is one, so that nothing is copied.
@@ -153,9 +145,7 @@ impl<'a> Placer<'a> {
                 && !(self.current.is_some()
                     && peers.just_returned(member.node, SETTLE, self.cx.now()))
         };
-        let brings_team = self.is_cheap_to_copy && !self.holds_data(heir);
-        let team = || all().take(if brings_team { size } else { 0 }).filter(is_new_and_settled);
-        let usable = || team().chain(kept()).chain(all().filter(is_new_and_settled));
+        let usable = || kept().chain(all().filter(is_new_and_settled));
         let silent = present.iter().copied().filter(|member| peers.reach(*member) != Reach::Gone);
         let silent = silent.chain(all()).filter(|member| self.topology.is_active(member.node));
 

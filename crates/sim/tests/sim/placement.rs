@@ -163,19 +163,11 @@ fn most_copied_on_a_tour(tolerance: Tolerance, is_large: bool) -> Result<usize, 
 }
 
 #[test]
-fn a_move_inside_a_zone_copies_at_most_one_replica_of_a_megabyte() -> Result<(), Violation> {
+fn a_move_inside_a_zone_copies_at_most_one_replica() -> Result<(), Violation> {
     for tolerance in [Tolerance::LOCAL, Tolerance::REGIONAL] {
-        assert_eq!(most_copied_on_a_tour(tolerance, true)?, 1);
-    }
-    Ok(())
-}
-
-#[test]
-fn a_small_partition_that_must_be_copied_anyway_joins_its_heirs_team() -> Result<(), Violation> {
-    for tolerance in [Tolerance::LOCAL, Tolerance::REGIONAL] {
-        // In the second zone too, where each team has a partner.
-        let every_replica = tolerance.group_size() * tolerance.data_groups();
-        assert_eq!(most_copied_on_a_tour(tolerance, false)?, every_replica);
+        for is_large in [false, true] {
+            assert_eq!(most_copied_on_a_tour(tolerance, is_large)?, 1);
+        }
     }
     Ok(())
 }
