@@ -10,7 +10,7 @@ use edgeward_client::{Client, Fate, Transaction};
 use edgeward_lab::Shaped;
 use edgeward_link::{Rules, Shaper};
 use edgeward_local::{Cluster, Demo};
-use edgeward_topology::{Site, SiteId};
+use edgeward_topology::Site;
 use rand::seq::IteratorRandom;
 use rand::{random_bool, random_range};
 use serde::Serialize;
