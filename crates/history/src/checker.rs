@@ -22,6 +22,8 @@ pub struct Rules {
     pub inventory: Option<Inventory>,
     /// The times when everything was reachable. A silence that lies within one is a violation.
     pub calm_us: Vec<Range<u64>>,
+    /// The partitions that begin empty at a version other than zero, as after a loss.
+    pub first_versions: BTreeMap<u32, u64>,
     /// Which partitions Porcupine judges too. `None` keeps the checks free of any real clock.
     pub sampling: Option<Sampling>,
 }
@@ -70,7 +72,7 @@ fn check_partition(partition: u32, records: &[Record], rules: &Rules) -> Verdict
     match Timeline::new(records, rules.clock_uncertainty_us) {
         Ok(timeline) => {
             verdict.unknown_writes = timeline.unknown.len() as u64;
-            results.push(check_by_versions(records, &timeline, rules, &mut verdict));
+            results.push(check_by_versions(partition, records, &timeline, rules, &mut verdict));
             if let Some(sampling) = &rules.sampling {
                 results.push(check_by_search(partition, &timeline, sampling, &mut verdict));
             }
@@ -84,6 +86,7 @@ fn check_partition(partition: u32, records: &[Record], rules: &Rules) -> Verdict
 }
 
 fn check_by_versions(
+    partition: u32,
     records: &[Record],
     timeline: &Timeline,
     rules: &Rules,
@@ -91,9 +94,10 @@ fn check_by_versions(
 ) -> Result<(), Breach> {
     timeline.check_real_time()?;
     let watched = records.iter().any(|record| matches!(record.operation, Operation::Delivery(_)));
-    let replayed = replay::replay(timeline, watched)?;
+    let first = rules.first_versions.get(&partition).copied().unwrap_or(0);
+    let replayed = replay::replay(timeline, first, watched)?;
     verdict.doubtful_versions = replayed.doubtful_versions;
-    watch::check(records, &replayed.changes)?;
+    watch::check(records, first, &replayed.changes)?;
     if rules.read_back {
         scans::check_read_back(records)?;
     }

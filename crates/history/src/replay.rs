@@ -11,7 +11,7 @@ use crate::{
 
 /// What a replay leaves for the other checks.
 pub(crate) struct Replayed {
-    /// If asked for, what each version from 1 on changed. `None` where that is in doubt.
+    /// If asked for, what each version after the first changed. `None` where that is in doubt.
     pub(crate) changes: Vec<Option<Change>>,
     pub(crate) doubtful_versions: u64,
 }
@@ -24,11 +24,15 @@ struct Replay<'a> {
     changes: Option<Vec<Option<Change>>>,
 }
 
-pub(crate) fn replay(timeline: &Timeline, keep_changes: bool) -> Result<Replayed, Breach> {
+pub(crate) fn replay(
+    timeline: &Timeline,
+    first: u64,
+    keep_changes: bool,
+) -> Result<Replayed, Breach> {
     let mut replay = Replay {
         timeline,
         items: Items::new(),
-        version: 0,
+        version: first,
         doubt: Doubt::new(&timeline.unknown),
         changes: keep_changes.then(Vec::new),
     };
@@ -60,8 +64,9 @@ impl Replay<'_> {
             self.fill_gap(deadline_us)?;
         }
         let readers = match group {
-            [maker, ..] if maker.makes && version == 0 => {
-                return Err(Breach(Kind::WrongAnswer, format!("{maker} made version 0")));
+            [step, ..] if version < self.version + u64::from(step.makes) => {
+                let evidence = format!("it began at version {}, but {step}", self.version);
+                return Err(Breach(Kind::WrongAnswer, evidence));
             }
             [maker, readers @ ..] if maker.makes => {
                 if maker.write() == Some(&Write::DeletePartition) {

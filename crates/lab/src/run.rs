@@ -293,6 +293,7 @@ impl<'a> Run<'a> {
                 unknown_max: 8,
                 patience: Duration::from_secs(1),
             }),
+            ..Rules::default()
         };
         Ok(self.archive.check(&self.shards_of(self.summary.machine), &rules)?)
     }

@@ -72,6 +72,29 @@ impl Replaced {
 }
 
 impl Cluster {
+    /// Takes the operator's steps, removes the zone's nodes too if asked to, and returns how many
+    /// partitions were replaced. `meanwhile` happens between judging them and writing them off.
+    pub fn give_up_first_zone(
+        &mut self,
+        remove: bool,
+        meanwhile: impl FnOnce(&mut Self) -> Result<(), Violation>,
+    ) -> Result<usize, Violation> {
+        let outside = self.all() - self.zone(GONE);
+        self.fence_first_zone(false, remove)?;
+        let mut lost = self.judge_lost(outside, 0..self.addresses.len())?;
+        say!(self, "LOST {:?}", lost.iter().map(|it| it.1.address.id()).collect::<Vec<_>>());
+        meanwhile(self)?;
+        while !lost.is_empty() {
+            lost.iter().try_for_each(|(partition, listing)| self.write_off(*partition, listing))?;
+            lost.retain(|(partition, _)| !self.checks.replaced.versions.contains_key(partition));
+            lost = self.judge_lost(outside, lost.iter().map(|(partition, _)| *partition))?;
+        }
+        self.fence_first_zone(true, remove)?;
+        let replaced: Vec<_> = self.checks.replaced.versions.keys().copied().collect();
+        replaced.iter().try_for_each(|partition| self.restore_empty(*partition))?;
+        Ok(replaced.len())
+    }
+
     fn lose_zone(&mut self) -> Result<(), Violation> {
         let (inside, outside) = (self.zone(GONE), self.all() - self.zone(GONE));
         self.create_keyspaces()?;
@@ -95,21 +118,13 @@ impl Cluster {
             // Two zones cannot hold partitions that survive the loss of one.
             self.checks.durability.lower_to(Tolerance::LOCAL);
         }
-        self.fence(outside, false, is_removed)?;
-        let mut lost = self.judge_lost(outside, 0..PARTITIONS)?;
-        say!(self, "LOST {:?}", lost.iter().map(|it| it.1.address.id()).collect::<Vec<_>>());
-        if self.dice.percent(25) {
-            self.heal();
-            self.wait(1000)?;
-        }
-        while !lost.is_empty() {
-            lost.iter().try_for_each(|(partition, listing)| self.write_off(*partition, listing))?;
-            lost.retain(|(partition, _)| !self.checks.replaced.versions.contains_key(partition));
-            lost = self.judge_lost(outside, lost.iter().map(|(partition, _)| *partition))?;
-        }
-        self.fence(outside, true, is_removed)?;
-        let replaced: Vec<_> = self.checks.replaced.versions.keys().copied().collect();
-        replaced.into_iter().try_for_each(|partition| self.restore_empty(partition))?;
+        self.give_up_first_zone(is_removed, |cluster| {
+            if cluster.dice.percent(25) {
+                cluster.heal();
+                cluster.wait(1000)?;
+            }
+            Ok(())
+        })?;
         // Those that were not judged lost must be able to do without the zone.
         (0..PARTITIONS).try_for_each(|partition| self.put(partition))?;
 
@@ -157,7 +172,9 @@ impl Cluster {
         self.ask_system(&home, |cluster| cluster.identify(&write))?;
         if self.listing(partition)?.members.is_empty() {
             self.checks.replaced.versions.insert(partition, Version(now_ms * 1000));
-            self.checks.history.forget(partition);
+            self.note_attempts_under_way(partition)?;
+            // A restore makes one version.
+            self.checks.history.begin_again(partition, now_ms * 1000 + 1)?;
         }
         Ok(())
     }
@@ -174,7 +191,9 @@ impl Cluster {
         Ok(())
     }
 
-    fn fence(&mut self, outside: Nodes, is_settled: bool, remove: bool) -> Result<(), Violation> {
+    /// Puts up the fence, or settles it, and waits until the other zones know.
+    pub fn fence_first_zone(&mut self, is_settled: bool, remove: bool) -> Result<(), Violation> {
+        let outside = self.all() - self.zone(GONE);
         let mut catalogs = outside.iter().filter_map(|node| Some(self.node(node)?.catalog()));
         let mut catalog = Catalog::clone(catalogs.next().expect("the survivors run"));
         catalog.fence(&self.topology.zone(GONE).name, "local", is_settled);

@@ -1,9 +1,9 @@
 //! The steps of which stories are made, whether a seed tells them or a test.
 
-use edgeward_node::{Answer, CATALOG_KEY, Catalog, Failure, Fate, Keyspace, Operation};
+use edgeward_node::{Address, Answer, CATALOG_KEY, Catalog, Failure, Fate, Keyspace, Operation};
 use edgeward_paxos::Replica;
 use edgeward_store::{Action, Finding, Found, Read, Transaction, Write};
-use edgeward_topology::{NodeId, NodeState, SiteId, Topology, ZoneId};
+use edgeward_topology::{NodeId, NodeState, SiteId, Tolerance, Topology, ZoneId};
 
 use crate::agenda::{MS, Micros, SECOND};
 use crate::checks::key;
@@ -49,6 +49,11 @@ impl Cluster {
         leader.iter().flat_map(|it| it.configuration().members()).map(|it| it.node).collect()
     }
 
+    /// A running node's record of a partition.
+    pub fn replica(&self, node: NodeId, partition: usize) -> Option<&Replica> {
+        self.node(node)?.replica(self.addresses[partition].id())
+    }
+
     /// The running nodes that hold any of a partition's data.
     pub fn holders(&self, partition: usize) -> Nodes {
         let replicas = self.replicas(self.addresses[partition].id(), self.all());
@@ -78,6 +83,12 @@ impl Cluster {
     /// Puts a new value, which must succeed before long.
     pub fn put(&mut self, partition: usize) -> Result<(), Violation> {
         self.insist(Some(partition), |cluster| cluster.draw_put(partition)).map(drop)
+    }
+
+    /// Asks one node, once, and does not wait for the answer.
+    pub fn start_asking(&mut self, node: NodeId, partition: usize, operation: Operation) {
+        let call = Call::new(Some(partition), operation, self.site_of(node));
+        self.begin_call(Call { via: Some(node), ..call }, 0);
     }
 
     /// Deletes a partition, which must succeed before long.
@@ -116,6 +127,27 @@ impl Cluster {
             keyspace.zones = zones.iter().map(|id| self.topology.zone(*id).name.clone()).collect();
         }
         self.publish(catalog)
+    }
+
+    /// Adds a keyspace, and does not wait for the directory to grow to match.
+    pub fn add_keyspace(&mut self, tolerance: Tolerance) -> Result<(), Violation> {
+        let mut catalog = self.catalog.clone();
+        catalog.keyspaces.insert(keyspace(tolerance), Keyspace::new(tolerance));
+        self.publish(catalog)
+    }
+
+    /// Waits until the floors of the root and the whole directory have this tolerance.
+    pub fn await_directory(&mut self, tolerance: Tolerance) -> Result<(), Violation> {
+        let directory = (0..self.plan.directory_partitions).map(Address::directory);
+        let ids: Vec<_> = directory.chain([Address::root()]).map(|address| address.id()).collect();
+        let has_it = |cluster: &Self, id| {
+            let mut leaders = cluster.replicas(id, cluster.all()).filter_map(|it| it.1.leader());
+            leaders.any(|it| it.has_collected() && it.configuration().tolerance() == tolerance)
+        };
+        match self.advance(SETTLE_WITHIN, |cluster| ids.iter().all(|id| has_it(cluster, *id)))? {
+            true => Ok(()),
+            false => Err(Violation::Stuck(format!("the directory never came to {tolerance}"))),
+        }
     }
 
     /// Waits until every partition has one leader and one live intent, is as whole as it can be,

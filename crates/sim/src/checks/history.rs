@@ -20,11 +20,12 @@ use crate::agenda::Micros;
 pub(crate) struct History {
     records: Vec<Record>,
     writes: BTreeMap<RequestId, Known>,
-    /// Partitions that were given up, and whose clients have lost writes by the operator's choice.
-    forgotten: Vec<u32>,
+    /// The partitions that were given up, each with the version of its empty restore.
+    first_versions: BTreeMap<u32, u64>,
 }
 
 struct Known {
+    partition: usize,
     /// `None` for a write that only sets the partition's expiry.
     write: Option<history::Write>,
     acknowledged_at: Option<Micros>,
@@ -49,7 +50,7 @@ impl History {
         operation: &Operation,
         result: &Result<Answer, Failure>,
     ) -> Result<(), Violation> {
-        if self.forgotten.contains(&(partition as u32)) {
+        if result.as_ref().is_ok_and(|answer| self.is_from_replaced(partition, answer)) {
             return Ok(());
         }
         let seen = match (operation, result) {
@@ -84,8 +85,13 @@ impl History {
         Ok(())
     }
 
-    pub(crate) fn forget(&mut self, partition: usize) {
-        self.forgotten.push(partition as u32);
+    /// Judges a partition's history so far, and starts another: the operator has given it up.
+    pub(crate) fn begin_again(&mut self, partition: usize, first: u64) -> Result<(), Violation> {
+        let so_far = self.records.extract_if(.., |it| it.partition == partition as u32);
+        let verdict = history::check(so_far, &Rules::default());
+        self.writes.retain(|_, known| known.partition != partition);
+        self.first_versions.insert(partition as u32, first);
+        judge(&verdict).map(drop)
     }
 
     pub(crate) fn is_acknowledged(&self, id: RequestId) -> bool {
@@ -94,13 +100,20 @@ impl History {
 
     /// Returns the number of records. With `read_back`, scans must have followed the last writes.
     pub(crate) fn finish(&mut self, read_back: bool) -> Result<u64, Violation> {
-        self.records.retain(|record| !self.forgotten.contains(&record.partition));
-        let rules = Rules { read_back, ..Rules::default() };
-        let verdict = history::check(std::mem::take(&mut self.records), &rules);
-        match verdict.examples.first() {
-            None => Ok(verdict.operations),
-            Some(first) => Err(Violation::WrongAnswer(first.to_string())),
-        }
+        let first_versions = self.first_versions.clone();
+        let rules = Rules { read_back, first_versions, ..Rules::default() };
+        judge(&history::check(std::mem::take(&mut self.records), &rules))
+    }
+
+    /// A zone that has not heard of its fence may give such answers. `loss` checks who else does.
+    fn is_from_replaced(&self, partition: usize, answer: &Answer) -> bool {
+        let version = match answer {
+            Answer::Written(written) => written.version,
+            Answer::Found(found) => found.version,
+            Answer::Changes(told) => told.through,
+            _ => return false,
+        };
+        self.first_versions.get(&(partition as u32)).is_some_and(|first| version.0 < *first)
     }
 
     /// Learns what a write is. An expiry that it may cause counts as a delete of unknown outcome.
@@ -124,7 +137,7 @@ impl History {
                 (Some(history::Write::Transaction { conditions, actions }), expiry)
             }
         };
-        self.writes.insert(id, Known { write, acknowledged_at: None });
+        self.writes.insert(id, Known { partition, write, acknowledged_at: None });
         if let Some(write) = expiry {
             let expiry =
                 history::Operation::Write { id: !(id.0 as u64), write, outcome: Outcome::Unknown };
@@ -172,6 +185,13 @@ impl History {
             (Read::Outcome(id), Finding::Outcome(_)) if !was_acknowledged(id) => None,
             _ => return Err(Violation::WrongAnswer(format!("{read:?} gave {found:?}"))),
         })
+    }
+}
+
+fn judge(verdict: &history::Verdict) -> Result<u64, Violation> {
+    match verdict.examples.first() {
+        None => Ok(verdict.operations),
+        Some(first) => Err(Violation::WrongAnswer(first.to_string())),
     }
 }
 

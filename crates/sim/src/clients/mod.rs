@@ -154,6 +154,18 @@ impl Cluster {
         self.all().iter().for_each(|node| self.abandon_attempts(node));
     }
 
+    /// Puts a partition's attempts in the history as if they had timed out, and lets them go on.
+    pub(crate) fn note_attempts_under_way(&mut self, partition: usize) -> Result<(), Violation> {
+        for &(number, began) in self.clients.attempts.values() {
+            let (call, span) = (&self.clients.calls[number], began..self.agenda.now());
+            if call.partition == Some(partition) {
+                let unknown = Err(Failure::TimedOut);
+                self.checks.history.note(partition, span, &call.operation, &unknown)?;
+            }
+        }
+        Ok(())
+    }
+
     fn end_attempt(
         &mut self,
         ticket: Ticket,

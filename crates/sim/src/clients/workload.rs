@@ -148,7 +148,8 @@ impl Cluster {
     }
 
     /// A put of a value that no other write has.
-    pub(crate) fn draw_put(&mut self, partition: usize) -> Operation {
+    /// A put of a new value, under a new request ID.
+    pub fn draw_put(&mut self, partition: usize) -> Operation {
         let actions = vec![self.draw_put_action(partition, None)];
         self.identify(&Write::Transaction(Transaction { conditions: Vec::new(), actions }))
     }
