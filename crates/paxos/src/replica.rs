@@ -228,6 +228,13 @@ impl Replica {
         self.leading().0.stop_collecting();
     }
 
+    /// Undoes [`Self::stop_collecting`]. Panics unless it leads.
+    pub fn resume_collecting(&mut self, outbox: &mut Outbox) {
+        let port = &mut outbox.port(self.id);
+        let (leader, acceptor) = self.leading();
+        leader.resume_collecting(acceptor, port);
+    }
+
     /// Repeats whatever has gone unanswered. Call it every few round trips while something waits.
     pub fn resend(&mut self, reach: &impl Fn(Member) -> Reach, outbox: &mut Outbox) {
         let port = &mut outbox.port(self.id);

@@ -90,6 +90,11 @@ impl Partition {
         heir != cx.me.node && self.fence(cx).is_some_and(is_outside)
     }
 
+    /// Whether it is in doubt only because it was elected with votes from a fenced zone.
+    pub(super) fn is_fenced_from_afar(&self, cx: &Context) -> bool {
+        self.fence(cx).is_some_and(|fence| !fence.encloses(cx.me.node, &cx.catalog.topology))
+    }
+
     pub(super) fn hold(&mut self, key: JobKey, cx: &mut Context) {
         if let Some(fence) = self.fence(cx).filter(|fence| !fence.is_settled) {
             let why = format!("zone {} was given up, and is being replaced", fence.zone);
@@ -149,6 +154,11 @@ impl Partition {
     /// Asks the directory for as long as it is in doubt, and lets the requests go afterwards.
     pub(super) fn tend_tenure(&mut self, cx: &mut Context) {
         let fence = self.fence(cx).map(|fence| (fence.edition, fence.is_settled));
+        if fence.is_none() && cx.settings.collect && self.leader().has_stopped_collecting() {
+            self.replica.resume_collecting(&mut cx.outbox);
+            self.take_output(cx);
+            self.flush_soon(cx);
+        }
         let (now, index, tenure) = (cx.now(), self.index, &mut self.term().tenure);
         let chore = match fence {
             _ if tenure.stage == Stage::Retired => Chore::Vacate,

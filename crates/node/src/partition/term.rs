@@ -157,7 +157,9 @@ impl Partition {
         }
         let is_new_to_zone = is_new && before.is_none_or(|before| !cx.is_near(before));
         self.term().is_unannounced |= is_new_to_zone;
-        if !cx.settings.collect {
+        // With a floor here, its successor would need no vote from behind the fence, and so would
+        // not know that it is in doubt.
+        if !cx.settings.collect || self.is_fenced_from_afar(cx) {
             self.replica.stop_collecting();
         }
         self.set_claim(cx.me, ballot, cx);

@@ -12,7 +12,7 @@ const MAX_LEFTOVERS: usize = 48;
 pub(super) enum Collection {
     /// The inherited slots are not yet on a replication quorum.
     Replicating,
-    /// Switched off, to show what happens without.
+    /// Stopped by the owner.
     Off,
     /// The floor is raised, and these members have not said that they synced it.
     Raising(Vec<Member>),
@@ -24,6 +24,11 @@ impl Leader {
     /// Whether its floor is synced on an election quorum.
     pub fn has_collected(&self) -> bool {
         matches!(self.collection, Collection::Raised(_))
+    }
+
+    /// Whether its owner has told it to leave the old intents live.
+    pub fn has_stopped_collecting(&self) -> bool {
+        self.collection == Collection::Off
     }
 
     /// The present and past members that are still to be told of its floor.
@@ -39,6 +44,13 @@ impl Leader {
     pub(crate) fn stop_collecting(&mut self) {
         if self.collection == Collection::Replicating {
             self.collection = Collection::Off;
+        }
+    }
+
+    pub(crate) fn resume_collecting(&mut self, acceptor: &mut Acceptor, port: &mut Port<'_>) {
+        if self.collection == Collection::Off {
+            self.collection = Collection::Replicating;
+            self.collect_if_replicated(acceptor, port);
         }
     }
 
