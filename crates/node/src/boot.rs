@@ -15,6 +15,8 @@ const PATIENCE: Duration = ms(1500);
 const ASK_EVERY: Duration = ms(100);
 /// Once the node has gone on without them.
 const ASK_LATE_EVERY: Duration = ms(2000);
+/// A newer catalog is given up on once its holders have been silent for this long.
+const CATALOG_PATIENCE: Duration = ms(3500);
 
 /// The check of one start.
 pub(crate) struct BootCheck {
@@ -27,6 +29,9 @@ pub(crate) struct BootCheck {
     started: Instant,
     ask_at: Instant,
     passed: bool,
+    /// When a peer last showed a newer catalog, and when any peer last spoke.
+    newer_heard_at: Instant,
+    heard_at: Instant,
 }
 
 impl BootCheck {
@@ -37,7 +42,16 @@ impl BootCheck {
         now: Instant,
     ) -> Self {
         let silent = witnesses;
-        Self { found, files_are_original, silent, started: now, ask_at: now, passed: false }
+        Self {
+            found,
+            files_are_original,
+            silent,
+            started: now,
+            ask_at: now,
+            passed: false,
+            newer_heard_at: now,
+            heard_at: now,
+        }
     }
 
     pub(crate) fn handle_witness(&mut self, from: NodeId, seen: Position, cx: &mut Context) {
@@ -49,6 +63,19 @@ impl BootCheck {
                 seen.boot, seen.synced.0, self.found.boot, self.found.synced.0
             ));
         }
+    }
+
+    pub(crate) fn handle_edition(&mut self, edition: u64, cx: &Context) {
+        self.heard_at = cx.now();
+        if edition > cx.catalog.edition {
+            self.newer_heard_at = cx.now();
+        }
+    }
+
+    /// An old catalog lacks revocations and fences. But if only dead nodes have the new one, it
+    /// must come from the root partition, whose election may need this node's vote.
+    pub(crate) fn awaits_catalog(&self, cx: &Context) -> bool {
+        cx.catalog_may_be_old() && self.heard_at - self.newer_heard_at < CATALOG_PATIENCE
     }
 
     /// Asks, and raises the boot count once the check has passed.

@@ -135,8 +135,10 @@ impl Node {
         self.cx.clock = now;
         self.boot_check.advance(&mut self.cx);
         let is_checked = self.boot_check.is_done(&self.cx) && self.cx.is_admitted();
-        // An old catalog lacks revocations and fences.
-        if self.cx.phase == Phase::Checking && is_checked && !self.cx.catalog_may_be_old() {
+        if self.cx.phase == Phase::Checking
+            && is_checked
+            && !self.boot_check.awaits_catalog(&self.cx)
+        {
             self.cx.phase = Phase::Serving;
         }
         self.upkeep.run(&mut self.partitions, &mut self.router, &mut self.cx);
@@ -168,7 +170,8 @@ impl Node {
     /// Everything to append to the log. Calling this only while the log is idle is group commit.
     pub fn poll_batch(&mut self) -> Option<Batch> {
         // A disk that wrote before its check, and then restarted, could outgrow what it had lost.
-        if !self.boot_check.has_passed() {
+        // A removed one never votes again, and must not forget that.
+        if !self.boot_check.has_passed() && !self.cx.catalog.topology.is_removed(self.cx.me.node) {
             return None;
         }
         self.cx.journal.take_batch(self.cx.outbox.polled(), self.cx.now())

@@ -24,6 +24,7 @@ impl Node {
             return;
         }
         self.cx.edition_heard = self.cx.edition_heard.max(Some(header.edition));
+        self.boot_check.handle_edition(header.edition, &self.cx);
         if header.edition > self.cx.catalog.edition {
             self.upkeep.want_catalog(header.from.node, &mut self.cx);
         }
