@@ -52,6 +52,15 @@ version passed its tests against real processes, and had these faults:
 | a zone's registrar kept pointing into the dead zone, and the search failed without ever asking the directory | 4 of 1,000 | ask the directory before giving up |
 | a late hint changed the entry, the write-off was rightly refused, and the partition stayed lost | 1 of 4,000 | judge it again |
 
+Two more were found by reading the code. Each now has a scripted test.
+
+- A partition was moving out of the lost zone. When that came back, a survivor won with its votes,
+  rightly held all requests, and raised the floor. It died before the directory answered. Its successor
+  needed no vote from behind the fence, so it knew of no doubt, and acknowledged writes to the replaced
+  generation. Now a leader that is in doubt for its voters' sake leaves the floor where it is.
+- A removed node wrote nothing, because its boot check never ends. Restarted and cut off again, its zone
+  had forgotten the fence and served. A removed node now writes without the check: it never votes again.
+
 With the leaders' check of the fence switched off, 51 of 60 seeds fail.
 
 Random runs are weak on retirement. With reads allowed on a retired partition, 2,000 seeds noticed

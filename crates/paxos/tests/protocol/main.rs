@@ -6,5 +6,6 @@
 mod harness;
 mod models;
 mod quorums;
+mod repeats;
 mod stories;
 mod walks;

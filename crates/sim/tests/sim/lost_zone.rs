@@ -1,6 +1,10 @@
 //! A zone is given up and comes back. `SEEDS=0..5000` runs more, and `SEEDS=7..8` tells one story.
 
-use edgeward_sim::{Sink, lose_zone};
+use edgeward_node::Phase;
+use edgeward_sim::{
+    Ambush, Blow, Cluster, End, Harm, Nodes, Plan, Sink, Step, Violation, lose_zone,
+};
+use edgeward_topology::{NodeId, Tolerance, ZoneId};
 
 #[test]
 fn no_node_that_knows_of_the_fence_answers_from_a_replaced_generation() {
@@ -18,4 +22,103 @@ fn no_node_that_knows_of_the_fence_answers_from_a_replaced_generation() {
     assert!(failures.is_empty(), "{}", failures.join("\n"));
     println!("{replaced} partitions were replaced");
     assert!(replaced > 0, "no story lost a partition");
+}
+
+fn first(nodes: Nodes) -> NodeId {
+    nodes.iter().next().expect("there is such a node")
+}
+
+/// Four zones, with one partition settled in the first, and that zone's nodes.
+fn settled_in_first_zone(seed: u64) -> Result<(Cluster, Nodes), Violation> {
+    let mut plan = Plan::calm([4, 3, 1], &[Tolerance::LOCAL]);
+    plan.seed = seed;
+    let mut cluster = Cluster::start(plan)?;
+    let inside = cluster.zone(ZoneId(0));
+    cluster.put(0)?;
+    cluster.move_to(0, first(inside))?;
+    cluster.settle()?;
+    Ok((cluster, inside))
+}
+
+#[test]
+fn a_node_that_hears_of_its_removal_while_it_starts_does_not_forget() -> Result<(), Violation> {
+    let (mut cluster, inside) = settled_in_first_zone(0)?;
+    cluster.inflict(Harm::PowerCut.on(inside));
+    cluster.wait(3000)?;
+    assert_eq!(cluster.give_up_first_zone(true, |_| Ok(()))?, 1);
+    let have_left =
+        |it: &Cluster| inside.iter().all(|id| it.node(id).unwrap().phase() == &Phase::Left);
+    cluster.heal();
+    cluster.wait(1000)?;
+    assert!(have_left(&cluster));
+
+    cluster.isolate(inside);
+    cluster.inflict_for(Harm::PowerCut.on(inside), 100);
+    cluster.wait(5000)?;
+    assert!(cluster.try_put(first(inside), 0)?.is_err(), "the replaced partition took a write");
+    assert!(have_left(&cluster));
+    Ok(())
+}
+
+/// Also gives the nodes of the zone that the partition was moving to.
+fn lose_first_zone_in_mid_move(seed: u64) -> Result<(Cluster, Nodes), Violation> {
+    let (mut cluster, inside) = settled_in_first_zone(seed)?;
+    let target = cluster.zone(ZoneId(3));
+    // The heir's members hear of its ballot, and it dies before it can raise the floor.
+    cluster.lay(Ambush { step: Step::Handoff, blow: Blow::Strike(End::Sender, Harm::Kill, 100) });
+    cluster.start_move(0, first(target));
+    let leader_there = |it: &Cluster| it.leader(0).filter(|node| target.contains(*node));
+    let heir = loop {
+        match leader_there(&cluster) {
+            Some(heir) => break heir,
+            None => cluster.wait(1)?,
+        }
+    };
+    cluster.inflict(Harm::PowerCut.on(inside));
+    cluster.inflict_for(Harm::Kill.on(heir), 100);
+    cluster.wait(6000)?;
+    Ok((cluster, target))
+}
+
+/// Says whether a survivor was elected in the replaced generation, which the story is about.
+fn elect_twice_after_half_a_move(seed: u64) -> Result<bool, Violation> {
+    let (mut cluster, target) = lose_first_zone_in_mid_move(seed)?;
+    assert_eq!(cluster.give_up_first_zone(false, |_| Ok(()))?, 1);
+
+    cluster.heal();
+    for _ in 0..3000 {
+        cluster.wait(1)?;
+        let leads_the_old = |node: &NodeId| {
+            let leader = cluster.replica(*node, 0).and_then(|replica| replica.leader());
+            leader.is_some_and(|leader| leader.ballot().generation == 0)
+        };
+        let Some(winner) = target.iter().find(leads_the_old) else { continue };
+        // Long enough to raise a floor, and too short to hear from the directory.
+        cluster.wait(10)?;
+        cluster.inflict(Harm::PowerCut.on(winner));
+        cluster.wait(500)?;
+        // The checks compare each answer with the version at which the partition began again.
+        (target - winner).iter().try_for_each(|node| cluster.try_put(node, 0).map(drop))?;
+        cluster.heal();
+        return cluster.finish().map(|()| true);
+    }
+    cluster.finish().map(|()| false)
+}
+
+#[test]
+fn a_half_moved_partition_does_not_leave_the_fence_by_two_elections() -> Result<(), Violation> {
+    let told: Vec<_> = (0..12).map(elect_twice_after_half_a_move).collect::<Result<_, _>>()?;
+    assert!(told.contains(&true), "no survivor was ever elected");
+    Ok(())
+}
+
+#[test]
+fn a_half_moved_partition_that_was_not_replaced_settles_again() -> Result<(), Violation> {
+    for seed in 0..4 {
+        let (mut cluster, _) = lose_first_zone_in_mid_move(seed)?;
+        cluster.fence_first_zone(true, false)?;
+        cluster.heal();
+        cluster.finish()?;
+    }
+    Ok(())
 }

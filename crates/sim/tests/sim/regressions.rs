@@ -1,9 +1,9 @@
 //! Bugs that seeds found, each as a story, since a seed changes its meaning with the code.
 
-use edgeward_node::{Answer, Ballot, Fate, Operation};
-use edgeward_sim::{Ambush, Blow, Cluster, Harm, Nodes, Plan, Rare, Step, Violation};
+use edgeward_node::{Address, Answer, Ballot, Fate, Operation};
+use edgeward_sim::{Ambush, Blow, Cluster, Harm, Nodes, Plan, Rare, Step, Violation, Way};
 use edgeward_storage::simulated::Restore;
-use edgeward_topology::{NodeId, Tolerance};
+use edgeward_topology::{NodeId, Tolerance, ZoneId};
 
 fn first(nodes: Nodes) -> NodeId {
     nodes.iter().next().expect("there is such a node")
@@ -94,5 +94,55 @@ fn a_rollback_to_a_replaced_disks_first_moment_is_found() -> Result<(), Violatio
     assert!(cluster.restore(Restore::BlockRollback));
     cluster.wait(1000)?;
     assert_eq!(cluster.tally().get(Rare::RollbackCaught), 1);
+    cluster.finish()
+}
+
+#[test]
+fn a_catalog_that_only_a_dead_node_has_keeps_nobody_from_starting() -> Result<(), Violation> {
+    let (mut cluster, _) = settled(Plan::calm([1, 3, 1], &[Tolerance::LOCAL]))?;
+    let leads_root = |id: &NodeId| {
+        let root = cluster.node(*id).and_then(|node| node.replica(Address::root().id()));
+        root.is_some_and(|root| root.leader().is_some())
+    };
+    let holder = cluster.all().iter().find(leads_root).expect("it has settled");
+    let late = first(cluster.all() - holder);
+    cluster.inflict_for(Harm::Kill.on(late), 500);
+    // Catalogs travel as copies do.
+    (0..12).for_each(|_| cluster.lay(Ambush { step: Step::Copy, blow: Blow::Lose }));
+    cluster.confine(&[ZoneId(0)])?;
+    cluster.inflict(Harm::Cut(holder.into(), Way::Both).on(cluster.all() - holder - late));
+    cluster.wait(800)?;
+    let has_it = |id: &NodeId| cluster.node(*id).is_some_and(|it| it.catalog().edition > 0);
+    assert_eq!(cluster.all().iter().filter(has_it).collect::<Nodes>(), holder.into());
+
+    cluster.heal();
+    cluster.inflict(Harm::PowerCut.on(holder));
+    cluster.finish()
+}
+
+#[test]
+fn a_repeated_write_shares_the_slot_in_flight() -> Result<(), Violation> {
+    let (mut cluster, leader) = settled(Plan::calm([1, 3, 1], &[Tolerance::LOCAL]))?;
+    cluster.inflict_for(Harm::StalledDisk.on(cluster.all() - leader), 600);
+    let puts = [(); 3].map(|()| cluster.draw_put(0));
+    // The repeats join the middle of the queue, and each must get its own write's answer.
+    for node in cluster.all().iter() {
+        puts.iter().for_each(|put| cluster.start_asking(node, 0, put.clone()));
+        cluster.wait(10)?;
+    }
+    cluster.wait(1000)?;
+    assert_eq!(cluster.tally().get(Rare::ProposedTwice), 0);
+    cluster.finish()
+}
+
+#[test]
+fn a_write_that_joined_a_slot_is_not_said_to_be_refused() -> Result<(), Violation> {
+    let (mut cluster, leader) = settled(Plan::calm([1, 3, 1], &[Tolerance::LOCAL]))?;
+    cluster.inflict(Harm::StalledDisk.on(cluster.all() - leader));
+    let put = cluster.draw_put(0);
+    cluster.start_asking(leader, 0, put.clone());
+    let fate = cluster.ask(leader, 0, put)?.map_err(|it| it.fate());
+    assert_eq!(fate.err(), Some(Fate::Unknown));
+    cluster.heal();
     cluster.finish()
 }

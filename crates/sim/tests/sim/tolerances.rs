@@ -1,7 +1,7 @@
 //! Each tolerance survives exactly what it promises: with one more failure it refuses, and it
 //! loses nothing.
 
-use edgeward_sim::{Cluster, Harm, Nodes, Plan, Violation};
+use edgeward_sim::{Ambush, Blow, Cluster, End, Harm, Nodes, Plan, Step, Violation};
 use edgeward_topology::{NodeId, Tolerance, ZoneId};
 
 /// Cuts the power of f_z zones and of f_d nodes in each other zone, the leader's first.
@@ -94,4 +94,39 @@ fn the_directory_survives_as_much_as_any_keyspace() -> Result<(), Violation> {
     let mut cluster = Cluster::start(Plan::calm([7, 3, 1], &[Tolerance { f_d: 1, f_z: 2 }]))?;
     cluster.inflict(Harm::PowerCut.on(cluster.zone(ZoneId(0)) | cluster.zone(ZoneId(1))));
     cluster.finish()
+}
+
+/// Until the directory has grown, it is owed only what it survived before: a zone, and a node in
+/// each other. It must get there all the same, and lose nothing on the way.
+#[test]
+fn the_directory_grows_through_faults() -> Result<(), Violation> {
+    let grown = Tolerance { f_d: 2, f_z: 2 };
+    for (seed, step) in (0..).zip(Step::OF_A_MOVE.repeat(3)) {
+        let (end, harm) = [
+            (End::Sender, Harm::PowerCut),
+            (End::Receiver, Harm::PowerCut),
+            (End::Sender, Harm::Pause),
+        ][seed as usize / Step::OF_A_MOVE.len()];
+        let mut plan = Plan::calm([6, 5, 1], &[Tolerance::LOCAL, Tolerance::REGIONAL]);
+        plan.seed = seed;
+        let mut cluster = Cluster::start(plan)?;
+        (0..2).try_for_each(|partition| cluster.put(partition))?;
+        cluster.settle()?;
+
+        cluster.start_load();
+        cluster.inflict_for(Harm::PowerCut.on(cluster.zone(ZoneId(seed as u16 % 6))), 4000);
+        cluster.wait(1500)?;
+        cluster.lay(Ambush { step, blow: Blow::Strike(end, harm, 2000) });
+        cluster.add_keyspace(grown)?;
+        cluster.wait(5000)?;
+        assert!(!cluster.is_ambush_waiting(), "{step:?} was never taken");
+        cluster.stop_load();
+        cluster.await_directory(grown)?;
+
+        cluster.inflict(Harm::PowerCut.on(cluster.zone(ZoneId(0)) | cluster.zone(ZoneId(1))));
+        cluster.add_keyspace(Tolerance { f_d: 2, f_z: 0 })?;
+        cluster.heal();
+        cluster.finish()?;
+    }
+    Ok(())
 }
