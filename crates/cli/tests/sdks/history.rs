@@ -15,7 +15,7 @@ use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::sync::watch;
 use tokio::time::sleep;
 
-use crate::orders::{self, Answer, Fate, Order, Sdk, Step, Task};
+use crate::orders::{self, Answer, Fate, Order, Sdk, Step, Task, UNDECIDED};
 use crate::{CLIENT_SITES, Storm};
 
 const PARTITIONS: u32 = 4;
@@ -30,8 +30,17 @@ const PATIENT_MS: u64 = 3000;
 pub(crate) struct History {
     sdk: Arc<dyn Sdk>,
     records: Mutex<Vec<Record>>,
+    /// The writes that were left with an unknown outcome.
+    unsettled: Mutex<Vec<Unsettled>>,
     /// Numbers the writes, and the values that they put.
     serial: AtomicU64,
+}
+
+struct Unsettled {
+    partition: u32,
+    serial: u64,
+    write: Write,
+    id: String,
 }
 
 /// A watch that has begun, and how far it has come.
@@ -40,7 +49,8 @@ type Watch = (UnboundedReceiver<Answer>, u64);
 impl History {
     /// Stocks the partitions.
     pub(crate) async fn begin(sdk: Arc<dyn Sdk>) -> Self {
-        let history = Self { sdk, records: Mutex::default(), serial: AtomicU64::new(0) };
+        let (records, unsettled, serial) = Default::default();
+        let history = Self { sdk, records, unsettled, serial };
         let each = Value::Integer(INVENTORY.total / INVENTORY.keys.len() as i64);
         let actions = INVENTORY.keys.map(|key| Action::Put(key, each)).collect();
         let stock = Write::Transaction { conditions: Vec::new(), actions };
@@ -52,12 +62,11 @@ impl History {
     pub(crate) async fn run(self, storm: &Storm) {
         join_all((0..PARTITIONS).map(|partition| self.run_partition(partition, storm))).await;
         let retries = self.sdk.ask(self.order(0, 0, PATIENT_MS, Task::Retries)).await.count;
-        let patience = Duration::from_secs(2);
         let sampling = Some(Sampling {
             one_in: 1,
             operations_max: usize::MAX,
             unknown_max: usize::MAX,
-            patience,
+            patience: crate::PATIENCE / 4,
         });
         let rules =
             Rules { read_back: true, inventory: Some(INVENTORY), sampling, ..Rules::default() };
@@ -65,10 +74,7 @@ impl History {
         let verdict = tokio::task::block_in_place(|| check(records, &rules));
         println!("{}: {retries} retries and hedges at one site, {verdict:?}", self.sdk.name());
         assert!(verdict.passed(), "{}: {:#?}", self.sdk.name(), verdict.examples);
-        assert_eq!(
-            verdict.porcupine_partitions + verdict.porcupine_undecided,
-            u64::from(PARTITIONS)
-        );
+        assert_eq!(verdict.porcupine_partitions, u64::from(PARTITIONS), "a search did not end");
         assert!(retries > 0, "the faults never made {} try again", self.sdk.name());
     }
 
@@ -83,9 +89,49 @@ impl History {
             goal.send_replace(
                 self.insist(partition, &Write::single(Action::Add(COUNTER, 1))).await,
             );
-            while !self.scan(partition, 0, 0, 100).await {}
         };
         tokio::join!(work, join_all(watchers));
+        self.read_back(partition).await;
+    }
+
+    /// Scans it all, and settles every unknown outcome, since each can double Porcupine's search.
+    /// A write that is still not applied after the last scan must not show anywhere.
+    async fn read_back(&self, partition: u32) {
+        let is_here = |it: &mut Unsettled| it.partition == partition;
+        let mut open: Vec<_> =
+            self.unsettled.lock().expect("no holder panics").extract_if(.., is_here).collect();
+        loop {
+            while !self.scan(partition, 0, 0, 100).await {}
+            let mut found = join_all(open.iter().map(|it| self.look_up(it))).await.into_iter();
+            let before = open.len();
+            open.retain(|_| !found.next().expect("there is an answer for each"));
+            if open.len() == before {
+                break;
+            }
+        }
+        for record in self.records.lock().expect("no holder panics").iter_mut() {
+            if let Operation::Write { id, outcome, .. } = &mut record.operation
+                && open.iter().any(|it| it.serial == *id)
+            {
+                *outcome = Outcome::Refused;
+            }
+        }
+    }
+
+    /// False only if the partition says that it has not had the write. In a long run its result
+    /// may have expired, and it then stays unknown.
+    async fn look_up(&self, Unsettled { partition, serial, write, id }: &Unsettled) -> bool {
+        loop {
+            let order = self.order(*partition, 0, PATIENT_MS, Task::Outcome { id: id.clone() });
+            match self.attempt(*partition, *serial, write, order).await.failure {
+                None => return true,
+                Some(failure) if failure.message.contains(UNDECIDED) => return false,
+                Some(failure) if failure.fate == Fate::Retry => {
+                    sleep(Duration::from_millis(100)).await
+                }
+                Some(_) => return true,
+            }
+        }
     }
 
     async fn play(&self, partition: u32, player: u32, storm: &Storm) {
@@ -123,17 +169,18 @@ impl History {
         };
         assert!(!id.is_empty(), "{} did not name a write with an unknown outcome", self.sdk.name());
         let sequel = match rng.random_range(0..4) {
-            0 => return,
-            1 => Task::Outcome { id },
-            _ => task(&write, Some(id)),
+            0 => None,
+            1 => Some(Task::Outcome { id: id.clone() }),
+            _ => Some(task(&write, Some(id.clone()))),
         };
-        self.attempt(
-            partition,
-            serial,
-            &write,
-            self.order(partition, 1 - site, PATIENT_MS, sequel),
-        )
-        .await;
+        if let Some(sequel) = sequel {
+            let order = self.order(partition, 1 - site, PATIENT_MS, sequel);
+            if self.attempt(partition, serial, &write, order).await.failure.is_none() {
+                return;
+            }
+        }
+        let unsettled = Unsettled { partition, serial, write, id };
+        self.unsettled.lock().expect("no holder panics").push(unsettled);
     }
 
     /// Repeats a write until it is acknowledged, and gives its version.

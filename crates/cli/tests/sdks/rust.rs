@@ -12,7 +12,9 @@ use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::time::{sleep, timeout};
 
 use crate::CLIENT_SITES;
-use crate::orders::{Answer, Change, Failure, Fate, Item, Order, Sdk, Step, StepResult, Task};
+use crate::orders::{
+    Answer, Change, Failure, Fate, Item, Order, Sdk, Step, StepResult, Task, UNDECIDED,
+};
 use crate::relay::Relays;
 
 pub(crate) struct Rust(BTreeMap<&'static str, Client>);
@@ -75,7 +77,8 @@ async fn obey(client: &Client, order: Order, updates: &UnboundedSender<Answer>) 
         }
         Task::Outcome { id } => match at.outcome(id.parse()?).timeout(limit).await?.outcome {
             Some(outcome_response::Outcome::Written(response)) => answer = written(response),
-            _ => bail!("it is not applied"),
+            Some(outcome_response::Outcome::Rejected(error)) => bail!("{error:?}"),
+            None => bail!(UNDECIDED),
         },
         Task::Watch => {
             let mut watch = at.watch("");
