@@ -43,6 +43,13 @@ impl Cluster {
         self.leading(partition).map(|(node, _)| node)
     }
 
+    /// Waits until one of `nodes` is that leader, which must be before long.
+    pub fn await_leader(&mut self, partition: usize, nodes: Nodes) -> Result<NodeId, Violation> {
+        let leader = |it: &Self| it.leader(partition).filter(|node| nodes.contains(*node));
+        self.advance(COMMIT_WITHIN, |cluster| leader(cluster).is_some())?;
+        leader(self).ok_or_else(|| Violation::Stuck(format!("none of {nodes:?} came to lead")))
+    }
+
     /// The nodes of that leader's configuration, witnesses included.
     pub fn members(&self, partition: usize) -> Nodes {
         let leader = self.leading(partition).and_then(|(_, replica)| replica.leader());

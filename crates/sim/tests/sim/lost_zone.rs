@@ -67,13 +67,7 @@ fn lose_first_zone_in_mid_move(seed: u64) -> Result<(Cluster, Nodes), Violation>
     // The heir's members hear of its ballot, and it dies before it can raise the floor.
     cluster.lay(Ambush { step: Step::Handoff, blow: Blow::Strike(End::Sender, Harm::Kill, 100) });
     cluster.start_move(0, first(target));
-    let leader_there = |it: &Cluster| it.leader(0).filter(|node| target.contains(*node));
-    let heir = loop {
-        match leader_there(&cluster) {
-            Some(heir) => break heir,
-            None => cluster.wait(1)?,
-        }
-    };
+    let heir = cluster.await_leader(0, target)?;
     cluster.inflict(Harm::PowerCut.on(inside));
     cluster.inflict_for(Harm::Kill.on(heir), 100);
     cluster.wait(6000)?;

@@ -13,12 +13,7 @@ fn survives_exactly(tolerance: Tolerance) -> Result<(), Violation> {
     cluster.wait(1000)?;
 
     // The load moves the partition, and it has no leader while a handoff is on its way.
-    let leader = loop {
-        match cluster.leader(0) {
-            Some(leader) => break leader,
-            None => cluster.wait(1)?,
-        }
-    };
+    let leader = cluster.await_leader(0, cluster.all())?;
     let mut zones: Vec<_> = (0..shape[0] as u16).map(|zone| cluster.zone(ZoneId(zone))).collect();
     let holders = cluster.holders(0);
     zones.sort_by_key(|zone| (!zone.contains(leader), (*zone & holders).is_empty()));
