@@ -2,7 +2,7 @@
 
 use edgeward_paxos::{Member, Message, PartitionId};
 
-use super::{MAX_LOG_BACKLOG, Node};
+use super::{MAX_ENGINE_BACKLOG, MAX_LOG_BACKLOG, Node};
 use crate::disk::LogRecord;
 use crate::frame::{Forward, Header, Health, Outcome, Parcel, Poll, Reply, Transfer, Vote};
 use crate::jobs::Asker;
@@ -88,6 +88,8 @@ impl Node {
             // An unchecked or stalled disk must not vote, and a log that is behind must not grow.
             _ if self.upkeep.health() == Health::Unwell => {}
             _ if cx.is_untrusted() || cx.journal.backlog() > 4 * MAX_LOG_BACKLOG => {}
+            // Other nodes' leaders do not feel this engine's backlog, so refusals cannot bound it.
+            _ if cx.shelf.unsaved_bytes() > 2 * MAX_ENGINE_BACKLOG => {}
             Parcel::Where(id) => self.router.handle_where(from.node, id, &self.partitions, cx),
             Parcel::Ended(id, floor) => {
                 self.router.handle_ended(id, &floor, &mut self.partitions, cx);

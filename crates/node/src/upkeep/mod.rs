@@ -182,8 +182,11 @@ impl Upkeep {
         router.tick(now + TICK, cx);
         if now >= self.second_at {
             self.second_at = now + ms(1000);
-            let sightings = cx.witnessed.take_unsaved();
-            if !sightings.is_empty() && !self.disk_is_low && !self.disk_is_stalled {
+            // An unwell node's log may stand still for hours, and its sightings can wait.
+            if self.health != Health::Unwell
+                && let sightings = cx.witnessed.take_unsaved()
+                && !sightings.is_empty()
+            {
                 cx.journal.push(&LogRecord::Witnessed(sightings));
             }
             farewells::repeat(partitions, cx);
