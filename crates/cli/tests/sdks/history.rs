@@ -1,5 +1,6 @@
 //! Reads, writes, moves and watches a few partitions through one SDK, and checks what it said.
 
+use std::cmp::Reverse;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -70,7 +71,8 @@ impl History {
         });
         let rules =
             Rules { read_back: true, inventory: Some(INVENTORY), sampling, ..Rules::default() };
-        let records = self.records.into_inner().expect("no holder panics");
+        let mut records = self.records.into_inner().expect("no holder panics");
+        narrow_writes(&mut records);
         let verdict = tokio::task::block_in_place(|| check(records, &rules));
         println!("{}: {retries} retries and hedges at one site, {verdict:?}", self.sdk.name());
         assert!(verdict.passed(), "{}: {:#?}", self.sdk.name(), verdict.examples);
@@ -265,6 +267,26 @@ impl History {
     fn record(&self, partition: u32, invoked_us: u64, operation: Operation) {
         let record = Record { partition, clock: 0, invoked_us, returned_us: now_us(), operation };
         self.records.lock().expect("no holder panics").push(record);
+    }
+}
+
+/// Ends each write when the first later version was answered, by when it must have applied. That
+/// only leaves fewer legal orders, and spares the search the writes that were answered late.
+fn narrow_writes(records: &mut [Record]) {
+    let version = |record: &Record| match &record.operation {
+        Operation::Write { outcome: Outcome::Written(written), .. } => Some(written.version),
+        _ => None,
+    };
+    records.sort_by_key(|record| Reverse((record.partition, version(record))));
+    for partition in records.chunk_by_mut(|a, b| a.partition == b.partition) {
+        let mut later_us = u64::MAX;
+        for group in partition.chunk_by_mut(|a, b| version(a) == version(b)) {
+            let until_us = later_us;
+            for record in group.iter_mut().filter(|record| version(record).is_some()) {
+                record.returned_us = record.returned_us.min(until_us);
+                later_us = later_us.min(record.returned_us);
+            }
+        }
     }
 }
 

@@ -64,12 +64,11 @@ fn a_node_that_hears_of_its_removal_while_it_starts_does_not_forget() -> Result<
 fn lose_first_zone_in_mid_move(seed: u64) -> Result<(Cluster, Nodes), Violation> {
     let (mut cluster, inside) = settled_in_first_zone(seed)?;
     let target = cluster.zone(ZoneId(3));
-    // The heir's members hear of its ballot, and it dies before it can raise the floor.
-    cluster.lay(Ambush { step: Step::Handoff, blow: Blow::Strike(End::Sender, Harm::Kill, 100) });
     cluster.start_move(0, first(target));
-    let heir = cluster.await_leader(0, target)?;
+    cluster.await_leader(0, target)?;
     cluster.inflict(Harm::PowerCut.on(inside));
-    cluster.inflict_for(Harm::Kill.on(heir), 100);
+    // The heir's members hear of its ballot, and it dies before it can raise the floor.
+    cluster.lay(Ambush { step: Step::Introduce, blow: Blow::Strike(End::Sender, Harm::Kill, 100) });
     cluster.wait(6000)?;
     Ok((cluster, target))
 }
