@@ -129,7 +129,7 @@ impl History {
                 None => return true,
                 Some(failure) if failure.message.contains(UNDECIDED) => return false,
                 Some(failure) if failure.fate == Fate::Retry => {
-                    sleep(Duration::from_millis(100)).await
+                    sleep(Duration::from_millis(100)).await;
                 }
                 Some(_) => return true,
             }
