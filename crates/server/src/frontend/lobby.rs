@@ -64,14 +64,21 @@ impl Lobby {
             return Some(arrival);
         };
         let waited_us = now_us - first.at_us;
-        let is_crowded =
-            self.counts[usize::from(bin)] as usize > self.waiting.len().max(SEATS) / CROWDED_SHARE;
-        let limit_us = if is_crowded { CROWDED_WAIT_US } else { LONGEST_WAIT_US };
+        let limit_us = match (self.is_crowded(bin), self.is_crowded(first.bin)) {
+            (true, _) => CROWDED_WAIT_US,
+            // The wait is the other partition's doing, and refusing that one will end it.
+            (false, true) => BURST_US,
+            (false, false) => LONGEST_WAIT_US,
+        };
         if waited_us <= limit_us || now_us - self.clear_at_us <= BURST_US {
             return Some(arrival);
         }
         self.refused_at_us = Some(now_us);
         None
+    }
+
+    fn is_crowded(&self, bin: u8) -> bool {
+        self.counts[usize::from(bin)] as usize > self.waiting.len().max(SEATS) / CROWDED_SHARE
     }
 
     /// The connection's quota bounds how many are pushed.
@@ -127,10 +134,9 @@ mod tests {
         partitions.filter_map(enter).count()
     }
 
-    /// Keeps 1,000 calls waiting for a second, each of them for `wait_us`.
+    /// A queue that has stood for a second, with 1,000 calls that have waited for `wait_us`.
     fn standing(partitions: impl Iterator<Item = u32>, wait_us: u64) -> (Lobby, u64) {
         let mut lobby = Lobby::new();
-        offer(&mut lobby, 0..1, 0);
         offer(&mut lobby, partitions.take(1000), 0);
         lobby.waiting.iter_mut().for_each(|(arrival, ..)| arrival.at_us = 1_000_000);
         (lobby, 1_000_000 + wait_us)
@@ -152,7 +158,7 @@ mod tests {
     fn a_standing_queue_refuses_its_hot_partition_first_and_then_all() {
         let (mut lobby, now_us) = standing(std::iter::repeat(7), 15_000);
         assert_eq!(offer(&mut lobby, [7; 10].into_iter(), now_us), 0);
-        assert_eq!(offer(&mut lobby, 8..18, now_us), 10);
+        assert_eq!(offer(&mut lobby, 8..18, now_us + 50_000), 10);
         let (mut lobby, now_us) = standing(0.., 15_000);
         assert_eq!(offer(&mut lobby, 0..10, now_us), 10);
         assert_eq!(offer(&mut lobby, 0..10, now_us + 15_000), 0);

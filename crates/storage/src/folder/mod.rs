@@ -42,7 +42,8 @@ pub struct Options {
     pub max_segment_bytes: u64,
     /// Memory for the engine's cache of what it has read.
     pub engine_cache_bytes: u64,
-    /// Memory for saves that the engine has not yet written.
+    /// Memory for saves that the engine has not yet written. They are written in one go, and the
+    /// log's syncs wait behind that.
     pub engine_buffer_bytes: u64,
 }
 
@@ -52,7 +53,7 @@ impl Default for Options {
             direct_io: true,
             max_segment_bytes: 8 << 20,
             engine_cache_bytes: 4 << 20,
-            engine_buffer_bytes: 16 << 20,
+            engine_buffer_bytes: 4 << 20,
         }
     }
 }
