@@ -27,6 +27,8 @@ use crate::{
 /// Events beyond this are dropped, if the driver does not take them.
 const MAX_EVENTS: usize = 1 << 18;
 
+/// How far the cache may outgrow its setting. The largest partition fits in this.
+const CACHE_SLACK_BYTES: usize = 192 << 20;
 const MAX_SHARED_CONFIGURATIONS: usize = 4096;
 
 pub(crate) struct Context {
@@ -156,6 +158,11 @@ impl Context {
     /// Milliseconds since 1970, as most of the peers have it.
     pub(crate) fn agreed_ms(&self) -> u64 {
         self.peers.agreed_ms(self.now())
+    }
+
+    /// Changed state leaves memory only as fast as the engine takes it, which writes can outrun.
+    pub(crate) fn is_cache_overfull(&self) -> bool {
+        self.cached_bytes.saturating_sub(self.settings.cache_bytes) > CACHE_SLACK_BYTES
     }
 
     /// Makes a configuration share its memory with equal ones that were seen lately.

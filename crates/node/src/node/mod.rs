@@ -246,7 +246,7 @@ impl Node {
         }
         let is_behind =
             cx.journal.backlog() > MAX_LOG_BACKLOG || cx.shelf.unsaved_bytes() > MAX_ENGINE_BACKLOG;
-        (is_behind || !cx.jobs.has_room()).then_some(Failure::Overloaded)
+        (is_behind || cx.is_cache_overfull() || !cx.jobs.has_room()).then_some(Failure::Overloaded)
     }
 
     fn refuse(&mut self, asker: Asker, failure: Failure) {

@@ -252,10 +252,12 @@ impl Upkeep {
 
     /// A clock: each visit takes a partition's mark of recent use, or its state if it has none.
     fn evict(&mut self, partitions: &mut Partitions, cx: &mut Context) {
-        let mut evicted = 0;
+        // One turn can load hundreds of states, so a cache that is far over its size must lose as many.
+        let is_far_over = cx.cached_bytes.saturating_sub(cx.settings.cache_bytes) > 16 << 20;
+        let (mut evicted, most) = (0, if is_far_over { 512 } else { 32 });
         for _ in 0..partitions.len().min(1024) {
             let is_behind = cx.shelf.unsaved_bytes() > 64 << 20;
-            if cx.cached_bytes <= cx.settings.cache_bytes || evicted >= 32 || is_behind {
+            if cx.cached_bytes <= cx.settings.cache_bytes || evicted >= most || is_behind {
                 return;
             }
             self.eviction_hand = (self.eviction_hand + 1) % partitions.len() as u32;
