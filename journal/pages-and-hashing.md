@@ -53,7 +53,8 @@ We expected a good gain from overlapping the misses on the state, its hashes and
 The first did nothing, and the second too little to complicate its caller for. Three quarters of the
 time in `Keys::put` was on one instruction, the first read of the record, whose address is not known
 until the hashes have arrived. The allocator mattered more: under glibc's, single runs took 1,199
-and 2,164 ns, and 882 and 1,466 once it was told to use huge pages. Nodes use mimalloc.
+and 2,164 ns, and 882 and 1,466 once it was told to use huge pages. Nodes used mimalloc, and
+[now use jemalloc](waiting-for-memory.md), with huge pages.
 
 ## The hash
 

@@ -27,7 +27,7 @@ use crate::{
 /// Events beyond this are dropped, if the driver does not take them.
 const MAX_EVENTS: usize = 1 << 18;
 
-/// How far the cache may outgrow its setting. The largest partition fits in this.
+/// How far the cache may outgrow its setting before requests are refused.
 const CACHE_SLACK_BYTES: usize = 192 << 20;
 const MAX_SHARED_CONFIGURATIONS: usize = 4096;
 

@@ -86,6 +86,7 @@ impl Partition {
             return false;
         }
         self.save(cx);
+        self.announce_commit(cx);
         self.replica.shrink();
         self.content.state = None;
         self.account(cx);
@@ -250,7 +251,9 @@ impl Partition {
     }
 
     fn account(&mut self, cx: &mut Context) {
-        let bytes = self.content.state.as_ref().map_or(0, |state| state.memory());
+        // Slots that are kept for other members go when the state does.
+        let log = self.replica.acceptor().log().bytes();
+        let bytes = self.content.state.as_ref().map_or(0, |state| state.memory() + log);
         let bytes = u32::try_from(bytes).unwrap_or(u32::MAX);
         cx.cached_bytes = cx.cached_bytes + bytes as usize - self.content.bytes as usize;
         self.content.bytes = bytes;

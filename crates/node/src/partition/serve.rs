@@ -53,12 +53,14 @@ impl Partition {
             Operation::Read(_) => {
                 let round = self.replica.begin_read();
                 self.term().reads.push_back((round, key));
+                self.term().has_news = false;
                 self.note_request(origin, cx);
             }
             // Confirmed like a read, so that a deposed leader does not describe itself.
             Operation::Locate | Operation::Export { .. } => {
                 let round = self.replica.begin_read();
                 self.term().reads.push_back((round, key));
+                self.term().has_news = false;
             }
             Operation::Inspect => unreachable!("the router answers it"),
             Operation::Changes { .. } => return self.add_watcher(key, cx),

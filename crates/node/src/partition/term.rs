@@ -42,6 +42,8 @@ pub(super) struct Term {
     pub(super) is_informed: bool,
     pub(super) pinned: Option<SiteId>,
     pub(super) is_system: bool,
+    /// Whether it has committed something since it last sent a round of confirmation.
+    pub(super) has_news: bool,
     /// The last of its own commands, which must be applied before it makes up another.
     pub(super) own_command: Slot,
     /// When something in the state expires, by the agreed clock.
@@ -74,6 +76,7 @@ impl Term {
             is_informed: false,
             pinned: None,
             is_system,
+            has_news: false,
             own_command: Slot(0),
             expiry_ms: u64::MAX,
             stuck_since: Instant::NEVER,
@@ -286,6 +289,15 @@ impl Partition {
         let (leader, configuration) = (self.leader(), self.leader().configuration());
         configuration.members().iter().all(|member| cx.peers.is_up(*member))
             && configuration.data_members().iter().all(|it| leader.holds(*it, leader.inherited()))
+    }
+
+    /// Followers learn of a commit from the next message. If none came, each would keep the last
+    /// write of every quiet partition in memory, where no eviction reaches it.
+    pub(super) fn announce_commit(&mut self, cx: &mut Context) {
+        if self.term.as_mut().is_some_and(|term| std::mem::take(&mut term.has_news)) {
+            self.replica.begin_read();
+            self.flush_soon(cx);
+        }
     }
 
     pub(super) fn shrink_term(&mut self, cx: &mut Context) {

@@ -33,6 +33,7 @@ impl Partition {
     pub(super) fn note_applied(&mut self, cx: &mut Context) {
         let Some(term) = &mut self.term else { return };
         term.note_progress();
+        term.has_news = true;
         if !term.watchers.is_empty() {
             self.answer_watchers(Instant(0), cx);
             self.keep_changes(cx);
