@@ -8,7 +8,8 @@ use crate::Instant;
 use crate::context::Context;
 use crate::time::ms;
 
-const LULL: Duration = ms(5000);
+/// A little longer than a still log waits to be saved, so that the saving has begun.
+const LULL: Duration = ms(6000);
 
 #[derive(Default)]
 pub(crate) struct Lull {
