@@ -20,9 +20,11 @@ busiest moment, and freed memory that the allocator kept.
 |---|---|---|
 | also shared configurations, a smaller index, fewer hints | 185-191 MiB | 1,282 |
 | the same with no huge pages | 170-179 MiB | |
+| with huge pages, once leaders announce their last commits | 184-194 MiB | 1,302 |
 
-- **A lull** is five seconds with no write and no read. The node then evicts all state and shrinks its
-  queues. Before, state stayed for two tidying sweeps after its save, which is up to 45 s.
+- **A lull** is six seconds with no write and no read. The node then evicts all state and shrinks its
+  queues. Before, state stayed for two tidying sweeps after its save, which is up to 45 s. At first
+  a lull waited until nothing was left to save, and a few late changes then held it up for 30 s: 1,558 bytes.
 - **jemalloc** has a thread that returns freed pages. mimalloc does that as it allocates, and an idle
   thread does not allocate.
 - **Huge pages** cost 7% here, and [save CPU under load](waiting-for-memory.md). Left on, they also

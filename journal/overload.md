@@ -27,15 +27,24 @@ for a partition that has a sixteenth of the lobby are refused from 10 ms.
 | on a quiet machine, three runs | most completed | completed when offered twice that |
 |---|---|---|
 | before | 135,000, 196,000, 197,000 | 135,000, 138,000, 129,000 |
-| after | 219,000, 214,000, 218,000 | the same: those were the most |
+| after | 218,000, 212,000, 211,000 | 219,000, 214,000, 218,000 |
 
 ## What failed
 
-- A hot partition's neighbours on the *same stream* were refused too, because the wait that it caused
-  passed 25 ms: 2,468 failed in `hot-partition`. They now have 150 ms while the hot partition is first
-  in line. That cannot help those that queue behind it in the client's own socket.
+- In `hot-partition`, 2,468 of about 50,000 requests to other partitions failed. We blamed the lobby,
+  and gave them 150 ms while a hot partition is first in line. Then 2,492 failed, so that was not it.
+  We now suspect that those of the flooding client queue behind its 360 MB/s in its own connection,
+  where only the SDK could put them first. That is not built.
 - We thought that a hot partition would be dear. It is the cheapest load there is, since its writes
   share everything: one core took 200,000 a second. The scenario needs values of 3 KB to overload it.
-- The cache had no back pressure. Eviction waits while the engine is 64 MiB behind, and requests were
-  refused only once it was 512 MiB behind, which it therefore never was. Filling `big-data` took nodes
-  with a 64 MiB cache to 1.4-1.85 GB. Requests are now refused while the cache is 192 MiB over.
+- Filling `big-data` took nodes with a 64 MiB cache to 1.4-1.85 GB. We blamed eviction, made it faster,
+  and had requests refused while the cache is 192 MiB over. The peak was still 1.4 GB, with the cache at
+  its size. A follower hears of a commit only with the next message, so each kept the last write of
+  every quiet partition, unapplied, where no eviction reached it. A leader now tells its followers when
+  it evicts, and the peak is 357 MiB.
+
+## Checkpoints
+
+Steps with a checkpoint in them had a p99 of 26 ms at 90,000 writes a second, in three runs of three. We
+took that for the log's syncs waiting behind the engine's flushes, and cut those from 16 MiB to 4. The
+same step then gave 12.6, 19.5 and 45.8 ms, with the flush window off as well. That settles nothing.
