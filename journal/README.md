@@ -12,6 +12,7 @@ why we chose as we did, what failed, and what we guessed wrong.
 ## Many partitions on many nodes
 
 - [Liveness by pairs](liveness-by-pairs.md): nodes watch each other, and a settled partition has no timer.
+- [Election storms](election-storms.md): two feedback loops, and how each was broken.
 - [Routing](routing.md): the node that was asked stays in charge of a request.
 - [Placement](placement.md): when a partition follows its players, and when it must not.
 - [Crossing the long link](crossing-the-long-link.md): three copies of a write between zones, or one.
@@ -31,6 +32,10 @@ why we chose as we did, what failed, and what we guessed wrong.
 
 ## Speed and cost
 
+- [Fitting the city](the-city.md): what it took to run `peak` on 32 cores.
+- [Waiting for memory](waiting-for-memory.md): what limits one node's rate.
+- [Overload](overload.md): refusing early, and taking turns.
+- [Memory at rest](idle-memory.md): what an idle replica costs.
 - [Threads and wake-ups](threads-and-wake-ups.md): one thread, a log thread, and a short nap.
 - [TCP or QUIC](tcp-or-quic.md): which keeps writes quick when packets are lost.
 - [One batched stream](batched-stream.md): what lies under the SDKs, in place of a gRPC call for each request.
