@@ -119,6 +119,14 @@ impl Exchange {
         Ok(best)
     }
 
+    /// After the last round. A quicker machine's next run then waits for this one's, where it would
+    /// have been refused, or had its first message swallowed.
+    pub(crate) fn close(&mut self) {
+        self.inbox.closed.store(true, Ordering::SeqCst);
+        // Wakes the listener. If that fails, it ends with the process.
+        self.listening.take().and_then(|address| TcpStream::connect(address).ok());
+    }
+
     fn deliver(&self, to: usize, round: Round, message: &[u8], deadline: Instant) -> Result<()> {
         let host = &self.hosts[to];
         loop {
@@ -165,9 +173,7 @@ impl Exchange {
 
 impl Drop for Exchange {
     fn drop(&mut self) {
-        self.inbox.closed.store(true, Ordering::SeqCst);
-        // Wakes the listener. If that fails, it ends with the process.
-        self.listening.and_then(|address| TcpStream::connect(address).ok());
+        self.close();
     }
 }
 

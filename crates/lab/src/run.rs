@@ -137,6 +137,7 @@ impl<'a> Run<'a> {
         drop(crew);
         say(began, "checking the history");
         self.swap_histories()?;
+        self.exchange.close();
         if let Some(cluster) = &self.cluster {
             self.summary.incidents.extend(Warden::crashes(cluster));
             cluster.kill_all()?;
