@@ -15,6 +15,8 @@ why we chose as we did, what failed, and what we guessed wrong.
 - [Election storms](election-storms.md): two feedback loops, and how each was broken.
 - [Routing](routing.md): the node that was asked stays in charge of a request.
 - [Placement](placement.md): when a partition follows its players, and when it must not.
+- [Gateways](gateways.md): keeping a large cluster from connecting every node to every other.
+- [Teams, or scattered groups](teams.md): dense batches against quick repair, and the drift between them.
 - [Crossing the long link](crossing-the-long-link.md): three copies of a write between zones, or one.
 
 ## What a partition holds
