@@ -37,6 +37,8 @@ const MAX_FRESH_RUNS: usize = 24;
 pub(super) struct LsmEngine {
     shared: Arc<Shared>,
     sequence: SequenceNumberCounter,
+    /// Garbage that compaction cannot see yet. Told of it early, it would look, find none, and forget.
+    unflushed_garbage_bytes: AtomicU64,
     compactor: Option<(SyncSender<()>, JoinHandle<()>)>,
     _lock: Arc<Lock>,
 }
@@ -94,12 +96,15 @@ impl LsmEngine {
         };
         let thread = thread::Builder::new().name("compactor".into()).spawn(compact);
         let thread = thread.map_err(|error| Error::io("start a thread", &error))?;
-        Ok(Self { shared, sequence, compactor: Some((wake, thread)), _lock: lock })
+        let (unflushed_garbage_bytes, compactor) = (AtomicU64::new(0), Some((wake, thread)));
+        Ok(Self { shared, sequence, unflushed_garbage_bytes, compactor, _lock: lock })
     }
 
     fn flush(&self) -> Result<(), Error> {
-        let Shared { tree, failure, .. } = &*self.shared;
+        let Shared { tree, failure, garbage_bytes, .. } = &*self.shared;
         writing(|| tree.flush_active_memtable(LATEST))?;
+        let flushed = self.unflushed_garbage_bytes.swap(0, Ordering::Relaxed);
+        garbage_bytes.fetch_add(flushed, Ordering::Relaxed);
         // The tree syncs a new file of values but not its name, which not every file system forgives.
         sync_path(&tree.tree_config().path.join("blobs"))?;
         loop {
@@ -161,14 +166,14 @@ impl Engine for LsmEngine {
     fn write(&self, changes: Vec<(Vec<u8>, Option<Bytes>)>, durable: bool) -> Result<(), Error> {
         const MAX_KEY_BYTES: usize = u16::MAX as usize;
         assert!(changes.iter().all(|(key, _)| key.len() <= MAX_KEY_BYTES), "a key is too long");
-        let Shared { tree, buffer_bytes, garbage_bytes, .. } = &*self.shared;
+        let Shared { tree, buffer_bytes, .. } = &*self.shared;
         let sequence = self.sequence.next();
         let buffered = reading(|| {
             for (key, value) in changes {
                 // Ordinary compaction keeps up with small values that are overwritten.
                 if value.as_ref().is_none_or(|new| new.len() >= SEPARATE_FROM_BYTES as usize) {
                     let dead = tree.size_of(&key, LATEST)?.unwrap_or(0);
-                    garbage_bytes.fetch_add(dead.into(), Ordering::Relaxed);
+                    self.unflushed_garbage_bytes.fetch_add(dead.into(), Ordering::Relaxed);
                 }
                 match value {
                     Some(value) => tree.insert(key, value, sequence),
