@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use edgeward_paxos::{Configuration, Member, Slot};
+use edgeward_paxos::{Configuration, Member, Reach, Slot};
 use edgeward_topology::{NodeId, SiteId};
 
 use super::Partition;
@@ -162,7 +162,9 @@ impl Partition {
         // as a silent minority. A repair exists for its new members, so it waits for them all.
         let is_decided = |member: &Member| {
             let must_be_warm = plan.heir == cx.me.node && plan.configuration.holds_data(*member);
-            !cx.peers.is_undecided(member.node)
+            // One that has answered with another disk is mended when the plan is next looked at.
+            cx.peers.reach(*member) != Reach::Gone
+                && !cx.peers.is_undecided(member.node)
                 && (!must_be_warm || is_warm(*member) || !cx.peers.is_up(*member))
         };
         let heir = cx.peers.member(plan.heir);
