@@ -150,8 +150,10 @@ fn a_write_that_joined_a_slot_is_not_said_to_be_refused() -> Result<(), Violatio
 #[test]
 fn a_move_does_not_name_a_disk_that_turns_out_to_be_gone() -> Result<(), Violation> {
     let (mut cluster, _) = settled(Plan::calm([7, 3, 1], &[Tolerance::LOCAL]))?;
-    // Each stop is far from the last, whose leader has not heard of the new disk.
-    for zone in [4, 1, 5, 2, 6].map(ZoneId) {
+    cluster.move_to(0, first(cluster.zone(ZoneId(0))))?;
+    cluster.settle()?;
+    // A leader far from the next stop has not heard of the new disk there.
+    for zone in [4, 1, 5, 2, 6, 3].map(ZoneId) {
         let heir = first(cluster.zone(zone));
         let wiped = cluster.zone(zone).iter().last().expect("a zone has nodes");
         cluster.wipe(wiped);
