@@ -30,4 +30,7 @@ after 400 ms; and copies to the new second zone began at once, on the same threa
 We took the last. We also stopped asking other zones in a trial when the leader's whole group is silent,
 which saves a long round trip: only that group could have objected, and witnesses never do.
 
-RESULT
+## Result
+
+In one run on each side, recovery's p99 was 4,145 ms before and 3,457 ms after. That does not prove a
+gain, and the target of 1,000 ms is missed. See [the benchmarks](../docs/benchmarks.md).
