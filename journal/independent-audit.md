@@ -22,7 +22,7 @@ Nothing acknowledged was lost and no history was wrong. All four findings were o
 | finding | cause | now |
 |---|---|---|
 | A node on an empty disk said `no_such_keyspace`, a final error, for about 200 ms, even to retries of applied writes | It answered from the topology file's catalog | The error is retryable. The simulator had just found this too |
-| A revoked admin token made fresh tokens at a node on an empty or old disk: 15 violations in one short run | The same catalog has no revocations, and making a token needs no quorum | A node serves only once it has the newest catalog that it has heard of, and issues tokens only while it serves |
+| A revoked admin token made fresh tokens at a node on an empty or old disk: 15 violations in one short run | The same catalog has no revocations, and making a token needs no quorum | A node serves only once it has the newest catalog that it has heard of (or its holders have been silent for 3.5 s), and issues tokens only while it serves |
 | `/v1/inspect-partitions` panicked its connection's task | The JSON writer held that the API has no maps, and one had been added since | Maps are written as objects |
 | A watch after version 2⁶⁴−2 killed the leader, in a debug build only | An addition overflowed. A release build wraps, so the same attack on it had shown nothing | It saturates. Send bad input to a debug build too |
 
