@@ -32,5 +32,15 @@ which saves a long round trip: only that group could have objected, and witnesse
 
 ## Result
 
-In one run on each side, recovery's p99 was 4,145 ms before and 3,457 ms after. That does not prove a
-gain, and the target of 1,000 ms is missed. See [the benchmarks](../docs/benchmarks.md).
+| `zone-loss`, one run each | recovery p50, ms | p99 | slowest | failed requests |
+|---|---|---|---|---|
+| before (e803947, 60 s) | 2,736 | 4,145 | 5,669 | 9,171 |
+| after (c779717, 30 s) | 2,425 | 3,457 | 4,129 | 19,360 |
+| after (329e78b, 30 s) | 2,245 | 2,785 | 3,195 | 16,753 |
+
+Recovery looks quicker, but **the gain is not proven**: this is one run against two, of different lengths,
+on a noisy host, with other changes between them. More requests failed, too. **The target of 1,000 ms at
+p99 is missed.**
+
+What is left is CPU. Eight nodes hold all the elections, up to 5,000 on one, each node on a single thread,
+and meanwhile they refuse other requests as overload.
