@@ -58,9 +58,16 @@ impl<'a> Placer<'a> {
         let home = self.topology.zone(self.topology.site(site).zone);
         let zones = [&home.id].into_iter().chain(&home.neighbours);
         let sites = zones.flat_map(|zone| self.rotated(&self.topology.zone(*zone).sites));
-        self.heir_at(site).or_else(|failure| {
-            sites.into_iter().find_map(|site| self.heir_at(site).ok()).ok_or(failure)
-        })
+        let mut best = self.heir_at(site);
+        for site in sites {
+            // The refusal is final only if it is for every site: one that is down may come back.
+            match best {
+                Ok(_) => break,
+                Err(Failure::CannotPlace(_)) => best = self.heir_at(site),
+                Err(_) => best = self.heir_at(site).or(best),
+            }
+        }
+        best
     }
 
     /// Whether this node should no longer lead the partition.

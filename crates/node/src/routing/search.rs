@@ -223,7 +223,10 @@ impl Router {
         cx: &mut Context,
     ) {
         let is_first = entry.floor.ballot.round == 0;
-        if partitions.find(id).is_some() || is_first && entry.leader == cx.me.node {
+        // If the first leader died before it reached this member, nobody else will bring the floor.
+        let stands_in =
+            entry.floor.configuration.holds_data(cx.me) && !cx.peers.is_node_up(entry.leader);
+        if partitions.find(id).is_some() || is_first && (entry.leader == cx.me.node || stands_in) {
             partitions.learn(id, &entry.floor, cx);
         }
         if is_vacant(&entry.floor.configuration) {

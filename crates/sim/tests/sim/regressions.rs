@@ -167,3 +167,16 @@ fn a_move_does_not_name_a_disk_that_turns_out_to_be_gone() -> Result<(), Violati
     }
     cluster.finish()
 }
+
+#[test]
+fn a_new_partition_whose_only_zone_is_down_is_refused_retryably() -> Result<(), Violation> {
+    let mut cluster = Cluster::start(Plan::calm([3, 3, 1], &[Tolerance::LOCAL]))?;
+    cluster.confine(&[ZoneId(1)])?;
+    cluster.isolate(cluster.zone(ZoneId(1)));
+    cluster.wait(6000)?;
+    let failure = cluster.try_put(first(cluster.zone(ZoneId(0))), 0)?.expect_err("nobody can lead");
+    assert_eq!(failure.fate(), Fate::Retry, "{failure}");
+    cluster.heal();
+    cluster.put(0)?;
+    cluster.finish()
+}
