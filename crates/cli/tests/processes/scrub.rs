@@ -82,6 +82,11 @@ async fn a_rotten_page_is_found_unasked() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn a_rotten_page_is_found_one_way_or_another_while_all_scrub() {
+    check_is_found([EAGER, &[]], MARK.repeat(5000), |_| {}, "cannot be trusted").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn a_replica_that_differs_is_outvoted() {
     // A small value is kept in the head. With its checksum mended, only other replicas can tell.
     let mend = |head: &mut Vec<u8>| {
