@@ -82,3 +82,19 @@ The first 15,000 ran on code that still had the rollback bug, which a single see
 mended after both long runs. So a clean run of this size does not rule out a safety bug.
 
 The 2,000 seeds of the tests take 281 s of CPU, and took 49 s on the same busy machine.
+
+## A last long run
+
+75,000 more seeds, from 91,000,000 on, ran on the last three versions of the code, up to `391cf39`. With the
+runs above that makes 137,906, though no one version has had 100,000. None broke safety. Four failed the
+check that the cluster recovers:
+
+| seed | what happened | |
+|---|---|---|
+| 91004178 | A move was declared with a member whose disk had just turned out to be replaced. One more failure in that group then left the intent with no quorum. | fixed, with a story |
+| 91056878 | A partition's first leader died before its other data member had heard of it, and that member was the node being asked. It never took the floor, so it never stood. | fixed, with no story yet |
+| 91015430 | A repair copied a large partition to three nodes at the seed's 1 MB/s, and was still making progress at the deadline. Some pages were sent twice. | **open** |
+| 91064463 | A candidate fetched a large partition at 1 MB/s from a node that went on serving five other copies of it, so the election took over 20 s. | **open** |
+
+The last two are slow rather than stuck, but the second makes clients wait: a candidate's fetch should go
+before all other copies.
