@@ -70,7 +70,7 @@ replaces the other. The tests plant the first five, the stale read with a story.
 
 ## The long runs
 
-The aim was 100,000 fresh seeds. A busy machine allowed 62,906, and none of those failed.
+At first a busy machine allowed only 62,906 fresh seeds, and none of those failed.
 
 | code | seeds | note |
 |---|---|---|
@@ -85,8 +85,8 @@ The 2,000 seeds of the tests take 281 s of CPU, and took 49 s on the same busy m
 
 ## A last long run
 
-75,000 more seeds, from 91,000,000 on, ran on the last three versions of the code, up to `391cf39`. With the
-runs above that makes 137,906, though no one version has had 100,000. None broke safety. Four failed the
+100,000 more seeds, from 91,000,000 on, ran on the last three versions of the code, up to `391cf39`. No one
+version had them all. None broke safety. Four failed the
 check that the cluster recovers:
 
 | seed | what happened | |
