@@ -51,6 +51,8 @@ pub(crate) struct Network {
     /// Multiplies every injected delay. Zero leaves them to the real network.
     pub(crate) delay_factor: f64,
     pub(crate) zone_round_trip_ms: f64,
+    /// Added to that inside a site, whatever the factor: a site's machine has no delay of its own.
+    pub(crate) site_round_trip_ms: f64,
     pub(crate) jitter_ms: f64,
     pub(crate) zone_loss: f64,
     pub(crate) far_loss: f64,
@@ -320,8 +322,14 @@ impl Default for Cluster {
 
 impl Default for Network {
     fn default() -> Self {
-        let (zone_loss, far_loss) = (0.0001, 0.001);
-        Self { delay_factor: 1.0, zone_round_trip_ms: 2.0, jitter_ms: 0.0, zone_loss, far_loss }
+        Self {
+            delay_factor: 1.0,
+            zone_round_trip_ms: 2.0,
+            site_round_trip_ms: 0.0,
+            jitter_ms: 0.0,
+            zone_loss: 0.0001,
+            far_loss: 0.001,
+        }
     }
 }
 

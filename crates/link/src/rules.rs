@@ -18,6 +18,8 @@ pub struct Rules {
     pub delay_scale: f64,
     /// The round trip to add inside a zone.
     pub zone_round_trip_us: u64,
+    /// Added to that inside a site: for sites that are one machine each, on a real network.
+    pub site_round_trip_us: u64,
     /// A random extra of up to this much, each way.
     pub jitter_us: u64,
     /// The chance, from 0 to 1, of losing what is sent inside a zone.
@@ -109,6 +111,7 @@ impl Rules {
         Self {
             delay_scale: 0.0,
             zone_round_trip_us: 0,
+            site_round_trip_us: 0,
             jitter_us: 0,
             zone_loss: 0.0,
             far_loss: 0.0,
@@ -128,6 +131,7 @@ impl Rules {
         let ranges = [
             ("delay_scale", self.delay_scale, 1000),
             ("zone_round_trip_us", self.zone_round_trip_us as f64, 60_000_000),
+            ("site_round_trip_us", self.site_round_trip_us as f64, 60_000_000),
             ("jitter_us", self.jitter_us as f64, 60_000_000),
             ("zone_loss", self.zone_loss, 1),
             ("far_loss", self.far_loss, 1),
@@ -149,7 +153,9 @@ impl Rules {
         let zone = |place: Place| Some(topology.site(place.site(topology)?).zone);
         let Some((a, b)) = zone(from).zip(zone(to)) else { return Path::default() };
         let (round_trip_us, loss) = if a == b {
-            (self.zone_round_trip_us, self.zone_loss)
+            let is_one_site = from.site(topology) == to.site(topology);
+            let extra_us = if is_one_site { self.site_round_trip_us } else { 0 };
+            (self.zone_round_trip_us + extra_us, self.zone_loss)
         } else {
             let round_trip = topology.round_trip(a, b).mul_f64(self.delay_scale);
             (round_trip.as_micros() as u64, self.far_loss)
@@ -227,6 +233,13 @@ pub(crate) mod tests {
         assert_eq!(between(&rules, 0, 1).delay_us, 0);
         assert_eq!(between(&rules, 0, 2).delay_us, 40_000);
         assert_eq!(between(&Rules::default(), 0, 1).delay_us, 1000);
+    }
+
+    #[test]
+    fn a_site_may_have_a_delay_that_its_zone_has_not() {
+        let rules = Rules { site_round_trip_us: 2000, ..Rules::harmless() };
+        let to = |node| rules.path(&topology(), Place::Clients(SiteId(0)), Place::Node(node));
+        assert_eq!([to(NodeId(0)).delay_us, to(NodeId(1)).delay_us], [1000, 0]);
     }
 
     #[test]

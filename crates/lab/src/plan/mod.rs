@@ -166,6 +166,7 @@ impl Plan {
         Rules {
             delay_scale: network.delay_factor,
             zone_round_trip_us: micros(network.zone_round_trip_ms * network.delay_factor / 1e3),
+            site_round_trip_us: micros(network.site_round_trip_ms / 1e3),
             jitter_us: micros(network.jitter_ms / 1e3),
             zone_loss: network.zone_loss,
             far_loss: network.far_loss,
