@@ -18,9 +18,6 @@ pub struct Configuration {
 }
 
 impl Configuration {
-    /// A leader keeps its votes for a slot in one word, a bit for each data member.
-    pub const MAX_DATA_MEMBERS: usize = 64;
-
     /// Panics unless there is an odd number of groups, of one odd size, with no node twice.
     pub fn new(mut groups: Vec<Vec<Member>>) -> Self {
         let group_size = groups[0].len();
@@ -94,7 +91,7 @@ impl TryFrom<(u8, Arc<[Member]>)> for Configuration {
         if size % 2 == 0 || members.len() % size != 0 || (members.len() / size) % 2 == 0 {
             return Err("a configuration needs an odd number of groups of one odd size");
         }
-        if (members.len() / size).div_ceil(2) * size > Self::MAX_DATA_MEMBERS {
+        if (members.len() / size).div_ceil(2) * size > Tolerance::MAX_DATA_MEMBERS {
             return Err("a configuration has too many members");
         }
         let repeats = |at: usize| members[..at].iter().any(|other| other.node == members[at].node);

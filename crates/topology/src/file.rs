@@ -86,6 +86,8 @@ pub enum TopologyError {
         tolerance.groups(), tolerance.group_size()
     )]
     CannotHold { tolerance: Tolerance, found: usize },
+    #[error("{0} would keep a partition's data on over {most} nodes", most = Tolerance::MAX_DATA_MEMBERS)]
+    TooManyMembers(Tolerance),
 }
 
 impl TopologyFile {

@@ -203,6 +203,9 @@ impl Topology {
         tolerance: Tolerance,
         allowed: impl Fn(&Zone) -> bool,
     ) -> Result<(), TopologyError> {
+        if tolerance.data_groups() * tolerance.group_size() > Tolerance::MAX_DATA_MEMBERS {
+            return Err(TopologyError::TooManyMembers(tolerance));
+        }
         let holds = |zone: &&Zone| allowed(zone) && self.zone_holds(zone.id, tolerance);
         let found = self.zones.iter().filter(holds).count();
         if found < tolerance.groups() {

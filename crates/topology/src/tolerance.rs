@@ -19,6 +19,9 @@ impl Tolerance {
     /// Survives the loss of a zone.
     pub const REGIONAL: Self = Self { f_d: 1, f_z: 1 };
 
+    /// The most nodes that may hold one partition's data: a leader keeps their votes in one word.
+    pub const MAX_DATA_MEMBERS: usize = 64;
+
     /// The nodes in each group.
     pub fn group_size(self) -> usize {
         2 * usize::from(self.f_d) + 1
