@@ -328,7 +328,8 @@ impl Peers {
 
     fn agree_on_time(&mut self, now: Now) {
         let peers = self.in_touch.iter().filter_map(|node| self.get(*node));
-        let heard = peers.filter(|peer| peer.verdict == Verdict::Up);
+        // One that is starting, or has no room on its disk, is no use as a member but has a clock.
+        let heard = peers.filter(|peer| peer.is_speaking());
         let mut bases: Vec<_> = heard.map(|peer| peer.clock_base_ms).collect();
         // With nobody to compare with, a jump of its own clock is not believed.
         if !bases.is_empty() || self.in_touch.is_empty() {

@@ -119,6 +119,11 @@ impl Peer {
         self.heard_at.is_some()
     }
 
+    /// Whether it is watched and its frames arrive, whatever they say of its health.
+    pub(super) fn is_speaking(&self) -> bool {
+        self.verdict != Verdict::Unknown && !self.silent
+    }
+
     pub(super) fn was_just_heard(&self, now: Instant, slack: Duration) -> bool {
         let timeout = self.timing(Pace::Fast).1 + slack;
         self.verdict == Verdict::Up && self.heard_at.is_some_and(|at| now - at < timeout * 2 / 3)
