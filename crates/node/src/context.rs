@@ -70,6 +70,7 @@ pub(crate) struct Context {
     pub(crate) storm_until: Instant,
     pub(crate) elections: Pacer,
     pub(crate) copies: Pacer,
+    pub(crate) large_answers: Pacer,
     /// How many partitions are led here.
     pub(crate) terms: u32,
     /// How many of them are on a move or repair that nobody is waiting for.
@@ -136,6 +137,7 @@ impl Context {
             storm_until: Instant(0),
             elections: Pacer::new(ms(50)),
             copies: Pacer::new(ms(20)),
+            large_answers: Pacer::new(ms(50)),
             terms: 0,
             background_plans: 0,
             cached_bytes: 0,

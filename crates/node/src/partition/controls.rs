@@ -123,6 +123,7 @@ impl Partition {
         cx: &mut Context,
     ) -> Result<(), Failure> {
         let Some(job) = cx.jobs.get(key) else { return Ok(()) };
+        let is_pin = matches!(job.request.operation, Operation::Pin { .. });
         let (site, pin) = match job.request.operation.clone() {
             Operation::Move { site } => match &note.pinned {
                 Some(pinned) if *pinned != site => return Err(Failure::Pinned(pinned.clone())),
@@ -142,6 +143,10 @@ impl Partition {
             note.pinned = pin;
             self.command(&Command::Annotate(encode(&note)), cx);
             self.term().controls.push_front(key);
+        } else if is_pin {
+            // A pin lasts, so a deposed leader must not vouch for it: a later one may have changed it.
+            self.begin_read(key);
+            self.flush_soon(cx);
         } else if let Some(location) = self.location(cx) {
             cx.answer(key, Ok(Answer::Located(location)));
         }

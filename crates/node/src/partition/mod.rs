@@ -10,6 +10,7 @@ mod controls;
 mod copies;
 mod failover;
 mod generation;
+mod large_answers;
 mod moves;
 mod prefetch;
 mod serve;

@@ -51,17 +51,11 @@ impl Partition {
                 self.note_request(origin, cx);
             }
             Operation::Read(_) => {
-                let round = self.replica.begin_read();
-                self.term().reads.push_back((round, key));
-                self.term().has_news = false;
+                self.begin_read(key);
                 self.note_request(origin, cx);
             }
             // Confirmed like a read, so that a deposed leader does not describe itself.
-            Operation::Locate | Operation::Export { .. } => {
-                let round = self.replica.begin_read();
-                self.term().reads.push_back((round, key));
-                self.term().has_news = false;
-            }
+            Operation::Locate | Operation::Export { .. } => self.begin_read(key),
             Operation::Inspect => unreachable!("the router answers it"),
             Operation::Changes { .. } => return self.add_watcher(key, cx),
             Operation::Create { .. } | Operation::Move { .. } | Operation::Pin { .. } => {
@@ -69,6 +63,14 @@ impl Partition {
             }
         }
         self.flush_soon(cx);
+    }
+
+    /// The job is answered once a quorum has confirmed, after the next flush, that this node leads.
+    #[inline]
+    pub(super) fn begin_read(&mut self, key: JobKey) {
+        let round = self.replica.begin_read();
+        self.term().reads.push_back((round, key));
+        self.term().has_news = false;
     }
 
     /// Lets a retry or a hedge wait for the slot that already holds its write. Proposing it again
@@ -121,6 +123,10 @@ impl Partition {
             && self.leader().may_read(round)
         {
             self.term().reads.pop_front();
+            if self.must_refuse_read(cx) {
+                cx.answer(key, Err(Failure::Overloaded));
+                continue;
+            }
             let result = match cx.jobs.get(key).map(|job| job.request.operation.clone()) {
                 Some(Operation::Read(read)) => {
                     cx.totals.reads += 1;
@@ -132,7 +138,9 @@ impl Partition {
                 Some(_) => self.location(cx).map(|location| Ok(Answer::Located(location))),
                 None => None,
             };
-            result.into_iter().for_each(|result| self.conclude(key, result, cx));
+            let Some(result) = result else { continue };
+            result.iter().for_each(|answer| self.note_answer(answer, cx));
+            self.conclude(key, result, cx);
         }
     }
 }

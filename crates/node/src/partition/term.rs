@@ -44,6 +44,8 @@ pub(super) struct Term {
     pub(super) is_system: bool,
     /// Whether it has committed something since it last sent a round of confirmation.
     pub(super) has_news: bool,
+    /// Whether its last answer to a read or a watcher was large.
+    pub(super) gave_large_answer: bool,
     /// The last of its own commands, which must be applied before it makes up another.
     pub(super) own_command: Slot,
     /// When something in the state expires, by the agreed clock.
@@ -77,6 +79,7 @@ impl Term {
             pinned: None,
             is_system,
             has_news: false,
+            gave_large_answer: false,
             own_command: Slot(0),
             expiry_ms: u64::MAX,
             stuck_since: Instant::NEVER,

@@ -11,7 +11,7 @@ use super::Partition;
 use crate::context::Context;
 use crate::jobs::JobKey;
 use crate::time::ms;
-use crate::{Answer, Instant, Operation};
+use crate::{Answer, Failure, Instant, Operation};
 
 /// How long a watcher waits for a change before it is answered with none.
 pub(crate) const WATCH_WAIT: Duration = ms(5000);
@@ -94,6 +94,10 @@ impl Partition {
         if !self.leader().is_current() {
             return false;
         }
+        if self.must_refuse_read(cx) {
+            cx.answer(key, Err(Failure::Overloaded));
+            return true;
+        }
         let now_ms = cx.agreed_ms();
         let changes = self.with_state(cx, |state, pages| {
             if after == Operation::FROM_NOW && state.stage() == Stage::Open {
@@ -112,7 +116,9 @@ impl Partition {
             Ok((even_if_empty || changes.as_ref().map_or(true, is_news)).then_some(changes))
         });
         let Some(changes) = changes.flatten() else { return false };
-        self.conclude(key, changes.map(Answer::Changes), cx);
+        let result = changes.map(Answer::Changes);
+        result.iter().for_each(|answer| self.note_answer(answer, cx));
+        self.conclude(key, result, cx);
         true
     }
 
