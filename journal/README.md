@@ -62,5 +62,6 @@ why we chose as we did, what failed, and what we guessed wrong.
 - [What the simulator found](what-the-simulator-found.md): the bugs around the protocol.
 - [The history checker](history-checker.md): judging every operation of a run, not a sample.
 - [An audit from the outside](independent-audit.md): a client and checker that share no code with the rest.
+- [Reading for faults](reading-for-faults.md): five that no seed could draw.
 - [How the lab measures](measuring.md): the choices that keep it honest.
 - [Injecting delay](injecting-delay.md): accurately, and without paying for it in CPU.

@@ -6,6 +6,7 @@ mod moves;
 mod placement;
 mod regressions;
 mod retirement;
+mod review;
 mod rolling;
 mod seeds;
 mod tolerances;
