@@ -248,6 +248,15 @@ impl Cluster {
         self.signal(node, Signal::CONT)
     }
 
+    /// Deletes the disks that a node has set aside, without asking whether they are needed.
+    pub fn prune(&self, node: NodeId) -> Result<()> {
+        let mut command = Command::new(&self.spec.binary);
+        command.args(["disk", "prune", "--force", "--yes", "--data"]).arg(self.data_folder(node));
+        let output = command.stdin(Stdio::null()).output()?;
+        ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+        Ok(())
+    }
+
     /// Replaces the faults in force on this machine's nodes.
     pub fn set_rules(&self, rules: &Rules) -> Result<()> {
         ensure!(self.spec.rules.is_some(), "the cluster was created without fault injection");

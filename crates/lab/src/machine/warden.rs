@@ -111,6 +111,7 @@ impl<'a> Warden<'a> {
                 cluster.pause(node)?;
                 // The signal takes a moment to reach every thread.
                 thread::sleep(READY_POLL);
+                cluster.prune(node)?;
                 disk::copy(&cluster.data_folder(node), &self.copy_folder(node))?;
                 cluster.resume(node)?;
             }
@@ -152,6 +153,9 @@ impl<'a> Warden<'a> {
     }
 
     fn meddle(self, node: NodeId, meddling: Option<Meddling>) -> Result<()> {
+        // No node reads a disk that it has set aside, so the run can only be harder without them.
+        // If they stayed they would fill the machine, and draw the damage away from the live disk.
+        self.cluster.prune(node)?;
         let data = self.cluster.data_folder(node);
         match meddling {
             None => {}
