@@ -54,6 +54,8 @@ pub(crate) struct Context {
     pub(crate) dirty: Vec<Index>,
     pub(crate) unflushed: Vec<Index>,
     pub(crate) copying: VecDeque<Index>,
+    /// Those that a candidate is fetching.
+    pub(crate) fetched: VecDeque<Index>,
     pub(crate) to_repair: VecDeque<Index>,
     /// Holds only partitions with something under way.
     pub(crate) timers: BinaryHeap<Reverse<(Instant, Index)>>,
@@ -129,6 +131,7 @@ impl Context {
             dirty: Vec::new(),
             unflushed: Vec::new(),
             copying: VecDeque::new(),
+            fetched: VecDeque::new(),
             to_repair: VecDeque::new(),
             timers: BinaryHeap::new(),
             chores: VecDeque::new(),

@@ -15,7 +15,7 @@ use crate::charter::Charter;
 use crate::{Catalog, Reason, Request, Response};
 
 /// Raised whenever a frame's encoding changes.
-pub const WIRE_VERSION: u16 = 1;
+pub const WIRE_VERSION: u16 = 2;
 
 /// No frame is larger. Most are cut at a megabyte, but one message is never split.
 pub const MAX_FRAME_BYTES: usize = 64 << 20;
@@ -178,7 +178,11 @@ pub(crate) enum Transfer {
         copy: Box<Copy>,
         pages: Vec<Bytes>,
     },
-    Want(Vec<PageId>),
+    Want {
+        pages: Vec<PageId>,
+        /// By the receiver's clock. It only puts one receiver's questions in order.
+        asked_us: u64,
+    },
     Pages(Vec<Bytes>),
 }
 
@@ -287,6 +291,11 @@ impl Frame {
         self.transfers().any(|transfer| matches!(transfer, Transfer::Pages(_)))
     }
 
+    /// Whether it asks for a copy's pages, for traces.
+    pub fn has_want(&self) -> bool {
+        self.transfers().any(|transfer| matches!(transfer, Transfer::Want { .. }))
+    }
+
     /// Whether it passes on a request, for traces.
     pub fn has_forward(&self) -> bool {
         self.parcels.iter().any(|parcel| matches!(parcel, Parcel::Forward(_)))
@@ -348,7 +357,7 @@ impl Parcel {
             Self::Paxos(_, message) => message.size(),
             Self::Transfer(_, transfer) => match &**transfer {
                 Transfer::Offer { copy, pages } => copy.image.len() + sum(pages),
-                Transfer::Want(pages) => 20 * pages.len(),
+                Transfer::Want { pages, .. } => 20 * pages.len(),
                 Transfer::Pages(pages) => sum(pages),
             },
             Self::Relay { frame, .. } => frame.len(),
@@ -373,7 +382,7 @@ impl Parcel {
             },
             Self::Transfer(_, transfer) => match &**transfer {
                 Transfer::Offer { copy, .. } => Some(copy.intents.floor()),
-                Transfer::Want(_) | Transfer::Pages(_) => None,
+                Transfer::Want { .. } | Transfer::Pages(_) => None,
             },
             Self::Forward(forward) => forward.floor.as_deref(),
             Self::Ended(_, floor) => Some(floor),

@@ -110,7 +110,7 @@ impl Node {
             Parcel::Transfer(id, transfer) => {
                 let floor = match &*transfer {
                     Transfer::Offer { copy, .. } => Some(copy.intents.floor()),
-                    Transfer::Want(_) | Transfer::Pages(_) => None,
+                    Transfer::Want { .. } | Transfer::Pages(_) => None,
                 };
                 if let Some(index) = self.partitions.find_or_add(id, floor, cx) {
                     self.partitions[index].handle_transfer(from, *transfer, cx);

@@ -1,13 +1,13 @@
 //! Copies of a partition's state: its head, then its pages.
 //!
 //! Pages are named by their hash, so each checks itself, and a copy that starts again skips those
-//! that have arrived. The protocol sees the copy only once every page is in the log.
+//! that the receiver has. The protocol sees the copy only once every page is in the log.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use edgeward_paxos::{Ballot, Copy, Member, Message};
+use edgeward_paxos::{Ballot, Copy, Member, Message, PartitionId};
 use edgeward_store::{PageId, State};
 
 use super::Partition;
@@ -28,6 +28,9 @@ const OVERHEAD_BYTES: usize = 8 << 10;
 /// After this long with no sign of life, a receiver asks again and a sender may offer again.
 const RETRY_AFTER: Duration = ms(700);
 const GIVE_UP_AFTER: Duration = ms(5000);
+/// A receiver takes this much at a time from its own disk, with a pause between.
+const REUSE_BYTES: usize = 1 << 20;
+const REUSE_PAUSE: Duration = ms(10);
 
 #[derive(Default)]
 pub(super) struct Transfers {
@@ -35,7 +38,9 @@ pub(super) struct Transfers {
     incoming: Option<Incoming>,
     /// Pages in the engine that the state may not need. They stay while a copy might.
     spare: BTreeSet<PageId>,
-    in_queue: bool,
+    /// Whether it is in the context's list of that name.
+    in_copying: bool,
+    in_fetched: bool,
 }
 
 struct Outgoing {
@@ -46,6 +51,10 @@ struct Outgoing {
     /// `None` until it has been offered.
     pages: Option<BTreeSet<PageId>>,
     wanted: VecDeque<PageId>,
+    /// When the receiver asked for those, by its own clock.
+    asked_us: u64,
+    /// The pages that may still be on their way, and when each left.
+    in_flight: VecDeque<(Instant, PageId)>,
     active_at: Instant,
 }
 
@@ -53,6 +62,8 @@ struct Incoming {
     from: Member,
     copy: Box<Copy>,
     missing: BTreeSet<PageId>,
+    /// Pages that are not in the log yet, but need not be asked for.
+    on_disk: Vec<PageId>,
     arrived: BTreeSet<PageId>,
     /// How many of the pages last asked for are still to come.
     awaited: usize,
@@ -64,41 +75,36 @@ impl Partition {
         match transfer {
             Transfer::Offer { copy, pages } => self.handle_offer(from, copy, pages, cx),
             Transfer::Pages(pages) => self.handle_pages(pages, cx),
-            Transfer::Want(wanted) => {
-                let Some(outgoing) = self.outgoing_to(from) else { return };
-                let Some(pages) = &outgoing.pages else { return };
-                let wanted = wanted.into_iter().filter(|page| pages.contains(page));
-                outgoing.wanted = wanted.take(WINDOW_PAGES).collect();
-                outgoing.active_at = cx.now();
-                self.queue_for_copying(cx);
-            }
+            Transfer::Want { pages, asked_us } => self.handle_want(from, pages, asked_us, cx),
         }
     }
 
-    /// Its turn to send, in the node's queue of copies.
+    /// Its turn in the node's queue of copies. Its receivers take turns too.
     pub(crate) fn send_copies(&mut self, cx: &mut Context) {
         let Some(transfers) = &mut self.transfers else { return };
-        transfers.in_queue = false;
-        let id = self.replica.id();
-        let mut has_more = false;
-        for outgoing in transfers.outgoing.iter_mut().filter(|it| !it.wanted.is_empty()) {
-            let (mut pages, mut bytes) = (Vec::new(), 0);
-            while bytes < PIECE_BYTES
-                && let Some(page) = outgoing.wanted.pop_front()
-            {
-                let Some(page) = read_page(Key::Page(id, page), cx) else { return };
-                bytes += page.len();
-                pages.push(page);
+        transfers.in_copying = false;
+        if let Some(at) = transfers.outgoing.iter().position(|it| !it.wanted.is_empty()) {
+            transfers.outgoing.rotate_left(at + 1);
+            let has_more = transfers.outgoing.iter().rev().skip(1).any(|it| !it.wanted.is_empty());
+            let outgoing = transfers.outgoing.last_mut().expect("just found");
+            outgoing.send_piece(self.replica.id(), cx);
+            if has_more || !outgoing.wanted.is_empty() {
+                self.queue_for_copying(cx);
             }
-            (outgoing.active_at, has_more) = (cx.now(), has_more || !outgoing.wanted.is_empty());
-            charge(bytes, cx);
-            let parcel = Parcel::Transfer(id, Box::new(Transfer::Pages(pages)));
-            cx.peers.send(outgoing.to.node, Lane::Bulk, parcel);
-        }
-        if has_more {
-            self.queue_for_copying(cx);
         }
         self.make_offers(|_| true, cx);
+    }
+
+    /// Its turn in the node's queue of copies that candidates wait for.
+    pub(crate) fn send_fetched(&mut self, cx: &mut Context) {
+        let (id, promised) = (self.id(), self.replica.acceptor().promised());
+        let Some(transfers) = &mut self.transfers else { return };
+        transfers.in_fetched = false;
+        let is_due = |it: &&mut Outgoing| it.is_fetch(promised) && !it.wanted.is_empty();
+        if let Some(outgoing) = transfers.outgoing.iter_mut().find(is_due) {
+            outgoing.send_piece(id, cx);
+            self.queue_for_fetch(cx);
+        }
     }
 
     /// Sends a copy that has come through the outbox, with its pages if they are few.
@@ -138,8 +144,16 @@ impl Partition {
         let is_urgent = self.is_copy_awaited();
         let outgoing = &mut self.transfers.get_or_insert_default().outgoing;
         outgoing.retain(|other| other.to.node != to.node);
-        let wanted = VecDeque::new();
-        outgoing.push(Outgoing { to, ballot, is_urgent, pages: None, wanted, active_at: now });
+        outgoing.push(Outgoing {
+            to,
+            ballot,
+            is_urgent,
+            pages: None,
+            wanted: VecDeque::new(),
+            asked_us: 0,
+            in_flight: VecDeque::new(),
+            active_at: now,
+        });
         if is_urgent {
             self.flush_soon(cx);
         } else {
@@ -193,6 +207,10 @@ impl Partition {
         transfers.incoming.take_if(|incoming| now - incoming.active_at > GIVE_UP_AFTER * 4);
         if transfers.incoming.as_ref().is_some_and(|it| now - it.active_at > RETRY_AFTER) {
             self.ask_for_pages(cx);
+        }
+        if self.incoming().is_some_and(|incoming| !incoming.on_disk.is_empty()) {
+            self.reuse_pages(cx);
+            self.advance_incoming(cx);
         }
         if self.is_copying() {
             self.wake(now + RETRY_AFTER, cx);
@@ -277,42 +295,117 @@ impl Partition {
         let arrived = transfers.incoming.take().map(|earlier| earlier.arrived).unwrap_or_default();
         let missing = state.page_ids().into_iter().filter(|page| !arrived.contains(page)).collect();
         let active_at = cx.now();
-        transfers.incoming = Some(Incoming { from, copy, missing, arrived, awaited: 0, active_at });
+        let (on_disk, awaited) = (Vec::new(), 0);
+        transfers.incoming =
+            Some(Incoming { from, copy, missing, on_disk, arrived, awaited, active_at });
         self.wake(active_at + RETRY_AFTER, cx);
-        self.handle_pages(pages, cx);
+        pages.into_iter().for_each(|page| _ = self.take_page(page, cx));
+        if self.incoming().is_some_and(|incoming| !incoming.missing.is_empty()) {
+            self.find_pages_on_disk(cx);
+            self.reuse_pages(cx);
+        }
+        self.advance_incoming(cx);
+    }
+
+    /// An older state, or a copy that was given up, shares most of its pages with the new one.
+    fn find_pages_on_disk(&mut self, cx: &mut Context) {
+        let mut own = self.peek(cx, |state, _| Ok(state.page_ids())).unwrap_or_default();
+        own.extend(self.spare_pages());
+        let Some(incoming) = self.incoming() else { return };
+        own.retain(|page| incoming.missing.remove(page));
+        incoming.on_disk = own;
+    }
+
+    /// Logs them like any others. The engine alone will not do: it may not have saved them yet, and
+    /// after a crash the state might be sealed into different pages.
+    fn reuse_pages(&mut self, cx: &mut Context) {
+        let (id, mut bytes) = (self.id(), 0);
+        while let Some(incoming) = self.incoming().filter(|it| !it.on_disk.is_empty()) {
+            if bytes >= REUSE_BYTES {
+                return self.wake(cx.now() + REUSE_PAUSE, cx);
+            }
+            // One that has rotted does not match its name, so it stays missing and is asked for.
+            let page = incoming.on_disk.pop().expect("just checked");
+            incoming.missing.insert(page);
+            let Some(page) = read_page(Key::Page(id, page), cx) else { return };
+            bytes += page.len();
+            self.take_page(page, cx);
+        }
+    }
+
+    /// Says whether the page was missing.
+    fn take_page(&mut self, page: Bytes, cx: &mut Context) -> bool {
+        let id = PageId::of(&page);
+        let Some(incoming) = self.incoming() else { return false };
+        if !incoming.missing.remove(&id) {
+            return false;
+        }
+        incoming.arrived.insert(id);
+        incoming.active_at = cx.now();
+        self.log(&LogRecord::Page(self.id(), page.clone()), cx);
+        self.shelve_page(page, cx);
+        true
     }
 
     fn handle_pages(&mut self, pages: Vec<Bytes>, cx: &mut Context) {
-        for page in pages {
-            let Some(incoming) = self.incoming() else { return };
-            let id = PageId::of(&page);
-            if incoming.missing.remove(&id) {
-                incoming.arrived.insert(id);
-                (incoming.awaited, incoming.active_at) =
-                    (incoming.awaited.saturating_sub(1), cx.now());
-                self.log(&LogRecord::Page(self.id(), page.clone()), cx);
-                self.shelve_page(page, cx);
-            }
+        let taken: usize = pages.into_iter().map(|it| usize::from(self.take_page(it, cx))).sum();
+        if let Some(incoming) = self.incoming() {
+            incoming.awaited = incoming.awaited.saturating_sub(taken);
         }
+        self.advance_incoming(cx);
+    }
+
+    /// Hands a whole copy to the protocol, or asks for more of it.
+    fn advance_incoming(&mut self, cx: &mut Context) {
         let Some(transfers) = &mut self.transfers else { return };
-        if let Some(done) = transfers.incoming.take_if(|incoming| incoming.missing.is_empty()) {
+        let is_whole = |it: &mut Incoming| it.missing.is_empty() && it.on_disk.is_empty();
+        if let Some(done) = transfers.incoming.take_if(is_whole) {
             self.handle_message(done.from, Message::Copy(done.copy), cx);
         } else if transfers.incoming.as_ref().is_some_and(|incoming| incoming.awaited == 0) {
             self.ask_for_pages(cx);
         }
     }
 
+    /// Asking for none tells the sender that the copy is still under way.
     fn ask_for_pages(&mut self, cx: &mut Context) {
         let id = self.id();
         let Some(incoming) = self.incoming() else { return };
-        let wanted: Vec<_> = incoming.missing.iter().copied().take(WINDOW_PAGES).collect();
-        incoming.awaited = wanted.len();
-        cx.send(incoming.from.node, Parcel::Transfer(id, Box::new(Transfer::Want(wanted))));
+        let pages: Vec<_> = incoming.missing.iter().copied().take(WINDOW_PAGES).collect();
+        incoming.awaited = pages.len();
+        let want = Transfer::Want { pages, asked_us: cx.now().0 };
+        cx.send(incoming.from.node, Parcel::Transfer(id, Box::new(want)));
+    }
+
+    fn handle_want(&mut self, from: Member, pages: Vec<PageId>, asked_us: u64, cx: &mut Context) {
+        let (now, promised) = (cx.now(), self.replica.acceptor().promised());
+        let Some(outgoing) = self.outgoing_to(from) else { return };
+        // A question that is late or repeated names pages that have arrived since.
+        let Some(offered) = outgoing.pages.as_ref().filter(|_| asked_us > outgoing.asked_us) else {
+            return;
+        };
+        // So does one that crossed a piece on its way.
+        let flight = RETRY_AFTER / 2 + cx.peers.round_trip(from.node);
+        outgoing.in_flight.retain(|(left_at, _)| now - *left_at < flight);
+        let is_in_flight = |page| outgoing.in_flight.iter().any(|(_, other)| *other == page);
+        let pages = pages.into_iter().take(WINDOW_PAGES);
+        outgoing.wanted = pages.filter(|it| offered.contains(it) && !is_in_flight(*it)).collect();
+        (outgoing.asked_us, outgoing.active_at) = (asked_us, now);
+        if outgoing.is_fetch(promised) {
+            self.queue_for_fetch(cx);
+        }
+        // Also a fetch, which is an ordinary copy once its candidate has been outbid.
+        self.queue_for_copying(cx);
     }
 
     fn queue_for_copying(&mut self, cx: &mut Context) {
-        if !std::mem::replace(&mut self.transfers.get_or_insert_default().in_queue, true) {
+        if !std::mem::replace(&mut self.transfers.get_or_insert_default().in_copying, true) {
             cx.copying.push_back(self.index);
+        }
+    }
+
+    fn queue_for_fetch(&mut self, cx: &mut Context) {
+        if !std::mem::replace(&mut self.transfers.get_or_insert_default().in_fetched, true) {
+            cx.fetched.push_back(self.index);
         }
     }
 
@@ -322,6 +415,29 @@ impl Partition {
 
     fn outgoing_to(&mut self, to: Member) -> Option<&mut Outgoing> {
         self.transfers.as_mut()?.outgoing.iter_mut().find(|outgoing| outgoing.to == to)
+    }
+}
+
+impl Outgoing {
+    /// Whether it goes to the candidate that this node has promised to, which cannot lead without it.
+    fn is_fetch(&self, promised: Ballot) -> bool {
+        self.ballot == promised && promised.candidate == self.to && promised.hop == 0
+    }
+
+    fn send_piece(&mut self, id: PartitionId, cx: &mut Context) {
+        let (mut pages, mut bytes) = (Vec::new(), 0);
+        while bytes < PIECE_BYTES
+            && let Some(name) = self.wanted.pop_front()
+        {
+            let Some(page) = read_page(Key::Page(id, name), cx) else { return };
+            self.in_flight.push_back((cx.now(), name));
+            bytes += page.len();
+            pages.push(page);
+        }
+        self.active_at = cx.now();
+        charge(bytes, cx);
+        let parcel = Parcel::Transfer(id, Box::new(Transfer::Pages(pages)));
+        cx.peers.send(self.to.node, Lane::Bulk, parcel);
     }
 }
 

@@ -164,6 +164,7 @@ impl Upkeep {
         if self.health != Health::Unwell {
             self.is_busy |= self.sweep.advance(partitions, cx);
             self.is_busy |= run_timers(partitions, cx);
+            send_fetched(partitions, cx);
             if !cx.is_in_storm() {
                 start_repairs(partitions, cx);
                 send_copies(partitions, cx);
@@ -294,6 +295,15 @@ fn start_repairs(partitions: &mut Partitions, cx: &mut Context) {
         }
         let Some(index) = cx.to_repair.pop_front() else { return };
         partitions[index].start_repair(cx);
+    }
+}
+
+/// Clients wait for these, so they go before all other copies, and in a storm too.
+fn send_fetched(partitions: &mut Partitions, cx: &mut Context) {
+    while cx.copies.next_turn() <= cx.now()
+        && let Some(index) = cx.fetched.pop_front()
+    {
+        partitions[index].send_fetched(cx);
     }
 }
 

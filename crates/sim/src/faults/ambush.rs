@@ -20,6 +20,8 @@ pub struct Ambush {
 #[allow(missing_docs, reason = "named after the messages")]
 pub enum Step {
     Copy,
+    /// A receiver's question for a copy's pages.
+    Want,
     Declare,
     Declared,
     Handoff,
@@ -81,7 +83,7 @@ impl Step {
 
     fn rare(self) -> Rare {
         match self {
-            Self::Copy => Rare::AmbushedCopy,
+            Self::Copy | Self::Want => Rare::AmbushedCopy,
             Self::Declare | Self::Declared => Rare::AmbushedDeclaration,
             Self::Handoff | Self::Introduce => Rare::AmbushedHandoff,
             Self::Collect | Self::Collected => Rare::AmbushedCollection,
@@ -112,6 +114,7 @@ impl Cluster {
     ) -> Option<Blow> {
         let takes = |step| match step {
             Step::Copy => lane == Lane::Bulk || frame.has_offer(),
+            Step::Want => frame.has_want(),
             Step::Forward => frame.has_forward(),
             _ => frame.messages().any(|(_, message)| Step::of(message) == Some(step)),
         };

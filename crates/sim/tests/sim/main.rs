@@ -1,5 +1,6 @@
 //! The simulator's tests, in one binary so that they are linked once.
 
+mod copies;
 mod lost_zone;
 mod mistakes;
 mod moves;

@@ -180,3 +180,22 @@ fn a_new_partition_whose_only_zone_is_down_is_refused_retryably() -> Result<(), 
     cluster.put(0)?;
     cluster.finish()
 }
+
+#[test]
+fn a_member_stands_in_for_a_first_leader_that_died_unheard() -> Result<(), Violation> {
+    // Each group is one node, so the member that is asked has nobody to pass the request to.
+    let mut cluster = Cluster::start(Plan::calm([3, 1, 1], &[Tolerance { f_d: 0, f_z: 1 }]))?;
+    let [leader, member] = [NodeId(0), NodeId(1)];
+    (0..2).for_each(|_| cluster.lay(Ambush { step: Step::Prepare, blow: Blow::Lose }));
+    let put = cluster.draw_put(0);
+    cluster.start_asking(leader, 0, put);
+    while cluster.is_ambush_waiting() {
+        cluster.wait(1)?;
+    }
+    cluster.inflict(Harm::PowerCut.on(leader));
+    cluster.wait(3000)?;
+    assert!(cluster.replica(member, 0).is_none(), "it has not heard of the partition");
+    cluster.try_put(member, 0)?.expect("it takes the floor from the directory, and stands");
+    assert_eq!(cluster.leader(0), Some(member));
+    cluster.finish()
+}

@@ -1,0 +1,117 @@
+//! Large copies on a slow budget: what is sent, and in which order.
+
+use edgeward_sim::{Ambush, Blow, Cluster, Harm, Plan, Step, Violation, Way};
+use edgeward_topology::{NodeId, Tolerance};
+
+/// A little less than a filled partition holds.
+const SIZE: u64 = 1_100_000;
+const NODES: [NodeId; 3] = [NodeId(0), NodeId(1), NodeId(2)];
+
+/// At this rate a piece takes longer than a receiver waits before it asks again.
+const SLOW: u64 = 300_000;
+
+fn three_nodes(partitions: usize, bytes_per_second: u64) -> Result<Cluster, Violation> {
+    let mut plan = Plan::calm([1, 3, 1], &vec![Tolerance::LOCAL; partitions]);
+    plan.partitions.iter_mut().for_each(|partition| partition.is_large = true);
+    (plan.settings.copy_bytes_per_second, plan.settings.follow) = (bytes_per_second, false);
+    // Slots are dropped with the state, so a member that misses any needs a copy.
+    plan.settings.cache_bytes = 0;
+    Cluster::start(plan)
+}
+
+fn fill(cluster: &mut Cluster, partition: usize, leader: NodeId) -> Result<(), Violation> {
+    cluster.fill(partition, cluster.site_of(leader))
+}
+
+fn copied(cluster: &Cluster) -> u64 {
+    let nodes = cluster.all().iter().filter_map(|node| cluster.node(node));
+    nodes.map(|node| node.status().totals.copied_bytes).sum()
+}
+
+/// How much is sent to refill a wiped disk.
+fn cost_of_a_refill(meddle: impl Fn(&mut Cluster)) -> Result<u64, Violation> {
+    let mut cluster = three_nodes(1, SLOW)?;
+    fill(&mut cluster, 0, NODES[0])?;
+    cluster.settle()?;
+    let before = copied(&cluster);
+    meddle(&mut cluster);
+    cluster.wipe(NODES[2]);
+    cluster.wait(15_000)?;
+    assert!(!cluster.is_ambush_waiting());
+    cluster.heal();
+    cluster.settle()?;
+    let cost = copied(&cluster) - before;
+    cluster.finish().map(|()| cost)
+}
+
+#[test]
+fn a_question_that_crosses_a_piece_does_not_have_it_sent_again() -> Result<(), Violation> {
+    for lag_ms in [60, 90, 120, 150] {
+        let cost = cost_of_a_refill(|cluster| cluster.inflict(Harm::Lag(lag_ms).on(NODES[2])))?;
+        assert!((SIZE..SIZE * 11 / 10).contains(&cost), "{cost} bytes with {lag_ms} ms of lag");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_question_that_comes_again_has_nothing_sent_again() -> Result<(), Violation> {
+    for late_ms in [1500, 1800, 2100, 2400] {
+        let repeat = Ambush { step: Step::Want, blow: Blow::Repeat(late_ms) };
+        let cost = cost_of_a_refill(|cluster| cluster.lay(repeat))?;
+        assert!((SIZE..SIZE * 11 / 10).contains(&cost), "{cost} bytes, {late_ms} ms late");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_member_that_fell_behind_is_sent_only_the_pages_that_changed() -> Result<(), Violation> {
+    let mut cluster = three_nodes(1, SLOW)?;
+    fill(&mut cluster, 0, NODES[0])?;
+    cluster.wait(1000)?;
+    cluster.inflict(Harm::PowerCut.on(NODES[2]));
+    cluster.put(0)?;
+    cluster.wait(1000)?;
+    let before = copied(&cluster);
+    cluster.heal();
+    cluster.settle()?;
+    let cost = copied(&cluster) - before;
+    assert!((1..SIZE / 10).contains(&cost), "{cost} bytes");
+
+    // What it took from its own disk survives a power cut, and serves.
+    cluster.inflict_for(Harm::PowerCut.on(NODES[2]), 100);
+    cluster.wait(1000)?;
+    cluster.move_to(0, NODES[2])?;
+    cluster.finish()
+}
+
+#[test]
+fn a_candidates_fetch_goes_before_other_copies() -> Result<(), Violation> {
+    let mut has_fetched = false;
+    // One of the two followers ranks first, and stands although it has missed everything.
+    for (absent, source) in [(NODES[1], NODES[2]), (NODES[2], NODES[1])] {
+        let mut cluster = three_nodes(5, 1 << 20)?;
+        (0..5).try_for_each(|partition| cluster.put(partition))?;
+        cluster.move_to(0, NODES[0])?;
+        cluster.settle()?;
+        cluster.inflict(Harm::PowerCut.on(absent));
+        for partition in 0..5 {
+            fill(&mut cluster, partition, if partition == 0 { NODES[0] } else { source })?;
+        }
+        cluster.wait(1000)?;
+        // The other partitions' copies get under way, but nothing comes from the first one's leader.
+        cluster.heal();
+        cluster.inflict(Harm::Cut(absent.into(), Way::Out).on(NODES[0]));
+        (1..5).try_for_each(|partition| cluster.put(partition))?;
+        cluster.wait(300)?;
+        cluster.inflict(Harm::PowerCut.on(NODES[0]));
+        let before = copied(&cluster);
+        let leader = cluster.await_leader(0, cluster.all())?;
+        let cost = copied(&cluster) - before;
+        assert!(cost < 3 * SIZE / 2, "{cost} bytes were copied before {leader} could lead");
+        has_fetched |= leader == absent;
+        cluster.heal();
+        cluster.finish()?;
+    }
+    assert!(has_fetched, "no candidate had to fetch");
+    Ok(())
+}
