@@ -122,7 +122,7 @@ pub(crate) enum Parcel {
         life: u32,
         position: Position,
     },
-    /// An encoded frame on its way through a gateway, between nodes that have no connection.
+    /// An encoded frame on its way through an exit or a gateway, between nodes that have no connection.
     Relay {
         to: NodeId,
         lane: Lane,

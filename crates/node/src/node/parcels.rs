@@ -29,7 +29,7 @@ impl Node {
             self.upkeep.want_catalog(header.from.node, &mut self.cx);
         }
         self.take_each(parcels, |node, parcel| {
-            // A frame is relayed once at most.
+            // A relayed frame holds no others, so none can go round in circles.
             if route == Route::Direct || !matches!(parcel, Parcel::Relay { .. }) {
                 node.handle_parcel(&header, arrival, parcel);
             }
@@ -70,6 +70,9 @@ impl Node {
             }
             Parcel::Relay { to, lane, .. } if cx.zone_of(to) == Some(cx.zone) => {
                 cx.peers.send(to, lane, parcel);
+            }
+            Parcel::Relay { to, lane, .. } if cx.is_near(from.node) => {
+                cx.peers.pass_out(to, lane, parcel);
             }
             Parcel::Relay { .. } => {}
             Parcel::CatalogWanted => {

@@ -3,6 +3,7 @@
 //! Liveness is kept for pairs of nodes and never for partitions, so a quiet partition costs
 //! nothing. It only decides when to act; a wrong verdict costs time, never safety.
 
+mod gateways;
 mod peer;
 mod post;
 mod witness;
@@ -13,6 +14,7 @@ use std::time::Duration;
 use edgeward_paxos::{Member, Reach};
 use edgeward_topology::{NodeId, NodeState, Topology};
 
+use gateways::Way;
 use peer::{Peer, Verdict};
 pub(crate) use post::Route;
 pub(crate) use witness::{Sighting, Witnessed};
@@ -49,15 +51,15 @@ pub(crate) struct PeerChange {
 
 pub(crate) struct Peers {
     me: Member,
-    /// By node number. Filled when a node is first dealt with.
+    /// By node number.
     table: Vec<Option<Box<Peer>>>,
     /// Those that we watch, or that watch us.
     in_touch: Vec<NodeId>,
     /// Those with something to send.
     queued: Vec<NodeId>,
     changes: Vec<PeerChange>,
-    /// By zone, the node through which the others there are reached. Empty in a small cluster.
-    gateways: Vec<Option<NodeId>>,
+    /// By zone. With none, frames go straight to their nodes.
+    ways: Vec<Option<Way>>,
     frames: VecDeque<(NodeId, Lane, Frame)>,
     /// Added to every timeout while this node or its peers have been slow rather than dead.
     slack: Duration,
@@ -68,14 +70,14 @@ pub(crate) struct Peers {
 
 impl Peers {
     pub(crate) fn new(me: Member, now: Now) -> Self {
-        let (table, in_touch, queued, changes, gateways, frames) = Default::default();
+        let (table, in_touch, queued, changes, ways, frames) = Default::default();
         Self {
             me,
             table,
             in_touch,
             queued,
             changes,
-            gateways,
+            ways,
             frames,
             slack: Duration::ZERO,
             clock_base_ms: clock_base_ms(now),
@@ -226,6 +228,7 @@ impl Peers {
     pub(crate) fn send(&mut self, to: NodeId, lane: Lane, parcel: Parcel) {
         let Some(Some(peer)) = self.table.get_mut(to.index()) else { return };
         if !peer.removed {
+            peer.carries_relays |= matches!(parcel, Parcel::Relay { .. });
             peer.queues[lane as usize].push(parcel);
             self.queue_beat(to);
         }

@@ -66,6 +66,8 @@ pub(super) struct Peer {
     /// When a frame last came straight from it, which shows that there is a connection.
     pub(super) heard_directly_at: Option<Instant>,
     pub(super) knock_at: Instant,
+    /// Whether others' frames are queued for it, which must not be wrapped a second time.
+    pub(super) carries_relays: bool,
 
     pub(super) life: u32,
     /// The highest sequence number heard, and a bit for each of the 64 up to it.
@@ -105,6 +107,7 @@ impl Peer {
             in_touch: false,
             heard_directly_at: None,
             knock_at: Instant(0),
+            carries_relays: false,
             life: 0,
             heard: (0, 0),
             heard_before: Vec::new(),

@@ -1,17 +1,15 @@
 //! Turns what is queued for each peer into frames, and decides which way they go.
 //!
-//! Visitors, directory lookups and moves would in time connect every node to every other, and each
-//! first contact would wait some long round trips for a handshake. So in a large cluster a node
-//! keeps one connection to each other zone, to its gateway there, and reaches strangers through
-//! that. Peers that go on watching each other open a connection of their own, but never wait for it.
+//! Those for strangers are relayed. Peers that go on watching each other open a connection of their
+//! own, but never wait for it.
 
 use std::time::Duration;
 
-use edgeward_topology::{NodeId, Topology};
+use edgeward_topology::NodeId;
 
 use super::Peers;
 use super::peer::Peer;
-use crate::frame::{Frame, Header, Health, Lane, Pace, Parcel};
+use crate::frame::{Frame, Header, Lane, Parcel};
 use crate::time::ms;
 use crate::{Instant, Totals};
 
@@ -24,8 +22,6 @@ const FAR_PERIOD_US: u64 = 2000;
 const CONNECTED_FOR: Duration = ms(20_000);
 /// How often a watched peer is sent an empty frame directly, to get a connection opened.
 const KNOCK_EVERY: Duration = ms(200);
-/// How many of a zone's nodes are tried as the gateway before the zone is taken to be dark.
-const GATEWAY_CANDIDATES: usize = 3;
 
 /// How a frame came.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -35,37 +31,12 @@ pub(crate) enum Route {
 }
 
 impl Peers {
-    /// Picks, and watches, a live node in each other zone. It is the one at this node's own place
-    /// in the zone's list, so that gateways come in pairs and share a connection.
-    pub(crate) fn choose_gateways(&mut self, topology: &Topology, mesh_limit: usize, now: Instant) {
-        let home = topology.node(self.me.node).expect("a node is in its own topology").zone;
-        let place = topology.zone(home).nodes.iter().position(|node| *node == self.me.node);
-        self.gateways.clear();
-        for zone in topology.zones() {
-            let mut gateway = None;
-            let candidates = zone.nodes.iter().cycle().skip(place.unwrap_or(0));
-            for node in candidates.take(GATEWAY_CANDIDATES).filter(|_| zone.id != home) {
-                self.watch(*node, Pace::Slow, now);
-                if self.is_node_up(*node) && !self.is_leaving(*node) {
-                    gateway = Some(*node);
-                    break;
-                }
-                // One that is still checking its disk can relay all the same.
-                gateway = gateway.or(Some(*node).filter(|node| self.may_hear(*node)));
-            }
-            self.gateways.push(gateway);
-        }
-        if topology.zones().iter().map(|zone| zone.nodes.len()).sum::<usize>() <= mesh_limit {
-            self.gateways.clear();
-        }
-    }
-
     /// Turns everything queued into frames. `header` has the fields that are the same for all.
     pub(crate) fn seal_frames(&mut self, header: Header, now: Instant, totals: &mut Totals) {
-        // Relayed frames go first, because they join their gateways' queues.
-        for at in 0..if self.gateways.is_empty() { 0 } else { self.queued.len() } {
-            if let Some(gateway) = self.gateway_to(self.queued[at], now) {
-                self.relay(self.queued[at], gateway, header, now);
+        // Relayed frames go first, because they join their relays' queues.
+        for at in 0..self.queued.len() {
+            if let Some(relay) = self.relay_for(self.queued[at], now) {
+                self.relay(self.queued[at], relay, header, now);
             }
         }
         self.queued.retain(|&node| {
@@ -91,21 +62,13 @@ impl Peers {
         self.frames.pop_front()
     }
 
-    fn gateway_to(&self, node: NodeId, now: Instant) -> Option<NodeId> {
-        let peer = self.get(node)?;
+    fn relay_for(&self, node: NodeId, now: Instant) -> Option<NodeId> {
+        let peer = self.get(node).filter(|peer| !peer.near && !peer.carries_relays)?;
         let is_connected = peer.heard_directly_at.is_some_and(|at| now - at < CONNECTED_FOR);
-        let gateway = self.gateways.get(peer.zone.index()).copied().flatten()?;
-        // One that has yet to answer will do, or a cold start would connect everybody to everybody.
-        (!is_connected && gateway != node && self.may_hear(gateway)).then_some(gateway)
+        self.first_relay(node).filter(|_| !is_connected)
     }
 
-    fn may_hear(&self, node: NodeId) -> bool {
-        let is_only_unwell =
-            |peer: &Peer| peer.health == Health::Unwell && !peer.deaf_to_it() && !peer.removed;
-        self.is_node_up(node) || self.get(node).is_some_and(is_only_unwell)
-    }
-
-    fn relay(&mut self, to: NodeId, gateway: NodeId, header: Header, now: Instant) {
+    fn relay(&mut self, to: NodeId, relay: NodeId, header: Header, now: Instant) {
         let peer = self.table[to.index()].as_mut().expect("queued");
         let must_knock = peer.deserves_connection(now) && now >= peer.knock_at;
         let mut parcels = Vec::new();
@@ -119,7 +82,7 @@ impl Peers {
             // At once: if it waited for its turn, it would be relayed like the rest.
             seal(peer, header, now, |lane, frame| self.frames.push_back((to, lane, frame)));
         }
-        parcels.into_iter().for_each(|(lane, parcel)| self.send(gateway, lane, parcel));
+        parcels.into_iter().for_each(|(lane, parcel)| self.send(relay, lane, parcel));
     }
 }
 
@@ -129,10 +92,12 @@ fn next_far_turn(after: Instant) -> Instant {
 
 /// Empties a peer's queues into frames, of which there is at least one, in the commit lane.
 fn seal(peer: &mut Peer, header: Header, now: Instant, mut emit: impl FnMut(Lane, Frame)) {
+    peer.carries_relays = false;
     for lane in [Lane::Commit, Lane::Bulk] {
-        // The next turn will most likely have about as many.
+        // The next turn will most likely have about as many, unless it is a stranger.
         let queue = &mut peer.queues[lane as usize];
-        let mut parcels = std::mem::replace(queue, Vec::with_capacity(queue.len().min(1024)));
+        let room = if peer.in_touch { queue.len().min(1024) } else { 0 };
+        let mut parcels = std::mem::replace(queue, Vec::with_capacity(room));
         let mut is_owed = lane == Lane::Commit;
         while std::mem::take(&mut is_owed) || !parcels.is_empty() {
             let rest = parcels.split_off(fitting(&parcels));
