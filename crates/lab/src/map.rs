@@ -74,6 +74,7 @@ pub(crate) fn topology(
         let along = |axis: fn(f32) -> f32| 0.5 + 0.38 * axis(region) + 0.07 * axis(corner);
         zone.position = Some([along(f32::cos), along(f32::sin)]);
     }
+    file.directory_partitions = file.usual_directory_partitions();
     Ok(Topology::new(file)?)
 }
 

@@ -12,8 +12,9 @@ use crate::{NodeId, NodeState, Tolerance};
 pub struct TopologyFile {
     /// The cluster's name.
     pub cluster: String,
-    /// How many partitions the directory has. Fixed for the cluster's life.
-    #[serde(default = "default_directory_partitions")]
+    /// How many partitions the directory has. Fixed for the cluster's life. A file that leaves it
+    /// out gets [`Self::usual_directory_partitions`].
+    #[serde(default)]
     pub directory_partitions: u16,
     /// The zones.
     pub zones: Vec<ZoneEntry>,
@@ -63,10 +64,6 @@ pub struct NodeEntry {
     pub state: NodeState,
 }
 
-fn default_directory_partitions() -> u16 {
-    64
-}
-
 /// Why a topology cannot be used.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages say it")]
@@ -93,7 +90,20 @@ pub enum TopologyError {
 impl TopologyFile {
     /// Reads TOML.
     pub fn parse(text: &str) -> Result<Self, TopologyError> {
-        toml::from_str(text).map_err(|error| TopologyError::Malformed(error.to_string()))
+        let malformed = |error: toml::de::Error| TopologyError::Malformed(error.to_string());
+        let mut file: Self = toml::from_str(text).map_err(malformed)?;
+        let keys: toml::Table = toml::from_str(text).map_err(malformed)?;
+        if !keys.contains_key("directory_partitions") {
+            file.directory_partitions = file.usual_directory_partitions();
+        }
+        Ok(file)
+    }
+
+    /// One for every eight founding nodes, and at least 64, so that each has about the same load in
+    /// a cluster of any size. Adding or removing nodes does not change it.
+    pub fn usual_directory_partitions(&self) -> u16 {
+        let nodes = self.zones.iter().flat_map(|zone| &zone.sites).flat_map(|site| &site.nodes);
+        (nodes.filter(|node| !node.added).count() / 8).clamp(64, 8192) as u16
     }
 
     /// Writes TOML.
@@ -128,7 +138,24 @@ impl TopologyFile {
                 })
                 .collect(),
         });
-        let directory_partitions = default_directory_partitions();
-        Self { cluster: "edgeward".into(), directory_partitions, zones: zones.collect() }
+        let file =
+            Self { cluster: "edgeward".into(), directory_partitions: 0, zones: zones.collect() };
+        Self { directory_partitions: file.usual_directory_partitions(), ..file }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_directory_is_sized_by_the_founding_nodes_unless_the_file_says() {
+        let mut file = TopologyFile::grid([3, 10, 32], |_, _| 40, |_| Default::default());
+        assert_eq!(file.directory_partitions, 120);
+        file.zones[0].sites[0].nodes.iter_mut().for_each(|node| node.added = true);
+        let text = file.to_toml();
+        let parsed = |text: &str| TopologyFile::parse(text).unwrap().directory_partitions;
+        assert_eq!(parsed(&text), 120);
+        assert_eq!(parsed(&text.replace("directory_partitions = 120", "")), 116);
     }
 }

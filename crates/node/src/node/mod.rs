@@ -58,7 +58,7 @@ impl Node {
         let me = Member { node: settings.me, incarnation: Incarnation(label.incarnation) };
         let mut cx = Context::new(settings, me, Catalog::founding(topology), reader, (seed, now));
         let mut partitions = recover(records, last, &mut cx)?;
-        for (id, floor) in founding_floors(&cx.catalog.topology) {
+        for (id, floor) in founding_floors(&cx.catalog.topology, |_| true) {
             if floor.configuration.members().contains(&me) {
                 partitions.learn(id, &floor, &mut cx);
             }

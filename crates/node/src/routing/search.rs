@@ -251,8 +251,8 @@ impl Router {
         let Some(search) = self.searches.get_mut(&id) else { return };
         let founding = || {
             let is_system = **search.address.keyspace() == *SYSTEM_KEYSPACE;
-            let floors = is_system.then(|| founding_floors(&cx.catalog.topology))?;
-            let (_, floor) = floors.into_iter().find(|(other, _)| *other == id)?;
+            let floors = is_system.then(|| founding_floors(&cx.catalog.topology, |it| it == id));
+            let (_, floor) = floors?.pop()?;
             Some(Hint {
                 ballot: floor.ballot,
                 leader: None,
