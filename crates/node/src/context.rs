@@ -30,6 +30,8 @@ const MAX_EVENTS: usize = 1 << 18;
 /// How far the cache may outgrow its setting before requests are refused.
 const CACHE_SLACK_BYTES: usize = 192 << 20;
 const MAX_SHARED_CONFIGURATIONS: usize = 4096;
+/// Any more stay outside their teams, which costs only frames.
+const MAX_STRAYS: usize = 1 << 14;
 
 pub(crate) struct Context {
     pub(crate) settings: Settings,
@@ -57,6 +59,8 @@ pub(crate) struct Context {
     /// Those that a candidate is fetching.
     pub(crate) fetched: VecDeque<Index>,
     pub(crate) to_repair: VecDeque<Index>,
+    /// The partitions that were moved here lately, and when.
+    pub(crate) strays: VecDeque<(Instant, Index)>,
     /// Holds only partitions with something under way.
     pub(crate) timers: BinaryHeap<Reverse<(Instant, Index)>>,
     /// What partitions want the router to do.
@@ -133,6 +137,7 @@ impl Context {
             copying: VecDeque::new(),
             fetched: VecDeque::new(),
             to_repair: VecDeque::new(),
+            strays: VecDeque::new(),
             timers: BinaryHeap::new(),
             chores: VecDeque::new(),
             farewells: Farewells::default(),
@@ -188,6 +193,12 @@ impl Context {
         self.timers.shrink_to_fit();
         self.dirty.shrink_to_fit();
         self.events.shrink_to_fit();
+    }
+
+    pub(crate) fn note_stray(&mut self, index: Index) {
+        if self.strays.len() < MAX_STRAYS {
+            self.strays.push_back((self.now(), index));
+        }
     }
 
     pub(crate) fn is_in_storm(&self) -> bool {

@@ -21,6 +21,8 @@ pub struct Settings {
     pub follow: bool,
     /// How long a member may be silent before it is replaced.
     pub repair_after: Duration,
+    /// How long a partition must stay where it was moved before it is given to its leader's team.
+    pub team_after: Duration,
     /// How fast state is copied to other nodes, beyond small copies for planned moves.
     pub copy_bytes_per_second: u64,
     /// How fast stored state is read back and compared with other replicas'. Zero for never.
@@ -47,6 +49,7 @@ impl Settings {
             collect: true,
             follow: true,
             repair_after: Duration::from_secs(20),
+            team_after: Duration::from_secs(30),
             copy_bytes_per_second: 24 << 20,
             scrub_bytes_per_second: 1 << 20,
             scrub_every: Duration::from_secs(3600),

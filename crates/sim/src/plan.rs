@@ -168,6 +168,8 @@ fn draw_settings(dice: &mut Dice) -> Settings {
         strict: dice.percent(10),
         follow: dice.percent(80),
         repair_after: Duration::from_millis(dice.pick(&[300, 1000, 1000, 3000, 20_000])),
+        // Soon, so that faults meet it.
+        team_after: Duration::from_millis(500),
         copy_bytes_per_second: dice.pick(&[1 << 20, usual.copy_bytes_per_second]),
         full_rate: dice.pick(&[30, usual.full_rate, usual.full_rate]),
         mesh_limit: dice.pick(&[0, usual.mesh_limit, usual.mesh_limit]),

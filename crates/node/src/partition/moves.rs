@@ -25,13 +25,21 @@ const DECLARE_WITHIN: Duration = ms(1000);
 const RESIGN_AFTER: Duration = ms(1000);
 /// No partition is moved for balance until it has stayed this long.
 const BALANCE_DWELL: Duration = ms(10_000);
+/// A larger partition keeps its followers after a move: there are few, and each copy is dear.
+const MAX_TEAM_COPY_BYTES: u64 = 1 << 20;
+
+/// A change of followers, although nothing is wrong with them.
+#[derive(Clone, Copy)]
+enum Tidying {
+    Swap(Swap),
+    Team,
+}
 
 pub(super) struct Plan {
     pub(super) reason: Reason,
     heir: NodeId,
     configuration: Configuration,
-    /// A follower that is to be replaced although nothing is wrong with it.
-    swap: Option<Swap>,
+    tidying: Option<Tidying>,
     /// What a node must hold to count as warm. It is sent the rest as it comes.
     target: Slot,
     askers: Vec<JobKey>,
@@ -90,23 +98,45 @@ impl Partition {
     }
 
     pub(crate) fn start_swap(&mut self, swap: Swap, cx: &mut Context) {
-        self.start(cx.me.node, Reason::Balanced, Some(swap), cx);
+        self.start(cx.me.node, Reason::Balanced, Some(Tidying::Swap(swap)), cx);
     }
 
-    fn configure(&self, heir: NodeId, swap: Option<Swap>, cx: &Context) -> Option<Configuration> {
-        let configuration = self.placer(cx).ok()?.configure(heir)?;
-        Some(match swap {
-            Some(swap) => swap.apply(configuration, cx),
-            None => configuration,
-        })
+    /// Gives it this node's team for followers, if it has been led here ever since `since`.
+    pub(crate) fn join_team(&mut self, since: Instant, cx: &mut Context) {
+        let has_stayed = self.term.as_ref().is_some_and(|term| term.since <= since);
+        let Some(current) = self.configuration_if_movable(cx).filter(|_| has_stayed) else {
+            return;
+        };
+        let Some(team) = self.configure(cx.me.node, Some(Tidying::Team), cx) else { return };
+        if !team.members().iter().all(|member| current.members().contains(member))
+            && self
+                .with_state(cx, |state, _| Ok(state.size()))
+                .is_some_and(|it| it <= MAX_TEAM_COPY_BYTES)
+        {
+            self.start(cx.me.node, Reason::Balanced, Some(Tidying::Team), cx);
+        }
     }
 
-    fn start(&mut self, heir: NodeId, reason: Reason, swap: Option<Swap>, cx: &mut Context) {
-        let Some(configuration) = self.configure(heir, swap, cx) else { return };
+    fn configure(
+        &self,
+        heir: NodeId,
+        tidying: Option<Tidying>,
+        cx: &Context,
+    ) -> Option<Configuration> {
+        let placer = self.placer(cx).ok()?;
+        match tidying {
+            None => placer.configure(heir),
+            Some(Tidying::Swap(swap)) => Some(swap.apply(placer.configure(heir)?, cx)),
+            Some(Tidying::Team) => placer.by_teams().configure(heir),
+        }
+    }
+
+    fn start(&mut self, heir: NodeId, reason: Reason, tidying: Option<Tidying>, cx: &mut Context) {
+        let Some(configuration) = self.configure(heir, tidying, cx) else { return };
         let megabytes = self.with_state(cx, |state, _| Ok(state.size() >> 20)).unwrap_or(0);
         let deadline = cx.now() + WARM_WITHIN + Duration::from_secs(megabytes);
         self.set_plan(heir, reason, configuration, deadline, cx);
-        self.term().plan.as_mut().expect("just set").swap = swap;
+        self.term().plan.as_mut().expect("just set").tidying = tidying;
         self.warm(cx);
     }
 
@@ -181,7 +211,7 @@ impl Partition {
         let now = cx.now();
         let is_declaring = self.leader().is_declaring();
         let Some(plan) = &mut self.term().plan else { return };
-        let (heir, swap, is_late) = (plan.heir, plan.swap, now >= plan.deadline);
+        let (heir, tidying, is_late) = (plan.heir, plan.tidying, now >= plan.deadline);
         if now < plan.replan_at {
             let at = plan.replan_at;
             return self.wake(at, cx);
@@ -197,7 +227,7 @@ impl Partition {
             return;
         }
         let is_wanted = heir == cx.me.node || cx.catalog.topology.is_active(heir);
-        let configuration = self.configure(heir, swap, cx).filter(|_| is_wanted);
+        let configuration = self.configure(heir, tidying, cx).filter(|_| is_wanted);
         let is_pointless = heir == cx.me.node
             && configuration.as_ref() == Some(self.leader().configuration())
             && !self.has_abandoned_hop();
@@ -303,7 +333,7 @@ impl Partition {
             reason,
             heir,
             configuration,
-            swap: None,
+            tidying: None,
             target,
             askers,
             is_background,

@@ -21,6 +21,8 @@ const RESEND_AFTER: Duration = ms(60);
 /// After an election or a repair the directory's hint is still of use, and the node is busy.
 const PUBLISH_AFTER: Duration = ms(2000);
 const PUBLISH_AGAIN_AFTER: Duration = ms(5000);
+/// Zones beyond these ask the directory, or each node's share of the news would grow with the cluster.
+const ANNOUNCED_ZONES: usize = 24;
 
 /// What a leader keeps besides the protocol's own state. It outlasts handoffs to itself.
 pub(super) struct Term {
@@ -150,6 +152,9 @@ impl Partition {
                 let (from, reason) = (from.node, reason.unwrap_or(Reason::Repaired));
                 if from != cx.me.node {
                     term.arrival = Some((from, reason));
+                    if matches!(reason, Reason::Asked | Reason::Followed | Reason::Balanced) {
+                        cx.note_stray(self.index);
+                    }
                     term.demand
                         .set_drawn_from(cx.site_of(from).filter(|_| reason == Reason::Followed));
                 }
@@ -329,11 +334,11 @@ impl Partition {
         }
     }
 
-    /// Tells one registrar in each other zone, so that players who turn up there need not wait for
+    /// Tells a registrar in each zone nearby, so that players who turn up there need not wait for
     /// the directory. Moves inside the zone are not announced: its nodes pass requests on.
     fn announce(&self, cx: &mut Context) {
         let (catalog, hint) = (cx.catalog.clone(), self.hint(cx));
-        for zone in &catalog.topology.zone(cx.zone).neighbours {
+        for zone in catalog.topology.zone(cx.zone).neighbours.iter().take(ANNOUNCED_ZONES) {
             let [node, _] = registrars(&catalog.topology, *zone, self.id());
             if cx.peers.is_node_up(node) {
                 cx.send(node, Parcel::Register(self.id(), Box::new(hint.clone())));

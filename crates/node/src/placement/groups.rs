@@ -21,6 +21,8 @@ pub(crate) struct Placer<'a> {
     id: PartitionId,
     keyspace: Cow<'a, Keyspace>,
     current: Option<&'a Configuration>,
+    /// Whether the present members come before those of the heir's team.
+    keeps_members: bool,
 }
 
 impl<'a> Placer<'a> {
@@ -32,7 +34,12 @@ impl<'a> Placer<'a> {
     ) -> Result<Self, Failure> {
         let found = cx.catalog.keyspace(keyspace);
         let keyspace = found.ok_or_else(|| Failure::NoSuchKeyspace(keyspace.into()))?;
-        Ok(Self { cx, topology: &cx.catalog.topology, id, keyspace, current })
+        Ok(Self { cx, topology: &cx.catalog.topology, id, keyspace, current, keeps_members: true })
+    }
+
+    /// Makes it choose members as for a new partition, whatever must then be copied.
+    pub(crate) fn by_teams(self) -> Self {
+        Self { keeps_members: false, ..self }
     }
 
     /// The node that should lead at `site`: a member if there is one, so that nothing is copied.
@@ -152,7 +159,8 @@ impl<'a> Placer<'a> {
                 && !(self.current.is_some()
                     && peers.just_returned(member.node, SETTLE, self.cx.now()))
         };
-        let usable = || kept().chain(all().filter(is_new_and_settled));
+        let usable =
+            || kept().filter(|_| self.keeps_members).chain(all().filter(is_new_and_settled));
         let silent = present.iter().copied().filter(|member| peers.reach(*member) != Reach::Gone);
         let silent = silent.chain(all()).filter(|member| self.topology.is_active(member.node));
 

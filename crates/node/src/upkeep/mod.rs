@@ -6,6 +6,7 @@ mod farewells;
 mod lull;
 mod scrub;
 mod spread;
+mod strays;
 mod sweep;
 
 use std::collections::binary_heap::PeekMut;
@@ -202,6 +203,7 @@ impl Upkeep {
             if self.health == Health::Well {
                 self.balancer.shed(partitions, cx);
                 self.spreader.spread(partitions, cx);
+                strays::gather(partitions, cx);
             }
         }
         if self.health == Health::Well {

@@ -21,6 +21,8 @@ use zone::Zone;
 /// No frame crosses between zones in less.
 const WINDOW_MS: u64 = 20;
 const SETTLING_MS: u64 = 4000;
+/// Long enough for the partitions that were moved to have joined their teams.
+const AGEING_MS: u64 = 50_000;
 const OUTAGE_MS: u64 = 3000;
 const PATIENCE_MS: u64 = 120_000;
 const DOOMED: ZoneId = ZoneId(1);
@@ -71,6 +73,7 @@ impl Fleet {
         if self.is_aged {
             world.players.move_all(&world.topology);
             world.finish_calls("moving the partitions")?;
+            world.advance(AGEING_MS)?;
         }
         world.advance(SETTLING_MS)?;
 
@@ -202,28 +205,34 @@ fn most(values: &[f64]) -> f64 {
 mod tests {
     use super::*;
 
+    fn run(zones: usize, mesh_limit: usize, threads: usize) -> Figures {
+        let fleet = Fleet {
+            shape: [zones, 4, 3],
+            partitions: 100 * zones,
+            writes_per_s: 500 * zones as u64,
+            moves_per_min: 30 * zones as u64,
+            is_aged: false,
+            seconds: 4,
+            mesh_limit,
+            seed: 1,
+        };
+        fleet.run(threads).unwrap()
+    }
+
+    fn connections(figures: &Figures) -> f64 {
+        figures.iter().find(|figure| figure.0 == "connections_mean").unwrap().1
+    }
+
+    #[test]
+    fn a_further_zone_costs_a_node_less_than_one_connection() {
+        let [few, many] = [9, 18].map(|zones| connections(&run(zones, 0, 2)));
+        assert!(many - few < 9.0, "{few} became {many}");
+    }
+
     #[test]
     fn gateways_save_connections_and_threads_change_nothing() {
-        let run = |mesh_limit, threads| {
-            let (shape, partitions, writes_per_s, moves_per_min) = ([9, 4, 3], 1000, 5000, 300);
-            Fleet {
-                shape,
-                partitions,
-                writes_per_s,
-                moves_per_min,
-                is_aged: false,
-                seconds: 4,
-                mesh_limit,
-                seed: 1,
-            }
-            .run(threads)
-            .unwrap()
-        };
-        let connections = |figures: &Figures| {
-            figures.iter().find(|figure| figure.0 == "connections_mean").unwrap().1
-        };
-        let with_gateways = run(0, 2);
-        assert_eq!(with_gateways, run(0, 1));
-        assert!(connections(&with_gateways) < connections(&run(usize::MAX, 2)));
+        let with_gateways = run(9, 0, 2);
+        assert_eq!(with_gateways, run(9, 0, 1));
+        assert!(connections(&with_gateways) < connections(&run(9, usize::MAX, 2)));
     }
 }

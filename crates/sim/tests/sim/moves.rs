@@ -74,3 +74,28 @@ fn after_touring_24_zones_an_election_needs_only_the_present_ones() -> Result<()
     }
     Ok(())
 }
+
+#[test]
+fn a_move_copies_one_replica_and_the_rest_follow_once_it_has_stayed() -> Result<(), Violation> {
+    for tolerance in [Tolerance::LOCAL, Tolerance::REGIONAL] {
+        let mut cluster = Cluster::start(Plan::calm([3, 6, 1], &[tolerance]))?;
+        let teams = |first: u16| -> Vec<_> {
+            let zones = 0..tolerance.groups() as u16;
+            zones.flat_map(|zone| (first..first + 3).map(move |at| NodeId(6 * zone + at))).collect()
+        };
+        cluster.put(0)?;
+        cluster.move_to(0, NodeId(0))?;
+        cluster.wait(35_000)?;
+        let before = cluster.members(0);
+        assert_eq!(before.iter().collect::<Vec<_>>(), teams(0));
+
+        cluster.move_to(0, NodeId(3))?;
+        cluster.wait(20_000)?;
+        assert_eq!((cluster.members(0) - before).len(), 1);
+        cluster.wait(15_000)?;
+        assert_eq!(cluster.members(0).iter().collect::<Vec<_>>(), teams(3));
+        assert_eq!(cluster.leader(0), Some(NodeId(3)));
+        cluster.finish()?;
+    }
+    Ok(())
+}
