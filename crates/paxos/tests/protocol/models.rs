@@ -14,22 +14,31 @@ use stateright::{Checker, Model, Property};
 use crate::harness::{Action, Event, Node, Packet, World, member};
 use crate::stories::{Story, is_match};
 
-/// One node to a configuration. n1 moves the partition to n2 and back, while n3 stands.
 #[test]
-fn two_handoffs_race_an_election_and_their_collections() {
+fn two_handoffs_race_an_election_with_repeats() {
+    Scenario { repeats: true, lost: &["refused"], ..two_handoffs() }.explore();
+}
+
+/// Refusals and repeats together make too many states.
+#[test]
+fn two_handoffs_race_an_election_with_refusals() {
+    two_handoffs().explore();
+}
+
+/// One node to a configuration. n1 moves the partition to n2 and back, while n3 stands.
+fn two_handoffs() -> Scenario {
     Scenario {
         opening: "found 3 n1 \n stand n1 n1 \n propose n1 x \n warm n1 n2 \n run",
         moves: "declare n1 n2 n2; propose n1 y; propose n2 z; warm n2 n1; declare n2 n1 n1; \
                 stand n3 n3; propose n3 w",
-        repeats: true,
-        lost: &["refused"],
+        repeats: false,
+        lost: &[],
         outcomes: vec![
             ("the partition comes back", |it| it.has_floor(1, "1.n1.2") && it.committed("z")),
             ("the candidate overtakes the heir", |it| it.committed("z") && it.committed("w")),
             ("the old leader is left a tombstone", |it| it.is_tombstone(1)),
         ],
     }
-    .explore();
 }
 
 /// Three nodes to a configuration. n1 hands off to n4, in place of n3, which stands.
@@ -40,7 +49,7 @@ fn a_handoff_races_an_election_and_a_collection_with_majorities() {
                   propose n1 x \n lose n1>n3",
         moves: "declare n1 n4 n1,n2,n4; stand n3 n1,n2,n3",
         repeats: false,
-        lost: &["n3>n1", "refused", "n3>* collect"],
+        lost: &["n3>n1", "n3>* collect"],
         outcomes: vec![
             ("the heir collects", |it| it.has_floor(2, "1.n1.1") && it.committed("x")),
             ("the candidate wins after the heir", |it| {
@@ -59,7 +68,7 @@ fn a_zone_is_replaced_while_it_stands() {
                   checkpoint n1",
         moves: "declare n1 n1 n1/n4/n3; propose n1 y; stand n2 n2/n3/n4",
         repeats: false,
-        lost: &["refused"],
+        lost: &[],
         outcomes: vec![
             ("n4 is filled and the floor rises", |it| it.has_floor(4, "1.n1.1")),
             ("the candidate wins after the heir", |it| {
@@ -110,7 +119,7 @@ fn an_heir_reads_in_two_lives() {
                   run -handoff \n resend n1 \n slow-disk n2",
         moves: "read n2; crash n2; read n2; stand n3 n1,n2,n3; propose n3 x",
         repeats: false,
-        lost: &["n3>n2", "collect", "refused"],
+        lost: &["n3>n2", "collect"],
         outcomes: vec![("a read is answered beside a write", |it| {
             it.has_read() && it.committed("x")
         })],
