@@ -108,7 +108,7 @@ func (s *stream) send(c *call) (*attempt, *Error) {
 	}
 	now, due := time.Now(), s.pulse.due
 	left := c.deadline.Sub(now)
-	timeout := min(max(left-s.pulse.roundTrip-verdictSlack, left*3/4), c.attemptLimit())
+	timeout := min(max(left-s.pulse.roundTrip-max(verdictSlack, left/10), left*3/4), c.attemptLimit())
 	s.pulse.handleSent(now, s.queue(a.tag, timeout, c.request), s.stake())
 	if s.pulse.due != due {
 		s.timer.Reset(s.pulse.due.Sub(now))

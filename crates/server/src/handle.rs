@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicI64, AtomicUsize};
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use edgeward_node::{Catalog, Failure, MoveRecord, Operation, Request, Response, Status};
 use edgeward_store::Read;
@@ -17,6 +17,8 @@ use crate::metrics::{EventCounts, Metrics};
 const MOST_WEIGHT: usize = 128 << 20;
 /// About what an unanswered request costs in memory, besides its own bytes.
 const BASE_WEIGHT: usize = 1024;
+/// How long after a request's timeout the node's own verdict, which says more, is waited for.
+pub(crate) const VERDICT_GRACE: Duration = Duration::from_millis(50);
 
 /// Where responses go, each with its request's tag. They travel in batches, since whatever is done
 /// once a request across two threads is dear. Its owner bounds it, by bounding what it submits.
@@ -93,17 +95,15 @@ impl NodeHandle {
         }
     }
 
-    /// Submits one request and waits for its response.
+    /// Submits one request and waits for its response, though not for a node that is far behind.
     pub async fn call(&self, request: Request) -> Response {
         let (sink, mut replies) = mpsc::unbounded_channel();
+        let patience = Duration::from_millis(request.timeout_ms.into()) + VERDICT_GRACE;
         self.submit(vec![(0, request)], &sink);
         drop(sink);
         let lost = Response { leader: None, result: Err(Failure::TimedOut) };
-        replies
-            .recv()
-            .await
-            .and_then(|mut batch| batch.pop())
-            .map_or(lost, |(_, response)| response)
+        let batch = tokio::time::timeout(patience, replies.recv()).await.ok().flatten();
+        batch.and_then(|mut batch| batch.pop()).map_or(lost, |(_, response)| response)
     }
 
     /// Which node this is.

@@ -35,24 +35,27 @@ pub(super) fn reply(asked: Asked, response: Response, topology: &Topology) -> Re
         }
         Ok(Answer::Located(it)) => Reply::Location(Box::new(location(*it, topology))),
         Ok(Answer::Exported(_) | Answer::Inspected(_)) => unreachable!("no call asks for these"),
-        Err(it) => {
-            let mut error = Error { leader, ..failure(&it) };
-            match asked {
-                Asked::Write(id) if error.fate() == Fate::Unknown => {
-                    error.request_id = api::RequestId(id.0).to_string();
-                }
-                Asked::Question if it == Failure::TimedOut => {
-                    error.message = "no answer came in time: try again".into();
-                    error.set_fate(Fate::Retry);
-                }
-                Asked::Placement if it == Failure::TimedOut => {
-                    error.message = "no answer came in time, but it may still happen".into();
-                }
-                _ => {}
-            }
-            Reply::Error(error)
-        }
+        Err(it) => Reply::Error(Error { leader, ..error(asked, &it) }),
     }
+}
+
+/// A failure, as it bears on what was asked.
+pub(super) fn error(asked: Asked, it: &Failure) -> Error {
+    let mut error = failure(it);
+    match asked {
+        Asked::Write(id) if error.fate() == Fate::Unknown => {
+            error.request_id = api::RequestId(id.0).to_string();
+        }
+        Asked::Question if *it == Failure::TimedOut => {
+            error.message = "no answer came in time: try again".into();
+            error.set_fate(Fate::Retry);
+        }
+        Asked::Placement if *it == Failure::TimedOut => {
+            error.message = "no answer came in time, but it may still happen".into();
+        }
+        _ => {}
+    }
+    error
 }
 
 pub(super) fn failure(failure: &Failure) -> Error {

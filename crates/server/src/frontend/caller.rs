@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use edgeward_api::{Access, Error, Reason, call, reply};
-use edgeward_node::{Address, Catalog, Request, Response};
+use edgeward_node::{Address, Catalog, Failure, Request, Response};
 use edgeward_topology::NodeId;
 
 use super::answers::{self, Asked};
@@ -132,6 +132,11 @@ impl Caller {
 }
 
 impl Admitted {
+    /// What to say when the node has said nothing in time, and may yet act on it.
+    pub(super) fn time_out(self) -> Error {
+        answers::error(self.asked, &Failure::TimedOut)
+    }
+
     /// Whether the node may have changed something for it.
     pub(super) fn changes_things(self) -> bool {
         !matches!(self.asked, Asked::Question)

@@ -26,6 +26,7 @@ mod requests;
 mod status;
 mod stream;
 mod token;
+mod unanswered;
 
 use std::convert::Infallible;
 use std::net::SocketAddr;

@@ -9,7 +9,6 @@ use edgeward_api::{Call, CallBatch, Error, Fate, Reason, Reply, ReplyBatch, repl
 use edgeward_link::now_us;
 use edgeward_node::Response;
 use prost::Message;
-use slab::Slab;
 use tokio::sync::mpsc;
 use tokio_stream::wrappers::ReceiverStream;
 use tonic::{Code, Status, Streaming};
@@ -18,6 +17,7 @@ use super::caller::{Admitted, Caller, DEFAULT_TIMEOUT, Keyspaces};
 use super::lobby::Lobby;
 use super::quota::{LARGE_REPLY_BYTES, Pool, Room};
 use super::refusal::too_large;
+use super::unanswered::Unanswered;
 use crate::{ReplySink, Submission};
 
 /// A batch is ended once it passes this size.
@@ -37,7 +37,7 @@ pub(super) fn open(caller: Arc<Caller>, inbound: Streaming<CallBatch>) -> Replie
         sink,
         keyspaces: Keyspaces::default(),
         lobby: Lobby::new(),
-        unanswered: Slab::new(),
+        unanswered: Unanswered::new(),
         unread: VecDeque::new(),
         owes_batch: true,
         owes_pong: false,
@@ -52,8 +52,7 @@ struct Session {
     sink: ReplySink,
     keyspaces: Keyspaces,
     lobby: Lobby,
-    /// The client's tag for each of the node's, which need not be unique.
-    unanswered: Slab<(u64, Admitted)>,
+    unanswered: Unanswered,
     /// With their sizes.
     unread: VecDeque<(Reply, usize, Option<Room>)>,
     owes_batch: bool,
@@ -75,6 +74,7 @@ impl Session {
             tokio::select! {
                 biased;
                 _ = responses.recv_many(&mut answered, usize::MAX) => self.take(&mut answered),
+                overdue = self.unanswered.overdue() => self.time_out(overdue),
                 () = self.lobby.seat_freed(), if !self.lobby.is_empty() => self.pass_on(),
                 slot = outbound.reserve(), if self.has_output() => {
                     let batch = self.batch(!is_open);
@@ -132,7 +132,8 @@ impl Session {
             given => Duration::from_millis(given.into()),
         };
         let (admitted, request) = self.caller.admit(request, timeout, &mut self.keyspaces)?;
-        self.lobby.push(arrival, self.unanswered.insert((call.tag, admitted)) as u64, request);
+        let deadline_us = now_us + 1000 * u64::from(request.timeout_ms);
+        self.lobby.push(arrival, self.unanswered.insert(call.tag, admitted, deadline_us), request);
         Ok(())
     }
 
@@ -146,7 +147,11 @@ impl Session {
     fn take(&mut self, answered: &mut Vec<Vec<(u64, Response)>>) {
         let catalog = self.caller.handle.catalog();
         for (ticket, response) in answered.drain(..).flatten() {
-            let (tag, admitted) = self.unanswered.remove(ticket as usize);
+            let (tag, admitted) = self.unanswered.remove(ticket);
+            let Some(tag) = tag else {
+                self.caller.forget(admitted);
+                continue;
+            };
             let reply =
                 Reply { tag, response: Some(self.caller.finish(admitted, response, &catalog)) };
             let (size, quota) = (reply.encoded_len(), &self.caller.connection.quota);
@@ -159,6 +164,12 @@ impl Session {
                     self.refuse(tag, error);
                 }
             }
+        }
+    }
+
+    fn time_out(&mut self, overdue: Vec<(u64, Admitted)>) {
+        for (tag, admitted) in overdue {
+            self.refuse(tag, admitted.time_out());
         }
     }
 

@@ -8,4 +8,5 @@ mod console;
 mod http;
 mod overload;
 mod sdk;
+mod silence;
 mod support;

@@ -1,0 +1,82 @@
+//! One stream's calls that the node has yet to answer, and a clock on each.
+//!
+//! The node ends a request on time only once it has taken it in, and only while its own turns are
+//! short. So the stream speaks for a node that is behind, and no call is met with silence.
+
+use std::pin::Pin;
+use std::time::Duration;
+
+use edgeward_link::now_us;
+use slab::Slab;
+use tokio::time::{Instant, Sleep, sleep};
+
+use super::caller::Admitted;
+use crate::handle::VERDICT_GRACE;
+
+/// The least time between two searches for calls that are overdue.
+const SEARCH_GAP_US: u64 = 50_000;
+const NEVER: u64 = u64::MAX;
+
+pub(super) struct Unanswered {
+    /// By the node's tag. A call that has timed out stays, since it holds its room in the node.
+    calls: Slab<Call>,
+    alarm: Pin<Box<Sleep>>,
+    alarm_us: u64,
+}
+
+struct Call {
+    /// The client's, which need not be unique. `None` once the client has been answered.
+    tag: Option<u64>,
+    admitted: Admitted,
+    due_us: u64,
+}
+
+impl Unanswered {
+    pub(super) fn new() -> Self {
+        Self { calls: Slab::new(), alarm: Box::pin(sleep(Duration::ZERO)), alarm_us: NEVER }
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.calls.is_empty()
+    }
+
+    /// Returns the tag for the node.
+    pub(super) fn insert(&mut self, tag: u64, admitted: Admitted, deadline_us: u64) -> u64 {
+        let due_us = deadline_us + VERDICT_GRACE.as_micros() as u64;
+        if due_us < self.alarm_us {
+            self.set_alarm(due_us);
+        }
+        self.calls.insert(Call { tag: Some(tag), admitted, due_us }) as u64
+    }
+
+    /// Takes a call that the node has answered, with the client's tag if the client still waits.
+    pub(super) fn remove(&mut self, tag: u64) -> (Option<u64>, Admitted) {
+        let call = self.calls.remove(tag as usize);
+        (call.tag, call.admitted)
+    }
+
+    /// Waits until some calls may be overdue, and gives those. The caller must answer them.
+    pub(super) async fn overdue(&mut self) -> Vec<(u64, Admitted)> {
+        if self.alarm_us == NEVER {
+            return std::future::pending().await;
+        }
+        self.alarm.as_mut().await;
+        let (now_us, mut next_us, mut overdue) = (now_us(), NEVER, Vec::new());
+        for (_, call) in self.calls.iter_mut().filter(|(_, call)| call.tag.is_some()) {
+            match call.tag.take_if(|_| call.due_us <= now_us) {
+                Some(tag) => overdue.push((tag, call.admitted)),
+                None => next_us = next_us.min(call.due_us),
+            }
+        }
+        self.set_alarm(next_us.max(now_us + SEARCH_GAP_US));
+        overdue
+    }
+
+    fn set_alarm(&mut self, at_us: u64) {
+        self.alarm_us = at_us;
+        if at_us != NEVER {
+            let wait = Duration::from_micros(at_us.saturating_sub(now_us()));
+            self.alarm.as_mut().reset(Instant::now() + wait);
+        }
+    }
+}
