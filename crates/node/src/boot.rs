@@ -32,6 +32,8 @@ pub(crate) struct BootCheck {
     /// When a peer last showed a newer catalog, and when any peer last spoke.
     newer_heard_at: Instant,
     heard_at: Instant,
+    /// Whether, since it began to serve, it has had a catalog as new as any that it knew of.
+    has_had_catalog: bool,
 }
 
 impl BootCheck {
@@ -51,6 +53,7 @@ impl BootCheck {
             passed: false,
             newer_heard_at: now,
             heard_at: now,
+            has_had_catalog: false,
         }
     }
 
@@ -76,6 +79,15 @@ impl BootCheck {
     /// must come from the root partition, whose election may need this node's vote.
     pub(crate) fn awaits_catalog(&self, cx: &Context) -> bool {
         cx.catalog_may_be_old() && self.heard_at - self.newer_heard_at < CATALOG_PATIENCE
+    }
+
+    /// Whether it went on without that catalog. It votes then, but could not tell a revoked token.
+    pub(crate) fn lacks_catalog(&self) -> bool {
+        !self.has_had_catalog
+    }
+
+    pub(crate) fn note_catalog(&mut self, cx: &Context) {
+        self.has_had_catalog |= cx.phase != Phase::Checking && !cx.catalog_may_be_old();
     }
 
     /// Asks, and raises the boot count once the check has passed.

@@ -60,6 +60,8 @@ pub struct Status {
     pub phase: Phase,
     /// Whether its disk has stopped finishing writes.
     pub disk_stalled: bool,
+    /// Whether it turns clients away because it has yet to get the newest catalog since it started.
+    pub lacks_catalog: bool,
     /// The peers that it keeps in touch with, and whether each is up.
     pub peers: Vec<(NodeId, bool)>,
     /// What it holds.

@@ -30,6 +30,7 @@ async fn readiness(State(handle): State<NodeHandle>) -> (StatusCode, &'static st
         None => "opening the disk\n",
         Some(status) => match status.phase {
             Phase::Serving if status.disk_stalled => "the disk has stalled\n",
+            Phase::Serving if status.lacks_catalog => "waiting for the newest catalog\n",
             Phase::Serving => return (StatusCode::OK, "ready\n"),
             Phase::Checking => "asking peers whether the disk is up to date\n",
             Phase::Leaving | Phase::Left => "stopping\n",

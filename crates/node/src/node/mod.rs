@@ -81,7 +81,12 @@ impl Node {
     /// Takes a client's request, which [`Self::poll_response`] will answer exactly once.
     pub fn handle_request(&mut self, now: Now, ticket: Ticket, request: Request) {
         self.cx.clock = now;
-        match self.refusal() {
+        match self
+            .boot_check
+            .lacks_catalog()
+            .then_some(Failure::NotServing)
+            .or_else(|| self.refusal())
+        {
             Some(failure) => self.refuse(Asker::Client(ticket), failure),
             None => {
                 let job = self.cx.jobs.insert(Asker::Client(ticket), request, now.instant);
@@ -141,6 +146,7 @@ impl Node {
         {
             self.cx.phase = Phase::Serving;
         }
+        self.boot_check.note_catalog(&self.cx);
         self.upkeep.run(&mut self.partitions, &mut self.router, &mut self.cx);
         while !self.cx.is_untrusted() && self.do_queued_work() {}
         self.cx.shelf.close(self.cx.journal.last(), None);
@@ -217,6 +223,7 @@ impl Node {
             member: self.cx.me,
             phase: self.cx.phase.clone(),
             disk_stalled: self.upkeep.disk_is_stalled(),
+            lacks_catalog: self.boot_check.lacks_catalog(),
             peers: self.cx.peers.watched().collect(),
             census,
             totals: self.cx.totals.clone(),

@@ -90,6 +90,7 @@ fn frontend(node: NodeId, catalog: Arc<Catalog>) -> Frontend {
         member: Member::founding(node),
         phase: Phase::Serving,
         disk_stalled: false,
+        lacks_catalog: false,
         peers: Vec::new(),
         census: Census { leading: 1, busiest, ..Census::default() },
         totals: Default::default(),

@@ -42,6 +42,7 @@ impl Server {
             member: Member::founding(NodeId(0)),
             phase: Phase::Serving,
             disk_stalled: false,
+            lacks_catalog: false,
             peers: Vec::new(),
             census: Default::default(),
             totals: Default::default(),

@@ -1,6 +1,6 @@
 //! Bugs that seeds found, each as a story, since a seed changes its meaning with the code.
 
-use edgeward_node::{Address, Answer, Ballot, Fate, Operation};
+use edgeward_node::{Address, Answer, Ballot, Failure, Fate, Operation, Phase};
 use edgeward_sim::{Ambush, Blow, Cluster, Harm, Nodes, Plan, Rare, Step, Violation, Way};
 use edgeward_storage::simulated::Restore;
 use edgeward_topology::{NodeId, Tolerance, ZoneId};
@@ -97,8 +97,8 @@ fn a_rollback_to_a_replaced_disks_first_moment_is_found() -> Result<(), Violatio
     cluster.finish()
 }
 
-#[test]
-fn a_catalog_that_only_a_dead_node_has_keeps_nobody_from_starting() -> Result<(), Violation> {
+/// A cluster in which only a dead node has the newest catalog, and a node that has heard of it.
+fn with_a_dead_nodes_catalog() -> Result<(Cluster, NodeId), Violation> {
     let (mut cluster, _) = settled(Plan::calm([1, 3, 1], &[Tolerance::LOCAL]))?;
     let leads_root = |id: &NodeId| {
         let root = cluster.node(*id).and_then(|node| node.replica(Address::root().id()));
@@ -117,6 +117,29 @@ fn a_catalog_that_only_a_dead_node_has_keeps_nobody_from_starting() -> Result<()
 
     cluster.heal();
     cluster.inflict(Harm::PowerCut.on(holder));
+    Ok((cluster, late))
+}
+
+#[test]
+fn a_catalog_that_only_a_dead_node_has_keeps_nobody_from_starting() -> Result<(), Violation> {
+    with_a_dead_nodes_catalog()?.0.finish()
+}
+
+#[test]
+fn a_node_that_started_without_the_newest_catalog_serves_no_client() -> Result<(), Violation> {
+    let (mut cluster, late) = with_a_dead_nodes_catalog()?;
+    let status = |cluster: &Cluster| cluster.node(late).expect("it runs").status();
+    for _ in 0..10_000 {
+        if status(&cluster).phase == Phase::Checking {
+            cluster.wait(1)?;
+        }
+    }
+    assert_eq!((status(&cluster).phase, status(&cluster).lacks_catalog), (Phase::Serving, true));
+    assert_eq!(cluster.try_put(late, 0)?.err(), Some(Failure::NotServing));
+
+    // With its vote the root partition elects a leader, and gives the catalog out again.
+    cluster.wait(2000)?;
+    cluster.try_put(late, 0)?.expect("it has the catalog now");
     cluster.finish()
 }
 
