@@ -1,5 +1,6 @@
 //! A history on disk, split into shards by partition so that each can be checked on its own.
 
+use std::cmp::Reverse;
 use std::fs::{self, OpenOptions};
 use std::io::{self, Write as _};
 use std::path::PathBuf;
@@ -7,7 +8,8 @@ use std::sync::{Arc, Mutex};
 
 use rayon::prelude::*;
 
-use crate::{Record, Rules, Verdict, check};
+use crate::checker::{Partitions, check_partitions};
+use crate::{Record, Rules, Verdict};
 
 /// A recorder writes a shard's records out when it has this much of them.
 const BUFFER_BYTES: usize = 32 << 10;
@@ -57,24 +59,30 @@ impl Archive {
         OpenOptions::new().append(true).open(&*path)?.write_all(records)
     }
 
-    /// A shard's records.
-    pub fn records(&self, shard: usize) -> io::Result<Vec<Record>> {
-        let bytes = self.export(shard)?;
-        let (mut rest, mut records) = (&bytes[..], Vec::new());
-        while !rest.is_empty() {
-            let (record, after) = postcard::take_from_bytes(rest)
-                .map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))?;
-            records.push(record);
-            rest = after;
-        }
-        Ok(records)
+    /// Checks some shards, on all cores, each of which holds one shard in memory.
+    pub fn check(&self, shards: &[usize], rules: &Rules) -> io::Result<Verdict> {
+        // A hot partition's shard can take longer than all the others, so it must not come last.
+        let mut shards = shards.to_vec();
+        shards.sort_by_cached_key(|&shard| Reverse(self.size(shard)));
+        (shards.into_iter().par_bridge())
+            .map(|shard| self.check_shard(shard, rules))
+            .try_reduce(Verdict::default, |a, b| Ok(a.merge(b)))
     }
 
-    /// Checks some shards, on all cores.
-    pub fn check(&self, shards: &[usize], rules: &Rules) -> io::Result<Verdict> {
-        (shards.par_iter())
-            .map(|&shard| Ok(check(self.records(shard)?, rules)))
-            .try_reduce(Verdict::default, |a, b| Ok(a.merge(b)))
+    fn size(&self, shard: usize) -> u64 {
+        let path = self.files[shard].lock().expect("no holder panics");
+        fs::metadata(&*path).map_or(0, |file| file.len())
+    }
+
+    fn check_shard(&self, shard: usize, rules: &Rules) -> io::Result<Verdict> {
+        let (mut rest, mut partitions) = (&self.export(shard)?[..], Partitions::new());
+        while !rest.is_empty() {
+            let (record, after) = postcard::take_from_bytes::<Record>(rest)
+                .map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))?;
+            partitions.entry(record.partition).or_default().push(record);
+            rest = after;
+        }
+        Ok(check_partitions(partitions, rules))
     }
 }
 

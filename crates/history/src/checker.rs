@@ -50,12 +50,19 @@ pub struct Sampling {
     pub patience: Duration,
 }
 
+/// Each partition's records.
+pub(crate) type Partitions = BTreeMap<u32, Vec<Record>>;
+
 /// Checks the whole histories of any number of partitions, given in any order.
 pub fn check(records: impl IntoIterator<Item = Record>, rules: &Rules) -> Verdict {
-    let mut partitions = BTreeMap::<u32, Vec<Record>>::new();
+    let mut partitions = Partitions::new();
     for record in records {
         partitions.entry(record.partition).or_default().push(record);
     }
+    check_partitions(partitions, rules)
+}
+
+pub(crate) fn check_partitions(partitions: Partitions, rules: &Rules) -> Verdict {
     partitions
         .into_iter()
         .map(|(partition, records)| check_partition(partition, &records, rules))

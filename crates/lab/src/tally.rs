@@ -40,6 +40,8 @@ pub(crate) enum Measure {
     Refusal,
     /// How long after they were due the lab sent its requests.
     Lateness,
+    /// `local` writes that were due in one tenth of the steady time.
+    Tenth(u8),
 }
 
 /// A kind of request.

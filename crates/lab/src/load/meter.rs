@@ -3,6 +3,7 @@
 
 use super::driver::Driver;
 use crate::plan::{Class, MoveKind, Plan, SECOND_US};
+use crate::report::tenth_of;
 use crate::tally::{Count, Measure, Series, Tally};
 
 /// How long after a move its partition's writes count toward the move's figures.
@@ -64,6 +65,7 @@ impl Driver {
         tally.time(Measure::Steady(series), latency);
         if series == Series::LocalWrite {
             tally.time(Measure::Site(self.site.0), latency);
+            tally.time(Measure::Tenth(tenth_of(&plan.steady, sent.due_us)), latency);
             meter_after_move(plan, sent, latency, tally);
         }
         let zone = plan.zone_of(self.site);

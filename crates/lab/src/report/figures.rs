@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use super::{Summary, shown, whole_seconds};
+use super::{Summary, Trend, shown, whole_seconds};
 use crate::plan::SECOND_US;
 use crate::scenario::{Scenario, Target};
 use crate::tally::{Count, Measure, Series, Worst};
@@ -76,6 +76,7 @@ impl Figures {
         figures.add_outages(summary);
         figures.add_capacity(summary);
         figures.add_costs(summary);
+        figures.0.extend(Trend::of(summary).figures());
         for (name, worst, unit) in WORSTS {
             let finite = |&value: &u64| if value < u64::MAX { value as f64 } else { f64::INFINITY };
             figures.add(name, tally.worst.get(&worst).map(|value| finite(value) / unit));

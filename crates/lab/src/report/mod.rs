@@ -5,6 +5,7 @@ mod figures;
 mod page;
 mod plot;
 mod summary;
+mod trend;
 
 use std::fs;
 use std::ops::Range;
@@ -17,6 +18,8 @@ use crate::plan::SECOND_US;
 use crate::steps::Climb;
 use figures::Figures;
 pub(crate) use summary::Summary;
+use trend::Trend;
+pub(crate) use trend::tenth_of;
 
 const SUMMARY_FILE: &str = "summary.bin";
 
@@ -40,7 +43,7 @@ const HEADLINE: [&str; 8] = [
 pub struct Report {
     /// Whether the checks passed. Targets may still have been missed.
     pub passed: bool,
-    /// The targets, met or missed, and the violations, a line each.
+    /// A long run's trends, the targets, met or missed, and the violations, a line each.
     pub details: Vec<String>,
     /// The main figures, on one line.
     pub headline: String,
@@ -80,7 +83,8 @@ fn render(summary: &Summary, out: &Path) -> Result<Report> {
     fs::write(out.join("report.html"), page::render(summary, &figures))?;
 
     let targets = figures.judge(&summary.scenario);
-    let mut details: Vec<_> = targets.iter().map(ToString::to_string).collect();
+    let mut details: Vec<_> = Trend::of(summary).lines().collect();
+    details.extend(targets.iter().map(ToString::to_string));
     details.extend(summary.violations().map(|violation| format!("VIOLATION {violation}")));
     let names = HEADLINE.into_iter().chain(targets.iter().map(|target| target.name));
     let mut names: Vec<_> = names.filter(|&name| name != "violations").collect();
@@ -115,6 +119,7 @@ fn to_json(summary: &Summary, figures: &Figures) -> Value {
         "passed": summary.passed(),
         "figures": figures.iter().map(|(name, value)| (name.into(), number(value))).collect::<Map<_, _>>(),
         "targets": targets.collect::<Map<_, _>>(),
+        "tenths": Trend::of(summary).to_json(),
         "violations": summary.violations().collect::<Vec<_>>(),
         "errors": errors.collect::<Map<_, _>>(),
         "machines": summary.machines,

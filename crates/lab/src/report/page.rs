@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use super::figures::Figures;
 use super::plot::{Plot, escape};
-use super::{Summary, shown};
+use super::{Summary, Trend, shown};
 use crate::load::bin_us;
 use crate::plan::SECOND_US;
 use crate::steps::Climb;
@@ -15,7 +15,7 @@ type Line = (String, Vec<(f64, f64)>);
 /// A title, what to multiply by, and the lines.
 type CountPlot = (&'static str, f64, &'static [(&'static str, Count)]);
 
-const COUNT_PLOTS: [CountPlot; 8] = [
+const COUNT_PLOTS: [CountPlot; 9] = [
     (
         "Requests a second",
         1.0,
@@ -54,7 +54,8 @@ const COUNT_PLOTS: [CountPlot; 8] = [
         ],
     ),
     ("Cores in use", 1e-6, &[("servers", Count::ServerCpuUs), ("lab", Count::LabCpuUs)]),
-    ("GB on all nodes", 1e-9, &[("memory", Count::RssBytes), ("disk", Count::DiskBytes)]),
+    ("GB of memory", 1e-9, &[("all nodes", Count::RssBytes)]),
+    ("GB of disk", 1e-9, &[("all nodes", Count::DiskBytes)]),
     ("MB copied a second", 1e-6, &[("between nodes", Count::CopiedBytes)]),
 ];
 
@@ -74,6 +75,7 @@ pub(super) fn render(summary: &Summary, figures: &Figures) -> String {
         figures.iter().map(|(name, value)| format!("<div>{name} <b>{}</b></div>", shown(value)));
     let (targets, all) = (targets(summary, figures), all.collect::<String>());
     let (climbs, plots, errors) = (climbs(summary), plots(summary), errors(summary));
+    let trend = Trend::of(summary).to_html();
     let settings = escape(&toml::to_string(scenario).expect("it was read from TOML"));
     format!(
         r#"<!doctype html>
@@ -82,7 +84,7 @@ pub(super) fn render(summary: &Summary, figures: &Figures) -> String {
 <h1>{title}</h1>
 <p>{description}<br>Seed {seed}; {nodes} nodes on {machines} machine(s); {cores} cores of {processor}.
 <p>{verdict}{violations}
-<h2>Targets</h2><table>{targets}</table>{climbs}
+<h2>Targets</h2><table>{targets}</table>{climbs}{trend}
 <h2>Over time</h2>
 <p>Faults are shaded; point at one for its name. A dot on the top edge is a failure, which counts as infinitely slow.
 <div class="plots">{plots}</div>
