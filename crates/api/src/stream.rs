@@ -1,6 +1,7 @@
 //! What the requests of a stream have in common, and what its responses have.
 
 use bytes::Bytes;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::{Access, call, reply};
 
@@ -22,6 +23,12 @@ impl call::Request {
             Self::Move(request) => (&request.keyspace, &request.partition),
             Self::Pin(request) => (&request.keyspace, &request.partition),
         }
+    }
+
+    /// A hash of the address, by which queues and caches tell partitions apart.
+    pub fn partition_hash(&self) -> u64 {
+        let (keyspace, partition) = self.address();
+        xxh3_64_with_seed(partition, xxh3_64(keyspace.as_bytes()))
     }
 
     /// The request ID, if this is a write.

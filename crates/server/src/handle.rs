@@ -44,8 +44,16 @@ pub struct Submission {
     pub requests: Vec<(u64, Request)>,
     /// Where their responses go.
     pub sink: ReplySink,
-    /// The room that they take in the node's queue, if their sender counts it.
-    pub(crate) _seats: Option<OwnedSemaphorePermit>,
+    /// The room that they take, if their sender counts it.
+    pub(crate) seats: Option<Seats>,
+}
+
+/// A submission's part of its stream's share of the node.
+pub(crate) struct Seats {
+    /// Given up as the node takes the requests.
+    pub(crate) _in_queue: OwnedSemaphorePermit,
+    /// For their bytes. Given up once the log has synced whatever the node made of them.
+    pub(crate) luggage: OwnedSemaphorePermit,
 }
 
 pub(crate) struct Shared {
@@ -80,7 +88,7 @@ impl NodeHandle {
 
     /// Passes tagged requests to the node, and never waits. Each is answered exactly once.
     pub fn submit(&self, requests: Vec<(u64, Request)>, sink: &ReplySink) {
-        self.pass_on(Submission { requests, sink: sink.clone(), _seats: None });
+        self.pass_on(Submission { requests, sink: sink.clone(), seats: None });
     }
 
     pub(crate) fn pass_on(&self, submission: Submission) {

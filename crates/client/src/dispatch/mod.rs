@@ -21,7 +21,7 @@ use prost::Message;
 use rand::Rng;
 use slab::Slab;
 
-use self::budget::Budget;
+use self::budget::{Budget, SharedBudget};
 use self::leaders::Leaders;
 use self::links::{Link, Links, State};
 pub(crate) use self::links::{LinkId, Order};
@@ -60,7 +60,7 @@ pub struct Stats {
     pub retries: u64,
     /// Attempts sent around a stream that had stalled.
     pub hedges: u64,
-    /// Overload refusals received.
+    /// Attempts refused for overload, by a node or by this client's own queues.
     pub overloads: u64,
     /// Pings sent.
     pub pings: u64,
@@ -76,11 +76,12 @@ pub(crate) struct Dispatcher {
     /// When each call that is backing off goes again, with its index and serial.
     backoffs: BinaryHeap<Reverse<(Instant, usize, u32)>>,
     hedges: Budget,
-    overload_retries: Budget,
+    overload_retries: SharedBudget,
     /// Why the last connection failed, for calls that never hear from a node.
     trouble: Error,
     /// The newest edition of the topology that a node has spoken of, and that node.
     newest_edition: (u64, u32),
+    born: Instant,
     busy_until: Instant,
     next_sweep: Option<Instant>,
     last_tick: Instant,
@@ -105,9 +106,10 @@ impl Dispatcher {
             leaders: Leaders::new(),
             backoffs: BinaryHeap::new(),
             hedges: Budget::full(),
-            overload_retries: Budget::full(),
+            overload_retries: SharedBudget::full(),
             trouble: Error::new(Reason::Unreachable, "no node is serving"),
             newest_edition: (topology.edition, topology.node),
+            born: now,
             busy_until: now + IDLE_TICK,
             next_sweep: None,
             last_tick: now,
@@ -229,7 +231,8 @@ impl Dispatcher {
 
     /// What to write to a stream. It stays pending for an abandoned one, which is being closed.
     pub(crate) fn poll_write(&mut self, id: LinkId, context: &Context<'_>) -> Poll<Bytes> {
-        self.links.current(id).map_or(Poll::Pending, |link| link.outbox.poll_take(context))
+        let now_us = self.age_us(self.last_tick);
+        self.links.current(id).map_or(Poll::Pending, |link| link.outbox.poll_take(context, now_us))
     }
 
     pub(crate) fn take_orders(&mut self) -> Vec<Order> {
@@ -257,6 +260,10 @@ impl Dispatcher {
         self.stats
     }
 
+    fn age_us(&self, now: Instant) -> u64 {
+        (now - self.born).as_micros() as u64
+    }
+
     /// Sends a call that has no live attempt.
     fn route(&mut self, now: Instant, index: usize) {
         let call = &mut self.calls[index];
@@ -282,6 +289,7 @@ impl Dispatcher {
     }
 
     fn send(&mut self, now: Instant, index: usize, node: u32) {
+        let now_us = self.age_us(now);
         let call = &mut self.calls[index];
         let link = self.links.get(node).expect("it has just been chosen");
         let State::Open(pulse) = &mut link.state else {
@@ -291,10 +299,10 @@ impl Dispatcher {
         let size = call.call.encoded_len();
         let refusal = if let Some(error) = call.check_size(size) {
             error
-        } else if link.outbox.is_full() {
+        } else if link.outbox.is_full(call.hash, now_us) {
             Error::new(Reason::Overloaded, "this client is sending faster than its node reads")
         } else {
-            link.outbox.push_call(&call.call, size);
+            link.outbox.push_call(call.hash, &call.call, size, now_us);
             call.handle_sent(node);
             let is_watch = call.kind == Kind::Watch;
             pulse.handle_sent(now, size, if is_watch { Stake::Watches } else { Stake::Calls });
@@ -302,8 +310,7 @@ impl Dispatcher {
             return;
         };
         if !call.is_live() {
-            let failed = self.remove(index).fail(&refusal);
-            self.finished.push(failed);
+            self.handle_error(now, index, node, refusal);
         }
     }
 
@@ -336,6 +343,7 @@ impl Dispatcher {
     }
 
     fn handle_error(&mut self, now: Instant, index: usize, node: u32, error: Error) {
+        let now_us = self.age_us(now);
         let call = &mut self.calls[index];
         let overloaded = error.reason() == Reason::Overloaded;
         let is_final = error.fate() == Fate::Refused || error.reason() == Reason::RequestIdExpired;
@@ -350,7 +358,7 @@ impl Dispatcher {
         let most = (least * (1 << call.failures.min(8))).min(BACKOFF_MAX);
         let due = now + rand::rng().random_range(most / 2..=most);
         let in_time = due + SHORTEST_RETRY < call.deadline;
-        if !is_final && in_time && (!overloaded || self.overload_retries.spend()) {
+        if !is_final && in_time && (!overloaded || self.overload_retries.spend(call.hash, now_us)) {
             self.backoffs.push(Reverse((due, index, call.serial)));
         } else {
             let failed = self.remove(index).fail(&self.trouble);

@@ -5,7 +5,6 @@ use std::time::{Duration, Instant};
 use edgeward_api::{
     Call, Error, Fate, MAX_REQUEST_BYTES, MAX_REQUEST_ENTRIES, Reason, RequestId, call, reply,
 };
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 /// Takes a call's result.
 pub(crate) type Done = Box<dyn FnOnce(Result<reply::Response, Error>) + Send>;
@@ -72,8 +71,7 @@ pub(crate) struct Pending {
 impl Pending {
     pub(crate) fn new(mut request: call::Request, deadline: Instant, done: Done) -> Self {
         use call::Request::{CreatePartition, Move, Pin, Watch};
-        let (keyspace, partition) = request.address();
-        let hash = xxh3_64_with_seed(partition, xxh3_64(keyspace.as_bytes()));
+        let hash = request.partition_hash();
         let kind = match &mut request {
             Watch(_) => Kind::Watch,
             CreatePartition(_) | Move(_) | Pin(_) => Kind::Placement,

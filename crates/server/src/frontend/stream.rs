@@ -75,7 +75,7 @@ impl Session {
                 biased;
                 _ = responses.recv_many(&mut answered, usize::MAX) => self.take(&mut answered),
                 overdue = self.unanswered.overdue() => self.time_out(overdue),
-                () = self.lobby.seat_freed(), if !self.lobby.is_empty() => self.pass_on(),
+                () = self.lobby.room_freed(), if !self.lobby.is_empty() => self.pass_on(),
                 slot = outbound.reserve(), if self.has_output() => {
                     let batch = self.batch(!is_open);
                     match slot {
@@ -123,24 +123,26 @@ impl Session {
         let empty =
             || Error::new(Reason::Malformed, "the call has no request that this node knows");
         let request = call.request.ok_or_else(empty)?;
-        let Some(arrival) = self.lobby.let_in(request.address().1, now_us) else {
+        let partition = request.partition_hash();
+        if !self.lobby.lets_in(partition, now_us) {
             self.caller.handle.metrics().shed_requests.inc();
             return Err(Pool::Calls.refusal());
-        };
+        }
         let timeout = match call.timeout_ms {
             0 => DEFAULT_TIMEOUT,
             given => Duration::from_millis(given.into()),
         };
         let (admitted, request) = self.caller.admit(request, timeout, &mut self.keyspaces)?;
         let deadline_us = now_us + 1000 * u64::from(request.timeout_ms);
-        self.lobby.push(arrival, self.unanswered.insert(call.tag, admitted, deadline_us), request);
+        let tag = self.unanswered.insert(call.tag, admitted, deadline_us);
+        self.lobby.push(partition, tag, request, now_us);
         Ok(())
     }
 
     fn pass_on(&mut self) {
         if let Some((requests, seats)) = self.lobby.take(now_us()) {
-            let (sink, _seats) = (self.sink.clone(), Some(seats));
-            self.caller.handle.pass_on(Submission { requests, sink, _seats });
+            let (sink, seats) = (self.sink.clone(), Some(seats));
+            self.caller.handle.pass_on(Submission { requests, sink, seats });
         }
     }
 
