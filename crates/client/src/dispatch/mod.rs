@@ -2,6 +2,7 @@
 //! clock: inputs are `start`, `handle_*` and `tick`, and outputs are `poll_*` and `take_*`.
 
 mod budget;
+mod hush;
 mod leaders;
 mod links;
 mod outbox;
@@ -22,6 +23,7 @@ use rand::Rng;
 use slab::Slab;
 
 use self::budget::{Budget, SharedBudget};
+use self::hush::Hushed;
 use self::leaders::Leaders;
 use self::links::{Link, Links, State};
 pub(crate) use self::links::{LinkId, Order};
@@ -77,6 +79,7 @@ pub(crate) struct Dispatcher {
     backoffs: BinaryHeap<Reverse<(Instant, usize, u32)>>,
     hedges: Budget,
     overload_retries: SharedBudget,
+    hushed: Hushed,
     /// Why the last connection failed, for calls that never hear from a node.
     trouble: Error,
     /// The newest edition of the topology that a node has spoken of, and that node.
@@ -107,6 +110,7 @@ impl Dispatcher {
             backoffs: BinaryHeap::new(),
             hedges: Budget::full(),
             overload_retries: SharedBudget::full(),
+            hushed: Hushed::default(),
             trouble: Error::new(Reason::Unreachable, "no node is serving"),
             newest_edition: (topology.edition, topology.node),
             born: now,
@@ -122,7 +126,7 @@ impl Dispatcher {
     /// Returns whether [`Self::tick`] is now due sooner than it last said.
     pub(crate) fn start(&mut self, now: Instant, mut call: Pending) -> bool {
         self.stats.calls += 1;
-        if self.calls.len() >= self.max_pending {
+        if self.calls.len() >= self.max_pending || self.hushed.contains(call.hash) {
             let error = Error::new(Reason::Overloaded, "this client has too many calls under way");
             self.finished.push(call.fail(&error));
             return false;
@@ -207,6 +211,7 @@ impl Dispatcher {
         let earned = (now - self.last_tick).as_secs_f32() * Budget::PER_SECOND;
         self.hedges.earn(earned);
         self.overload_retries.earn(earned);
+        self.hushed.tick(now);
         if self.next_sweep.is_some_and(|at| now >= at) {
             self.sweep(now);
         }
@@ -361,6 +366,9 @@ impl Dispatcher {
         if !is_final && in_time && (!overloaded || self.overload_retries.spend(call.hash, now_us)) {
             self.backoffs.push(Reverse((due, index, call.serial)));
         } else {
+            if overloaded && in_time {
+                self.hushed.add(call.hash, now);
+            }
             let failed = self.remove(index).fail(&self.trouble);
             self.finished.push(failed);
         }

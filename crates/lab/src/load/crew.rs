@@ -19,7 +19,7 @@ use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use super::driver::{Desk, Driver, lane_of};
 use crate::clock::Clock;
 use crate::machine::pin_thread;
-use crate::plan::{Plan, Stay};
+use crate::plan::{HOT, Plan, Stay};
 use crate::shaped::Shaped;
 use crate::tally::Tally;
 
@@ -172,7 +172,10 @@ fn share_out(plan: &Plan, sites: &[SiteId], threads: usize) -> Vec<Vec<Seat>> {
             plan.partition(stay.partition).writes_per_s
                 * (stay.during.end - stay.during.start) as f64
         };
-        1 + seat.stays.iter().map(writes).sum::<f64>() as u64
+        let is_flooder = seat.site == SiteId(0) && seat.lane == lane_of(plan, HOT);
+        let flood = plan.scenario.load.flood.filter(|_| is_flooder);
+        let flood = flood.map_or(0.0, |flood| flood.writes_per_s * plan.measured.end as f64);
+        1 + (flood + seat.stays.iter().map(writes).sum::<f64>()) as u64
     };
     seats.sort_by_cached_key(|seat| std::cmp::Reverse(load(seat)));
     let mut hands: Vec<_> = (0..threads.min(seats.len())).map(|_| (0, Vec::new())).collect();
