@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
 use std::sync::Arc;
 
-use edgeward_paxos::{Configuration, Member, Outbox};
+use edgeward_paxos::{Configuration, Member, Message, Outbox, PartitionId};
 use edgeward_storage::Reader;
 use edgeward_store::Damage;
 use edgeward_topology::{NodeId, SiteId, ZoneId};
@@ -17,6 +17,7 @@ use crate::farewells::Farewells;
 use crate::frame::{Hint, Lane, Outcome, Parcel, Position, Reply, Stretch};
 use crate::index::Index;
 use crate::jobs::{Asker, JobKey, Jobs};
+use crate::lag::Lag;
 use crate::pacer::Pacer;
 use crate::peers::{Peers, Witnessed};
 use crate::time::ms;
@@ -46,6 +47,7 @@ pub(crate) struct Context {
     pub(crate) edition_heard: Option<u64>,
 
     pub(crate) peers: Peers,
+    pub(crate) lag: Lag,
     pub(crate) witnessed: Witnessed,
     pub(crate) outbox: Outbox,
     pub(crate) journal: Journal,
@@ -127,6 +129,7 @@ impl Context {
             catalog: catalog.clone(),
             edition_heard: None,
             peers: Peers::new(me, clock),
+            lag: Lag::default(),
             witnessed: Witnessed::default(),
             outbox: Outbox::new(me),
             journal: Journal::new(Position::default()),
@@ -199,6 +202,19 @@ impl Context {
         if self.strays.len() < MAX_STRAYS {
             self.strays.push_back((self.now(), index));
         }
+    }
+
+    /// Sends a replica's message to another node.
+    pub(crate) fn send_message(&mut self, to: Member, partition: PartitionId, message: Message) {
+        if let Message::Accept(accept) = &message
+            && !self.lag.is_timing(to.node)
+            && !accept.values.is_empty()
+            && self.is_near(to.node)
+            && self.peers.is_up(to)
+        {
+            self.lag.time(to.node, partition, accept.first, self.now());
+        }
+        self.send(to.node, Parcel::Paxos(partition, message));
     }
 
     pub(crate) fn is_in_storm(&self) -> bool {

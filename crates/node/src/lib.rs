@@ -21,6 +21,7 @@ mod farewells;
 mod frame;
 mod index;
 mod jobs;
+mod lag;
 mod node;
 mod pacer;
 mod partition;

@@ -52,7 +52,7 @@ pub struct Submission {
 pub(crate) struct Seats {
     /// Given up as the node takes the requests.
     pub(crate) _in_queue: OwnedSemaphorePermit,
-    /// For their bytes. Given up once the log has synced whatever the node made of them.
+    /// For their bytes. Given up once the log and the followers have kept up with them.
     pub(crate) luggage: OwnedSemaphorePermit,
 }
 

@@ -8,7 +8,9 @@ use std::collections::{HashMap, VecDeque};
 
 /// With fewer lines than this, a new one gets its turn so soon that the others' wait says nothing
 /// about its own.
-const CROWD: usize = 512;
+const CROWD: usize = 1024;
+/// Likewise, a shorter line than this is emptied in a few turns, however long a pause has held it.
+const LONG_LINE: usize = 4;
 
 /// A line for each partition that has something waiting, known by the hash of its name.
 #[derive(Debug)]
@@ -42,9 +44,9 @@ impl<T> Turns<T> {
         self.lines.get(&partition).map_or(0, VecDeque::len)
     }
 
-    /// The longest that anything has waited which a new item for `partition` would be held up by.
+    /// How long the long line or the crowd has stood that a new item for `partition` would be behind.
     pub fn wait_us(&self, partition: u64, now_us: u64) -> u64 {
-        let own = self.lines.get(&partition).map(|line| line[0].0);
+        let own = self.lines.get(&partition).filter(|it| it.len() >= LONG_LINE).map(|it| it[0].0);
         let crowd = self.ring.front().filter(|_| self.ring.len() >= CROWD).map(|next| next.1);
         own.into_iter().chain(crowd).min().map_or(0, |since_us| now_us.saturating_sub(since_us))
     }
@@ -100,7 +102,7 @@ mod tests {
         let mut turns = Turns::default();
         (0..10_000).for_each(|_| turns.push(7, (), 100));
         assert_eq!([7, 8].map(|partition| turns.wait_us(partition, 400)), [300, 0]);
-        (1000..2000).for_each(|partition| turns.push(partition, (), 200));
+        (1000..3000).for_each(|partition| turns.push(partition, (), 200));
         assert_eq!(turns.pop(250), Some(((), 150)));
         assert_eq!([7, 8].map(|partition| turns.wait_us(partition, 400)), [300, 200]);
     }

@@ -85,7 +85,12 @@ impl World {
     }
 
     fn put(&mut self) -> Outcome {
-        let put = call::Request::Put(PutRequest { partition: "p".into(), ..Default::default() });
+        self.put_to("p", 0)
+    }
+
+    fn put_to(&mut self, partition: &'static str, bytes: usize) -> Outcome {
+        let (partition, value) = (partition.into(), vec![0; bytes].into());
+        let put = call::Request::Put(PutRequest { partition, value, ..Default::default() });
         let outcome = Outcome::default();
         let slot = outcome.clone();
         let done = Box::new(move |result| *slot.lock().unwrap() = Some(result));
@@ -254,6 +259,33 @@ fn overload_is_not_multiplied() {
     for outcome in outcomes {
         assert_eq!(world.failure(&outcome), (Reason::Overloaded, Fate::Retry));
     }
+}
+
+#[test]
+fn a_flooded_partition_leaves_the_others_their_turn_and_their_retries() {
+    let mut world = World::new();
+    for partition in ["hot", "calm"] {
+        world.put_to(partition, 0);
+        let attempt = world.attempt_within(1);
+        world.answer(&attempt, Ok(0));
+    }
+    (0..3000).for_each(|_| drop(world.put_to("hot", 3000)));
+    let calm = world.put_to("calm", 0);
+    world.run(50);
+    let is_calm = |(_, call): &(u32, Call)| call.request.as_ref().unwrap().address().1 == "calm";
+    assert!(world.sent.iter().position(is_calm).unwrap() < 100);
+
+    let mut sent = std::mem::take(&mut world.sent);
+    sent.sort_by_key(is_calm);
+    sent.iter().for_each(|attempt| world.answer(attempt, Err(Reason::Overloaded)));
+    let hushed = world.put_to("hot", 0);
+    assert_eq!(world.failure(&hushed), (Reason::Overloaded, Fate::Retry));
+    world.run(60);
+    let retry = std::mem::take(&mut world.sent).into_iter().find(is_calm).unwrap();
+    world.answer(&retry, Ok(0));
+    world.put_to("hot", 0);
+    world.attempt_within(1);
+    assert!(calm.lock().unwrap().take().unwrap().is_ok());
 }
 
 #[test]

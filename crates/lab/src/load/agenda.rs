@@ -50,10 +50,20 @@ struct Agenda {
 
 /// Plays a driver's part of the plan, at `factor` times its rate, and waits for every answer.
 pub(crate) async fn play(driver: Rc<Driver>, factor: f64) -> Result<()> {
-    let (clock, mut alarm) = (driver.desk.run_clock.get(), Alarm::new()?);
-    let mut agenda = Agenda::new(&driver, factor);
+    let agenda = Agenda::new(&driver, factor);
+    // Apart, so that the driver's other requests are sent on time even if it cannot keep the flood up.
+    let flood = driver.flood().map(|_| tokio::task::spawn_local(follow(Agenda::flood(&driver))));
     let probe = |index| tokio::task::spawn_local(outage::probe(Rc::clone(&driver), index));
     let probes: Vec<_> = (0..driver.plan.outages.len()).map(probe).collect();
+    follow(agenda).await?;
+    for task in probes.into_iter().chain(flood) {
+        task.await??;
+    }
+    Ok(())
+}
+
+async fn follow(mut agenda: Agenda) -> Result<()> {
+    let (clock, mut alarm) = (agenda.driver.desk.run_clock.get(), Alarm::new()?);
     while let Some(&Reverse((due_us, _))) = agenda.events.peek() {
         clock.wait(&mut alarm, due_us).await;
         let now_us = clock.now_us();
@@ -74,9 +84,6 @@ pub(crate) async fn play(driver: Rc<Driver>, factor: f64) -> Result<()> {
     }
     while let Some(result) = agenda.tasks.join_next().await {
         result?;
-    }
-    for probe in probes {
-        probe.await??;
     }
     Ok(())
 }
@@ -106,7 +113,6 @@ impl Agenda {
             visits: visits.map(|choice| (choice, visits_per_s)),
         };
         agenda.repeat(Event::Visit, 0);
-        agenda.repeat(Event::Flood, 0);
         for index in 0..2 * load.traders {
             agenda.tasks.spawn_local(trade::trade(Rc::clone(driver), index));
         }
@@ -130,6 +136,13 @@ impl Agenda {
                 }
             }
         }
+        agenda
+    }
+
+    fn flood(driver: &Rc<Driver>) -> Self {
+        let (driver, events, tasks) = (Rc::clone(driver), BinaryHeap::new(), JoinSet::new());
+        let mut agenda = Self { driver, events, tasks, requests_per_write: 0.0, visits: None };
+        agenda.repeat(Event::Flood, 0);
         agenda
     }
 

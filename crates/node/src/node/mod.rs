@@ -159,6 +159,11 @@ impl Node {
         self.upkeep.next_deadline(&self.cx)
     }
 
+    /// Whether a follower in this zone is behind, so that whoever sends a lot should be held back.
+    pub fn has_late_follower(&self) -> bool {
+        self.cx.lag.is_late(self.cx.now())
+    }
+
     /// The next frame to send.
     pub fn poll_frame(&mut self) -> Option<(NodeId, Lane, Frame)> {
         self.cx.peers.poll_frame().filter(|_| !self.cx.is_untrusted())
@@ -278,7 +283,7 @@ impl Node {
                     let partition = self.partitions.get_mut(partition).expect("it sent a copy");
                     partition.offer(to, copy, &mut self.cx);
                 }
-                message => self.cx.send(to.node, Parcel::Paxos(partition, message)),
+                message => self.cx.send_message(to, partition, message),
             }
             worked = true;
         }

@@ -131,6 +131,9 @@ impl Node {
     }
 
     pub(super) fn handle_message(&mut self, from: Member, id: PartitionId, message: Message) {
+        if let Message::Accepted { end, .. } = message {
+            self.cx.lag.handle_accepted(from.node, id, end);
+        }
         // A copy counts only once its pages are here, so it must come as an offer.
         if !matches!(message, Message::Copy(_))
             && let Some(index) = self.partitions.find_or_add(id, message.floor(), &mut self.cx)

@@ -181,6 +181,7 @@ impl Upkeep {
     fn tick(&mut self, partitions: &mut Partitions, router: &mut Router, cx: &mut Context) {
         let now = cx.now();
         cx.peers.tick(cx.clock, now >= self.judge_from);
+        cx.lag.forget_lost(now);
         router.tick(now + TICK, cx);
         if now >= self.second_at {
             self.second_at = now + ms(1000);

@@ -55,7 +55,10 @@ impl DiskThreads {
         let cuts = log_jobs.clone();
         let threads = [
             worker().spawn("log", move |worker| worker.write_log(log, &log_queue))?,
-            worker().spawn("saver", move |worker| worker.save(saver, &save_queue, &cuts))?,
+            worker().spawn("saver", move |worker| {
+                edgeward_storage::folder::give_way();
+                worker.save(saver, &save_queue, &cuts)
+            })?,
         ];
         Ok(Self { events, log: log_jobs, saves, threads })
     }

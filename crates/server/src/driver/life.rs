@@ -6,9 +6,9 @@ use std::task::{Context, Poll};
 
 use edgeward_link::now_us;
 use edgeward_node::{Event, Frame, Node, Now, Phase};
-use tokio::sync::OwnedSemaphorePermit;
 
 use super::disk::{DiskEvent, DiskThreads};
+use super::luggage::Luggage;
 use super::tickets::Tickets;
 use super::{Control, Driver, Ending, now};
 use crate::Submission;
@@ -31,8 +31,7 @@ pub(super) struct Life {
     tickets: Tickets,
     stage: Stage,
     log_is_busy: bool,
-    /// The room of the requests taken since the last batch, and of those before that it holds.
-    luggage: [Vec<OwnedSemaphorePermit>; 2],
+    luggage: Luggage,
     disk_is_low: bool,
     files_are_original: bool,
     reported_phase: Option<Phase>,
@@ -63,7 +62,7 @@ impl Life {
             tickets: Tickets::new(),
             stage: Stage::Running,
             log_is_busy: false,
-            luggage: Default::default(),
+            luggage: Luggage::default(),
             disk_is_low: false,
             files_are_original,
             reported_phase: None,
@@ -168,7 +167,7 @@ impl Life {
         match input {
             Input::Disk(DiskEvent::Synced(last)) => {
                 self.log_is_busy = false;
-                self.luggage[1].clear();
+                self.luggage.handle_synced();
                 self.node.handle_synced(now, last);
             }
             Input::Disk(DiskEvent::Saved(id)) => self.node.handle_saved(now, id),
@@ -182,7 +181,7 @@ impl Life {
             }
             Input::Requests(Submission { requests, .. }) if requests.is_empty() => {}
             Input::Requests(Submission { requests, sink, seats }) => {
-                self.luggage[0].extend(seats.map(|seats| seats.luggage));
+                seats.into_iter().for_each(|seats| self.luggage.take(seats));
                 let count = requests.len();
                 let group = self.tickets.open_group(sink, count);
                 let issue = |(tag, request)| {
@@ -204,14 +203,14 @@ impl Life {
 
     fn hand_out(&mut self, driver: &mut Driver, now_us: u64) {
         // What piles up during one sync makes the next batch: that is the group commit.
-        if !self.log_is_busy {
-            if let Some(batch) = self.node.poll_batch() {
-                self.log_is_busy = true;
-                self.luggage.swap(0, 1);
-                self.disk.append(batch);
-            }
-            self.luggage[0].clear();
+        if !self.log_is_busy
+            && let Some(batch) = self.node.poll_batch()
+        {
+            self.log_is_busy = true;
+            self.luggage.handle_batch();
+            self.disk.append(batch);
         }
+        self.luggage.release(self.log_is_busy, self.node.has_late_follower(), now_us);
         while let Some(frame) = self.node.poll_frame() {
             driver.send(frame, now_us);
         }

@@ -8,6 +8,7 @@ mod disk;
 mod faults;
 mod huge_pages;
 mod life;
+mod luggage;
 mod tickets;
 mod window;
 

@@ -61,7 +61,9 @@ const STRANGER_TIME: Duration = Duration::from_secs(30);
 const CLOSING_TIME: Duration = Duration::from_secs(5);
 const REFUSING_TIME: Duration = Duration::from_secs(1);
 const MAX_STREAMS: u32 = 1024;
-const WINDOW_BYTES: u32 = 4 << 20;
+/// What a client may send that the node has not looked at. Nothing can overtake it, so it is small.
+const STREAM_WINDOW_BYTES: u32 = 1 << 20;
+const CONNECTION_WINDOW_BYTES: u32 = 8 << 20;
 const MAX_FRAME_BYTES: u32 = 1 << 20;
 
 /// Serves clients' connections to one node.
@@ -123,8 +125,8 @@ impl Frontend {
             .http2()
             .timer(TokioTimer::new())
             .max_concurrent_streams(MAX_STREAMS)
-            .initial_stream_window_size(WINDOW_BYTES)
-            .initial_connection_window_size(2 * WINDOW_BYTES)
+            .initial_stream_window_size(STREAM_WINDOW_BYTES)
+            .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
             .max_frame_size(MAX_FRAME_BYTES);
         let mut serving = std::pin::pin!(builder.serve_connection(TokioIo::new(stream), service));
         let unwelcome = async {

@@ -24,6 +24,8 @@ use crate::{ReplySink, Submission};
 const BATCH_BYTES: usize = 256 << 10;
 /// With this many replies unread, no more calls are read, and flow control stops the client.
 const MAX_UNREAD: usize = 8192;
+/// After this many calls the node and the other streams get the thread, however many more have come.
+const CALLS_PER_TURN: usize = 256;
 
 pub(super) const PATH: &str = "/edgeward.v1.Data/Stream";
 
@@ -68,8 +70,12 @@ impl Session {
     ) {
         let handle = self.caller.handle.clone();
         let mut stopping = std::pin::pin!(handle.stopping());
-        let (mut answered, mut ending) = (Vec::new(), None);
+        let (mut answered, mut ending, mut calls_read) = (Vec::new(), None, 0);
         while ending.is_none() || self.has_output() || !self.unanswered.is_empty() {
+            if calls_read >= CALLS_PER_TURN {
+                calls_read = 0;
+                tokio::task::yield_now().await;
+            }
             let is_open = ending.is_none();
             tokio::select! {
                 biased;
@@ -86,7 +92,10 @@ impl Session {
                 }
                 received = inbound.message(), if is_open && self.unread.len() < MAX_UNREAD => {
                     match received {
-                        Ok(Some(batch)) => self.submit(batch),
+                        Ok(Some(batch)) => {
+                            calls_read += batch.calls.len();
+                            self.submit(batch);
+                        }
                         Ok(None) => ending = Some(Ok(())),
                         Err(status) => ending = Some(Err(explain(status))),
                     }

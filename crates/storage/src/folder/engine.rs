@@ -22,7 +22,7 @@ use lsm_tree::{
 };
 use xxhash_rust::xxh3::xxh3_128;
 
-use super::{Lock, Options, sync_path};
+use super::{Lock, Options, give_way, sync_path};
 use crate::Error;
 use crate::state::{Engine, Visitor};
 
@@ -90,6 +90,7 @@ impl LsmEngine {
         let (wake, woken) = mpsc::sync_channel(1);
         let worker = Arc::clone(&shared);
         let compact = move || {
+            give_way();
             if let Err(error) = woken.iter().try_for_each(|()| writing(|| worker.compact())) {
                 worker.failure.get_or_init(|| error);
             }

@@ -66,6 +66,14 @@ impl Options {
     }
 }
 
+/// Lowers the calling thread's priority, for work that no request waits for. Against a busy thread it
+/// still gets a quarter of a core, which keeps it from falling behind for good.
+pub fn give_way() {
+    // Elsewhere this would lower the whole process. If it is refused, requests only wait longer.
+    #[cfg(target_os = "linux")]
+    rustix::process::nice(5).ok();
+}
+
 /// Creates a founding disk, with incarnation 0.
 ///
 /// Such a disk votes at once although it is empty, so it is refused in a folder that ever held one.

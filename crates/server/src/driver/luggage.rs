@@ -1,0 +1,45 @@
+//! Holds the room that each stream has for bytes, until the node and its followers have dealt with
+//! them. A stream that sends much then waits in its own lobby, and not in the queues that all share.
+
+use tokio::sync::OwnedSemaphorePermit;
+
+use crate::handle::Seats;
+
+/// The longest that a late follower holds anything up. However slow it is, a stream may still send
+/// ten megabytes a second.
+const LONGEST_HOLD_US: u64 = 40_000;
+
+/// The room of the requests at each stage. The streams' own limits bound it.
+#[derive(Default)]
+pub(super) struct Luggage {
+    unwritten: Vec<OwnedSemaphorePermit>,
+    unsynced: Vec<OwnedSemaphorePermit>,
+    synced: Vec<OwnedSemaphorePermit>,
+    released_at_us: u64,
+}
+
+impl Luggage {
+    pub(super) fn take(&mut self, seats: Seats) {
+        self.unwritten.push(seats.luggage);
+    }
+
+    pub(super) fn handle_batch(&mut self) {
+        self.unsynced.append(&mut self.unwritten);
+    }
+
+    pub(super) fn handle_synced(&mut self) {
+        self.synced.append(&mut self.unsynced);
+    }
+
+    /// Called at the end of each turn.
+    pub(super) fn release(&mut self, log_is_busy: bool, follower_is_late: bool, now_us: u64) {
+        // They were reads, or were forwarded or refused.
+        if !log_is_busy {
+            self.unwritten.clear();
+        }
+        if !follower_is_late || now_us - self.released_at_us > LONGEST_HOLD_US {
+            self.synced.clear();
+            self.released_at_us = now_us;
+        }
+    }
+}
