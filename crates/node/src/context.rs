@@ -132,7 +132,7 @@ impl Context {
             lag: Lag::default(),
             witnessed: Witnessed::default(),
             outbox: Outbox::new(me),
-            journal: Journal::new(Position::default()),
+            journal: Journal::new(Position::default(), 0),
             shelf: Shelf::new(reader),
             jobs: Jobs::default(),
             dirty: Vec::new(),

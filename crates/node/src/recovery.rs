@@ -25,6 +25,7 @@ pub(crate) fn recover(
     let Facts { mut boot, witnessed, mut catalog } = facts.transpose()?.unwrap_or_default();
     witnessed.into_iter().for_each(|sighting| cx.witnessed.restore(sighting));
     let mut partitions = load_rows(cx)?;
+    let replayed_bytes = records.iter().map(|(_, bytes)| bytes.len() as u64).sum();
     for (lsn, bytes) in records {
         match decode(&bytes)? {
             LogRecord::Boot(count) => boot = boot.max(count),
@@ -37,7 +38,7 @@ pub(crate) fn recover(
     if let Some(catalog) = Catalog::decode(&catalog).filter(|catalog| catalog.edition > 0) {
         cx.use_catalog(Arc::new(catalog));
     }
-    cx.journal = Journal::new(Position { boot, synced: last });
+    cx.journal = Journal::new(Position { boot, synced: last }, replayed_bytes);
     for index in partitions.indexes() {
         partitions[index].finish_replay(cx);
     }

@@ -32,14 +32,15 @@ struct InFlight {
 }
 
 impl Journal {
-    pub(crate) fn new(found: Position) -> Self {
+    /// What was replayed counts as written, or a node that restarts often would never cut its log.
+    pub(crate) fn new(found: Position, replayed_bytes: u64) -> Self {
         Self {
             batch: Batch::after(found.synced),
             in_flight: VecDeque::new(),
             synced: found.synced,
             pushed: found,
             position: found,
-            bytes_written: 0,
+            bytes_written: replayed_bytes,
         }
     }
 

@@ -222,3 +222,20 @@ fn a_member_stands_in_for_a_first_leader_that_died_unheard() -> Result<(), Viola
     assert_eq!(cluster.leader(0), Some(member));
     cluster.finish()
 }
+
+#[test]
+fn a_log_is_cut_although_no_one_life_fills_it() -> Result<(), Violation> {
+    let mut plan = Plan::calm([1, 3, 1], &[Tolerance::LOCAL]);
+    (plan.partitions[0].is_large, plan.settings.checkpoint_bytes) = (true, 512 << 10);
+    let (mut cluster, _) = settled(plan)?;
+    let cuts = cluster.tally().get(Rare::LogCut);
+    // Each life writes 30 KB or so, and is too short to come to rest.
+    for _ in 0..40 {
+        cluster.inflict_for(Harm::Kill.on(cluster.all()), 10);
+        cluster.wait(500)?;
+        cluster.put(0)?;
+        cluster.wait(200)?;
+    }
+    assert!(cluster.tally().get(Rare::LogCut) >= cuts + 3, "each node cuts its log");
+    cluster.finish()
+}
