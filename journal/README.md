@@ -37,6 +37,7 @@ why we chose as we did, what failed, and what we guessed wrong.
 - [Fitting the city](the-city.md): what it took to run `peak` on 32 cores.
 - [Waiting for memory](waiting-for-memory.md): what limits one node's rate.
 - [Overload](overload.md): refusing early, and taking turns.
+- [Unanswered requests](unanswered-requests.md): a deadline that was measured from the wrong place.
 - [Memory at rest](idle-memory.md): what an idle replica costs.
 - [Threads and wake-ups](threads-and-wake-ups.md): one thread, a log thread, and a short nap.
 - [TCP or QUIC](tcp-or-quic.md): which keeps writes quick when packets are lost.
@@ -60,6 +61,8 @@ why we chose as we did, what failed, and what we guessed wrong.
 
 - [Checking the protocol](checking-paxos.md): what models, walks and planted mistakes found.
 - [What the simulator found](what-the-simulator-found.md): the bugs around the protocol.
+- [Copies on a slow budget](slow-copies.md): three kinds of waste behind two slow seeds.
+- [An hour of chaos](an-hour-of-chaos.md): what filled the disks, and what the run found.
 - [The history checker](history-checker.md): judging every operation of a run, not a sample.
 - [An audit from the outside](independent-audit.md): a client and checker that share no code with the rest.
 - [Reading for faults](reading-for-faults.md): five that no seed could draw.

@@ -28,10 +28,21 @@ Walks reach everywhere, thinly. They catch all twelve planted mistakes, yet more
 missed the stale read, which needs a crash within one sync, a repeated handoff, one very late answer and
 a whole election. The model for that corner finds it in under two seconds. So we keep both.
 
-To fit in CI, most models always lose some kinds of packet. Without that limit, the zone replacement
-passes with 1,359,989 states and the read with 2,256,244. The heir's reads outgrew 16 GB, and the other
-two that we tried did not finish in the few minutes that we gave them. The seven in CI have 1,122,881
-states together.
+To fit in CI, most models always lose some kinds of packet. Without that limit the read passes with
+2,256,244 states, and the heir's reads outgrew 16 GB.
+
+At first four of the seven lost every refusal. That is the case in which a stale leader goes on, but a refusal
+also carries a floor and ends a role, and so those paths went unexplored. Three of them now deliver refusals:
+
+| model | states without | states with | CPU with |
+|---|---|---|---|
+| a handoff with majorities | 21,855 | 111,510 | 4 s |
+| an heir's reads | 80,178 | 176,925 | 6 s |
+| a zone is replaced | 319,452 | 1,359,989 | 54 s |
+| two handoffs, with repeated packets | 122,043 | stopped at 2.2 GB | |
+| its new twin, with no repeats | | 805,592 | 34 s |
+
+None found a fault.
 
 ## Can the checks fail?
 

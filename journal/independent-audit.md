@@ -36,3 +36,9 @@ We went looking for the second because of the first: whatever else is in the cat
   It now tests whether the node goes on reading.
 - Killing processes keeps the page cache, so it says nothing about syncs. Real power cuts do, but only if they really drop
   writes. We showed that with nodes whose syncs and direct writes were disabled: 1,157 violations of promise 1.
+
+## Serving without the catalog
+
+The wait for the catalog ends after 3.5 s, since the root partition's election may need the node's vote. That
+let a revoked token in again. But the election needs only its vote, so the node now votes and still turns
+clients away, until it has the catalog. One switch had been standing for two decisions.

@@ -92,9 +92,6 @@ check that the cluster recovers:
 | seed | what happened | |
 |---|---|---|
 | 91004178 | A move was declared with a member whose disk had just turned out to be replaced. One more failure in that group then left the intent with no quorum. | fixed, with a story |
-| 91056878 | A partition's first leader died before its other data member had heard of it, and that member was the node being asked. It never took the floor, so it never stood. | fixed, with no story yet |
-| 91015430 | A repair copied a large partition to three nodes at the seed's 1 MB/s, and was still making progress at the deadline. Some pages were sent twice. | **open** |
-| 91064463 | A candidate fetched a large partition at 1 MB/s from a node that went on serving five other copies of it, so the election took over 20 s. | **open** |
-
-The last two are slow rather than stuck, but the second makes clients wait: a candidate's fetch should go
-before all other copies.
+| 91056878 | A partition's first leader died before its other data member had heard of it, and that member was the node being asked. It never took the floor, so it never stood. | fixed, with a story |
+| 91015430 | A repair copied a large partition to three nodes at the seed's 1 MB/s, and was still making progress at the deadline. Some pages were sent twice. | [fixed](slow-copies.md), with stories |
+| 91064463 | A candidate fetched a large partition at 1 MB/s from a node that went on serving five other copies of it, so the election took over 20 s. | [fixed](slow-copies.md), with stories |

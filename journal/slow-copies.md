@@ -1,0 +1,42 @@
+# Copies on a slow budget
+
+## The problem
+
+Two of 100,000 [seeds](what-the-simulator-found.md) failed to recover in time. In each, a partition of
+some megabytes was copied several times over at 1 MB/s. We had called them slow rather than stuck, but
+their traces showed three kinds of waste that any large partition would meet.
+
+| waste | why | now |
+|---|---|---|
+| A candidate got a sixth of its source's budget, while clients waited. | Each turn sent a piece to every receiver, also those of a ballot that had been outbid. | A fetch has a queue of its own, which goes first, in a storm too. A turn sends one piece. |
+| 39 of 469 pieces repeated an earlier one of the same copy. | A receiver asks again after 700 ms. If that question crosses a piece, or itself comes late, it names pages that are not missing. | The sender ignores an older question, and pages that it has just sent. |
+| A member that had just had a whole copy got another. | The receiver skipped only the pages of an unfinished copy, and not those of its own state. | It takes whatever pages it has from its own disk, a megabyte at a time. |
+
+Pages from its own disk go through the log like the others. That costs a write, but the engine may not
+have saved them yet, and a replay need not seal the same pages again. That is an argument, not a finding:
+the story still passed when we took the logging out.
+
+## Is it fixed, or has the schedule only moved?
+
+Any change moves a seed's schedule, and both seeds passed at once. So we replayed each with the old
+behaviour until its faults healed, and the new from there on.
+
+| changes switched on at the healing | 91015430 | 91064463 |
+|---|---|---|
+| none | fails as before, at 121.2 s | fails as before, at 49.5 s |
+| all | elects at 21 s, not 30; settles at 98 s | passes |
+| all but the fetch's queue | passes | **fails** |
+| all but the use of its own pages | settles at 104 s | passes |
+
+Each change also has a story in `copies.rs` that fails without it:
+
+| story | without the change | the story allows |
+|---|---|---|
+| refilling 1.1 MB, with a question that crosses a piece or comes twice | 1,367,388 bytes | 1,210,000 |
+| a member that missed one write to 1.1 MB | 1,123,380 | 110,000 |
+| copied before a candidate that fetches 1.1 MB can lead | 3,269,377 | 1,650,000, and it takes 1,103,291 |
+
+## What is left
+
+The first seed still takes 88 s after its healing, because one leader sends eight copies of about 12 MB,
+on one node's budget. Members that are whole could share that work, as pages check themselves. It is not built.

@@ -1,0 +1,50 @@
+# Unanswered requests
+
+## The problem
+
+The fifth promise is that no request is dropped in silence. A variant of `idle` broke it twice, with
+about 1,500 requests after a restart, and we had put that down to a starved machine. The simulator
+never showed it: there a node answers every request by its timeout.
+
+## What it was
+
+We ran one zone of three nodes, with the lab, on two cores that others were using too. Each node got
+about a fifth of a core.
+
+```sh
+taskset -c 0,1 edgeward lab run scenarios/idle.toml --seed 7 --duration 4s --set warm_up_s=1 \
+  --set cluster.zones=1 --set 'cluster.nodes_per_site=[1,1,1]' \
+  --set partitions.regional_share=0 --set partitions.count=100000 --out results/starved
+```
+
+That gave 121 violations, and 944 with 170,000 partitions. One node's counters showed 24,000 elections
+in the 20 s after the kill, and as few as four turns a second where there had been hundreds.
+
+A node starts a request's clock when it takes the request in. But a node that is behind with its peers
+takes in one submission a turn, on purpose. So requests waited in front of it with no clock running.
+Their stream answered pings all along, so the SDK saw a healthy node with slow calls, and stayed.
+
+## Options
+
+| | |
+|---|---|
+| Take requests in whatever the backlog | Not built. It undoes the [overload](overload.md) rule that begun work goes first. |
+| Refuse stale submissions as the node reaches them | Not built. It still needs the node to get there, and covers neither the lobby nor one long turn. |
+| **Let the stream time its own calls out** | One timer for each stream, set for its earliest call. It does not matter why the node is late. |
+
+The stream waits 50 ms beyond the timeout, since the node's own verdict says more. Then it answers
+`timed_out`, which for a write means that the outcome is unknown, and the SDK tries another node. The
+call keeps its room until the node has answered it, so a client cannot pile more onto a slow node. Single
+calls do the same. The SDKs now keep a tenth of a long call's time back for that answer, and not only 30 ms.
+
+The same command then passed: 301,081 operations, no violation.
+
+## What it taught us
+
+- We had guessed at lost messages after the restart. Nothing was lost: the deadline was measured from
+  the wrong place. A promise to clients must be kept where the client's request arrives.
+- "The machine was starved" explained why it was slow, but not why it was silent.
+- The simulator's clients reach nodes in no time, so it cannot see any queue in front of one.
+
+A process that gets no CPU at all is still silent. Only its clients can deal with that, and
+[they do](leaving-a-silent-node.md).
