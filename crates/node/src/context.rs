@@ -20,6 +20,7 @@ use crate::jobs::{Asker, JobKey, Jobs};
 use crate::lag::Lag;
 use crate::pacer::Pacer;
 use crate::peers::{Peers, Witnessed};
+use crate::storm::Storm;
 use crate::time::ms;
 use crate::{
     Answer, Catalog, Event, Failure, Fate, Instant, Now, Phase, Response, Settings, Totals, Trace,
@@ -72,11 +73,7 @@ pub(crate) struct Context {
     /// Leaders' requests for a checksum, each waiting for its slot to be applied.
     pub(crate) questions: Vec<(Index, NodeId, Stretch)>,
 
-    /// After a failure, when the node expects to have worked through the elections that it set off.
-    /// Until then an answer that is late is only queued, so nothing is resent, no second successor
-    /// stands, and copies and repairs wait.
-    pub(crate) storm_until: Instant,
-    pub(crate) elections: Pacer,
+    pub(crate) storm: Storm,
     pub(crate) copies: Pacer,
     pub(crate) large_answers: Pacer,
     /// How many partitions are led here.
@@ -145,8 +142,7 @@ impl Context {
             chores: VecDeque::new(),
             farewells: Farewells::default(),
             questions: Vec::new(),
-            storm_until: Instant(0),
-            elections: Pacer::new(ms(50)),
+            storm: Storm::default(),
             copies: Pacer::new(ms(20)),
             large_answers: Pacer::new(ms(50)),
             terms: 0,
@@ -218,7 +214,7 @@ impl Context {
     }
 
     pub(crate) fn is_in_storm(&self) -> bool {
-        self.now() < self.storm_until
+        self.now() < self.storm.until()
     }
 
     pub(crate) fn zone_of(&self, node: NodeId) -> Option<ZoneId> {

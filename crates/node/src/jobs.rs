@@ -79,6 +79,8 @@ pub(crate) struct Jobs {
     bytes: usize,
     /// Jobs that need routing, before this flush ends.
     pub(crate) unrouted: VecDeque<JobKey>,
+    /// Jobs that had been sent to a node that is gone. There may be thousands, so they take turns.
+    pub(crate) stranded: VecDeque<JobKey>,
     pub(crate) responses: VecDeque<(Ticket, Response)>,
     pub(crate) errands_done: VecDeque<(Errand, PartitionId, Response)>,
 }
@@ -132,6 +134,7 @@ impl Jobs {
     /// The table stays, since a new one would give out old keys again.
     pub(crate) fn shrink(&mut self) {
         self.unrouted.shrink_to_fit();
+        self.stranded.shrink_to_fit();
         self.responses.shrink_to_fit();
         self.errands_done.shrink_to_fit();
     }

@@ -33,6 +33,7 @@ mod report;
 mod request;
 mod routing;
 mod settings;
+mod storm;
 mod time;
 mod upkeep;
 

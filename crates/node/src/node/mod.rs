@@ -1,5 +1,6 @@
 //! The node's inputs and outputs, and the order in which a flush does its work.
 
+mod backlog;
 mod parcels;
 
 use std::collections::BTreeSet;
@@ -9,6 +10,8 @@ use edgeward_paxos::{Envelope, Incarnation, Member, Message, PartitionId, Reach,
 use edgeward_storage::{Batch, Error, Lsn, Recovered, Save};
 use edgeward_topology::{NodeId, Topology};
 use rand::Rng;
+
+use backlog::Backlog;
 
 use crate::boot::BootCheck;
 use crate::context::Context;
@@ -39,6 +42,7 @@ pub struct Node {
     partitions: Partitions,
     router: Router,
     upkeep: Upkeep,
+    backlog: Backlog,
     boot_check: BootCheck,
     life: u32,
 }
@@ -69,7 +73,7 @@ impl Node {
         let boot_check = BootCheck::new(found, files_are_original, witnesses, now.instant);
         let life = cx.rng.random();
         let (router, upkeep) = (Router::new(life), Upkeep::new(now.instant));
-        Ok(Self { cx, partitions, router, upkeep, boot_check, life })
+        Ok(Self { cx, partitions, router, upkeep, backlog: Backlog::default(), boot_check, life })
     }
 
     /// Takes a frame from a peer.
@@ -147,7 +151,9 @@ impl Node {
             self.cx.phase = Phase::Serving;
         }
         self.boot_check.note_catalog(&self.cx);
+        self.work_off_backlog();
         self.upkeep.run(&mut self.partitions, &mut self.router, &mut self.cx);
+        self.start_trials();
         while !self.cx.is_untrusted() && self.do_queued_work() {}
         self.cx.shelf.close(self.cx.journal.last(), None);
         let header = self.header();
@@ -156,7 +162,7 @@ impl Node {
 
     /// When [`Self::flush`] must next be called, even with no input.
     pub fn next_deadline(&self) -> Instant {
-        self.upkeep.next_deadline(&self.cx)
+        if self.has_work_left() { self.cx.now() } else { self.upkeep.next_deadline(&self.cx) }
     }
 
     /// Whether a follower in this zone is behind, so that whoever sends a lot should be held back.
@@ -278,7 +284,7 @@ impl Node {
             match message {
                 _ if to == self.cx.me => own_votes.push(Parcel::Paxos(partition, message)),
                 _ if self.cx.peers.reach(to) == Reach::Gone => {}
-                Message::Prepare { .. } if self.cx.is_in_storm() && !self.cx.peers.is_up(to) => {}
+                _ if self.is_needless(to, partition, &message) => {}
                 Message::Copy(copy) => {
                     let partition = self.partitions.get_mut(partition).expect("it sent a copy");
                     partition.offer(to, copy, &mut self.cx);
@@ -292,6 +298,21 @@ impl Node {
             node.handle_message(node.cx.me, id, message);
         });
         worked
+    }
+
+    /// Whether a message is better lost than sent, which the protocol always allows.
+    fn is_needless(&self, to: Member, id: PartitionId, message: &Message) -> bool {
+        let is_wasted = || self.cx.is_in_storm() && !self.cx.peers.is_up(to);
+        match message {
+            Message::Prepare { .. } | Message::Declare { .. } | Message::Collect(_) => is_wasted(),
+            Message::Accept(accept) if accept.introduction.is_some() => {
+                let is_superseded = |partition: &Partition| partition.has_superseded(accept);
+                is_wasted()
+                    || accept.values.is_empty()
+                        && self.partitions.get(id).is_some_and(is_superseded)
+            }
+            _ => false,
+        }
     }
 
     fn header(&self) -> Header {

@@ -11,7 +11,7 @@ use crate::{Catalog, Failure, Frame, Lane, Operation};
 
 impl Node {
     pub(super) fn receive(&mut self, frame: Frame, route: Route) {
-        let Frame { header, parcels } = frame;
+        let Frame { header, mut parcels } = frame;
         let arrival = self.cx.peers.handle_header(&header, route, self.cx.clock);
         // Before anything in the frame is counted: a vote must not be relied on unwitnessed.
         if self.cx.witnessed.see(&header) {
@@ -28,6 +28,7 @@ impl Node {
         if header.edition > self.cx.catalog.edition {
             self.upkeep.want_catalog(header.from.node, &mut self.cx);
         }
+        self.set_aside(&header, &mut parcels);
         self.take_each(parcels, |node, parcel| {
             // A relayed frame holds no others, so none can go round in circles.
             if route == Route::Direct || !matches!(parcel, Parcel::Relay { .. }) {
@@ -37,7 +38,11 @@ impl Node {
     }
 
     /// Passes parcels to `take` in order, having asked for their partitions' memory a little before.
-    pub(super) fn take_each(&mut self, parcels: Vec<Parcel>, take: impl Fn(&mut Self, Parcel)) {
+    pub(super) fn take_each(
+        &mut self,
+        parcels: Vec<Parcel>,
+        mut take: impl FnMut(&mut Self, Parcel),
+    ) {
         let find = |parcel: &Parcel| match parcel {
             Parcel::Paxos(id, _) => self.partitions.guess(*id),
             _ => None,
@@ -54,7 +59,7 @@ impl Node {
         }
     }
 
-    fn handle_parcel(&mut self, header: &Header, arrival: Arrival, parcel: Parcel) {
+    pub(super) fn handle_parcel(&mut self, header: &Header, arrival: Arrival, parcel: Parcel) {
         let (from, cx) = (header.from, &mut self.cx);
         match parcel {
             Parcel::WitnessWanted => {

@@ -49,7 +49,9 @@ impl Partition {
             if std::mem::replace(&mut note.vouched, vouched) < vouched {
                 return self.command(&Command::Annotate(encode(&note)), cx);
             }
-            if let Some((from, reason)) = self.term().arrival.take() {
+            if !self.may_put_off_arrival()
+                && let Some((from, reason)) = self.term().arrival.take()
+            {
                 note.moves.push(MoveRecord {
                     unix_ms: cx.agreed_ms(),
                     from,

@@ -97,6 +97,16 @@ impl Partition {
         self.term.is_some()
     }
 
+    /// Whether no election or handoff is due, under way, or still to be collected.
+    pub(crate) fn is_settled(&self) -> bool {
+        self.vigil.is_none() && self.intents().above().is_empty()
+    }
+
+    /// Roughly what a timer or a sweep costs here, where a settled partition costs one.
+    pub(crate) fn weight(&self) -> usize {
+        if self.is_settled() { 1 } else { 6 }
+    }
+
     pub(crate) fn handle_message(&mut self, from: Member, message: Message, cx: &mut Context) {
         // The stream of commits and reads changes nothing that a follower would have to mind.
         let is_routine = match &message {

@@ -269,6 +269,7 @@ impl Partition {
                     .and_then(|it| it.plan.as_ref())
                     .is_some_and(|plan| plan.configuration.is_replication_quorum(is_up));
             if !is_rescuing {
+                cx.storm.add_replica(cx.now());
                 self.rescue(cx);
             }
             return;
@@ -295,6 +296,15 @@ impl Partition {
         }
     }
 
+    /// Forgets the applied slots if `next` has new data members. They would all be sent at once,
+    /// whereas a copy waits for its turn.
+    pub(super) fn leave_holes_to_copies(&mut self, next: &Configuration) {
+        let floor = &self.intents().floor().configuration;
+        if !next.data_members().iter().all(|member| floor.holds_data(*member)) {
+            self.replica.shrink();
+        }
+    }
+
     fn has_settled(&self, cx: &Context) -> bool {
         if cx.settings.collect { self.leader().has_collected() } else { self.leader().is_current() }
     }
@@ -309,6 +319,7 @@ impl Partition {
         let current = self.leader().configuration();
         let regrouped = regroup(current, |member| cx.peers.is_up(member), cx);
         let configuration = regrouped.unwrap_or_else(|| current.clone());
+        self.leave_holes_to_copies(&configuration);
         self.end_plan(cx);
         self.set_plan(cx.me.node, Reason::Repaired, configuration, Instant::NEVER, cx);
         self.declare(cx);

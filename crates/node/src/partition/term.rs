@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use edgeward_paxos::{Ballot, Leader, Origin, Reach, ReadRound, Slot};
+use edgeward_paxos::{Accept, Ballot, Leader, Origin, Reach, ReadRound, Slot};
 use edgeward_topology::{NodeId, SiteId};
 
 use super::generation::Tenure;
@@ -203,13 +203,31 @@ impl Partition {
     /// Does whatever a commit or a vote has made possible.
     pub(super) fn advance_term(&mut self, cx: &mut Context) {
         self.answer_reads(cx);
+        let may_record_arrival = self.term().arrival.is_some() && !self.may_put_off_arrival();
         let term = self.term();
-        if !term.is_informed || !term.controls.is_empty() {
+        if !term.is_informed || !term.controls.is_empty() || may_record_arrival {
             self.run_controls(cx);
         }
         if self.term.as_ref().is_some_and(|term| term.plan.is_some()) {
             self.declare_if_warm(cx);
         }
+    }
+
+    /// Recording an arrival takes a commit, which after an election waits for the collection.
+    /// That waits for the copies, so a storm's commits are spread out as those are.
+    pub(super) fn may_put_off_arrival(&self) -> bool {
+        let is_unawaited = |term: &Term| {
+            term.controls.is_empty() && matches!(term.arrival, Some((_, Reason::Elected)))
+        };
+        self.term.as_deref().is_some_and(is_unawaited)
+            && !self.leader().has_collected()
+            && !self.leader().has_stopped_collecting()
+    }
+
+    /// Whether `accept` only introduces a ballot, and a proposal that does that too is behind it.
+    pub(crate) fn has_superseded(&self, accept: &Accept) -> bool {
+        let proposal = self.replica.acceptor().log().get(accept.first);
+        proposal.is_some_and(|entry| entry.ballot == accept.ballot)
     }
 
     pub(super) fn note_collected(&mut self, cx: &mut Context) {
@@ -244,7 +262,7 @@ impl Partition {
         let now = cx.now();
         if self.term.as_ref().is_some_and(|term| term.resend_at <= now) {
             match cx.is_in_storm() {
-                true => self.term().resend_at = cx.storm_until,
+                true => self.term().resend_at = cx.storm.until(),
                 false => self.resend(cx),
             }
         }

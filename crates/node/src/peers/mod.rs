@@ -288,6 +288,12 @@ impl Peers {
         self.agree_on_time(now);
     }
 
+    /// The earliest time at which a silence will have lasted too long.
+    pub(crate) fn verdict_due(&self) -> Instant {
+        let peers = self.in_touch.iter().filter_map(|node| self.get(*node));
+        peers.filter_map(|peer| peer.verdict_due(self.slack)).min().unwrap_or(Instant::NEVER)
+    }
+
     /// A node that has itself stood still expects the same of its peers.
     pub(crate) fn note_own_pause(&mut self, pause: Duration) {
         self.slack = self.slack.max(pause.min(MOST_SLACK / 4));

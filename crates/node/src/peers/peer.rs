@@ -232,6 +232,12 @@ impl Peer {
         self.pronounce(Verdict::Down, now)
     }
 
+    /// When it will be found to be down, unless it is heard first.
+    pub(super) fn verdict_due(&self, slack: Duration) -> Option<Instant> {
+        let last = self.heard_at.filter(|_| self.verdict == Verdict::Up)?.max(self.excused_until);
+        Some(last + self.timing(self.wanted).1 + slack + ms(1))
+    }
+
     pub(super) fn is_beat_due(&self, now: Instant) -> bool {
         // Asking to be told often takes only a rare reminder, unless there has been no answer.
         let reminder = match (self.wanted, self.verdict) {

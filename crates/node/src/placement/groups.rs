@@ -284,7 +284,12 @@ pub(crate) fn successors(
     id: PartitionId,
     last_leader: Option<Member>,
 ) -> impl Iterator<Item = Member> {
-    let members = configuration.data_groups().flat_map(move |group| rotated(group, id.1));
+    // Each way round, or the member after a dead one would get the whole of that one's share.
+    let members = configuration.data_groups().flat_map(move |group| {
+        let (start, size) = ((id.1 >> 16) as usize % group.len(), group.len());
+        let step = if id.1 & 1 == 0 { 1 } else { size - 1 };
+        (0..size).map(move |rank| group[(start + rank * step) % size])
+    });
     members.filter(move |member| Some(*member) != last_leader).chain(last_leader)
 }
 

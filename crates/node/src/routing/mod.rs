@@ -24,9 +24,10 @@ pub use vacancy::Listing;
 use crate::context::Context;
 use crate::frame::{Forward, Hint, Outcome, Pace, Parcel, Reply};
 use crate::jobs::{Asker, Job, JobKey, Place};
+use crate::pacer::Pacer;
 use crate::partition::{Partition, WATCH_WAIT};
 use crate::partitions::Partitions;
-use crate::placement::unavailable;
+use crate::placement::{successors, unavailable};
 use crate::time::ms;
 use crate::{Answer, Failure, Instant, Operation, Response, SYSTEM_KEYSPACE};
 
@@ -40,12 +41,14 @@ const CONTROL_STALL: Duration = ms(1000);
 pub(crate) struct Router {
     life: u32,
     hints: Hints,
+    hint_checks: Pacer,
     searches: BTreeMap<PartitionId, Search>,
 }
 
 impl Router {
     pub(crate) fn new(life: u32) -> Self {
-        Self { life, hints: Hints::default(), searches: BTreeMap::new() }
+        let hint_checks = Pacer::new(ms(50));
+        Self { life, hints: Hints::default(), hint_checks, searches: BTreeMap::new() }
     }
 
     /// Serves the job here, holds it, passes it on, or hands it back.
@@ -96,7 +99,12 @@ impl Router {
         // A tombstone is followed only once a search has found nothing newer, and has cached it.
         let cached = cached.filter(|hint| Some(hint.ballot) >= own_ballot);
         match elsewhere.or(own.clone().filter(|hint| hint.fresh)).or(cached) {
-            Some(hint) => self.follow(key, &hint, cx),
+            Some(hint) => {
+                if !has_searched && is_first_try && matches!(asker, Asker::Client(_)) {
+                    self.check_far_hint(id, &hint, cx);
+                }
+                self.follow(key, &hint, cx);
+            }
             None => self.search(key, own, cx),
         }
     }
@@ -181,7 +189,7 @@ impl Router {
             cx.jobs.select(|job| matches!(job.place, Place::Forwarded { to, .. } if is_lost(to)))
         {
             cx.jobs.get_mut(key).expect("just found").place = Place::Held;
-            cx.jobs.unrouted.push_back(key);
+            cx.jobs.stranded.push_back(key);
         }
     }
 
@@ -190,7 +198,7 @@ impl Router {
         let now = cx.now();
         let is_due = |job: &Job| match job.place {
             _ if job.deadline < next_tick => true,
-            Place::Forwarded { until, .. } => until.max(cx.storm_until) <= now,
+            Place::Forwarded { until, .. } => until.max(cx.storm.until()) <= now,
             Place::Resting { until } => until <= now,
             Place::Held => false,
         };
@@ -234,11 +242,14 @@ impl Router {
         proposed: bool,
         cx: &mut Context,
     ) {
+        // A node of this zone is quicker to ask than the directory, however old the pointer to it.
+        let is_near = |hint: &Hint| hint.leader.is_some_and(|leader| cx.is_near(leader));
+        let is_worth_following = hint.as_ref().is_some_and(|hint| hint.fresh || is_near(hint));
         let job = cx.jobs.get_mut(key).expect("the caller has just seen it");
         job.place = Place::Held;
         let id = job.request.address.id();
         match hint {
-            Some(hint) if hint.fresh && hint.ballot > job.heard_of => {
+            Some(hint) if is_worth_following && hint.ballot > job.heard_of => {
                 job.misses = 0;
                 self.hints.insert(id, hint);
                 cx.jobs.unrouted.push_back(key);
@@ -264,8 +275,10 @@ impl Router {
 
     /// Forwards to the hint's leader or, failing that, to one of its members after another.
     fn follow(&mut self, key: JobKey, hint: &Hint, cx: &mut Context) {
-        let members = hint.configuration.data_members().iter();
-        let members = members.filter(|it| cx.peers.is_up(**it)).map(|member| member.node);
+        let id = cx.jobs.get(key).expect("the caller has just seen it").request.address.id();
+        // In the order in which they would stand, so that a request waits where it will be served.
+        let members = successors(&hint.configuration, id, None);
+        let members = members.filter(|it| cx.peers.is_up(*it)).map(|member| member.node);
         let mut targets: Vec<_> = members.filter(|node| Some(*node) != hint.leader).collect();
         targets.sort_by_key(|node| cx.peers.round_trip(*node));
         targets.splice(..0, hint.leader.filter(|leader| cx.peers.is_node_up(*leader)));
@@ -275,7 +288,6 @@ impl Router {
         let is_defunct = is_defunct(hint, cx);
         let job = cx.jobs.get_mut(key).expect("the caller has just seen it");
         job.heard_of = hint.ballot;
-        let id = job.request.address.id();
         if let Some(to) = targets.get(job.misses as usize) {
             // One relay at most, so that two nodes cannot pass a request to and fro.
             let relay = Some(*to) != hint.leader && !matches!(job.asker, Asker::Peer { .. });

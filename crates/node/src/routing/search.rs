@@ -12,7 +12,7 @@ use super::{Router, forward, founding_floors, is_defunct, vacancy};
 use crate::charter::is_vacant;
 use crate::context::{Chore, Context};
 use crate::frame::{Hint, Pace, Parcel};
-use crate::jobs::{Asker, Errand, JobKey};
+use crate::jobs::{Asker, Errand, Job, JobKey, Place};
 use crate::partition::Partition;
 use crate::partitions::Partitions;
 use crate::placement::{Placer, registrars, too_few_nodes};
@@ -20,6 +20,7 @@ use crate::time::ms;
 use crate::{Address, Answer, Failure, Instant, Operation, Response, SYSTEM_KEYSPACE};
 
 const ZONE_WITHIN: Duration = ms(30);
+const HINT_CHECK_SPACING: Duration = ms(5);
 const RETRY_AFTER: Duration = ms(40);
 /// Nothing points to the root, so once its trail is lost, this many nodes are asked at random.
 const ROOT_ASKED: usize = 24;
@@ -47,7 +48,9 @@ enum Stage {
 
 impl Router {
     pub(crate) fn handle_there(&mut self, id: PartitionId, hint: Option<Hint>, cx: &mut Context) {
-        let Some(search) = self.searches.get_mut(&id) else { return };
+        let Some(search) = self.searches.get_mut(&id) else {
+            return hint.into_iter().for_each(|hint| self.correct_hint(id, hint, cx));
+        };
         let Stage::Zone { unanswered, .. } = &mut search.stage else { return };
         *unanswered = unanswered.saturating_sub(1);
         let is_done = *unanswered == 0;
@@ -189,6 +192,41 @@ impl Router {
             }
             (Errand::Look, _) => self.give_up(id, cx),
             (Errand::Publish(_) | Errand::Inquire | Errand::Vacate | Errand::Vouch(_), _) => {}
+        }
+    }
+
+    /// Asks this zone's registrar about a hint that leads to another zone, while the request is on
+    /// its way. The registrar hears of moves between zones, and a wrong guess is a long detour.
+    pub(super) fn check_far_hint(&mut self, id: PartitionId, hint: &Hint, cx: &mut Context) {
+        let is_far = hint.leader.is_some_and(|leader| !cx.is_near(leader));
+        let is_member = hint.configuration.members().contains(&cx.me);
+        if is_far && !is_member && self.hint_checks.next_turn() <= cx.now() {
+            self.hint_checks.book(cx.now(), HINT_CHECK_SPACING);
+            let [registrar, _] = registrars(&cx.catalog.topology, cx.zone, id);
+            if registrar != cx.me.node {
+                cx.send(registrar, Parcel::Where(id));
+            }
+        }
+    }
+
+    /// Takes a registrar's answer to `check_far_hint`. If the partition has left the zone that
+    /// requests were sent to, they are sent again without waiting to be turned back.
+    fn correct_hint(&mut self, id: PartitionId, hint: Hint, cx: &mut Context) {
+        let is_news = |known: &&Hint| hint.fresh && known.ballot < hint.ballot;
+        let Some(was_at) = self.hints.get(id).filter(is_news).and_then(|it| it.leader) else {
+            return;
+        };
+        let has_left = hint.leader.is_some_and(|it| cx.zone_of(it) != cx.zone_of(was_at));
+        self.hints.insert(id, hint);
+        if has_left {
+            let is_astray = |job: &Job| {
+                matches!(job.place, Place::Forwarded { to, .. } if to == was_at)
+                    && job.request.address.id() == id
+            };
+            for key in cx.jobs.select(is_astray) {
+                cx.jobs.get_mut(key).expect("just found").place = Place::Held;
+                cx.jobs.unrouted.push_back(key);
+            }
         }
     }
 

@@ -37,7 +37,10 @@ const TICK: Duration = ms(20);
 const STALL: Duration = ms(1000);
 /// After this long between flushes, silence from peers is more likely our own deafness.
 const PAUSE: Duration = ms(90);
-const TIMERS_PER_FLUSH: usize = 256;
+/// The timers of one flush, by their partitions' weight. They are taken in batches, to look ahead.
+const TIMER_WEIGHT_PER_FLUSH: usize = 256;
+const TIMER_BATCH: usize = 32;
+const REPAIRS_PER_FLUSH: usize = 32;
 const MAX_BACKGROUND_PLANS: u32 = 64;
 /// A leaving node stays this long after its last handoff, to redirect those who come late.
 const LINGER: Duration = ms(300);
@@ -151,8 +154,10 @@ impl Upkeep {
         }
         self.check_health(cx);
         if now >= self.tick_at {
-            self.tick_at = now + TICK;
             self.tick(partitions, router, cx);
+            // A failover does not wait for the next tick.
+            let verdict_at = cx.peers.verdict_due().max(self.judge_from).max(now + ms(2));
+            self.tick_at = verdict_at.min(now + TICK);
         }
         for change in cx.peers.take_changes() {
             cx.report(Event::PeerChanged { peer: change.node, up: change.up });
@@ -272,19 +277,19 @@ impl Upkeep {
 
 /// Returns whether more are due.
 fn run_timers(partitions: &mut Partitions, cx: &mut Context) -> bool {
-    let (now, mut left) = (cx.now(), TIMERS_PER_FLUSH);
+    let (now, mut left) = (cx.now(), TIMER_WEIGHT_PER_FLUSH);
     while left > 0 {
         let pop = || {
             let first = cx.timers.peek_mut().filter(|first| first.0.0 <= now)?;
             Some(PeekMut::pop(first).0).map(|(at, index)| (at, Some(index)))
         };
-        let (times, indexes): (Vec<_>, Vec<_>) = std::iter::from_fn(pop).take(left).unzip();
+        let (times, indexes): (Vec<_>, Vec<_>) = std::iter::from_fn(pop).take(TIMER_BATCH).unzip();
         if times.is_empty() {
             return false;
         }
-        left -= times.len();
         for (place, (at, index)) in times.into_iter().zip(indexes.iter().flatten()).enumerate() {
             partitions.look_ahead(&indexes, place, |partition, _, step| partition.prefetch(step));
+            left = left.saturating_sub(partitions[*index].weight());
             partitions[*index].handle_timer(at, cx);
         }
     }
@@ -292,7 +297,7 @@ fn run_timers(partitions: &mut Partitions, cx: &mut Context) -> bool {
 }
 
 fn start_repairs(partitions: &mut Partitions, cx: &mut Context) {
-    for _ in 0..TIMERS_PER_FLUSH {
+    for _ in 0..REPAIRS_PER_FLUSH {
         if cx.background_plans >= MAX_BACKGROUND_PLANS {
             return;
         }

@@ -18,7 +18,9 @@ use crate::placement::{SETTLE, partners};
 use crate::time::ms;
 use crate::{Census, Instant};
 
-const URGENT_STEP: usize = 2048;
+/// The weight of the partitions that one step visits.
+const URGENT_STEP: usize = 512;
+const LULL_STEP: usize = 2048;
 const LAZY_STEP: usize = 256;
 /// Lazy sweeps are at least this far apart, plus a little for each partition.
 const LAZY_GAP: Duration = ms(500);
@@ -91,13 +93,18 @@ impl Sweep {
         // Whoever waits for the next pass must not wait long for this one.
         let is_urgent = pass.purpose.is_urgent || self.next.as_ref().is_some_and(|it| it.is_urgent);
         let is_lull = pass.purpose.clear_out || self.next.as_ref().is_some_and(|it| it.clear_out);
-        let step = if is_urgent || is_lull { URGENT_STEP } else { LAZY_STEP };
-        let end = partitions.len().min(pass.at + step);
-        for at in pass.at..end {
-            partitions[Index(at as u32)].survey(&pass.purpose, &mut pass.census, cx);
+        let mut left = match (is_lull, is_urgent) {
+            (true, _) => LULL_STEP,
+            (false, true) => URGENT_STEP,
+            (false, false) => LAZY_STEP,
+        };
+        let end = partitions.len();
+        while left > 0 && pass.at < end {
+            let partition = &mut partitions[Index(pass.at as u32)];
+            partition.survey(&pass.purpose, &mut pass.census, cx);
+            (left, pass.at) = (left.saturating_sub(partition.weight()), pass.at + 1);
         }
-        pass.at = end;
-        if end == partitions.len() {
+        if pass.at == end {
             self.census = self.pass.take().expect("under way").census;
             // A follower's members change with no notice, and somebody waits for this count.
             let is_awaited = |member: &Member| !cx.catalog.topology.is_removed(member.node);

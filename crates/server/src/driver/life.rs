@@ -36,6 +36,7 @@ pub(super) struct Life {
     files_are_original: bool,
     reported_phase: Option<Phase>,
     report_at_us: u64,
+    flushed_at_us: u64,
 }
 
 #[derive(Clone, Copy)]
@@ -67,6 +68,7 @@ impl Life {
             files_are_original,
             reported_phase: None,
             report_at_us: 0,
+            flushed_at_us: 0,
         }
     }
 
@@ -74,7 +76,12 @@ impl Life {
         driver.port.publish_catalog(self.node.catalog());
         driver.map_faults();
         loop {
-            driver.sit_out_window().await;
+            if self.node.next_deadline().0 <= self.flushed_at_us {
+                // Work was left over, so there will be no wait in which the sockets are looked at.
+                tokio::task::yield_now().await;
+            } else {
+                driver.sit_out_window().await;
+            }
             let due_us = self.due_us().min(driver.next_release_us().unwrap_or(u64::MAX));
             let first = poll_fn(|cx| self.poll_input(driver, cx, due_us)).await;
             driver.release_frames(now_us());
@@ -149,6 +156,7 @@ impl Life {
 
         self.check_room(driver);
         self.node.flush(now);
+        self.flushed_at_us = now.instant.0;
         let end_us = now_us();
         self.hand_out(driver, end_us);
         if inputs > 0 {

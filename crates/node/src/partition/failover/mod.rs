@@ -15,8 +15,9 @@ use trial::Trial;
 use super::{Partition, boot_of};
 use crate::context::Context;
 use crate::frame::{Baton, Claim, Pace, Parcel, Poll};
-use crate::jobs::JobKey;
-use crate::placement::unavailable;
+use crate::jobs::{Asker, Job, JobKey};
+use crate::placement::{successors, unavailable};
+use crate::storm::Need;
 use crate::time::ms;
 use crate::{Census, Failure, Instant};
 
@@ -25,10 +26,6 @@ const TRIAL_WITHIN: Duration = ms(60);
 const ELECTION_WITHIN: Duration = ms(600);
 /// How long a request waits for a handoff that its sender has heard of, and this node has not.
 const HANDOFF_WITHIN: Duration = ms(200);
-
-/// What each replica that loses its leader adds to a storm, and how far ahead that may end.
-const STORM_PER_REPLICA: Duration = Duration::from_micros(200);
-const LONGEST_STORM: Duration = ms(2000);
 
 pub(super) struct Vigil {
     trouble: Trouble,
@@ -41,7 +38,7 @@ pub(super) struct Vigil {
     failures: u32,
     /// When it may next ask, or resend.
     next_try: Instant,
-    has_turn: bool,
+    turn: Turn,
     /// Whether it is backing off because too few members were up.
     is_cut_off: bool,
     /// Whether a voter could still hear a leader that this node cannot.
@@ -50,6 +47,14 @@ pub(super) struct Vigil {
     parked: Vec<JobKey>,
     parked_since: Instant,
     baton: Option<Baton>,
+}
+
+/// Its place in the node's line of trials.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Turn {
+    None,
+    Waiting(Need),
+    Now,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -70,12 +75,12 @@ impl Partition {
         if !expects_election && !is_behind {
             return false;
         }
+        // With the successor it can leave in the first Accept, and it hurries the election along.
+        if !is_behind && self.is_better_held_by_successor(key, cx) {
+            return false;
+        }
         let vigil = self.vigil(cx);
         if vigil.parked.is_empty() {
-            // Waiting requests go first.
-            if std::mem::take(&mut vigil.has_turn) {
-                vigil.next_try = cx.now();
-            }
             vigil.parked_since = cx.now();
         }
         vigil.parked.push(key);
@@ -95,6 +100,17 @@ impl Partition {
         }
     }
 
+    pub(crate) fn is_in_line(&self) -> bool {
+        self.vigil.as_ref().is_some_and(|vigil| vigil.turn != Turn::None)
+    }
+
+    /// Its turn in the node's line of trials, which it may no longer need.
+    pub(crate) fn take_turn(&mut self, cx: &mut Context) {
+        self.vigil(cx).turn = Turn::Now;
+        self.mind(cx);
+        self.vigil.iter_mut().for_each(|vigil| vigil.turn = Turn::None);
+    }
+
     /// Looks at how things stand, does what is due, and sets the timer for what is not yet.
     pub(super) fn mind(&mut self, cx: &mut Context) {
         let trouble = self.trouble(cx);
@@ -104,7 +120,7 @@ impl Partition {
         let (now, promised) = (cx.now(), self.replica.acceptor().promised());
         let vigil = self.vigil(cx);
         if (vigil.trouble, trouble) == (Trouble::None, Trouble::Leaderless) {
-            cx.storm_until = (cx.storm_until.max(now) + STORM_PER_REPLICA).min(now + LONGEST_STORM);
+            cx.storm.add_replica(now);
         }
         if (trouble, promised) != (vigil.trouble, vigil.promised) {
             // Backing off is remembered across its own failed candidacies, but not a new leader.
@@ -112,7 +128,7 @@ impl Partition {
                 (vigil.failures, vigil.was_overruled) = (0, false);
             }
             (vigil.trouble, vigil.promised, vigil.since) = (trouble, promised, now);
-            (vigil.trial, vigil.next_try, vigil.has_turn) = (None, now, false);
+            (vigil.trial, vigil.next_try) = (None, now);
         }
         self.release_parked(cx);
         let next = match trouble {
@@ -132,7 +148,7 @@ impl Partition {
             // The members are back, and all of them start again from their ranks.
             let (now, vigil) = (cx.now(), self.vigil(cx));
             (vigil.since, vigil.next_try, vigil.trial) = (now, now, None);
-            (vigil.is_cut_off, vigil.has_turn, vigil.failures) = (false, false, 0);
+            (vigil.is_cut_off, vigil.failures) = (false, 0);
         }
         if trouble != Trouble::None || self.vigil.is_some() {
             self.mind(cx);
@@ -183,6 +199,19 @@ impl Partition {
         self.mind(cx);
     }
 
+    fn is_better_held_by_successor(&self, key: JobKey, cx: &Context) -> bool {
+        let is_new = |job: &Job| {
+            matches!(job.asker, Asker::Client(_)) && job.misses == 0 && job.searches == 0
+        };
+        let lost = self.claim.map(|claim| claim.member).filter(|it| !cx.peers.is_up(*it));
+        let floor = &self.intents().floor().configuration;
+        let first = || successors(floor, self.id(), lost).find(|it| cx.peers.is_up(*it));
+        lost.is_some()
+            && !self.replica.is_candidate()
+            && cx.jobs.get(key).is_some_and(is_new)
+            && first().is_some_and(|first| first != cx.me && cx.is_near(first.node))
+    }
+
     fn vigil(&mut self, cx: &Context) -> &mut Vigil {
         self.vigil.get_or_insert_with(|| {
             Box::new(Vigil {
@@ -193,7 +222,7 @@ impl Partition {
                 trial: None,
                 failures: 0,
                 next_try: cx.now(),
-                has_turn: false,
+                turn: Turn::None,
                 is_cut_off: false,
                 was_overruled: false,
                 parked: Vec::new(),
@@ -284,7 +313,7 @@ impl Partition {
             (cx.now(), self.round_trip(cx), self.is_receiving_copy());
         let vigil = self.vigil(cx);
         if cx.is_in_storm() && now > vigil.since {
-            return cx.storm_until;
+            return cx.storm.until();
         }
         if now - vigil.since > ELECTION_WITHIN * 2 + round_trip * 6 && !is_fetching {
             vigil.failures += 1;

@@ -8,11 +8,12 @@ use std::time::Duration;
 use edgeward_paxos::{Ballot, Configuration, Member};
 use rand::Rng;
 
-use super::{ELECTION_WITHIN, TRIAL_WITHIN, Trouble};
+use super::{ELECTION_WITHIN, TRIAL_WITHIN, Trouble, Turn};
 use crate::context::{Chore, Context};
 use crate::frame::{Claim, Pace, Parcel, Poll, Vote};
 use crate::partition::Partition;
 use crate::placement::{regroup, successors};
+use crate::storm::Need;
 use crate::time::ms;
 use crate::{Instant, Phase};
 
@@ -21,8 +22,6 @@ const RANK_STEP: Duration = ms(120);
 /// How long a move may take before a bystander asks what became of it.
 const INQUIRE_AFTER: Duration = ms(2000);
 const LONGEST_BACKOFF: Duration = ms(8000);
-/// Elections that no request waits for start this far apart.
-const ELECTION_SPACING: Duration = Duration::from_micros(50);
 
 pub(super) struct Trial {
     number: u32,
@@ -61,19 +60,22 @@ impl Partition {
 
     pub(super) fn tend_trial(&mut self, cx: &mut Context) -> Instant {
         let (now, round_trip) = (cx.now(), self.round_trip(cx));
-        if self.vigil(cx).trial.take_if(|trial| now >= trial.until.max(cx.storm_until)).is_some() {
+        if self.vigil(cx).trial.take_if(|trial| now >= trial.until.max(cx.storm.until())).is_some()
+        {
             self.back_off(round_trip, cx);
         }
         // A trial waits for its word, so it must be watched, in case that never comes.
         let rival = self.other_candidate(cx);
         rival.inspect(|rival| cx.peers.watch(rival.node, Pace::Fast, now));
-        let earliest = match self.patience(round_trip, cx) {
-            Duration::ZERO => now,
-            patience => (self.vigil(cx).since + patience).max(cx.storm_until),
+        let patience = self.patience(round_trip, cx);
+        let is_first_in_line = patience.is_zero();
+        let earliest = match is_first_in_line {
+            true => now,
+            false => (self.vigil(cx).since + patience).max(cx.storm.until()),
         };
         let vigil = self.vigil.as_mut().expect("it is minding");
         if let Some(trial) = &vigil.trial {
-            return trial.until.max(cx.storm_until);
+            return trial.until.max(cx.storm.until());
         }
         if self.replica.is_retired() && now < earliest {
             if now >= vigil.next_try {
@@ -84,18 +86,29 @@ impl Partition {
             }
             return vigil.next_try;
         }
-        if now >= earliest.max(vigil.next_try) && vigil.parked.is_empty() && !vigil.has_turn {
-            (vigil.next_try, vigil.has_turn) = (cx.elections.book(now, ELECTION_SPACING), true);
-        }
         if now < earliest.max(vigil.next_try) {
             return earliest.max(vigil.next_try);
+        }
+        if vigil.turn != Turn::Now {
+            let need = match vigil.trouble {
+                _ if !vigil.parked.is_empty() => Need::LeaderNow,
+                Trouble::Unfinished if !self.replica.is_retired() => Need::News,
+                _ => Need::Leader,
+            };
+            if Turn::Waiting(need) > vigil.turn {
+                vigil.turn = Turn::Waiting(need);
+                cx.storm.join_line(self.index, need);
+            }
+            return Instant::NEVER;
         }
         let until = now + (TRIAL_WITHIN + round_trip * 2) * (1 + vigil.failures.min(4));
         let (number, asked, voters) = (cx.rng.random(), vec![cx.me], vec![cx.me]);
         vigil.trial =
             Some(Trial { number, until, asked, voters, objections: Vec::from_iter(rival) });
-        vigil.has_turn = false;
-        self.advance_trial(cx);
+        match self.configuration_by_precedent(cx).filter(|_| is_first_in_line) {
+            Some(configuration) => self.stand(configuration, cx),
+            None => self.advance_trial(cx),
+        }
         until
     }
 
@@ -238,12 +251,35 @@ impl Partition {
         match configuration {
             None => vigil.trial = Some(trial),
             Some(configuration) => {
-                let rival = vigil.rival;
-                self.replica.stand(rival, configuration, &mut cx.outbox);
-                self.absorb(cx);
-                self.wake(cx.now(), cx);
+                if let Some(leader) = self.silent_leader(cx) {
+                    cx.storm.set_precedent(leader, &self.intents().floor().configuration, cx.now());
+                }
+                self.stand(configuration, cx);
             }
         }
+    }
+
+    fn stand(&mut self, configuration: Configuration, cx: &mut Context) {
+        self.leave_holes_to_copies(&configuration);
+        let vigil = self.vigil(cx);
+        vigil.trial = None;
+        let rival = vigil.rival;
+        self.replica.stand(rival, configuration, &mut cx.outbox);
+        self.absorb(cx);
+        self.wake(cx.now(), cx);
+    }
+
+    /// The leader, if a trial would ask nothing but whether the home jury still hears that node.
+    fn silent_leader(&self, cx: &Context) -> Option<Member> {
+        let claim = self.claim.filter(|it| it.ballot >= self.replica.acceptor().promised())?;
+        (!cx.peers.is_up(claim.member) && self.home_jury(cx).is_some()).then_some(claim.member)
+    }
+
+    /// A dead node led thousands of partitions with the same members, and one trial does for all.
+    fn configuration_by_precedent(&self, cx: &Context) -> Option<Configuration> {
+        let (leader, floor) = (self.silent_leader(cx)?, &self.intents().floor().configuration);
+        let applies = cx.phase == Phase::Serving && cx.storm.has_precedent(leader, floor, cx.now());
+        applies.then(|| regroup(floor, |member| cx.peers.is_up(member), cx))?
     }
 
     fn configuration_if_won(&self, trial: &Trial, cx: &Context) -> Option<Configuration> {

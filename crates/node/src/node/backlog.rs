@@ -1,0 +1,121 @@
+//! Keeps a storm's messages from holding up everything else.
+//!
+//! A turn takes only so many of the parcels that belong to elections and handoffs. The rest wait
+//! here, in order, while beats, requests and the commits of settled partitions go past them. To the
+//! protocol that is only a slow network.
+
+use std::collections::VecDeque;
+
+use edgeward_paxos::{Message, PartitionId};
+
+use super::Node;
+use crate::frame::{Header, Health, Parcel};
+use crate::peers::Arrival;
+
+/// About half a millisecond of work.
+const SLICE: usize = 64;
+const TRIALS_PER_TURN: usize = 16;
+/// Beyond this the oldest are taken at once, which slows their senders down too.
+const MAX_BYTES: usize = 32 << 20;
+
+#[derive(Default)]
+pub(super) struct Backlog {
+    waiting: VecDeque<(Header, Parcel)>,
+    bytes: usize,
+    /// How many parcels this turn has taken that could have waited, and how many others.
+    taken: usize,
+    ordinary: usize,
+}
+
+impl Backlog {
+    pub(super) fn is_empty(&self) -> bool {
+        self.waiting.is_empty()
+    }
+
+    fn pop(&mut self) -> Option<(Header, Parcel)> {
+        self.waiting.pop_front().inspect(|(_, parcel)| self.bytes -= parcel.size())
+    }
+}
+
+impl Node {
+    /// Takes out of a frame the parcels that must wait for a later turn.
+    pub(super) fn set_aside(&mut self, header: &Header, parcels: &mut Vec<Parcel>) {
+        let Self { backlog, partitions, cx, .. } = self;
+        let is_busy = cx.is_in_storm() || !backlog.is_empty();
+        let is_unsettled = |id| is_busy && partitions.get(id).is_some_and(|it| !it.is_settled());
+        let mut room = if backlog.is_empty() { SLICE.saturating_sub(backlog.taken) } else { 0 };
+        let must_wait = |parcel: &mut Parcel| {
+            if !may_wait(parcel, is_unsettled) {
+                backlog.ordinary += 1;
+            } else if room > 0 {
+                (room, backlog.taken) = (room - 1, backlog.taken + 1);
+            } else {
+                return true;
+            }
+            false
+        };
+        for parcel in parcels.extract_if(.., must_wait) {
+            backlog.bytes += parcel.size();
+            backlog.waiting.push_back((*header, parcel));
+        }
+        while self.backlog.bytes > MAX_BYTES {
+            self.take_from_backlog(SLICE);
+        }
+    }
+
+    /// Ends a turn. A long one gives the backlog more, so that no load can starve it.
+    pub(super) fn work_off_backlog(&mut self) {
+        let share = SLICE.max(std::mem::take(&mut self.backlog.ordinary) / 4);
+        let left = share.saturating_sub(std::mem::take(&mut self.backlog.taken));
+        let jobs = &mut self.cx.jobs;
+        jobs.unrouted.extend(jobs.stranded.drain(..share.min(jobs.stranded.len())));
+        if self.has_work_left() {
+            self.cx.storm.note_backlog(self.cx.now());
+        }
+        if !self.backlog.is_empty() {
+            self.take_from_backlog(left);
+            if self.backlog.is_empty() {
+                self.backlog.waiting.shrink_to(SLICE);
+            }
+        }
+    }
+
+    /// Elections that are under way are finished before many more begin, so that each is quick,
+    /// and finds its partition still in the processor's cache.
+    pub(super) fn start_trials(&mut self) {
+        let most = if self.backlog.is_empty() { TRIALS_PER_TURN } else { 1 };
+        for _ in 0..if self.upkeep.health() == Health::Unwell { 0 } else { most } {
+            let (now, is_waiting) = (self.cx.now(), |index| self.partitions[index].is_in_line());
+            let Some(index) = self.cx.storm.next_in_line(now, is_waiting) else { return };
+            self.partitions[index].take_turn(&mut self.cx);
+        }
+    }
+
+    pub(super) fn has_work_left(&self) -> bool {
+        !self.backlog.is_empty()
+            || !self.cx.jobs.stranded.is_empty()
+            || self.cx.storm.has_elections_waiting() && self.upkeep.health() != Health::Unwell
+    }
+
+    fn take_from_backlog(&mut self, most: usize) {
+        let (headers, parcels): (Vec<_>, _) =
+            std::iter::from_fn(|| self.backlog.pop()).take(most).unzip();
+        let mut headers = headers.iter();
+        self.take_each(parcels, |node, parcel| {
+            let header = headers.next().expect("there is a header for each");
+            // Only requests and their answers mind being repeated, and those never wait.
+            node.handle_parcel(header, Arrival::Repeated, parcel);
+        });
+    }
+}
+
+fn may_wait(parcel: &Parcel, is_unsettled: impl Fn(PartitionId) -> bool) -> bool {
+    match parcel {
+        Parcel::Paxos(_, Message::Accept(accept)) if accept.introduction.is_some() => true,
+        // The first commit after an election has the partition's state to load.
+        Parcel::Paxos(id, Message::Accept(_) | Message::Accepted { .. }) => is_unsettled(*id),
+        Parcel::Paxos(_, Message::Confirm { .. } | Message::Confirmed { .. }) => false,
+        Parcel::Paxos(..) | Parcel::Failover(..) | Parcel::Transfer(..) | Parcel::Baton(..) => true,
+        _ => false,
+    }
+}

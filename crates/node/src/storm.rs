@@ -1,0 +1,143 @@
+//! What a node knows about the wave of elections that a failure has set off.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use edgeward_paxos::{Configuration, Member};
+
+use crate::Instant;
+use crate::index::Index;
+use crate::time::ms;
+
+/// What each replica that a failure hits adds to a storm.
+const PER_REPLICA: Duration = Duration::from_micros(120);
+/// A storm lasts this long after the node last had work left over, since its peers have too.
+const TAIL: Duration = ms(100);
+/// However busy the node stays, lost messages are repeated after this long.
+const LONGEST: Duration = ms(3000);
+/// How long a trial that was won speaks for the other partitions with its leader and members.
+const PRECEDENT_HOLDS: Duration = ms(500);
+const INQUIRY_SPACING: Duration = ms(5);
+const MAX_PRECEDENTS: usize = 64;
+
+/// While a storm lasts, an answer that is late is only queued. So nothing is resent, no second
+/// successor stands, and whatever no request waits for is put off.
+#[derive(Default)]
+pub(crate) struct Storm {
+    began: Instant,
+    until: Instant,
+    precedents: Vec<Precedent>,
+    /// The partitions that wait to begin a trial, by [`Need`].
+    lines: [VecDeque<Index>; 3],
+    /// When the next may begin that has only [`Need::News`].
+    inquire_at: Instant,
+}
+
+/// What a trial is for, the least pressing first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Need {
+    /// To learn what became of a move or an election. After a storm thousands are unfinished only
+    /// because their copies take turns.
+    News,
+    Leader,
+    /// A request waits for that leader.
+    LeaderNow,
+}
+
+/// A jury's verdict that a leader is gone.
+struct Precedent {
+    leader: Member,
+    configuration: Configuration,
+    until: Instant,
+}
+
+impl Storm {
+    /// When the node expects to have worked through it.
+    pub(crate) fn until(&self) -> Instant {
+        self.until
+    }
+
+    /// Counts a replica that has lost its leader, or a leader that has lost a zone.
+    pub(crate) fn add_replica(&mut self, now: Instant) {
+        if now >= self.until {
+            (self.began, self.until) = (now, now);
+        }
+        self.extend(self.until + PER_REPLICA);
+    }
+
+    /// Keeps a storm going, since the node is behind with it.
+    pub(crate) fn note_backlog(&mut self, now: Instant) {
+        if now < self.until {
+            self.extend(now + TAIL);
+        }
+    }
+
+    pub(crate) fn join_line(&mut self, index: Index, need: Need) {
+        self.lines[need as usize].push_back(index);
+    }
+
+    /// Whose turn it is, skipping those that no longer wait for one.
+    pub(crate) fn next_in_line(
+        &mut self,
+        now: Instant,
+        is_waiting: impl Fn(Index) -> bool,
+    ) -> Option<Index> {
+        let mut next = |need: Need| {
+            let line = &mut self.lines[need as usize];
+            std::iter::from_fn(|| line.pop_front()).find(|index| is_waiting(*index))
+        };
+        next(Need::LeaderNow).or_else(|| next(Need::Leader)).or_else(|| {
+            let index = (now >= self.inquire_at).then(|| next(Need::News))??;
+            self.inquire_at = now + INQUIRY_SPACING;
+            Some(index)
+        })
+    }
+
+    pub(crate) fn has_elections_waiting(&self) -> bool {
+        self.lines[Need::Leader as usize..].iter().any(|line| !line.is_empty())
+    }
+
+    pub(crate) fn set_precedent(&mut self, leader: Member, of: &Configuration, now: Instant) {
+        self.precedents.retain(|precedent| now < precedent.until);
+        if self.precedents.len() < MAX_PRECEDENTS && !self.has_precedent(leader, of, now) {
+            let (configuration, until) = (of.clone(), now + PRECEDENT_HOLDS);
+            self.precedents.push(Precedent { leader, configuration, until });
+        }
+    }
+
+    /// Whether the same jury has just agreed that this leader is gone.
+    pub(crate) fn has_precedent(&self, leader: Member, of: &Configuration, now: Instant) -> bool {
+        let applies = |it: &Precedent| it.leader == leader && it.configuration == *of;
+        self.precedents.iter().any(|it| now < it.until && applies(it))
+    }
+
+    fn extend(&mut self, until: Instant) {
+        self.until = self.until.max(until).min(self.began + LONGEST);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn awaited_elections_go_first_and_inquiries_are_spaced() {
+        let (mut storm, now) = (Storm::default(), Instant(0));
+        let needs = [Need::News, Need::News, Need::News, Need::Leader, Need::LeaderNow];
+        (0..).zip(needs).for_each(|(index, need)| storm.join_line(Index(index), need));
+        let mut next = |now| storm.next_in_line(now, |index| index.0 != 0).map(|index| index.0);
+        assert_eq!([now; 4].map(&mut next), [Some(4), Some(3), Some(1), None]);
+        assert_eq!(next(now + INQUIRY_SPACING), Some(2));
+    }
+
+    #[test]
+    fn a_backlog_prolongs_a_storm_but_not_for_ever_and_starts_none() {
+        let (mut storm, start) = (Storm::default(), Instant(1_000_000));
+        storm.note_backlog(start);
+        assert!(storm.until() <= start);
+        (0..1000).for_each(|_| storm.add_replica(start));
+        assert_eq!(storm.until(), start + PER_REPLICA * 1000);
+        (0..200).for_each(|turn| storm.note_backlog(start + ms(50) * turn));
+        assert_eq!(storm.until(), start + LONGEST);
+    }
+}
