@@ -10,4 +10,5 @@ mod retirement;
 mod review;
 mod rolling;
 mod seeds;
+mod storms;
 mod tolerances;
