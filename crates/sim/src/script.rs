@@ -6,8 +6,8 @@ use edgeward_store::{Action, Finding, Found, Read, Transaction, Write};
 use edgeward_topology::{NodeId, NodeState, SiteId, Tolerance, Topology, ZoneId};
 
 use crate::agenda::{MS, Micros, SECOND};
-use crate::checks::key;
 use crate::clients::Call;
+use crate::keys::key;
 use crate::plan::keyspace;
 use crate::transcript::say;
 use crate::{Cluster, Nodes, Plan, Sink, Violation};

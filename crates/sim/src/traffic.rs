@@ -5,8 +5,8 @@ use edgeward_store::{Action, Read, Transaction, Write};
 use edgeward_topology::{NodeId, SiteId};
 
 use crate::agenda::{MS, Micros};
-use crate::checks::key;
 use crate::clients::Call;
+use crate::keys::key;
 use crate::{Cluster, Violation};
 
 /// Together these make a partition of about 10 KB.

@@ -4,7 +4,6 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use bytes::Bytes;
 use edgeward_history as history;
 use edgeward_history::{Key, Outcome, Record, Rules, Value};
 use edgeward_node::{Answer, Failure, Fate, Operation};
@@ -15,6 +14,7 @@ use edgeward_store::{
 
 use super::Violation;
 use crate::agenda::Micros;
+use crate::keys::number;
 
 #[derive(Default)]
 pub(crate) struct History {
@@ -29,16 +29,6 @@ struct Known {
     /// `None` for a write that only sets the partition's expiry.
     write: Option<history::Write>,
     acknowledged_at: Option<Micros>,
-}
-
-/// Key number `number`, of a hundred.
-pub(crate) fn key(number: u64) -> Bytes {
-    format!("k{number:02}").into()
-}
-
-/// What ten keys begin with.
-pub(crate) fn key_prefix(tens: u64) -> Bytes {
-    format!("k{tens}").into()
 }
 
 impl History {
@@ -198,11 +188,6 @@ fn judge(verdict: &history::Verdict) -> Result<u64, Violation> {
 fn record(partition: usize, span: Range<Micros>, operation: history::Operation) -> Record {
     let partition = partition as u32;
     Record { partition, clock: 0, invoked_us: span.start, returned_us: span.end, operation }
-}
-
-fn number(key: &Bytes) -> Key {
-    let digits = str::from_utf8(&key[1..]).ok();
-    digits.and_then(|digits| digits.parse().ok()).expect("a key that a client made")
 }
 
 fn item(item: &Item) -> history::Item {

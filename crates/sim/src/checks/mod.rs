@@ -7,16 +7,14 @@ mod durability;
 mod history;
 mod recovery;
 mod remains;
+mod replaced;
 
 use bytes::Bytes;
 use edgeward_paxos::{Member, PartitionId, Slot};
 use edgeward_store::Command;
 use edgeward_topology::Topology;
 
-pub(crate) use history::{key, key_prefix};
-
 use crate::agenda::Micros;
-use crate::loss::Replaced;
 use crate::{Plan, Rare, Tally};
 
 /// A broken promise.
@@ -56,7 +54,7 @@ pub(crate) struct Checks {
     pub(crate) answers: answers::Answers,
     pub(crate) disks: disks::Disks,
     pub(crate) history: history::History,
-    pub(crate) replaced: Replaced,
+    pub(crate) replaced: replaced::Replaced,
 }
 
 impl Checks {
@@ -67,7 +65,7 @@ impl Checks {
             answers: answers::Answers::new(plan.flush_window),
             disks: disks::Disks::default(),
             history: history::History::default(),
-            replaced: Replaced::default(),
+            replaced: replaced::Replaced::default(),
         }
     }
 

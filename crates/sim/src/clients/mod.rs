@@ -115,7 +115,8 @@ impl Cluster {
             request.operation
         );
         let catalog = self.node(node).expect("it runs").catalog().clone();
-        self.checks.replaced.asked(ticket, &self.clients.calls[number], &catalog);
+        let partition = self.clients.calls[number].partition;
+        self.checks.replaced.asked(ticket, partition, &request.operation, &catalog);
         self.clients.attempts.insert(ticket, (number, now));
         self.checks.answers.asked(node, ticket, &request, now);
         self.input(node, Input::Request(ticket, request))

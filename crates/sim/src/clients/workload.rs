@@ -11,8 +11,8 @@ use edgeward_topology::{NodeId, SiteId, Topology};
 
 use super::Call;
 use crate::agenda::{Event, MS, Micros};
-use crate::checks::{key, key_prefix};
 use crate::dice::Dice;
+use crate::keys::{key, key_prefix};
 use crate::machine::EPOCH_MS;
 use crate::{Cluster, Plan};
 
@@ -147,7 +147,6 @@ impl Cluster {
         }
     }
 
-    /// A put of a value that no other write has.
     /// A put of a new value, under a new request ID.
     pub fn draw_put(&mut self, partition: usize) -> Operation {
         let actions = vec![self.draw_put_action(partition, None)];

@@ -2,11 +2,9 @@
 //!
 //! The steps are the operator's: fence the zone, write off what it held, settle the fence, restore.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
-use edgeward_node::{
-    Address, Answer, CATALOG_KEY, Catalog, Failure, Fate, Listing, Operation, Ticket,
-};
+use edgeward_node::{Address, Answer, CATALOG_KEY, Catalog, Failure, Fate, Listing, Operation};
 use edgeward_store::{
     Action, Finding, Obstacle, Read, Rejection, Replaces, Restore, Summary, Transaction, Version,
     Write,
@@ -14,23 +12,12 @@ use edgeward_store::{
 use edgeward_topology::{NodeId, NodeState, Tolerance, Topology, ZoneId};
 
 use crate::agenda::{MS, SECOND};
-use crate::clients::Call;
 use crate::machine::EPOCH_MS;
 use crate::transcript::say;
 use crate::{Cluster, Harm, Nodes, Plan, Sink, Violation, Way};
 
 const PARTITIONS: usize = 5;
 const GONE: ZoneId = ZoneId(0);
-
-/// The promise that a node which knows of the fence never answers from a replaced generation.
-#[derive(Default)]
-pub(crate) struct Replaced {
-    /// The version at which each replaced partition began again.
-    versions: BTreeMap<usize, Version>,
-    /// The attempts that began at such a node after their partition was written off, each with
-    /// the version that its answer must be above.
-    strict: BTreeMap<Ticket, Version>,
-}
 
 /// Runs the story that `seed` stands for, and returns how many partitions were replaced.
 pub fn lose_zone(seed: u64, sink: Option<Sink>) -> Result<usize, Violation> {
@@ -42,33 +29,6 @@ pub fn lose_zone(seed: u64, sink: Option<Sink>) -> Result<usize, Violation> {
     let mut cluster = Cluster::new(plan, sink);
     cluster.lose_zone()?;
     Ok(cluster.checks.replaced.versions.len())
-}
-
-impl Replaced {
-    pub(crate) fn asked(&mut self, ticket: Ticket, call: &Call, catalog: &Catalog) {
-        let first = call.partition.and_then(|partition| self.versions.get(&partition));
-        let Some(&first) = first.filter(|_| !catalog.fences.is_empty()) else { return };
-        let is_old = matches!(
-            call.operation,
-            Operation::Write { id, .. } | Operation::Read(Read::Outcome(id))
-                if id.issued_ms() < first.0 / 1000
-        );
-        // A request from before the write-off has an unknown outcome, so no version will do.
-        self.strict.insert(ticket, if is_old { Version(u64::MAX) } else { first });
-    }
-
-    pub(crate) fn answered(&mut self, ticket: Ticket, answer: &Answer) -> Result<(), Violation> {
-        let version = match answer {
-            Answer::Written(written) => written.version,
-            Answer::Found(found) => found.version,
-            _ => return Ok(()),
-        };
-        // The first version is the empty partition's, which awaits its restore.
-        match self.strict.remove(&ticket).filter(|first| version <= *first) {
-            Some(_) => Err(Violation::WrongAnswer(format!("a replaced partition gave {answer:?}"))),
-            None => Ok(()),
-        }
-    }
 }
 
 impl Cluster {
