@@ -8,7 +8,8 @@ use std::sync::Arc;
 
 use rustix::fs::{Advice, OFlags, fadvise};
 
-use super::{Lock, origin, sync_path};
+use super::origin::{Origin, mark_as_ours};
+use super::{Lock, sync_path};
 use crate::Error;
 use crate::files::{File, Files};
 
@@ -23,6 +24,10 @@ pub(super) struct Directory {
 }
 
 impl Directory {
+    fn origin(&self) -> Origin<'_> {
+        Origin { files: self, path: &self.path }
+    }
+
     fn failed(&self, action: &str, name: &str, error: &io::Error) -> Error {
         Error::io(format_args!("{action} {}", self.path.join(name).display()), error)
     }
@@ -96,7 +101,7 @@ impl Files for Directory {
     fn rename(&self, from: &str, to: &str) -> Result<(), Error> {
         let target = self.path.join(to);
         fs::rename(self.path.join(from), &target).map_err(|e| self.failed("rename", from, &e))?;
-        origin::mark_as_ours(&target)
+        mark_as_ours(&target)
     }
 
     fn remove(&self, name: &str) -> Result<(), Error> {
@@ -108,11 +113,11 @@ impl Files for Directory {
     }
 
     fn are_original(&self) -> Result<bool, Error> {
-        origin::holds(self)
+        self.origin().holds()
     }
 
     fn set_original(&self, original: bool) -> Result<(), Error> {
-        if original { origin::record(self) } else { origin::revoke(self) }
+        if original { self.origin().record() } else { self.origin().revoke() }
     }
 }
 

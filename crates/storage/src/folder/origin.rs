@@ -17,45 +17,79 @@ use std::time::UNIX_EPOCH;
 
 use rustix::fs::{Timespec, Timestamps, UTIME_NOW, futimens};
 
-use super::files::Directory;
 use crate::files::{Files, publish};
 use crate::log::Segment;
 use crate::{Error, label};
 
 const FILE: &str = "origin";
 
-pub(super) fn holds(directory: &Directory) -> Result<bool, Error> {
-    if !is_recorded(directory)? {
-        return Ok(false);
-    }
-    // A crash may have come between renaming the newest segment, which is unused, and marking it.
-    for path in segments(directory)?.iter().rev().skip(1) {
-        if !is_marked(&metadata(path)?) {
+/// The evidence in one disk's directory.
+pub(super) struct Origin<'a> {
+    pub(super) files: &'a dyn Files,
+    pub(super) path: &'a Path,
+}
+
+impl Origin<'_> {
+    pub(super) fn holds(&self) -> Result<bool, Error> {
+        if !self.is_recorded()? {
             return Ok(false);
         }
+        // A crash may have come between renaming the newest, unused segment and marking it.
+        for path in self.segments()?.iter().rev().skip(1) {
+            if !is_marked(&metadata(path)?) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
-    Ok(true)
-}
 
-pub(super) fn record(directory: &Directory) -> Result<(), Error> {
-    for path in segments(directory)? {
-        // A segment may be renamed meanwhile, and is then marked by that.
-        if fs::metadata(&path).is_ok_and(|metadata| !is_marked(&metadata)) {
-            mark_as_ours(&path).or_else(|error| if path.exists() { Err(error) } else { Ok(()) })?;
+    pub(super) fn record(&self) -> Result<(), Error> {
+        for path in self.segments()? {
+            // A segment may be renamed meanwhile, and is then marked by that.
+            if fs::metadata(&path).is_ok_and(|metadata| !is_marked(&metadata)) {
+                mark_as_ours(&path)
+                    .or_else(|error| if path.exists() { Err(error) } else { Ok(()) })?;
+            }
+        }
+        if self.is_recorded()? {
+            return Ok(());
+        }
+        super::sync_path(&self.path.join(label::FILE))?;
+        publish(self.files, FILE, self.fingerprint()?.as_bytes())
+    }
+
+    pub(super) fn revoke(&self) -> Result<(), Error> {
+        if self.path.join(FILE).exists() {
+            self.files.remove(FILE)?;
+        }
+        self.files.sync_names()
+    }
+
+    fn is_recorded(&self) -> Result<bool, Error> {
+        match fs::read(self.path.join(FILE)) {
+            Ok(recorded) => Ok(recorded == self.fingerprint()?.as_bytes()),
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(false),
+            Err(error) => Err(Error::unreadable(FILE, &error)),
         }
     }
-    if is_recorded(directory)? {
-        return Ok(());
-    }
-    super::sync_path(&directory.path.join(label::FILE))?;
-    publish(directory, FILE, fingerprint(directory)?.as_bytes())
-}
 
-pub(super) fn revoke(directory: &Directory) -> Result<(), Error> {
-    if directory.path.join(FILE).exists() {
-        directory.remove(FILE)?;
+    /// Leaves out the device, whose number may change at a reboot.
+    fn fingerprint(&self) -> Result<String, Error> {
+        let label = metadata(&self.path.join(label::FILE))?;
+        let born = label.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+        let (inode, born) = (label.ino(), born.unwrap_or_default().as_nanos());
+        Ok(format!(
+            "inode {inode} born {born} changed {}.{:09}\n",
+            label.ctime(),
+            label.ctime_nsec()
+        ))
     }
-    directory.sync_names()
+
+    fn segments(&self) -> Result<Vec<PathBuf>, Error> {
+        let files = self.files.list()?.into_iter();
+        let segments = files.filter(|(name, size)| Segment::of_file(name, *size).is_some());
+        Ok(segments.map(|(name, _)| self.path.join(name)).collect())
+    }
 }
 
 /// Durably makes a file's modification and change times equal, as a rename does not.
@@ -71,28 +105,6 @@ pub(super) fn mark_as_ours(path: &Path) -> Result<(), Error> {
 
 fn is_marked(file: &Metadata) -> bool {
     (file.mtime(), file.mtime_nsec()) == (file.ctime(), file.ctime_nsec())
-}
-
-fn is_recorded(directory: &Directory) -> Result<bool, Error> {
-    match fs::read(directory.path.join(FILE)) {
-        Ok(recorded) => Ok(recorded == fingerprint(directory)?.as_bytes()),
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(false),
-        Err(error) => Err(Error::unreadable(FILE, &error)),
-    }
-}
-
-/// Leaves out the device, whose number may change at a reboot.
-fn fingerprint(directory: &Directory) -> Result<String, Error> {
-    let label = metadata(&directory.path.join(label::FILE))?;
-    let born = label.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
-    let (inode, born) = (label.ino(), born.unwrap_or_default().as_nanos());
-    Ok(format!("inode {inode} born {born} changed {}.{:09}\n", label.ctime(), label.ctime_nsec()))
-}
-
-fn segments(directory: &Directory) -> Result<Vec<PathBuf>, Error> {
-    let files = directory.list()?.into_iter();
-    let segments = files.filter(|(name, size)| Segment::of_file(name, *size).is_some());
-    Ok(segments.map(|(name, _)| directory.path.join(name)).collect())
 }
 
 fn metadata(path: &Path) -> Result<Metadata, Error> {
