@@ -107,7 +107,7 @@ fn prune(args: &Prune) -> anyhow::Result<()> {
         let node = NodeId(args.id.context("give the node's number with --id")?);
         let ask =
             async { anyhow::Ok(reliance(&args.options.connect().await?, &[node], true).await?) };
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let runtime = crate::commands::runtime()?;
         if let Some(why) = runtime.block_on(ask)?.obstacle {
             bail!("they are kept, since not every partition has replaced them: {why}");
         }

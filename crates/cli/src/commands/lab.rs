@@ -125,7 +125,7 @@ fn run_scenario(args: RunArgs) -> Result<Report> {
 fn remove_on_interrupt(folder: &Path) -> Result<()> {
     const ATTEMPTS: usize = 50;
     const INTERRUPTED: i32 = 130;
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let runtime = crate::commands::runtime()?;
     let listen = |kind| runtime.block_on(async { signal(kind) });
     let mut interrupt = listen(SignalKind::interrupt())?;
     let mut terminate = listen(SignalKind::terminate())?;

@@ -8,3 +8,8 @@ pub(crate) mod lab;
 pub(crate) mod node;
 pub(crate) mod remote;
 pub(crate) mod sim;
+
+/// For the commands that mostly wait, which need no thread but their own.
+fn runtime() -> std::io::Result<tokio::runtime::Runtime> {
+    tokio::runtime::Builder::new_current_thread().enable_all().build()
+}

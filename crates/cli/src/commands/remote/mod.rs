@@ -109,7 +109,7 @@ pub(crate) fn run(command: Command) -> Result<ExitCode> {
 }
 
 fn execute(Remote { args, options }: Remote<impl Run>) -> Result<ExitCode> {
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let runtime = crate::commands::runtime()?;
     let mut output = Output::new(options.json);
     let error = match runtime.block_on(args.run(&options, &mut output)) {
         Ok(yes) => return Ok(if yes { ExitCode::SUCCESS } else { EXIT_NO.into() }),

@@ -53,7 +53,7 @@ pub(crate) struct Args {
 }
 
 pub(crate) fn run(args: &Args) -> Result<()> {
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let runtime = crate::commands::runtime()?;
     runtime.block_on(async {
         // From here on, a signal ends the demo by the path that cleans up.
         let mut interrupt = signal(SignalKind::interrupt())?;
