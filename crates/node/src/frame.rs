@@ -130,7 +130,7 @@ pub(crate) enum Parcel {
     },
     CatalogWanted,
     Catalog(Box<Catalog>),
-    Audit(PartitionId, Box<Audit>),
+    Scrub(PartitionId, Box<Scrub>),
 }
 
 /// A trial vote, which changes nothing on disk.
@@ -193,7 +193,7 @@ pub(crate) struct Baton {
 
 /// What the members of a partition tell each other to compare their state.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum Audit {
+pub(crate) enum Scrub {
     Question(Stretch),
     Answer {
         number: u64,

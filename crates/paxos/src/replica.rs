@@ -26,7 +26,7 @@ enum Role {
     Candidate(Box<Candidate>),
     Leader(Box<Leader>),
     /// It has handed off, and keeps the message until it sees that the heir has taken it up.
-    Retired(Box<(Member, Handoff)>),
+    HandedOff(Box<(Member, Handoff)>),
 }
 
 impl Replica {
@@ -79,8 +79,8 @@ impl Replica {
     }
 
     /// Whether it has handed off, and not yet seen the heir lead.
-    pub fn is_retired(&self) -> bool {
-        matches!(self.role, Role::Retired(_))
+    pub fn has_handed_off(&self) -> bool {
+        matches!(self.role, Role::HandedOff(_))
     }
 
     /// The next committed value to apply.
@@ -242,7 +242,7 @@ impl Replica {
             Role::Follower => {}
             Role::Candidate(candidate) => candidate.resend(&self.acceptor, port),
             Role::Leader(leader) => leader.resend(&mut self.acceptor, reach, port),
-            Role::Retired(sent) => port.send(sent.0, Message::Handoff(Box::new(sent.1.clone()))),
+            Role::HandedOff(sent) => port.send(sent.0, Message::Handoff(Box::new(sent.1.clone()))),
         }
     }
 
@@ -299,7 +299,7 @@ impl Replica {
         port.send(heir, Message::Handoff(Box::new(handoff.clone())));
         if !port.makes(Mistake::ProposingAfterHandoff) {
             port.notify(Notice::HandedOff { heir, ballot: handoff.ballot });
-            self.role = Role::Retired(Box::new((heir, handoff)));
+            self.role = Role::HandedOff(Box::new((heir, handoff)));
         }
     }
 
@@ -345,7 +345,7 @@ impl Replica {
                 ballot > candidate.ballot || candidate.has_lost_slots(&self.acceptor)
             }
             Role::Leader(leader) => ballot > leader.ballot(),
-            Role::Retired(sent) => {
+            Role::HandedOff(sent) => {
                 if ballot >= sent.1.ballot {
                     self.role = Role::Follower;
                 }

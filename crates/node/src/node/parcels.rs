@@ -124,8 +124,8 @@ impl Node {
                     self.partitions[index].handle_transfer(from, *transfer, cx);
                 }
             }
-            Parcel::Audit(id, audit) => {
-                self.upkeep.scrubber.handle_audit(from, id, *audit, &mut self.partitions, cx);
+            Parcel::Scrub(id, scrub) => {
+                self.upkeep.scrubber.handle_scrub(from, id, *scrub, &mut self.partitions, cx);
             }
             Parcel::Baton(id, baton) => {
                 if let Some(partition) = self.partitions.get_mut(id) {

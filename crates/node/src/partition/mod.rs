@@ -4,7 +4,6 @@
 //! only while it is needed: a [`Term`] while leading, a [`Vigil`] while something is amiss, and
 //! [`Transfers`] during a copy.
 
-mod audit;
 mod content;
 mod controls;
 mod copies;
@@ -13,6 +12,7 @@ mod generation;
 mod large_answers;
 mod moves;
 mod prefetch;
+mod scrub;
 mod serve;
 mod term;
 mod watch;

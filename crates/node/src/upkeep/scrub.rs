@@ -12,7 +12,7 @@ use edgeward_store::PageId;
 use rand::Rng;
 
 use crate::context::Context;
-use crate::frame::{Audit, Parcel, Stretch};
+use crate::frame::{Parcel, Scrub, Stretch};
 use crate::index::Index;
 use crate::partitions::Partitions;
 use crate::time::ms;
@@ -77,21 +77,21 @@ impl Scrubber {
         self.step_at = now + Duration::from_secs_f64(bytes.max(STEP_BYTES) as f64 / rate as f64);
     }
 
-    pub(crate) fn handle_audit(
+    pub(crate) fn handle_scrub(
         &mut self,
         from: Member,
         id: PartitionId,
-        audit: Audit,
+        scrub: Scrub,
         partitions: &mut Partitions,
         cx: &mut Context,
     ) {
-        match audit {
-            Audit::Question(stretch) => {
+        match scrub {
+            Scrub::Question(stretch) => {
                 if let Some(partition) = partitions.get_mut(id) {
                     partition.handle_question(from.node, stretch, cx);
                 }
             }
-            Audit::Answer { number, checksum } => {
+            Scrub::Answer { number, checksum } => {
                 if let Some(it) = self.comparison.as_mut().filter(|it| it.stretch.number == number)
                     && it.members.contains(&from)
                     && it.answers.iter().all(|(member, _)| *member != from)
@@ -99,8 +99,8 @@ impl Scrubber {
                     it.answers.push((from, checksum));
                 }
             }
-            Audit::Outvoted { member, slot } if member == cx.me => give_in(id, slot, cx),
-            Audit::Outvoted { .. } => {}
+            Scrub::Outvoted { member, slot } if member == cx.me => give_in(id, slot, cx),
+            Scrub::Outvoted { .. } => {}
         }
     }
 
@@ -164,8 +164,8 @@ impl Comparison {
             if member == cx.me {
                 give_in(partition, slot, cx);
             } else {
-                let audit = Box::new(Audit::Outvoted { member, slot });
-                cx.send(member.node, Parcel::Audit(partition, audit));
+                let scrub = Box::new(Scrub::Outvoted { member, slot });
+                cx.send(member.node, Parcel::Scrub(partition, scrub));
             }
         }
     }

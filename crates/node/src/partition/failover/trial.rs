@@ -77,7 +77,7 @@ impl Partition {
         if let Some(trial) = &vigil.trial {
             return trial.until.max(cx.storm.until());
         }
-        if self.replica.is_retired() && now < earliest {
+        if self.replica.has_handed_off() && now < earliest {
             if now >= vigil.next_try {
                 vigil.next_try = now + TRIAL_WITHIN + round_trip * 2;
                 if now > vigil.since {
@@ -137,7 +137,7 @@ impl Partition {
         let Some(configuration) =
             self.own_configuration(cx).filter(|_| vigil.trouble == Trouble::Leaderless)
         else {
-            return if self.replica.is_retired() {
+            return if self.replica.has_handed_off() {
                 ELECTION_WITHIN + round_trip * 4
             } else {
                 INQUIRE_AFTER

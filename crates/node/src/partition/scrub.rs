@@ -9,7 +9,7 @@ use rand::Rng;
 use super::Partition;
 use crate::context::Context;
 use crate::disk::{Key, encode};
-use crate::frame::{Audit, Parcel, Stretch};
+use crate::frame::{Parcel, Scrub, Stretch};
 
 /// What one replica makes of a stretch.
 pub(crate) struct Sum {
@@ -68,8 +68,8 @@ impl Partition {
         let stretch = Stretch { number: cx.rng.random(), generation, slot: self.applied(), start };
         for member in &members {
             if *member != cx.me {
-                let question = Box::new(Audit::Question(stretch.clone()));
-                cx.send(member.node, Parcel::Audit(self.id(), question));
+                let question = Box::new(Scrub::Question(stretch.clone()));
+                cx.send(member.node, Parcel::Scrub(self.id(), question));
             }
         }
         // The followers of a quiet partition have not heard of its last commit. This tells them,
@@ -99,7 +99,7 @@ impl Partition {
         if (generation, slot) == (self.intents().floor().ballot.generation, self.applied())
             && let Some(Sum { checksum, .. }) = self.sum(&start, cx)
         {
-            cx.send(asker, Parcel::Audit(self.id(), Box::new(Audit::Answer { number, checksum })));
+            cx.send(asker, Parcel::Scrub(self.id(), Box::new(Scrub::Answer { number, checksum })));
         }
         true
     }
