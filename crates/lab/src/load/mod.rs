@@ -9,6 +9,7 @@ mod moves;
 mod outage;
 mod trade;
 mod watch;
+mod watcher;
 mod wire;
 mod workload;
 
