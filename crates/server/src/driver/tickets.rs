@@ -90,10 +90,7 @@ impl Tickets {
             weight: weight(request),
             kind,
             arrived_us: now_us,
-            keyspace: self
-                .serial
-                .is_multiple_of(SAMPLE)
-                .then(|| request.address.keyspace().clone()),
+            keyspace: is_sampled(self.serial).then(|| request.address.keyspace().clone()),
         });
         ticket
     }
@@ -147,4 +144,9 @@ impl Tickets {
         let responses: Vec<_> = self.open.iter().map(fail).collect();
         self.answer(responses.into_iter(), shared, 0);
     }
+}
+
+/// Not simply every eighth: a client that writes and reads in turn would have only one kind timed.
+fn is_sampled(serial: u64) -> bool {
+    serial.wrapping_mul(0x9e37_79b9_7f4a_7c15) <= u64::MAX / SAMPLE
 }
