@@ -10,7 +10,7 @@ were found around them.
 | what | why no test had seen it | now |
 |---|---|---|
 | A flood of large scans deposed leader after leader | Every limit counted requests, and a scan's request is tiny | Refused as overload |
-| One keyspace could crash every leader of the directory, again at each start | It needs over 64 data members, and seeds draw 10 at most | Refused, and the directory asks for less |
+| One keyspace could crash every leader of the directory, again at each start | It needs over 64 data members, and seeds draw 15 at most | Refused, and the directory asks for less |
 | A deposed leader confirmed a pin, or an unpinning, that a later leader had undone | Histories do not hold pins | Confirmed by a quorum, like a read |
 | A node that started with a clock an hour ahead made a partition refuse every request ID for that hour | It needs f_d = 0 and no healthy peer, and seeds give such a clock only where f_d > 0 | The clocks of peers that do not serve count too |
 | A copy of a running node's folder can pass for current | Seeds spare the witness of an old disk | **Still so**; see below |

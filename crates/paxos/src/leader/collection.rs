@@ -1,4 +1,4 @@
-//! The Collect rule: once the past is safe in this configuration, retire the intents before it.
+//! The Collect rule: once the past is safe in this configuration, drop the intents before it.
 
 use super::{Leader, Reach};
 use crate::intents::members_of;
