@@ -92,7 +92,7 @@ impl Partition {
         if vigil.turn != Turn::Now {
             let need = match vigil.trouble {
                 _ if !vigil.parked.is_empty() => Need::LeaderNow,
-                Trouble::Unfinished if !self.replica.is_retired() => Need::News,
+                Trouble::Unfinished if !self.replica.has_handed_off() => Need::News,
                 _ => Need::Leader,
             };
             if Turn::Waiting(need) > vigil.turn {
