@@ -48,3 +48,25 @@ The same command then passed: 301,081 operations, no violation.
 
 A process that gets no CPU at all is still silent. Only its clients can deal with that, and
 [they do](leaving-a-silent-node.md).
+
+## Slow recoveries on a starved machine
+
+The audit had three times seen a partition take 8 to 15 s to accept a write, and could not bring that
+back. We suspected a timer: resends back off sixteen-fold, on top of up to 2 s of slack.
+
+To see, we starved a simulated cluster of 16 nodes, in an experiment that we did not keep. Every node ran
+for 5 to 20 ms and was then paused, over and over, for a time drawn on a log scale. We cut off a leader or its
+zone, and probed with one write at a time, from any zone, with a timeout of 2 s. There were 300 seeds for each row.
+
+| pauses of up to | first write, median | p99 | worst |
+|---|---|---|---|
+| 100 ms | 0.8 s | 2.2 s | 2.5 s |
+| 300 ms | 2.0 s | 4.2 s | 6.4 s |
+| 600 ms | 4.1 s | 9.0 s | 9.5 s |
+| 1,000 ms | 5.2 s | 11.6 s | 15.2 s |
+
+So pauses of under a second are enough to give those figures, and no run was stuck. In the two slow runs that we
+followed to the end, the timer that we had suspected played no part that we could see. Noticing the death took about
+2 s, because starved nodes [widen their timeouts](election-storms.md). The election took under 2 s more. The rest was
+probes that timed out on their way to a leader that was there, since each hop waited for a paused node. We changed nothing: shorter
+timeouts are what made storms. This shows that starvation can explain the three cases, not that it did.
