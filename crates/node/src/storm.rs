@@ -11,10 +11,12 @@ use crate::time::ms;
 
 /// What each replica that a failure hits adds to a storm.
 const PER_REPLICA: Duration = Duration::from_micros(120);
+const LONGEST_FORECAST: Duration = ms(2000);
 /// A storm lasts this long after the node last had work left over, since its peers have too.
 const TAIL: Duration = ms(100);
-/// However busy the node stays, lost messages are repeated after this long.
-const LONGEST: Duration = ms(3000);
+/// On a slow machine it lasts up to this many times longer. Then lost messages must be repeated,
+/// however busy the node stays.
+const MOST_OVERRUN: u32 = 20;
 /// How long a trial that was won speaks for the other partitions with its leader and members.
 const PRECEDENT_HOLDS: Duration = ms(500);
 const INQUIRY_SPACING: Duration = ms(5);
@@ -24,8 +26,10 @@ const MAX_PRECEDENTS: usize = 64;
 /// successor stands, and whatever no request waits for is put off.
 #[derive(Default)]
 pub(crate) struct Storm {
-    began: Instant,
     until: Instant,
+    limit: Instant,
+    /// Whether the last turn left some of the storm's work undone.
+    is_behind: bool,
     precedents: Vec<Precedent>,
     /// The partitions that wait to begin a trial, by [`Need`].
     lines: [VecDeque<Index>; 3],
@@ -60,15 +64,24 @@ impl Storm {
     /// Counts a replica that has lost its leader, or a leader that has lost a zone.
     pub(crate) fn add_replica(&mut self, now: Instant) {
         if now >= self.until {
-            (self.began, self.until) = (now, now);
+            (self.until, self.limit) = (now, now);
         }
-        self.extend(self.until + PER_REPLICA);
+        self.until = self.until.max((self.until + PER_REPLICA).min(now + LONGEST_FORECAST));
+        self.limit = self.until.max(self.limit + PER_REPLICA * MOST_OVERRUN);
     }
 
-    /// Keeps a storm going, since the node is behind with it.
-    pub(crate) fn note_backlog(&mut self, now: Instant) {
+    /// Keeps a storm going for as long as the node is behind with it.
+    pub(crate) fn note_turn(&mut self, now: Instant, has_work_left: bool) {
+        self.is_behind = has_work_left && (self.is_behind || now < self.until);
+        if self.is_behind {
+            self.extend(now);
+        }
+    }
+
+    /// Keeps it going too while another node is still standing for its share.
+    pub(crate) fn note_candidate(&mut self, now: Instant) {
         if now < self.until {
-            self.extend(now + TAIL);
+            self.extend(now);
         }
     }
 
@@ -111,8 +124,8 @@ impl Storm {
         self.precedents.iter().any(|it| now < it.until && applies(it))
     }
 
-    fn extend(&mut self, until: Instant) {
-        self.until = self.until.max(until).min(self.began + LONGEST);
+    fn extend(&mut self, now: Instant) {
+        self.until = self.until.max(self.limit.min(now + TAIL));
     }
 }
 
@@ -133,11 +146,12 @@ mod tests {
     #[test]
     fn a_backlog_prolongs_a_storm_but_not_for_ever_and_starts_none() {
         let (mut storm, start) = (Storm::default(), Instant(1_000_000));
-        storm.note_backlog(start);
+        storm.note_turn(start, true);
         assert!(storm.until() <= start);
         (0..1000).for_each(|_| storm.add_replica(start));
         assert_eq!(storm.until(), start + PER_REPLICA * 1000);
-        (0..200).for_each(|turn| storm.note_backlog(start + ms(50) * turn));
-        assert_eq!(storm.until(), start + LONGEST);
+        storm.note_turn(start, true);
+        (0..200).for_each(|turn| storm.note_turn(start + ms(150) * turn, true));
+        assert_eq!(storm.until(), start + PER_REPLICA * 1000 * MOST_OVERRUN);
     }
 }

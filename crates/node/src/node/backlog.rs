@@ -69,9 +69,7 @@ impl Node {
         let left = share.saturating_sub(std::mem::take(&mut self.backlog.taken));
         let jobs = &mut self.cx.jobs;
         jobs.unrouted.extend(jobs.stranded.drain(..share.min(jobs.stranded.len())));
-        if self.has_work_left() {
-            self.cx.storm.note_backlog(self.cx.now());
-        }
+        self.cx.storm.note_turn(self.cx.now(), self.has_work_left());
         if !self.backlog.is_empty() {
             self.take_from_backlog(left);
             if self.backlog.is_empty() {

@@ -114,9 +114,14 @@ impl Partition {
             Message::Accepted { .. } | Message::Confirm { .. } | Message::Confirmed { .. } => true,
             _ => false,
         };
+        if matches!(message, Message::Prepare { .. }) {
+            cx.storm.note_candidate(cx.now());
+        }
+        let is_promise = matches!(message, Message::Promise(_));
         self.replica.handle(from, message, &mut cx.outbox);
         self.absorb(cx);
-        if !is_routine {
+        // Nor does a promise that leaves it standing, whose timer is set.
+        if !(is_routine || is_promise && self.replica.is_candidate()) {
             self.mind(cx);
         }
     }

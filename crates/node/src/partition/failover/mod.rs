@@ -130,14 +130,13 @@ impl Partition {
             (vigil.trouble, vigil.promised, vigil.since) = (trouble, promised, now);
             (vigil.trial, vigil.next_try) = (None, now);
         }
-        self.release_parked(cx);
+        let awaits_handoff = self.release_parked(cx);
         let next = match trouble {
             Trouble::None => self.end_vigil_if_idle(now),
             Trouble::Standing => self.tend_candidacy(cx),
             Trouble::Unfinished | Trouble::Leaderless => self.tend_trial(cx),
         };
-        let has_parked = self.vigil.as_ref().is_some_and(|vigil| !vigil.parked.is_empty());
-        self.wake(if has_parked { next.min(now + HANDOFF_WITHIN) } else { next }, cx);
+        self.wake(if awaits_handoff { next.min(now + HANDOFF_WITHIN) } else { next }, cx);
     }
 
     pub(super) fn survey_leader(&mut self, census: &mut Census, cx: &mut Context) {
@@ -149,6 +148,11 @@ impl Partition {
             let (now, vigil) = (cx.now(), self.vigil(cx));
             (vigil.since, vigil.next_try, vigil.trial) = (now, now, None);
             (vigil.is_cut_off, vigil.failures) = (false, 0);
+        }
+        // A lost zone sets off a sweep for each of its nodes.
+        let is_next = |vigil: &Vigil| vigil.turn >= Turn::Waiting(Need::Leader);
+        if self.vigil.as_deref().is_some_and(is_next) && self.has_reachable_quorums(cx) {
+            return;
         }
         if trouble != Trouble::None || self.vigil.is_some() {
             self.mind(cx);
@@ -283,9 +287,10 @@ impl Partition {
                 .unwrap_or_default()
     }
 
-    fn release_parked(&mut self, cx: &mut Context) {
+    /// Says whether any stay that must leave in time, since they wait only for a handoff.
+    fn release_parked(&mut self, cx: &mut Context) -> bool {
         if self.vigil(cx).parked.is_empty() {
-            return;
+            return false;
         }
         let (ballot, is_reachable) = (self.hint(cx).ballot, self.has_reachable_quorums(cx));
         let (now, vigil) = (cx.now(), self.vigil(cx));
@@ -301,6 +306,7 @@ impl Partition {
             }
             stays
         });
+        !expects_election && !vigil.parked.is_empty()
     }
 
     fn end_vigil_if_idle(&mut self, now: Instant) -> Instant {
