@@ -1,7 +1,7 @@
 //! What a partition is, fixed when the directory creates it and carried in every floor.
 
 use bytes::Bytes;
-use edgeward_paxos::{Configuration, Floor};
+use edgeward_paxos::{Blob, Configuration, Floor};
 use edgeward_store::{State, Version};
 use edgeward_topology::NodeId;
 use serde::{Deserialize, Serialize};
@@ -40,8 +40,8 @@ impl<'a> Charter<'a> {
         postcard::from_bytes(bytes).ok()
     }
 
-    pub(crate) fn encode(&self) -> Bytes {
-        postcard::to_stdvec(self).expect("writing to memory cannot fail").into_boxed_slice().into()
+    pub(crate) fn encode(&self) -> Blob {
+        postcard::to_stdvec(self).expect("writing to memory cannot fail")[..].into()
     }
 
     pub(crate) fn address(&self) -> Address {

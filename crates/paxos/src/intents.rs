@@ -1,9 +1,9 @@
 //! What is known about where values may have been committed.
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use thin_vec::ThinVec;
 
-use crate::{Ballot, Configuration, Member};
+use crate::{Ballot, Blob, Configuration, Member};
 
 /// The promise that certain ballots, if they lead, replicate to this configuration and no other.
 ///
@@ -29,27 +29,26 @@ pub struct Floor {
     pub configuration: Configuration,
     /// Members of collected intents that may not have been told yet. Travelling with the floor,
     /// the list reaches every later leader.
-    pub leftovers: Vec<Member>,
+    pub leftovers: ThinVec<Member>,
     /// What the partition is, so that a new member knows. The protocol never looks inside.
-    pub charter: Bytes,
+    pub charter: Blob,
 }
 
 /// A floor, which is itself a live intent, and the live intents above it.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Intents {
     floor: Floor,
-    above: Vec<Intent>,
+    above: ThinVec<Intent>,
 }
 
 impl Intents {
     /// A floor with nothing above it.
     pub fn new(floor: Floor) -> Self {
-        Self { floor, above: Vec::new() }
+        Self { floor, above: ThinVec::new() }
     }
 
     pub(crate) fn compact(&mut self, mut share: impl FnMut(&mut Configuration)) {
         share(&mut self.floor.configuration);
-        self.floor.charter = Bytes::copy_from_slice(&self.floor.charter);
         self.floor.leftovers.shrink_to_fit();
         self.above.shrink_to_fit();
     }

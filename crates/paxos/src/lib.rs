@@ -7,6 +7,7 @@
 
 mod acceptor;
 mod ballot;
+mod blob;
 mod candidate;
 mod configuration;
 mod intents;
@@ -19,6 +20,7 @@ mod replica;
 
 pub use acceptor::{Acceptor, Record};
 pub use ballot::{Ballot, Incarnation, Member, PartitionId, Slot};
+pub use blob::Blob;
 pub use configuration::Configuration;
 pub use intents::{Floor, Intent, Intents};
 pub use leader::{Leader, Reach, ReadRound};

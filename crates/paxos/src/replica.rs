@@ -112,8 +112,8 @@ impl Replica {
         }
     }
 
-    /// Swaps its configurations for the equal ones that `share` gives, and its charter for a copy
-    /// that counts no references. Most of a node's partitions have one of a few configurations.
+    /// Swaps its configurations for the equal ones that `share` gives. Most of a node's partitions
+    /// have one of a few.
     pub fn compact(&mut self, mut share: impl FnMut(&mut Configuration)) {
         self.acceptor.intents.compact(&mut share);
         if let Role::Leader(leader) = &mut self.role {

@@ -13,6 +13,7 @@ use std::time::Duration;
 use edgeward_paxos::Configuration;
 use edgeward_store::{Clock, Command, Rejection, Stage};
 use edgeward_topology::NodeId;
+use thin_vec::ThinVec;
 
 use super::Partition;
 use crate::catalog::DEFAULT_RESULT_TTL_MS;
@@ -38,7 +39,7 @@ pub(super) struct Tenure {
     /// A voter from another zone, where the partition may have been when that zone was fenced.
     pub(super) far_voter: Option<NodeId>,
     /// Requests that wait for the directory's word.
-    pub(super) held: Vec<JobKey>,
+    pub(super) held: ThinVec<JobKey>,
     ask_at: Instant,
 }
 

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use edgeward_paxos::{Accept, Ballot, Leader, Origin, Reach, ReadRound, Slot};
 use edgeward_topology::{NodeId, SiteId};
+use thin_vec::ThinVec;
 
 use super::generation::Tenure;
 use super::moves::Plan;
@@ -33,7 +34,7 @@ pub(super) struct Term {
     /// Moves, pins and the like, which take their turn.
     pub(super) controls: VecDeque<JobKey>,
     /// Each with the time at which it is answered even if nothing has changed.
-    pub(super) watchers: Vec<(Instant, JobKey)>,
+    pub(super) watchers: ThinVec<(Instant, JobKey)>,
     pub(super) plan: Option<Box<Plan>>,
     pub(super) demand: Demand,
     pub(super) tenure: Tenure,
@@ -72,7 +73,7 @@ impl Term {
             writes: VecDeque::new(),
             reads: VecDeque::new(),
             controls: VecDeque::new(),
-            watchers: Vec::new(),
+            watchers: ThinVec::new(),
             plan: None,
             demand: Demand::new(now),
             tenure: Tenure::default(),

@@ -132,13 +132,13 @@ fn founders(topology: &Topology) -> Vec<Vec<Member>> {
 
 pub(super) fn first_floor(address: &Address, configuration: Configuration) -> Floor {
     let charter = Charter::new(address).encode();
-    Floor { ballot: Ballot::origin(0), configuration, leftovers: Vec::new(), charter }
+    Floor { ballot: Ballot::origin(0), configuration, leftovers: [].into(), charter }
 }
 
 /// The first floor of the generation that fills a vacancy.
 pub(super) fn next_floor(vacancy: &Floor, configuration: Configuration) -> Floor {
     let ballot = Ballot::origin(vacancy.ballot.generation + 1);
-    Floor { ballot, configuration, leftovers: Vec::new(), charter: vacancy.charter.clone() }
+    Floor { ballot, configuration, leftovers: [].into(), charter: vacancy.charter.clone() }
 }
 
 pub(super) fn key(id: PartitionId) -> Bytes {

@@ -77,6 +77,11 @@ impl Hints {
         }
     }
 
+    pub(super) fn all_mut(&mut self) -> impl Iterator<Item = &mut Hint> {
+        let cached = self.cached.iter_mut().flat_map(|generation| generation.values_mut());
+        cached.map(|cached| &mut cached.hint).chain(self.registered.values_mut())
+    }
+
     pub(super) fn register(&mut self, id: PartitionId, hint: Hint, is_here: bool) {
         if self.registered.get(&id).is_some_and(|known| known.ballot > hint.ballot) {
             return;

@@ -174,11 +174,12 @@ impl Router {
     }
 
     /// Forgets the hints that the node's own records have overtaken.
-    pub(crate) fn shrink(&mut self, partitions: &Partitions, cx: &Context) {
+    pub(crate) fn shrink(&mut self, partitions: &Partitions, cx: &mut Context) {
         self.hints.forget(|id, hint| {
             let own = partitions.get(id).map(|partition| partition.hint(cx));
             own.is_some_and(|own| own.fresh && own.ballot > hint.ballot)
         });
+        self.hints.all_mut().for_each(|hint| cx.share(&mut hint.configuration));
     }
 
     /// Routes again all that waits for a node that has gone silent, or for its zone.

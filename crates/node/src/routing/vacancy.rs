@@ -70,7 +70,7 @@ pub(super) fn after(ballot: Ballot, charter: &Charter<'_>) -> Entry {
     let floor = Floor {
         ballot: Ballot::origin(ballot.generation + 1),
         configuration: Configuration::new(vec![vec![Member::founding(NOBODY)]]),
-        leftovers: Vec::new(),
+        leftovers: [].into(),
         charter: charter.encode(),
     };
     Entry { floor, leader: NOBODY }

@@ -2,8 +2,8 @@
 
 use bytes::Bytes;
 use edgeward_paxos::{
-    Accept, Ballot, Configuration, Floor, Member, Message, Outbox, PartitionId, Record, Replica,
-    Slot,
+    Accept, Ballot, Blob, Configuration, Floor, Member, Message, Outbox, PartitionId, Record,
+    Replica, Slot,
 };
 use edgeward_topology::NodeId;
 
@@ -25,7 +25,7 @@ fn accept(round: u32, values: &[&'static str]) -> Message {
 #[test]
 fn only_what_is_new_is_written_and_every_vote_waits_for_it() {
     let configuration = Configuration::new(vec![(1..=3).map(member).collect()]);
-    let (ballot, leftovers, charter) = (Ballot::origin(0), Vec::new(), Bytes::new());
+    let (ballot, leftovers, charter) = (Ballot::origin(0), [].into(), Blob::default());
     let (id, mut outbox) = (PartitionId(0, 0), Outbox::new(member(2)));
     let floor = Floor { ballot, configuration, leftovers, charter };
     let mut replica = Replica::new(id, floor, &mut outbox);

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use edgeward_paxos::{
-    Ballot, Configuration, Floor, Member, Mistake, Notice, Origin, PartitionId, Slot,
+    Ballot, Blob, Configuration, Floor, Member, Mistake, Notice, Origin, PartitionId, Slot,
 };
 use edgeward_topology::NodeId;
 
@@ -127,5 +127,5 @@ pub(crate) fn configuration(text: &str) -> Configuration {
 
 fn origin(generation: u32, configuration: Configuration) -> Arc<Floor> {
     let ballot = Ballot::origin(generation);
-    Arc::new(Floor { ballot, configuration, leftovers: Vec::new(), charter: Bytes::new() })
+    Arc::new(Floor { ballot, configuration, leftovers: [].into(), charter: Blob::default() })
 }
