@@ -61,7 +61,10 @@ impl Partition {
                 note.moves.drain(..note.moves.len().saturating_sub(MOVES_KEPT));
                 return self.command(&Command::Annotate(encode(&note)), cx);
             }
-            let Some(key) = self.term().controls.pop_front() else { return };
+            if self.term().controls.is_empty() {
+                return;
+            }
+            let key = self.term().controls.remove(0);
             if let Err(failure) = self.run_control(key, note, cx) {
                 cx.answer(key, Err(failure));
             }
@@ -144,7 +147,7 @@ impl Partition {
         if pin != note.pinned {
             note.pinned = pin;
             self.command(&Command::Annotate(encode(&note)), cx);
-            self.term().controls.push_front(key);
+            self.term().controls.insert(0, key);
         } else if is_pin {
             // A pin lasts, so a deposed leader must not vouch for it: a later one may have changed it.
             self.begin_read(key);

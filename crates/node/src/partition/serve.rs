@@ -59,7 +59,7 @@ impl Partition {
             Operation::Inspect => unreachable!("the router answers it"),
             Operation::Changes { .. } => return self.add_watcher(key, cx),
             Operation::Create { .. } | Operation::Move { .. } | Operation::Pin { .. } => {
-                self.term().controls.push_back(key);
+                self.term().controls.push(key);
             }
         }
         self.flush_soon(cx);

@@ -32,7 +32,7 @@ pub(super) struct Term {
     pub(super) writes: VecDeque<(Slot, JobKey)>,
     pub(super) reads: VecDeque<(ReadRound, JobKey)>,
     /// Moves, pins and the like, which take their turn.
-    pub(super) controls: VecDeque<JobKey>,
+    pub(super) controls: ThinVec<JobKey>,
     /// Each with the time at which it is answered even if nothing has changed.
     pub(super) watchers: ThinVec<(Instant, JobKey)>,
     pub(super) plan: Option<Box<Plan>>,
@@ -72,7 +72,7 @@ impl Term {
             ballot_since: now,
             writes: VecDeque::new(),
             reads: VecDeque::new(),
-            controls: VecDeque::new(),
+            controls: ThinVec::new(),
             watchers: ThinVec::new(),
             plan: None,
             demand: Demand::new(now),

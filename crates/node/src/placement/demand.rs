@@ -48,7 +48,7 @@ pub(crate) struct Demand {
     strays: u8,
     /// The last request.
     previous: Option<(SiteId, Instant)>,
-    run: Option<Run>,
+    run: Option<Box<Run>>,
     /// The busiest origins.
     weights: [(SiteId, f32); 4],
     /// The weight of all origins, listed or not.
@@ -115,7 +115,7 @@ impl Demand {
         let is_wary = self.strays >= STRAYS_OF_A_MISTAKE && self.requests < WARY_REQUESTS;
         let fewest = if is_wary { FEWEST_IN_RUN_AFTER_MISTAKE } else { FEWEST_IN_RUN };
         // Only its own requests make a run older, or a visitor's burst would be believed afterwards.
-        let is_believed = |run: &mut Run| {
+        let is_believed = |run: &mut Box<Run>| {
             run.length >= run.needed.clamp(fewest, MOST_IN_RUN)
                 && now - run.since >= SHORTEST_RUN
                 && is_one_place(run.site, origin, cx)
@@ -172,7 +172,7 @@ impl Demand {
                 let needed = self.needed_from(origin, cx);
                 let uncounted = first_of_two.filter(|_| self.run.is_some());
                 let (length, since) = uncounted.map_or((1, cx.now()), |(_, at)| (2, at));
-                self.run = Some(Run { site: origin, length, needed, since });
+                self.run = Some(Box::new(Run { site: origin, length, needed, since }));
             }
         }
     }

@@ -18,6 +18,8 @@ const STILL_FOR: Duration = ms(5000);
 /// Some changes have no record: a follower hears of a commit, or spare pages are let go. They must
 /// be saved too, but scrubbing makes a steady trickle of them.
 const UNLOGGED_GAP: Duration = ms(30_000);
+/// So many are no trickle, but all the last commits of leaders that have gone quiet.
+const MANY_UNLOGGED: usize = 1000;
 /// How fast a round goes at the least, in bytes a microsecond. It also keeps up with the log.
 const LEAST_PACE: u64 = 12;
 /// The most that one flush saves, since requests wait meanwhile.
@@ -88,7 +90,8 @@ impl Checkpointer {
         let least = cx.settings.checkpoint_bytes as u64;
         let threshold = (4 * self.last_size).clamp(least, 8 * least);
         let logged = cx.journal.bytes_written() - self.began.1;
-        let is_worth_it = logged > 0 || cx.has_spare_pages || now - self.began.0 > UNLOGGED_GAP;
+        let is_unlogged_due = now - self.began.0 > UNLOGGED_GAP || cx.dirty.len() > MANY_UNLOGGED;
+        let is_worth_it = logged > 0 || cx.has_spare_pages || is_unlogged_due;
         let has_come_to_rest = is_worth_it && now - self.still.1 > STILL_FOR;
         let is_time = now - self.began.0 > LONGEST_GAP || has_come_to_rest;
         logged > threshold || is_time && !cx.dirty.is_empty()

@@ -10,25 +10,35 @@ use crate::time::ms;
 
 /// A little longer than a still log waits to be saved, so that the saving has begun.
 const LULL: Duration = ms(6000);
+/// Once this much more has been saved, there is enough to let go for another pass to be worth it.
+const SAVED_SINCE_BYTES: u64 = 256 << 10;
 
 #[derive(Default)]
 pub(crate) struct Lull {
     /// The log's position and the reads served, and since when they have stood there.
     activity: (Lsn, u64),
     since: Instant,
-    was_taken: bool,
+    /// How much had been saved when it was last taken.
+    taken_at: Option<u64>,
 }
 
 impl Lull {
     pub(crate) fn observe(&mut self, cx: &Context) {
         let activity = (cx.journal.position().synced, cx.totals.reads);
         if activity != self.activity {
-            *self = Self { activity, since: cx.now(), was_taken: false };
+            *self = Self { activity, since: cx.now(), taken_at: None };
         }
     }
 
-    /// True once in each lull.
-    pub(crate) fn take(&mut self, now: Instant) -> bool {
-        now - self.since >= LULL && !std::mem::replace(&mut self.was_taken, true)
+    /// True once in each lull, and again if much was saved late. Leaders announce their last commits
+    /// as they clear out, which brings those states back into their followers' memory.
+    pub(crate) fn take(&mut self, cx: &Context) -> bool {
+        let saved = cx.shelf.bytes_written();
+        let is_due = cx.now() - self.since >= LULL
+            && self.taken_at.is_none_or(|before| saved - before > SAVED_SINCE_BYTES);
+        if is_due {
+            self.taken_at = Some(saved);
+        }
+        is_due
     }
 }

@@ -201,7 +201,7 @@ impl Upkeep {
             self.balancer.measure(cx);
             self.lull.observe(cx);
             // Only what has been saved can leave memory. A few stragglers must not hold up the rest.
-            if self.checkpointer.is_idle() && self.lull.take(now) {
+            if self.checkpointer.is_idle() && self.lull.take(cx) {
                 self.sweep.clear_out();
                 router.shrink(partitions, cx);
                 cx.shrink();

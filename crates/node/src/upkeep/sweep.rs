@@ -27,6 +27,7 @@ const LAZY_GAP: Duration = ms(500);
 const LAZY_GAP_PER_PARTITION: Duration = Duration::from_micros(20);
 /// State that nobody has used between two tidying sweeps leaves memory.
 const TIDY_EVERY: Duration = ms(15_000);
+const WORTH_TIDYING_BYTES: usize = 1 << 20;
 const CHECKS_PER_TIDY: u32 = 32;
 
 #[derive(Default)]
@@ -118,8 +119,8 @@ impl Sweep {
 
     fn begin(&mut self, partitions: usize, cx: &mut Context) {
         let now = cx.now();
-        // With nothing cached and nothing new, only the watch on passing peers is left to relax.
-        let has_work = cx.cached_bytes > 0 || partitions < 10_000;
+        // With little cached and nothing new, only the watch on passing peers is left to relax.
+        let has_work = cx.cached_bytes > WORTH_TIDYING_BYTES || partitions < 10_000;
         let tidy = now >= self.tidy_at && has_work;
         if self.next.is_none() && !tidy && !(cx.census_is_stale && now >= self.lazy_at) {
             return;

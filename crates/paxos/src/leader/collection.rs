@@ -1,5 +1,7 @@
 //! The Collect rule: once the past is safe in this configuration, drop the intents before it.
 
+use thin_vec::ThinVec;
+
 use super::{Leader, Reach};
 use crate::intents::members_of;
 use crate::outbox::Port;
@@ -15,9 +17,9 @@ pub(super) enum Collection {
     /// Stopped by the owner.
     Off,
     /// The floor is raised, and these members have not said that they synced it.
-    Raising(Vec<Member>),
+    Raising(ThinVec<Member>),
     /// An election quorum has it, though these do not. The leftovers are being told.
-    Raised(Vec<Member>),
+    Raised(ThinVec<Member>),
 }
 
 impl Leader {
@@ -76,7 +78,7 @@ impl Leader {
             (self.configuration.clone(), intents.floor().charter.clone());
         let floor = Floor { ballot: self.ballot, configuration, leftovers, charter };
         acceptor.learn(&Intents::new(floor), port);
-        self.collection = Collection::Raising(self.configuration.members().to_vec());
+        self.collection = Collection::Raising(self.configuration.members().into());
         self.untold(acceptor).for_each(|member| send_floor(member, acceptor, port));
     }
 
