@@ -13,7 +13,7 @@ use crate::partition::Partition;
 
 /// Chunks keep the table from being copied as it grows, which would be a pause. Each fills one of
 /// the allocator's sizes, since with huge pages whatever it rounds up takes memory too.
-const CHUNK: usize = (128 << 10) / size_of::<Partition>();
+const CHUNK: usize = (1 << 20) / size_of::<Partition>();
 
 #[derive(Default)]
 pub(crate) struct Partitions {

@@ -16,12 +16,13 @@ use crate::time::ms;
 const LONGEST_GAP: Duration = ms(120_000);
 const STILL_FOR: Duration = ms(5000);
 /// Some changes have no record: a follower hears of a commit, or spare pages are let go. They must
-/// be saved too, but scrubbing makes a steady trickle of them.
+/// be saved too, but scrubbing makes a steady trickle of them. The gap grows to this as the log
+/// stays still, since most come soon, when quiet leaders announce their last commits.
 const UNLOGGED_GAP: Duration = ms(30_000);
-/// So many are no trickle, but all the last commits of leaders that have gone quiet.
-const MANY_UNLOGGED: usize = 1000;
 /// How fast a round goes at the least, in bytes a microsecond. It also keeps up with the log.
 const LEAST_PACE: u64 = 12;
+/// While the log is still, there are no syncs for the engine to get in the way of.
+const RESTING_PACE: u64 = 60;
 /// The most that one flush saves, since requests wait meanwhile.
 const STEP_BYTES: u64 = 128 << 10;
 /// Saving waits while the engine is this far behind.
@@ -55,7 +56,10 @@ impl Checkpointer {
         }
         let Some(round) = &mut self.round else { return false };
         let logged = cx.journal.bytes_written() - self.began.1;
-        let allowed = (cx.now() - self.began.0).as_micros() as u64 * LEAST_PACE + logged;
+        let is_resting = cx.journal.position().synced == self.still.0;
+        let is_resting = is_resting && cx.now() - self.still.1 > STILL_FOR;
+        let pace = if is_resting { RESTING_PACE } else { LEAST_PACE };
+        let allowed = (cx.now() - self.began.0).as_micros() as u64 * pace + logged;
         let allowed = round.saved_before + allowed;
         let stop = allowed.min(cx.shelf.bytes_written() + STEP_BYTES);
         // Waiting for a whole step's worth keeps saves few and large.
@@ -90,7 +94,8 @@ impl Checkpointer {
         let least = cx.settings.checkpoint_bytes as u64;
         let threshold = (4 * self.last_size).clamp(least, 8 * least);
         let logged = cx.journal.bytes_written() - self.began.1;
-        let is_unlogged_due = now - self.began.0 > UNLOGGED_GAP || cx.dirty.len() > MANY_UNLOGGED;
+        let unlogged_gap = UNLOGGED_GAP.min((now - self.still.1) / 4);
+        let is_unlogged_due = now - self.began.0 > unlogged_gap;
         let is_worth_it = logged > 0 || cx.has_spare_pages || is_unlogged_due;
         let has_come_to_rest = is_worth_it && now - self.still.1 > STILL_FOR;
         let is_time = now - self.began.0 > LONGEST_GAP || has_come_to_rest;
