@@ -127,7 +127,7 @@ impl Members {
                 format!("--quota-backend-bytes={}", 8_u64 << 30),
             ]);
             let cores = cores.get(usize::from(index)).map_or(&[][..], Vec::as_slice);
-            members.0.push(launcher.launch(command, cores).context("cannot start etcd")?);
+            members.0.push(launcher.launch(command, cores, None).context("cannot start etcd")?);
         }
         Ok((members, (0..MEMBERS).map(client).collect()))
     }

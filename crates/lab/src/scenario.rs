@@ -43,6 +43,8 @@ pub(crate) struct Cluster {
     pub(crate) cores_per_node: usize,
     /// More flags for `edgeward node`.
     pub(crate) node_args: Vec<String>,
+    /// What the kernel lets each node allocate. A node that needs more crashes, which fails the run.
+    pub(crate) memory_limit_mb: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -316,7 +318,14 @@ impl Default for Scenario {
 impl Default for Cluster {
     fn default() -> Self {
         let (nodes_per_site, node_args) = (vec![3], Vec::new());
-        Self { zones: 6, sites_per_zone: 3, nodes_per_site, cores_per_node: 0, node_args }
+        Self {
+            zones: 6,
+            sites_per_zone: 3,
+            nodes_per_site,
+            cores_per_node: 0,
+            node_args,
+            memory_limit_mb: None,
+        }
     }
 }
 

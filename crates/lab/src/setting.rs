@@ -102,6 +102,7 @@ impl Setting {
             secrets: self.secrets.clone(),
             rules: first_rules(plan),
             node_args: plan.scenario.cluster.node_args.clone(),
+            memory_bytes: plan.scenario.cluster.memory_limit_mb.map(|mb| mb * 1_000_000),
             cores,
             ..Spec::new(&self.binary, folder, plan.topology.clone())
         })

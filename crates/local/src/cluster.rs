@@ -38,6 +38,8 @@ pub struct Spec {
     pub rules: Option<Rules>,
     /// More flags for `edgeward node`.
     pub node_args: Vec<String>,
+    /// The most that each node may allocate. One that asks for more is refused, and ends.
+    pub memory_bytes: Option<u64>,
     /// The cores that a node is confined to, if any.
     pub cores: BTreeMap<NodeId, Vec<usize>>,
 }
@@ -46,8 +48,18 @@ impl Spec {
     /// Every node on this machine, with new secrets and no faults.
     pub fn new(binary: impl Into<PathBuf>, folder: impl Into<PathBuf>, topology: Topology) -> Self {
         let (binary, folder) = (binary.into(), folder.into());
-        let (node_args, cores) = Default::default();
-        Self { binary, folder, topology, here: None, secrets: None, rules: None, node_args, cores }
+        let (secrets, rules, node_args, memory_bytes, cores) = Default::default();
+        Self {
+            binary,
+            folder,
+            topology,
+            here: None,
+            secrets,
+            rules,
+            node_args,
+            memory_bytes,
+            cores,
+        }
     }
 }
 
@@ -186,7 +198,7 @@ impl Cluster {
         let mut command = self.node_command(node);
         command.args(args).stdout(log.try_clone()?).stderr(log);
         let cores = self.spec.cores.get(&node).map_or(&[][..], Vec::as_slice);
-        let child = self.launcher.launch(command, cores);
+        let child = self.launcher.launch(command, cores, self.spec.memory_bytes);
         self.children().insert(node, child.with_context(|| format!("cannot start {node}"))?);
         Ok(())
     }

@@ -6,7 +6,9 @@ use std::process::{Child, Command};
 use std::sync::mpsc;
 use std::thread;
 
-use rustix::process::{Signal, getpid, getppid, set_parent_process_death_signal};
+use rustix::process::{
+    Resource, Rlimit, Signal, getpid, getppid, set_parent_process_death_signal, setrlimit,
+};
 use rustix::thread::{CpuSet, sched_setaffinity};
 
 type Order = (Command, mpsc::Sender<io::Result<Child>>);
@@ -29,8 +31,15 @@ impl Launcher {
     }
 
     /// Starts a process, confined to `cores` unless there are none.
+    ///
+    /// The kernel refuses it more than `memory_bytes` of heap and stacks, touched or not.
     #[allow(unsafe_code, reason = "only code between fork and exec can set these")]
-    pub fn launch(&self, mut command: Command, cores: &[usize]) -> io::Result<Child> {
+    pub fn launch(
+        &self,
+        mut command: Command,
+        cores: &[usize],
+        memory_bytes: Option<u64>,
+    ) -> io::Result<Child> {
         let parent = getpid();
         let mut set = CpuSet::new();
         cores.iter().for_each(|core| set.set(*core));
@@ -41,6 +50,9 @@ impl Launcher {
             }
             if set.count() > 0 {
                 sched_setaffinity(None, &set)?;
+            }
+            if memory_bytes.is_some() {
+                setrlimit(Resource::Data, Rlimit { current: memory_bytes, maximum: memory_bytes })?;
             }
             // New rules must not kill a node that has yet to set up its handler.
             // SAFETY: ignoring a signal runs no code of ours.

@@ -77,6 +77,7 @@ impl Hints {
         }
     }
 
+    #[allow(clippy::disallowed_methods, reason = "what is done to them shows in no order")]
     pub(super) fn all_mut(&mut self) -> impl Iterator<Item = &mut Hint> {
         let cached = self.cached.iter_mut().flat_map(|generation| generation.values_mut());
         cached.map(|cached| &mut cached.hint).chain(self.registered.values_mut())
