@@ -21,8 +21,7 @@ resend and 140 ms for a peer. So a busy node looked dead, and what followed made
 A turn now takes at most 8,192 parcels and 1,024 requests, and parcels first, since they are work that
 has been paid for. A stream may have 512 requests in the node's queue, so streams take turns. The rest
 wait in the stream's own lobby (`crates/server/src/frontend/lobby.rs`). Once that has stood for 150 ms,
-which a burst or a pause does not, new calls are refused while its first has waited over 25 ms. Calls
-for a partition that has a sixteenth of the lobby are refused from 10 ms.
+which a burst or a pause does not, new calls are refused while those ahead have waited over 25 ms.
 
 | on a quiet machine, three runs | most completed | completed when offered twice that |
 |---|---|---|
@@ -34,7 +33,7 @@ for a partition that has a sixteenth of the lobby are refused from 10 ms.
 - In `hot-partition`, 2,468 of about 50,000 requests to other partitions failed. We blamed the lobby,
   and gave them 150 ms while a hot partition is first in line. Then 2,492 failed, so that was not it.
   We now suspect that those of the flooding client queue behind its 360 MB/s in its own connection,
-  where only the SDK could put them first. That is not built.
+  where only the SDK could put them first. That was right: see below.
 - We thought that a hot partition would be dear. It is the cheapest load there is, since its writes
   share everything: one core took 200,000 a second. The scenario needs values of 3 KB to overload it.
 - Filling `big-data` took nodes with a 64 MiB cache to 1.4-1.85 GB. We blamed eviction, made it faster,
@@ -42,6 +41,39 @@ for a partition that has a sixteenth of the lobby are refused from 10 ms.
   its size. A follower hears of a commit only with the next message, so each kept the last write of
   every quiet partition, unapplied, where no eviction reached it. A leader now tells its followers when
   it evicts, and the peak is 357 MiB.
+
+## Fairness
+
+That left 5% of the other partitions' requests failing in `hot-partition`, and a p99 of 223 ms for the other clients
+in `greedy-client`. Each cause showed only once the one before was gone.
+
+| cause | remedy |
+|---|---|
+| The SDK had one queue of 64 MiB to a node, and refused everybody when it was full. The lobby was one queue too, and told partitions apart by 256 bins, so one in 256 shared the flood's fate. | In both, partitions take turns (`crates/turns`), and a call is refused only behind its own long line, or a crowd. |
+| The flood spent all of the client's retries. | Half of the budget is kept for partitions that have had little of it. |
+| Nearly every call of the flood was sent, decrypted and decoded, only to be refused. | After a final refusal, the SDK fails that partition's calls itself for 20 ms. |
+| Seats were freed as the node took a request, so megabytes queued for the log. | A stream has 512 KiB between its lobby and the sync. |
+| A leader commits without its slower follower, and ran far ahead of one that was checkpointing. Partitions led *there* had a p99 of 93 to 244 ms. | That room is held while a near follower is over 10 ms late, but for 40 ms at most, so a slow one leaves a stream 10 MB/s. |
+| A stream's task kept the thread for megabytes of calls, and nothing can overtake a full HTTP/2 window. | It yields after 256 calls, and the window is 1 MiB, not 4. A far client uploads more slowly for it. |
+| The saver and the compactor had as much of a node's one core as the node. | They run at nice 5. |
+
+| single runs on a crowded machine | `hot-partition`: failed | p99, ms | `greedy-client`: p99, ms | writes a second |
+|---|---|---|---|---|
+| before | 3,206 | infinite | 220 | 72,000 |
+| turns, retries, and bytes held until the sync | 0 | 860 | 223 | 31,000 |
+| the SDK fails a flood itself | 0 | 144, 211, 249 | 121, 197, 487 | 43,000 to 62,000 |
+| waiting for late followers | 0 | 272 | 92 | 38,000 |
+| yielding | 169 | 758 | 64 | 55,000 |
+| nice 5 | 5 | 319 | 53 | 54,000 |
+| the smaller window, and short lines are never refused | 0, 987 | 344, 3,703 | 70, 174 | 43,000, 38,000 |
+| the flood on its own agenda; disks in memory | 0 | 55 | 77 | 51,000 |
+
+The noise is larger than most of these steps. In the runs with failures all three nodes stood still together, for 0.3 to 3 s, most likely
+for a disk that others were using. The flood gets less through than it did, which is the price of short queues.
+
+Much of `hot-partition`'s tail was the lab's own. The flooding thread fell up to 800 ms behind, and its client's other
+requests waited in the same agenda. They now have one of their own, and still share the client, its queues and its connection.
+With less than about two cores for the whole run, requests of the flood went unanswered, before these changes and after the first of them.
 
 ## Checkpoints
 
