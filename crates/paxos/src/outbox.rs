@@ -178,11 +178,16 @@ impl Port<'_> {
 
     pub(crate) fn send(&mut self, to: Member, message: Message) {
         if message.may_overtake_sync() || self.makes(Mistake::VotingBeforeSync) {
-            self.outbox.ready.push_back(Envelope { to, partition: self.partition, message });
+            self.send_at_once(to, message);
         } else {
             // Even a vote that changed nothing waits: it may repeat one whose write is under way.
             self.send_after_sync(to, message);
         }
+    }
+
+    /// For a message that vouches for nothing but what is known to be on disk.
+    pub(crate) fn send_at_once(&mut self, to: Member, message: Message) {
+        self.outbox.ready.push_back(Envelope { to, partition: self.partition, message });
     }
 
     pub(crate) fn send_after_sync(&mut self, to: Member, message: Message) {

@@ -296,7 +296,7 @@ impl Replica {
         if heir == port.me() {
             return self.handle_handoff(heir, handoff, port);
         }
-        port.send(heir, Message::Handoff(Box::new(handoff.clone())));
+        self.leading().0.send_hop(heir, Message::Handoff(Box::new(handoff.clone())), port);
         if !port.makes(Mistake::ProposingAfterHandoff) {
             port.notify(Notice::HandedOff { heir, ballot: handoff.ballot });
             self.role = Role::HandedOff(Box::new((heir, handoff)));

@@ -73,13 +73,23 @@ impl Leader {
         Some((heir, Handoff { from, ballot: hop, configuration, intents, chosen, first, values }))
     }
 
+    /// Sends a declaration or a handoff. Neither is a vote. Each vouches only that this node will
+    /// never lead this ballot again, and so never give the hop another heir or propose after it.
+    /// That holds once the ballot is on its disk, which its own first vote shows.
+    pub(crate) fn send_hop(&self, to: Member, message: Message, port: &mut Port<'_>) {
+        match self.holds(port.me(), Slot(0)) {
+            true => port.send_at_once(to, message),
+            false => port.send(to, message),
+        }
+    }
+
     pub(super) fn resend_declaration(&self, acceptor: &Acceptor, port: &mut Port<'_>) {
         let Some(declaration) = &self.declaration else { return };
         for member in members_of(acceptor.intents().below(self.ballot.next_hop())) {
             if member != port.me() && !declaration.synced_by.contains(&member) {
                 let (ballot, hop) = (self.ballot, self.last_hop);
                 let intents = Box::new(acceptor.intents().clone());
-                port.send(member, Message::Declare { ballot, hop, intents });
+                self.send_hop(member, Message::Declare { ballot, hop, intents }, port);
             }
         }
     }

@@ -141,6 +141,42 @@ fn an_heir_writes_in_two_lives() {
     .explore();
 }
 
+/// The same heir declares the next hop in each life, for another heir each time.
+#[test]
+fn an_heir_hands_off_in_two_lives() {
+    Scenario {
+        opening: "found 3 n1,n2,n3 \n stand n1 n1,n2,n3 \n run \n declare n1 n2 n1,n2,n3 \n \
+                  run -handoff \n resend n1 \n slow-disk n2",
+        moves: "declare n2 n1 n1,n2,n3; crash n2; declare n2 n3 n1,n2,n3; propose n1 x; \
+                propose n3 y",
+        repeats: false,
+        lost: &["n2>* accept", "*>n2 accept", "collect", "refused"],
+        outcomes: vec![
+            ("one heir commits", |it| it.committed("x")),
+            ("the other commits", |it| it.committed("y")),
+        ],
+    }
+    .explore();
+}
+
+/// A leader's declaration and handoff leave before its records are synced, and it may lose those.
+#[test]
+fn a_leader_hands_off_ahead_of_its_disk() {
+    Scenario {
+        opening: "found 3 n1,n2,n3 \n stand n1 n1,n2,n3 \n run \n slow-disk n1",
+        moves: "propose n1 x; declare n1 n2 n1,n2,n3; crash n1; stand n1 n1,n2,n3; propose n2 y",
+        repeats: false,
+        lost: &["n2>n1 accept", "n1>n2 prepare", "n1>n2 accept", "collect", "refused"],
+        outcomes: vec![
+            ("the heir commits both", |it| it.committed("x") && it.committed("y")),
+            ("the old leader wins after the heir", |it| {
+                it.has_led("1.n1.1") && it.has_led("2.n1.0")
+            }),
+        ],
+    }
+    .explore();
+}
+
 type Outcome = (&'static str, fn(&State) -> bool);
 
 struct Scenario {
