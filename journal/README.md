@@ -12,7 +12,8 @@ why we chose as we did, what failed, and what we guessed wrong.
 ## Many partitions on many nodes
 
 - [Liveness by pairs](liveness-by-pairs.md): nodes watch each other, and a settled partition has no timer.
-- [Election storms](election-storms.md): two feedback loops, and how each was broken.
+- [Election storms](election-storms.md): two feedback loops, and how 22,000 elections came to take under a second.
+- [The slow moves](slow-moves.md): a fresh hint that was taken for a stale one, and two needless syncs.
 - [Routing](routing.md): the node that was asked stays in charge of a request.
 - [Placement](placement.md): when a partition follows its players, and when it must not.
 - [Gateways](gateways.md): keeping a large cluster from connecting every node to every other.

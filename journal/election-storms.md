@@ -30,7 +30,7 @@ after 400 ms; and copies to the new second zone began at once, on the same threa
 We took the last. We also stopped asking other zones in a trial when the leader's whole group is silent,
 which saves a long round trip: only that group could have objected, and witnesses never do.
 
-## Result
+## First result
 
 | `zone-loss`, one run each | recovery p50, ms | p99 | slowest | failed requests |
 |---|---|---|---|---|
@@ -39,8 +39,75 @@ which saves a long round trip: only that group could have objected, and witnesse
 | after (329e78b, 30 s) | 2,245 | 2,785 | 3,195 | 16,753 |
 
 Recovery looks quicker, but **the gain is not proven**: this is one run against two, of different lengths,
-on a noisy host, with other changes between them. More requests failed, too. **The target of 1,000 ms at
-p99 is missed.**
+on a noisy host, with other changes between them. More requests failed, too, and the target of 1,000 ms at
+p99 was missed.
 
-What is left is CPU. Eight nodes hold all the elections, up to 5,000 on one, each node on a single thread,
-and meanwhile they refuse other requests as overload.
+What was left was CPU. Eight nodes held all the elections, up to 5,000 on one, each node on a single thread,
+and meanwhile they refused other requests as overload.
+
+## Doing less, in slices
+
+The machine was too full to time real processes: with no fault, a write's p50 was 55 ms. So we wrote a
+throwaway *model*: 27 real nodes in one thread on a simulated clock, where each turn takes 1.5 times the CPU
+time that it really used. It has the city's load per node, frames encoded and lost, and no sockets or engine.
+
+We expected a hot spot, and the profile had none: its largest entry was 9%. The cost was the number of
+messages, so we counted those sent in the first second after the loss, by all nodes.
+
+| thousands | before | after | what changed |
+|---|---|---|---|
+| trial questions and answers | 88 | 2 to 4 | One won trial is a *precedent* for every partition with that leader and those members. |
+| Prepares and Promises | 181 | 182 | |
+| Accepts and votes, the ordinary load's too | 660 | 290 | See below. |
+| Collects and their answers | 69 | 0.6 | They follow the copies, which wait for the storm. |
+
+An election used to be followed by four rounds of Accepts: an empty one to introduce the ballot, the note of
+the leader's arrival, the waiting write, and that write again for members whose first answer showed a hole.
+Now there is one. A request goes straight to the first successor and waits there, so that it leaves with the
+introduction, and the empty Accept is dropped. The note waits for the collection. Successors are ranked each
+way round, so that two survivors share a dead node's elections evenly instead of two to one.
+
+Bystanders suffered from turns of up to 160 ms. Now a turn takes 64 of a storm's messages and leaves the rest
+in a *backlog*, which commits of settled partitions, requests and beats go past.
+
+| the model, `zone-loss` | recovery p99, ms | bystanders over 15 ms, in the 5 s after the loss |
+|---|---|---|
+| before, three seeds | 1,262, 1,416, 1,271 | 10.7%, 11.4%, 10.9% |
+| fewer messages and a backlog, one run | 1,286 | 15.0% |
+| and elections waiting in line, three seeds | 894, 938, 956 | 0.4%, 0.2%, 0.4% |
+
+The first and last rows ran side by side. **The backlog alone did nothing**: the sweep still began every trial
+within 25 ms, before any precedent was set. It took the window that we had turned down above, though not of a
+fixed size: a turn begins 16 elections while the backlog is empty, and one while it is not.
+
+Three more things turned up.
+
+- **A second storm, two seconds later.** Every member of a partition whose floor waited for a copy asked all the
+  others what had become of it: 396,000 questions in one second. Such inquiries now begin 5 ms apart.
+- **A storm that ends by the clock collapses on a slow machine.** We first ended each after 3 s at most. With turns
+  four times as slow, elections then stalled at 15,900 of 21,000, presumably as timeouts and second successors
+  took over. A storm now lasts while there is work left, up to 20 times its forecast, and the same run finishes in 5.2 s.
+- **A busy driver never waited, and so seldom looked at its sockets.** It now yields to them between such turns.
+  We found that by reading, and did not measure it apart.
+
+Not built: electing in both neighbouring zones, since the second holds no data and would need a copy first; and
+asking only a bare quorum, which saves an eighth of the messages and makes every lost frame a stall.
+
+## Result
+
+| the city on a quiet machine, one run each | `329e78b` | `34914c5` | target |
+|---|---|---|---|
+| `zone-loss`: recovery p50, ms | 2,245 | 557 | |
+| p99 | 2,785 | 791 | < 1,000: met |
+| slowest | 3,195 | 1,352 | < 2,000: met |
+| bystanders' p99 | infinite | 77.8 | < 15: **missed** |
+| failed requests | 16,753 | 397 | |
+| `site-loss`: recovery p99 | 281, 266 | 249 | < 300: met |
+
+We do not know what the bystanders wait for. The copies are one suspect: 44,000 of them reach the one disk that
+all nodes share within seconds, and a sync took 14.7 ms at p99 in that run. With about seven runnable threads to a
+core, 7,000 elections on two nodes still took 2.8 to 8.0 s at p99.
+
+**`site-loss`'s 250 failed requests are not the cluster's.** All are `Unreachable`, and they are what the silent
+site's own clients had in flight. In a small run 20 failed when the silence lasted 8 s, and none when it lasted
+4 s, which is within their deadline.
