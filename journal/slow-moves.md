@@ -43,6 +43,13 @@ a row, and on the city's one disk a sync takes 3 to 4 ms at p50 and 10 to 15 at 
 A declaration and a handoff are not votes. They vouch only that the sender will never lead this ballot again, which
 is true once the ballot is on its disk. From then on they now leave at once, as confirmations for reads do.
 
-Every model passed this change with exactly as many states as before, which showed that **none of them reached it**.
-We added two that do. With the condition about the ballot taken out, one of them fails: an heir declares a hop,
+| the model with syncs of 3.5 ms, one run each | near move p50 | p99 | far move p99 |
+|---|---|---|---|
+| five syncs | 35.1 ms | 43.1 | 3.3 round trips |
+| three | 25.7 | 29.9 | 3.0 |
+
+Writes just after a far move did not gain: 13.5 and 15.3 ms over the round trip at p99, of some 600 each.
+
+Every one of the protocol's exhaustive models passed this change with exactly as many states as before, which showed
+that **none of them reached it**. We added two that do. With the condition about the ballot taken out, one of them fails: an heir declares a hop,
 loses power, takes up the same handoff again, and gives that hop to another node.
