@@ -65,10 +65,10 @@ impl Partitions {
         at: usize,
         visit: impl Fn(&Partition, usize, Step),
     ) {
-        prefetch::ahead(at, |later, step| match (list.get(later), step) {
-            (Some(Some(index)), Step::Record) => prefetch::value(&self[*index]),
-            (Some(Some(index)), _) => visit(&self[*index], later, step),
-            _ => {}
+        prefetch::ahead(at, list.len(), |later, step| match (list[later], step) {
+            (Some(index), Step::Record) => prefetch::value(&self[index]),
+            (Some(index), _) => visit(&self[index], later, step),
+            (None, _) => {}
         });
     }
 

@@ -2,15 +2,16 @@
 //!
 //! A write follows a chain of pointers through a partition that has long left the caches, and would
 //! wait for memory at each. But a node works through lists, so it knows which partitions are next.
-//! It visits each a few times beforehand, and asks for one more [`Step`] of the chain at each visit.
+//! It goes over the next few dozen once for each [`Step`] of the chain, and only then works on them.
 
 use std::collections::VecDeque;
 
 const LINE_BYTES: usize = 64;
 /// Beyond this, the processor sees for itself that memory is being read in order.
 const MOST_BYTES: usize = 640;
-/// How many items are worked on between two steps of one item.
-const STRIDE: usize = 2;
+/// How many items are asked for together. Even a hint waits for its address to be translated, and
+/// those waits overlap only if no other work comes between the hints.
+const GROUP: usize = 32;
 
 /// How far along the chain to ask. A step reads only what the steps before it have asked for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -64,14 +65,14 @@ fn range(start: usize, size: usize) {
     }
 }
 
-/// Call this before working on item `at` of a list. It names the steps that are due, and for which
-/// items, some of which may be past the end.
-#[inline]
-pub fn ahead(at: usize, mut visit: impl FnMut(usize, Step)) {
-    for (step, left) in [(Step::Record, 4), (Step::Parts, 3), (Step::Lists, 2), (Step::Key, 1)] {
-        let item = at + left * STRIDE;
-        // The first items have had no earlier visits.
-        (if at == 0 { 0 } else { item }..=item).for_each(|item| visit(item, step));
+/// Call this before working on item `at` of `count`. It names the steps that are due, and for which
+/// items.
+#[inline(always)]
+pub fn ahead(at: usize, count: usize, mut visit: impl FnMut(usize, Step)) {
+    if at.is_multiple_of(GROUP) {
+        for step in [Step::Record, Step::Parts, Step::Lists, Step::Key] {
+            (at..count.min(at + GROUP)).for_each(|item| visit(item, step));
+        }
     }
 }
 
@@ -82,8 +83,8 @@ mod tests {
     #[test]
     fn every_item_gets_each_step_once_and_in_order_before_its_turn() {
         let mut steps = vec![Vec::new(); 40];
-        for at in 0..30 {
-            ahead(at, |item, step| steps[item].push(step));
+        for at in 0..40 {
+            ahead(at, 40, |item, step| steps[item].push(step));
             assert_eq!(steps[at], [Step::Record, Step::Parts, Step::Lists, Step::Key]);
         }
     }
