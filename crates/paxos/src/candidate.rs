@@ -2,15 +2,13 @@
 
 use std::collections::BTreeMap;
 
-use bytes::Bytes;
-
 use crate::configuration::is_majority;
 use crate::intents::members_of;
 use crate::leader::Inheritance;
 use crate::outbox::Port;
 use crate::{
     Acceptor, Ballot, Chosen, Configuration, Copy, Entry, Member, Message, Mistake, Origin, Probe,
-    Promise, Slot,
+    Promise, Slot, Value,
 };
 
 /// A replica that is standing. Its floor and intents are its own acceptor's.
@@ -34,7 +32,7 @@ pub(crate) struct Candidate {
 struct Report {
     committed: bool,
     ballot: Ballot,
-    value: Bytes,
+    value: Value,
 }
 
 impl Candidate {
@@ -172,7 +170,7 @@ impl Candidate {
     }
 
     /// The value for each slot from `first` on, or `None` if a committed one is only in a copy.
-    fn values_to_adopt(&self, first: Slot, port: &mut Port<'_>) -> Option<Vec<Bytes>> {
+    fn values_to_adopt(&self, first: Slot, port: &mut Port<'_>) -> Option<Vec<Value>> {
         let chosen = self.longest.0;
         let last = self.reports.last_key_value().map_or(Slot(0), |(slot, _)| *slot);
         let slots = (first.0..=last.max(chosen.through).0).map(Slot);
@@ -187,7 +185,7 @@ impl Candidate {
             Some(report) => Some(report.value.clone()),
             None => {
                 port.probe(Probe::FilledGap);
-                Some(Bytes::new())
+                Some(Value::default())
             }
         };
         slots.map(adopt).collect()

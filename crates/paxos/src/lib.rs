@@ -17,6 +17,7 @@ mod message;
 mod mistake;
 mod outbox;
 mod replica;
+mod value;
 
 pub use acceptor::{Acceptor, Record};
 pub use ballot::{Ballot, Incarnation, Member, PartitionId, Slot};
@@ -29,3 +30,4 @@ pub use message::{Accept, Copy, Handoff, Introduction, Message, Promise, Values}
 pub use mistake::Mistake;
 pub use outbox::{Envelope, Notice, Origin, Outbox, Probe, WriteId};
 pub use replica::Replica;
+pub use value::Value;

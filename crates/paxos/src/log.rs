@@ -2,11 +2,10 @@
 
 use std::collections::VecDeque;
 
-use bytes::Bytes;
 use edgeward_prefetch::{self as prefetch, Step};
 use serde::{Deserialize, Serialize};
 
-use crate::{Ballot, Slot};
+use crate::{Ballot, Slot, Value};
 
 /// Applied entries are kept for members that lag, up to these limits. A dead member claims this in
 /// every partition at once, so the owner calls `shrink` wherever a copy would be cheap.
@@ -19,7 +18,7 @@ const RETAINED_BYTES: usize = 4 << 20;
 pub struct Entry {
     pub slot: Slot,
     pub ballot: Ballot,
-    pub value: Bytes,
+    pub value: Value,
 }
 
 /// The knowledge that every slot up to `through` was committed, in ballots no higher than `by`.
@@ -110,14 +109,14 @@ impl Log {
     pub(crate) fn prefetch(&self, step: Step) {
         match (step, self.entries.front()) {
             (Step::Parts, _) => prefetch::queue(&self.entries),
-            // The oldest is about to be applied or dropped. Its count of references can be asked
-            // for only by reading it.
-            (Step::Key, Some(entry)) => _ = std::hint::black_box(entry.value.is_unique()),
+            (Step::Lists, Some(oldest)) if oldest.slot <= self.applied => {
+                oldest.value.prefetch_count();
+            }
             _ => {}
         }
     }
 
-    pub(crate) fn accept(&mut self, ballot: Ballot, first: Slot, values: &[Bytes]) {
+    pub(crate) fn accept(&mut self, ballot: Ballot, first: Slot, values: &[Value]) {
         self.restamp(ballot);
         for (offset, value) in values.iter().enumerate() {
             let slot = first.plus(offset);
@@ -162,13 +161,13 @@ impl Log {
         }
     }
 
-    pub(crate) fn next_committed(&mut self) -> Option<(Slot, Bytes)> {
+    pub(crate) fn next_committed(&mut self) -> Option<(Slot, &Value)> {
         if self.applied == self.commit() {
             return None;
         }
         self.applied = self.applied.next();
         let entry = self.get(self.applied).expect("the committed prefix has no holes");
-        Some((entry.slot, entry.value.clone()))
+        Some((entry.slot, &entry.value))
     }
 
     /// Forgets applied entries that every member holds, or that are too many to keep.

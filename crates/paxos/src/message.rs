@@ -4,10 +4,10 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::{Ballot, Chosen, Configuration, Entry, Floor, Intents, ReadRound, Slot};
+use crate::{Ballot, Chosen, Configuration, Entry, Floor, Intents, ReadRound, Slot, Value};
 
 /// The values of consecutive slots. A quiet partition sends one at a time.
-pub type Values = SmallVec<[Bytes; 1]>;
+pub type Values = SmallVec<[Value; 1]>;
 
 /// One message of the protocol.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -112,7 +112,7 @@ pub struct Handoff {
     /// The slot of the first value. The heir holds those before it.
     pub first: Slot,
     /// The rest of the log.
-    pub values: Vec<Bytes>,
+    pub values: Vec<Value>,
 }
 
 impl Message {
@@ -137,7 +137,7 @@ impl Message {
 
     /// Roughly its encoded size, for filling frames.
     pub fn size(&self) -> usize {
-        fn sum<'a>(values: impl Iterator<Item = &'a Bytes>) -> usize {
+        fn sum<'a>(values: impl Iterator<Item = &'a Value>) -> usize {
             values.map(|value| value.len() + 24).sum()
         }
         let values = match self {

@@ -8,7 +8,7 @@ use crate::leader::{Inheritance, inherit};
 use crate::outbox::Port;
 use crate::{
     Acceptor, Ballot, Configuration, Copy, Floor, Handoff, Intents, Leader, Member, Message,
-    Mistake, Notice, Origin, Outbox, PartitionId, Probe, Reach, ReadRound, Record, Slot,
+    Mistake, Notice, Origin, Outbox, PartitionId, Probe, Reach, ReadRound, Record, Slot, Value,
 };
 
 /// After any call that takes the outbox, the owner drains its notices, and only then takes
@@ -84,7 +84,7 @@ impl Replica {
     }
 
     /// The next committed value to apply.
-    pub fn next_committed(&mut self) -> Option<(Slot, Bytes)> {
+    pub fn next_committed(&mut self) -> Option<(Slot, &Value)> {
         self.acceptor.log.next_committed()
     }
 
@@ -192,7 +192,7 @@ impl Replica {
     }
 
     /// Gives `value` the next slot. Panics unless it leads.
-    pub fn propose(&mut self, value: Bytes) -> Slot {
+    pub fn propose(&mut self, value: Value) -> Slot {
         self.leading().0.propose(value)
     }
 

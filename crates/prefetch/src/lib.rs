@@ -5,6 +5,7 @@
 //! It goes over the next few dozen once for each [`Step`] of the chain, and only then works on them.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 const LINE_BYTES: usize = 64;
 /// Beyond this, the processor sees for itself that memory is being read in order.
@@ -36,6 +37,12 @@ pub fn value<T>(value: &T) {
 #[inline]
 pub fn slice<T>(items: &[T]) {
     range(items.as_ptr().addr(), size_of_val(items));
+}
+
+/// Asks for the counts of references, which lie just before the items.
+#[inline]
+pub fn counts<T>(items: &Arc<[T]>) {
+    range(items.as_ptr().addr() - 2 * size_of::<usize>(), 1);
 }
 
 /// Asks for the last item of a list, and the place of the next.

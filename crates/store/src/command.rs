@@ -43,7 +43,10 @@ impl Command {
     /// The bytes for [`crate::State::apply`]. They are never empty: empty bytes do nothing.
     pub fn encode(&self) -> Bytes {
         match self {
-            Self::Write { id, body, clock } => return Self::encode_write(*id, body, *clock),
+            Self::Write { id, body, clock } => {
+                let (head, body) = Self::encode_write(*id, body, *clock);
+                [&head, body].concat()
+            }
             Self::Tick(clock) => [&[TICK][..], &clock.encode()].concat(),
             Self::Retire(clock) => [&[RETIRE][..], &clock.encode()].concat(),
             Self::Annotate(note) => [&[ANNOTATE][..], note].concat(),
@@ -54,9 +57,12 @@ impl Command {
         .into()
     }
 
-    /// The same as encoding a [`Command::Write`], for a caller that keeps the body.
-    pub fn encode_write(id: RequestId, body: &Body, clock: Clock) -> Bytes {
-        [&[WRITE][..], &clock.encode(), &id.0.to_le_bytes(), &body.0].concat().into()
+    /// The encoding of a [`Command::Write`] in two pieces, for a caller that keeps the body.
+    pub fn encode_write(id: RequestId, body: &Body, clock: Clock) -> ([u8; 33], &[u8]) {
+        let mut head = [WRITE; 33];
+        head[1..17].copy_from_slice(&clock.encode());
+        head[17..].copy_from_slice(&id.0.to_le_bytes());
+        (head, &body.0)
     }
 
     /// The reverse of [`Command::encode`], sharing `bytes`. `None` if they are empty or malformed.

@@ -5,7 +5,7 @@ use std::sync::LazyLock;
 use bytes::Bytes;
 use edgeward_paxos::{Notice, PartitionId, Replica, Slot};
 use edgeward_storage::Lsn;
-use edgeward_store::{Damage, Finding, Pages, Read, State};
+use edgeward_store::{Damage, Finding, Pages, Read, Rejection, State, Written};
 
 use super::Partition;
 use crate::context::Context;
@@ -18,6 +18,10 @@ const DEAR_TO_COPY: u64 = 1 << 20;
 
 /// Sealing is done in one go, so a partition that is being filled is saved ahead of its turn.
 const MOST_UNSEALED_BYTES: u32 = 8 << 20;
+
+/// How many committed slots a follower may leave unapplied, while its log is under this size.
+pub(super) const MOST_PUT_OFF: usize = 14;
+const MOST_PUT_OFF_BYTES: usize = 16 << 10;
 
 static ROOT: LazyLock<PartitionId> = LazyLock::new(|| Address::root().id());
 
@@ -76,6 +80,7 @@ impl Partition {
 
     /// Its turn in a round of saving.
     pub(crate) fn checkpoint(&mut self, cx: &mut Context) {
+        self.apply_committed(cx);
         self.in_dirty = false;
         self.save(cx);
     }
@@ -85,6 +90,8 @@ impl Partition {
         if self.content.state.is_none() || std::mem::take(&mut self.content.used) {
             return false;
         }
+        self.apply_committed(cx);
+        self.content.used = false;
         self.save(cx);
         self.announce_commit(cx);
         self.replica.shrink();
@@ -154,22 +161,15 @@ impl Partition {
     pub(super) fn apply_committed(&mut self, cx: &mut Context) {
         let (mut applied, mut was_asked) = (false, false);
         let was_evicted = self.content.state.is_none();
-        while let Some((slot, value)) = self.replica.next_committed() {
-            let (partition, generation) = (self.id(), self.intents().floor().ballot.generation);
-            cx.trace(|| Trace::Committed { partition, generation, slot, value: value.clone() });
-            if slot == Slot(1) {
-                self.content.state = Some(Box::new(self.charter().first_state()));
-            }
-            let result = self.with_state(cx, |state, pages| state.apply(&value, pages));
-            if let Some(result) = result.flatten().filter(|_| self.is_leading()) {
+        while let Some((slot, _)) = self.replica.next_committed() {
+            if let Some(result) = self.apply(slot, cx).filter(|_| self.is_leading()) {
                 self.answer_write(slot, result, cx);
             }
             was_asked |= !cx.questions.is_empty() && self.answer_questions(cx);
             applied = true;
-            self.content.unsealed_bytes =
-                self.content.unsealed_bytes.saturating_add(value.len() as u32);
         }
         if applied {
+            self.account(cx);
             self.content.changed = true;
             self.mark_unsaved(cx);
             self.note_applied(cx);
@@ -185,6 +185,53 @@ impl Partition {
             self.content.used = false;
             self.evict_if_unused(cx);
         }
+    }
+
+    /// Applies the slot that was just taken from the log, and gives its result if it is a write.
+    fn apply(&mut self, slot: Slot, cx: &mut Context) -> Option<Result<Written, Rejection>> {
+        let (partition, acceptor) = (self.id(), self.replica.acceptor());
+        let value = &acceptor.log().get(slot).expect("it was just taken").value;
+        cx.trace(|| {
+            let generation = acceptor.intents().floor().ballot.generation;
+            Trace::Committed { partition, generation, slot, value: Bytes::copy_from_slice(value) }
+        });
+        if cx.is_untrusted() {
+            return None;
+        }
+        if slot == Slot(1) {
+            self.content.state = Some(Box::new(self.charter().first_state()));
+        } else if self.content.state.is_none() {
+            self.content.state = Some(self.load(cx)?);
+        }
+        let Content { state, used, unsealed_bytes, .. } = &mut self.content;
+        (*used, *unsealed_bytes) = (true, unsealed_bytes.saturating_add(value.len() as u32));
+        let state = state.as_mut().expect("just loaded");
+        let result = state.apply(value, &mut cx.shelf.pages(partition));
+        cx.intact(result)?
+    }
+
+    /// Whether the slots that the leader's next routine message commits may wait to be applied.
+    ///
+    /// Nobody reads a follower's state, and fetching it from memory costs more than applying to it.
+    /// So it is fetched once for several slots. Whatever does look at it applies them first.
+    #[inline]
+    pub(super) fn may_put_off(&self) -> bool {
+        let log = self.replica.acceptor().log();
+        log.commit().since(log.applied()) < MOST_PUT_OFF
+            && log.bytes() < MOST_PUT_OFF_BYTES
+            && self.content.state.is_some()
+            && !(self.is_leading() || self.replica.is_candidate() || self.transfers.is_some())
+            && self.id() != *ROOT
+    }
+
+    /// Stands in for `apply_committed`. The log has grown by `bytes`, which the cache answers for.
+    pub(super) fn put_off(&mut self, bytes: usize, cx: &mut Context) {
+        let log = self.replica.acceptor().log();
+        if log.applied() < log.commit() {
+            self.content.used = true;
+            self.mark_unsaved(cx);
+        }
+        self.set_share(self.content.bytes as usize + bytes, cx);
     }
 
     /// Throws the state away, for a copy's head or for nothing.
@@ -254,6 +301,10 @@ impl Partition {
         // Slots that are kept for other members go when the state does.
         let log = self.replica.acceptor().log().bytes();
         let bytes = self.content.state.as_ref().map_or(0, |state| state.memory() + log);
+        self.set_share(bytes, cx);
+    }
+
+    fn set_share(&mut self, bytes: usize, cx: &mut Context) {
         let bytes = u32::try_from(bytes).unwrap_or(u32::MAX);
         cx.cached_bytes = cx.cached_bytes + bytes as usize - self.content.bytes as usize;
         self.content.bytes = bytes;

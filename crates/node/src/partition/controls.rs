@@ -100,6 +100,7 @@ impl Partition {
     }
 
     pub(crate) fn inspect(&mut self, cx: &mut Context) -> Box<Inspection> {
+        self.apply_committed(cx);
         let is_vacant = is_vacant(&self.intents().floor().configuration);
         let live_intents = if is_vacant { Vec::new() } else { self.live_intents() };
         let has_applied = self.replica.acceptor().log().applied() > Slot(0);

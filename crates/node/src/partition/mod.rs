@@ -118,6 +118,14 @@ impl Partition {
             cx.storm.note_candidate(cx.now());
         }
         let is_promise = matches!(message, Message::Promise(_));
+        if is_routine && self.may_put_off() && !self.is_questioned(cx) {
+            let before = self.replica.acceptor().log().bytes();
+            self.replica.handle(from, message, &mut cx.outbox);
+            self.take_output(cx);
+            return self.put_off(self.replica.acceptor().log().bytes().saturating_sub(before), cx);
+        }
+        // Applied first, what was put off leaves the log while it is still in the processor's cache.
+        self.apply_committed(cx);
         self.replica.handle(from, message, &mut cx.outbox);
         self.absorb(cx);
         // Nor does a promise that leaves it standing, whose timer is set.
@@ -127,6 +135,7 @@ impl Partition {
     }
 
     pub(crate) fn learn(&mut self, intents: &Intents, cx: &mut Context) {
+        self.apply_committed(cx);
         self.replica.learn(intents, &mut cx.outbox);
         self.absorb(cx);
         self.mind(cx);

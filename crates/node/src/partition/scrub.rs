@@ -86,6 +86,11 @@ impl Partition {
         }
         cx.questions.push((self.index, from, stretch));
         self.answer_questions(cx);
+        self.apply_committed(cx);
+    }
+
+    pub(super) fn is_questioned(&self, cx: &Context) -> bool {
+        cx.questions.iter().any(|(index, ..)| *index == self.index)
     }
 
     /// Called after each slot while any question waits. One whose slot has passed goes unanswered.

@@ -1,6 +1,6 @@
 //! A leader's main job: writes and reads.
 
-use edgeward_paxos::Slot;
+use edgeward_paxos::{Slot, Value};
 use edgeward_store::{Clock, Command, Rejection, Stage, Written};
 
 use super::Partition;
@@ -45,7 +45,8 @@ impl Partition {
                 let ttl_ms = keyspace.map_or(DEFAULT_RESULT_TTL_MS, |it| it.result_ttl_ms);
                 let clock =
                     Clock { now_ms: agreed_ms, horizon_ms: agreed_ms.saturating_sub(ttl_ms) };
-                let slot = self.replica.propose(Command::encode_write(*id, body, clock));
+                let (head, body) = Command::encode_write(*id, body, clock);
+                let slot = self.replica.propose(Value::joined(&head, body));
                 job.doubts += 1;
                 self.term().writes.push_back((slot, key));
                 self.note_request(origin, cx);
@@ -90,7 +91,7 @@ impl Partition {
 
     /// Proposes a command of the leader's own.
     pub(super) fn command(&mut self, command: &Command, cx: &mut Context) {
-        self.term().own_command = self.replica.propose(command.encode());
+        self.term().own_command = self.replica.propose(command.encode().into());
         self.flush_soon(cx);
     }
 

@@ -7,14 +7,13 @@ mod replication;
 
 use std::collections::VecDeque;
 
-use bytes::Bytes;
 use edgeward_prefetch::{self as prefetch, Step};
 
 pub(crate) use handoff::inherit;
 pub use reads::ReadRound;
 
 use crate::outbox::Port;
-use crate::{Acceptor, Ballot, Chosen, Configuration, Member, Slot, Values};
+use crate::{Acceptor, Ballot, Chosen, Configuration, Member, Slot, Value, Values};
 
 /// How much may be proposed and not yet committed.
 const WINDOW_SLOTS: usize = 16_384;
@@ -37,7 +36,7 @@ pub(crate) struct Inheritance {
     pub(crate) configuration: Configuration,
     pub(crate) chosen: Chosen,
     /// For the slots after its own acceptor's committed prefix.
-    pub(crate) values: Vec<Bytes>,
+    pub(crate) values: Vec<Value>,
 }
 
 /// The state of one term. It lives only in memory: a node that restarts leads nothing.
@@ -145,7 +144,7 @@ impl Leader {
             inherited: own.through.plus(values.len()),
             commit: own.through,
             votes: VecDeque::new(),
-            window_bytes: values.iter().map(Bytes::len).sum(),
+            window_bytes: values.iter().map(|value| value.len()).sum(),
             unsent: values.into(),
             overdue: Slot(0),
             reads: reads::Reads::default(),
@@ -159,7 +158,7 @@ impl Leader {
         leader
     }
 
-    pub(crate) fn propose(&mut self, value: Bytes) -> Slot {
+    pub(crate) fn propose(&mut self, value: Value) -> Slot {
         self.window_bytes += value.len();
         self.unsent.push(value);
         self.last_sent().plus(self.unsent.len())

@@ -327,7 +327,7 @@ fn is_spent(packet: &Packet, recipient: &Node) -> bool {
 
 impl State {
     fn committed(&self, value: &str) -> bool {
-        self.world.ledger.committed(0).any(|committed| committed == value)
+        self.world.ledger.committed(0).any(|committed| **committed == *value.as_bytes())
     }
 
     fn has_read(&self) -> bool {

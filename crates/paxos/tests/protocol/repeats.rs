@@ -1,6 +1,7 @@
 //! A repeated proposal is not written again, yet its vote still stands for what is on disk.
 
 use bytes::Bytes;
+use edgeward_paxos::Value;
 use edgeward_paxos::{
     Accept, Ballot, Blob, Configuration, Floor, Member, Message, Outbox, PartitionId, Record,
     Replica, Slot,
@@ -15,7 +16,7 @@ fn accept(round: u32, values: &[&'static str]) -> Message {
     Message::Accept(Accept {
         ballot: Ballot { round, candidate: member(1), ..Ballot::origin(0) },
         first: Slot(1),
-        values: values.iter().copied().map(Bytes::from).collect(),
+        values: values.iter().copied().map(Value::from).collect(),
         commit: Slot(0),
         held_by_all: Slot(0),
         introduction: None,
@@ -37,7 +38,9 @@ fn only_what_is_new_is_written_and_every_vote_waits_for_it() {
 
     let records: Vec<_> = std::iter::from_fn(|| outbox.poll_record()).map(|it| it.1).collect();
     let written = records.iter().filter_map(|record| match record {
-        Record::Accepted { values, .. } => Some(values.concat()),
+        Record::Accepted { values, .. } => {
+            Some(values.iter().flat_map(|value| value.to_vec()).collect::<Vec<_>>())
+        }
         _ => None,
     });
     assert_eq!(written.collect::<Vec<_>>(), [&b"a"[..], b"", b"b", b"a"]);

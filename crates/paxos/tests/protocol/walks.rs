@@ -213,7 +213,7 @@ impl Walk {
         self.step(leader, Action::Read)?;
         self.drain()?;
         let node = self.world.node(leader).clone();
-        assert!(node.state().last().is_some_and(|value| value == "last"), "nothing commits");
+        assert!(node.state().last().is_some_and(|value| **value == *b"last"), "nothing commits");
         assert!(self.world.ledger.has_answered_a_read, "no read is answered");
         let (term, acceptor) = (node.leader().unwrap(), node.acceptor().unwrap());
         assert!(term.has_collected() && acceptor.intents().live().count() == 1, "intents creep");

@@ -111,7 +111,9 @@ impl Durability {
         match record {
             Record::Accepted { ballot, first, values, .. } => {
                 let log = (partition, ballot.generation);
-                for (offset, value) in values.into_iter().enumerate() {
+                for (offset, value) in
+                    values.iter().map(|value| Bytes::copy_from_slice(value)).enumerate()
+                {
                     let slot = first.plus(offset);
                     let old = self.holding(log, by).values.insert(slot, value.clone());
                     if old.is_some_and(|old| old != value) {

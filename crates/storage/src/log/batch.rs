@@ -30,9 +30,13 @@ impl Batch {
         Self { after: last, last, bytes: Vec::new() }
     }
 
-    /// Sets memory aside for about `size` bytes of records, which saves copying as it grows.
+    /// Sets memory aside in an empty batch for about `size` bytes of records, which saves copying as it grows.
     pub fn with_room(mut self, size: usize) -> Self {
         self.bytes.reserve(HEADER + size + size / 2);
+        // The log's thread had this memory last. Taking it back in one sweep is far quicker than
+        // waiting for it record by record.
+        self.bytes.resize(size, 0);
+        self.bytes.clear();
         self
     }
 

@@ -1,7 +1,6 @@
 //! What each command does to a state.
 
 use bytes::Bytes;
-use edgeward_prefetch::{self as prefetch, Step};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Contents, Stage, State};
@@ -31,7 +30,7 @@ impl State {
     /// every later command and read.
     pub fn apply(
         &mut self,
-        command: &Bytes,
+        command: &[u8],
         pages: &mut dyn Pages,
     ) -> Result<Option<Result<Written, Rejection>>, Damage> {
         let (contents, mut pager) = self.parts(pages)?;
@@ -40,18 +39,20 @@ impl State {
         result
     }
 
-    /// Asks for the memory that applying `command` will need.
+    /// Asks for the memory that applying any write will need.
     #[inline]
-    pub fn prefetch(&self, command: &[u8], step: Step) {
-        let Contents { keys, results, .. } = &self.contents;
-        if step == Step::Lists {
-            prefetch::slice(command);
-            results.prefetch();
-            keys.prefetch_index();
-        } else if let Some(CommandView::Write { body, .. }) = CommandView::parse(command)
+    pub fn prefetch(&self) {
+        self.contents.results.prefetch();
+        self.contents.keys.prefetch_index();
+    }
+
+    /// Asks for the key that `command` names. Call it a while after [`State::prefetch`].
+    #[inline]
+    pub fn prefetch_key(&self, command: &[u8]) {
+        if let Some(CommandView::Write { body, .. }) = CommandView::parse(command)
             && let Some(key) = plain_put_key(body)
         {
-            keys.prefetch_key(key);
+            self.contents.keys.prefetch_key(key);
         }
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use bytes::Bytes;
+use edgeward_paxos::Value;
 use edgeward_paxos::{Acceptor, Ballot, Configuration, Leader, Slot};
 
 use super::Node;
@@ -27,8 +27,8 @@ pub(crate) enum Violation {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(crate) struct Ledger {
     /// For each generation, each slot's value and a ballot by which it was committed.
-    committed: Vec<Vec<(Bytes, Ballot)>>,
-    proposed: BTreeMap<Bytes, Slot>,
+    committed: Vec<Vec<(Value, Ballot)>>,
+    proposed: BTreeMap<Value, Slot>,
     pub(crate) terms: BTreeMap<Ballot, Configuration>,
     pub(crate) has_answered_a_read: bool,
     /// The first, since the rest would follow from it.
@@ -36,7 +36,7 @@ pub(crate) struct Ledger {
 }
 
 impl Ledger {
-    pub(crate) fn committed(&self, generation: u32) -> impl Iterator<Item = &Bytes> {
+    pub(crate) fn committed(&self, generation: u32) -> impl Iterator<Item = &Value> {
         self.slots(generation).iter().map(|(value, _)| value)
     }
 
@@ -44,7 +44,7 @@ impl Ledger {
         self.violation.get_or_insert(violation);
     }
 
-    pub(super) fn proposed(&mut self, value: Bytes, slot: Slot) {
+    pub(super) fn proposed(&mut self, value: Value, slot: Slot) {
         assert!(self.proposed.insert(value, slot).is_none(), "every proposal is unique");
     }
 
@@ -59,7 +59,7 @@ impl Ledger {
         }
     }
 
-    pub(super) fn applied(&mut self, acceptor: &Acceptor, state: &[Bytes]) {
+    pub(super) fn applied(&mut self, acceptor: &Acceptor, state: &[Value]) {
         let generation = acceptor.intents().floor().ballot.generation;
         if self.committed(generation).zip(state).any(|(first, again)| first != again) {
             return self.violate(Violation::TwoValuesInOneSlot);
@@ -76,7 +76,7 @@ impl Ledger {
     /// Only the newest generation must be kept: the directory has given up the others.
     pub(super) fn check(&mut self, nodes: &[Arc<Node>], generation: u32) {
         let slots = || (1..).map(Slot).zip(self.slots(generation));
-        let is_on_disks = |(slot, (value, _)): (Slot, &(Bytes, Ballot))| {
+        let is_on_disks = |(slot, (value, _)): (Slot, &(Value, Ballot))| {
             self.terms.values().rev().any(|configuration| {
                 configuration.is_replication_quorum(|member| {
                     nodes[member.node.index() - 1].value_on_disk(slot) == Some(value)
@@ -99,7 +99,7 @@ impl Ledger {
         }
     }
 
-    fn slots(&self, generation: u32) -> &[(Bytes, Ballot)] {
+    fn slots(&self, generation: u32) -> &[(Value, Ballot)] {
         self.committed.get(generation as usize).map_or(&[], Vec::as_slice)
     }
 }

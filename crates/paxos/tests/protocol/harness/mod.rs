@@ -8,6 +8,7 @@ mod packet;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use edgeward_paxos::Value;
 use edgeward_paxos::{
     Ballot, Blob, Configuration, Floor, Member, Mistake, Notice, Origin, PartitionId, Slot,
 };
@@ -26,9 +27,9 @@ pub(crate) enum Action {
     /// Stands above this rival.
     Stand(Ballot, Configuration),
     /// Proposes and flushes.
-    Propose(Bytes),
+    Propose(Value),
     /// Proposes, and leaves the value waiting for a flush.
-    Queue(Bytes),
+    Queue(Value),
     Read,
     Warm(Vec<Member>),
     Declare(Member, Configuration),
@@ -54,8 +55,8 @@ pub(crate) enum Event {
     Sent(Packet),
     Notice(Notice),
     Led(Ballot, Configuration, Origin),
-    Applied(Slot, Bytes),
-    Answered(Vec<Bytes>),
+    Applied(Slot, Value),
+    Answered(Vec<Value>),
 }
 
 /// Every node, and the ledger against which they are checked.

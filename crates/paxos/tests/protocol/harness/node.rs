@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use bytes::Bytes;
+use edgeward_paxos::Value;
 use edgeward_paxos::{
     Acceptor, Ballot, Floor, Intents, Leader, Member, Message, Mistake, Notice, Outbox, Reach,
     ReadRound, Record, Replica, Slot, WriteId,
@@ -27,7 +27,7 @@ pub(crate) struct Node {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct Holding {
     replica: Replica,
-    state: Vec<Bytes>,
+    state: Vec<Value>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -57,7 +57,7 @@ impl Node {
         self.replica()?.leader()
     }
 
-    pub(crate) fn state(&self) -> &[Bytes] {
+    pub(crate) fn state(&self) -> &[Value] {
         self.memory.as_ref().map_or(&[], |memory| &memory.state)
     }
 
@@ -69,7 +69,7 @@ impl Node {
         self.disk.as_ref().map_or(Ballot::default(), |disk| disk.replica.acceptor().promised())
     }
 
-    pub(super) fn value_on_disk(&self, slot: Slot) -> Option<&Bytes> {
+    pub(super) fn value_on_disk(&self, slot: Slot) -> Option<&Value> {
         self.disk.as_ref()?.value(slot)
     }
 
@@ -184,7 +184,7 @@ impl Node {
         while let Some((slot, value)) = memory.replica.next_committed() {
             memory.state.push(value.clone());
             assert_eq!(slot.0, memory.state.len() as u64, "slots are applied in order");
-            events.push(Event::Applied(slot, value));
+            events.push(Event::Applied(slot, value.clone()));
         }
         ledger.applied(memory.replica.acceptor(), &memory.state);
         for (to, ballot) in copies {
@@ -211,7 +211,9 @@ impl Node {
             if let Some(notice) = disk.replica.replay(&record) {
                 disk.take(&notice);
             }
-            disk.state.extend(std::iter::from_fn(|| disk.replica.next_committed()).map(|it| it.1));
+            disk.state.extend(std::iter::from_fn(|| {
+                disk.replica.next_committed().map(|it| it.1.clone())
+            }));
         }
         self.outbox.handle_synced(WriteId(self.outbox.polled().0 - self.unsynced.len() as u64));
     }
@@ -258,7 +260,7 @@ impl Holding {
         }
     }
 
-    fn value(&self, slot: Slot) -> Option<&Bytes> {
+    fn value(&self, slot: Slot) -> Option<&Value> {
         let accepted = || Some(&self.replica.acceptor().log().get(slot)?.value);
         self.state.get(slot.0 as usize - 1).or_else(accepted)
     }

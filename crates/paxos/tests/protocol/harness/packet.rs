@@ -4,7 +4,7 @@ use std::fmt;
 use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
-use bytes::Bytes;
+use edgeward_paxos::Value;
 use edgeward_paxos::{Member, Message};
 use xxhash_rust::xxh3::Xxh3;
 
@@ -44,8 +44,8 @@ impl Packet {
     }
 
     /// Writes values as `[x y]`, with `_` for one that fills a gap.
-    pub(crate) fn list<'a>(values: impl IntoIterator<Item = &'a Bytes>) -> String {
-        let word = |value: &Bytes| match value.is_empty() {
+    pub(crate) fn list<'a>(values: impl IntoIterator<Item = &'a Value>) -> String {
+        let word = |value: &Value| match value.is_empty() {
             true => "_".to_owned(),
             false => String::from_utf8_lossy(value.trim_ascii_end()).into_owned(),
         };
