@@ -3,7 +3,7 @@
 use std::hash::BuildHasher;
 
 use edgeward_paxos::{Floor, Intents, PartitionId, Replica};
-use edgeward_prefetch::{self as prefetch, Step};
+use edgeward_prefetch::{self as prefetch, Basket, Step};
 use hashbrown::HashTable;
 use rustc_hash::FxBuildHasher;
 
@@ -63,11 +63,11 @@ impl Partitions {
         &self,
         list: &[Option<Index>],
         at: usize,
-        visit: impl Fn(&Partition, usize, Step),
+        visit: impl Fn(&Partition, usize, Step, &mut Basket),
     ) {
-        prefetch::ahead(at, list.len(), |later, step| match (list[later], step) {
-            (Some(index), Step::Record) => prefetch::value(&self[index]),
-            (Some(index), _) => visit(&self[index], later, step),
+        prefetch::ahead(at, list.len(), |later, step, basket| match (list[later], step) {
+            (Some(index), Step::Record) => basket.value(&self[index]),
+            (Some(index), _) => visit(&self[index], later, step, basket),
             (None, _) => {}
         });
     }

@@ -1,6 +1,7 @@
 //! A partition's ordered map: a flat list of leaves, which the head names one by one.
 
 use bytes::Bytes;
+use edgeward_prefetch::Basket;
 use smallvec::{SmallVec, smallvec};
 
 use crate::body::NEVER;
@@ -81,18 +82,18 @@ impl Keys {
     }
 
     #[inline]
-    pub(crate) fn prefetch_index(&self) {
+    pub(crate) fn prefetch_index(&self, basket: &mut Basket) {
         match &self.branches[..] {
-            [only] => only.leaf.cached().prefetch_index(),
-            several => edgeward_prefetch::slice(several),
+            [only] => only.leaf.cached().prefetch_index(basket),
+            several => basket.slice(several),
         }
     }
 
     /// With several leaves, finding the key would itself wait for memory.
     #[inline]
-    pub(crate) fn prefetch_key(&self, key: &[u8]) {
+    pub(crate) fn prefetch_key(&self, key: &[u8], basket: &mut Basket) {
         if let [only] = &self.branches[..] {
-            only.leaf.cached().prefetch_key(key);
+            only.leaf.cached().prefetch_key(key, basket);
         }
     }
 

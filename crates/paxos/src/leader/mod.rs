@@ -7,7 +7,7 @@ mod replication;
 
 use std::collections::VecDeque;
 
-use edgeward_prefetch::{self as prefetch, Step};
+use edgeward_prefetch::{Basket, Step};
 
 pub(crate) use handoff::inherit;
 pub use reads::ReadRound;
@@ -184,13 +184,13 @@ impl Leader {
     }
 
     #[inline]
-    pub(crate) fn prefetch(&self, step: Step) {
+    pub(crate) fn prefetch(&self, step: Step, basket: &mut Basket) {
         match step {
-            Step::Parts => prefetch::value(self),
+            Step::Parts => basket.value(self),
             Step::Lists => {
-                prefetch::slice(&self.followers);
-                prefetch::slice(self.configuration.members());
-                prefetch::queue(&self.votes);
+                basket.slice(&self.followers);
+                basket.slice(self.configuration.members());
+                basket.queue(&self.votes);
             }
             Step::Record | Step::Key => {}
         }
