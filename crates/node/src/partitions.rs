@@ -3,7 +3,7 @@
 use std::hash::BuildHasher;
 
 use edgeward_paxos::{Floor, Intents, PartitionId, Replica};
-use edgeward_prefetch::{self as prefetch, Basket, Step};
+use edgeward_prefetch::{self as prefetch, Step};
 use hashbrown::HashTable;
 use rustc_hash::FxBuildHasher;
 
@@ -63,12 +63,12 @@ impl Partitions {
         &self,
         list: &[Option<Index>],
         at: usize,
-        visit: impl Fn(&Partition, usize, Step, &mut Basket),
+        visit: impl Fn(&Partition, usize, Step),
     ) {
-        prefetch::ahead(at, list.len(), |later, step, basket| match (list[later], step) {
-            (Some(index), Step::Record) => basket.value(&self[index]),
-            (Some(index), _) => visit(&self[index], later, step, basket),
-            (None, _) => {}
+        prefetch::ahead(at, |later, step| match (list.get(later), step) {
+            (Some(Some(index)), Step::Record) => prefetch::value(&self[*index]),
+            (Some(Some(index)), _) => visit(&self[*index], later, step),
+            _ => {}
         });
     }
 

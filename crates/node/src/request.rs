@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use edgeward_paxos::{Ballot, PartitionId};
-use edgeward_prefetch::{Basket, Step};
+use edgeward_prefetch::Step;
 use edgeward_store::{Body, Changes, Export, Found, Read, Rejection, RequestId, Version, Written};
 use edgeward_topology::NodeId;
 use serde::{Deserialize, Serialize};
@@ -275,9 +275,9 @@ impl Failure {
 
 impl Request {
     /// It was made on another thread, and so is in another core's cache.
-    pub(crate) fn prefetch(&self, step: Step, basket: &mut Basket) {
-        if let (Step::Parts, Operation::Write { body, .. }) = (step, &self.operation) {
-            body.prefetch(basket);
+    pub(crate) fn prefetch(&self, step: Step) {
+        if let (Step::Lists, Operation::Write { body, .. }) = (step, &self.operation) {
+            body.prefetch();
         }
     }
 

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use edgeward_prefetch::{Basket, Step};
+use edgeward_prefetch::{self as prefetch, Step};
 use serde::{Deserialize, Serialize};
 
 use crate::{Ballot, Slot, Value};
@@ -106,11 +106,11 @@ impl Log {
     }
 
     #[inline]
-    pub(crate) fn prefetch(&self, step: Step, basket: &mut Basket) {
+    pub(crate) fn prefetch(&self, step: Step) {
         match (step, self.entries.front()) {
-            (Step::Parts, _) => basket.queue(&self.entries),
+            (Step::Parts, _) => prefetch::queue(&self.entries),
             (Step::Lists, Some(oldest)) if oldest.slot <= self.applied => {
-                oldest.value.prefetch_count(basket);
+                oldest.value.prefetch_count();
             }
             _ => {}
         }

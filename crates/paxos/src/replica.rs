@@ -1,7 +1,7 @@
 //! One node's part in one partition: always an acceptor, and at times a candidate or a leader.
 
 use bytes::Bytes;
-use edgeward_prefetch::{Basket, Step};
+use edgeward_prefetch::Step;
 
 use crate::candidate::Candidate;
 use crate::leader::{Inheritance, inherit};
@@ -90,10 +90,10 @@ impl Replica {
 
     /// Asks for the memory that taking a proposal or a message will need.
     #[inline]
-    pub fn prefetch(&self, step: Step, basket: &mut Basket) {
-        self.acceptor.log.prefetch(step, basket);
+    pub fn prefetch(&self, step: Step) {
+        self.acceptor.log.prefetch(step);
         if let Role::Leader(leader) = &self.role {
-            leader.prefetch(step, basket);
+            leader.prefetch(step);
         }
     }
 

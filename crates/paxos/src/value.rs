@@ -4,7 +4,7 @@ use std::fmt;
 use std::ops::Deref;
 use std::sync::Arc;
 
-use edgeward_prefetch::Basket;
+use edgeward_prefetch as prefetch;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 /// Bytes that the protocol never looks inside. The default is empty, and means nothing.
@@ -24,16 +24,10 @@ impl Value {
         Self(bytes)
     }
 
-    /// Asks for its bytes.
-    #[inline]
-    pub fn prefetch(&self, basket: &mut Basket) {
-        basket.shared(&self.0, usize::MAX);
-    }
-
     /// Asks for the memory that cloning or dropping it will need.
     #[inline]
-    pub(crate) fn prefetch_count(&self, basket: &mut Basket) {
-        basket.shared(&self.0, 0);
+    pub fn prefetch_count(&self) {
+        prefetch::counts(&self.0);
     }
 }
 

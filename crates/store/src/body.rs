@@ -1,7 +1,6 @@
 //! A write as bytes, and a view of those bytes that borrows its keys and values.
 
 use bytes::Bytes;
-use edgeward_prefetch::Basket;
 use serde::{Deserialize, Serialize};
 
 use crate::limits::{MAX_STEPS, MAX_TRANSACTION_BYTES, check_key, check_value};
@@ -41,8 +40,8 @@ impl Body {
     }
 
     /// Asks the processor for its bytes.
-    pub fn prefetch(&self, basket: &mut Basket) {
-        basket.slice(&self.0);
+    pub fn prefetch(&self) {
+        edgeward_prefetch::slice(&self.0);
     }
 
     /// The encoded size in bytes.

@@ -1,7 +1,6 @@
 //! A partition's ordered map: a flat list of leaves, which the head names one by one.
 
 use bytes::Bytes;
-use edgeward_prefetch::Basket;
 use smallvec::{SmallVec, smallvec};
 
 use crate::body::NEVER;
@@ -82,18 +81,18 @@ impl Keys {
     }
 
     #[inline]
-    pub(crate) fn prefetch_index(&self, basket: &mut Basket) {
+    pub(crate) fn prefetch_index(&self) {
         match &self.branches[..] {
-            [only] => only.leaf.cached().prefetch_index(basket),
-            several => basket.slice(several),
+            [only] => only.leaf.cached().prefetch_index(),
+            several => edgeward_prefetch::slice(several),
         }
     }
 
     /// With several leaves, finding the key would itself wait for memory.
     #[inline]
-    pub(crate) fn prefetch_key(&self, key: &[u8], basket: &mut Basket) {
+    pub(crate) fn prefetch_key(&self, key: &[u8]) {
         if let [only] = &self.branches[..] {
-            only.leaf.cached().prefetch_key(key, basket);
+            only.leaf.cached().prefetch_key(key);
         }
     }
 

@@ -4,8 +4,6 @@
 //! miss as seldom as it can: a key is found by its hash in one short array, not by a binary search
 //! through the keys, and is overwritten where it lies. Order is restored only when it is needed.
 
-use edgeward_prefetch::Basket;
-
 use crate::body::NEVER;
 use crate::codec::Cursor;
 use crate::limits::MAX_KEY_BYTES;
@@ -150,16 +148,16 @@ impl Leaf {
     }
 
     #[inline]
-    pub(crate) fn prefetch_index(&self, basket: &mut Basket) {
-        basket.slice(&self.pointers);
+    pub(crate) fn prefetch_index(&self) {
+        edgeward_prefetch::slice(&self.pointers);
     }
 
     #[inline]
-    pub(crate) fn prefetch_key(&self, key: &[u8], basket: &mut Basket) {
+    pub(crate) fn prefetch_key(&self, key: &[u8]) {
         let tag = tag(key);
         if let Some(pointer) = self.pointers.iter().find(|pointer| pointer.tag == tag) {
             let rest = &self.bytes[pointer.offset.into()..];
-            basket.slice(&rest[..rest.len().min(USUAL_RECORD_BYTES)]);
+            edgeward_prefetch::slice(&rest[..rest.len().min(USUAL_RECORD_BYTES)]);
         }
     }
 

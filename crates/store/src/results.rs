@@ -4,8 +4,6 @@
 //! sealed run is read and rewritten only for an ID that arrives late, and is dropped whole once the
 //! horizon has passed it. Whatever the clients' clocks say, a lookup reads one page at most.
 
-use edgeward_prefetch::Basket;
-
 use crate::codec::{Cursor, Encode};
 use crate::paged::{Ledger, Paged, Pager, Sealer};
 use crate::run::{Outcome, Run};
@@ -106,8 +104,8 @@ impl Results {
     }
 
     #[inline]
-    pub(crate) fn prefetch(&self, writes: usize, basket: &mut Basket) {
-        self.newest.run.cached().prefetch(writes, basket);
+    pub(crate) fn prefetch(&self) {
+        self.newest.run.cached().prefetch();
     }
 
     /// When the latest ID was issued. Replicas agree on it, unless it is before the horizon.

@@ -1,7 +1,5 @@
 //! One page of request results, in the order of their IDs.
 
-use edgeward_prefetch::Basket;
-
 use crate::codec::{Cursor, Encode};
 use crate::paged::{Content, Kind};
 use crate::{ActionResult, Damage, Rejection, RequestId, Version, Written};
@@ -79,8 +77,8 @@ impl Run {
     }
 
     #[inline]
-    pub(crate) fn prefetch(&self, writes: usize, basket: &mut Basket) {
-        basket.tail(&self.receipts, writes);
+    pub(crate) fn prefetch(&self) {
+        edgeward_prefetch::tail(&self.receipts);
     }
 
     fn add_detail(&mut self, write: impl FnOnce(&mut Vec<u8>)) -> u64 {

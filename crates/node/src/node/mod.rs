@@ -105,9 +105,9 @@ impl Node {
         let indexes: Vec<_> = requests.iter().map(find).collect();
         let mut requests = requests.into_iter();
         for at in 0..indexes.len() {
-            self.partitions.look_ahead(&indexes, at, |partition, later, step, basket| {
-                partition.prefetch(step, basket);
-                requests.as_slice()[later - at].1.prefetch(step, basket);
+            self.partitions.look_ahead(&indexes, at, |partition, later, step| {
+                partition.prefetch(step);
+                requests.as_slice()[later - at].1.prefetch(step);
             });
             let (ticket, request) = requests.next().expect("there is an index for each");
             self.handle_request(now, ticket, request);

@@ -50,9 +50,9 @@ impl Node {
         let indexes: Vec<_> = parcels.iter().map(find).collect();
         let mut parcels = parcels.into_iter();
         for at in 0..indexes.len() {
-            self.partitions.look_ahead(&indexes, at, |partition, later, step, basket| {
+            self.partitions.look_ahead(&indexes, at, |partition, later, step| {
                 if let Parcel::Paxos(_, message) = &parcels.as_slice()[later - at] {
-                    partition.prefetch_for(message, step, basket);
+                    partition.prefetch_for(message, step);
                 }
             });
             take(self, parcels.next().expect("there is an index for each"));

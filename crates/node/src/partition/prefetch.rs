@@ -1,7 +1,7 @@
 //! Which of a partition's memory a request or a message is about to need.
 
 use edgeward_paxos::Message;
-use edgeward_prefetch::{Basket, Step};
+use edgeward_prefetch::{self as prefetch, Step};
 
 use super::Partition;
 use super::content::MOST_PUT_OFF;
@@ -9,36 +9,41 @@ use super::content::MOST_PUT_OFF;
 impl Partition {
     /// For a request or a timer, which do not touch the state.
     #[inline]
-    pub(crate) fn prefetch(&self, step: Step, basket: &mut Basket) {
-        self.replica.prefetch(step, basket);
+    pub(crate) fn prefetch(&self, step: Step) {
+        self.replica.prefetch(step);
         match (step, &self.term) {
-            (Step::Parts, Some(term)) => basket.value(&**term),
-            (Step::Lists, Some(term)) => basket.queue(&term.writes),
+            (Step::Parts, Some(term)) => prefetch::value(&**term),
+            (Step::Lists, Some(term)) => prefetch::queue(&term.writes),
             _ => {}
         }
     }
 
     /// For a message, which may let slots be applied.
     #[inline]
-    pub(crate) fn prefetch_for(&self, message: &Message, step: Step, basket: &mut Basket) {
-        self.prefetch(step, basket);
-        if let (Step::Parts, Message::Accept(accept)) = (step, message) {
-            accept.values.iter().take(4).for_each(|value| value.prefetch(basket));
+    pub(crate) fn prefetch_for(&self, message: &Message, step: Step) {
+        self.prefetch(step);
+        if let (Step::Lists, Message::Accept(accept)) = (step, message) {
+            for value in accept.values.iter().take(4) {
+                value.prefetch_count();
+                prefetch::slice(value);
+            }
         }
         let log = self.replica.acceptor().log();
         let will_apply = log.whole() > log.applied() && !self.may_put_off();
         let Some(state) = self.cached_state().filter(|_| will_apply) else { return };
         let most = if self.is_leading() { 1 } else { MOST_PUT_OFF + 1 };
-        let count = log.whole().since(log.applied()).min(most);
-        let commands = || log.from(log.applied().next()).take(count).map(|entry| &entry.value);
+        let commands = || log.from(log.applied().next()).take(most).map(|entry| &entry.value);
         match step {
             Step::Record => {}
-            Step::Parts => basket.value(state),
+            Step::Parts => prefetch::value(state),
             Step::Lists => {
-                state.prefetch(count, basket);
-                commands().for_each(|command| command.prefetch(basket));
+                state.prefetch();
+                commands().for_each(|command| {
+                    command.prefetch_count();
+                    prefetch::slice(command);
+                });
             }
-            Step::Key => commands().for_each(|command| state.prefetch_key(command, basket)),
+            Step::Key => commands().for_each(|command| state.prefetch_key(command)),
         }
     }
 }

@@ -288,9 +288,7 @@ fn run_timers(partitions: &mut Partitions, cx: &mut Context) -> bool {
             return false;
         }
         for (place, (at, index)) in times.into_iter().zip(indexes.iter().flatten()).enumerate() {
-            partitions.look_ahead(&indexes, place, |partition, _, step, basket| {
-                partition.prefetch(step, basket)
-            });
+            partitions.look_ahead(&indexes, place, |partition, _, step| partition.prefetch(step));
             left = left.saturating_sub(partitions[*index].weight());
             partitions[*index].handle_timer(at, cx);
         }

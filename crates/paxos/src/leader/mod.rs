@@ -7,7 +7,7 @@ mod replication;
 
 use std::collections::VecDeque;
 
-use edgeward_prefetch::{Basket, Step};
+use edgeward_prefetch::{self as prefetch, Step};
 
 pub(crate) use handoff::inherit;
 pub use reads::ReadRound;
@@ -184,13 +184,13 @@ impl Leader {
     }
 
     #[inline]
-    pub(crate) fn prefetch(&self, step: Step, basket: &mut Basket) {
+    pub(crate) fn prefetch(&self, step: Step) {
         match step {
-            Step::Parts => basket.value(self),
+            Step::Parts => prefetch::value(self),
             Step::Lists => {
-                basket.slice(&self.followers);
-                basket.slice(self.configuration.members());
-                basket.queue(&self.votes);
+                prefetch::slice(&self.followers);
+                prefetch::slice(self.configuration.members());
+                prefetch::queue(&self.votes);
             }
             Step::Record | Step::Key => {}
         }

@@ -1,7 +1,6 @@
 //! What each command does to a state.
 
 use bytes::Bytes;
-use edgeward_prefetch::Basket;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Contents, Stage, State};
@@ -40,20 +39,20 @@ impl State {
         result
     }
 
-    /// Asks for the memory that applying any so many `writes` will need.
+    /// Asks for the memory that applying any write will need.
     #[inline]
-    pub fn prefetch(&self, writes: usize, basket: &mut Basket) {
-        self.contents.results.prefetch(writes, basket);
-        self.contents.keys.prefetch_index(basket);
+    pub fn prefetch(&self) {
+        self.contents.results.prefetch();
+        self.contents.keys.prefetch_index();
     }
 
     /// Asks for the key that `command` names. Call it a while after [`State::prefetch`].
     #[inline]
-    pub fn prefetch_key(&self, command: &[u8], basket: &mut Basket) {
+    pub fn prefetch_key(&self, command: &[u8]) {
         if let Some(CommandView::Write { body, .. }) = CommandView::parse(command)
             && let Some(key) = plain_put_key(body)
         {
-            self.contents.keys.prefetch_key(key, basket);
+            self.contents.keys.prefetch_key(key);
         }
     }
 }
