@@ -23,8 +23,12 @@ const UNLOGGED_GAP: Duration = ms(30_000);
 const LEAST_PACE: u64 = 12;
 /// While the log is still, there are no syncs for the engine to get in the way of.
 const RESTING_PACE: u64 = 60;
-/// The most that one flush saves, since requests wait meanwhile.
-const STEP_BYTES: u64 = 128 << 10;
+/// A round begins once the log has grown by this many times what the last one saved.
+const LOG_PER_SAVED: u64 = 4;
+/// What one flush saves, which is little since requests wait meanwhile. One that has logged more
+/// saves more, up to a limit.
+const STEP_BYTES: u64 = 64 << 10;
+const LARGEST_STEP_BYTES: u64 = 1 << 20;
 /// Saving waits while the engine is this far behind.
 const MAX_UNSAVED_BYTES: usize = 32 << 20;
 
@@ -43,6 +47,8 @@ struct Round {
     covers: Lsn,
     remaining: Vec<Index>,
     saved_before: u64,
+    /// How much log had been written since it began, as of the last flush.
+    logged: u64,
 }
 
 impl Checkpointer {
@@ -52,16 +58,28 @@ impl Checkpointer {
             self.began = (cx.now(), cx.journal.bytes_written());
             cx.has_spare_pages = false;
             let (covers, remaining) = (cx.journal.last(), std::mem::take(&mut cx.dirty));
-            self.round = Some(Round { covers, remaining, saved_before: cx.shelf.bytes_written() });
+            self.round = Some(Round {
+                covers,
+                remaining,
+                saved_before: cx.shelf.bytes_written(),
+                logged: 0,
+            });
         }
+        let threshold = self.threshold(cx);
         let Some(round) = &mut self.round else { return false };
         let logged = cx.journal.bytes_written() - self.began.1;
         let is_resting = cx.journal.position().synced == self.still.0;
         let is_resting = is_resting && cx.now() - self.still.1 > STILL_FOR;
         let pace = if is_resting { RESTING_PACE } else { LEAST_PACE };
-        let allowed = (cx.now() - self.began.0).as_micros() as u64 * pace + logged;
+        // A busy node has no time to spare, so a round is spread over most of the gap to the next.
+        // One that is not done by then keeps up with the log byte for byte.
+        let owed = logged / (LOG_PER_SAVED - 1) + logged.saturating_sub(threshold);
+        let allowed = (cx.now() - self.began.0).as_micros() as u64 * pace + owed;
         let allowed = round.saved_before + allowed;
-        let stop = allowed.min(cx.shelf.bytes_written() + STEP_BYTES);
+        // With steps of a fixed size, the long turns of an overloaded node would never end a round.
+        let lately = logged - std::mem::replace(&mut round.logged, logged);
+        let step = lately.clamp(STEP_BYTES, LARGEST_STEP_BYTES);
+        let stop = allowed.min(cx.shelf.bytes_written() + step);
         // Waiting for a whole step's worth keeps saves few and large.
         if allowed < cx.shelf.bytes_written() + STEP_BYTES
             || cx.shelf.unsaved_bytes() > MAX_UNSAVED_BYTES
@@ -84,15 +102,19 @@ impl Checkpointer {
         self.round.is_none()
     }
 
+    /// A round rewrites what has changed however little that is, so with many busy partitions it
+    /// pays to let the log grow: the engine then writes a fraction of what the log does.
+    fn threshold(&self, cx: &Context) -> u64 {
+        let least = cx.settings.checkpoint_bytes as u64;
+        (LOG_PER_SAVED * self.last_size).clamp(least, 8 * least)
+    }
+
     fn is_due(&mut self, cx: &Context) -> bool {
         let (now, synced) = (cx.now(), cx.journal.position().synced);
         if synced != self.still.0 {
             self.still = (synced, now);
         }
-        // A round rewrites what has changed however little that is, so with many busy partitions
-        // it pays to let the log grow: the engine then writes a fraction of what the log does.
-        let least = cx.settings.checkpoint_bytes as u64;
-        let threshold = (4 * self.last_size).clamp(least, 8 * least);
+        let threshold = self.threshold(cx);
         let logged = cx.journal.bytes_written() - self.began.1;
         let unlogged_gap = UNLOGGED_GAP.min((now - self.still.1) / 4);
         let is_unlogged_due = now - self.began.0 > unlogged_gap;
