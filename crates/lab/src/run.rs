@@ -151,7 +151,7 @@ impl<'a> Run<'a> {
         Ok(())
     }
 
-    /// Starts the nodes and connects the clients. Also gives the cores that each node is pinned to.
+    /// Starts the nodes and connects the clients. Also gives the sets of cores that nodes are pinned to.
     fn start(&mut self) -> Result<(Crew, Vec<Vec<usize>>)> {
         let (setting, plan) = (&self.options.setting, &self.plan);
         let mut sites: Vec<SiteId> = plan.topology.sites().iter().map(|site| site.id).collect();
@@ -162,6 +162,7 @@ impl<'a> Run<'a> {
             sites = setting.sites(&plan.topology);
             let spec = setting.spec(plan, &folder)?;
             node_cores.extend(spec.cores.values().cloned());
+            node_cores.dedup();
             let cluster = self.cluster.insert(Cluster::create(spec)?);
             eprintln!(
                 "{}, seed {}: {} nodes here",

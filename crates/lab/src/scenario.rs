@@ -41,6 +41,8 @@ pub(crate) struct Cluster {
     pub(crate) nodes_per_site: Vec<usize>,
     /// Pins each node to so many cores of its own, and the load to the rest. Zero pins nothing.
     pub(crate) cores_per_node: usize,
+    /// Instead, pins all the nodes of a site to so many cores, as if they shared a machine.
+    pub(crate) cores_per_site: usize,
     /// More flags for `edgeward node`.
     pub(crate) node_args: Vec<String>,
     /// What the kernel lets each node allocate. A node that needs more crashes, which fails the run.
@@ -212,6 +214,10 @@ impl Scenario {
             cluster.sites_per_zone > 0 && !sizes.is_empty() && !sizes.contains(&0),
             "every zone needs a site, and every site a node"
         );
+        ensure!(
+            cluster.cores_per_node == 0 || cluster.cores_per_site == 0,
+            "give cluster.cores_per_node or cluster.cores_per_site, not both"
+        );
         ensure!(self.duration_s > 0.0 && self.warm_up_s >= 0.0, "the duration must be positive");
         ensure!(partitions.count > partitions.big, "partitions.count must exceed partitions.big");
         ensure!(partitions.median_keys > 0, "partitions.median_keys must be positive");
@@ -323,6 +329,7 @@ impl Default for Cluster {
             sites_per_zone: 3,
             nodes_per_site,
             cores_per_node: 0,
+            cores_per_site: 0,
             node_args,
             memory_limit_mb: None,
         }

@@ -85,18 +85,14 @@ impl Setting {
         let sites = self.sites(&plan.topology);
         let nodes = sites.iter().flat_map(|&site| &plan.topology.site(site).nodes);
         let nodes: Vec<_> = nodes.copied().collect();
-        let mut cores = BTreeMap::new();
-        if let each @ 1.. = plan.scenario.cluster.cores_per_node {
-            let allowed = allowed_cores()?;
-            ensure!(
-                allowed.len() > each * nodes.len(),
-                "{} nodes of {each} cores leave none of this machine's {} for the load: \
-                 lower cluster.cores_per_node",
-                nodes.len(),
-                allowed.len()
-            );
-            cores.extend(nodes.iter().copied().zip(allowed.chunks(each).map(<[_]>::to_vec)));
-        }
+        let cluster = &plan.scenario.cluster;
+        let cores = match cluster.cores_per_site {
+            0 => share_out(&nodes.chunks(1).collect::<Vec<_>>(), cluster.cores_per_node)?,
+            each => {
+                let nodes_of = |&site: &SiteId| &plan.topology.site(site).nodes[..];
+                share_out(&sites.iter().map(nodes_of).collect::<Vec<_>>(), each)?
+            }
+        };
         Ok(Spec {
             here: Some(nodes),
             secrets: self.secrets.clone(),
@@ -107,6 +103,23 @@ impl Setting {
             ..Spec::new(&self.binary, folder, plan.topology.clone())
         })
     }
+}
+
+/// Gives each set of nodes so many cores of its own. Zero pins nothing.
+fn share_out(sets: &[&[NodeId]], each: usize) -> Result<BTreeMap<NodeId, Vec<usize>>> {
+    if each == 0 {
+        return Ok(BTreeMap::new());
+    }
+    let allowed = allowed_cores()?;
+    ensure!(
+        allowed.len() > each * sets.len(),
+        "{} times {each} cores leave none of this machine's {} for the load: \
+         lower cluster.cores_per_node or cluster.cores_per_site",
+        sets.len(),
+        allowed.len()
+    );
+    let shares = sets.iter().zip(allowed.chunks(each));
+    Ok(shares.flat_map(|(set, cores)| set.iter().map(|node| (*node, cores.to_vec()))).collect())
 }
 
 /// `None` if nothing is ever injected, so that the nodes run exactly as in production.
