@@ -213,24 +213,21 @@ impl Partition {
     /// Whether the slots that the leader's next routine message commits may wait to be applied.
     ///
     /// Nobody reads a follower's state, and fetching it from memory costs more than applying to it.
-    /// So it is fetched once for several slots. Whatever does look at it applies them first.
+    /// So it is fetched once for several slots. Whatever does look at it applies them first, and so
+    /// does the round of saving that an unsaved partition is sure of.
     #[inline]
     pub(super) fn may_put_off(&self) -> bool {
         let log = self.replica.acceptor().log();
         log.commit().since(log.applied()) < MOST_PUT_OFF
             && log.bytes() < MOST_PUT_OFF_BYTES
-            && self.content.state.is_some()
+            && (self.is_unsaved && self.content.state.is_some())
             && !(self.is_leading() || self.replica.is_candidate() || self.transfers.is_some())
             && self.id() != *ROOT
     }
 
     /// Stands in for `apply_committed`. The log has grown by `bytes`, which the cache answers for.
     pub(super) fn put_off(&mut self, bytes: usize, cx: &mut Context) {
-        let log = self.replica.acceptor().log();
-        if log.applied() < log.commit() {
-            self.content.used = true;
-            self.mark_unsaved(cx);
-        }
+        self.content.used |= bytes > 0;
         self.set_share(self.content.bytes as usize + bytes, cx);
     }
 
