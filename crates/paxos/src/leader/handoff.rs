@@ -31,9 +31,9 @@ impl Leader {
             port.probe(Probe::AbandonedHop);
         }
         // A hop has one heir and one configuration, so an abandoned number is never used again.
-        self.last_hop = self.last_hop.next_hop();
-        let intents = acceptor.intents().clone().with(self.last_hop, configuration.clone());
-        acceptor.handle_declare(port.me(), (self.ballot, self.last_hop, &intents), port);
+        self.hop = self.last_hop().next_hop().hop;
+        let intents = acceptor.intents().clone().with(self.last_hop(), configuration.clone());
+        acceptor.handle_declare(port.me(), (self.ballot, self.last_hop(), &intents), port);
         self.declaration = Some(Box::new(Declaration { heir, configuration, synced_by: vec![] }));
         self.resend_declaration(acceptor, port);
     }
@@ -47,7 +47,8 @@ impl Leader {
         acceptor: &mut Acceptor,
         port: &mut Port<'_>,
     ) -> Option<(Member, Handoff)> {
-        let declaration = self.declaration.as_mut().filter(|_| hop == self.last_hop)?;
+        let is_open = hop == self.last_hop();
+        let declaration = self.declaration.as_mut().filter(|_| is_open)?;
         if let Err(at) = declaration.synced_by.binary_search(&from) {
             declaration.synced_by.insert(at, from);
         }
@@ -87,7 +88,7 @@ impl Leader {
         let Some(declaration) = &self.declaration else { return };
         for member in members_of(acceptor.intents().below(self.ballot.next_hop())) {
             if member != port.me() && !declaration.synced_by.contains(&member) {
-                let (ballot, hop) = (self.ballot, self.last_hop);
+                let (ballot, hop) = (self.ballot, self.last_hop());
                 let intents = Box::new(acceptor.intents().clone());
                 self.send_hop(member, Message::Declare { ballot, hop, intents }, port);
             }

@@ -46,7 +46,7 @@ pub struct Leader {
     configuration: Configuration,
     /// The data members in the configuration's order, the leader among them, then any nodes that
     /// are being warmed, whose answers count for nothing.
-    followers: Vec<Follower>,
+    followers: Box<[Follower]>,
     /// What was known to be committed at the start.
     chosen_at_start: Chosen,
     /// The last slot that an earlier ballot may have committed.
@@ -61,8 +61,8 @@ pub struct Leader {
     overdue: Slot,
     reads: reads::Reads,
     collection: collection::Collection,
-    /// The last hop declared, or the leader's own ballot.
-    last_hop: Ballot,
+    /// The last hop declared, or that of the leader's own ballot.
+    hop: u32,
     declaration: Option<Box<handoff::Declaration>>,
 }
 
@@ -149,7 +149,7 @@ impl Leader {
             overdue: Slot(0),
             reads: reads::Reads::default(),
             collection: collection::Collection::Replicating,
-            last_hop: ballot,
+            hop: ballot.hop,
             declaration: None,
         };
         // Sent even if there is nothing to propose: it introduces the ballot.
@@ -206,6 +206,10 @@ impl Leader {
         if let collection::Collection::Raised(untold) = &mut self.collection {
             untold.shrink_to_fit();
         }
+    }
+
+    fn last_hop(&self) -> Ballot {
+        Ballot { hop: self.hop, ..self.ballot }
     }
 
     fn last_sent(&self) -> Slot {

@@ -54,12 +54,12 @@ impl Leader {
 
     /// Makes `members` the nodes that are sent everything although they do not vote.
     pub(crate) fn warm(&mut self, members: &[Member], acceptor: &Acceptor, port: &mut Port<'_>) {
-        let mut warming = self.followers.split_off(self.configuration.data_members().len());
-        warming.retain(|follower| members.contains(&follower.member));
-        self.followers.append(&mut warming);
+        let (voting, warming) = self.followers.split_at(self.configuration.data_members().len());
+        let warming = warming.iter().filter(|follower| members.contains(&follower.member));
+        self.followers = voting.iter().chain(warming).cloned().collect();
         for member in members {
             if self.follower(*member).is_none() {
-                self.followers.push(Follower::new(*member));
+                self.followers = [&self.followers[..], &[Follower::new(*member)]].concat().into();
                 // It most likely has nothing, and asking first would cost a round trip.
                 self.mend(self.followers.len() - 1, acceptor, port);
             }
