@@ -52,6 +52,11 @@ commit, which brings the state back into its followers' memory for 30 s more. No
 |---|---|---|---|
 | charters, thin lists, chunks and hints | 1,072 | 2.77% | 0.86 s |
 | the rest, but for saving stragglers sooner | 1,023 | 1.94% | 0.73 s |
+| all of that | 1,024 | 1.90% | 1.23 s |
+| and a leader in 256 bytes, not 320 | 996 | 1.68% | 0.50 s |
+
+The margin is 3%, which is about 24 bytes more in the record, or a term or leader that outgrows its size. Keyspace and
+partition names of over about 25 bytes together would spend it too.
 
 We also asked jemalloc for `cache_oblivious:false`, which this build rejects, with a line on every start.
 

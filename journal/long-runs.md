@@ -33,3 +33,14 @@ One zone of three nodes at the city's load for each, on a machine so crowded tha
 
 Both level off after the second checkpoint, and then saw up and down. We had expected remembered results or dead
 values in the engine to creep, and found nothing to mend.
+
+A second run, of 25 minutes, had [the work on fairness](overload.md#fairness) in it:
+
+| tenth | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 |
+|---|---|---|---|---|---|---|---|---|---|---|
+| memory of a node, MB | 85 | 96 | 104 | 136 | 125 | 124 | 123 | 121 | 121 | 120 |
+| its disk, MB | 169 | 210 | 215 | 223 | 207 | 217 | 207 | 208 | 210 | 214 |
+| local write p99, ms | 38 | 32 | 244 | infinite | 52 | 81 | 47 | 98 | 29 | 31 |
+
+In the fourth, the machine's disk [stalled for 15 s](idle-memory.md#a-limit-that-is-enforced) and 62,353 requests failed. The checks passed. A node kept about 20 MB
+of what that backlog took, since some queues shrink only in a lull; we did not find out which. Whether checkpoints raise the p99 could not be seen through this noise.

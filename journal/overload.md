@@ -67,6 +67,9 @@ in `greedy-client`. Each cause showed only once the one before was gone.
 | nice 5 | 5 | 319 | 53 | 54,000 |
 | the smaller window, and short lines are never refused | 0, 987 | 344, 3,703 | 70, 174 | 43,000, 38,000 |
 | the flood on its own agenda; disks in memory | 0 | 55 | 77 | 51,000 |
+| the same at `e0c7614`, twice | 0, 0 | 42, 49.9 | 34, 48 | 69,000, 45,000 |
+
+In the second of those, a refusal took 1.5 and 1.7 s at p99, over the target of 1 s, nearly all of it the lab's own lateness.
 
 The noise is larger than most of these steps. In the runs with failures all three nodes stood still together, for 0.3 to 3 s, most likely
 for a disk that others were using. The flood gets less through than it did, which is the price of short queues.
