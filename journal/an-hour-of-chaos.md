@@ -41,8 +41,8 @@ No answer was wrong, and no node crashed. The violations were partitions that co
 that could not finish, and in the hour [unanswered requests](unanswered-requests.md), on code from before that fix.
 The third run is a diagnosis, and no substitute for the others.
 
-Those partitions had lost their data. We looked at twelve during the hour. For ten, none of the nodes that their last known floor
-named had any record of them left; one had a single copy, and one we could not find.
+Those partitions had lost their data. We asked the 18 nodes that answered about twelve of them, during the hour. For nine, none of the
+nodes that their last known floor named had any record left. One had a single copy, and of two we found no trace.
 
 The lab destroys at most one disk a minute in a zone, which is within f_d only if repair takes less than a minute. We watched
 how many replicas still counted on each destroyed disk. At a tenth of the load, 21 of 23 disks were down to a handful within 13 s, and two took 25 and 34 s.
