@@ -70,6 +70,8 @@ in `greedy-client`. Each cause showed only once the one before was gone.
 | the same at `e0c7614`, twice | 0, 0 | 42, 49.9 | 34, 48 | 69,000, 45,000 |
 
 In the second of those, a refusal took 1.5 and 1.7 s at p99, over the target of 1 s, nearly all of it the lab's own lateness.
+On the shared real disk, one more run of each had no failed request, and p99s of 55 and 1,004 ms. The latter had 2,188 elections, whose cause we did not find.
+With 50,000 small writes a second to one partition, which is no overload, a run with a pause of about 200 ms refused 1.2% of them, where the old queues refused none.
 
 The noise is larger than most of these steps. In the runs with failures all three nodes stood still together, for 0.3 to 3 s, most likely
 for a disk that others were using. The flood gets less through than it did, which is the price of short queues.

@@ -1,6 +1,5 @@
 //! A repeated proposal is not written again, yet its vote still stands for what is on disk.
 
-use bytes::Bytes;
 use edgeward_paxos::Value;
 use edgeward_paxos::{
     Accept, Ballot, Blob, Configuration, Floor, Member, Message, Outbox, PartitionId, Record,

@@ -7,7 +7,6 @@ mod packet;
 
 use std::sync::Arc;
 
-use bytes::Bytes;
 use edgeward_paxos::Value;
 use edgeward_paxos::{
     Ballot, Blob, Configuration, Floor, Member, Mistake, Notice, Origin, PartitionId, Slot,
