@@ -17,7 +17,8 @@ why we chose as we did, what failed, and what we guessed wrong.
 - [Routing](routing.md): the node that was asked stays in charge of a request.
 - [Placement](placement.md): when a partition follows its players, and when it must not.
 - [Gateways](gateways.md): keeping a large cluster from connecting every node to every other.
-- [Teams, or scattered groups](teams.md): dense batches against quick repair, and the drift between them.
+- [A directory that grows with the cluster](directory-size.md): and news that travels only so far.
+- [Teams, or scattered groups](teams.md): dense batches against quick repair, and gathering what moves scatter.
 - [Crossing the long link](crossing-the-long-link.md): three copies of a write between zones, or one.
 
 ## What a partition holds

@@ -17,7 +17,7 @@ lapsed. A settled partition has no timer and is in no list.
 |---|---|---|---|
 | every node of the zone | 40 ms | 125 ms | any of them may be forwarded a request at any moment |
 | data members in other zones | 80 ms | 260 ms | a zone's loss has a second to be mended, and a lost packet costs a long round trip |
-| witnesses, leftovers, partners, gateways | 1 s | 3.5 s | only repair and placement care |
+| witnesses, leftovers, partners, gateways (but an exit's is watched closely) | 1 s | 3.5 s | only repair and placement care |
 
 ## Options that we weighed and did not build
 
