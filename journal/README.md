@@ -38,6 +38,7 @@ why we chose as we did, what failed, and what we guessed wrong.
 
 - [Fitting the city](the-city.md): what it took to run `peak` on 32 cores.
 - [Waiting for memory](waiting-for-memory.md): what limits one node's rate.
+- [More writes from the same cores](more-writes.md): followers that put off applying, and a node for each core.
 - [Overload](overload.md): refusing early, and taking turns.
 - [Unanswered requests](unanswered-requests.md): a deadline that was measured from the wrong place.
 - [Memory at rest](idle-memory.md): what an idle replica costs.

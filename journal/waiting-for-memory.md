@@ -22,7 +22,7 @@ Rates are from a quiet one: see [the benchmarks](../docs/benchmarks.md).
 requests, the timers that are due. So it visits each partition four times shortly before its turn,
 and asks for one more link of the chain each time. That changes no result, which is why we preferred
 it to having followers apply lazily: copies, audits and elections all assume that what is committed
-has been applied. We did not build the lazy kind.
+has been applied. We built the lazy kind [later](more-writes.md).
 
 | at 100,000 writes a second, two runs each | samples on the node's thread | CPU for a write |
 |---|---|---|
@@ -37,7 +37,7 @@ it. jemalloc reuses it where it was freed. It also [gives memory back](idle-memo
 
 **The flush window** is for small nodes. At 135,000 writes a second, one of 500 µs gave a median of
 10.4 to 11.1 ms at 35 µs a write, and none gave 7.2 ms at 49 µs. The most that was taken did not
-change. `capacity` runs with none.
+change. `capacity` ran with none, until [we measured again](more-writes.md).
 
 ## What we guessed wrong
 
@@ -54,4 +54,4 @@ its own, and these cost about 3 µs on each node, spread over dozens of function
 
 Tuning will not find a factor of three there. The design that would is to divide a node's partitions
 among several threads, each with its own table and outbox: at its limit a node uses two of its four
-cores. That is not built.
+cores. Running [several nodes on a machine](more-writes.md#what-scales-more-nodes) does that.
