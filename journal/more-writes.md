@@ -21,7 +21,10 @@ not measure a p99 there:** the same binary at the same load gave 16 ms and 270 m
 | and addresses gathered in a basket (`e21fb80`) | 235,000, 259,000, 246,000 | 24.0, 21.5, 22.4 |
 | neither groups nor basket, and checkpoints that keep up: **kept** | 245,000, 243,000 | 23.8, 24.3 |
 
-The second to fourth rows alternated; the first and last were run some minutes apart from them.
+The second to fourth rows alternated; the first and last were run some minutes apart from them. In
+`capacity`'s own rising steps, on the real disk and with a window, the most went from 171,000 and 181,000
+to 220,000 and 230,000. The p99 stayed under 15 ms only in two steps of the old version, both below 90,000,
+so a gain in the rate that is sustained has yet to be shown.
 
 **Followers put off applying.** Nobody reads a follower's state, and fetching it costs more than applying
 to it. So up to 14 committed slots, or 16 KB, wait in the partition's log and share one fetch. We had
@@ -57,7 +60,16 @@ each 30 ms turn of an overloaded node is far less than it logs.
 | two threads for connections, no window | 31.6, 32.1 | 8.3, 6.9 |
 | two, and a window of 250 µs | 29.5, 29.9 | 8.3, 9.4 |
 | two, and 500 µs | 26.7, 28.4 | 9.0, 10.1 |
-| one, and 500 µs: **`capacity` now uses this** | 22.9, 25.1 | 8.4, 9.6 |
+| one, and 500 µs | 22.9, 25.1 | 8.4, 9.6 |
+
+We chose the last (`e813a94`), and then found in the rising steps that it had a median of 9.9 and 12.7 ms
+at 120,000, where the old version with no window had 8.0 and 8.4. That leaves too little of the 15 ms.
+
+| at 150,000, one run each | CPU for a write, µs | p50, ms |
+|---|---|---|
+| two threads, no window | 36.9 | 7.0 |
+| one, no window: **`capacity` now uses this** | 33.2 | 6.9 |
+| one, and 500 µs | 30.0 | 11.1 |
 
 ## What scales: more nodes
 

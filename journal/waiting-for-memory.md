@@ -37,7 +37,7 @@ it. jemalloc reuses it where it was freed. It also [gives memory back](idle-memo
 
 **The flush window** is for small nodes. At 135,000 writes a second, one of 500 µs gave a median of
 10.4 to 11.1 ms at 35 µs a write, and none gave 7.2 ms at 49 µs. The most that was taken did not
-change. `capacity` ran with none, until [we measured again](more-writes.md).
+change. `capacity` runs with none.
 
 ## What we guessed wrong
 
