@@ -80,13 +80,17 @@ The first and last rows ran side by side. **The backlog alone did nothing**: the
 within 25 ms, before any precedent was set. It took the window that we had turned down above, though not of a
 fixed size: a turn begins 16 elections while the backlog is empty, and one while it is not.
 
-Three more things turned up.
+Four more things turned up.
 
 - **A second storm, two seconds later.** Every member of a partition whose floor waited for a copy asked all the
   others what had become of it: 396,000 questions in one second. Such inquiries now begin 5 ms apart.
 - **A storm that ends by the clock collapses on a slow machine.** We first ended each after 3 s at most. With turns
   four times as slow, elections then stalled at 15,900 of 21,000, presumably as timeouts and second successors
-  took over. A storm now lasts while there is work left, up to 20 times its forecast, and the same run finishes in 5.2 s.
+  took over. A storm now lasts while there is work left, up to 2.4 ms for each replica, and the same run finishes in 5.2 s.
+- **What a lost frame carried waits for the storm's end**, so the forecast should be short, now that work prolongs it.
+  On nine real nodes, two of which held 7,000 elections, the slowest recovery was 1,327 and 1,319 ms with a forecast of
+  120 µs a replica, and 1,016 and 967 with 60 µs. Side by side in the model it fell from about 1,380 to 1,170 ms,
+  and the p99 did not move beyond the noise, which ran from 890 to 1,430 ms with the load on the machine.
 - **A busy driver never waited, and so seldom looked at its sockets.** It now yields to them between such turns.
   We found that by reading, and did not measure it apart.
 

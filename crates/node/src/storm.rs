@@ -10,13 +10,13 @@ use crate::index::Index;
 use crate::time::ms;
 
 /// What each replica that a failure hits adds to a storm.
-const PER_REPLICA: Duration = Duration::from_micros(120);
+const PER_REPLICA: Duration = Duration::from_micros(60);
 const LONGEST_FORECAST: Duration = ms(2000);
 /// A storm lasts this long after the node last had work left over, since its peers have too.
 const TAIL: Duration = ms(100);
 /// On a slow machine it lasts up to this many times longer. Then lost messages must be repeated,
 /// however busy the node stays.
-const MOST_OVERRUN: u32 = 20;
+const MOST_OVERRUN: u32 = 40;
 /// How long a trial that was won speaks for the other partitions with its leader and members.
 const PRECEDENT_HOLDS: Duration = ms(500);
 const INQUIRY_SPACING: Duration = ms(5);
