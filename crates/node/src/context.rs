@@ -2,7 +2,9 @@
 
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
+use std::time::Duration;
 
 use edgeward_paxos::{Configuration, Member, Message, Outbox, PartitionId};
 use edgeward_storage::Reader;
@@ -18,6 +20,7 @@ use crate::frame::{Hint, Lane, Outcome, Parcel, Position, Reply, Stretch};
 use crate::index::Index;
 use crate::jobs::{Asker, JobKey, Jobs};
 use crate::lag::Lag;
+use crate::mending::Lines;
 use crate::pacer::Pacer;
 use crate::peers::{Peers, Witnessed};
 use crate::storm::Storm;
@@ -34,6 +37,8 @@ const CACHE_SLACK_BYTES: usize = 192 << 20;
 const MAX_SHARED_CONFIGURATIONS: usize = 4096;
 /// Any more stay outside their teams, which costs only frames.
 const MAX_STRAYS: usize = 1 << 14;
+/// One turn may use the budget for copies that gathered since the last, within these bounds.
+pub(crate) const COPY_BURST: RangeInclusive<Duration> = ms(20)..=ms(250);
 
 pub(crate) struct Context {
     pub(crate) settings: Settings,
@@ -58,10 +63,10 @@ pub(crate) struct Context {
     /// A partition is in each of these lists at most once, so the table's size bounds them.
     pub(crate) dirty: Vec<Index>,
     pub(crate) unflushed: Vec<Index>,
-    pub(crate) copying: VecDeque<Index>,
+    pub(crate) copying: Lines,
     /// Those that a candidate is fetching.
     pub(crate) fetched: VecDeque<Index>,
-    pub(crate) to_repair: VecDeque<Index>,
+    pub(crate) to_repair: Lines,
     /// The partitions that were moved here lately, and when.
     pub(crate) strays: VecDeque<(Instant, Index)>,
     /// Holds only partitions with something under way.
@@ -134,16 +139,16 @@ impl Context {
             jobs: Jobs::default(),
             dirty: Vec::new(),
             unflushed: Vec::new(),
-            copying: VecDeque::new(),
+            copying: Lines::default(),
             fetched: VecDeque::new(),
-            to_repair: VecDeque::new(),
+            to_repair: Lines::default(),
             strays: VecDeque::new(),
             timers: BinaryHeap::new(),
             chores: VecDeque::new(),
             farewells: Farewells::default(),
             questions: Vec::new(),
             storm: Storm::default(),
-            copies: Pacer::new(ms(20)),
+            copies: Pacer::new(*COPY_BURST.start()),
             large_answers: Pacer::new(ms(50)),
             terms: 0,
             background_plans: 0,

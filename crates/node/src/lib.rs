@@ -22,6 +22,7 @@ mod frame;
 mod index;
 mod jobs;
 mod lag;
+mod mending;
 mod node;
 mod pacer;
 mod partition;

@@ -16,6 +16,10 @@ impl Pacer {
         Self { burst, busy_until: Instant(0) }
     }
 
+    pub(crate) fn set_burst(&mut self, burst: Duration) {
+        self.burst = burst;
+    }
+
     /// When the next turn may begin.
     pub(crate) fn next_turn(&self) -> Instant {
         Instant(self.busy_until.0.saturating_sub(self.burst.as_micros() as u64))

@@ -17,6 +17,8 @@ const TAIL: Duration = ms(100);
 /// On a slow machine it lasts up to this many times longer. Then lost messages must be repeated,
 /// however busy the node stays.
 const MOST_OVERRUN: u32 = 40;
+/// One storm can follow another without end, so none puts off a resend or an election for longer.
+const LONGEST_HOLD: Duration = ms(4000);
 /// How long a trial that was won speaks for the other partitions with its leader and members.
 const PRECEDENT_HOLDS: Duration = ms(500);
 const INQUIRY_SPACING: Duration = ms(5);
@@ -59,6 +61,11 @@ impl Storm {
     /// When the node expects to have worked through it.
     pub(crate) fn until(&self) -> Instant {
         self.until
+    }
+
+    /// Until when it puts off something that has waited since `since`.
+    pub(crate) fn holds_until(&self, since: Instant) -> Instant {
+        self.until.min(since + LONGEST_HOLD)
     }
 
     /// Counts a replica that has lost its leader, or a leader that has lost a zone.

@@ -15,6 +15,7 @@ use crate::Instant;
 use crate::context::Context;
 use crate::disk::{Key, LogRecord};
 use crate::frame::{Lane, Parcel, Transfer};
+use crate::mending::{Places, Urgency};
 use crate::time::ms;
 
 /// A state of up to this many pages goes with its offer, in one message.
@@ -38,8 +39,8 @@ pub(super) struct Transfers {
     incoming: Option<Incoming>,
     /// Pages in the engine that the state may not need. They stay while a copy might.
     spare: BTreeSet<PageId>,
+    in_copying: Places,
     /// Whether it is in the context's list of that name.
-    in_copying: bool,
     in_fetched: bool,
 }
 
@@ -80,9 +81,9 @@ impl Partition {
     }
 
     /// Its turn in the node's queue of copies. Its receivers take turns too.
-    pub(crate) fn send_copies(&mut self, cx: &mut Context) {
+    pub(crate) fn send_copies(&mut self, line: Urgency, cx: &mut Context) {
         let Some(transfers) = &mut self.transfers else { return };
-        transfers.in_copying = false;
+        transfers.in_copying.leave(line);
         if let Some(at) = transfers.outgoing.iter().position(|it| !it.wanted.is_empty()) {
             transfers.outgoing.rotate_left(at + 1);
             let has_more = transfers.outgoing.iter().rev().skip(1).any(|it| !it.wanted.is_empty());
@@ -133,7 +134,7 @@ impl Partition {
 
     pub(super) fn want_copy(&mut self, to: Member, ballot: Ballot, cx: &mut Context) {
         let now = cx.now();
-        let patience = RETRY_AFTER + cx.peers.round_trip(to.node) * 2;
+        let patience = RETRY_AFTER + cx.peers.slack() + cx.peers.round_trip(to.node) * 2;
         let is_under_way = |it: &&mut Outgoing| {
             let is_queued = it.pages.is_none() || !it.wanted.is_empty();
             it.ballot == ballot && (is_queued || now - it.active_at < patience)
@@ -165,6 +166,13 @@ impl Partition {
     pub(super) fn make_urgent_offers(&mut self, cx: &mut Context) {
         if self.transfers.is_some() {
             self.make_offers(|outgoing| outgoing.is_urgent, cx);
+        }
+    }
+
+    /// Moves its waiting copies ahead, if a disk was lost since they joined their line.
+    pub(super) fn hasten_copies(&mut self, cx: &mut Context) {
+        if self.transfers.as_ref().is_some_and(|it| it.in_copying.is_waiting()) {
+            self.queue_for_copying(cx);
         }
     }
 
@@ -398,9 +406,13 @@ impl Partition {
     }
 
     fn queue_for_copying(&mut self, cx: &mut Context) {
-        if !std::mem::replace(&mut self.transfers.get_or_insert_default().in_copying, true) {
-            cx.copying.push_back(self.index);
-        }
+        let is_member = |it: &Outgoing| {
+            self.replica.leader().is_some_and(|leader| leader.configuration().holds_data(it.to))
+        };
+        let fills = self.transfers.as_ref().is_some_and(|it| it.outgoing.iter().any(is_member));
+        let line = self.urgency(cx).max(if fills { Urgency::Unfilled } else { Urgency::Routine });
+        let places = &mut self.transfers.get_or_insert_default().in_copying;
+        cx.copying.join(line, self.index, places, cx.now());
     }
 
     fn queue_for_fetch(&mut self, cx: &mut Context) {

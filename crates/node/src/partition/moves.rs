@@ -12,7 +12,8 @@ use super::Partition;
 use crate::context::Context;
 use crate::frame::Pace;
 use crate::jobs::JobKey;
-use crate::placement::{Placer, Swap, is_full, regroup};
+use crate::mending::Urgency;
+use crate::placement::{Placer, Swap, is_full, is_lost, regroup};
 use crate::time::ms;
 use crate::{Failure, Instant, Phase, Reason};
 
@@ -21,6 +22,8 @@ const REPLAN_EVERY: Duration = ms(40);
 /// For the warming, besides a second for each megabyte.
 const WARM_WITHIN: Duration = ms(20_000);
 const DECLARE_WITHIN: Duration = ms(1000);
+/// A handoff to the leader itself may be this much later.
+const REPAIR_OVERRUN: Duration = ms(10_000);
 /// A leader that cannot commit for this long makes way, in case another node can.
 const RESIGN_AFTER: Duration = ms(1000);
 /// No partition is moved for balance until it has stayed this long.
@@ -57,9 +60,9 @@ impl Plan {
 
 impl Partition {
     /// Its turn in the node's queue of repairs.
-    pub(crate) fn start_repair(&mut self, cx: &mut Context) {
+    pub(crate) fn start_repair(&mut self, line: Urgency, cx: &mut Context) {
         let Some(term) = &mut self.term else { return };
-        term.in_repair_queue = false;
+        term.in_repair_lines.leave(line);
         if term.plan.is_some() || term.stuck_since != Instant::NEVER {
             return;
         }
@@ -221,7 +224,12 @@ impl Partition {
         self.wake(now + REPLAN_EVERY, cx);
         let has_failed = is_late || !cx.peers.is_node_up(heir);
         if is_declaring {
-            if has_failed {
+            // Starting again would undo a repair that is only slow, and be no quicker itself.
+            let plan = self.term.as_ref().and_then(|it| it.plan.as_ref()).expect("checked above");
+            let is_only_slow = heir == cx.me.node
+                && now < plan.deadline + REPAIR_OVERRUN
+                && plan.configuration.is_replication_quorum(|member| cx.peers.is_up(member));
+            if has_failed && !is_only_slow {
                 self.rescue(cx);
             }
             return;
@@ -285,15 +293,22 @@ impl Partition {
     /// Queues it for a closer look, if a glance finds anything to improve.
     pub(super) fn review_soon(&mut self, cx: &mut Context) {
         let Some(term) = &self.term else { return };
-        let is_due = !term.in_repair_queue
-            && term.plan.is_none()
+        let is_due = term.plan.is_none()
             && (term.pinned.is_some_and(|site| site != cx.site)
                 || self.has_abandoned_hop()
                 || self.placer(cx).is_ok_and(|placer| placer.may_improve()));
         if is_due {
-            self.term().in_repair_queue = true;
-            cx.to_repair.push_back(self.index);
+            let (line, index, now) = (self.urgency(cx), self.index, cx.now());
+            cx.to_repair.join(line, index, &mut self.term().in_repair_lines, now);
         }
+    }
+
+    /// How much the disks that it has lost endanger it. Until it is collected, an old
+    /// configuration is needed for elections as much as the new one.
+    pub(super) fn urgency(&self, cx: &Context) -> Urgency {
+        let is_lost = |member| is_lost(member, cx);
+        let each = self.intents().live().map(|live| Urgency::of_losses(live, is_lost));
+        each.max().expect("the floor is live")
     }
 
     /// Forgets the applied slots if `next` has new data members. They would all be sent at once,
@@ -384,7 +399,7 @@ impl Partition {
     fn declare(&mut self, cx: &mut Context) {
         let round_trip = cx.peers.furthest(self.leader().configuration().members());
         let plan = self.term().plan.as_mut().expect("planned");
-        plan.deadline = cx.now() + DECLARE_WITHIN + round_trip * 4;
+        plan.deadline = cx.now() + DECLARE_WITHIN + cx.peers.slack() * 2 + round_trip * 4;
         let (heir, configuration) = (cx.peers.member(plan.heir), plan.configuration.clone());
         self.replica.declare(heir, configuration, &mut cx.outbox);
         self.take_output(cx);

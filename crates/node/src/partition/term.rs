@@ -13,6 +13,7 @@ use super::{Partition, Purpose};
 use crate::context::{Chore, Context};
 use crate::frame::{Baton, Pace, Parcel};
 use crate::jobs::JobKey;
+use crate::mending::Places;
 use crate::placement::{Demand, registrars};
 use crate::time::ms;
 use crate::{Census, Event, Instant, Reason, SYSTEM_KEYSPACE};
@@ -56,8 +57,10 @@ pub(super) struct Term {
 
     /// Since when it has had no way to commit.
     pub(super) stuck_since: Instant,
-    pub(super) in_repair_queue: bool,
+    pub(super) in_repair_lines: Places,
     resend_at: Instant,
+    /// Since when a storm has put that off.
+    held_since: Instant,
     /// How many resends in a row have seen nothing committed.
     resends: u8,
     publish_at: Instant,
@@ -86,8 +89,9 @@ impl Term {
             own_command: Slot(0),
             expiry_ms: u64::MAX,
             stuck_since: Instant::NEVER,
-            in_repair_queue: false,
+            in_repair_lines: Places::default(),
             resend_at: Instant::NEVER,
+            held_since: Instant::NEVER,
             resends: 0,
             publish_at: Instant::NEVER,
             is_unannounced: false,
@@ -262,9 +266,11 @@ impl Partition {
     pub(super) fn tend_term(&mut self, cx: &mut Context) {
         let now = cx.now();
         if self.term.as_ref().is_some_and(|term| term.resend_at <= now) {
-            match cx.is_in_storm() {
-                true => self.term().resend_at = cx.storm.until(),
-                false => self.resend(cx),
+            let (since, term) = (self.term().resend_at, self.term());
+            term.held_since = term.held_since.min(since);
+            match cx.storm.holds_until(term.held_since) {
+                until if now < until => term.resend_at = until,
+                _ => self.resend(cx),
             }
         }
         if self.term.as_ref().is_some_and(|term| term.publish_at <= now) {
@@ -308,6 +314,7 @@ impl Partition {
         if self.is_waiting(cx) {
             self.expect_answers(cx);
         }
+        self.hasten_copies(cx);
         self.review(cx);
     }
 
@@ -397,7 +404,7 @@ impl Partition {
     }
 
     fn resend(&mut self, cx: &mut Context) {
-        self.term().resend_at = Instant::NEVER;
+        (self.term().resend_at, self.term().held_since) = (Instant::NEVER, Instant::NEVER);
         if !self.is_waiting(cx) {
             return self.term().note_progress();
         }

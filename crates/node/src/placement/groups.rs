@@ -186,10 +186,7 @@ impl<'a> Placer<'a> {
 
     /// A short outage must not set off a copy.
     fn may_keep(&self, member: Member) -> bool {
-        let down_for = self.cx.peers.down_for(member.node, self.cx.now());
-        self.topology.is_active(member.node)
-            && self.cx.peers.reach(member) != Reach::Gone
-            && down_for.is_none_or(|down_for| down_for < self.cx.settings.repair_after)
+        self.topology.is_active(member.node) && !is_lost(member, self.cx)
     }
 
     fn is_usable(&self, node: NodeId) -> bool {
@@ -229,6 +226,13 @@ impl<'a> Placer<'a> {
     fn rotated<T: Copy>(&self, items: &'a [T]) -> impl Iterator<Item = T> + use<'a, T> {
         rotated(items, self.id.0)
     }
+}
+
+/// Whether a member's disk is gone, or has been silent for too long to count on.
+pub(crate) fn is_lost(member: Member, cx: &Context) -> bool {
+    let down_for = cx.peers.down_for(member.node, cx.now());
+    cx.peers.reach(member) == Reach::Gone
+        || down_for.is_some_and(|down_for| down_for >= cx.settings.repair_after)
 }
 
 /// Whether a node is too near its limit to be given more.

@@ -7,7 +7,9 @@ mod swap;
 mod teams;
 
 pub(crate) use demand::Demand;
-pub(crate) use groups::{Placer, SETTLE, is_full, regroup, successors, too_few_nodes, unavailable};
+pub(crate) use groups::{
+    Placer, SETTLE, is_full, is_lost, regroup, successors, too_few_nodes, unavailable,
+};
 pub(crate) use registrars::registrars;
 pub(crate) use swap::{Swap, choose_newcomer};
 pub(crate) use teams::partners;

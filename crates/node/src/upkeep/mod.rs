@@ -21,11 +21,12 @@ use scrub::Scrubber;
 use spread::Spreader;
 use sweep::Sweep;
 
-use crate::context::Context;
+use crate::context::{COPY_BURST, Context};
 use crate::disk::LogRecord;
 use crate::frame::{Health, Load, Parcel};
 use crate::index::Index;
 use crate::jobs::Asker;
+use crate::mending::Urgency;
 use crate::partitions::Partitions;
 use crate::routing::Router;
 use crate::time::ms;
@@ -41,7 +42,11 @@ const PAUSE: Duration = ms(90);
 const TIMER_WEIGHT_PER_FLUSH: usize = 256;
 const TIMER_BATCH: usize = 32;
 const REPAIRS_PER_FLUSH: usize = 32;
-const MAX_BACKGROUND_PLANS: u32 = 64;
+/// Routine repairs start while fewer plans than this are under way. Those that replace a lost disk
+/// have room beyond that, which the others cannot take.
+const MAX_ROUTINE_PLANS: u32 = 64;
+const MAX_BEREFT_PLANS: u32 = 192;
+const MAX_BACKGROUND_PLANS: u32 = 256;
 /// A leaving node stays this long after its last handoff, to redirect those who come late.
 const LINGER: Duration = ms(300);
 
@@ -170,11 +175,10 @@ impl Upkeep {
         if self.health != Health::Unwell {
             self.is_busy |= self.sweep.advance(partitions, cx);
             self.is_busy |= run_timers(partitions, cx);
+            cx.copies.set_burst(gap.clamp(*COPY_BURST.start(), *COPY_BURST.end()));
             send_fetched(partitions, cx);
-            if !cx.is_in_storm() {
-                start_repairs(partitions, cx);
-                send_copies(partitions, cx);
-            }
+            start_repairs(partitions, cx);
+            send_copies(partitions, cx);
         }
         // Also with a full disk, since cutting the log is what makes room.
         if cx.phase != Phase::Checking {
@@ -298,11 +302,16 @@ fn run_timers(partitions: &mut Partitions, cx: &mut Context) -> bool {
 
 fn start_repairs(partitions: &mut Partitions, cx: &mut Context) {
     for _ in 0..REPAIRS_PER_FLUSH {
-        if cx.background_plans >= MAX_BACKGROUND_PLANS {
+        let least = match cx.background_plans {
+            ..MAX_ROUTINE_PLANS => Urgency::Routine,
+            MAX_ROUTINE_PLANS..MAX_BEREFT_PLANS => Urgency::Bereft,
+            MAX_BEREFT_PLANS..MAX_BACKGROUND_PLANS => Urgency::Grave,
+            MAX_BACKGROUND_PLANS.. => return,
+        };
+        let Some((line, index)) = cx.to_repair.next(least, cx.is_in_storm(), cx.now()) else {
             return;
-        }
-        let Some(index) = cx.to_repair.pop_front() else { return };
-        partitions[index].start_repair(cx);
+        };
+        partitions[index].start_repair(line, cx);
     }
 }
 
@@ -317,8 +326,8 @@ fn send_fetched(partitions: &mut Partitions, cx: &mut Context) {
 
 fn send_copies(partitions: &mut Partitions, cx: &mut Context) {
     while cx.copies.next_turn() <= cx.now()
-        && let Some(index) = cx.copying.pop_front()
+        && let Some((line, index)) = cx.copying.next(Urgency::Routine, cx.is_in_storm(), cx.now())
     {
-        partitions[index].send_copies(cx);
+        partitions[index].send_copies(line, cx);
     }
 }

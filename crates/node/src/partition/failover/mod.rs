@@ -318,8 +318,9 @@ impl Partition {
         let (now, round_trip, is_fetching) =
             (cx.now(), self.round_trip(cx), self.is_receiving_copy());
         let vigil = self.vigil(cx);
-        if cx.is_in_storm() && now > vigil.since {
-            return cx.storm.until();
+        let held_until = cx.storm.holds_until(vigil.since);
+        if now < held_until && now > vigil.since {
+            return held_until;
         }
         if now - vigil.since > ELECTION_WITHIN * 2 + round_trip * 6 && !is_fetching {
             vigil.failures += 1;

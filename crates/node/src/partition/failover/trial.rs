@@ -60,8 +60,8 @@ impl Partition {
 
     pub(super) fn tend_trial(&mut self, cx: &mut Context) -> Instant {
         let (now, round_trip) = (cx.now(), self.round_trip(cx));
-        if self.vigil(cx).trial.take_if(|trial| now >= trial.until.max(cx.storm.until())).is_some()
-        {
+        let held = |at: Instant, cx: &Context| at.max(cx.storm.holds_until(at));
+        if self.vigil(cx).trial.take_if(|trial| now >= held(trial.until, cx)).is_some() {
             self.back_off(round_trip, cx);
         }
         // A trial waits for its word, so it must be watched, in case that never comes.
@@ -71,11 +71,11 @@ impl Partition {
         let is_first_in_line = patience.is_zero();
         let earliest = match is_first_in_line {
             true => now,
-            false => (self.vigil(cx).since + patience).max(cx.storm.until()),
+            false => held(self.vigil(cx).since + patience, cx),
         };
         let vigil = self.vigil.as_mut().expect("it is minding");
         if let Some(trial) = &vigil.trial {
-            return trial.until.max(cx.storm.until());
+            return held(trial.until, cx);
         }
         if self.replica.has_handed_off() && now < earliest {
             if now >= vigil.next_try {
