@@ -13,9 +13,10 @@ use super::{Lock, sync_path};
 use crate::Error;
 use crate::files::{File, Files};
 
-/// New files are written and synced in pieces of this size, so that the log's own syncs never queue
-/// behind more.
-const PIECE_BYTES: u64 = 1 << 20;
+/// New files go to the disk in pieces of this size, so that the log's own syncs can come in between.
+const PIECE_BYTES: u64 = 64 << 10;
+/// They are synced this often, so that the log's syncs never queue behind more.
+const SYNC_BYTES: u64 = 1 << 20;
 
 pub(super) struct Directory {
     pub(super) path: PathBuf,
@@ -73,8 +74,13 @@ impl Files for Directory {
                 let piece = &mut buffer[..(size - offset).min(PIECE_BYTES) as usize];
                 fill(offset, piece);
                 file.write_all(piece)?;
-                file.sync_data()?;
+                // This also starts the writing.
+                forget_cached(&file);
+                if (offset + PIECE_BYTES).is_multiple_of(SYNC_BYTES) {
+                    file.sync_data()?;
+                }
             }
+            file.sync_data()?;
             forget_cached(&file);
             Ok(())
         };

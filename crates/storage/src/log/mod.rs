@@ -5,6 +5,7 @@
 //! segment is cut.
 
 mod batch;
+mod pace;
 mod scan;
 mod sector;
 mod segment;
@@ -46,8 +47,8 @@ pub(crate) struct Layout {
 /// Writes a new log, which holds one empty batch.
 pub(crate) fn create(files: &Arc<dyn Files>, life: Life, layout: Layout) -> Result<(), Error> {
     let mut workshop = Workshop::new(Arc::clone(files), life, ORIGIN);
-    let first = workshop.prepare(layout.min_segment)?;
-    workshop.prepare(layout.min_segment)?;
+    let first = workshop.prepare(layout.min_segment, None)?;
+    workshop.prepare(layout.min_segment, None)?;
     let (bytes, span) = Batch::after(Lsn(0)).encode(0, layout.block);
     let mut buffer = AlignedBuffer::default();
     let blocks = buffer.get(span);
@@ -161,6 +162,7 @@ impl Log {
             sector::spread(self.life, start, offset, &mut payloads, blocks);
             file.write_synced(offset, blocks)?;
             self.end += size;
+            self.supply.note_position(self.end);
             if self.end < segment.end {
                 self.file = Some(file);
             } else {
@@ -180,7 +182,7 @@ impl Log {
         let size = (self.full_bytes() / 2).next_power_of_two();
         let size = size.clamp(self.layout.min_segment, self.layout.max_segment);
         while self.ahead.len() + self.supply.ordered() <= SEGMENTS_AHEAD {
-            self.supply.order(size);
+            self.supply.order(size, self.ahead[0]);
         }
         if self.ahead.len() < 2 {
             self.ahead.push_back(self.supply.take()?);

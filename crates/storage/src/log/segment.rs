@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::thread::{self, JoinHandle};
 
+use super::pace::Pace;
 use super::{Layout, sector};
 use crate::Error;
 use crate::files::Files;
@@ -45,25 +46,32 @@ pub(super) struct Workshop {
     end: u64,
     /// Segments that were cut, oldest first. They keep their names until they are reused.
     spares: VecDeque<Segment>,
+    /// `None` if it works on the log's own thread, and so must never wait for the log.
+    pace: Option<Pace>,
 }
 
 enum Job {
-    Prepare { size: u64 },
+    Prepare { size: u64, during: Segment },
     Retire { segments: Vec<Segment>, keep_bytes: u64 },
 }
 
 impl Workshop {
     pub(super) fn new(files: Arc<dyn Files>, life: Life, end: u64) -> Self {
-        Self { files, life, end, spares: VecDeque::new() }
+        Self { files, life, end, spares: VecDeque::new(), pace: None }
     }
 
-    /// Durably adds a segment of about `size` bytes to the end of the log.
-    pub(super) fn prepare(&mut self, size: u64) -> Result<Segment, Error> {
+    /// Durably adds a segment of about `size` bytes to the end of the log. It is needed once the
+    /// log has filled the segment `during`, or else at once.
+    pub(super) fn prepare(&mut self, size: u64, during: Option<Segment>) -> Result<Segment, Error> {
         let (name, size) = match self.take_spare(size / 4)? {
             Some(spare) => (spare.name(), spare.size()),
             None => {
-                let life = self.life;
-                self.files.create(DRAFT, size, &|at, piece| sector::blank(life, at, piece))?;
+                self.files.create(DRAFT, size, &|at, piece| {
+                    if let Some((pace, during)) = self.pace.as_ref().zip(during) {
+                        pace.rest_if_ahead(at as f64 / size as f64, during.start..during.end);
+                    }
+                    sector::blank(self.life, at, piece);
+                })?;
                 (DRAFT.to_owned(), size)
             }
         };
@@ -97,7 +105,7 @@ impl Workshop {
     /// Does a job and reports its result. Returns false after a failure, which ends all work.
     fn work(&mut self, job: Job, results: &Results) -> bool {
         let result = match job {
-            Job::Prepare { size } => self.prepare(size).map(Some),
+            Job::Prepare { size, during } => self.prepare(size, Some(during)).map(Some),
             Job::Retire { segments, keep_bytes } => {
                 self.retire(segments, keep_bytes).map(|()| None)
             }
@@ -121,12 +129,15 @@ pub(super) struct Supply {
     worker: Worker,
     results: Receiver<Result<Segment, Error>>,
     ordered: usize,
+    pace: Pace,
 }
 
 impl Supply {
     pub(super) fn start(mut workshop: Workshop, layout: Layout) -> Result<Self, Error> {
         let (report, results) = mpsc::channel();
+        let pace = Pace::default();
         let worker = if layout.background {
+            workshop.pace = Some(pace.clone());
             let (jobs, inbox) = mpsc::channel();
             let run = move || while inbox.recv().is_ok_and(|job| workshop.work(job, &report)) {};
             let thread = thread::Builder::new().name("log-segments".into()).spawn(run);
@@ -134,7 +145,7 @@ impl Supply {
         } else {
             Worker::Inline(workshop, report)
         };
-        Ok(Self { worker, results, ordered: 0 })
+        Ok(Self { worker, results, ordered: 0, pace })
     }
 
     /// How many segments have been ordered and not yet taken.
@@ -142,14 +153,21 @@ impl Supply {
         self.ordered
     }
 
-    pub(super) fn order(&mut self, size: u64) {
+    /// Orders a segment, to be made while the log fills the segment `during`.
+    pub(super) fn order(&mut self, size: u64, during: Segment) {
         self.ordered += 1;
-        self.submit(Job::Prepare { size });
+        self.submit(Job::Prepare { size, during });
+    }
+
+    /// Says how far the log has got.
+    pub(super) fn note_position(&self, position: u64) {
+        self.pace.set(position);
     }
 
     /// Waits for the oldest order. An earlier failure of any job shows here.
     pub(super) fn take(&mut self) -> Result<Segment, Error> {
         self.ordered -= 1;
+        self.pace.hurry();
         self.results.recv().expect("a worker reports its failure before it stops")
     }
 
@@ -172,6 +190,7 @@ impl Supply {
     fn stop(&mut self) {
         if let Worker::Thread(jobs, thread) = std::mem::replace(&mut self.worker, Worker::Stopped) {
             drop(jobs);
+            self.pace.hurry();
             // A panic there has been printed already, and `take` repeats it.
             let _ = thread.join();
         }
