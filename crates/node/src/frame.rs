@@ -350,6 +350,11 @@ impl fmt::Display for Parcel {
 }
 
 impl Parcel {
+    /// Whether it may wait a few milliseconds for company on a long link.
+    pub(crate) fn can_wait(&self) -> bool {
+        matches!(self, Self::Paxos(_, Message::Confirm { .. } | Message::Confirmed { .. }))
+    }
+
     /// Roughly its encoded size.
     pub(crate) fn size(&self) -> usize {
         let sum = |pages: &[Bytes]| pages.iter().map(Bytes::len).sum::<usize>();

@@ -229,8 +229,9 @@ impl Peers {
         let Some(Some(peer)) = self.table.get_mut(to.index()) else { return };
         if !peer.removed {
             peer.carries_relays |= matches!(parcel, Parcel::Relay { .. });
+            let can_wait = parcel.can_wait() && (peer.can_wait || !peer.queued);
             peer.queues[lane as usize].push(parcel);
-            self.queue_beat(to);
+            self.queue_beat(to).can_wait = can_wait;
         }
     }
 
@@ -305,7 +306,7 @@ impl Peers {
 
     /// Tells every peer in touch at once, after a change in this node's health.
     pub(crate) fn announce(&mut self) {
-        self.in_touch.clone().into_iter().for_each(|node| self.queue_beat(node));
+        self.in_touch.clone().into_iter().for_each(|node| _ = self.queue_beat(node));
     }
 
     pub(crate) fn take_changes(&mut self) -> Vec<PeerChange> {
@@ -321,11 +322,13 @@ impl Peers {
         self.get(node).filter(|peer| peer.verdict != Verdict::Unknown)
     }
 
-    fn queue_beat(&mut self, node: NodeId) {
+    fn queue_beat(&mut self, node: NodeId) -> &mut Peer {
         let peer = self.table[node.index()].as_mut().expect("a known peer");
         if !std::mem::replace(&mut peer.queued, true) {
             self.queued.push(node);
         }
+        peer.can_wait = false;
+        peer
     }
 
     fn keep_in_touch(&mut self, node: NodeId) {

@@ -77,6 +77,8 @@ pub(super) struct Peer {
     sent: u64,
     pub(super) sent_at: Instant,
     pub(super) queued: bool,
+    /// Whether all that is queued is in no hurry.
+    pub(super) can_wait: bool,
     pub(super) queues: [Vec<Parcel>; 2],
 }
 
@@ -114,6 +116,7 @@ impl Peer {
             sent: 0,
             sent_at: Instant(0),
             queued: false,
+            can_wait: false,
             queues: Default::default(),
         }
     }

@@ -18,6 +18,8 @@ const FRAME_BYTES: usize = 1 << 20;
 /// A peer in another zone gets one frame in each period of this length at most. That is little
 /// beside the round trip, and frames cost far more than what is in them.
 const FAR_PERIOD_US: u64 = 2000;
+/// The same while nothing but confirmations of reads is waiting. Most then ride with a write.
+const PATIENT_PERIOD_US: u64 = 8000;
 /// A connection is counted on for this long after it last delivered a frame.
 const CONNECTED_FOR: Duration = ms(20_000);
 /// How often a watched peer is sent an empty frame directly, to get a connection opened.
@@ -41,7 +43,7 @@ impl Peers {
         }
         self.queued.retain(|&node| {
             let peer = self.table[node.index()].as_mut().expect("queued");
-            let must_wait = peer.queued && !peer.near && now < next_far_turn(peer.sent_at);
+            let must_wait = peer.queued && now < next_turn(peer);
             if peer.queued && !must_wait {
                 seal(peer, header, now, |lane, frame| {
                     totals.frames += 1;
@@ -54,8 +56,9 @@ impl Peers {
     }
 
     /// When the frames that `seal_frames` held back may leave.
-    pub(crate) fn next_deadline(&self, now: Instant) -> Instant {
-        if self.queued.is_empty() { Instant::NEVER } else { next_far_turn(now) }
+    pub(crate) fn next_deadline(&self) -> Instant {
+        let peers = self.queued.iter().filter_map(|node| self.get(*node));
+        peers.map(next_turn).min().unwrap_or(Instant::NEVER)
     }
 
     pub(crate) fn poll_frame(&mut self) -> Option<(NodeId, Lane, Frame)> {
@@ -86,8 +89,13 @@ impl Peers {
     }
 }
 
-fn next_far_turn(after: Instant) -> Instant {
-    Instant((after.0 + 1).next_multiple_of(FAR_PERIOD_US))
+/// When a peer may next be sent a frame.
+fn next_turn(peer: &Peer) -> Instant {
+    if peer.near {
+        return peer.sent_at;
+    }
+    let period_us = if peer.can_wait { PATIENT_PERIOD_US } else { FAR_PERIOD_US };
+    Instant((peer.sent_at.0 + 1).next_multiple_of(period_us))
 }
 
 /// Empties a peer's queues into frames, of which there is at least one, in the commit lane.

@@ -121,7 +121,7 @@ impl Upkeep {
     }
 
     pub(crate) fn next_deadline(&self, cx: &Context) -> Instant {
-        if self.is_busy { cx.now() } else { self.tick_at.min(cx.peers.next_deadline(cx.now())) }
+        if self.is_busy { cx.now() } else { self.tick_at.min(cx.peers.next_deadline()) }
     }
 
     pub(crate) fn leave(&mut self, cx: &mut Context) {
