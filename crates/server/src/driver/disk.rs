@@ -19,7 +19,10 @@ const ROOM_PERIOD: Duration = Duration::from_secs(1);
 const STALL_PERIOD: Duration = Duration::from_millis(5);
 
 pub(super) enum DiskEvent {
-    Synced(Lsn),
+    Synced {
+        last: Lsn,
+        took_us: u64,
+    },
     Saved(u64),
     /// Nothing more will be written. After a failed sync, nobody knows what the disk holds.
     Failed(Error),
@@ -115,8 +118,10 @@ impl Worker {
                 LogJob::Append(batch) => {
                     let (start_us, size) = (now_us(), batch.size());
                     self.around.suffer()?;
-                    self.tell(DiskEvent::Synced(log.append(batch)?));
-                    metrics.sync.observe_us(now_us() - start_us);
+                    let last = log.append(batch)?;
+                    let took_us = now_us() - start_us;
+                    self.tell(DiskEvent::Synced { last, took_us });
+                    metrics.sync.observe_us(took_us);
                     metrics.log_bytes.inc_by(size as u64);
                 }
                 LogJob::Cut(checkpoint) => log.cut(checkpoint)?,

@@ -3,12 +3,14 @@
 use std::future::poll_fn;
 use std::iter::from_fn;
 use std::task::{Context, Poll};
+use std::time::Duration;
 
 use edgeward_link::now_us;
 use edgeward_node::{Event, Frame, Node, Now, Phase};
 
 use super::disk::{DiskEvent, DiskThreads};
 use super::luggage::Luggage;
+use super::rest::Rest;
 use super::tickets::Tickets;
 use super::{Control, Driver, Ending, now};
 use crate::Submission;
@@ -30,6 +32,7 @@ pub(super) struct Life {
     disk: DiskThreads,
     tickets: Tickets,
     stage: Stage,
+    rest: Rest,
     log_is_busy: bool,
     luggage: Luggage,
     disk_is_low: bool,
@@ -56,12 +59,18 @@ enum Input {
 }
 
 impl Life {
-    pub(super) fn new(node: Node, disk: DiskThreads, files_are_original: bool) -> Self {
+    pub(super) fn new(
+        node: Node,
+        disk: DiskThreads,
+        files_are_original: bool,
+        window: Duration,
+    ) -> Self {
         Self {
             node,
             disk,
             tickets: Tickets::new(),
             stage: Stage::Running,
+            rest: Rest::new(window.as_micros() as u64),
             log_is_busy: false,
             luggage: Luggage::default(),
             disk_is_low: false,
@@ -107,7 +116,7 @@ impl Life {
     }
 
     fn due_us(&self) -> u64 {
-        self.node.next_deadline().0.min(self.report_at_us)
+        self.node.next_deadline().0.min(self.report_at_us).min(self.rest.due_us())
     }
 
     fn poll_input(
@@ -173,7 +182,8 @@ impl Life {
     /// Returns how many things the node was told.
     fn take(&mut self, driver: &mut Driver, now: Now, input: Input) -> Result<usize, Ending> {
         match input {
-            Input::Disk(DiskEvent::Synced(last)) => {
+            Input::Disk(DiskEvent::Synced { last, took_us }) => {
+                self.rest.note_sync(took_us);
                 self.log_is_busy = false;
                 self.luggage.handle_synced();
                 self.node.handle_synced(now, last);
@@ -212,13 +222,16 @@ impl Life {
     fn hand_out(&mut self, driver: &mut Driver, now_us: u64) {
         // What piles up during one sync makes the next batch: that is the group commit.
         if !self.log_is_busy
+            && self.rest.allows_batch(now_us)
             && let Some(batch) = self.node.poll_batch()
         {
             self.log_is_busy = true;
+            self.rest.note_batch(now_us);
             self.luggage.handle_batch();
             self.disk.append(batch);
         }
-        self.luggage.release(self.log_is_busy, self.node.has_late_follower(), now_us);
+        let may_be_unwritten = self.log_is_busy || self.rest.is_holding_back();
+        self.luggage.release(may_be_unwritten, self.node.has_late_follower(), now_us);
         while let Some(frame) = self.node.poll_frame() {
             driver.send(frame, now_us);
         }

@@ -32,9 +32,9 @@ impl Luggage {
     }
 
     /// Called at the end of each turn.
-    pub(super) fn release(&mut self, log_is_busy: bool, follower_is_late: bool, now_us: u64) {
+    pub(super) fn release(&mut self, may_be_unwritten: bool, follower_is_late: bool, now_us: u64) {
         // They were reads, or were forwarded or refused.
-        if !log_is_busy {
+        if !may_be_unwritten {
             self.unwritten.clear();
         }
         if !follower_is_late || now_us - self.released_at_us > LONGEST_HOLD_US {

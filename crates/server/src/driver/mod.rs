@@ -9,6 +9,7 @@ mod faults;
 mod huge_pages;
 mod life;
 mod luggage;
+mod rest;
 mod tickets;
 mod window;
 
@@ -271,7 +272,7 @@ fn open(config: &Config, around: &Surroundings) -> Result<Life, Error> {
     around.measure_room();
     let disk = DiskThreads::start(log, saver, around)
         .map_err(|error| Error::Io(format!("cannot start the disk's threads: {error}")))?;
-    Ok(Life::new(node, disk, original))
+    Ok(Life::new(node, disk, original, config.flush_window))
 }
 
 fn set_aside(around: &Surroundings, why: &str) -> Result<(), Error> {
