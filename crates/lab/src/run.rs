@@ -28,6 +28,8 @@ const READY_PATIENCE: Duration = Duration::from_secs(120);
 const SETTLING: Duration = Duration::from_secs(5);
 /// The checker holds a shard in memory on each core.
 const RECORDS_PER_SHARD: f64 = 500_000.0;
+/// A machine with fewer cores has too few nodes to keep one busy with interrupts.
+const CORES_TO_SPARE_ONE: usize = 24;
 const PROGRESS_US: u64 = 5 * SECOND_US;
 
 /// How to run an experiment.
@@ -66,6 +68,7 @@ struct Run<'a> {
 /// gives the report on the whole.
 pub fn run(options: &RunOptions) -> Result<Report> {
     machine::raise_file_limit()?;
+    leave_the_disk_its_core(&options.scratch)?;
     fs::create_dir_all(&options.out).context("cannot make the folder for the report")?;
     let mut run = Run::open(options)?;
     let result = run.perform();
@@ -322,6 +325,18 @@ fn shards(plan: &Plan, machines: usize) -> usize {
     let records = load.writes_per_s * (1.0 + load.reads_per_write) * plan.measured.end as f64 / 1e6;
     let least = if plan.scenario.steps.is_some() { 256 } else { 32 };
     ((records / RECORDS_PER_SHARD) as usize).clamp(least, 1024).next_multiple_of(machines)
+}
+
+/// Keeps this thread, and so every thread and node that it starts, off the disk's core.
+fn leave_the_disk_its_core(scratch: &Path) -> Result<()> {
+    let mut cores = machine::allowed_cores()?;
+    let core = machine::disk_core(scratch).filter(|core| cores.contains(core));
+    if let Some(core) = core.filter(|_| cores.len() >= CORES_TO_SPARE_ONE) {
+        eprintln!("leaving core {core} to the disk's interrupts");
+        cores.retain(|other| *other != core);
+        machine::pin_thread(&cores)?;
+    }
+    Ok(())
 }
 
 /// The cores that the load is pinned to, if the nodes are pinned, and how many threads it has.
