@@ -12,7 +12,7 @@ use crate::index::Index;
 use crate::partition::Partition;
 
 /// Chunks keep the table from being copied as it grows, which would be a pause. Each fills one of
-/// the allocator's sizes, since with huge pages whatever it rounds up takes memory too.
+/// the allocator's sizes, so that nothing is lost to rounding.
 const CHUNK: usize = (1 << 20) / size_of::<Partition>();
 
 #[derive(Default)]

@@ -156,7 +156,6 @@ impl Life {
         {
             inputs += self.take(driver, now, Input::Requests(submission))?;
         }
-        driver.huge_pages.note_inputs(inputs);
         if inputs > 0 {
             driver.window.note_turn(now.instant.0);
         } else if now.instant.0 < self.due_us() {
@@ -173,7 +172,6 @@ impl Life {
         }
         driver.port.shared.metrics.turn.observe_us(end_us - now.instant.0);
         if self.report_at_us <= end_us || self.reported_phase.as_ref() != Some(self.node.phase()) {
-            driver.huge_pages.review();
             self.report(driver, end_us)?;
         }
         Ok(())

@@ -6,7 +6,6 @@
 
 mod disk;
 mod faults;
-mod huge_pages;
 mod life;
 mod luggage;
 mod rest;
@@ -27,7 +26,6 @@ use tokio::time::{sleep, timeout};
 
 use self::disk::{DiskThreads, Surroundings};
 use self::faults::LinkFaults;
-use self::huge_pages::HugePages;
 use self::life::Life;
 pub(crate) use self::window::Window;
 use crate::handle::Shared;
@@ -62,7 +60,6 @@ pub(crate) struct Driver {
     orders: mpsc::Receiver<Control>,
     alarm: Alarm,
     window: Window,
-    huge_pages: HugePages,
     link_faults: Option<LinkFaults<Frame>>,
     disk_faults: watch::Sender<NodeFaults>,
 }
@@ -77,17 +74,8 @@ impl Driver {
         rules: Option<Rules>,
     ) -> std::io::Result<Self> {
         let (alarm, disk_faults) = (Alarm::new()?, watch::Sender::default());
-        let mut driver = Self {
-            config,
-            port,
-            peers,
-            orders,
-            alarm,
-            window,
-            huge_pages: HugePages::new(),
-            link_faults: None,
-            disk_faults,
-        };
+        let mut driver =
+            Self { config, port, peers, orders, alarm, window, link_faults: None, disk_faults };
         if let Some(rules) = rules {
             tracing::warn!("fault injection is on");
             driver.set_rules(rules);
