@@ -121,7 +121,6 @@ impl Worker {
                     let last = log.append(batch)?;
                     let took_us = now_us() - start_us;
                     self.tell(DiskEvent::Synced { last, took_us });
-                    super::window::interrupt_nap();
                     metrics.sync.observe_us(took_us);
                     metrics.log_bytes.inc_by(size as u64);
                 }

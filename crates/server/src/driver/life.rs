@@ -85,18 +85,14 @@ impl Life {
         driver.port.publish_catalog(self.node.catalog());
         driver.map_faults();
         loop {
-            let mut early = None;
             if self.node.next_deadline().0 <= self.flushed_at_us {
                 // Work was left over, so there will be no wait in which the sockets are looked at.
                 tokio::task::yield_now().await;
             } else {
-                early = driver.sit_out_window(&mut self.disk.events).await;
+                driver.sit_out_window().await;
             }
             let due_us = self.due_us().min(driver.next_release_us().unwrap_or(u64::MAX));
-            let first = match early {
-                Some(event) => Input::Disk(event),
-                None => poll_fn(|cx| self.poll_input(driver, cx, due_us)).await,
-            };
+            let first = poll_fn(|cx| self.poll_input(driver, cx, due_us)).await;
             driver.release_frames(now_us());
             let_others_run().await;
             if let Err(ending) = self.turn(driver, first) {

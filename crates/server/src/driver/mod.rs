@@ -213,26 +213,13 @@ impl Driver {
     }
 
     /// Lets input gather. Delayed frames still leave on time.
-    async fn sit_out_window(
-        &mut self,
-        events: &mut mpsc::UnboundedReceiver<disk::DiskEvent>,
-    ) -> Option<disk::DiskEvent> {
+    async fn sit_out_window(&mut self) {
         while let Some(end_us) = self.window.end_us(now_us()) {
             let until_us = end_us.min(self.next_release_us().unwrap_or(u64::MAX));
             self.window.plan_nap(until_us);
-            let event = std::future::poll_fn(|cx| match events.poll_recv(cx) {
-                std::task::Poll::Pending => self.alarm.poll_until(cx, until_us).map(|()| None),
-                ready => ready,
-            })
-            .await;
+            std::future::poll_fn(|cx| self.alarm.poll_until(cx, until_us)).await;
             self.release_frames(now_us());
-            if event.is_some() {
-                self.window.plan_nap(0);
-                tokio::task::yield_now().await;
-                return event;
-            }
         }
-        None
     }
 
     async fn send_last_frames(&mut self) {

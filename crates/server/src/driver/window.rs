@@ -10,13 +10,6 @@ use std::time::Duration;
 
 use edgeward_link::{TICK_US, now_us};
 
-static NAPPER: std::sync::OnceLock<std::thread::Thread> = std::sync::OnceLock::new();
-
-/// Ends the present nap, from any thread.
-pub(super) fn interrupt_nap() {
-    NAPPER.get().inspect(|thread| thread.unpark());
-}
-
 pub(crate) struct Window {
     length_us: u64,
     last_turn_us: u64,
@@ -42,11 +35,10 @@ impl Window {
         // By default the kernel may add 50 µs to a sleep. If it refuses, naps are that much longer.
         rustix::thread::set_current_timer_slack(std::num::NonZero::new(1000)).ok();
         let until_us = self.nap_until_us.clone();
-        NAPPER.set(std::thread::current()).ok();
         move || {
             let until_us = until_us.swap(0, Relaxed);
             if until_us > 0 {
-                std::thread::park_timeout(Duration::from_micros(until_us.saturating_sub(now_us())));
+                std::thread::sleep(Duration::from_micros(until_us.saturating_sub(now_us())));
             }
         }
     }
