@@ -39,7 +39,7 @@ impl Backlog {
 
 impl Node {
     /// Takes out of a frame the parcels that must wait for a later turn.
-    pub(super) fn set_aside(&mut self, header: &Header, parcels: &mut Vec<Parcel>) {
+    pub(super) fn put_off_surplus(&mut self, header: &Header, parcels: &mut Vec<Parcel>) {
         let Self { backlog, partitions, cx, .. } = self;
         let is_busy = cx.is_in_storm() || !backlog.is_empty();
         let is_unsettled = |id| is_busy && partitions.get(id).is_some_and(|it| !it.is_settled());

@@ -28,7 +28,7 @@ impl Node {
         if header.edition > self.cx.catalog.edition {
             self.upkeep.want_catalog(header.from.node, &mut self.cx);
         }
-        self.set_aside(&header, &mut parcels);
+        self.put_off_surplus(&header, &mut parcels);
         self.take_each(parcels, |node, parcel| {
             // A relayed frame holds no others, so none can go round in circles.
             if route == Route::Direct || !matches!(parcel, Parcel::Relay { .. }) {
