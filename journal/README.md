@@ -37,6 +37,7 @@ why we chose as we did, what failed, and what we guessed wrong.
 ## Speed and cost
 
 - [Fitting the city](the-city.md): what it took to run `peak` on 32 cores.
+- [One disk for 54 logs](one-disk-for-many-logs.md): the tail of `peak` was a saturated disk, and its interrupts.
 - [Waiting for memory](waiting-for-memory.md): what limits one node's rate.
 - [More writes from the same cores](more-writes.md): followers that put off applying, and a node for each core.
 - [Overload](overload.md): refusing early, and taking turns.

@@ -29,7 +29,7 @@ busiest moment, and freed memory that the allocator kept.
   thread does not allocate.
 - **Huge pages** cost 7% here, and [save CPU under load](waiting-for-memory.md). Left on, they also
   crept: the kernel filled in the gaps, and one idle node grew from 196 to 219 MiB in 25 s. So the
-  process turns them off while it is quiet.
+  process turned them off while it was quiet, and [now does without](one-disk-for-many-logs.md).
 
 ## The last quarter
 

@@ -103,3 +103,4 @@ over at a sixth of the node's thread.
 On this virtual machine, the first touch of a huge page stopped the node's thread for about 7 ms, nine times
 in seven seconds, and in another run mostly during checkpoints. That alone can break a p99 of 15 ms. Turning
 them off (`_RJEM_MALLOC_CONF=thp:never`) cost 2 to 5% more CPU, and the noise hid whether it helped.
+On a quiet machine it did, so [they are now off](one-disk-for-many-logs.md).

@@ -54,7 +54,7 @@ The first did nothing, and the second too little to complicate its caller for. T
 time in `Keys::put` was on one instruction, the first read of the record, whose address is not known
 until the hashes have arrived. The allocator mattered more: under glibc's, single runs took 1,199
 and 2,164 ns, and 882 and 1,466 once it was told to use huge pages. Nodes used mimalloc, and
-[now use jemalloc](waiting-for-memory.md), with huge pages.
+[now use jemalloc](waiting-for-memory.md), with [no huge pages](one-disk-for-many-logs.md).
 
 ## The hash
 

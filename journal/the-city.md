@@ -48,7 +48,7 @@ between the starts of two syncs:
 | 500 | 2,700 | 41 | 0.28 | 13.6 | 25.0 |
 
 It gained 0.4 ms at p50 and nothing that we could see at p99, since a sync took over a millisecond even at
-12,000 a second. We removed it.
+12,000 a second. We removed it, and [later brought it back](one-disk-for-many-logs.md).
 
 ## Wrong guesses
 
