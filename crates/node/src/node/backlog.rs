@@ -5,22 +5,29 @@
 //! protocol that is only a slow network.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use edgeward_paxos::{Message, PartitionId};
 
 use super::Node;
+use crate::Instant;
 use crate::frame::{Header, Health, Parcel};
 use crate::peers::Arrival;
+use crate::time::ms;
 
 /// About half a millisecond of work.
 const SLICE: usize = 64;
+/// A node that gets few turns would otherwise fall further and further behind with elections and
+/// repairs, while it looks well to its peers. So a turn also takes this many that are overdue.
+const MOST_OVERDUE: usize = 2048;
+const LONGEST_WAIT: Duration = ms(500);
 const TRIALS_PER_TURN: usize = 16;
 /// Beyond this the oldest are taken at once, which slows their senders down too.
 const MAX_BYTES: usize = 32 << 20;
 
 #[derive(Default)]
 pub(super) struct Backlog {
-    waiting: VecDeque<(Header, Parcel)>,
+    waiting: VecDeque<(Instant, Header, Parcel)>,
     bytes: usize,
     /// How many parcels this turn has taken that could have waited, and how many others.
     taken: usize,
@@ -33,7 +40,13 @@ impl Backlog {
     }
 
     fn pop(&mut self) -> Option<(Header, Parcel)> {
-        self.waiting.pop_front().inspect(|(_, parcel)| self.bytes -= parcel.size())
+        let (_, header, parcel) = self.waiting.pop_front()?;
+        self.bytes -= parcel.size();
+        Some((header, parcel))
+    }
+
+    fn overdue(&self, now: Instant) -> usize {
+        self.waiting.partition_point(|(since, ..)| now - *since >= LONGEST_WAIT)
     }
 }
 
@@ -56,7 +69,7 @@ impl Node {
         };
         for parcel in parcels.extract_if(.., must_wait) {
             backlog.bytes += parcel.size();
-            backlog.waiting.push_back((*header, parcel));
+            backlog.waiting.push_back((cx.now(), *header, parcel));
         }
         while self.backlog.bytes > MAX_BYTES {
             self.take_from_backlog(SLICE);
@@ -67,6 +80,7 @@ impl Node {
     pub(super) fn work_off_backlog(&mut self) {
         let share = SLICE.max(std::mem::take(&mut self.backlog.ordinary) / 4);
         let left = share.saturating_sub(std::mem::take(&mut self.backlog.taken));
+        let left = left.max(self.backlog.overdue(self.cx.now()).min(MOST_OVERDUE));
         let jobs = &mut self.cx.jobs;
         jobs.unrouted.extend(jobs.stranded.drain(..share.min(jobs.stranded.len())));
         self.cx.storm.note_turn(self.cx.now(), self.has_work_left());

@@ -21,6 +21,8 @@ use crate::{Failure, Instant, Phase, Reason};
 const REPLAN_EVERY: Duration = ms(40);
 /// For the warming, besides a second for each megabyte.
 const WARM_WITHIN: Duration = ms(20_000);
+/// How long the replacement of a lost disk waits for more than a quorum to be warm.
+const WAIT_FOR_ALL: Duration = ms(1000);
 const DECLARE_WITHIN: Duration = ms(1000);
 /// A handoff to the leader itself may be this much later.
 const REPAIR_OVERRUN: Duration = ms(10_000);
@@ -48,6 +50,7 @@ pub(super) struct Plan {
     askers: Vec<JobKey>,
     /// Whether it counts against the node's limit.
     is_background: bool,
+    since: Instant,
     replan_at: Instant,
     deadline: Instant,
 }
@@ -73,7 +76,7 @@ impl Partition {
         } else if let Some(heir) = pinned.and_then(|site| placer.heir_at(site).ok()) {
             Some((heir, Reason::Asked))
         } else {
-            let better = placer.configure(cx.me.node);
+            let better = self.configure(cx.me.node, None, cx);
             let is_better = better.is_some_and(|it| it != *self.leader().configuration());
             // An abandoned hop is collected only by a later one.
             (is_better || self.has_abandoned_hop()).then_some((cx.me.node, Reason::Repaired))
@@ -127,7 +130,11 @@ impl Partition {
         cx: &Context,
     ) -> Option<Configuration> {
         let placer = self.placer(cx).ok()?;
+        // Any other change would have the repair wait for more nodes, and start again whenever one
+        // of them falters.
+        let mended = (heir == cx.me.node).then(|| placer.mend()).flatten();
         match tidying {
+            _ if mended.is_some() => mended,
             None => placer.configure(heir),
             Some(Tidying::Swap(swap)) => Some(swap.apply(placer.configure(heir)?, cx)),
             Some(Tidying::Team) => placer.by_teams().configure(heir),
@@ -193,8 +200,19 @@ impl Partition {
         let is_warm = |member| leader.holds(member, plan.target) && cx.peers.is_up(member);
         // An intent blocks elections if its nodes vanish, so each must have answered or be known
         // as a silent minority. A repair exists for its new members, so it waits for them all.
+        let current = leader.configuration();
+        // But not for long if it gives up only disks that are gone. An empty member is better than
+        // those: it votes, and holds whatever is written from now on.
+        let gives_up_nothing = || {
+            let is_gone = |member: &&Member| cx.peers.reach(**member) == Reach::Gone;
+            let mut kept = current.data_members().iter().filter(|member| !is_gone(member));
+            current.members().iter().any(|member| is_gone(&member))
+                && kept.all(|member| plan.configuration.holds_data(*member))
+        };
+        let waits_for_all = plan.heir == cx.me.node
+            && !(cx.now() - plan.since >= WAIT_FOR_ALL && gives_up_nothing());
         let is_decided = |member: &Member| {
-            let must_be_warm = plan.heir == cx.me.node && plan.configuration.holds_data(*member);
+            let must_be_warm = waits_for_all && plan.configuration.holds_data(*member);
             // One that has answered with another disk is mended when the plan is next looked at.
             cx.peers.reach(*member) != Reach::Gone
                 && !cx.peers.is_undecided(member.node)
@@ -363,6 +381,7 @@ impl Partition {
             target,
             askers,
             is_background,
+            since: cx.now(),
             replan_at,
             deadline,
         };

@@ -145,6 +145,25 @@ impl<'a> Placer<'a> {
         (groups.len() == tolerance.groups()).then(|| Configuration::new(groups))
     }
 
+    /// The present configuration with nothing changed but the members whose disks are gone. `None`
+    /// if there are none, or their zones have no other nodes.
+    pub(crate) fn mend(&self) -> Option<Configuration> {
+        let (current, is_gone) = (self.current?, |it| self.cx.peers.reach(it) == Reach::Gone);
+        current.members().iter().find(|member| is_gone(**member))?;
+        let mend = |group: &[Member]| {
+            let mut kept: Vec<_> = group.iter().copied().filter(|it| !is_gone(*it)).collect();
+            while kept.len() < group.len() {
+                let zone = self.cx.zone_of(group[0].node).filter(|zone| self.allows(*zone))?;
+                let is_new = |it: &Member| kept.iter().all(|other| other.node != it.node);
+                let mut choices = self.group(zone, self.cx.me.node)?.into_iter().filter(is_new);
+                let choice = choices.find(|member| self.is_usable(member.node))?;
+                kept.push(choice);
+            }
+            Some(kept)
+        };
+        current.groups().map(mend).collect::<Option<_>>().map(Configuration::new)
+    }
+
     fn group(&self, zone: ZoneId, heir: NodeId) -> Option<Vec<Member>> {
         let (peers, size) = (&self.cx.peers, self.keyspace.tolerance.group_size());
         let in_zone = |node| self.cx.zone_of(node) == Some(zone);
