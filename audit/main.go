@@ -24,11 +24,13 @@ import (
 
 var (
 	binary     = flag.String("edgeward", "edgeward", "the program to check")
-	seed       = flag.Uint64("seed", rand.Uint64N(1e9), "draws the faults, the requests and the nodes' settings")
+	seed       = flag.Uint64("seed", rand.Uint64N(1e9), "draws the faults, the requests and the nodes' settings. If even, zones talk through gateways")
 	duration   = flag.Duration("duration", 5*time.Minute, "how long to play scenes, though each is played at least once")
 	sceneNames = flag.String("scenes", "", "play only some of "+strings.Join(faults.Names(), ","))
 	zones      = flag.String("zones", "5,5,3,3,3", "the nodes in each zone. (2,0) needs a zone of five, and (1,2) five zones")
 	size       = flag.Int("partitions", 6, "roaming partitions in each keyspace")
+	sleepers   = flag.Int("sleepers", 3000, "partitions that are mostly idle, and all probed at once in each scene")
+	flood      = flag.Int("flood", 3000, "large writes in each flood")
 	rest       = flag.Duration("rest", 20*time.Millisecond, "the longest that a client waits between requests")
 	inputs     = flag.Int("bad-inputs", 20000, "how many hostile requests to send")
 	folder     = flag.String("folder", "", "for the cluster's files (default: a new one, kept only if something is wrong)")
@@ -103,7 +105,7 @@ func audit(layout *cluster.Layout, processes *cluster.Processes) (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	clients := &load.Load{Layout: layout, Nodes: nodes, Seed: *seed, Size: *size, Rest: *rest}
+	clients := &load.Load{Layout: layout, Nodes: nodes, Seed: *seed, Size: *size, Sleepers: *sleepers, Flood: *flood, Rest: *rest}
 	director := &faults.Director{Cluster: processes, Load: clients, Verdict: verdict, RNG: rng}
 	if processes != nil {
 		launch(processes, verdict, rng)
@@ -138,6 +140,8 @@ func audit(layout *cluster.Layout, processes *cluster.Processes) (bool, error) {
 	if processes != nil {
 		panics := processes.Panics()
 		verdict.Require(check.BadInput, len(panics) == 0, "%s", strings.Join(panics, "\n"))
+		divergences := processes.Divergences()
+		verdict.Require(check.OneValue, len(divergences) == 0, "%s", strings.Join(divergences, "\n"))
 	}
 	log.Print("checking the record")
 	judge(verdict, clients, director.Pauses)
@@ -148,7 +152,11 @@ func launch(processes *cluster.Processes, verdict *check.Verdict, rng *rand.Rand
 	// Small settings bring checkpoints, evictions and replacements into a short run.
 	processes.Flags = []string{"--checkpoint-mb", load.Pick(rng, []string{"1", "4", "16"}),
 		"--cache-mb", load.Pick(rng, []string{"1", "256"}), "--repair-after-s", load.Pick(rng, []string{"2", "20"}),
-		"--io-threads", load.Pick(rng, []string{"0", "0", "1"})}
+		"--io-threads", load.Pick(rng, []string{"0", "0", "1"}),
+		"--scrub-every-s", "8", "--scrub-kb-per-s", "8192"}
+	if *seed%2 == 0 {
+		processes.Flags = append(processes.Flags, "--mesh-limit", "0")
+	}
 	processes.Died = func(id int, how string) {
 		log.Printf("node %d: %s", id, how)
 		verdict.Require(check.Recovers, false, "node %d: %s", id, how)

@@ -26,13 +26,14 @@ const (
 	DarkZone     Promise = "A dark zone refuses retryably"
 	CutOffZone   Promise = "A cut-off zone serves and elects"
 	Recovers     Promise = "Nodes stay up, and repair unasked"
+	SoundDisks   Promise = "Only harmed disks are replaced"
 	Credentials  Promise = "No entry without credentials"
 	BadInput     Promise = "Bad input stops no node"
 )
 
 // Promises is every promise, in the order of the table.
 var Promises = []Promise{NothingLost, Linearizable, OneValue, AtMostOnce, FirstResult, NotApplied,
-	Answered, Serves, Watches, DarkZone, CutOffZone, Recovers, Credentials, BadInput}
+	Answered, Serves, Watches, DarkZone, CutOffZone, Recovers, SoundDisks, Credentials, BadInput}
 
 // Verdict gathers findings. Its zero value is ready, and it is safe to share.
 type Verdict struct {

@@ -16,8 +16,8 @@ import (
 // A search that is cut short proves nothing, so it counts as a violation.
 const searchLimit = 5 * time.Minute
 
-// state is the registers' values, empty where absent. It has no version: the order is found from
-// values and real time alone, so a cluster cannot vouch for itself.
+// state is the registers' values, empty where absent. It has no version: the order must fit values
+// and real time, so a cluster cannot vouch for itself.
 type state [len(record.Registers)]string
 
 // step gives the states that can follow one operation; none if it cannot happen here.
@@ -38,6 +38,7 @@ func (j *judge) linearizable() {
 			add(attempt.Start, attempt.End, func(s state) []any { return only(s, s.shows(attempt)) })
 		}
 	}
+	counts := j.counts()
 	for _, w := range j.writes {
 		counted := w.receipt != "" && j.Last != nil
 		switch {
@@ -51,7 +52,8 @@ func (j *judge) linearizable() {
 		case counted && j.receiptOf(w) != nil:
 			add(w.start, w.end, func(s state) []any {
 				after, result := s.apply(w)
-				return only(after, result.FailedCondition == nil)
+				count, known := counts[w]
+				return only(after, result.FailedCondition == nil && (!known || integer(*after.at([]byte(record.Counter))) == count))
 			})
 		case !counted:
 			add(w.start, w.end, func(s state) []any {
@@ -66,6 +68,24 @@ func (j *judge) linearizable() {
 	result := porcupine.CheckOperationsTimeout(model.ToModel(), operations, searchLimit)
 	j.verdict.Count(Linearizable, len(operations)-1)
 	j.require(Linearizable, result == porcupine.Ok, "Porcupine says %s of %d operations", result, len(operations))
+}
+
+// counts is what the counter must be after each write that added to it, going by the order of their
+// receipts. That leaves a write with no answer one place, where a long outage would leave dozens
+// of them any order. It can only make a history harder to pass.
+func (j *judge) counts() map[*write]int64 {
+	var counting []*write
+	for _, w := range j.writes {
+		if j.receiptOf(w) != nil && slices.ContainsFunc(w.actions, func(a *pb.Action) bool { return string(a.GetAdd().GetKey()) == record.Counter }) {
+			counting = append(counting, w)
+		}
+	}
+	slices.SortFunc(counting, func(a, b *write) int { return cmp.Compare(j.receiptOf(a).Version, j.receiptOf(b).Version) })
+	counts := map[*write]int64{}
+	for i, w := range counting {
+		counts[w] = int64(i + 1)
+	}
+	return counts
 }
 
 func only(s state, possible bool) []any {

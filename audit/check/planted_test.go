@@ -147,3 +147,19 @@ func TestPlantedViolationsAreFound(t *testing.T) {
 		}
 	}
 }
+
+func TestAnIncarnationChangesWithHarmAndOnlyThen(t *testing.T) {
+	for _, harmed := range []bool{false, true} {
+		for _, incarnation := range []uint32{1, 2} {
+			disks, verdict := NewDisks(), &Verdict{}
+			disks.See(verdict, 0, 1, "the start")
+			if harmed {
+				disks.Harm(0)
+			}
+			disks.See(verdict, 0, incarnation, "a scene")
+			if _, violations := verdict.Of(SoundDisks); (len(violations) == 0) != (harmed == (incarnation == 2)) {
+				t.Errorf("harmed: %v, incarnation %d: %v", harmed, incarnation, violations)
+			}
+		}
+	}
+}

@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -177,20 +178,24 @@ func (p *Processes) SetRules(rules Rules) {
 
 // Panics finds them in the logs, since a node outlives one in a connection's task. Those of the
 // state engine are left out: docs/storage.md says that they are how it reports damaged files.
-func (p *Processes) Panics() (panics []string) {
+func (p *Processes) Panics() []string {
+	return slices.DeleteFunc(p.logged(`panicked at .*\n.*`), func(found string) bool { return strings.Contains(found, "lsm-tree") })
+}
+
+// Divergences finds what scrubbing reports when replicas disagree, which clients would see only if
+// the wrong one came to lead.
+func (p *Processes) Divergences() []string { return p.logged(`the replicas of a partition differ.*`) }
+
+func (p *Processes) logged(pattern string) (all []string) {
 	for id := range p.Nodes {
 		log, err := os.ReadFile(p.Data(id) + ".log")
 		Must(err)
-		for _, found := range panicked.FindAllString(string(log), -1) {
-			if !strings.Contains(found, "lsm-tree") {
-				panics = append(panics, fmt.Sprintf("n%d %s", id, found))
-			}
+		for _, found := range regexp.MustCompile(pattern).FindAllString(string(log), -1) {
+			all = append(all, fmt.Sprintf("n%d %s", id, found))
 		}
 	}
-	return panics
+	return all
 }
-
-var panicked = regexp.MustCompile(`panicked at .*\n.*`)
 
 // All is every node's number.
 func (l *Layout) All() (ids []int) {

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -32,6 +33,7 @@ type Director struct {
 
 	scene string
 	rules cluster.Rules
+	disks *check.Disks
 }
 
 // Play goes through the named scenes, or all, in shuffled rounds. It ends when the time is up, but
@@ -41,7 +43,7 @@ func (d *Director) Play(names []string, duration time.Duration) error {
 	if len(chosen) < len(names) {
 		return fmt.Errorf("the scenes are %s", strings.Join(Names(), ","))
 	}
-	d.Played, d.scene = map[string]int{}, "the start"
+	d.Played, d.scene, d.disks = map[string]int{}, "the start", check.NewDisks()
 	end, whole := record.Now()+duration, d.mend()
 	for round := 0; whole && (round == 0 || record.Now() < end); round++ {
 		for _, i := range d.RNG.Perm(len(chosen)) {
@@ -82,6 +84,11 @@ func (d *Director) mend() bool {
 		return problem == ""
 	})
 	d.Verdict.Require(check.Recovers, whole, "%v after %s: %s", load.Patience, d.scene, problem)
+	for id := range d.Load.Nodes {
+		if status := d.status(id); status.GetPhase() == pb.NodeStatus_PHASE_SERVING {
+			d.disks.See(d.Verdict, id, status.Incarnation, d.scene)
+		}
+	}
 	return whole
 }
 
@@ -193,14 +200,14 @@ func (d *Director) demand(demand record.Demand, through []int, chosen func(*load
 	}
 	window := record.Window{Demand: demand, Fault: d.scene, Start: record.Now()}
 	partitions := slices.DeleteFunc(slices.Clone(d.Load.Partitions), func(p *load.Partition) bool { return !chosen(p) })
+	var slow atomic.Int32
 	load.Each(partitions, func(p *load.Partition) {
-		if !d.Load.Probe(p, through, wanted) {
-			d.say("%v is not as promised", p)
-		} else if took := record.Now() - window.Start; took > 5*time.Second {
-			d.say("%v took %.1f s", p, took.Seconds())
+		kept := d.Load.Probe(p, through, wanted)
+		if took := record.Now() - window.Start; took > 5*time.Second && slow.Add(1) <= 5 {
+			d.say("%v took %.1f s (as promised: %v)", p, took.Seconds(), kept)
 		}
 	})
-	d.say("probed %d partitions in %.2f s", len(partitions), (record.Now() - window.Start).Seconds())
+	d.say("probed %d partitions in %.2f s, %d of them in over 5", len(partitions), (record.Now() - window.Start).Seconds(), slow.Load())
 	d.linger()
 	window.End = record.Now()
 	for _, p := range partitions {

@@ -22,6 +22,7 @@ func forget(harm func(*Director, int)) func(*Director) {
 		d.linger()
 		d.kill(id)
 		harm(d, id)
+		d.disks.Harm(id)
 		d.Cluster.Start(id)
 		d.survive(id)
 		if neighbour := load.Pick(d.RNG, without(d.Cluster.Zones[zone], id)); d.mend() {
@@ -45,9 +46,31 @@ func (d *Director) amnesia() {
 	d.survive(behind)
 	d.kill(keeper, forgetful)
 	load.Pick(d.RNG, []func(int){d.wipe, d.rollBack, d.refound})(forgetful)
+	d.disks.Harm(forgetful)
 	d.Cluster.SetRules(cluster.Healthy())
 	d.Cluster.Start(forgetful)
 	time.Sleep(8 * time.Second)
+}
+
+// unsynced kills nodes whose disks are far behind what they have sent. A slowed write has not begun,
+// so it is lost as in a power cut. It takes a leader or a whole zone, and restarts them at once,
+// while their last messages are still being acted on.
+func (d *Director) unsynced() {
+	for range 4 {
+		zone := d.zone()
+		ids := load.Pick(d.RNG, [][]int{{d.leader(zone)}, d.Cluster.Zones[zone], d.Cluster.Zones[zone], d.Cluster.All()})
+		d.say("nodes %v", ids)
+		for _, id := range ids {
+			d.rules.Nodes[id] = cluster.NodeFaults{DiskDelayUs: load.Pick(d.RNG, []int{0, 20_000, 60_000, 150_000})}
+		}
+		d.Cluster.SetRules(d.rules)
+		d.linger()
+		d.kill(ids...)
+		d.afflict(cluster.NodeFaults{}, ids...)
+		d.Cluster.StartStopped()
+		time.Sleep(time.Second)
+	}
+	d.survive()
 }
 
 func (d *Director) keepCopy(id int) {
@@ -70,6 +93,7 @@ func (d *Director) corruptDisk() {
 	id := d.leader(d.zone())
 	before, part := d.status(id).GetIncarnation(), load.Pick(d.RNG, []string{"/disk/log-", "/disk/engine/", "/disk/"})
 	d.kill(id)
+	d.disks.Harm(id)
 	d.say("node %d, in %s", id, part)
 	cluster.Must(filepath.WalkDir(d.Cluster.Data(id), func(path string, entry fs.DirEntry, err error) error {
 		if err != nil || entry.IsDir() || !strings.Contains(path, part) || d.RNG.IntN(2) == 0 {

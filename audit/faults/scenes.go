@@ -34,7 +34,9 @@ var scenes = []scene{
 	{"disk-founding", forget((*Director).refound)},
 	{"disk-corrupt", (*Director).corruptDisk},
 	{"amnesia", (*Director).amnesia},
+	{"unsynced", (*Director).unsynced},
 	{"partial", (*Director).partial},
+	{"one-exit", (*Director).oneExit},
 	{"lossy", (*Director).lossy},
 	{"clock", (*Director).clock},
 	{"site", (*Director).site},
@@ -67,6 +69,17 @@ func (d *Director) partial() {
 	d.cut([]int{leader}, some)
 	d.cut(some, []int{leader})
 	d.survive(leader)
+}
+
+// oneExit leaves a zone's nodes whole among themselves, and cuts one of them from all other zones.
+// Whatever was relayed through it must find another way.
+func (d *Director) oneExit() {
+	nodes := d.Cluster.Zones[d.zone()]
+	id := load.Pick(d.RNG, nodes)
+	d.say("node %d", id)
+	d.cut([]int{id}, d.others(nodes...))
+	d.cut(d.others(nodes...), []int{id})
+	d.survive(id)
 }
 
 func (d *Director) lossy() {

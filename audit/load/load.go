@@ -32,6 +32,10 @@ const (
 	Fleeting
 	// Newborn partitions are created by racing writes in the midst of faults, and then left idle.
 	Newborn
+	// Sleeper partitions are many and mostly idle, so that a failure sets off a storm of elections.
+	Sleeper
+	// Flooded partitions are sent thousands of calls at once, and then left idle.
+	Flooded
 )
 
 // Partition is a history, and how it is to be made.
@@ -53,12 +57,14 @@ type Load struct {
 	Seed   uint64
 	// Size is how many roaming partitions each keyspace has.
 	Size int
+	// Sleepers is how many such partitions there are, and Flood how many large writes make a flood.
+	Sleepers, Flood int
 	// Rest is the longest that a client waits between requests.
 	Rest time.Duration
 
-	// Partitions leaves the newborn out until Finish has returned.
-	Partitions []*Partition
-	newborn    []*Partition
+	// Partitions leaves the newborn and the flooded out until Finish has returned.
+	Partitions       []*Partition
+	newborn, flooded []*Partition
 
 	serial                   atomic.Uint64
 	stopping                 atomic.Bool
@@ -131,12 +137,14 @@ func (l *Load) Start() error {
 			}
 		}
 	}
+	busy, sleepers := l.Partitions, l.sleepers()
+	l.Partitions = slices.Concat(busy, sleepers)
 	if err := l.place(); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	l.stopWatching = cancel
-	for _, p := range l.Partitions {
+	for _, p := range busy {
 		l.startClients(p, l.stopping.Load)
 		if rng := l.newRNG(); p.Kind != Pinned {
 			l.clients.Go(func() { l.move(p, rng) })
@@ -147,6 +155,11 @@ func (l *Load) Start() error {
 		}
 	}
 	l.clients.Go(l.bear)
+	l.clients.Go(l.floods)
+	for range wanderers {
+		rng := l.newRNG()
+		l.clients.Go(func() { l.wander(sleepers, rng) })
+	}
 	return nil
 }
 
@@ -162,7 +175,7 @@ func (l *Load) place() error {
 	}
 	var failure atomic.Pointer[Partition]
 	Each(l.Partitions, func(p *Partition) {
-		placed := l.Probe(p, l.Layout.Zones[0], (*record.Attempt).Succeeded)
+		placed := l.Probe(p, l.Layout.Zones[p.crowd.Load()], (*record.Attempt).Succeeded)
 		if p.Kind == Pinned {
 			node := l.Layout.Nodes[l.Layout.Zones[p.Zone][0]]
 			pin := &pb.Call_Pin{Pin: &pb.PinRequest{Keyspace: p.Keyspace, Partition: []byte(p.Name), Site: &node.Site}}
@@ -190,7 +203,7 @@ func (l *Load) startClients(p *Partition, done func() bool) {
 }
 
 func (l *Load) bear() {
-	keyspaces := slices.DeleteFunc(l.keyspaces(), func(k *pb.Keyspace) bool { return k.ResultTtlMs != 0 })
+	keyspaces := l.lasting()
 	for n := 0; !l.stopping.Load(); n++ {
 		p, until := newPartition(keyspaces[n%len(keyspaces)], Newborn, "newborn", n), record.Now()+time.Second
 		l.newborn = append(l.newborn, p)
@@ -213,7 +226,7 @@ func (l *Load) Finish() {
 	l.stopping.Store(true)
 	l.clients.Wait()
 	l.calls.Wait()
-	l.Partitions = append(l.Partitions, l.newborn...)
+	l.Partitions = slices.Concat(l.Partitions, l.newborn, l.flooded)
 	Each(l.Partitions, func(p *Partition) {
 		start := record.Now()
 		l.Probe(p, l.Layout.All(), (*record.Attempt).Succeeded)

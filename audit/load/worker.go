@@ -177,17 +177,22 @@ func await(done <-chan *record.Attempt) *record.Attempt {
 	}
 }
 
-// move asks for up to three different sites at once, again and again.
+// move keeps a partition on the move.
 func (l *Load) move(p *Partition, rng *rand.Rand) {
 	w := &worker{Load: l, p: p, rng: rng}
 	for !l.stopping.Load() {
 		time.Sleep(time.Duration(rng.IntN(2000)) * time.Millisecond)
-		for range 1 + rng.IntN(3) {
-			to := Pick(rng, l.Layout.Nodes)
-			p.crowd.Store(int32(to.Zone))
-			request := &pb.MoveRequest{Keyspace: p.Keyspace, Partition: []byte(p.Name), Site: to.Site}
-			w.send(&pb.Call{Request: &pb.Call_Move{Move: request}}, w.node())
-		}
+		w.raceMoves()
+	}
+}
+
+// raceMoves asks for up to three different sites at once.
+func (w *worker) raceMoves() {
+	for range 1 + w.rng.IntN(3) {
+		to := Pick(w.rng, w.Layout.Nodes)
+		w.p.crowd.Store(int32(to.Zone))
+		request := &pb.MoveRequest{Keyspace: w.p.Keyspace, Partition: []byte(w.p.Name), Site: to.Site}
+		w.send(&pb.Call{Request: &pb.Call_Move{Move: request}}, w.node())
 	}
 }
 

@@ -1,0 +1,23 @@
+package check
+
+// Disks follows each node's incarnation. A node that throws a sound disk away loses no data while
+// its peers are well, so no history would show it.
+type Disks struct {
+	known  map[int]uint32
+	harmed map[int]bool
+}
+
+// NewDisks knows of no node yet.
+func NewDisks() *Disks { return &Disks{map[int]uint32{}, map[int]bool{}} }
+
+// Harm notes that a node's disk was wiped, damaged or put back to an earlier state.
+func (d *Disks) Harm(node int) { d.harmed[node] = true }
+
+// See is told a serving node's incarnation, which must be new if, and only if, its disk was harmed.
+func (d *Disks) See(verdict *Verdict, node int, incarnation uint32, after string) {
+	if before, seen := d.known[node]; seen {
+		verdict.Require(SoundDisks, (incarnation != before) == d.harmed[node],
+			"after %s, n%d went from incarnation %d to %d (disk harmed: %v)", after, node, before, incarnation, d.harmed[node])
+	}
+	d.known[node], d.harmed[node] = incarnation, false
+}
