@@ -7,6 +7,7 @@ mod mistakes;
 mod moves;
 mod placement;
 mod regressions;
+mod repair;
 mod retirement;
 mod review;
 mod rolling;

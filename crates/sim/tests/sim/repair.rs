@@ -1,0 +1,80 @@
+//! A lost disk is replaced soon, however slow or busy the cluster is.
+
+use edgeward_paxos::Member;
+use edgeward_sim::{Cluster, Harm, Plan, Violation};
+use edgeward_topology::{NodeId, Tolerance, ZoneId};
+
+/// Whether no configuration that its leader still needs counts on the first disk of `node`.
+fn has_replaced(cluster: &Cluster, partition: usize, node: NodeId) -> bool {
+    let replica = cluster.leader(partition).and_then(|it| cluster.replica(it, partition));
+    replica.is_some_and(|replica| {
+        let mut live = replica.acceptor().intents().live();
+        live.all(|it| !it.members().contains(&Member::founding(node)))
+    })
+}
+
+/// A zone with one node to a site, whose first node leads every partition.
+fn led_by_one(plan: Plan) -> Result<(Cluster, [NodeId; 3]), Violation> {
+    let partitions = plan.partitions.len();
+    let mut cluster = Cluster::start(plan)?;
+    let nodes = Vec::from_iter(cluster.zone(ZoneId(0)).iter());
+    for partition in 0..partitions {
+        cluster.put(partition)?;
+        cluster.move_to(partition, nodes[0])?;
+    }
+    cluster.settle()?;
+    Ok((cluster, nodes.try_into().expect("three nodes")))
+}
+
+#[test]
+fn a_repair_whose_votes_come_late_is_not_undone() -> Result<(), Violation> {
+    let mut plan = Plan::calm([1, 3, 1], &[Tolerance::LOCAL; 20]);
+    plan.settings.follow = false;
+    let (mut cluster, [_, slow, wiped]) = led_by_one(plan)?;
+    cluster.inflict(Harm::Lag(1500).on(slow));
+    cluster.wait(5000)?;
+    cluster.wipe(wiped);
+    cluster.wait(20_000)?;
+    assert!((0..20).all(|partition| has_replaced(&cluster, partition, wiped)));
+    cluster.heal();
+    cluster.finish()
+}
+
+#[test]
+fn a_second_disk_may_go_while_the_copy_for_the_first_is_under_way() -> Result<(), Violation> {
+    let mut plan = Plan::calm([1, 3, 1], &[Tolerance::LOCAL; 4]);
+    plan.partitions.iter_mut().for_each(|partition| partition.is_large = true);
+    // The copies take a quarter of a minute. Slots are dropped with the state, so they are needed.
+    (plan.settings.copy_bytes_per_second, plan.settings.cache_bytes) = (300_000, 0);
+    plan.settings.follow = false;
+    let (mut cluster, [leader, second, first]) = led_by_one(plan)?;
+    (0..4).try_for_each(|partition| cluster.fill(partition, cluster.site_of(leader)))?;
+    cluster.settle()?;
+    cluster.wipe(first);
+    cluster.wait(5000)?;
+    assert!((0..4).all(|partition| has_replaced(&cluster, partition, first)));
+    cluster.wipe(second);
+    cluster.wait(30_000)?;
+    cluster.heal();
+    cluster.finish()
+}
+
+#[test]
+fn a_lost_disk_is_replaced_while_storms_follow_one_another() -> Result<(), Violation> {
+    const PARTITIONS: usize = 200;
+    let mut plan = Plan::calm([4, 3, 1], &[Tolerance::REGIONAL; PARTITIONS]);
+    plan.settings.follow = false;
+    let (mut cluster, [_, _, wiped]) = led_by_one(plan)?;
+    // Each zone's turn to go silent comes before the partitions have found their way back.
+    for (round, zone) in (1..4).cycle().take(20).enumerate() {
+        let nodes = cluster.zone(ZoneId(zone));
+        cluster.inflict_for(Harm::Pause.on(nodes), 600);
+        if round == 4 {
+            cluster.wipe(wiped);
+        }
+        cluster.wait(700)?;
+    }
+    assert!((0..PARTITIONS).all(|partition| has_replaced(&cluster, partition, wiped)));
+    cluster.heal();
+    cluster.finish()
+}
