@@ -2,6 +2,7 @@
 
 use edgeward_node::{Answer, Operation};
 use edgeward_sim::{Cluster, Harm, Plan, Violation};
+use edgeward_storage::simulated::Restore;
 use edgeward_store::Read;
 use edgeward_topology::{NodeId, Tolerance};
 
@@ -78,5 +79,27 @@ fn a_flood_of_large_scans_is_refused_and_other_partitions_are_read() -> Result<(
     let refused = cluster.node(leader).expect("it runs").status().totals.overloads;
     assert!((SCANS / 2..SCANS).contains(&refused), "{refused} were refused");
     assert!(cluster.ask(leader, 0, scan)?.is_ok());
+    cluster.finish()
+}
+
+/// Three nodes, and one of them that does not lead.
+fn with_a_follower() -> Result<(Cluster, NodeId), Violation> {
+    let mut cluster = Cluster::start(Plan::calm([1, 3, 1], &[Tolerance::LOCAL]))?;
+    cluster.put(0)?;
+    cluster.settle()?;
+    cluster.wait(2000)?;
+    let followers = cluster.all() - cluster.leader(0).expect("it has settled");
+    Ok((cluster, followers.iter().next().expect("there are two")))
+}
+
+#[test]
+fn a_copy_does_not_vote_when_its_witnesses_forgot_its_last_second() -> Result<(), Violation> {
+    let (mut cluster, follower) = with_a_follower()?;
+    cluster.back_up(follower);
+    cluster.put(0)?;
+    cluster.wait(5)?;
+    assert!(cluster.restore(Restore::CopiedFolder));
+    cluster.inflict_for(Harm::PowerCut.on(cluster.all()), 100);
+    cluster.wait(5000)?;
     cluster.finish()
 }
