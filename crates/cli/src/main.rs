@@ -36,7 +36,7 @@ enum Command {
     Remote(commands::remote::Command),
     /// Run one node
     Node(commands::node::Args),
-    /// Found, inspect or prune a node's disk
+    /// Found, inspect, adopt or prune a node's disk
     Disk(commands::disk::Args),
     /// Make a certificate authority, a token key and node certificates
     Certs(commands::certs::Args),

@@ -3,10 +3,13 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use edgeward_paxos::Member;
 use edgeward_topology::NodeId;
 
 use crate::context::Context;
+use crate::copied::Copied;
 use crate::frame::{Lane, Pace, Parcel, Position};
+use crate::partitions::Partitions;
 use crate::time::ms;
 use crate::{Instant, Phase};
 
@@ -22,7 +25,8 @@ const CATALOG_PATIENCE: Duration = ms(3500);
 pub(crate) struct BootCheck {
     /// What the disk held.
     found: Position,
-    files_are_original: bool,
+    /// Set if its files are not the originals.
+    copied: Option<Copied>,
     /// The witnesses that have not answered. They are asked even after the node has gone on, so
     /// that a rollback which only they saw is at least found when they return.
     silent: BTreeSet<NodeId>,
@@ -39,14 +43,14 @@ pub(crate) struct BootCheck {
 impl BootCheck {
     pub(crate) fn new(
         found: Position,
-        files_are_original: bool,
+        copied: Option<Copied>,
         witnesses: BTreeSet<NodeId>,
         now: Instant,
     ) -> Self {
         let silent = witnesses;
         Self {
             found,
-            files_are_original,
+            copied,
             silent,
             started: now,
             ask_at: now,
@@ -57,8 +61,19 @@ impl BootCheck {
         }
     }
 
-    pub(crate) fn handle_witness(&mut self, from: NodeId, seen: Position, cx: &mut Context) {
-        self.silent.remove(&from);
+    pub(crate) fn handle_witness(
+        &mut self,
+        witness: Member,
+        seen: Position,
+        unbroken_since: u32,
+        cx: &mut Context,
+    ) {
+        let from = witness.node;
+        if self.silent.remove(&from)
+            && let Some(copied) = &mut self.copied
+        {
+            copied.handle_witness(witness, unbroken_since, cx);
+        }
         if seen.boot > self.found.boot || seen.synced > self.found.synced {
             cx.distrust(format!(
                 "{from} saw this disk at boot {} and record {}, but it holds only boot {} and \
@@ -91,7 +106,7 @@ impl BootCheck {
     }
 
     /// Asks, and raises the boot count once the check has passed.
-    pub(crate) fn advance(&mut self, cx: &mut Context) {
+    pub(crate) fn advance(&mut self, partitions: &Partitions, cx: &mut Context) {
         let now = cx.now();
         if !self.silent.is_empty() && now >= self.ask_at {
             self.ask_at = now + if self.passed { ASK_LATE_EVERY } else { ASK_EVERY };
@@ -105,10 +120,17 @@ impl BootCheck {
                 cx.peers.send(*node, Lane::Commit, Parcel::WitnessWanted);
             }
         }
+        if let Some(copied) = self.copied.as_mut().filter(|_| cx.phase == Phase::Checking) {
+            copied.review(partitions, cx);
+        }
         if !self.passed && cx.phase == Phase::Checking && self.may_pass(cx) {
             self.passed = true;
             cx.journal.raise_boot();
         }
+    }
+
+    pub(crate) fn doubt(&self) -> Option<String> {
+        self.copied.as_ref()?.doubt()
     }
 
     pub(crate) fn has_passed(&self) -> bool {
@@ -126,9 +148,10 @@ impl BootCheck {
         // What this leaves is a rollback below the file system that no reachable node witnessed.
         // It cannot be told from an honest restart; docs/guarantees.md says what it costs.
         let may_go_alone = !cx.settings.strict
-            && self.files_are_original
+            && self.copied.is_none()
             && agreeing > zone.len() / 2
             && cx.now() - self.started >= PATIENCE;
-        self.silent.is_empty() || may_go_alone
+        let is_in_doubt = self.copied.as_ref().is_some_and(Copied::is_in_doubt);
+        self.silent.is_empty() && !is_in_doubt || may_go_alone
     }
 }

@@ -15,7 +15,7 @@ use crate::charter::Charter;
 use crate::{Catalog, Reason, Request, Response};
 
 /// Raised whenever a frame's encoding changes.
-pub const WIRE_VERSION: u16 = 2;
+pub const WIRE_VERSION: u16 = 3;
 
 /// No frame is larger. Most are cut at a megabyte, but one message is never split.
 pub const MAX_FRAME_BYTES: usize = 64 << 20;
@@ -121,6 +121,8 @@ pub(crate) enum Parcel {
     Witness {
         life: u32,
         position: Position,
+        /// The witness has forgotten nothing that it saw in this boot of its own, or since.
+        unbroken_since: u32,
     },
     /// An encoded frame on its way through an exit or a gateway, between nodes that have no connection.
     Relay {

@@ -16,6 +16,7 @@ mod boot;
 mod catalog;
 mod charter;
 mod context;
+mod copied;
 mod disk;
 mod farewells;
 mod frame;

@@ -14,26 +14,31 @@ use crate::partition::Partition;
 use crate::partitions::Partitions;
 use crate::{Catalog, Phase};
 
-/// Loads the saved rows, and replays the records that came after each.
+/// Loads the saved rows, and replays the records that came after each. Also says whether the
+/// node stopped cleanly, or has never served.
 pub(crate) fn recover(
     records: Vec<(Lsn, Bytes)>,
     last: Lsn,
     cx: &mut Context,
-) -> Result<Partitions, Error> {
+) -> Result<(Partitions, bool), Error> {
     let (table, key) = Key::Facts.encode();
     let facts = cx.shelf.reader().get(table, &key)?.map(|bytes| decode::<Facts>(&bytes));
     let Facts { mut boot, witnessed, mut catalog } = facts.transpose()?.unwrap_or_default();
     witnessed.into_iter().for_each(|sighting| cx.witnessed.restore(sighting));
     let mut partitions = load_rows(cx)?;
     let replayed_bytes = records.iter().map(|(_, bytes)| bytes.len() as u64).sum();
+    let mut stopped = (0, 0);
     for (lsn, bytes) in records {
         match decode(&bytes)? {
             LogRecord::Boot(count) => boot = boot.max(count),
             LogRecord::Witnessed(all) => all.into_iter().for_each(|it| cx.witnessed.restore(it)),
             LogRecord::Catalog(bytes) => catalog = bytes,
+            LogRecord::Stopped { boot, unbroken_since } => stopped = (boot, unbroken_since),
             record => replay(lsn, record, &mut partitions, cx)?,
         }
     }
+    let stopped_cleanly = stopped.0 == boot;
+    cx.witnessed.unbroken_since = if stopped_cleanly { stopped.1 } else { boot + 1 };
     // Edition zero is whatever the topology file says.
     if let Some(catalog) = Catalog::decode(&catalog).filter(|catalog| catalog.edition > 0) {
         cx.use_catalog(Arc::new(catalog));
@@ -44,7 +49,7 @@ pub(crate) fn recover(
     }
     match &cx.phase {
         Phase::Untrusted(why) => Err(cx.shelf.verdict(why)),
-        _ => Ok(partitions),
+        _ => Ok((partitions, stopped_cleanly)),
     }
 }
 

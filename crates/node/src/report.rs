@@ -58,6 +58,8 @@ pub struct Status {
     pub member: Member,
     /// What it is doing.
     pub phase: Phase,
+    /// Why it goes on checking a copied disk that may be old, although no peer can show that it is.
+    pub doubt: Option<String>,
     /// Whether its disk has stopped finishing writes.
     pub disk_stalled: bool,
     /// Whether it turns clients away because it has yet to get the newest catalog since it started.

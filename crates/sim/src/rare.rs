@@ -52,6 +52,7 @@ rare! {
     DamageAtStart: "a damaged disk was found at a start",
     DamageWhileServing: "a damaged page was found while serving",
     OldCopyCaught: "a restored folder was found to be old",
+    DoubtedCopyGivenUp: "a restored folder that no peer could show to be old was given up",
     RollbackCaught: "a rolled-back disk was found to be old",
     LeftGracefully: "a node left gracefully",
     AmbushedCopy: "a fault struck as a copy was sent",

@@ -8,7 +8,7 @@ use crate::Error;
 use crate::files::{Files, publish};
 
 /// The format of the disks that this program writes and reads.
-pub const FORMAT_VERSION: u32 = 1;
+pub const FORMAT_VERSION: u32 = 2;
 
 pub(crate) const FILE: &str = "label";
 const MAGIC: &[u8] = b"edgeward";
@@ -89,8 +89,8 @@ mod tests {
 
     #[test]
     fn a_newer_format_is_refused_and_not_called_damage() {
-        let error = decode(&encode(2, LABEL, Life(1))).unwrap_err();
-        assert_eq!(error, Error::Format { found: 2, supported: 1 });
+        let error = decode(&encode(3, LABEL, Life(1))).unwrap_err();
+        assert_eq!(error, Error::Format { found: 3, supported: 2 });
     }
 
     #[test]

@@ -840,7 +840,7 @@ type NodeStatus struct {
 	Site        string           `protobuf:"bytes,3,opt,name=site,proto3" json:"site,omitempty"`
 	Zone        string           `protobuf:"bytes,4,opt,name=zone,proto3" json:"zone,omitempty"`
 	Phase       NodeStatus_Phase `protobuf:"varint,5,opt,name=phase,proto3,enum=edgeward.v1.NodeStatus_Phase" json:"phase,omitempty"`
-	// Why, for `PHASE_UNTRUSTED`.
+	// Why, for `PHASE_UNTRUSTED`, and for `PHASE_CHECKING` if the disk is a copy that may be old.
 	PhaseDetail string `protobuf:"bytes,6,opt,name=phase_detail,json=phaseDetail,proto3" json:"phase_detail,omitempty"`
 	// Whether its disk has stopped finishing writes.
 	DiskStalled bool               `protobuf:"varint,7,opt,name=disk_stalled,json=diskStalled,proto3" json:"disk_stalled,omitempty"`

@@ -39,6 +39,16 @@ enum Action {
         #[arg(long)]
         json: bool,
     },
+    /// Declare that a stopped node's copied or moved disk is the latest that it ever had
+    ///
+    /// A copy does not vote if its node had not stopped cleanly, or if a peer has crashed since. It is
+    /// set aside and refilled when the other nodes can do without it, and until then it waits. This
+    /// ends the wait. Use it only if the node never ran after the files were copied, as with a `chown`
+    /// or a move. On a backup, it can LOSE ACKNOWLEDGED WRITES.
+    Adopt {
+        #[command(flatten)]
+        data: Data,
+    },
     /// Delete the disks that a running node has set aside, if no partition relies on them
     Prune(Prune),
 }
@@ -71,6 +81,7 @@ pub(crate) fn run(args: Args) -> anyhow::Result<()> {
     match args.action {
         Action::Found { id, topology, data } => found(&data.path, &topology.read()?, NodeId(id)),
         Action::Inspect { data, json } => inspect(&data.path, json),
+        Action::Adopt { data } => adopt(&data.path),
         Action::Prune(args) => prune(&args),
     }
 }
@@ -90,6 +101,12 @@ fn inspect(data: &Path, json: bool) -> anyhow::Result<()> {
     } else {
         println!("{summary}\nEvery checksum holds.");
     }
+    Ok(())
+}
+
+fn adopt(data: &Path) -> anyhow::Result<()> {
+    folder::adopt(data)?;
+    println!("The files in {} now count as the originals. Start the node.", data.display());
     Ok(())
 }
 

@@ -9,7 +9,7 @@ use edgeward_link::{End, NodeFaults, Rules};
 use edgeward_topology::NodeId;
 
 use crate::load::Load;
-use crate::support::{ROUND_TRIP_MS, TestCluster, until};
+use crate::support::{BINARY, ROUND_TRIP_MS, TestCluster, until};
 
 /// The load's own node, which therefore leads its partitions at first.
 const LEADER: NodeId = NodeId(0);
@@ -121,6 +121,38 @@ async fn an_old_disk_is_set_aside_and_refilled() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn the_folders_of_a_cluster_that_stopped_cleanly_can_be_moved() {
+    let (cluster, load) = loaded(&[]).await;
+    load.finish().await;
+    for node in cluster.nodes() {
+        assert!(cluster.terminate(*node).unwrap().success());
+        move_folder(&cluster, *node);
+    }
+    cluster.start_and_wait();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn folders_that_were_moved_after_a_crash_wait_to_be_adopted() {
+    let (cluster, load) = loaded(&[]).await;
+    cluster.kill_all().unwrap();
+    cluster.nodes().iter().for_each(|node| move_folder(&cluster, *node));
+    cluster.start_all().unwrap();
+    for node in cluster.nodes() {
+        cluster.until_logged(*node, "edgeward disk adopt");
+        assert!(!cluster.is_ready(*node));
+    }
+    cluster.kill_all().unwrap();
+    for node in cluster.nodes() {
+        let mut adopt = Command::new(BINARY);
+        adopt.args(["disk", "adopt", "--data"]).arg(cluster.data_folder(*node));
+        assert!(adopt.output().unwrap().status.success());
+    }
+    cluster.start_and_wait();
+    load.advance(20);
+    load.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn a_regional_write_pays_the_injected_round_trip() {
     let cluster = TestCluster::running(3, &[]);
     cluster.set_rules(&Rules::default()).unwrap();
@@ -149,6 +181,13 @@ async fn check_is_refilled(cluster: &TestCluster, load: Load) {
         cluster.until_metric(*node, "live_intents_max", |intents| intents <= 1.0);
     }
     check_is_needed_again(cluster, load).await;
+}
+
+fn move_folder(cluster: &TestCluster, node: NodeId) {
+    let (data, moved) = (cluster.data_folder(node), cluster.folder().join("moved"));
+    copy(&data, &moved);
+    fs::remove_dir_all(&data).unwrap();
+    fs::rename(moved, data).unwrap();
 }
 
 fn copy(from: &Path, to: &Path) {

@@ -30,6 +30,11 @@ pub(crate) enum LogRecord {
     Boot(u32),
     Witnessed(Vec<Sighting>),
     Catalog(Bytes),
+    /// The node casts and counts no more votes in this boot, and all its sightings are logged.
+    Stopped {
+        boot: u32,
+        unbroken_since: u32,
+    },
 }
 
 /// A saved partition, without its state. All rows are read at a start, so they are kept small.

@@ -15,6 +15,7 @@ use backlog::Backlog;
 
 use crate::boot::BootCheck;
 use crate::context::Context;
+use crate::copied::Copied;
 use crate::frame::{Header, Pace, Parcel};
 use crate::jobs::Asker;
 use crate::partition::Partition;
@@ -61,7 +62,7 @@ impl Node {
         let Recovered { label, files_are_original, reader, records, last } = recovered;
         let me = Member { node: settings.me, incarnation: Incarnation(label.incarnation) };
         let mut cx = Context::new(settings, me, Catalog::founding(topology), reader, (seed, now));
-        let mut partitions = recover(records, last, &mut cx)?;
+        let (mut partitions, stopped_cleanly) = recover(records, last, &mut cx)?;
         for (id, floor) in founding_floors(&cx.catalog.topology, |_| true) {
             if floor.configuration.members().contains(&me) {
                 partitions.learn(id, &floor, &mut cx);
@@ -70,7 +71,8 @@ impl Node {
         // Even an empty log is checked: a rollback can reach back to the day the disk was made.
         let witnesses = witnesses(&partitions, &cx);
         let found = cx.journal.position();
-        let boot_check = BootCheck::new(found, files_are_original, witnesses, now.instant);
+        let copied = (!files_are_original).then(|| Copied::new(stopped_cleanly, &cx));
+        let boot_check = BootCheck::new(found, copied, witnesses, now.instant);
         let life = cx.rng.random();
         let (router, upkeep) = (Router::new(life), Upkeep::new(now.instant));
         Ok(Self { cx, partitions, router, upkeep, backlog: Backlog::default(), boot_check, life })
@@ -139,10 +141,16 @@ impl Node {
         self.upkeep.leave(&mut self.cx);
     }
 
+    /// Gives up on the handoffs of a node that is leaving. [`Phase::Left`] follows after one sync.
+    pub fn stop(&mut self, now: Now) {
+        self.cx.clock = now;
+        self.upkeep.stop(&mut self.cx);
+    }
+
     /// Runs the timers that are due, and turns all that has gathered into frames.
     pub fn flush(&mut self, now: Now) {
         self.cx.clock = now;
-        self.boot_check.advance(&mut self.cx);
+        self.boot_check.advance(&self.partitions, &mut self.cx);
         let is_checked = self.boot_check.is_done(&self.cx) && self.cx.is_admitted();
         if self.cx.phase == Phase::Checking
             && is_checked
@@ -233,6 +241,7 @@ impl Node {
         Status {
             member: self.cx.me,
             phase: self.cx.phase.clone(),
+            doubt: self.boot_check.doubt(),
             disk_stalled: self.upkeep.disk_is_stalled(),
             lacks_catalog: self.boot_check.lacks_catalog(),
             peers: self.cx.peers.watched().collect(),

@@ -64,10 +64,11 @@ impl Node {
         match parcel {
             Parcel::WitnessWanted => {
                 let (life, position) = (header.life, cx.witnessed.before(from, header.life));
-                cx.send(from.node, Parcel::Witness { life, position });
+                let unbroken_since = cx.witnessed.unbroken_since;
+                cx.send(from.node, Parcel::Witness { life, position, unbroken_since });
             }
-            Parcel::Witness { life, position } if life == self.life => {
-                self.boot_check.handle_witness(from.node, position, cx);
+            Parcel::Witness { life, position, unbroken_since } if life == self.life => {
+                self.boot_check.handle_witness(from, position, unbroken_since, cx);
             }
             Parcel::Witness { .. } => {}
             Parcel::Relay { to, frame, .. } if to == cx.me.node => {

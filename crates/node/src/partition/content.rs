@@ -65,7 +65,10 @@ impl Partition {
             },
             LogRecord::Page(_, page) => _ = self.shelve_page(page, cx),
             LogRecord::Following(_, claim) => self.claim = Some(claim),
-            LogRecord::Boot(_) | LogRecord::Witnessed(_) | LogRecord::Catalog(_) => {}
+            LogRecord::Boot(_)
+            | LogRecord::Witnessed(_)
+            | LogRecord::Catalog(_)
+            | LogRecord::Stopped { .. } => {}
         }
     }
 

@@ -4,6 +4,7 @@
 use std::collections::BTreeMap;
 
 use edgeward_paxos::Member;
+use edgeward_topology::NodeId;
 use serde::{Deserialize, Serialize};
 
 use crate::frame::{Header, Position};
@@ -21,6 +22,9 @@ pub(crate) struct Sighting {
 #[derive(Default)]
 pub(crate) struct Witnessed {
     members: BTreeMap<Member, [Option<(Sighting, Saved)>; 2]>,
+    /// The first of this node's boots from which on no sighting has been lost. They are logged only
+    /// once a second, so every crash loses some.
+    pub(crate) unbroken_since: u32,
 }
 
 /// Whether a sighting is in the log.
@@ -46,6 +50,16 @@ impl Witnessed {
         let sightings = self.members.get(&member).into_iter().flatten().flatten();
         let earlier = sightings.filter(|(sighting, _)| sighting.life != life);
         earlier.map(|(sighting, _)| sighting.position).max().unwrap_or_default()
+    }
+
+    /// The last boot in which each member was seen.
+    pub(crate) fn boots(&self) -> BTreeMap<Member, u32> {
+        let furthest = self.members.values().filter_map(|lives| lives[0]);
+        furthest.map(|(sighting, _)| (sighting.member, sighting.position.boot)).collect()
+    }
+
+    pub(crate) fn nodes(&self) -> impl Iterator<Item = NodeId> {
+        self.members.keys().map(|member| member.node)
     }
 
     pub(crate) fn all(&self) -> Vec<Sighting> {

@@ -12,6 +12,7 @@ mod sweep;
 use std::collections::binary_heap::PeekMut;
 use std::time::Duration;
 
+use edgeward_storage::Lsn;
 use edgeward_topology::NodeId;
 
 use balance::Balancer;
@@ -23,7 +24,7 @@ use sweep::Sweep;
 
 use crate::context::{COPY_BURST, Context};
 use crate::disk::LogRecord;
-use crate::frame::{Health, Load, Parcel};
+use crate::frame::{Health, Lane, Load, Parcel};
 use crate::index::Index;
 use crate::jobs::Asker;
 use crate::mending::Urgency;
@@ -69,6 +70,8 @@ pub(crate) struct Upkeep {
     ask_for_catalog_at: Instant,
     /// When a leaving node last led anything.
     led_at: Instant,
+    /// Once it has stopped voting for good, the last record that it has to sync.
+    stopped: Option<Lsn>,
     /// Where the search for state to evict goes on.
     eviction_hand: u32,
 }
@@ -92,6 +95,7 @@ impl Upkeep {
             judge_from: now,
             ask_for_catalog_at: now,
             led_at: now,
+            stopped: None,
             eviction_hand: 0,
         }
     }
@@ -126,10 +130,30 @@ impl Upkeep {
 
     pub(crate) fn leave(&mut self, cx: &mut Context) {
         match cx.phase {
-            Phase::Checking => cx.phase = Phase::Left,
-            Phase::Serving => (cx.phase, self.led_at) = (Phase::Leaving, cx.now()),
+            Phase::Checking => (cx.phase, self.stopped) = (Phase::Left, Some(cx.journal.synced())),
+            Phase::Serving => {
+                (cx.phase, self.led_at) = (Phase::Leaving, cx.now());
+                // If the folder is moved, it is judged by the boots in which it last saw its peers.
+                for node in cx.witnessed.nodes() {
+                    cx.peers.send(node, Lane::Commit, Parcel::WitnessWanted);
+                }
+            }
             Phase::Leaving | Phase::Left | Phase::Untrusted(_) => {}
         }
+    }
+
+    /// Ends a leaving node's voting, and logs that it has stopped cleanly if the disk has room.
+    pub(crate) fn stop(&mut self, cx: &mut Context) {
+        if cx.phase != Phase::Leaving || self.stopped.is_some() {
+            return;
+        }
+        if !self.disk_is_low {
+            let (boot, unbroken_since) = (cx.journal.boot_pushed(), cx.witnessed.unbroken_since);
+            cx.journal.push(&LogRecord::Witnessed(cx.witnessed.take_unsaved()));
+            cx.journal.push(&LogRecord::Stopped { boot, unbroken_since });
+        }
+        self.stopped = Some(cx.journal.last());
+        self.check_health(cx);
     }
 
     pub(crate) fn want_catalog(&mut self, from: NodeId, cx: &mut Context) {
@@ -180,8 +204,9 @@ impl Upkeep {
             start_repairs(partitions, cx);
             send_copies(partitions, cx);
         }
-        // Also with a full disk, since cutting the log is what makes room.
-        if cx.phase != Phase::Checking {
+        // Also with a full disk, since cutting the log is what makes room. But the record of a
+        // clean stop must stay in the log.
+        if cx.phase != Phase::Checking && self.stopped.is_none() {
             self.is_busy |= self.checkpointer.advance(partitions, cx);
             self.evict(partitions, cx);
         }
@@ -229,7 +254,9 @@ impl Upkeep {
             && cx.now() >= self.judge_from
             || self.disk_is_stalled && cx.journal.waiting_for(cx.now()) > STALL;
         let health = match cx.phase {
-            _ if self.disk_is_stalled || self.disk_is_low => Health::Unwell,
+            _ if self.disk_is_stalled || self.disk_is_low || self.stopped.is_some() => {
+                Health::Unwell
+            }
             Phase::Serving => Health::Well,
             Phase::Leaving => Health::Leaving,
             Phase::Checking | Phase::Left | Phase::Untrusted(_) => Health::Unwell,
@@ -248,6 +275,12 @@ impl Upkeep {
     }
 
     fn finish_leaving(&mut self, cx: &mut Context) {
+        if let Some(last) = self.stopped {
+            if cx.journal.synced() >= last || self.disk_is_stalled || self.disk_is_low {
+                cx.phase = Phase::Left;
+            }
+            return;
+        }
         if cx.terms > 0 && self.health != Health::Unwell {
             self.led_at = cx.now();
         }
@@ -259,7 +292,7 @@ impl Upkeep {
             cx.fail(job, Failure::NotServing);
         }
         if cx.jobs.select(|job| !matches!(job.asker, Asker::Errand(..))).is_empty() {
-            cx.phase = Phase::Left;
+            self.stop(cx);
         }
     }
 

@@ -38,6 +38,7 @@ pub(super) struct Life {
     disk_is_low: bool,
     files_are_original: bool,
     reported_phase: Option<Phase>,
+    has_reported_doubt: bool,
     report_at_us: u64,
     flushed_at_us: u64,
 }
@@ -76,6 +77,7 @@ impl Life {
             disk_is_low: false,
             files_are_original,
             reported_phase: None,
+            has_reported_doubt: false,
             report_at_us: 0,
             flushed_at_us: 0,
         }
@@ -271,7 +273,17 @@ impl Life {
             }
         }
         metrics.disk_low.set(self.disk_is_low.into());
-        driver.port.publish_status(Some(self.node.status()));
+        let status = self.node.status();
+        if let Some(why) = &status.doubt
+            && !std::mem::replace(&mut self.has_reported_doubt, true)
+        {
+            tracing::warn!(
+                why,
+                "not voting. The disk will be set aside and refilled if the others can do without \
+                 it. If you know that it is the latest, stop the node and run `edgeward disk adopt`"
+            );
+        }
+        driver.port.publish_status(Some(status));
         self.report_at_us = now_us + REPORT_PERIOD_US;
         match (phase, self.stage) {
             (Phase::Untrusted(why), _) => {
@@ -287,12 +299,14 @@ impl Life {
                 self.disk.adopt_files();
             }
             (phase, Stage::Leaving { until_us }) if phase == Phase::Left || until_us <= now_us => {
+                self.node.stop(now(&driver.port.shared));
                 driver.port.stop_connections();
                 self.stage = Stage::Draining { until_us: now_us + DRAIN_TIMEOUT_US };
                 self.report_at_us = now_us + DRAIN_PERIOD_US;
             }
-            (_, Stage::Draining { until_us }) => {
-                if metrics.client_connections.get() == 0 || until_us <= now_us {
+            (phase, Stage::Draining { until_us }) => {
+                let is_drained = phase == Phase::Left && metrics.client_connections.get() == 0;
+                if is_drained || until_us <= now_us {
                     return Err(Ending::Stopped);
                 }
                 self.report_at_us = now_us + DRAIN_PERIOD_US;

@@ -27,7 +27,7 @@ pub(super) fn status(handle: &NodeHandle) -> api::NodeStatus {
         return api::NodeStatus { phase: Shown::Opening.into(), ..known };
     };
     let (phase, phase_detail) = match &status.phase {
-        Phase::Checking => (Shown::Checking, String::new()),
+        Phase::Checking => (Shown::Checking, status.doubt.clone().unwrap_or_default()),
         Phase::Serving => (Shown::Serving, String::new()),
         Phase::Leaving => (Shown::Leaving, String::new()),
         Phase::Left => (Shown::Left, String::new()),

@@ -91,6 +91,7 @@ fn frontend(node: NodeId, catalog: Arc<Catalog>) -> Frontend {
         phase: Phase::Serving,
         disk_stalled: false,
         lacks_catalog: false,
+        doubt: None,
         peers: Vec::new(),
         census: Census { leading: 1, busiest, ..Census::default() },
         totals: Default::default(),

@@ -43,6 +43,7 @@ impl Server {
             phase: Phase::Serving,
             disk_stalled: false,
             lacks_catalog: false,
+            doubt: None,
             peers: Vec::new(),
             census: Default::default(),
             totals: Default::default(),

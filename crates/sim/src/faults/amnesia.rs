@@ -6,21 +6,21 @@ use edgeward_storage::simulated::{Restore, Snapshot};
 use edgeward_topology::NodeId;
 
 use crate::transcript::say;
-use crate::{Cluster, Fault, Harm};
+use crate::{Cluster, Fault};
 
 /// A disk as it once was.
 pub(super) struct Backup {
     member: Member,
     /// Beyond any record that it holds.
     last: Lsn,
+    was_serving: bool,
     snapshot: Snapshot,
 }
 
-/// An old disk that is yet to be found out, and the node that can tell.
+/// An old disk that is yet to be found out.
 #[derive(Clone, Copy)]
 pub(super) struct Suspect {
     member: Member,
-    witness: NodeId,
     how: Restore,
 }
 
@@ -48,18 +48,30 @@ impl Cluster {
         }
     }
 
+    /// Moves the folder of a node that is down. It has lost nothing, but its files are not the originals.
+    pub fn move_folder(&mut self, node: NodeId) {
+        assert!(self.node(node).is_none(), "{node} is running");
+        say!(self, "{node}'s folder is moved");
+        let drive = &self.machines[node.index()].drive;
+        drive.restore(&drive.snapshot(), Restore::CopiedFolder);
+    }
+
     /// Keeps a copy of a node's disk, for [`Self::restore`].
     pub fn back_up(&mut self, node: NodeId) {
         let machine = &self.machines[node.index()];
         let (member, snapshot) = (machine.member, machine.drive.snapshot());
         let last = self.checks.durability.last_written(member);
-        self.nemesis.backup = Some(Backup { member, last, snapshot });
+        let was_serving = self.node(node).is_some_and(|it| *it.phase() == Phase::Serving);
+        self.nemesis.backup = Some(Backup { member, last, was_serving, snapshot });
     }
 
     /// Restarts the node that was last backed up, on that backup. Says whether it did: a rollback
-    /// that no reachable node has witnessed is beyond what the system promises to find.
+    /// that no reachable node has witnessed is beyond what the system promises to find. The copied
+    /// folder of a running node needs no witness.
     pub fn restore(&mut self, how: Restore) -> bool {
-        let Some(Backup { member, last, snapshot }) = &self.nemesis.backup else { return false };
+        let Some(Backup { member, last, was_serving, .. }) = &self.nemesis.backup else {
+            return false;
+        };
         let (member, node, struck) = (*member, member.node, self.faults.struck());
         let has_seen_more = |peer: &NodeId| {
             self.machines[peer.index()].process.as_ref().is_some_and(|process| {
@@ -69,17 +81,27 @@ impl Cluster {
             })
         };
         let witness = (self.zone(self.zone_of(node)) - struck).iter().find(has_seen_more);
-        let is_fair = self.machines[node.index()].member == member
-            && (how == Restore::CopiedFolder || struck.is_empty());
-        let Some(witness) = witness.filter(|_| is_fair) else { return false };
-        let snapshot = snapshot.clone();
-        say!(self, "FAULT old disk on {node}, by {how:?}, witnessed by {witness}");
+        let is_fair = match how {
+            Restore::CopiedFolder => witness.is_some() || *was_serving,
+            Restore::BlockRollback => witness.is_some() && struck.is_empty(),
+        };
+        if !is_fair || self.machines[node.index()].member != member {
+            return false;
+        }
+        self.put_back(how);
+        true
+    }
+
+    /// Restarts the node that was last backed up on that backup, whoever has witnessed what.
+    pub fn put_back(&mut self, how: Restore) {
+        let Backup { member, snapshot, .. } =
+            self.nemesis.backup.take().expect("there is a backup");
+        let node = member.node;
+        say!(self, "FAULT old disk on {node}, by {how:?}");
         self.crash(node, true);
         self.machines[node.index()].drive.restore(&snapshot, how);
         self.checks.disks.made_old(member, how);
-        (self.nemesis.backup, self.nemesis.suspect) =
-            (None, Some(Suspect { member, witness, how }));
-        true
+        self.nemesis.suspect = Some(Suspect { member, how });
     }
 
     pub(super) fn backed_up(&self) -> Option<NodeId> {
@@ -91,16 +113,10 @@ impl Cluster {
         self.nemesis.suspect.filter(is_running)
     }
 
-    /// Inflicts a fault, unless it could keep an old disk from meeting its witness. A copied folder
-    /// waits for every witness, so that one need only keep its memory.
+    /// Inflicts a fault, unless it could keep a rolled-back disk from meeting its witness. A copied
+    /// folder must be safe whatever becomes of its witnesses.
     pub(super) fn inflict_if_fair(&mut self, fault: Fault, milliseconds: u64) {
-        let forgets =
-            matches!(fault.harm, Harm::Kill | Harm::PowerCut | Harm::Leave | Harm::FullDisk);
-        let hides = |suspect: Suspect| {
-            suspect.how == Restore::BlockRollback
-                || forgets && fault.nodes.contains(suspect.witness)
-        };
-        if !self.suspect().is_some_and(hides) {
+        if self.suspect().is_none_or(|suspect| suspect.how == Restore::CopiedFolder) {
             self.inflict_for(fault, milliseconds);
         }
     }

@@ -1,7 +1,7 @@
 //! Bugs that were found by reading the code, each as the story that showed it.
 
-use edgeward_node::{Answer, Operation};
-use edgeward_sim::{Cluster, Harm, Plan, Violation};
+use edgeward_node::{Answer, Operation, Phase};
+use edgeward_sim::{Cluster, Harm, Plan, Rare, Violation};
 use edgeward_storage::simulated::Restore;
 use edgeward_store::Read;
 use edgeward_topology::{NodeId, Tolerance};
@@ -101,5 +101,76 @@ fn a_copy_does_not_vote_when_its_witnesses_forgot_its_last_second() -> Result<()
     assert!(cluster.restore(Restore::CopiedFolder));
     cluster.inflict_for(Harm::PowerCut.on(cluster.all()), 100);
     cluster.wait(5000)?;
+    assert!(is_in_doubt(&cluster, follower));
+    cluster.settle()?;
+    assert_eq!(cluster.tally().get(Rare::DoubtedCopyGivenUp), 1);
+    cluster.finish()
+}
+
+fn is_in_doubt(cluster: &Cluster, node: NodeId) -> bool {
+    let status = cluster.node(node).expect("it runs").status();
+    status.phase == Phase::Checking && status.doubt.is_some()
+}
+
+/// Its last frames left before its own sync, so no peer saw it come further than the copy.
+#[test]
+fn a_copy_of_a_leader_does_not_vote_without_its_last_write() -> Result<(), Violation> {
+    let (mut cluster, _) = with_a_follower()?;
+    let leader = cluster.leader(0).expect("it has settled");
+    cluster.back_up(leader);
+    assert!(cluster.try_put(leader, 0)?.is_ok());
+    assert!(cluster.restore(Restore::CopiedFolder));
+    cluster.finish()
+}
+
+#[test]
+fn a_stopped_nodes_copy_does_not_vote_if_its_next_boot_was_forgotten() -> Result<(), Violation> {
+    let (mut cluster, follower) = with_a_follower()?;
+    cluster.inflict_for(Harm::Leave.on(follower), 1000);
+    cluster.wait(990)?;
+    cluster.back_up(follower);
+    cluster.wait(5)?;
+    let others = cluster.all() - follower;
+    cluster.inflict_for(Harm::StalledDisk.on(others), 500);
+    cluster.wait(300)?;
+    assert_eq!(*cluster.node(follower).expect("it runs").phase(), Phase::Serving);
+    cluster.inflict_for(Harm::PowerCut.on(cluster.all()), 100);
+    cluster.put_back(Restore::CopiedFolder);
+    cluster.wait(5000)?;
+    assert!(is_in_doubt(&cluster, follower));
+    cluster.finish()
+}
+
+#[test]
+fn copies_in_doubt_are_kept_while_a_quorum_needs_them() -> Result<(), Violation> {
+    let (mut cluster, spared) = with_a_follower()?;
+    let moved = cluster.all() - spared;
+    cluster.inflict(Harm::PowerCut.on(cluster.all()));
+    moved.iter().for_each(|node| cluster.move_folder(node));
+    cluster.heal();
+    // Setting a good disk aside would be a violation.
+    cluster.wait(60_000)?;
+    assert!(moved.iter().all(|node| is_in_doubt(&cluster, node)));
+    Ok(())
+}
+
+#[test]
+fn the_folders_of_nodes_that_stopped_cleanly_can_be_moved() -> Result<(), Violation> {
+    let mut cluster = Cluster::start(Plan::calm([3, 3, 1], &[Tolerance::REGIONAL]))?;
+    cluster.put(0)?;
+    // Crashes from before a stop raise no doubt, and nor do clean restarts after it.
+    cluster.inflict_for(Harm::PowerCut.on(cluster.all()), 100);
+    cluster.put(0)?;
+    cluster.settle()?;
+    for node in cluster.all().iter() {
+        cluster.inflict(Harm::Leave.on(node));
+        cluster.wait(3000)?;
+        cluster.move_folder(node);
+        let other = NodeId((node.0 + 1) % 9);
+        cluster.inflict_for(Harm::Leave.on(other), 3000);
+        cluster.wait(4000)?;
+        cluster.heal();
+        cluster.settle()?;
+    }
     cluster.finish()
 }

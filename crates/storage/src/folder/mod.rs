@@ -113,6 +113,13 @@ pub fn inspect(path: &Path) -> Result<Summary, Error> {
     Summary::of(&Folder::with_disk(path)?.verify(None, &Options::default())?)
 }
 
+/// Makes a stopped node's files count as the originals, if they are whole.
+pub fn adopt(path: &Path) -> Result<(), Error> {
+    let (folder, options) = (Folder::with_disk(path)?, Options::default());
+    folder.verify(None, &options)?;
+    folder.files(DISK, &options).set_original(true)
+}
+
 /// Renames a closed disk, so that the next [`open`] starts an empty one. Returns where it is now.
 pub fn set_aside(path: &Path) -> Result<PathBuf, Error> {
     let folder = Folder::with_disk(path)?;

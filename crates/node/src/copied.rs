@@ -1,0 +1,82 @@
+//! A folder whose files are not the originals votes only if it is certain to be the latest.
+//!
+//! That no peer remembers more is not enough. A running node's last votes may have had no witness,
+//! and a witness that crashed has forgotten its last second. So the copy must be of a node that had
+//! stopped cleanly, which leaves only a later boot to rule out; and its witnesses must have
+//! forgotten nothing since the copy last saw them.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use edgeward_paxos::{Configuration, Member};
+
+use crate::Instant;
+use crate::context::Context;
+use crate::partitions::Partitions;
+use crate::time::ms;
+
+const REVIEW_EVERY: Duration = ms(1000);
+
+/// The extra check of a copied folder.
+pub(crate) struct Copied {
+    /// The boot in which the disk last saw each member. What this life sees does not count.
+    known: BTreeMap<Member, u32>,
+    /// Why it may be old. No answer can settle this.
+    doubt: Option<String>,
+    review_at: Instant,
+}
+
+impl Copied {
+    pub(crate) fn new(stopped_cleanly: bool, cx: &Context) -> Self {
+        let doubt = (!stopped_cleanly).then(|| "its node had not stopped cleanly".to_owned());
+        // Until then an operator can adopt it, and no leader has yet given its place away.
+        let review_at = cx.now() + cx.settings.repair_after;
+        Self { known: cx.witnessed.boots(), doubt, review_at }
+    }
+
+    pub(crate) fn doubt(&self) -> Option<String> {
+        let why = self.doubt.as_ref()?;
+        Some(format!("this disk is a copy, and may be old: {why}"))
+    }
+
+    pub(crate) fn is_in_doubt(&self) -> bool {
+        self.doubt.is_some()
+    }
+
+    pub(crate) fn handle_witness(&mut self, from: Member, unbroken_since: u32, cx: &Context) {
+        let is_certain = match self.known.get(&from) {
+            Some(boot) => unbroken_since <= *boot,
+            None if self.known.keys().any(|member| member.node == from.node) => false,
+            // The nodes of a zone meet at every start, so this disk has yet to serve.
+            None if cx.is_near(from.node) => {
+                unbroken_since == 0 && from == Member::founding(from.node)
+            }
+            // Far followers of one leader may never have spoken, and have nothing to forget.
+            None => true,
+        };
+        if !is_certain && self.doubt.is_none() {
+            self.doubt = Some(format!("{} has since crashed, or lost its disk", from.node));
+        }
+    }
+
+    /// Gives up a disk that is in doubt once no partition needs it, so that the node is refilled.
+    pub(crate) fn review(&mut self, partitions: &Partitions, cx: &mut Context) {
+        if !self.is_in_doubt() || cx.now() < self.review_at {
+            return;
+        }
+        self.review_at = cx.now() + REVIEW_EVERY;
+        let mut live = partitions.iter().flat_map(|it| it.replica().acceptor().intents().live());
+        if live.all(|configuration| can_do_without_me(configuration, cx))
+            && let Some(doubt) = self.doubt()
+        {
+            cx.distrust(format!("{doubt}. The others have a quorum without it"));
+        }
+    }
+}
+
+/// Nodes that are in doubt do not count as up, so no majority of a group ever gives up together.
+fn can_do_without_me(configuration: &Configuration, cx: &Context) -> bool {
+    let serves = |member: &&Member| **member != cx.me && cx.peers.is_confirmed(**member);
+    let mut mine = configuration.groups().filter(|group| group.contains(&cx.me));
+    mine.all(|group| group.iter().filter(serves).count() > group.len() / 2)
+}
