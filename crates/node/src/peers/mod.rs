@@ -32,6 +32,9 @@ const SLACK_STEP: Duration = ms(60);
 const MOST_SLACK: Duration = ms(2000);
 const SLACK_KEPT_PER_TICK: f32 = 0.993;
 
+/// The agreed time leaps further ahead than this only once the peers have said so again.
+const LEAP_MS: i64 = 1000;
+
 /// What a frame's header turned out to be.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Arrival {
@@ -65,6 +68,8 @@ pub(crate) struct Peers {
     slack: Duration,
     /// Added to the monotonic clock, gives the time that most nodes agree on.
     clock_base_ms: i64,
+    /// Since when most clocks have seemed to be far ahead of that.
+    leap_seen_at: Option<Instant>,
     relax_at: Instant,
 }
 
@@ -81,6 +86,7 @@ impl Peers {
             frames,
             slack: Duration::ZERO,
             clock_base_ms: clock_base_ms(now),
+            leap_seen_at: None,
             relax_at: now.instant,
         }
     }
@@ -339,16 +345,32 @@ impl Peers {
     }
 
     fn agree_on_time(&mut self, now: Now) {
+        let Some(median) = self.median_base(now, |peer| peer.clock_base_ms) else { return };
+        let before = self.clock_base_ms;
+        if median <= before + LEAP_MS {
+            (self.clock_base_ms, self.leap_seen_at) = (median, None);
+            return;
+        }
+        // Two clocks that were wrong one after the other must not pass for a majority.
+        let since = *self.leap_seen_at.get_or_insert(now.instant);
+        let confirmed = |peer: &Peer| match peer.was_heard_after(since) {
+            true => peer.clock_base_ms,
+            false => peer.clock_base_ms.min(before),
+        };
+        self.clock_base_ms = self.median_base(now, confirmed).unwrap_or(before);
+    }
+
+    fn median_base(&self, now: Now, base: impl Fn(&Peer) -> i64) -> Option<i64> {
         let peers = self.in_touch.iter().filter_map(|node| self.get(*node));
         // One that is starting, or has no room on its disk, is no use as a member but has a clock.
-        let heard = peers.filter(|peer| peer.is_speaking());
-        let mut bases: Vec<_> = heard.map(|peer| peer.clock_base_ms).collect();
+        let mut bases: Vec<_> = peers.filter(|peer| peer.is_speaking()).map(base).collect();
         // With nobody to compare with, a jump of its own clock is not believed.
-        if !bases.is_empty() || self.in_touch.is_empty() {
-            bases.push(clock_base_ms(now));
-            let lower_middle = (bases.len() - 1) / 2;
-            self.clock_base_ms = *bases.select_nth_unstable(lower_middle).1;
+        if bases.is_empty() && !self.in_touch.is_empty() {
+            return None;
         }
+        bases.push(clock_base_ms(now));
+        let lower_middle = (bases.len() - 1) / 2;
+        Some(*bases.select_nth_unstable(lower_middle).1)
     }
 }
 

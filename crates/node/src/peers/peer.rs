@@ -125,6 +125,10 @@ impl Peer {
         self.heard_at.is_some()
     }
 
+    pub(super) fn was_heard_after(&self, time: Instant) -> bool {
+        self.heard_at > Some(time)
+    }
+
     /// Whether it is watched and its frames arrive, whatever they say of its health.
     pub(super) fn is_speaking(&self) -> bool {
         self.verdict != Verdict::Unknown && !self.silent

@@ -93,6 +93,22 @@ fn with_a_follower() -> Result<(Cluster, NodeId), Violation> {
 }
 
 #[test]
+fn a_dead_nodes_wrong_clock_does_not_second_the_leaders() -> Result<(), Violation> {
+    let (mut cluster, follower) = with_a_follower()?;
+    let leader = cluster.leader(0).expect("it has settled");
+    cluster.inflict_for(Harm::ClockJump(3_600_000).on(follower), 2000);
+    cluster.wait(1999)?;
+    cluster.inflict(Harm::Kill.on(follower));
+    cluster.wait(2)?;
+    cluster.inflict(Harm::ClockJump(3_600_000).on(leader));
+    cluster.wait(25)?;
+    let answer = cluster.try_put(leader, 0)?;
+    assert!(answer.is_ok(), "{answer:?}");
+    cluster.heal();
+    cluster.finish()
+}
+
+#[test]
 fn a_copy_does_not_vote_when_its_witnesses_forgot_its_last_second() -> Result<(), Violation> {
     let (mut cluster, follower) = with_a_follower()?;
     cluster.back_up(follower);
@@ -132,6 +148,10 @@ fn a_stopped_nodes_copy_does_not_vote_if_its_next_boot_was_forgotten() -> Result
     cluster.wait(5)?;
     let others = cluster.all() - follower;
     cluster.inflict_for(Harm::StalledDisk.on(others), 500);
+    // An append that is under way may outlive a crash, so the sightings must queue behind one.
+    let leader = cluster.leader(0).expect("it has a quorum");
+    let site = Some(format!("z0-s{}", leader.0));
+    cluster.start_asking(leader, 0, Operation::Pin { site });
     cluster.wait(300)?;
     assert_eq!(*cluster.node(follower).expect("it runs").phase(), Phase::Serving);
     cluster.inflict_for(Harm::PowerCut.on(cluster.all()), 100);
@@ -160,6 +180,7 @@ fn the_folders_of_nodes_that_stopped_cleanly_can_be_moved() -> Result<(), Violat
     cluster.put(0)?;
     // Crashes from before a stop raise no doubt, and nor do clean restarts after it.
     cluster.inflict_for(Harm::PowerCut.on(cluster.all()), 100);
+    cluster.wait(200)?;
     cluster.put(0)?;
     cluster.settle()?;
     for node in cluster.all().iter() {
