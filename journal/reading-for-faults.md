@@ -13,7 +13,7 @@ were found around them.
 | One keyspace could crash every leader of the directory, again at each start | It needs over 64 data members, and seeds draw 15 at most | Refused, and the directory asks for less |
 | A deposed leader confirmed a pin, or an unpinning, that a later leader had undone | Histories do not hold pins | Confirmed by a quorum, like a read |
 | A node that started with a clock an hour ahead made a partition refuse every request ID for that hour | It needs f_d = 0 and no healthy peer, and seeds give such a clock only where f_d > 0 | The clocks of peers that do not serve count too |
-| A copy of a running node's folder can pass for current | Seeds spare the witness of an old disk | **Still so**; see below |
+| A copy of a running node's folder can pass for current | Seeds spare the witness of an old disk | It votes only if it is certain; see below |
 
 ## Large answers
 
@@ -37,8 +37,32 @@ Peers save the positions that they witness once a second. The story that shows t
 follower's folder, commit a write, put the copy back, and cut everybody's power. No peer remembers that the
 follower came further, so it serves.
 
-Saving each sighting before a vote counts would put a second sync in every commit. Distrusting every
-copied folder whose witnesses have restarted would throw away a whole zone's disks after a power cut
-and a `chown`. We built neither, and [the guarantees](../docs/guarantees.md#what-is-not-promised) now
-state the limit. A record that marks a clean stop would allow a third way: wait for an operator when a
-copied folder has no such mark and its witnesses have restarted.
+That test failed as told. Writing it showed a second way in, which needs no crash of a witness: a leader's
+frames leave before its own sync, so it can acknowledge a write with no peer having seen its disk come that
+far. Our first plan, to have each witness say whether its answer is certain, would have missed that.
+
+| option | why not |
+|---|---|
+| Save each sighting before the vote counts | A second sync in every commit |
+| Save a bound that is reserved ahead | A sync before the first vote after a rest, and every honest copy looks old |
+| Distrust every copy whose witnesses have restarted | A power cut and a `chown` would set a whole zone's disks aside |
+| Only mark a clean stop | The node may have run again, and its witnesses may have crashed before they saved its new boot |
+
+So there are two tests, and one new record serves both. A node that stops cleanly logs its sightings and
+then `Stopped`, which costs one sync at the stop. A copy without that record is *in doubt*. And each witness says
+since which of its own boots it has never crashed. If the copy last saw it in an earlier one, it is in doubt too.
+
+A disk in doubt does not vote. It is set aside once every group that it is in has a majority of others
+serving, and otherwise waits for them or for `edgeward disk adopt`. The price is a refill for a folder that was moved
+after a `kill -9`.
+
+`--strict` does not apply these tests to original files. It would have to doubt every disk after every
+crash: a refill for each killed node, and an operator at every node after a zone's power cut.
+[The guarantees](../docs/guarantees.md#what-is-not-promised) say what that leaves.
+
+Seeds now put back a running node's folder with no witness at all, and strike its witnesses freely. In the first
+2,000, 448 copies were shown to be old, and 56 were given up in doubt.
+
+One of those seeds, 204, failed with no copy in it. A node died with its clock ahead, and the leader's clock jumped
+before the dead node was missed. The two made a majority, and a partition refused every request ID as expired. The agreed
+time now leaps ahead only on readings that came after the leap was first seen.
