@@ -112,9 +112,12 @@ impl Leader {
         port: &mut Port<'_>,
     ) {
         for member in self.untold(acceptor).collect::<Vec<_>>() {
+            // A late frame from a node's earlier disk makes its present one seem gone for a moment.
+            // A member that is really gone will be replaced, which ends this ballot.
+            let is_past = self.has_collected() && !self.configuration.members().contains(&member);
             match reach(member) {
                 Reach::Up => send_floor(member, acceptor, port),
-                Reach::Gone if self.has_collected() => self.cross_off(member, acceptor, port),
+                Reach::Gone if is_past => self.cross_off(member, acceptor, port),
                 Reach::Gone | Reach::Down => {}
             }
         }
