@@ -63,6 +63,8 @@ crash: a refill for each killed node, and an operator at every node after a zone
 Seeds now put back a running node's folder with no witness at all, and strike its witnesses freely. In the first
 2,000, 448 copies were shown to be old, and 56 were given up in doubt.
 
-One of those seeds, 204, failed with no copy in it. A node died with its clock ahead, and the leader's clock jumped
+Two seeds failed for reasons that had nothing to do with copies.
+In 204, a node died with its clock ahead, and the leader's clock jumped
 before the dead node was missed. The two made a majority, and a partition refused every request ID as expired. The agreed
-time now leaps ahead only on readings that came after the leap was first seen.
+time now leaps ahead only on readings that came after the leap was first seen. In 1187, a late frame from a member's earlier disk
+made its present one seem gone, and the leader never told it of the floor. Leaders now give up only on past members.

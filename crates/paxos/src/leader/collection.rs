@@ -112,15 +112,18 @@ impl Leader {
         port: &mut Port<'_>,
     ) {
         for member in self.untold(acceptor).collect::<Vec<_>>() {
-            // A late frame from a node's earlier disk makes its present one seem gone for a moment.
-            // A member that is really gone will be replaced, which ends this ballot.
-            let is_past = self.has_collected() && !self.configuration.members().contains(&member);
             match reach(member) {
                 Reach::Up => send_floor(member, acceptor, port),
-                Reach::Gone if is_past => self.cross_off(member, acceptor, port),
+                Reach::Gone if self.is_past(member) => self.cross_off(member, acceptor, port),
                 Reach::Gone | Reach::Down => {}
             }
         }
+    }
+
+    /// Only such members are given up on. A late frame from a node's earlier disk makes a present
+    /// one seem gone for a moment, and one that is really gone is replaced, which ends this ballot.
+    pub(super) fn is_past(&self, member: Member) -> bool {
+        self.has_collected() && !self.configuration.members().contains(&member)
     }
 
     fn cross_off(&mut self, told: Member, acceptor: &mut Acceptor, port: &mut Port<'_>) {

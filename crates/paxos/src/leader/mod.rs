@@ -129,7 +129,11 @@ impl Leader {
         self.followers.iter().any(|follower| lags(follower) && reach(follower.member) == Reach::Up)
             || self.reads.is_waiting()
             || self.declaration.is_some()
-            || self.untold(acceptor).any(|member| reach(member) != Reach::Down)
+            || self.untold(acceptor).any(|member| match reach(member) {
+                Reach::Up => true,
+                Reach::Gone => !self.has_collected() || self.is_past(member),
+                Reach::Down => false,
+            })
     }
 
     pub(crate) fn start(from: Inheritance, acceptor: &mut Acceptor, port: &mut Port<'_>) -> Self {
