@@ -60,8 +60,8 @@ after a `kill -9`.
 crash: a refill for each killed node, and an operator at every node after a zone's power cut.
 [The guarantees](../docs/guarantees.md#what-is-not-promised) say what that leaves.
 
-Seeds now put back a running node's folder with no witness at all, and strike its witnesses freely. In the first
-2,000, 448 copies were shown to be old, and 56 were given up in doubt.
+Seeds now put back a running node's folder with no witness at all, and strike its witnesses freely. In
+2,000 seeds, 428 copies were shown to be old, and 51 were given up in doubt.
 
 Two seeds failed for reasons that had nothing to do with copies.
 In 204, a node died with its clock ahead, and the leader's clock jumped
