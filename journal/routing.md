@@ -40,3 +40,19 @@ For the same reason the directory's own first floors, which every node must work
 founding disks, and only an explicit `edgeward disk found` makes one. We first meant an empty folder to
 ask its zone whether it had been seen before. A zone that lost all its disks would have agreed that it
 had not, and voted as its old self with nothing in its memory.
+
+## A creation must be finished
+
+[The audit](independent-audit.md) left two names dead for good, with never more than one disk lost at a time. Their creators had put a
+first floor in the directory, and timed out before any member heard of it. With no replica there was no leader, so nothing repaired
+the floor as its disks were replaced one by one, minutes apart. No write was lost, since none had been acknowledged.
+
+- *Giving such an entry up* is not safe: the one member that is left may have missed a commit.
+- *Having the creator insist* fails in the very case, which is that the creator has died.
+- *Remembering recent creations at the directory's leader* fails when that leader changes.
+
+So a first leader now reports to the directory as every later one does, and the directory's leaders read through their entries for any
+that still hold a first floor. It costs a second directory write for each new partition, and a pass every ten seconds or so while the
+directory changes. A directory at rest is not read.
+
+We had thought of creation as one write. It is two steps on different nodes, and nobody owned the gap.

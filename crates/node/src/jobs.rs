@@ -61,6 +61,10 @@ pub(crate) enum Errand {
     Vacate,
     /// A look made after the fence of this edition.
     Vouch(u64),
+    /// Reads a page of the directory, for creations that were abandoned.
+    Patrol,
+    /// Starts the partition of one.
+    Finish,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

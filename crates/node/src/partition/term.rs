@@ -243,7 +243,8 @@ impl Partition {
         if std::mem::take(&mut self.term().is_unannounced) {
             self.announce(cx);
         }
-        if self.has_moved() {
+        // A first leader reports too, which tells the directory that the creation is finished.
+        if self.has_moved() || !self.term().is_system {
             self.term().publish_at =
                 cx.now() + if was_handed { Duration::ZERO } else { PUBLISH_AFTER };
         }
@@ -382,7 +383,7 @@ impl Partition {
         }
     }
 
-    /// The directory made the first configuration itself, so it need not be told of that.
+    /// Whether this is not the first leader in its first configuration.
     fn has_moved(&self) -> bool {
         let ballot = self.leader().ballot();
         (ballot.round, ballot.hop) != (1, 0)

@@ -160,8 +160,18 @@ fn write(errand: Errand, about: &Address, body: Body, cx: &mut Context) {
 
 fn send(errand: Errand, about: &Address, operation: Operation, cx: &mut Context) {
     let Some(address) = home(about, &cx.catalog.topology) else { return };
-    let request = Request { address, origin: cx.me.node, timeout_ms: ERRAND_TIMEOUT_MS, operation };
-    let job = cx.jobs.insert(Asker::Errand(errand, about.id()), request, cx.now());
-    cx.jobs.unrouted.push_back(job);
+    send_to(errand, about.id(), address, operation, cx);
     cx.totals.directory_requests += 1;
+}
+
+pub(super) fn send_to(
+    errand: Errand,
+    about: PartitionId,
+    address: Address,
+    operation: Operation,
+    cx: &mut Context,
+) {
+    let request = Request { address, origin: cx.me.node, timeout_ms: ERRAND_TIMEOUT_MS, operation };
+    let job = cx.jobs.insert(Asker::Errand(errand, about), request, cx.now());
+    cx.jobs.unrouted.push_back(job);
 }

@@ -6,6 +6,7 @@
 
 mod directory;
 mod hints;
+mod patrol;
 mod search;
 mod vacancy;
 
@@ -18,6 +19,7 @@ use slotmap::{Key, KeyData};
 
 pub(crate) use directory::founding_floors;
 use hints::Hints;
+use patrol::Patrol;
 use search::Search;
 pub use vacancy::Listing;
 
@@ -43,12 +45,19 @@ pub(crate) struct Router {
     hints: Hints,
     hint_checks: Pacer,
     searches: BTreeMap<PartitionId, Search>,
+    pub(crate) patrol: Patrol,
 }
 
 impl Router {
     pub(crate) fn new(life: u32) -> Self {
         let hint_checks = Pacer::new(ms(50));
-        Self { life, hints: Hints::default(), hint_checks, searches: BTreeMap::new() }
+        Self {
+            life,
+            hints: Hints::default(),
+            hint_checks,
+            searches: BTreeMap::new(),
+            patrol: Patrol::default(),
+        }
     }
 
     /// Serves the job here, holds it, passes it on, or hands it back.

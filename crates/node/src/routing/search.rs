@@ -190,6 +190,8 @@ impl Router {
                     (_, Err(_)) => self.give_up(id, cx),
                 }
             }
+            (Errand::Patrol, result) => self.patrol.handle_page(id, result.ok(), cx),
+            (Errand::Finish, _) => {}
             (Errand::Look, _) => self.give_up(id, cx),
             (Errand::Publish(_) | Errand::Inquire | Errand::Vacate | Errand::Vouch(_), _) => {}
         }

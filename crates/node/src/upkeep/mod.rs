@@ -239,6 +239,7 @@ impl Upkeep {
                 self.balancer.shed(partitions, cx);
                 self.spreader.spread(partitions, cx);
                 strays::gather(partitions, cx);
+                router.patrol.advance(partitions, cx);
             }
         }
         if self.health == Health::Well {

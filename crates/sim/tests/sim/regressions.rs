@@ -224,6 +224,30 @@ fn a_member_stands_in_for_a_first_leader_that_died_unheard() -> Result<(), Viola
 }
 
 #[test]
+fn an_abandoned_creation_is_finished_before_its_disks_are_all_gone() -> Result<(), Violation> {
+    let mut cluster = Cluster::start(Plan::calm([1, 3, 1], &[Tolerance::LOCAL]))?;
+    let [leader, second, third] = [0, 1, 2].map(NodeId);
+    cluster.settle()?;
+    (0..2).for_each(|_| cluster.lay(Ambush { step: Step::Prepare, blow: Blow::Lose }));
+    let put = cluster.draw_put(0);
+    cluster.start_asking(leader, 0, put);
+    while cluster.is_ambush_waiting() {
+        cluster.wait(1)?;
+    }
+    cluster.wipe(leader);
+    cluster.wait(500)?;
+    assert!(cluster.all().iter().all(|node| cluster.replica(node, 0).is_none()));
+    for next in [second, third] {
+        cluster.wait(30_000)?;
+        cluster.settle()?;
+        cluster.wipe(next);
+    }
+    cluster.wait(5000)?;
+    cluster.try_put(leader, 0)?.expect("each lost disk was replaced before the next");
+    cluster.finish()
+}
+
+#[test]
 fn a_log_is_cut_although_no_one_life_fills_it() -> Result<(), Violation> {
     let mut plan = Plan::calm([1, 3, 1], &[Tolerance::LOCAL]);
     (plan.partitions[0].is_large, plan.settings.checkpoint_bytes) = (true, 512 << 10);
