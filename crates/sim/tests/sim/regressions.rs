@@ -263,3 +263,23 @@ fn a_log_is_cut_although_no_one_life_fills_it() -> Result<(), Violation> {
     assert!(cluster.tally().get(Rare::LogCut) >= cuts + 3, "each node cuts its log");
     cluster.finish()
 }
+
+#[test]
+fn a_member_that_slept_through_a_move_cannot_vouch_for_the_old_leader() -> Result<(), Violation> {
+    let (mut cluster, old) = settled(Plan::calm([1, 3, 2], &[Tolerance::LOCAL]))?;
+    let sleeper = first(cluster.members(0) - old);
+    cluster.isolate(sleeper);
+    cluster.wait(1000)?;
+    cluster.drain(old)?;
+    let heir = cluster.await_leader(0, cluster.all() - old)?;
+    cluster.wait(500)?;
+    let members = cluster.members(0);
+    assert!(members.contains(sleeper) && !members.contains(old));
+
+    // The election needs the sleeper, who still hears the old leader, whom nobody will ask.
+    cluster.wipe(heir);
+    cluster.heal();
+    cluster.wait(3000)?;
+    assert!(cluster.leader(0).is_some(), "the two that are left are a quorum");
+    cluster.finish()
+}

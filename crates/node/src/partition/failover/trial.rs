@@ -201,7 +201,9 @@ impl Partition {
         } else {
             trial.voters.push(from);
         }
-        trial.objections.extend(vote.leader.map(|claim| claim.member));
+        // A leader below the floor has finished. It may be no member now, and so never be asked.
+        let floor = self.replica.acceptor().intents().floor().ballot;
+        trial.objections.extend(vote.leader.filter(|it| it.ballot >= floor).map(|it| it.member));
         if let Some(intents) = &vote.intents {
             self.replica.learn(intents, &mut cx.outbox);
         }
