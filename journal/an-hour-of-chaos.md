@@ -47,12 +47,71 @@ nodes that their last known floor named had any record left. One had a single co
 The lab destroys at most one disk a minute in a zone, which is within f_d only if repair takes less than a minute. We watched
 how many replicas still counted on each destroyed disk. At a tenth of the load, 21 of 23 disks were down to a handful within 13 s, and two took 25 and 34 s.
 At the full load, 3,400 of about 5,000 were left after 36 s, when we stopped looking. So we believe that second disks were
-destroyed before the first were replaced. We did not trace that for any one partition: by then the evidence had been wiped too.
+destroyed before the first were replaced. We could not trace that in those runs: by then the evidence had been wiped too.
 
-**Repair yields to everything else, so a cluster that is overloaded for long does not mend. That is not fixed.** From reading, and not yet measured:
+## Three wrong suspects
 
-- Repairs and copies wait while a node is in a storm, and a starved node is seldom out of one.
-- The budget for copies carries over only 20 ms, so a node that takes five turns a second uses a tenth of it.
-- A partition that has lost a disk waits in one queue with those that are only badly placed.
+From reading, we blamed three things. Repairs and copies waited while a node was in a storm. The budget for copies carried over
+only 20 ms. And a partition that had lost a disk waited in one queue with those that were only badly placed.
 
-Replacing a lost disk should have a share of the node that no load can take away.
+All three were real, and `e8320f7` fixes them (`node/src/mending.rs`). But none was the cause. We ran the failed seed again with each node
+logging its queues every second, and the state of one partition in sixteen. Once under way, nodes were in a storm 7% of the time at most,
+and their queues held under ten partitions on average. Repairs were not waiting to begin. They began at once, and did not finish.
+
+## One partition, from whole to lost
+
+This is a `local` partition on the old code, with all twenty nodes and the lab on one core. Seconds count from when its leader saw the first loss.
+
+| second | what happened |
+|---|---|
+| −22 | It is whole on n5, n7 and n8. n5 leads from −2. |
+| 0 | n7 is back with a new disk. |
+| 1 | n5 declares a move that a client asked for, which would also leave the lost disk behind. |
+| 2 | n8 has not answered within a second. n5 gives the hop up for a rescue, which declares **the old members again, lost disk included**. |
+| 2 to 38 | The rescue is late too, and starts again each time. n8 is up, and its log grows, but no declaration gets its vote in time. |
+| 38 to 63 | n5 loses the lead. Among further faults, no election succeeds. |
+| 68 | n5 is back with a new disk. n8 has every slot, but one of three is no quorum. |
+
+So no copy was dropped too early, and no quorum was miscounted. The partition spent a minute one disk from loss, and the lab took that disk.
+Of the 124 that we followed, 17 lost their leader for good in those same two seconds.
+
+## The causes
+
+1. **The backlog had no bound in time.** Declarations wait in it, and beats and the commits of settled partitions go past. A turn took 64 parcels, so a node
+   with few turns fell far behind and still looked well. In another run of the old code, its oldest parcel was 4.4 s old at the 99th percentile of all samples, and 21 s at
+   worst, with 30,000 behind it. Now a turn also takes up to 2,048 that have waited half a second.
+2. **A late declaration was undone.** Its second was fixed, each new start voided the votes on their way, and the rescue put the lost disk back. With
+   the first cause, that need never end. Now the wait grows with the peers' slack, and a handoff to the leader itself gets ten seconds more while its members are up.
+3. **A repair did too much.** It also moved groups back to the nearest zones, and waited until every member was warm. On `e8320f7`
+   we saw one wait 12 s for a member that had nothing to do with the loss. Now a lost disk is replaced by the smallest change, and after a second a warm quorum
+   is enough. An empty member is better than a lost one: it votes, and the partition survives the next disk while the copy is still under way.
+
+`sim/tests/sim/repair.rs` has a story for the second and the third, and both fail on the old code. Its story of one storm after another
+passes on the old code too. The backlog's bound has no test of its own.
+
+## The same seed again
+
+Seed 576050248, 1,200 s, with the scenario unchanged. The cores are those of the nodes and the lab together.
+
+| code | cores | operations checked | unavailable afterwards | verdict |
+|---|---|---|---|---|
+| old, `d808d19` | 1 | 965,493 | 282 | **failed** |
+| old | 2, and about a half for the last fifth | 3,998,626 | 184 | **failed** |
+| old, only 600 s | about 1, among busy loops | 748,186 | 0 | passed |
+| new, `5c08be6` | 1 | 1,148,860 | 0 | passed |
+| new | 2 | 5,814,922 | 0 | passed |
+| new, a second run, with no extra logging | 1 | 761,682 | 1 | **failed** |
+| old | about a half | | at least 3 of the 124 followed | **lost data**, stopped at 480 s |
+| new | about a half | | at least 4 of the 124 followed | **lost data**, stopped at 480 s |
+
+Two cores to themselves were not enough to starve the old code: none of the partitions that we followed was lost until it had to share them.
+Three runs of `e8320f7`, and the one that measured the backlog, were stopped early and have no verdict.
+We do not know what became of the one partition in the second run on one core: it may be lost, or only stuck.
+
+## What remains
+
+With half a core for twenty nodes, the new code loses partitions too. In the one that we traced, the repair was declared within a second or two. Then one of the two
+survivors found its disk full, and was restarted twice. Replaying its log took so long that it was away for 42 s, in place of a few. The other was restarted too. The next disk
+went before they had met for long enough. No order of work helps a group that has no quorum. A shorter replay would, and so would f_d = 2.
+
+**The tolerance counts the failures between two repairs, and a repair needs a quorum that is running.**
