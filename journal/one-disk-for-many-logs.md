@@ -53,6 +53,10 @@ Two more were measured only together. In four pairs p99 was 27.7, 22.8, 18.3 and
 - **Patient confirmations** (`0b377d5`). A read's confirmation waits up to 8 ms for a write to ride with on a long link. Frames fell from 3.2
   to 3.0 a write. It cost `regional` reads 4 to 5 ms at p99, on 61, in three pairs of the four.
 
+**The proper comparison showed no gain in the tail.** With both versions kept off the disk's core, three alternating runs gave a p99 of 17.8, 16.6
+and 21.6 ms before, and 20.1, 18.6 and 15.8 after. CPU fell by 5%. Ten quiet minutes gave 16.9 ms, so the target is still missed, and the 14.8
+above was a lucky run. Of all this, only the core is a proven gain in latency.
+
 ## What lost
 
 | | write p50 / p99, ms | server cores | |
