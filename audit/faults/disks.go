@@ -52,6 +52,27 @@ func (d *Director) amnesia() {
 	time.Sleep(8 * time.Second)
 }
 
+// hotCopy is amnesia with no witness: every node is killed a moment after the copy was made, before
+// it has saved what it saw of that moment.
+func (d *Director) hotCopy() {
+	zone := len(d.Cluster.Zones) - 1 - d.RNG.IntN(3)
+	keeper := d.leader(zone)
+	rest := without(d.Cluster.Zones[zone], keeper)
+	copied, behind := rest[0], rest[1]
+	d.say("node %d keeps, %d is copied, %d is behind", keeper, copied, behind)
+	d.keepCopy(copied)
+	d.isolate(behind)
+	time.Sleep(time.Duration(150+d.RNG.IntN(500)) * time.Millisecond)
+	d.kill(d.Cluster.All()...)
+	d.rollBack(copied)
+	d.disks.Harm(copied)
+	d.Cluster.SetRules(cluster.Healthy())
+	for _, id := range d.others(keeper) {
+		d.Cluster.Start(id)
+	}
+	time.Sleep(6 * time.Second)
+}
+
 // unsynced kills nodes whose disks are far behind what they have sent. A slowed write has not begun,
 // so it is lost as in a power cut. It takes a leader or a whole zone, and restarts them at once,
 // while their last messages are still being acted on.

@@ -34,6 +34,7 @@ var scenes = []scene{
 	{"disk-founding", forget((*Director).refound)},
 	{"disk-corrupt", (*Director).corruptDisk},
 	{"amnesia", (*Director).amnesia},
+	{"hot-copy", (*Director).hotCopy},
 	{"unsynced", (*Director).unsynced},
 	{"partial", (*Director).partial},
 	{"one-exit", (*Director).oneExit},
