@@ -42,3 +42,48 @@ We went looking for the second because of the first: whatever else is in the cat
 The wait for the catalog ends after 3.5 s, since the root partition's election may need the node's vote. That
 let a revoked token in again. But the election needs only its vote, so the node now votes and still turns
 clients away, until it has the catalog. One switch had been standing for two decisions.
+
+## A fifth finding
+
+While both zones that can hold a (2, 0) keyspace were down, writes to its new partitions got `cannot_place`, a final error, although
+other attempts under the same IDs were applied. `391cf39` made it retryable.
+
+## The second audit
+
+Another person took the audit over after storms were sliced, floods were queued fairly and handoffs stopped waiting for a sync.
+It could have seen none of that: it had some fifty busy partitions, never overloaded a node, and never turned gateways on.
+
+| added | why |
+|---|---|
+| 3,000 idle partitions, all probed at once in each scene, and a few moved and left | storms and regrouping need numbers |
+| floods on the clients' own connections, each write with a receipt | what is refused as overload must never apply |
+| gateways for even seeds, and `one-exit` | below 97 nodes nothing is relayed |
+| `unsynced`: slow the disks, then kill | the injected delay comes *before* the write, so this loses records as a power cut does |
+| `hot-copy`: copy a running node's folder, and kill its witnesses | a new promise |
+| an incarnation changes if, and only if, the disk was harmed | a node that throws a sound disk away leaves every history right |
+| scrubbing every 8 s, and any difference fails | a follower that applied wrongly is seen only if it comes to lead |
+
+To see that these can fail, we built a node that votes before it syncs. One `unsynced` scene gave 38 violations of promise 1, 13 histories
+that were not linearizable, and three sound disks set aside, because scrubbing found them outvoted.
+
+Receipts were not enough for Porcupine after a long outage. Dozens of unanswered writes that all applied can go in any order, and we stopped
+that search unfinished. Now the order of their receipts fixes the counter's value after each. That uses versions, but only to forbid orders.
+
+### A name that died before it was born
+
+In a rehearsal on `d808d19`, two partitions could never be read. Each one's creation had reached the directory and timed out before any member
+heard of it. With no replica there was nobody to repair it, and no census counted it. Minutes later two disks of its group were replaced, one at a
+time, and its first floor named a majority that no longer existed. Giving the entry up is not safe, since the member that is left may have missed
+a commit. So the directory's leaders now patrol for such entries, and start them.
+
+We then aimed at what was left, with eight creations a second and only the harshest scenes. One name still died: its two disks went
+12 and 21 s after it was abandoned, with a restart of every node between, and no patrol had finished it. **That is open.** A patrol narrows a window
+and cannot close it. Telling the members before the directory would, at the price of a round more in each creation.
+
+### Blaming the clock
+
+Twice, on a machine with a load average of 160 to 250, hundreds of partitions took no write for up to a minute, and both times in the scene that
+sets one clock wrong. That looked like no coincidence, but 26 repeats of the scene took 0.5 to 6 s. On 8 cores of its own, no scene took over 5.6 s.
+On 2 cores of its own it came back, once with no clock wrong at all: starved nodes take each other for dead, and the work that follows keeps them
+starved. It outlasted the load by four minutes. **That is open too**, and we did not trace which work sustains it. That run replaces a silent member
+after 2 s, a tenth of the default, and has 1 MB of cache, both of which may well feed it.
