@@ -115,3 +115,19 @@ survivors found its disk full, and was restarted twice. Replaying its log took s
 went before they had met for long enough. No order of work helps a group that has no quorum. A shorter replay would, and so would f_d = 2.
 
 **The tolerance counts the failures between two repairs, and a repair needs a quorum that is running.**
+
+## With the fixes
+
+Every run kept its disks in memory, and shared the machine with other work.
+
+| run | code | cores | operations checked | unavailable afterwards | verdict |
+|---|---|---|---|---|---|
+| the hour again, seed 2557902121 | `0ee2356` | 10 | 41,534,301 | 0 | passed |
+| 35 minutes, seed 3367304434 | `7bc5047` | 8 | 24,073,246 | 0 | passed |
+| 20 minutes, seed 576050248 | `7bc5047` | 1 | 1,156,644 | 363 | **failed** |
+
+The hour that passed had five times the cores of the one that failed, so it does not show that the fixes alone were enough.
+Between the first two rows, a short run found [a partition with a quorum and no leader](stale-hearsay.md).
+
+**On one core the final code still fails**, and by more than `5c08be6` did. It completed 7% of its writes. No answer was wrong, but we
+do not know whether those 363 partitions were lost, or only slow to return, nor whether a later change made it worse.
