@@ -222,6 +222,16 @@ impl Context {
         self.now() < self.storm.until()
     }
 
+    /// A node that is short of CPU puts off whatever would only improve a placement.
+    pub(crate) fn is_strained(&self) -> bool {
+        self.peers.is_strained(self.me.node, self.now())
+    }
+
+    /// What to add to a wait for these members.
+    pub(crate) fn slack(&self, members: &[Member]) -> Duration {
+        self.peers.slack(members.iter().map(|member| member.node), self.now())
+    }
+
     pub(crate) fn zone_of(&self, node: NodeId) -> Option<ZoneId> {
         self.catalog.topology.node(node).map(|node| node.zone)
     }

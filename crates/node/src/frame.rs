@@ -15,7 +15,7 @@ use crate::charter::Charter;
 use crate::{Catalog, Reason, Request, Response};
 
 /// Raised whenever a frame's encoding changes.
-pub const WIRE_VERSION: u16 = 3;
+pub const WIRE_VERSION: u16 = 4;
 
 /// No frame is larger. Most are cut at a megabyte, but one message is never split.
 pub const MAX_FRAME_BYTES: usize = 64 << 20;
@@ -53,6 +53,8 @@ pub(crate) struct Header {
     pub(crate) health: Health,
     /// How often it wants to hear from the receiver.
     pub(crate) wants: Pace,
+    /// How much longer than usual it would wait for that.
+    pub(crate) slack_ms: u16,
     /// Set if it has been waiting to hear from the receiver in vain.
     pub(crate) deaf: bool,
     /// Set if it has heard from the receiver in the last few seconds.

@@ -332,6 +332,7 @@ impl Node {
             sequence: 0,
             health: self.upkeep.health(),
             wants: Pace::None,
+            slack_ms: 0,
             deaf: false,
             hears: false,
             unix_ms: self.cx.clock.unix_ms,

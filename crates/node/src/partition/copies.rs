@@ -134,7 +134,7 @@ impl Partition {
 
     pub(super) fn want_copy(&mut self, to: Member, ballot: Ballot, cx: &mut Context) {
         let now = cx.now();
-        let patience = RETRY_AFTER + cx.peers.slack() + cx.peers.round_trip(to.node) * 2;
+        let patience = RETRY_AFTER + cx.slack(&[to]) + cx.peers.round_trip(to.node) * 2;
         let is_under_way = |it: &&mut Outgoing| {
             let is_queued = it.pages.is_none() || !it.wanted.is_empty();
             it.ballot == ballot && (is_queued || now - it.active_at < patience)

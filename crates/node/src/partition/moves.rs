@@ -161,7 +161,9 @@ impl Partition {
         let Some(better) = term.demand.record(site, cx) else { return };
         if term.is_informed && term.plan.is_none() && term.pinned.is_none() && !term.is_system {
             let heir = self.placer(cx).and_then(|placer| placer.heir_at(better));
-            if let Some(heir) = heir.ok().filter(|heir| !is_full(*heir, cx)) {
+            // A node that lost its partitions for being slow would only lose them again.
+            let is_fit = |it: &NodeId| !is_full(*it, cx) && !cx.peers.is_strained(*it, cx.now());
+            if let Some(heir) = heir.ok().filter(is_fit) {
                 self.start_plan(heir, Reason::Followed, cx);
             }
         }
@@ -416,9 +418,10 @@ impl Partition {
     }
 
     fn declare(&mut self, cx: &mut Context) {
-        let round_trip = cx.peers.furthest(self.leader().configuration().members());
+        let members = self.leader().configuration().members();
+        let (round_trip, slack) = (cx.peers.furthest(members), cx.slack(members));
         let plan = self.term().plan.as_mut().expect("planned");
-        plan.deadline = cx.now() + DECLARE_WITHIN + cx.peers.slack() * 2 + round_trip * 4;
+        plan.deadline = cx.now() + DECLARE_WITHIN + slack * 2 + round_trip * 4;
         let (heir, configuration) = (cx.peers.member(plan.heir), plan.configuration.clone());
         self.replica.declare(heir, configuration, &mut cx.outbox);
         self.take_output(cx);

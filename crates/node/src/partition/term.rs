@@ -255,10 +255,10 @@ impl Partition {
     /// Sets the timer for a resend, after something was sent.
     pub(super) fn expect_answers(&mut self, cx: &mut Context) {
         if self.term.as_ref().is_some_and(|term| term.resend_at == Instant::NEVER) {
-            let round_trip = cx.peers.furthest(self.leader().configuration().data_members());
+            let members = self.leader().configuration().data_members();
+            let wait = RESEND_AFTER + cx.slack(members) + cx.peers.furthest(members) * 2;
             let term = self.term();
-            term.resend_at = cx.now()
-                + (RESEND_AFTER + cx.peers.slack() + round_trip * 2) * (1 << term.resends.min(4));
+            term.resend_at = cx.now() + wait * (1 << term.resends.min(4));
             let at = term.resend_at;
             self.wake(at, cx);
         }

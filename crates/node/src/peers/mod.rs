@@ -6,6 +6,7 @@
 mod gateways;
 mod peer;
 mod post;
+mod slack;
 mod witness;
 
 use std::collections::VecDeque;
@@ -17,20 +18,14 @@ use edgeward_topology::{NodeId, NodeState, Topology};
 use gateways::Way;
 use peer::{Peer, Verdict};
 pub(crate) use post::Route;
+use slack::Slack;
 pub(crate) use witness::{Sighting, Witnessed};
 
 use crate::frame::{Frame, Header, Health, Lane, Load, Pace, Parcel};
-use crate::time::ms;
 use crate::{Catalog, Instant, Now};
 
 /// The least time for which a watch holds.
 const RELAX_EVERY: Duration = Duration::from_millis(500);
-
-/// Each false alarm lengthens the timeouts by this, up to a limit. Otherwise a starved machine holds
-/// elections, which starve it further. The slack halves in about two seconds.
-const SLACK_STEP: Duration = ms(60);
-const MOST_SLACK: Duration = ms(2000);
-const SLACK_KEPT_PER_TICK: f32 = 0.993;
 
 /// The agreed time leaps further ahead than this only once the peers have said so again.
 const LEAP_MS: i64 = 1000;
@@ -64,8 +59,8 @@ pub(crate) struct Peers {
     /// By zone. With none, frames go straight to their nodes.
     ways: Vec<Option<Way>>,
     frames: VecDeque<(NodeId, Lane, Frame)>,
-    /// Added to every timeout while this node or its peers have been slow rather than dead.
-    slack: Duration,
+    /// For this node's own late turns.
+    slack: Slack,
     /// Added to the monotonic clock, gives the time that most nodes agree on.
     clock_base_ms: i64,
     /// Since when most clocks have seemed to be far ahead of that.
@@ -84,7 +79,7 @@ impl Peers {
             changes,
             ways,
             frames,
-            slack: Duration::ZERO,
+            slack: Slack::default(),
             clock_base_ms: clock_base_ms(now),
             leap_seen_at: None,
             relax_at: now.instant,
@@ -256,9 +251,6 @@ impl Peers {
         let node = header.from.node;
         let Some(Some(peer)) = self.table.get_mut(node.index()) else { return Arrival::Ignored };
         let before = (peer.verdict, peer.member, peer.boot, peer.asked, peer.deaf_to_it());
-        if peer.was_only_slow(header) {
-            self.slack = MOST_SLACK.min(self.slack + SLACK_STEP);
-        }
         let arrival = peer.hear(header, route, now.instant);
         if arrival == Arrival::Ignored {
             return arrival;
@@ -278,7 +270,6 @@ impl Peers {
 
     /// Judges who has gone silent, and queues the beats that are due.
     pub(crate) fn tick(&mut self, now: Now, may_judge: bool) {
-        self.slack = self.slack.mul_f32(SLACK_KEPT_PER_TICK);
         for at in 0..self.in_touch.len() {
             let node = self.in_touch[at];
             let peer = self.table[node.index()].as_mut().expect("in touch");
@@ -296,18 +287,29 @@ impl Peers {
     }
 
     /// The earliest time at which a silence will have lasted too long.
-    pub(crate) fn verdict_due(&self) -> Instant {
+    pub(crate) fn verdict_due(&self, now: Instant) -> Instant {
         let peers = self.in_touch.iter().filter_map(|node| self.get(*node));
-        peers.filter_map(|peer| peer.verdict_due(self.slack)).min().unwrap_or(Instant::NEVER)
+        peers.filter_map(|peer| peer.verdict_due(now, self.slack)).min().unwrap_or(Instant::NEVER)
     }
 
     /// A node that has itself stood still expects the same of its peers.
-    pub(crate) fn note_own_pause(&mut self, pause: Duration) {
-        self.slack = self.slack.max(pause.min(MOST_SLACK / 4));
+    pub(crate) fn note_own_delay(&mut self, delay: Duration, now: Instant) {
+        self.slack.note_delay(delay, now);
     }
 
-    pub(crate) fn slack(&self) -> Duration {
-        self.slack
+    /// What to add to a wait for these nodes, and for this one's own turns.
+    pub(crate) fn slack(&self, nodes: impl IntoIterator<Item = NodeId>, now: Instant) -> Duration {
+        let peers = nodes.into_iter().filter_map(|node| self.get(node));
+        let awaited = peers.filter(|peer| peer.verdict != Verdict::Down);
+        awaited.map(|peer| peer.slack).fold(self.slack, Slack::max).left(now)
+    }
+
+    /// Whether a node, this one included, has lately been late again and again.
+    pub(crate) fn is_strained(&self, node: NodeId, now: Instant) -> bool {
+        match self.get(node) {
+            Some(peer) => peer.slack.shows_strain(now),
+            None => self.slack.shows_strain(now),
+        }
     }
 
     /// Tells every peer in touch at once, after a change in this node's health.

@@ -5,7 +5,7 @@ use std::time::Duration;
 use edgeward_paxos::Member;
 use edgeward_topology::{NodeId, ZoneId};
 
-use super::{Arrival, Route, clock_base_ms};
+use super::{Arrival, Route, Slack, clock_base_ms};
 use crate::frame::{Header, Health, Lane, Load, Pace, Parcel};
 use crate::time::ms;
 use crate::{Instant, Now};
@@ -20,6 +20,9 @@ const CONNECTING: Duration = ms(500);
 /// A move between zones has its old and new members watch each other for a second or two. That is
 /// not worth connections, which would outlive it by minutes.
 const PASSING: Duration = ms(4000);
+/// Beats are spaced further by one part in this many of their receiver's slack. They are much of the
+/// work of a starved machine.
+const SLACK_PER_SPACING: u32 = 4;
 const LIVES_KEPT: usize = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -55,6 +58,10 @@ pub(super) struct Peer {
     /// When a watch was last asked for.
     watched_at: Instant,
     silent: bool,
+    pub(super) slack: Slack,
+    /// The slack that we last told it of, and that it last told us of.
+    slack_given: Duration,
+    slack_received: Duration,
 
     /// How closely we watch it, and the most asked for in this sweep and the last.
     pub(super) wanted: Pace,
@@ -103,6 +110,9 @@ impl Peer {
             watched_since: Instant(0),
             watched_at: Instant(0),
             silent: false,
+            slack: Slack::default(),
+            slack_given: Duration::ZERO,
+            slack_received: Duration::ZERO,
             wanted: Pace::None,
             wanted_lately: [Pace::None; 2],
             asked: Pace::None,
@@ -134,14 +144,14 @@ impl Peer {
         self.verdict != Verdict::Unknown && !self.silent
     }
 
-    pub(super) fn was_just_heard(&self, now: Instant, slack: Duration) -> bool {
-        let timeout = self.timing(Pace::Fast).1 + slack;
-        self.verdict == Verdict::Up && self.heard_at.is_some_and(|at| now - at < timeout * 2 / 3)
+    /// Its own slack or this node's, since what starves one often starves the other.
+    pub(super) fn slack(&self, own: Slack, now: Instant) -> Duration {
+        self.slack.max(own).left(now)
     }
 
-    /// Whether it was given up on, and now carries on with nothing lost.
-    pub(super) fn was_only_slow(&self, header: &Header) -> bool {
-        self.silent && header.life == self.life && header.sequence == self.heard.0 + 1
+    pub(super) fn was_just_heard(&self, now: Instant, own: Slack) -> bool {
+        let timeout = self.timing(Pace::Fast).1 + self.slack(own, now);
+        self.verdict == Verdict::Up && self.heard_at.is_some_and(|at| now - at < timeout * 2 / 3)
     }
 
     /// Whether it is watched for more than a passing reason, or may only have lost its gateway.
@@ -203,6 +213,7 @@ impl Peer {
             self.change_life(header.life);
             (self.boot, self.asked) = (header.position.boot, Pace::None);
         }
+        self.note_delay(header, now);
         self.heard_at = Some(now);
         if route == Route::Direct {
             self.heard_directly_at = Some(now);
@@ -213,6 +224,7 @@ impl Peer {
                 (header.position.boot, header.health, header.load);
             self.clock_base_ms = clock_base_ms(Now { instant: now, unix_ms: header.unix_ms });
             (self.asked, self.silent) = (header.wants, false);
+            self.slack_received = ms(header.slack_ms.into());
             // A link that works only one way is of no use. A peer that does not watch us cannot
             // know that it is deaf, but we can, once we have been calling to it for long enough.
             let is_overdue = self.verdict == Verdict::Down || now - self.watched_since > SLOW.1;
@@ -226,9 +238,9 @@ impl Peer {
     }
 
     /// Returns whether it has just been found to be down.
-    pub(super) fn judge(&mut self, now: Instant, slack: Duration) -> bool {
-        let last = self.heard_at.unwrap_or_default();
-        if now - last > SLOW.1 {
+    pub(super) fn judge(&mut self, now: Instant, own: Slack) -> bool {
+        let (last, slack) = (self.heard_at.unwrap_or_default(), self.slack(own, now));
+        if now - last > SLOW.1 + slack {
             self.asked = Pace::None;
         }
         let silence = now - last.max(self.excused_until);
@@ -240,9 +252,9 @@ impl Peer {
     }
 
     /// When it will be found to be down, unless it is heard first.
-    pub(super) fn verdict_due(&self, slack: Duration) -> Option<Instant> {
+    pub(super) fn verdict_due(&self, now: Instant, own: Slack) -> Option<Instant> {
         let last = self.heard_at.filter(|_| self.verdict == Verdict::Up)?.max(self.excused_until);
-        Some(last + self.timing(self.wanted).1 + slack + ms(1))
+        Some(last + self.timing(self.wanted).1 + self.slack(own, now) + ms(1))
     }
 
     pub(super) fn is_beat_due(&self, now: Instant) -> bool {
@@ -252,11 +264,12 @@ impl Peer {
             (wanted, _) => wanted.min(Pace::Slow),
         };
         let pace = self.asked.max(reminder);
-        pace != Pace::None && now - self.sent_at >= self.timing(pace).0
+        pace != Pace::None && now - self.sent_at >= self.spacing(pace, self.slack_received)
     }
 
     /// Fills in the header's fields that are about this peer.
     pub(super) fn address(&mut self, header: Header, lane: Lane, now: Instant) -> Header {
+        self.slack_given = self.slack.left(now);
         let sequence = match lane {
             Lane::Bulk => 0,
             Lane::Commit => {
@@ -264,8 +277,24 @@ impl Peer {
                 self.sent
             }
         };
-        let hears = self.heard_at.is_some_and(|at| now - at < SLOW.1);
-        Header { sequence, wants: self.wanted, deaf: self.silent, hears, ..header }
+        let hears = self.heard_at.is_some_and(|at| now - at < SLOW.1 + self.slack_given);
+        let (wants, slack_ms) = (self.wanted, self.slack_given.as_millis() as u16);
+        Header { sequence, wants, slack_ms, deaf: self.silent, hears, ..header }
+    }
+
+    /// Real failures must add no slack. So a restart does not count, nor the part of a silence that
+    /// lost frames explain: behind a cut link a peer goes on sending at its usual pace.
+    fn note_delay(&mut self, header: &Header, now: Instant) {
+        let is_next = self.heard.0 > 0 && header.sequence > self.heard.0;
+        if let Some(last) = self.heard_at.filter(|_| is_next && self.wanted == Pace::Fast) {
+            let missing = (header.sequence - self.heard.0 - 1).min(u16::MAX.into()) as u32;
+            let explained = self.spacing(Pace::Fast, self.slack_given) * (1 + 2 * missing);
+            self.slack.note_delay(now - (last.max(self.excused_until) + explained), now);
+        }
+    }
+
+    fn spacing(&self, pace: Pace, slack: Duration) -> Duration {
+        self.timing(pace).0 + slack / SLACK_PER_SPACING
     }
 
     fn timing(&self, pace: Pace) -> (Duration, Duration) {

@@ -334,8 +334,8 @@ fn answer_alone(
 }
 
 fn forward(key: JobKey, to: NodeId, relay: bool, floor: Option<Floor>, cx: &mut Context) {
-    let (now, round_trip, slack) = (cx.now(), cx.peers.round_trip(to), cx.peers.slack());
-    let life = cx.peers.life(to);
+    let (now, round_trip) = (cx.now(), cx.peers.round_trip(to));
+    let (slack, life) = (cx.peers.slack([to], now), cx.peers.life(to));
     let job = cx.jobs.get_mut(key).expect("the caller has just seen it");
     let stall = match job.request.operation {
         Operation::Write { .. } | Operation::Read(_) | Operation::Locate => STALL,

@@ -66,6 +66,7 @@ impl Balancer {
                 && topology.is_active(*node)
                 && cx.peers.is_confirmed(cx.peers.member(*node))
                 && !cx.peers.just_returned(*node, SETTLE, cx.now())
+                && !cx.peers.is_strained(*node, cx.now())
         };
         let site = || topology.site(cx.site).nodes.iter().copied().filter(is_usable);
         let zone = || topology.zone(cx.zone).nodes.iter().copied().filter(is_usable);

@@ -105,8 +105,10 @@ impl Checkpointer {
     /// A round rewrites what has changed however little that is, so with many busy partitions it
     /// pays to let the log grow: the engine then writes a fraction of what the log does.
     fn threshold(&self, cx: &Context) -> u64 {
-        let least = cx.settings.checkpoint_bytes as u64;
-        (LOG_PER_SAVED * self.last_size).clamp(least, 8 * least)
+        let usual = cx.settings.checkpoint_bytes as u64;
+        // A node that is short of CPU would replay slowly too, and its groups be short of it meanwhile.
+        let least = if cx.is_strained() { usual / 8 } else { usual };
+        (LOG_PER_SAVED * self.last_size).clamp(least, 8 * usual)
     }
 
     fn is_due(&mut self, cx: &Context) -> bool {

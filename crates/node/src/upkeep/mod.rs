@@ -4,6 +4,7 @@ mod balance;
 mod checkpoint;
 mod farewells;
 mod lull;
+mod repairs;
 mod scrub;
 mod spread;
 mod strays;
@@ -18,6 +19,7 @@ use edgeward_topology::NodeId;
 use balance::Balancer;
 use checkpoint::Checkpointer;
 use lull::Lull;
+use repairs::Repairs;
 use scrub::Scrubber;
 use spread::Spreader;
 use sweep::Sweep;
@@ -42,12 +44,6 @@ const PAUSE: Duration = ms(90);
 /// The timers of one flush, by their partitions' weight. They are taken in batches, to look ahead.
 const TIMER_WEIGHT_PER_FLUSH: usize = 256;
 const TIMER_BATCH: usize = 32;
-const REPAIRS_PER_FLUSH: usize = 32;
-/// Routine repairs start while fewer plans than this are under way. Those that replace a lost disk
-/// have room beyond that, which the others cannot take.
-const MAX_ROUTINE_PLANS: u32 = 64;
-const MAX_BEREFT_PLANS: u32 = 192;
-const MAX_BACKGROUND_PLANS: u32 = 256;
 /// A leaving node stays this long after its last handoff, to redirect those who come late.
 const LINGER: Duration = ms(300);
 
@@ -55,6 +51,7 @@ pub(crate) struct Upkeep {
     sweep: Sweep,
     checkpointer: Checkpointer,
     lull: Lull,
+    repairs: Repairs,
     balancer: Balancer,
     spreader: Spreader,
     pub(crate) scrubber: Scrubber,
@@ -82,6 +79,7 @@ impl Upkeep {
             sweep: Sweep::default(),
             checkpointer: Checkpointer::default(),
             lull: Lull::default(),
+            repairs: Repairs::default(),
             balancer: Balancer::default(),
             spreader: Spreader::default(),
             scrubber: Scrubber::default(),
@@ -173,7 +171,7 @@ impl Upkeep {
         let gap = now - std::mem::replace(&mut self.flushed_at, now);
         if gap > PAUSE {
             self.judge_from = now + PAUSE;
-            cx.peers.note_own_pause(gap);
+            cx.peers.note_own_delay(gap - TICK, now);
         }
         if std::mem::take(&mut cx.catalog_is_new) {
             self.sweep.note_new_catalog(cx);
@@ -185,7 +183,7 @@ impl Upkeep {
         if now >= self.tick_at {
             self.tick(partitions, router, cx);
             // A failover does not wait for the next tick.
-            let verdict_at = cx.peers.verdict_due().max(self.judge_from).max(now + ms(2));
+            let verdict_at = cx.peers.verdict_due(now).max(self.judge_from).max(now + ms(2));
             self.tick_at = verdict_at.min(now + TICK);
         }
         for change in cx.peers.take_changes() {
@@ -201,7 +199,7 @@ impl Upkeep {
             self.is_busy |= run_timers(partitions, cx);
             cx.copies.set_burst(gap.clamp(*COPY_BURST.start(), *COPY_BURST.end()));
             send_fetched(partitions, cx);
-            start_repairs(partitions, cx);
+            self.repairs.start(partitions, cx);
             send_copies(partitions, cx);
         }
         // Also with a full disk, since cutting the log is what makes room. But the record of a
@@ -237,12 +235,14 @@ impl Upkeep {
             }
             if self.health == Health::Well {
                 self.balancer.shed(partitions, cx);
-                self.spreader.spread(partitions, cx);
-                strays::gather(partitions, cx);
+                if !cx.is_strained() {
+                    self.spreader.spread(partitions, cx);
+                    strays::gather(partitions, cx);
+                }
                 router.patrol.advance(partitions, cx);
             }
         }
-        if self.health == Health::Well {
+        if self.health == Health::Well && !cx.is_strained() {
             self.scrubber.step(partitions, self.sweep.census(), cx);
         }
         if cx.phase == Phase::Leaving {
@@ -251,7 +251,7 @@ impl Upkeep {
     }
 
     fn check_health(&mut self, cx: &mut Context) {
-        self.disk_is_stalled = cx.journal.waiting_for(cx.now()) > STALL + cx.peers.slack()
+        self.disk_is_stalled = cx.journal.waiting_for(cx.now()) > STALL + cx.slack(&[])
             && cx.now() >= self.judge_from
             || self.disk_is_stalled && cx.journal.waiting_for(cx.now()) > STALL;
         let health = match cx.phase {
@@ -332,21 +332,6 @@ fn run_timers(partitions: &mut Partitions, cx: &mut Context) -> bool {
         }
     }
     true
-}
-
-fn start_repairs(partitions: &mut Partitions, cx: &mut Context) {
-    for _ in 0..REPAIRS_PER_FLUSH {
-        let least = match cx.background_plans {
-            ..MAX_ROUTINE_PLANS => Urgency::Routine,
-            MAX_ROUTINE_PLANS..MAX_BEREFT_PLANS => Urgency::Bereft,
-            MAX_BEREFT_PLANS..MAX_BACKGROUND_PLANS => Urgency::Grave,
-            MAX_BACKGROUND_PLANS.. => return,
-        };
-        let Some((line, index)) = cx.to_repair.next(least, cx.is_in_storm(), cx.now()) else {
-            return;
-        };
-        partitions[index].start_repair(line, cx);
-    }
 }
 
 /// Clients wait for these, so they go before all other copies, and in a storm too.

@@ -12,5 +12,6 @@ mod retirement;
 mod review;
 mod rolling;
 mod seeds;
+mod starvation;
 mod storms;
 mod tolerances;

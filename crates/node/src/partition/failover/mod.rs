@@ -278,13 +278,8 @@ impl Partition {
 
     /// To the furthest member, allowing for a slow machine.
     fn round_trip(&self, cx: &Context) -> Duration {
-        cx.peers.slack() / 4
-            + self
-                .intents()
-                .live()
-                .map(|live| cx.peers.furthest(live.members()))
-                .max()
-                .unwrap_or_default()
+        let each = self.intents().live().map(|live| live.members());
+        each.map(|it| cx.peers.furthest(it) + cx.slack(it) / 2).max().unwrap_or_default()
     }
 
     /// Says whether any stay that must leave in time, since they wait only for a handoff.

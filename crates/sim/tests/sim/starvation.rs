@@ -1,0 +1,71 @@
+//! Nodes that get too little CPU are slow, and must not be taken for dead again and again.
+
+use edgeward_node::Operation;
+use edgeward_sim::{Cluster, Harm, Nodes, Plan, Rare, Violation};
+use edgeward_store::Read;
+use edgeward_topology::{NodeId, Tolerance, ZoneId};
+
+const PARTITIONS: usize = 30;
+
+/// Gives each of `nodes` a second, for half of which it stands still.
+fn starve(cluster: &mut Cluster, nodes: Nodes) -> Result<(), Violation> {
+    for node in nodes.iter() {
+        cluster.inflict_for(Harm::Pause.on(node), 500);
+        cluster.wait(1000)?;
+    }
+    Ok(())
+}
+
+fn one_zone(follow: bool) -> Result<(Cluster, [NodeId; 3]), Violation> {
+    let mut plan = Plan::calm([1, 3, 1], &[Tolerance::LOCAL; PARTITIONS]);
+    plan.settings.follow = follow;
+    let mut cluster = Cluster::start(plan)?;
+    (0..PARTITIONS).try_for_each(|partition| cluster.put(partition))?;
+    cluster.settle()?;
+    let nodes = Vec::from_iter(cluster.zone(ZoneId(0)).iter());
+    Ok((cluster, nodes.try_into().expect("three nodes")))
+}
+
+#[test]
+fn a_starved_zone_stops_electing_and_is_quick_again_afterwards() -> Result<(), Violation> {
+    let (mut cluster, _) = one_zone(false)?;
+    let all = cluster.all();
+    (0..5).try_for_each(|_| starve(&mut cluster, all))?;
+    let before = cluster.tally().get(Rare::Reelected);
+    (0..20).try_for_each(|_| starve(&mut cluster, all))?;
+    assert_eq!(cluster.tally().get(Rare::Reelected), before);
+
+    cluster.wait(60_000)?;
+    let leader = cluster.leader(0).expect("it has one");
+    cluster.inflict(Harm::PowerCut.on(leader));
+    cluster.wait(300)?;
+    assert!((0..PARTITIONS).all(|partition| cluster.leader(partition).is_some()));
+    cluster.heal();
+    cluster.finish()
+}
+
+#[test]
+fn partitions_follow_their_players_to_a_starved_node_only_once_it_is_well() -> Result<(), Violation>
+{
+    let (mut cluster, [starved, other, _]) = one_zone(true)?;
+    (0..PARTITIONS).try_for_each(|partition| cluster.move_to(partition, other))?;
+    (0..3).try_for_each(|_| starve(&mut cluster, starved.into()))?;
+    let play = |cluster: &mut Cluster| {
+        let read = Operation::Read(Read::Get { key: "k00".into() });
+        (0..PARTITIONS).for_each(|it| cluster.start_asking(starved, it, read.clone()));
+    };
+    let followed = |cluster: &Cluster| {
+        (0..PARTITIONS).filter(|partition| cluster.leader(*partition) == Some(starved)).count()
+    };
+    for _ in 0..40 {
+        play(&mut cluster);
+        starve(&mut cluster, starved.into())?;
+        assert_eq!(followed(&cluster), 0);
+    }
+    for _ in 0..60 {
+        play(&mut cluster);
+        cluster.wait(1000)?;
+    }
+    assert_eq!(followed(&cluster), PARTITIONS);
+    cluster.finish()
+}
