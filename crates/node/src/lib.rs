@@ -3,6 +3,8 @@
 //! `paxos` says what is safe; this crate decides when to do it. Start at [`Node`]. Each of these
 //! imports only those below it:
 //!
+//! - `node` takes the driver's input, and orders the work of a flush;
+//! - `boot` replays the disk, and checks that it is not an old one;
 //! - `upkeep` does what is due because time has passed: sweeps, checkpoints, scrubbing, balancing;
 //! - `routing` gets a request to its partition's leader, wherever that is;
 //! - `partition` serves it there, and fails over, moves and repairs the partition;
@@ -11,31 +13,23 @@
 //! - `disk` turns changes into log records and saves;
 //! - `peers` knows who is alive, and batches what is said to each;
 //! - `frame` is what nodes send each other.
+//!
+//! The single files beside `frame` hold plain data that any of these may use.
 
 mod boot;
 mod catalog;
 mod charter;
 mod context;
-mod copied;
 mod disk;
-mod farewells;
 mod frame;
-mod index;
-mod jobs;
-mod lag;
-mod mending;
 mod node;
-mod pacer;
 mod partition;
-mod partitions;
 mod peers;
 mod placement;
-mod recovery;
 mod report;
 mod request;
 mod routing;
 mod settings;
-mod storm;
 mod time;
 mod upkeep;
 

@@ -13,15 +13,11 @@ use rand::Rng;
 
 use backlog::Backlog;
 
-use crate::boot::BootCheck;
-use crate::context::Context;
-use crate::copied::Copied;
+use crate::boot::{BootCheck, Copied, recover};
+use crate::context::{Asker, Context};
 use crate::frame::{Header, Pace, Parcel};
-use crate::jobs::Asker;
-use crate::partition::Partition;
-use crate::partitions::Partitions;
+use crate::partition::{Partition, Partitions};
 use crate::peers::Route;
-use crate::recovery::recover;
 use crate::routing::{Router, founding_floors};
 use crate::upkeep::Upkeep;
 use crate::{

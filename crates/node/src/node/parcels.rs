@@ -3,9 +3,9 @@
 use edgeward_paxos::{Member, Message, PartitionId};
 
 use super::{MAX_ENGINE_BACKLOG, MAX_LOG_BACKLOG, Node};
+use crate::context::Asker;
 use crate::disk::LogRecord;
 use crate::frame::{Forward, Header, Health, Outcome, Parcel, Poll, Reply, Transfer, Vote};
-use crate::jobs::Asker;
 use crate::peers::{Arrival, Route};
 use crate::{Catalog, Failure, Frame, Lane, Operation};
 

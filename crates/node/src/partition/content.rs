@@ -8,9 +8,8 @@ use edgeward_storage::Lsn;
 use edgeward_store::{Damage, Finding, Pages, Read, Rejection, State, Written};
 
 use super::Partition;
-use crate::context::Context;
+use crate::context::{Context, Index};
 use crate::disk::{Key, LogRecord, Row, encode};
-use crate::index::Index;
 use crate::{Address, CATALOG_KEY, Catalog, Trace};
 
 /// A state of this size keeps its recent slots through a save, for members that are a little behind.

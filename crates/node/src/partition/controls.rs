@@ -10,9 +10,8 @@ use serde::{Deserialize, Serialize};
 
 use super::Partition;
 use crate::charter::is_vacant;
-use crate::context::Context;
+use crate::context::{Context, JobKey};
 use crate::disk::encode;
-use crate::jobs::JobKey;
 use crate::{
     Answer, Exported, Failure, Inspection, IntentView, Location, MoveRecord, Operation, Reason,
 };

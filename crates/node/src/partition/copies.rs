@@ -12,10 +12,9 @@ use edgeward_store::{PageId, State};
 
 use super::Partition;
 use crate::Instant;
-use crate::context::Context;
+use crate::context::{Context, Places, Urgency};
 use crate::disk::{Key, LogRecord};
 use crate::frame::{Lane, Parcel, Transfer};
-use crate::mending::{Places, Urgency};
 use crate::time::ms;
 
 /// A state of up to this many pages goes with its offer, in one message.

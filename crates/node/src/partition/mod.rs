@@ -14,6 +14,7 @@ mod moves;
 mod prefetch;
 mod scrub;
 mod serve;
+mod table;
 mod term;
 mod watch;
 
@@ -27,14 +28,14 @@ use edgeward_topology::NodeId;
 use content::Content;
 use copies::Transfers;
 use failover::Vigil;
+pub(crate) use table::Partitions;
 use term::Term;
 pub(crate) use watch::WATCH_WAIT;
 
 use crate::charter::Charter;
-use crate::context::Context;
+use crate::context::{Context, Index};
 use crate::disk::LogRecord;
 use crate::frame::{Claim, Hint};
-use crate::index::Index;
 use crate::{Census, Instant, Trace};
 
 pub(crate) struct Partition {

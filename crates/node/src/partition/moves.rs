@@ -9,10 +9,8 @@ use edgeward_paxos::{Configuration, Member, Reach, Slot};
 use edgeward_topology::{NodeId, SiteId};
 
 use super::Partition;
-use crate::context::Context;
+use crate::context::{Context, JobKey, Urgency};
 use crate::frame::Pace;
-use crate::jobs::JobKey;
-use crate::mending::Urgency;
 use crate::placement::{Placer, Swap, is_full, is_lost, regroup};
 use crate::time::ms;
 use crate::{Failure, Instant, Phase, Reason};

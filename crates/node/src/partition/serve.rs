@@ -6,8 +6,7 @@ use edgeward_store::{Clock, Command, Rejection, Stage, Written};
 use super::Partition;
 use super::generation::being_restored;
 use crate::catalog::DEFAULT_RESULT_TTL_MS;
-use crate::context::Context;
-use crate::jobs::JobKey;
+use crate::context::{Context, JobKey};
 use crate::{Answer, Failure, Instant, Operation};
 
 /// One partition may not take more than its share of a node's jobs.

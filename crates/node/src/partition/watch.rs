@@ -8,8 +8,7 @@ use std::time::Duration;
 use edgeward_store::{Changes, Command, Stage, State};
 
 use super::Partition;
-use crate::context::Context;
-use crate::jobs::JobKey;
+use crate::context::{Context, JobKey};
 use crate::time::ms;
 use crate::{Answer, Failure, Instant, Operation};
 

@@ -4,10 +4,10 @@
 //! nothing. It only decides when to act; a wrong verdict costs time, never safety.
 
 mod gateways;
+mod outgoing;
 mod peer;
-mod post;
+mod sightings;
 mod slack;
-mod witness;
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -16,10 +16,10 @@ use edgeward_paxos::{Member, Reach};
 use edgeward_topology::{NodeId, NodeState, Topology};
 
 use gateways::Way;
+pub(crate) use outgoing::Route;
 use peer::{Peer, Verdict};
-pub(crate) use post::Route;
+pub(crate) use sightings::{Sighting, Witnessed};
 use slack::Slack;
-pub(crate) use witness::{Sighting, Witnessed};
 
 use crate::frame::{Frame, Header, Health, Lane, Load, Pace, Parcel};
 use crate::{Catalog, Instant, Now};

@@ -12,9 +12,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::catalog::best_tolerance;
 use crate::charter::Charter;
-use crate::context::Context;
+use crate::context::{Asker, Context, Errand};
 use crate::frame::Hint;
-use crate::jobs::{Asker, Errand};
 use crate::{Address, Operation, Request, SYSTEM_KEYSPACE};
 
 const ERRAND_TIMEOUT_MS: u32 = 3000;

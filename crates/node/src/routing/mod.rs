@@ -23,12 +23,9 @@ use patrol::Patrol;
 use search::Search;
 pub use vacancy::Listing;
 
-use crate::context::Context;
+use crate::context::{Asker, Context, Job, JobKey, Pacer, Place};
 use crate::frame::{Forward, Hint, Outcome, Pace, Parcel, Reply};
-use crate::jobs::{Asker, Job, JobKey, Place};
-use crate::pacer::Pacer;
-use crate::partition::{Partition, WATCH_WAIT};
-use crate::partitions::Partitions;
+use crate::partition::{Partition, Partitions, WATCH_WAIT};
 use crate::placement::{successors, unavailable};
 use crate::time::ms;
 use crate::{Answer, Failure, Instant, Operation, Response, SYSTEM_KEYSPACE};

@@ -14,9 +14,8 @@ use edgeward_store::{Finding, Found, Read};
 
 use super::directory::{self, Entry};
 use crate::charter::{Charter, is_vacant};
-use crate::context::Context;
-use crate::jobs::Errand;
-use crate::partitions::Partitions;
+use crate::context::{Context, Errand};
+use crate::partition::Partitions;
 use crate::time::ms;
 use crate::{Address, Answer, Instant, Operation};
 

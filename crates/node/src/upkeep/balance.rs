@@ -2,10 +2,9 @@
 
 use edgeward_topology::NodeId;
 
-use crate::context::Context;
+use crate::context::{Context, Index};
 use crate::frame::Load;
-use crate::index::Index;
-use crate::partitions::Partitions;
+use crate::partition::Partitions;
 use crate::placement::{SETTLE, is_full};
 use crate::{Instant, Reason};
 

@@ -5,10 +5,9 @@ use std::time::Duration;
 use edgeward_storage::Lsn;
 
 use crate::Instant;
-use crate::context::Context;
+use crate::context::{Context, Index};
 use crate::disk::{Facts, Key, encode};
-use crate::index::Index;
-use crate::partitions::Partitions;
+use crate::partition::Partitions;
 use crate::time::ms;
 
 /// A round also starts after this long, or once the log has been still for a while, so that a

@@ -4,7 +4,7 @@ use edgeward_paxos::Reach;
 
 use crate::context::Context;
 use crate::frame::{Pace, Parcel};
-use crate::partitions::Partitions;
+use crate::partition::Partitions;
 
 /// For each node, in each round.
 const AT_ONCE: usize = 4096;

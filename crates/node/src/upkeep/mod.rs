@@ -24,13 +24,10 @@ use scrub::Scrubber;
 use spread::Spreader;
 use sweep::Sweep;
 
-use crate::context::{COPY_BURST, Context};
+use crate::context::{Asker, COPY_BURST, Context, Index, Urgency};
 use crate::disk::LogRecord;
 use crate::frame::{Health, Lane, Load, Parcel};
-use crate::index::Index;
-use crate::jobs::Asker;
-use crate::mending::Urgency;
-use crate::partitions::Partitions;
+use crate::partition::Partitions;
 use crate::routing::Router;
 use crate::time::ms;
 use crate::{Census, Event, Failure, Instant, Operation, Phase};

@@ -2,9 +2,8 @@
 
 use std::time::Duration;
 
-use crate::context::Context;
-use crate::mending::Urgency;
-use crate::partitions::Partitions;
+use crate::context::{Context, Urgency};
+use crate::partition::Partitions;
 use crate::time::ms;
 use crate::{Instant, Phase};
 

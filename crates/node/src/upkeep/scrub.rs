@@ -11,10 +11,9 @@ use edgeward_paxos::{Member, PartitionId, Slot};
 use edgeward_store::PageId;
 use rand::Rng;
 
-use crate::context::Context;
+use crate::context::{Context, Index};
 use crate::frame::{Parcel, Scrub, Stretch};
-use crate::index::Index;
-use crate::partitions::Partitions;
+use crate::partition::Partitions;
 use crate::time::ms;
 use crate::{Census, Event, Instant};
 

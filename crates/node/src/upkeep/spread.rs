@@ -3,9 +3,8 @@
 //! Nothing else would: a leader keeps its members for as long as they work. Only added nodes are
 //! filled like this, because founding ones are in teams, which an even count would break up.
 
-use crate::context::Context;
-use crate::index::Index;
-use crate::partitions::Partitions;
+use crate::context::{Context, Index};
+use crate::partition::Partitions;
 use crate::placement::{Swap, choose_newcomer};
 
 const SWAPS_PER_SECOND: u32 = 64;

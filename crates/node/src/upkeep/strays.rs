@@ -4,7 +4,7 @@
 //! them, every node would in time share partitions with every other, and frames would be thin.
 
 use crate::context::Context;
-use crate::partitions::Partitions;
+use crate::partition::Partitions;
 
 const STRAYS_PER_SECOND: u32 = 32;
 

@@ -8,11 +8,9 @@ use std::time::Duration;
 
 use edgeward_paxos::Member;
 
-use crate::context::Context;
+use crate::context::{Context, Index};
 use crate::frame::Pace;
-use crate::index::Index;
-use crate::partition::Purpose;
-use crate::partitions::Partitions;
+use crate::partition::{Partitions, Purpose};
 use crate::peers::PeerChange;
 use crate::placement::{SETTLE, partners};
 use crate::time::ms;

@@ -10,7 +10,7 @@ use edgeward_node::{Event, Frame, Node, Now, Phase};
 
 use super::disk::{DiskEvent, DiskThreads};
 use super::luggage::Luggage;
-use super::rest::Rest;
+use super::sync_pacer::SyncPacer;
 use super::tickets::Tickets;
 use super::{Control, Driver, Ending, now};
 use crate::Submission;
@@ -32,7 +32,7 @@ pub(super) struct Life {
     disk: DiskThreads,
     tickets: Tickets,
     stage: Stage,
-    rest: Rest,
+    sync_pacer: SyncPacer,
     log_is_busy: bool,
     luggage: Luggage,
     disk_is_low: bool,
@@ -71,7 +71,7 @@ impl Life {
             disk,
             tickets: Tickets::new(),
             stage: Stage::Running,
-            rest: Rest::new(window.as_micros() as u64),
+            sync_pacer: SyncPacer::new(window.as_micros() as u64),
             log_is_busy: false,
             luggage: Luggage::default(),
             disk_is_low: false,
@@ -118,7 +118,7 @@ impl Life {
     }
 
     fn due_us(&self) -> u64 {
-        self.node.next_deadline().0.min(self.report_at_us).min(self.rest.due_us())
+        self.node.next_deadline().0.min(self.report_at_us).min(self.sync_pacer.due_us())
     }
 
     fn poll_input(
@@ -183,7 +183,7 @@ impl Life {
     fn take(&mut self, driver: &mut Driver, now: Now, input: Input) -> Result<usize, Ending> {
         match input {
             Input::Disk(DiskEvent::Synced { last, took_us }) => {
-                self.rest.note_sync(took_us);
+                self.sync_pacer.note_sync(took_us);
                 self.log_is_busy = false;
                 self.luggage.handle_synced();
                 self.node.handle_synced(now, last);
@@ -222,15 +222,15 @@ impl Life {
     fn hand_out(&mut self, driver: &mut Driver, now_us: u64) {
         // What piles up during one sync makes the next batch: that is the group commit.
         if !self.log_is_busy
-            && self.rest.allows_batch(now_us)
+            && self.sync_pacer.allows_batch(now_us)
             && let Some(batch) = self.node.poll_batch()
         {
             self.log_is_busy = true;
-            self.rest.note_batch(now_us);
+            self.sync_pacer.note_batch(now_us);
             self.luggage.handle_batch();
             self.disk.append(batch);
         }
-        let may_be_unwritten = self.log_is_busy || self.rest.is_holding_back();
+        let may_be_unwritten = self.log_is_busy || self.sync_pacer.is_holding_back();
         self.luggage.release(may_be_unwritten, self.node.has_late_follower(), now_us);
         while let Some(frame) = self.node.poll_frame() {
             driver.send(frame, now_us);

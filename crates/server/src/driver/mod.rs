@@ -8,7 +8,7 @@ mod disk;
 mod faults;
 mod life;
 mod luggage;
-mod rest;
+mod sync_pacer;
 mod tickets;
 mod window;
 

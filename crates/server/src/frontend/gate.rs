@@ -11,7 +11,7 @@ use edgeward_api::{Error, Reason, SITE_HEADER};
 use super::caller::Caller;
 use super::connection::Connection;
 use super::refusal::refuse;
-use super::{TokenKey, meter, stream};
+use super::{TokenKey, body_quota, stream};
 use crate::NodeHandle;
 
 #[derive(Clone)]
@@ -29,8 +29,8 @@ pub(super) async fn admit(State(gate): State<Gate>, mut request: Request, next: 
             if request.uri().path() == stream::PATH {
                 return next.run(request).await;
             }
-            let request = request.map(|body| meter::request(body, connection.clone()));
-            next.run(request).await.map(|body| meter::response(body, connection))
+            let request = request.map(|body| body_quota::request(body, connection.clone()));
+            next.run(request).await.map(|body| body_quota::response(body, connection))
         }
         Err(error) => refuse(request.headers(), error),
     }

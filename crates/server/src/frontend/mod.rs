@@ -5,28 +5,21 @@
 //! so a method that is added to the `.proto` gets its HTTP route, and its checks, by itself.
 
 mod answers;
+mod body_quota;
 mod caller;
-mod catalog;
 mod cluster;
 mod connection;
 mod data;
 mod gate;
 mod health;
 mod http;
-mod lines;
-mod lobby;
-mod membership;
-mod meter;
+mod other_nodes;
 mod overview;
 mod quota;
-mod recovery;
 mod refusal;
-mod reliance;
 mod requests;
-mod status;
 mod stream;
 mod token;
-mod unanswered;
 
 use std::convert::Infallible;
 use std::net::SocketAddr;
@@ -46,10 +39,9 @@ use tonic::service::Routes;
 use tonic_health::pb::health_server::HealthServer;
 use tower::ServiceExt;
 
-use self::catalog::change_catalog;
 use self::connection::Connection;
 use self::gate::Gate;
-use self::lines::Lines;
+use self::other_nodes::OtherNodes;
 use self::quota::{Pools, Quota};
 pub use self::token::{Grant, TokenKey};
 use crate::tls::Tls;
@@ -83,8 +75,8 @@ impl Frontend {
     /// `tls` is for the questions that it puts to other nodes.
     pub(crate) fn with_tls(handle: NodeHandle, token_key: [u8; 32], tls: Option<Tls>) -> Self {
         let key = TokenKey::new(token_key);
-        let lines = Arc::new(Lines::new(handle.clone(), key.clone(), tls));
-        let overview = overview::Service::new(handle.clone(), lines.clone());
+        let others = Arc::new(OtherNodes::new(handle.clone(), key.clone(), tls));
+        let overview = overview::Service::new(handle.clone(), others.clone());
         let reflection = || {
             tonic_reflection::server::Builder::configure()
                 .register_encoded_file_descriptor_set(DESCRIPTORS)
@@ -92,7 +84,7 @@ impl Frontend {
         };
         let data = DataServer::new(data::Service).max_decoding_message_size(MAX_REQUEST_BYTES);
         let grpc = Routes::new(data)
-            .add_service(ClusterServer::new(cluster::Service { key: key.clone(), lines }))
+            .add_service(ClusterServer::new(cluster::Service { key: key.clone(), others }))
             .add_service(ConsoleServer::new(overview))
             .add_service(reflection().build_v1().expect("the build checked the descriptors"))
             .add_service(reflection().build_v1alpha().expect("the build checked the descriptors"))

@@ -13,11 +13,9 @@ use edgeward_paxos::Ballot;
 use trial::Trial;
 
 use super::{Partition, boot_of};
-use crate::context::Context;
+use crate::context::{Asker, Context, Job, JobKey, Need};
 use crate::frame::{Baton, Claim, Pace, Parcel, Poll};
-use crate::jobs::{Asker, Job, JobKey};
 use crate::placement::{successors, unavailable};
-use crate::storm::Need;
 use crate::time::ms;
 use crate::{Census, Failure, Instant};
 

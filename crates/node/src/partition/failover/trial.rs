@@ -9,11 +9,10 @@ use edgeward_paxos::{Ballot, Configuration, Member};
 use rand::Rng;
 
 use super::{ELECTION_WITHIN, TRIAL_WITHIN, Trouble, Turn};
-use crate::context::{Chore, Context};
+use crate::context::{Chore, Context, Need};
 use crate::frame::{Claim, Pace, Parcel, Poll, Vote};
 use crate::partition::Partition;
 use crate::placement::{regroup, successors};
-use crate::storm::Need;
 use crate::time::ms;
 use crate::{Instant, Phase};
 

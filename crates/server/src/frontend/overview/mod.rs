@@ -21,7 +21,7 @@ use tokio::time::{Instant, timeout};
 use tonic::{Request, Response, Status};
 
 use super::caller::Caller;
-use super::lines::Lines;
+use super::other_nodes::OtherNodes;
 use crate::NodeHandle;
 
 const FRESH_FOR: Duration = Duration::from_millis(400);
@@ -35,7 +35,7 @@ const DELEGATES_PER_ROUND: usize = 3;
 
 pub(super) struct Service {
     handle: NodeHandle,
-    lines: Arc<Lines>,
+    others: Arc<OtherNodes>,
     zone: Cache,
     cluster: Cache,
     /// For each zone, the place in [`delegates`] at which to begin.
@@ -66,9 +66,9 @@ impl Console for Service {
 }
 
 impl Service {
-    pub(super) fn new(handle: NodeHandle, lines: Arc<Lines>) -> Self {
+    pub(super) fn new(handle: NodeHandle, others: Arc<OtherNodes>) -> Self {
         let (zone, cluster, turns) = Default::default();
-        Self { handle, lines, zone, cluster, turns }
+        Self { handle, others, zone, cluster, turns }
     }
 
     async fn gather_cluster(&self) -> Overview {
@@ -84,9 +84,9 @@ impl Service {
     async fn gather_zone(&self) -> Overview {
         let (catalog, me) = (self.handle.catalog(), self.handle.me());
         let zone = catalog.topology.node(me).map(|node| catalog.topology.zone(node.zone));
-        let others = zone.iter().flat_map(|zone| &zone.nodes).filter(|node| **node != me);
+        let neighbours = zone.iter().flat_map(|zone| &zone.nodes).filter(|node| **node != me);
         let asked: Vec<_> =
-            others.map(|node| self.lines.ask(*node, Scope::Node, NODE_TIMEOUT)).collect();
+            neighbours.map(|node| self.others.ask(*node, Scope::Node, NODE_TIMEOUT)).collect();
         let answers = join_all(asked).await.into_iter().flatten();
         summary::merge(&self.handle, answers.chain([summary::of_node(&self.handle)]))
     }
@@ -98,7 +98,7 @@ impl Service {
         let mut places = first..first + DELEGATES_PER_ROUND.min(delegates.len());
         let ask = async |place: usize| {
             let delegate = delegates[place % delegates.len()];
-            (place, self.lines.ask(delegate, Scope::Zone, DELEGATE_TIMEOUT).await)
+            (place, self.others.ask(delegate, Scope::Zone, DELEGATE_TIMEOUT).await)
         };
         let mut asking = FuturesUnordered::new();
         let (next, answer) = loop {

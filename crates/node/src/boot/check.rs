@@ -6,10 +6,10 @@ use std::time::Duration;
 use edgeward_paxos::Member;
 use edgeward_topology::NodeId;
 
+use super::copied::Copied;
 use crate::context::Context;
-use crate::copied::Copied;
 use crate::frame::{Lane, Pace, Parcel, Position};
-use crate::partitions::Partitions;
+use crate::partition::Partitions;
 use crate::time::ms;
 use crate::{Instant, Phase};
 

@@ -18,8 +18,9 @@ use edgeward_store::{
 use edgeward_topology::{NodeId, Topology};
 use futures_util::future::try_join_all;
 
-use super::caller::Caller;
-use super::{answers, change_catalog, data, requests};
+use super::catalog::change_catalog;
+use crate::frontend::caller::Caller;
+use crate::frontend::{answers, data, requests};
 
 const LISTED_AT_ONCE: u32 = 2000;
 const MAX_INSPECTED: usize = 1000;

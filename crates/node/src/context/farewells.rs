@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use edgeward_topology::NodeId;
 
-use crate::index::Index;
+use super::index::Index;
 
 #[derive(Default)]
 pub(crate) struct Farewells(pub(crate) BTreeMap<NodeId, BTreeSet<Index>>);

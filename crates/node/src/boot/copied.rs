@@ -12,7 +12,7 @@ use edgeward_paxos::{Configuration, Member};
 
 use crate::Instant;
 use crate::context::Context;
-use crate::partitions::Partitions;
+use crate::partition::Partitions;
 use crate::time::ms;
 
 const REVIEW_EVERY: Duration = ms(1000);

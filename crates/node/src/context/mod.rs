@@ -1,5 +1,13 @@
 //! What a node's partitions share: its clock, its peers, its disk, and its queues of work.
 
+mod farewells;
+mod index;
+mod jobs;
+mod lag;
+mod pacer;
+mod storm;
+mod urgency;
+
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
 use std::ops::RangeInclusive;
@@ -14,16 +22,20 @@ use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use rustc_hash::FxHashSet;
 
+use farewells::Farewells;
+pub(crate) use index::Index;
+use jobs::Jobs;
+pub(crate) use jobs::{Asker, Errand, Job, JobKey, Place};
+use lag::Lag;
+pub(crate) use pacer::Pacer;
+pub(crate) use storm::Need;
+use storm::Storm;
+use urgency::Lines;
+pub(crate) use urgency::{Places, Urgency};
+
 use crate::disk::{Journal, LogRecord, Shelf};
-use crate::farewells::Farewells;
 use crate::frame::{Hint, Lane, Outcome, Parcel, Position, Reply, Stretch};
-use crate::index::Index;
-use crate::jobs::{Asker, JobKey, Jobs};
-use crate::lag::Lag;
-use crate::mending::Lines;
-use crate::pacer::Pacer;
 use crate::peers::{Peers, Witnessed};
-use crate::storm::Storm;
 use crate::time::ms;
 use crate::{
     Answer, Catalog, Event, Failure, Fate, Instant, Now, Phase, Response, Settings, Totals, Trace,

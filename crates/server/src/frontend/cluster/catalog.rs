@@ -11,8 +11,8 @@ use edgeward_store::{
 };
 use tokio::time::Instant;
 
-use super::answers;
 use crate::NodeHandle;
+use crate::frontend::answers;
 
 const PAUSE: Duration = Duration::from_millis(50);
 /// How long to wait for the new edition to reach this node, so that its next answer shows it.

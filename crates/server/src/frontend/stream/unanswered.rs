@@ -10,7 +10,7 @@ use edgeward_link::now_us;
 use slab::Slab;
 use tokio::time::{Instant, Sleep, sleep};
 
-use super::caller::Admitted;
+use crate::frontend::caller::Admitted;
 use crate::handle::VERDICT_GRACE;
 
 /// The least time between two searches for calls that are overdue.

@@ -1,6 +1,9 @@
 //! Serves one batched stream: a batch in is one submission to the node, and whatever the node has
 //! answered by the time the socket is ready is one batch out.
 
+mod lobby;
+mod unanswered;
+
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,11 +16,11 @@ use tokio::sync::mpsc;
 use tokio_stream::wrappers::ReceiverStream;
 use tonic::{Code, Status, Streaming};
 
+use self::lobby::Lobby;
+use self::unanswered::Unanswered;
 use super::caller::{Admitted, Caller, DEFAULT_TIMEOUT, Keyspaces};
-use super::lobby::Lobby;
 use super::quota::{LARGE_REPLY_BYTES, Pool, Room};
 use super::refusal::too_large;
-use super::unanswered::Unanswered;
 use crate::{ReplySink, Submission};
 
 /// A batch is ended once it passes this size.

@@ -1,5 +1,11 @@
 //! The cluster service: the topology, keyspaces, tokens and this node's status.
 
+mod catalog;
+mod membership;
+mod recovery;
+mod reliance;
+mod status;
+
 use std::sync::Arc;
 
 use edgeward_api::cluster_server::Cluster;
@@ -8,14 +14,15 @@ use edgeward_node::{Catalog, Keyspace};
 use edgeward_topology::{NodeId, NodeState, Tolerance, Zone};
 use tonic::{Request, Response, Status};
 
+use self::catalog::change_catalog;
+use self::recovery::Recovery;
+use self::status::status;
 use super::answers::number;
 use super::caller::Caller;
 use super::data::timeout;
-use super::lines::Lines;
-use super::recovery::Recovery;
+use super::other_nodes::OtherNodes;
 use super::requests::check_keyspace_name;
-use super::status::status;
-use super::{Grant, TokenKey, change_catalog, membership, token};
+use super::token::{self, Grant, TokenKey};
 
 const MAX_KEYSPACES: usize = 1000;
 /// Shorter than a client's retries would make their outcomes unknown. Longer would fill memory.
@@ -23,7 +30,7 @@ const RESULT_TTLS_MS: std::ops::RangeInclusive<u64> = 1000..=24 * 60 * 60 * 1000
 
 pub(super) struct Service {
     pub(super) key: TokenKey,
-    pub(super) lines: Arc<Lines>,
+    pub(super) others: Arc<OtherNodes>,
 }
 
 type Answer<T> = Result<Response<T>, Status>;
@@ -116,7 +123,7 @@ impl Cluster for Service {
         request: Request<api::SetNodeStateRequest>,
     ) -> Answer<api::TopologyFile> {
         let (caller, timeout) = (Caller::of(&request), timeout(&request));
-        let set = membership::set_state(&caller, &self.lines, timeout, request.get_ref());
+        let set = membership::set_state(&caller, &self.others, timeout, request.get_ref());
         Ok(Response::new(set.await?))
     }
 
@@ -125,7 +132,7 @@ impl Cluster for Service {
         request: Request<api::GetRelianceRequest>,
     ) -> Answer<api::Reliance> {
         let (caller, timeout) = (Caller::of(&request), timeout(&request));
-        let survey = membership::reliance(&caller, &self.lines, timeout, request.get_ref());
+        let survey = membership::reliance(&caller, &self.others, timeout, request.get_ref());
         Ok(Response::new(survey.await?))
     }
 

@@ -8,14 +8,14 @@ const LENGTHS_APART: u64 = 4;
 /// But never more than this many tenths of the flush window, which then holds three turns.
 const MOST_TENTHS_OF_WINDOW: u64 = 34;
 
-pub(super) struct Rest {
+pub(super) struct SyncPacer {
     longest_period_us: u64,
     mean_sync_us: u64,
     began_us: u64,
     is_holding_back: bool,
 }
 
-impl Rest {
+impl SyncPacer {
     pub(super) fn new(window_us: u64) -> Self {
         let longest_period_us = window_us * MOST_TENTHS_OF_WINDOW / 10;
         Self { longest_period_us, mean_sync_us: 0, began_us: 0, is_holding_back: false }
@@ -52,25 +52,25 @@ impl Rest {
 mod tests {
     use super::*;
 
-    fn rest_after_syncs(window_us: u64, took_us: u64) -> Rest {
-        let mut rest = Rest::new(window_us);
-        (0..200).for_each(|_| rest.note_sync(took_us));
-        rest.note_batch(1_000_000);
-        rest
+    fn pacer_after_syncs(window_us: u64, took_us: u64) -> SyncPacer {
+        let mut pacer = SyncPacer::new(window_us);
+        (0..200).for_each(|_| pacer.note_sync(took_us));
+        pacer.note_batch(1_000_000);
+        pacer
     }
 
     #[test]
     fn a_slow_disk_rests_for_a_bounded_time_and_asks_for_a_turn_then() {
-        let mut rest = rest_after_syncs(1000, 50_000);
-        assert!(!rest.allows_batch(1_002_000));
-        assert_eq!(rest.due_us(), 1_003_400);
-        assert!(rest.allows_batch(1_003_400));
-        assert_eq!(rest.due_us(), u64::MAX);
+        let mut pacer = pacer_after_syncs(1000, 50_000);
+        assert!(!pacer.allows_batch(1_002_000));
+        assert_eq!(pacer.due_us(), 1_003_400);
+        assert!(pacer.allows_batch(1_003_400));
+        assert_eq!(pacer.due_us(), u64::MAX);
     }
 
     #[test]
     fn a_quick_disk_or_a_node_without_a_window_does_not() {
-        assert!(rest_after_syncs(1000, 150).allows_batch(1_001_000));
-        assert!(rest_after_syncs(0, 50_000).allows_batch(1_000_000));
+        assert!(pacer_after_syncs(1000, 150).allows_batch(1_001_000));
+        assert!(pacer_after_syncs(0, 50_000).allows_batch(1_000_000));
     }
 }

@@ -7,10 +7,10 @@ use edgeward_api::{self as api, Error, Reason};
 use edgeward_node::Catalog;
 use edgeward_topology::{ChangeError, NodeId, NodeState, Topology, TopologyFile, ZoneId};
 
-use super::caller::Caller;
-use super::change_catalog;
-use super::lines::Lines;
+use super::catalog::change_catalog;
 use super::reliance::{Subject, survey};
+use crate::frontend::caller::Caller;
+use crate::frontend::other_nodes::OtherNodes;
 
 /// Reads through the root partition, since this node's copy may be behind.
 pub(super) async fn read(caller: &Caller, timeout: Duration) -> Result<api::TopologyFile, Error> {
@@ -37,7 +37,7 @@ pub(super) async fn apply(
 
 pub(super) async fn set_state(
     caller: &Caller,
-    lines: &Lines,
+    others: &OtherNodes,
     timeout: Duration,
     request: &api::SetNodeStateRequest,
 ) -> Result<api::TopologyFile, Error> {
@@ -52,7 +52,7 @@ pub(super) async fn set_state(
         State::Unspecified => return Err(Error::new(Reason::Malformed, "no state was given")),
     };
     let surveyed = match state {
-        NodeState::Removed => Some(check_drained(caller, lines, timeout, &nodes).await?),
+        NodeState::Removed => Some(check_drained(caller, others, timeout, &nodes).await?),
         NodeState::Active | NodeState::Draining => None,
     };
     let set = |catalog: &mut Catalog| {
@@ -71,7 +71,7 @@ pub(super) async fn set_state(
 
 pub(super) async fn reliance(
     caller: &Caller,
-    lines: &Lines,
+    others: &OtherNodes,
     timeout: Duration,
     request: &api::GetRelianceRequest,
 ) -> Result<api::Reliance, Error> {
@@ -86,13 +86,13 @@ pub(super) async fn reliance(
         catalog.topology.with_state(&nodes, NodeState::Removed).map_err(refusal)?;
         Subject::Draining(&nodes)
     };
-    survey(subject, &catalog, &caller.handle, lines).await
+    survey(subject, &catalog, &caller.handle, others).await
 }
 
 /// Returns the catalog's edition for which it holds.
 async fn check_drained(
     caller: &Caller,
-    lines: &Lines,
+    others: &OtherNodes,
     timeout: Duration,
     nodes: &[NodeId],
 ) -> Result<u64, Error> {
@@ -100,7 +100,7 @@ async fn check_drained(
     let drained = catalog.topology.with_state(nodes, NodeState::Draining).map_err(refusal)?;
     check_promises(&catalog, &drained).map_err(|why| Error::new(Reason::UnsafeChange, why))?;
     catalog.topology.with_state(nodes, NodeState::Removed).map_err(refusal)?;
-    match survey(Subject::Draining(nodes), &catalog, &caller.handle, lines).await?.obstacle {
+    match survey(Subject::Draining(nodes), &catalog, &caller.handle, others).await?.obstacle {
         None => Ok(catalog.edition),
         Some(why) => {
             Err(Error::new(Reason::UnsafeChange, format!("the drain has not finished: {why}")))

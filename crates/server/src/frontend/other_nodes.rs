@@ -32,7 +32,7 @@ const TOKEN_TTL_MS: u64 = 24 * 60 * 60 * 1000;
 
 type Open = Arc<Mutex<BTreeMap<NodeId, (Channel, Instant)>>>;
 
-pub(super) struct Lines {
+pub(super) struct OtherNodes {
     handle: NodeHandle,
     key: TokenKey,
     tls: Option<Tls>,
@@ -40,7 +40,7 @@ pub(super) struct Lines {
     open: Open,
 }
 
-impl Lines {
+impl OtherNodes {
     pub(super) fn new(handle: NodeHandle, key: TokenKey, tls: Option<Tls>) -> Self {
         Self { handle, key, tls, open: Open::default() }
     }
@@ -54,7 +54,7 @@ impl Lines {
     ) -> Option<Overview> {
         let ask = async {
             let request = self.request(GetOverviewRequest { scope: scope.into() })?;
-            Ok(ConsoleClient::new(self.line(node).await?).get_overview(request).await?)
+            Ok(ConsoleClient::new(self.channel(node).await?).get_overview(request).await?)
         };
         self.within(limit, node, ask).await
     }
@@ -63,7 +63,7 @@ impl Lines {
     pub(super) async fn status(&self, node: NodeId, limit: Duration) -> Option<NodeStatus> {
         let ask = async {
             let request = self.request(GetStatusRequest {})?;
-            Ok(ClusterClient::new(self.line(node).await?).get_status(request).await?)
+            Ok(ClusterClient::new(self.channel(node).await?).get_status(request).await?)
         };
         self.within(limit, node, ask).await
     }
@@ -99,14 +99,14 @@ impl Lines {
         format!("Bearer {}", self.key.issue(request).expect("the request is valid").secret)
     }
 
-    async fn line(&self, node: NodeId) -> Result<Channel, tower::BoxError> {
+    async fn channel(&self, node: NodeId) -> Result<Channel, tower::BoxError> {
         if let Some((channel, used)) = self.open.lock().expect("no holder panics").get_mut(&node) {
             *used = Instant::now();
             return Ok(channel.clone());
         }
         let channel = self.dial(node).await?;
-        let line = (channel.clone(), Instant::now());
-        self.open.lock().expect("no holder panics").insert(node, line);
+        let entry = (channel.clone(), Instant::now());
+        self.open.lock().expect("no holder panics").insert(node, entry);
         tokio::spawn(close_when_idle(self.open.clone(), node));
         Ok(channel)
     }

@@ -16,10 +16,11 @@ use edgeward_topology::{NodeId, NodeState};
 use futures_util::future::join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
 
-use super::lines::Lines;
+use super::recovery;
 use super::status::status;
-use super::{answers, recovery};
 use crate::NodeHandle;
+use crate::frontend::answers;
+use crate::frontend::other_nodes::OtherNodes;
 
 const STATUS_WITHIN: Duration = Duration::from_secs(2);
 const NODES_AT_ONCE: usize = 256;
@@ -51,13 +52,13 @@ pub(super) async fn survey(
     subject: Subject<'_>,
     catalog: &Catalog,
     handle: &NodeHandle,
-    lines: &Lines,
+    others: &OtherNodes,
 ) -> Result<api::Reliance, Error> {
     let present = catalog.topology.nodes().filter(|node| node.state != NodeState::Removed);
     let present: Vec<_> = present.map(|node| node.id).collect();
     let ask = |node| async move {
         let own = (node == handle.me()).then(|| status(handle));
-        let status = if own.is_some() { own } else { lines.status(node, STATUS_WITHIN).await };
+        let status = if own.is_some() { own } else { others.status(node, STATUS_WITHIN).await };
         status.filter(|it| it.phase() == Phase::Serving).map(|status| (node, status))
     };
     let answers: Vec<_> = stream::iter(present).map(ask).buffered(NODES_AT_ONCE).collect().await;

@@ -7,9 +7,8 @@ use edgeward_prefetch::{self as prefetch, Step};
 use hashbrown::HashTable;
 use rustc_hash::FxBuildHasher;
 
-use crate::context::Context;
-use crate::index::Index;
-use crate::partition::Partition;
+use super::Partition;
+use crate::context::{Context, Index};
 
 /// Chunks keep the table from being copied as it grows, which would be a pause. Each fills one of
 /// the allocator's sizes, so that nothing is lost to rounding.

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use edgeward_paxos::{Configuration, Member};
 
+use super::index::Index;
 use crate::Instant;
-use crate::index::Index;
 use crate::time::ms;
 
 /// What each replica that a failure hits adds to a storm.

@@ -3,8 +3,8 @@
 use edgeward_api as api;
 use edgeward_node::{Census, Phase, Totals};
 
-use super::answers::{number, place};
 use crate::NodeHandle;
+use crate::frontend::answers::{number, place};
 
 /// Copies the fields of the same name.
 macro_rules! mirror {

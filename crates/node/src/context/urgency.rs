@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use edgeward_paxos::{Configuration, Member};
 
+use super::index::Index;
 use crate::Instant;
-use crate::index::Index;
 use crate::time::ms;
 
 /// How long a storm can hold back the filling of a member. Most storms are over sooner.

@@ -10,8 +10,7 @@ use serde::de::DeserializeOwned;
 use crate::context::Context;
 use crate::disk::{Facts, Journal, Key, LogRecord, Row};
 use crate::frame::Position;
-use crate::partition::Partition;
-use crate::partitions::Partitions;
+use crate::partition::{Partition, Partitions};
 use crate::{Catalog, Phase};
 
 /// Loads the saved rows, and replays the records that came after each. Also says whether the
