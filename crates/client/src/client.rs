@@ -7,19 +7,15 @@ use bytes::Bytes;
 use edgeward_api::console_client::ConsoleClient;
 use edgeward_api::{
     Error, GetOverviewRequest, GetStatusRequest, Keyspace, ListKeyspacesRequest, NodeStatus,
-    Overview, Reason, Topology, call, cluster_client, reply,
+    Overview, Reason, Topology, call, reply,
 };
 
-use crate::dial::Channel;
 use crate::dispatch::Pending;
 use crate::driver::Driver;
-use crate::{Builder, Partition, Stats};
+use crate::{Builder, ClusterClient, Partition, Stats};
 
 /// A longer timeout is cut to this, so that adding it to the time cannot overflow.
 const MAX_TIMEOUT: Duration = Duration::from_secs(24 * 60 * 60);
-
-/// The cluster service of one node, with the token attached.
-pub type ClusterClient = cluster_client::ClusterClient<Channel>;
 
 /// A connection to a cluster, from one site. Cheap to clone, and meant to be shared: it batches
 /// everything that is sent to a node at about the same time.

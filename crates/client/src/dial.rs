@@ -4,7 +4,7 @@ use std::io;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use edgeward_api::{Error, Fate, GetTopologyRequest, Reason, Topology};
+use edgeward_api::{Error, Fate, GetTopologyRequest, Reason, Topology, cluster_client};
 use futures_util::FutureExt;
 use http::HeaderValue;
 use hyper_util::rt::TokioIo;
@@ -18,7 +18,7 @@ use tonic::transport::Endpoint;
 use tower::ServiceExt;
 use tower::util::BoxCloneService;
 
-use crate::{BoxFuture, ClusterClient};
+use crate::BoxFuture;
 
 /// Enough for a handshake and a question across the world, with a packet lost.
 const DIAL_TIMEOUT: Duration = Duration::from_secs(5);
@@ -26,6 +26,9 @@ const DIAL_TIMEOUT: Duration = Duration::from_secs(5);
 /// Carries gRPC calls to one node, with the token attached.
 pub(crate) type Channel =
     BoxCloneService<http::Request<Body>, http::Response<Body>, tonic::transport::Error>;
+
+/// The cluster service of one node, with the token attached.
+pub type ClusterClient = cluster_client::ClusterClient<Channel>;
 
 /// A byte stream to a node.
 pub trait Io: AsyncRead + AsyncWrite + Send + Unpin + 'static {}

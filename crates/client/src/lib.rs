@@ -37,8 +37,8 @@ mod transfer;
 mod watch;
 
 pub use builder::Builder;
-pub use client::{Client, ClusterClient};
-pub use dial::{Connector, Io, Tcp};
+pub use client::Client;
+pub use dial::{ClusterClient, Connector, Io, Tcp};
 pub use dispatch::{Stats, went_unanswered};
 pub use edgeward_api::{self as api, Compare, Error, Fate, Reason, RequestId};
 pub use futures_util::future::BoxFuture;

@@ -8,7 +8,9 @@ use porcupine_rs::CheckResult;
 
 use crate::timeline::Timeline;
 use crate::verdict::Breach;
-use crate::{Key, Kind, Operation, Record, Verdict, Violation, porcupine, replay, scans, watch};
+use crate::{
+    Inventory, Kind, Operation, Record, Verdict, Violation, porcupine, replay, scans, watch,
+};
 
 /// What a history is held to, beyond linearizability and at-most-once.
 #[derive(Clone, Debug, Default)]
@@ -26,15 +28,6 @@ pub struct Rules {
     pub first_versions: BTreeMap<u32, u64>,
     /// Which partitions Porcupine judges too. `None` keeps the checks free of any real clock.
     pub sampling: Option<Sampling>,
-}
-
-/// Keys that are stocked by one write, and between which items then only move.
-#[derive(Clone, Debug)]
-pub struct Inventory {
-    /// The same in every partition.
-    pub keys: Range<Key>,
-    /// The sum of their integers, none of which is negative.
-    pub total: i64,
 }
 
 /// Which partitions get the second, much slower check.

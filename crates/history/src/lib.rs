@@ -20,9 +20,10 @@ mod verdict;
 mod watch;
 
 pub use archive::{Archive, Recorder};
-pub use checker::{Inventory, Rules, Sampling, check};
+pub use checker::{Rules, Sampling, check};
 pub use record::{
     Action, Change, Compare, Condition, Delivery, Effect, Item, Key, Operation, Outcome, Record,
     Scan, Test, Value, Write, Written,
 };
+pub use scans::Inventory;
 pub use verdict::{Kind, Verdict, Violation};

@@ -1,7 +1,18 @@
 //! Checks that look at what scans showed, with no help from the model.
 
+use std::ops::Range;
+
 use crate::verdict::Breach;
-use crate::{Inventory, Key, Kind, Operation, Outcome, Record, Scan, Value};
+use crate::{Key, Kind, Operation, Outcome, Record, Scan, Value};
+
+/// Keys that are stocked by one write, and between which items then only move.
+#[derive(Clone, Debug)]
+pub struct Inventory {
+    /// The same in every partition.
+    pub keys: Range<Key>,
+    /// The sum of their integers, none of which is negative.
+    pub total: i64,
+}
 
 /// Every scan that shows a whole inventory must show all its items, or none if it is not stocked.
 pub(crate) fn check_conserved(records: &[Record], inventory: &Inventory) -> Result<(), Breach> {

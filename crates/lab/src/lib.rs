@@ -7,6 +7,7 @@
 //!
 //! The lab knows nothing of a node but its API, its metrics and its process.
 
+mod bins;
 mod clock;
 mod etcd;
 mod exchange;

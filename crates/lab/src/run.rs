@@ -21,7 +21,7 @@ use crate::scenario::{Mix, Steps};
 use crate::setting::{Setting, first_rules};
 use crate::steps::Climb;
 use crate::tally::{Count, Measure, Series, Tally, Worst};
-use crate::{etcd, scenario};
+use crate::{bins, etcd, scenario};
 
 const READY_PATIENCE: Duration = Duration::from_secs(120);
 /// After a tour, how long the partitions have to settle before their intents are counted.
@@ -353,7 +353,7 @@ fn load_cores(load: &scenario::Load, node_cores: &[Vec<usize>]) -> Result<(Vec<u
 }
 
 fn show_progress(plan: &Plan, crew: &Crew, clock: Clock) -> Result<()> {
-    let bin_us = load::bin_us(plan.measured.end);
+    let bin_us = bins::bin_us(plan.measured.end);
     for at_us in (0..plan.measured.end).step_by(PROGRESS_US as usize).skip(1) {
         thread::sleep(clock.until(at_us));
         let measure =

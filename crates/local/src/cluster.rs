@@ -17,9 +17,9 @@ use rustix::process::{Pid, Signal, kill_process};
 
 use crate::addresses::{metrics_address, random_host};
 use crate::launcher::Launcher;
+use crate::secrets::CERTIFICATE_DAYS;
 
 const POLL: Duration = Duration::from_millis(20);
-pub(crate) const CERTIFICATE_DAYS: u32 = 365;
 
 /// What cluster to run.
 #[derive(Clone, Debug)]

@@ -8,7 +8,7 @@ use edgeward_server::Secrets;
 use edgeward_server::frontend::TokenKey;
 use edgeward_topology::Topology;
 
-use crate::cluster::CERTIFICATE_DAYS;
+pub(crate) const CERTIFICATE_DAYS: u32 = 365;
 
 /// Makes a folder for [`crate::Spec::secrets`], with a certificate for every node.
 pub fn make_secrets(topology: &Topology, folder: &Path) -> Result<()> {

@@ -1,34 +1,16 @@
 //! The durable half of a replica: its promise, its intents and its slots.
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::outbox::Port;
 use crate::{
     Accept, Ballot, Chosen, Copy, Floor, Intents, Log, Member, Message, Mistake, Notice, Probe,
-    Promise, ReadRound, Slot, Values,
+    Promise, ReadRound, Record, Slot, Values,
 };
 
 /// A member with a hole stops taking later slots at this size, which keeps its memory and its
 /// promises bounded. Commits that need it then wait for its copy.
 const MAX_BYTES_ABOVE_HOLE: usize = 24 << 20;
-
-/// One change to an acceptor. Replaying a partition's records in order rebuilds it.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-#[allow(missing_docs, reason = "each variant describes its fields")]
-pub enum Record {
-    /// Slots were accepted. `chosen` was the committed prefix afterwards; noting it here spares a
-    /// write for each commit.
-    Accepted { ballot: Ballot, first: Slot, values: Values, chosen: Chosen },
-    /// The promise was raised.
-    Promised(Ballot),
-    /// A floor or intents were learned. A partition's first record is always one of these.
-    Learned(Box<Intents>),
-    /// A copy was accepted.
-    Installed { ballot: Ballot, chosen: Chosen, image: Bytes },
-    /// All slots were dropped.
-    Dropped,
-}
 
 /// What a node remembers about one partition. With an empty log it is a witness or a tombstone.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -73,7 +73,7 @@ impl Ballot {
     }
 
     /// The ballot with which `candidate` outbids this one.
-    pub fn next_round(self, candidate: Member) -> Self {
+    pub(crate) fn next_round(self, candidate: Member) -> Self {
         Self { generation: self.generation, round: self.round + 1, candidate, hop: 0 }
     }
 
@@ -115,6 +115,12 @@ impl Slot {
         self.0.saturating_sub(earlier.0) as usize
     }
 }
+
+/// Numbers a leader's rounds of confirmation. All reads that arrive between two flushes share one.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct ReadRound(pub u64);
 
 impl fmt::Display for PartitionId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {

@@ -42,6 +42,7 @@ mod results;
 mod run;
 mod state;
 mod transaction;
+mod version;
 
 pub use body::Body;
 pub use command::{Clock, Command};
@@ -49,3 +50,4 @@ pub use operation::*;
 pub use outcome::*;
 pub use page::{Damage, MemoryPages, PageId, Pages, Sealed};
 pub use state::{Export, Stage, State};
+pub use version::Version;

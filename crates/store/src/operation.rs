@@ -3,19 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Item, Rejection, limits};
-
-/// Counts a partition's changes. It never goes back, not even when the partition is deleted and
-/// used again. Zero is "never written".
-///
-/// It rises by exactly one for a transaction that passes its conditions and has a put, an add or a
-/// delete (even of an absent key), for [`Write::DeletePartition`], and for each step of expiry.
-/// Failed conditions, rejections, transactions that only read and [`Write::ExpirePartition`] leave
-/// it as it is. A restore may raise it by any amount.
-#[derive(
-    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
-)]
-pub struct Version(pub u64);
+use crate::{Item, Rejection, Version, limits};
 
 /// Names one write, so that it takes effect at most once. Laid out as a UUIDv7: the top 48 bits
 /// are its issue time, in milliseconds since 1970.

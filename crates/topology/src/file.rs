@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{NodeId, NodeState, Tolerance};
+use crate::{NodeId, Tolerance};
 
 /// A topology file, not yet checked. [`crate::Topology::new`] checks it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -62,6 +62,19 @@ pub struct NodeEntry {
     /// Whether it takes partitions.
     #[serde(default)]
     pub state: NodeState,
+}
+
+/// Whether a node takes partitions.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum NodeState {
+    /// It does.
+    #[default]
+    Active,
+    /// It still votes, while its partitions are handed to others.
+    Draining,
+    /// It is gone. The entry stays, so that its number is not used again.
+    Removed,
 }
 
 /// Why a topology cannot be used.

@@ -8,7 +8,7 @@ mod map;
 mod tolerance;
 
 pub use change::ChangeError;
-pub use file::{NodeEntry, SiteEntry, TopologyError, TopologyFile, ZoneEntry};
+pub use file::{NodeEntry, NodeState, SiteEntry, TopologyError, TopologyFile, ZoneEntry};
 pub use ids::{NodeId, SiteId, ZoneId};
-pub use map::{Node, NodeState, Site, Topology, Zone};
+pub use map::{Node, Site, Topology, Zone};
 pub use tolerance::Tolerance;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{NodeId, SiteId, Tolerance, TopologyError, TopologyFile, ZoneId};
+use crate::{NodeId, NodeState, SiteId, Tolerance, TopologyError, TopologyFile, ZoneId};
 
 /// What is assumed between any two processes of one zone.
 const ZONE_ROUND_TRIP_MS: u32 = 2;
@@ -60,19 +60,6 @@ pub struct Node {
     pub client_address: String,
     pub added: bool,
     pub state: NodeState,
-}
-
-/// Whether a node takes partitions.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum NodeState {
-    /// It does.
-    #[default]
-    Active,
-    /// It still votes, while its partitions are handed to others.
-    Draining,
-    /// It is gone. The entry stays, so that its number is not used again.
-    Removed,
 }
 
 impl Topology {

@@ -2,15 +2,14 @@
 //! the players, and never where a leader happened to be.
 
 use super::driver::Driver;
+use crate::bins::{bin_us, tenth_of};
 use crate::plan::{Class, MoveKind, Plan, SECOND_US};
-use crate::report::tenth_of;
 use crate::tally::{Count, Measure, Series, Tally};
 
 /// How long after a move its partition's writes count toward the move's figures.
 const AFTER_MOVE_US: u64 = 2 * SECOND_US;
 /// How long after an outage begins, and after it ends, other writes count as bystanders.
 const BYSTANDER_US: u64 = 5 * SECOND_US;
-const BINS_MAX: u64 = 120;
 
 /// One request of the load.
 pub(super) struct Sent {
@@ -18,11 +17,6 @@ pub(super) struct Sent {
     pub(super) due_us: u64,
     pub(super) is_write: bool,
     pub(super) is_visit: bool,
-}
-
-/// The width of a bin of the latency plots.
-pub(crate) fn bin_us(end_us: u64) -> u64 {
-    end_us.div_ceil(BINS_MAX).next_multiple_of(SECOND_US)
 }
 
 pub(super) fn second(at_us: u64) -> usize {

@@ -16,6 +16,5 @@ mod workload;
 pub(crate) use agenda::{play, poisson_gap_us};
 pub(crate) use chores::{inspect_settled, probe_after_heal, read_back, set_up};
 pub(crate) use crew::{Access, Crew};
-pub(crate) use meter::bin_us;
 pub(crate) use trade::{audit_market, stock_market};
 pub(crate) use workload::{INVENTORY, even_value, key_bytes};

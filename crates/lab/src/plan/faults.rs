@@ -3,41 +3,13 @@
 use std::ops::Range;
 use std::sync::OnceLock;
 
-use edgeward_link::{Cut, End, NodeFaults, Rules};
+use edgeward_link::{End, Rules};
 use edgeward_topology::{NodeId, SiteId, Topology, ZoneId};
 use rand::prelude::*;
 
-use super::{HOT, Plan, SECOND_US, chaos, micros};
+use super::population::doomed_zone;
+use super::{Episode, HOT, Harm, Plan, SECOND_US, chaos, micros};
 use crate::scenario::{FaultKind, Scenario};
-
-/// One harm, done and later undone.
-#[derive(Clone, Debug, PartialEq)]
-pub(crate) struct Episode {
-    pub(crate) label: String,
-    pub(crate) during: Range<u64>,
-    pub(crate) harm: Harm,
-}
-
-#[derive(Clone, Debug, PartialEq)]
-pub(crate) enum Harm {
-    Cuts(Vec<Cut>),
-    Ailing(Vec<NodeId>, NodeFaults),
-    /// Killed at the start, and started at the end.
-    Down(Vec<NodeId>, Option<Meddling>),
-    Paused(NodeId),
-    /// Its disk is copied, for a later [`Meddling::RollBack`].
-    Copied(NodeId),
-    /// Stopped gently, and started as soon as it has gone.
-    Restarted(NodeId),
-}
-
-/// What is done to a dead node's disk.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Meddling {
-    Wipe,
-    RollBack,
-    Corrupt { seed: u64 },
-}
 
 /// A silence from which recovery is timed.
 #[derive(Debug)]
@@ -93,11 +65,6 @@ impl Outage {
         };
         rules.cut_between(lost.into_iter().collect(), vec![End::All]);
     }
-}
-
-/// Not the busiest site's, so that the hot partition is among the bystanders.
-pub(super) fn doomed_zone(topology: &Topology) -> ZoneId {
-    ZoneId(u16::from(topology.zones().len() > 1))
 }
 
 pub(super) fn moment(share: f64, measured: &Range<u64>) -> u64 {

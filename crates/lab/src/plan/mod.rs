@@ -4,6 +4,7 @@
 //! what to do. Times are microseconds since the load began.
 
 mod chaos;
+mod episode;
 mod faults;
 mod moves;
 mod population;
@@ -17,13 +18,17 @@ use edgeward_link::Rules;
 use edgeward_topology::{SiteId, Tolerance, Topology, ZoneId};
 use rand::prelude::*;
 
-pub(crate) use faults::{Episode, Harm, Meddling, Outage, Scope};
+pub(crate) use episode::{Episode, Harm, Meddling};
+pub(crate) use faults::{Outage, Scope};
 pub(crate) use moves::{FOLLOW_LIMIT_US, Move, MoveKind};
-pub(crate) use population::{Class, HOT, Partition};
+pub(crate) use population::{Class, Partition};
 
 use crate::scenario::{FaultKind, Scenario};
 
 pub(crate) const SECOND_US: u64 = 1_000_000;
+
+/// The hot partition's number. It is `local`, and begins at the first site, which is the busiest.
+pub(crate) const HOT: u32 = 0;
 
 /// How long after a fault has ended a request may still go unanswered because of it.
 const AFTERMATH_US: u64 = 5 * SECOND_US;

@@ -1,16 +1,12 @@
 //! The partitions: how busy and how big each is, and where its players begin.
 
-use edgeward_topology::{SiteId, Topology};
+use edgeward_topology::{SiteId, Topology, ZoneId};
 use rand::distr::weighted::WeightedIndex;
 use rand::prelude::*;
 use rand_distr::StandardNormal;
 
-use super::Move;
-use super::faults::doomed_zone;
+use super::{HOT, Move};
 use crate::scenario::{Mix, Scenario};
-
-/// The hot partition's number. It is `local`, and begins at the first site, which is the busiest.
-pub(crate) const HOT: u32 = 0;
 
 const BUSIEST_HUNDREDTH_SHARE: f64 = 0.25;
 const BUSIEST_SITE_OVER_MEAN: f64 = 3.0;
@@ -140,4 +136,9 @@ fn rates(scenario: &Scenario, rng: &mut StdRng) -> Vec<f64> {
     draws.shuffle(rng);
     let rest = draws.iter().map(|z| scale * (sigma.start * z).exp());
     std::iter::repeat_n(load.hot_writes_per_s, hot).chain(rest).collect()
+}
+
+/// Not the busiest site's, so that the hot partition is among the bystanders.
+pub(super) fn doomed_zone(topology: &Topology) -> ZoneId {
+    ZoneId(u16::from(topology.zones().len() > 1))
 }

@@ -19,7 +19,6 @@ use crate::steps::Climb;
 use figures::Figures;
 pub(crate) use summary::Summary;
 use trend::Trend;
-pub(crate) use trend::tenth_of;
 
 const SUMMARY_FILE: &str = "summary.bin";
 

@@ -5,7 +5,7 @@ use std::ops::Range;
 use super::figures::Figures;
 use super::plot::{Plot, escape};
 use super::{Summary, Trend, shown};
-use crate::load::bin_us;
+use crate::bins::bin_us;
 use crate::plan::SECOND_US;
 use crate::steps::Climb;
 use crate::tally::{Count, Measure, Series};

@@ -1,24 +1,17 @@
 //! Whether a long run stays level: a few figures for each tenth of its steady time.
 
-use std::ops::Range;
-
 use serde_json::{Map, Value};
 
 use super::{Summary, number, shown, whole_seconds};
+use crate::bins::TENTHS;
 use crate::plan::SECOND_US;
 use crate::tally::{Count, Measure};
 
-const TENTHS: u8 = 10;
 /// In a shorter run a tenth is a few seconds, which says nothing of drift.
 const SHORTEST_US: u64 = 100 * SECOND_US;
 
 /// Each figure's name, and its value in each tenth. Empty for a short run.
 pub(super) struct Trend(Vec<(&'static str, Vec<f64>)>);
-
-/// Which tenth of `steady` a time within it falls in.
-pub(crate) fn tenth_of(steady: &Range<u64>, at_us: u64) -> u8 {
-    ((at_us - steady.start) * u64::from(TENTHS) / (steady.end - steady.start)) as u8
-}
 
 impl Trend {
     pub(super) fn of(summary: &Summary) -> Self {
@@ -75,16 +68,5 @@ impl Trend {
             rows if rows.is_empty() => rows,
             rows => format!("<h2>Tenth by tenth</h2><table>{rows}</table>"),
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn the_steady_time_is_cut_in_ten() {
-        let tenths = [500, 599, 600, 1499].map(|at_us| tenth_of(&(500..1500), at_us));
-        assert_eq!(tenths, [0, 0, 1, 9]);
     }
 }

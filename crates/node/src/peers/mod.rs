@@ -16,7 +16,6 @@ use edgeward_paxos::{Member, Reach};
 use edgeward_topology::{NodeId, NodeState, Topology};
 
 use gateways::Way;
-pub(crate) use outgoing::Route;
 use peer::{Peer, Verdict};
 pub(crate) use sightings::{Sighting, Witnessed};
 use slack::Slack;
@@ -29,6 +28,13 @@ const RELAX_EVERY: Duration = Duration::from_millis(500);
 
 /// The agreed time leaps further ahead than this only once the peers have said so again.
 const LEAP_MS: i64 = 1000;
+
+/// How a frame came.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Route {
+    Direct,
+    Relayed,
+}
 
 /// What a frame's header turned out to be.
 #[derive(Clone, Copy, PartialEq, Eq)]

@@ -25,13 +25,6 @@ const CONNECTED_FOR: Duration = ms(20_000);
 /// How often a watched peer is sent an empty frame directly, to get a connection opened.
 const KNOCK_EVERY: Duration = ms(200);
 
-/// How a frame came.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Route {
-    Direct,
-    Relayed,
-}
-
 impl Peers {
     /// Turns everything queued into frames. `header` has the fields that are the same for all.
     pub(crate) fn seal_frames(&mut self, header: Header, now: Instant, totals: &mut Totals) {

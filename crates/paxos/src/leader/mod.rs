@@ -10,10 +10,9 @@ use std::collections::VecDeque;
 use edgeward_prefetch::{self as prefetch, Step};
 
 pub(crate) use handoff::inherit;
-pub use reads::ReadRound;
 
 use crate::outbox::Port;
-use crate::{Acceptor, Ballot, Chosen, Configuration, Member, Slot, Value, Values};
+use crate::{Acceptor, Ballot, Chosen, Configuration, Member, ReadRound, Slot, Value, Values};
 
 /// How much may be proposed and not yet committed.
 const WINDOW_SLOTS: usize = 16_384;

@@ -1,16 +1,8 @@
 //! The Read rule: before answering, hear from a replication quorum that nobody has outbid us.
 
-use serde::{Deserialize, Serialize};
-
 use super::Leader;
 use crate::outbox::Port;
-use crate::{Ballot, Member, Message, Mistake, Slot};
-
-/// Numbers a leader's rounds of confirmation. All reads that arrive between two flushes share one.
-#[derive(
-    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
-)]
-pub struct ReadRound(pub u64);
+use crate::{Ballot, Member, Message, Mistake, ReadRound, Slot};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(super) struct Reads {

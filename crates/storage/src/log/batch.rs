@@ -1,19 +1,13 @@
 //! A batch of records: the unit of appending, which survives a crash wholly or not at all.
 
 use bytes::{Buf, BufMut, Bytes};
-use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{BLOCK, sector};
+use crate::Lsn;
 
 const VERSION: u8 = 1;
 const HEADER: usize = 37;
-
-/// A record's number. It counts the records ever appended to a disk; the first is 1.
-#[derive(
-    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
-)]
-pub struct Lsn(pub u64);
 
 /// Records on their way to the log.
 #[derive(Clone, Debug)]

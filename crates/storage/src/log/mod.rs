@@ -13,7 +13,7 @@ mod segment;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-pub use batch::{Batch, Lsn};
+pub use batch::Batch;
 pub(crate) use scan::Scan;
 pub(crate) use segment::Segment;
 use segment::{Supply, Workshop};
@@ -21,7 +21,7 @@ use segment::{Supply, Workshop};
 use crate::files::{AlignedBuffer, File, Files};
 use crate::label::Life;
 use crate::progress::Progress;
-use crate::{Checkpoint, Error};
+use crate::{Checkpoint, Error, Lsn};
 
 /// The most that a real disk or its page cache rewrites when asked to write less.
 pub(crate) const BLOCK: usize = 4096;

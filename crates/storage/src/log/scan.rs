@@ -7,11 +7,11 @@
 use bytes::Bytes;
 
 use super::batch::Header;
+use super::sector;
 use super::segment::{DRAFT, Segment};
-use super::{Lsn, sector};
-use crate::Error;
 use crate::files::{Files, SECTOR};
 use crate::label::Life;
+use crate::{Error, Lsn};
 
 /// What the log holds.
 pub(crate) struct Scan {

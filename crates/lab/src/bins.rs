@@ -1,0 +1,29 @@
+//! How the time of a run is cut up, for the plots and for the trend.
+
+use std::ops::Range;
+
+use crate::plan::SECOND_US;
+
+const BINS_MAX: u64 = 120;
+pub(crate) const TENTHS: u8 = 10;
+
+/// The width of a bin of the latency plots.
+pub(crate) fn bin_us(end_us: u64) -> u64 {
+    end_us.div_ceil(BINS_MAX).next_multiple_of(SECOND_US)
+}
+
+/// Which tenth of `steady` a time within it falls in.
+pub(crate) fn tenth_of(steady: &Range<u64>, at_us: u64) -> u8 {
+    ((at_us - steady.start) * u64::from(TENTHS) / (steady.end - steady.start)) as u8
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_steady_time_is_cut_in_ten() {
+        let tenths = [500, 599, 600, 1499].map(|at_us| tenth_of(&(500..1500), at_us));
+        assert_eq!(tenths, [0, 0, 1, 9]);
+    }
+}

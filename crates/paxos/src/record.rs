@@ -1,0 +1,23 @@
+//! What an acceptor writes to the log.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{Ballot, Chosen, Intents, Slot, Values};
+
+/// One change to an acceptor. Replaying a partition's records in order rebuilds it.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "each variant describes its fields")]
+pub enum Record {
+    /// Slots were accepted. `chosen` was the committed prefix afterwards; noting it here spares a
+    /// write for each commit.
+    Accepted { ballot: Ballot, first: Slot, values: Values, chosen: Chosen },
+    /// The promise was raised.
+    Promised(Ballot),
+    /// A floor or intents were learned. A partition's first record is always one of these.
+    Learned(Box<Intents>),
+    /// A copy was accepted.
+    Installed { ballot: Ballot, chosen: Chosen, image: Bytes },
+    /// All slots were dropped.
+    Dropped,
+}
