@@ -33,7 +33,7 @@ what the journal cost goes into checksums and into reclaiming space sooner.
 - With a small cache, lookups kept rereading and hashing filter and index blocks: hashing alone was
   21% of the profile. Pinning them took a saved head from 15.6 to 12.3 µs of CPU.
 
-**Figures** (`measure FOLDER heads`, page cache warm).
+**Figures** (`measure FOLDER rows`, page cache warm).
 
 | 200,000 heads of | opened and verified | and scanned again | idle afterwards |
 |---|---|---|---|

@@ -1,7 +1,7 @@
 //! Measures the log and the engine on the disk that holds a scratch folder.
 //!
 //! `cargo run --release -p edgeward-storage --example measure -- FOLDER WHAT`, where `WHAT` is
-//! `log`, `nodes`, `heads`, `pages`, `reads` or `simulated`.
+//! `log`, `nodes`, `rows`, `pages`, `reads` or `simulated`.
 
 use std::collections::VecDeque;
 use std::error::Error;
@@ -26,11 +26,11 @@ fn main() -> Result {
             .into_iter()
             .try_for_each(|size| appends(home.path(), 1, size, Duration::ZERO)),
         "nodes" => appends(home.path(), 54, 1_000, Duration::from_millis(2)),
-        "heads" => [300, 1_500].into_iter().try_for_each(|size| heads(home.path(), size)),
+        "rows" => [300, 1_500].into_iter().try_for_each(|size| rows(home.path(), size)),
         "pages" => pages(home.path()),
         "reads" => reads(home.path()),
         "simulated" => simulated(),
-        _ => Err("measure one of: log, nodes, heads, pages, reads, simulated".into()),
+        _ => Err("measure one of: log, nodes, rows, pages, reads, simulated".into()),
     }
 }
 
@@ -116,13 +116,13 @@ fn appends(home: &Path, nodes: usize, size: usize, pause: Duration) -> Result {
     Ok(())
 }
 
-/// Saves 200,000 heads twice over, in scattered order, and starts from them.
-fn heads(home: &Path, size: usize) -> Result {
+/// Saves 200,000 rows twice over, in scattered order, and starts from them.
+fn rows(home: &Path, size: usize) -> Result {
     let home = &home.join(size.to_string());
     let (mut disk, cpu) = (open(home, Options::default())?, cpu_seconds());
     for round in 0..40u64 {
         let key = |n: u64| (n % 200_000).wrapping_mul(0x9e37_79b9_7f4a_7c15).to_be_bytes().to_vec();
-        let change = |n| (Table::Heads, key(round * 10_000 + n), Some(noise(size)));
+        let change = |n| (Table::Rows, key(round * 10_000 + n), Some(noise(size)));
         let changes = (0..10_000).map(change).collect();
         disk.saver.save(Save { id: round, changes, covers: Some(Lsn(0)) })?;
     }
@@ -131,8 +131,8 @@ fn heads(home: &Path, size: usize) -> Result {
     let (started, mut count) = (Instant::now(), 0);
     let disk = open(home, Options::default())?;
     let opened = started.elapsed();
-    disk.recovered.reader.scan(Table::Heads, &[], &mut |_, _| count += 1)?;
-    println!("opened in {opened:.0?}; {count} heads scanned by {:.0?}", started.elapsed());
+    disk.recovered.reader.scan(Table::Rows, &[], &mut |_, _| count += 1)?;
+    println!("opened in {opened:.0?}; {count} rows scanned by {:.0?}", started.elapsed());
     let cpu = cpu_seconds();
     thread::sleep(Duration::from_secs(1));
     let (idle, rss) = ((cpu_seconds() - cpu) * 1e6, own("status", "VmRSS:")? / 1024);

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 use crate::files::Files;
-use crate::label::{self, Life};
+use crate::label::{self, Salt};
 use crate::log::{self, Layout, Scan};
 use crate::progress::Progress;
 use crate::state::{Engine, Stamp, Tables};
@@ -41,12 +41,12 @@ pub(crate) fn create(
     files: &Arc<dyn Files>,
     engine: Arc<dyn Engine>,
     label: Label,
-    life: Life,
+    salt: Salt,
     layout: Layout,
 ) -> Result<(), Error> {
-    Tables::new(engine, life).create()?;
-    log::create(files, life, layout)?;
-    label::write(&**files, label, life)?;
+    Tables::new(engine, salt).create()?;
+    log::create(files, salt, layout)?;
+    label::write(&**files, label, salt)?;
     files.set_original(true)
 }
 
@@ -55,7 +55,7 @@ pub(crate) struct Verified {
     files: Arc<dyn Files>,
     layout: Layout,
     pub(crate) label: Label,
-    life: Life,
+    salt: Salt,
     pub(crate) files_are_original: bool,
     pub(crate) tables: Tables,
     pub(crate) stamp: Stamp,
@@ -70,21 +70,21 @@ impl Verified {
         owner: Option<(u64, u16)>,
         open_engine: impl FnOnce() -> Result<Arc<dyn Engine>, Error>,
     ) -> Result<Self, Error> {
-        let (label, life) = label::read(&*files)?;
+        let (label, salt) = label::read(&*files)?;
         if let Some((cluster, node)) = owner {
             label.check_owner(cluster, node)?;
         }
         let files_are_original = files.are_original()?;
-        let tables = Tables::new(open_engine()?, life);
+        let tables = Tables::new(open_engine()?, salt);
         let stamp = tables.verify()?;
-        let scan = Scan::read(&*files, life, layout.block, stamp.covers)?;
+        let scan = Scan::read(&*files, salt, layout.block, stamp.covers)?;
         check_agreement(&stamp, &scan)?;
-        Ok(Self { files, layout, label, life, files_are_original, tables, stamp, scan })
+        Ok(Self { files, layout, label, salt, files_are_original, tables, stamp, scan })
     }
 
     /// Clears away what a crash left unfinished, and makes the disk writable.
     pub(crate) fn resume(self) -> Result<Disk, Error> {
-        let Self { files, layout, label, life, files_are_original, tables, stamp, mut scan } = self;
+        let Self { files, layout, label, salt, files_are_original, tables, stamp, mut scan } = self;
         // Writing erases some signs of a restore, so the verdict is recorded first.
         files.set_original(files_are_original)?;
         let progress = Arc::new(Progress::default());
@@ -97,7 +97,7 @@ impl Verified {
             records: std::mem::take(&mut scan.records),
             last: scan.last,
         };
-        let log = Log::resume(files, life, layout, scan, Arc::clone(&progress))?;
+        let log = Log::resume(files, salt, layout, scan, Arc::clone(&progress))?;
         Ok(Disk { log, saver: Saver::new(tables, stamp, progress), recovered })
     }
 }

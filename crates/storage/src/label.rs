@@ -27,7 +27,7 @@ pub struct Label {
 /// A random number drawn when a disk is created. It seeds every checksum, so that files from
 /// another disk, even one with the same [`Label`], never pass as this one's.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Life(pub(crate) u64);
+pub(crate) struct Salt(pub(crate) u64);
 
 impl Label {
     pub(crate) fn check_owner(self, cluster: u64, node: u16) -> Result<(), Error> {
@@ -41,26 +41,26 @@ impl Label {
     }
 }
 
-pub(crate) fn write(files: &dyn Files, label: Label, life: Life) -> Result<(), Error> {
-    publish(files, FILE, &encode(FORMAT_VERSION, label, life))
+pub(crate) fn write(files: &dyn Files, label: Label, salt: Salt) -> Result<(), Error> {
+    publish(files, FILE, &encode(FORMAT_VERSION, label, salt))
 }
 
-pub(crate) fn read(files: &dyn Files) -> Result<(Label, Life), Error> {
+pub(crate) fn read(files: &dyn Files) -> Result<(Label, Salt), Error> {
     decode(&files.read(FILE)?)
 }
 
-fn encode(format: u32, label: Label, life: Life) -> Vec<u8> {
+fn encode(format: u32, label: Label, salt: Salt) -> Vec<u8> {
     let mut out = MAGIC.to_vec();
     out.put_u32_le(format);
     out.put_u64_le(label.cluster);
     out.put_u16_le(label.node);
     out.put_u32_le(label.incarnation);
-    out.put_u64_le(life.0);
+    out.put_u64_le(salt.0);
     out.put_u64_le(xxh3_64(&out));
     out
 }
 
-fn decode(bytes: &[u8]) -> Result<(Label, Life), Error> {
+fn decode(bytes: &[u8]) -> Result<(Label, Salt), Error> {
     // Every format keeps the magic and the version in front and the checksum at the end. The
     // checksum is tested first, so that a rotten version does not look like a newer one.
     let damaged = || Error::Damaged("the label fails its checksum".into());
@@ -76,7 +76,7 @@ fn decode(bytes: &[u8]) -> Result<(Label, Life), Error> {
     let mut fields = || -> Result<_, bytes::TryGetError> {
         let (cluster, node) = (body.try_get_u64_le()?, body.try_get_u16_le()?);
         let label = Label { cluster, node, incarnation: body.try_get_u32_le()? };
-        Ok((label, Life(body.try_get_u64_le()?)))
+        Ok((label, Salt(body.try_get_u64_le()?)))
     };
     fields().map_err(|_| damaged())
 }
@@ -89,13 +89,13 @@ mod tests {
 
     #[test]
     fn a_newer_format_is_refused_and_not_called_damage() {
-        let error = decode(&encode(3, LABEL, Life(1))).unwrap_err();
+        let error = decode(&encode(3, LABEL, Salt(1))).unwrap_err();
         assert_eq!(error, Error::Format { found: 3, supported: 2 });
     }
 
     #[test]
     fn any_changed_or_missing_byte_is_damage() {
-        let good = encode(FORMAT_VERSION, LABEL, Life(1));
+        let good = encode(FORMAT_VERSION, LABEL, Salt(1));
         assert_eq!(decode(&good).unwrap().0, LABEL);
         for at in 0..good.len() {
             let mut bad = good.clone();

@@ -24,8 +24,8 @@ pub struct Summary {
     pub torn_tail: bool,
     /// The size of the log's files.
     pub log_bytes: u64,
-    /// The contents of [`Table::Heads`].
-    pub heads: TableSummary,
+    /// The contents of [`Table::Rows`].
+    pub rows: TableSummary,
     /// The contents of [`Table::Pages`].
     pub pages: TableSummary,
     /// The contents of [`Table::Meta`].
@@ -59,7 +59,7 @@ impl Summary {
             last: disk.scan.last,
             torn_tail: disk.scan.is_torn(),
             log_bytes: disk.scan.size(),
-            heads: measure(Table::Heads)?,
+            rows: measure(Table::Rows)?,
             pages: measure(Table::Pages)?,
             meta: measure(Table::Meta)?,
         })
@@ -76,7 +76,7 @@ impl fmt::Display for Summary {
         writeln!(f, "files       {origin}")?;
         writeln!(f, "log         {} bytes, up to record {}{tail}", self.log_bytes, self.last.0)?;
         write!(f, "checkpoint  up to record {}", self.checkpoint.0)?;
-        for (name, table) in [("heads", self.heads), ("pages", self.pages), ("meta", self.meta)] {
+        for (name, table) in [("rows", self.rows), ("pages", self.pages), ("meta", self.meta)] {
             write!(f, "\n{name:<12}{} entries, {} bytes", table.entries, table.bytes)?;
         }
         Ok(())

@@ -55,7 +55,7 @@ pub(crate) fn recover(
 fn load_rows(cx: &Context) -> Result<Partitions, Error> {
     let mut partitions = Partitions::default();
     let mut result = Ok(());
-    cx.shelf.reader().scan(Table::Heads, &[], &mut |key, bytes| match (
+    cx.shelf.reader().scan(Table::Rows, &[], &mut |key, bytes| match (
         key.try_into(),
         decode::<Row>(&bytes),
     ) {

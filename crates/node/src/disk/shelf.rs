@@ -152,7 +152,7 @@ impl Key {
     pub(crate) fn encode(self) -> (Table, Vec<u8>) {
         let bytes = |id: PartitionId| id.to_bytes().to_vec();
         match self {
-            Self::Row(id) => (Table::Heads, bytes(id)),
+            Self::Row(id) => (Table::Rows, bytes(id)),
             Self::Head(id) => (Table::Pages, bytes(id)),
             Self::Page(id, page) => (Table::Pages, [id.to_bytes(), page.0.to_be_bytes()].concat()),
             Self::Facts => (Table::Meta, b"facts".to_vec()),

@@ -23,7 +23,7 @@ use serde::Serialize;
 
 use crate::disk::{self, Verified};
 use crate::files::Files;
-use crate::label::Life;
+use crate::label::Salt;
 use crate::log::{BLOCK, Layout};
 use crate::{Disk, Error, Label, Summary};
 
@@ -241,8 +241,8 @@ impl<'a> Folder<'a> {
         }
         fs::create_dir(&draft).map_err(failed("create", &draft))?;
         let engine = LsmEngine::open_or_create(&draft.join(ENGINE), options, self.lock.clone())?;
-        let (files, life) = (self.files(DRAFT, options), Life(rand::random()));
-        disk::create(&files, Arc::new(engine), label, life, options.layout())?;
+        let (files, salt) = (self.files(DRAFT, options), Salt(rand::random()));
+        disk::create(&files, Arc::new(engine), label, salt, options.layout())?;
         self.rename(DRAFT, DISK)
     }
 

@@ -19,7 +19,7 @@ pub(crate) use segment::Segment;
 use segment::{Supply, Workshop};
 
 use crate::files::{AlignedBuffer, File, Files};
-use crate::label::Life;
+use crate::label::Salt;
 use crate::progress::Progress;
 use crate::{Checkpoint, Error, Lsn};
 
@@ -45,21 +45,21 @@ pub(crate) struct Layout {
 }
 
 /// Writes a new log, which holds one empty batch.
-pub(crate) fn create(files: &Arc<dyn Files>, life: Life, layout: Layout) -> Result<(), Error> {
-    let mut workshop = Workshop::new(Arc::clone(files), life, ORIGIN);
+pub(crate) fn create(files: &Arc<dyn Files>, salt: Salt, layout: Layout) -> Result<(), Error> {
+    let mut workshop = Workshop::new(Arc::clone(files), salt, ORIGIN);
     let first = workshop.prepare(layout.min_segment, None)?;
     workshop.prepare(layout.min_segment, None)?;
     let (bytes, span) = Batch::after(Lsn(0)).encode(0, layout.block);
     let mut buffer = AlignedBuffer::default();
     let blocks = buffer.get(span);
-    sector::spread(life, ORIGIN, 0, &mut &bytes[..], blocks);
+    sector::spread(salt, ORIGIN, 0, &mut &bytes[..], blocks);
     files.open(&first.name())?.write_synced(0, blocks)
 }
 
 /// The writer of the commit log.
 pub struct Log {
     files: Arc<dyn Files>,
-    life: Life,
+    salt: Salt,
     layout: Layout,
     progress: Arc<Progress>,
     /// Segments that are full, oldest first, each with the last record that has bytes in it.
@@ -117,7 +117,7 @@ impl Log {
 
     pub(crate) fn resume(
         files: Arc<dyn Files>,
-        life: Life,
+        salt: Salt,
         layout: Layout,
         scan: Scan,
         progress: Arc<Progress>,
@@ -127,15 +127,15 @@ impl Log {
         }
         // The last process may have died between naming a segment and syncing that name.
         files.sync_names()?;
-        erase_debris(&*files, life, layout, &scan)?;
+        erase_debris(&*files, salt, layout, &scan)?;
         let Scan { segments, batches, newest: (newest, end), .. } = scan;
         let (full, ahead) = segments.split_at(segments.partition_point(|s| s.end <= end));
         let last_in = |segment: &Segment| batches[batches.partition_point(|b| b.0 < segment.end)].1;
         let log_end = ahead.last().expect("a scanned log ends with an unused segment").end;
-        let workshop = Workshop::new(Arc::clone(&files), life, log_end);
+        let workshop = Workshop::new(Arc::clone(&files), salt, log_end);
         Ok(Self {
             files,
-            life,
+            salt,
             layout,
             progress,
             full: full.iter().map(|segment| (*segment, last_in(segment))).collect(),
@@ -159,7 +159,7 @@ impl Log {
             let segment = self.ahead[0];
             let (offset, size) = (self.end - segment.start, end.min(segment.end) - self.end);
             let blocks = self.buffer.get(size as usize);
-            sector::spread(self.life, start, offset, &mut payloads, blocks);
+            sector::spread(self.salt, start, offset, &mut payloads, blocks);
             file.write_synced(offset, blocks)?;
             self.end += size;
             self.supply.note_position(self.end);
@@ -197,7 +197,7 @@ impl Log {
 
 /// Blanks what a torn batch left. The next batch will carry the same stamp, and if that tore too,
 /// the sectors of the two could add up to something that looks whole.
-fn erase_debris(files: &dyn Files, life: Life, layout: Layout, scan: &Scan) -> Result<(), Error> {
+fn erase_debris(files: &dyn Files, salt: Salt, layout: Layout, scan: &Scan) -> Result<(), Error> {
     let (mut buffer, block) = (AlignedBuffer::default(), layout.block as u64);
     for segment in &scan.segments {
         let mut debris = scan.debris.iter().filter(|at| (segment.start..segment.end).contains(at));
@@ -205,7 +205,7 @@ fn erase_debris(files: &dyn Files, life: Life, layout: Layout, scan: &Scan) -> R
         let last = debris.next_back().unwrap_or(first);
         let [from, to] = [first, last].map(|position| (position - segment.start) / block * block);
         let blocks = buffer.get((to + block - from) as usize);
-        sector::blank(life, from, blocks);
+        sector::blank(salt, from, blocks);
         files.open(&segment.name())?.write_synced(from, blocks)?;
     }
     Ok(())

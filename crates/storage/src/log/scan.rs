@@ -10,7 +10,7 @@ use super::batch::Header;
 use super::sector;
 use super::segment::{DRAFT, Segment};
 use crate::files::{Files, SECTOR};
-use crate::label::Life;
+use crate::label::Salt;
 use crate::{Error, Lsn};
 
 /// What the log holds.
@@ -36,12 +36,12 @@ pub(crate) struct Scan {
 impl Scan {
     pub(crate) fn read(
         files: &dyn Files,
-        life: Life,
+        salt: Salt,
         block: usize,
         covers: Lsn,
     ) -> Result<Self, Error> {
         let (segments, leftovers) = find_segments(files, block)?;
-        let mut cursor = Cursor { files, life, segments: &segments, loaded: None };
+        let mut cursor = Cursor { files, salt, segments: &segments, loaded: None };
         let mut scan = Self {
             first: Lsn(0),
             last: Lsn(0),
@@ -118,7 +118,7 @@ type WholeBatch = (Header, Vec<(Lsn, Bytes)>);
 /// Reads sectors by position, with one segment in memory at a time.
 struct Cursor<'a> {
     files: &'a dyn Files,
-    life: Life,
+    salt: Salt,
     segments: &'a [Segment],
     loaded: Option<(Segment, Vec<u8>)>,
 }
@@ -142,7 +142,7 @@ impl Cursor<'_> {
         };
         let offset = position - segment.start;
         let sector = bytes.get(offset as usize..offset as usize + SECTOR);
-        Ok(sector.and_then(|sector| sector::read(self.life, offset, sector)))
+        Ok(sector.and_then(|sector| sector::read(self.salt, offset, sector)))
     }
 
     /// Skips the rest of a batch whose start has been cut away.

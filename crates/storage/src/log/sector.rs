@@ -7,7 +7,7 @@
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::files::SECTOR;
-use crate::label::Life;
+use crate::label::Salt;
 
 const PAYLOAD: usize = SECTOR - 16;
 const CHECKED: usize = SECTOR - 8;
@@ -23,7 +23,7 @@ pub(super) fn spread_size(length: usize, block: usize) -> usize {
 /// Fills `sectors`, bound for `offset` in their file, from the front of `payloads`, which is
 /// advanced. Zeros pad what is left.
 pub(super) fn spread(
-    life: Life,
+    salt: Salt,
     stamp: u64,
     offset: u64,
     payloads: &mut &[u8],
@@ -35,23 +35,23 @@ pub(super) fn spread(
         sector[..payload.len()].copy_from_slice(payload);
         sector[payload.len()..PAYLOAD].fill(0);
         sector[PAYLOAD..CHECKED].copy_from_slice(&stamp.to_le_bytes());
-        let checksum = checksum(life, offset, sector);
+        let checksum = checksum(salt, offset, sector);
         sector[CHECKED..].copy_from_slice(&checksum);
     }
 }
 
-pub(super) fn blank(life: Life, offset: u64, sectors: &mut [u8]) {
-    spread(life, BLANK, offset, &mut &[][..], sectors);
+pub(super) fn blank(salt: Salt, offset: u64, sectors: &mut [u8]) {
+    spread(salt, BLANK, offset, &mut &[][..], sectors);
 }
 
 /// The stamp and the payload of the sector found at `offset` in its file, unless it is rotten.
-pub(super) fn read(life: Life, offset: u64, sector: &[u8]) -> Option<(u64, &[u8])> {
+pub(super) fn read(salt: Salt, offset: u64, sector: &[u8]) -> Option<(u64, &[u8])> {
     let (payload, trailer) = sector.split_at(PAYLOAD);
     let (stamp, stored) = trailer.split_first_chunk()?;
-    (stored == checksum(life, offset, sector)).then_some((u64::from_le_bytes(*stamp), payload))
+    (stored == checksum(salt, offset, sector)).then_some((u64::from_le_bytes(*stamp), payload))
 }
 
 /// The offset is mixed in to catch a sector that was written to the wrong place.
-fn checksum(life: Life, offset: u64, sector: &[u8]) -> [u8; 8] {
-    (xxh3_64(&sector[..CHECKED]) ^ life.0 ^ offset).to_le_bytes()
+fn checksum(salt: Salt, offset: u64, sector: &[u8]) -> [u8; 8] {
+    (xxh3_64(&sector[..CHECKED]) ^ salt.0 ^ offset).to_le_bytes()
 }

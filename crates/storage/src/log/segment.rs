@@ -9,7 +9,7 @@ use super::pace::Pace;
 use super::{Layout, sector};
 use crate::Error;
 use crate::files::Files;
-use crate::label::Life;
+use crate::label::Salt;
 
 const PREFIX: &str = "log-";
 pub(super) const DRAFT: &str = "segment.new";
@@ -41,7 +41,7 @@ impl Segment {
 /// Does the slow work on segments: filling new ones, and renaming or deleting old ones.
 pub(super) struct Workshop {
     files: Arc<dyn Files>,
-    life: Life,
+    salt: Salt,
     /// Where the next segment starts.
     end: u64,
     /// Segments that were cut, oldest first. They keep their names until they are reused.
@@ -56,8 +56,8 @@ enum Job {
 }
 
 impl Workshop {
-    pub(super) fn new(files: Arc<dyn Files>, life: Life, end: u64) -> Self {
-        Self { files, life, end, spares: VecDeque::new(), pace: None }
+    pub(super) fn new(files: Arc<dyn Files>, salt: Salt, end: u64) -> Self {
+        Self { files, salt, end, spares: VecDeque::new(), pace: None }
     }
 
     /// Durably adds a segment of about `size` bytes to the end of the log. It is needed once the
@@ -70,7 +70,7 @@ impl Workshop {
                     if let Some((pace, during)) = self.pace.as_ref().zip(during) {
                         pace.rest_if_ahead(at as f64 / size as f64, during.start..during.end);
                     }
-                    sector::blank(self.life, at, piece);
+                    sector::blank(self.salt, at, piece);
                 })?;
                 (DRAFT.to_owned(), size)
             }

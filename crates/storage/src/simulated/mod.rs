@@ -30,7 +30,7 @@ use rand::{Rng, SeedableRng};
 
 use crate::disk::{self, Verified};
 use crate::files::{Files, SECTOR};
-use crate::label::Life;
+use crate::label::Salt;
 use crate::log::{Layout, Segment};
 use crate::{Disk, Error, Label, Summary, Table};
 
@@ -216,9 +216,9 @@ impl Drive {
 
     /// Creation is atomic, as the rename makes it in a real folder.
     fn create(&self, label: Label) -> Result<(), Error> {
-        let (process, life) = (Arc::new(self.process()), Life(self.state().random.random()));
+        let (process, salt) = (Arc::new(self.process()), Salt(self.state().random.random()));
         let files: Arc<dyn Files> = process.clone();
-        let created = disk::create(&files, process, label, life, LAYOUT);
+        let created = disk::create(&files, process, label, salt, LAYOUT);
         let contents = &mut self.state().contents;
         match created {
             Ok(()) => contents.was_used = true,

@@ -16,9 +16,9 @@ use crate::Error;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Table {
     /// One small value for each partition. The whole table is verified on opening.
-    Heads = 1,
-    /// Large values that are written once. Each is verified when it is read, and whoever names a
-    /// page must treat its absence as damage.
+    Rows = 1,
+    /// Partitions' heads and pages. Each is verified only when it is read, and whoever names one
+    /// must treat its absence as damage.
     Pages = 2,
     /// A few values about the node. The whole table is verified on opening.
     Meta = 3,

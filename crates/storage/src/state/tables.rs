@@ -6,7 +6,7 @@ use bytes::{Buf, BufMut, Bytes};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{Engine, Reader, Table};
-use crate::label::Life;
+use crate::label::Salt;
 use crate::{Error, Lsn};
 
 /// The one key that is in no table.
@@ -28,7 +28,7 @@ pub(crate) struct Stamp {
 
 impl Table {
     /// Pages are left out because reading them all would make a start take as long as a copy.
-    pub(super) const TALLIED: [Self; 2] = [Self::Heads, Self::Meta];
+    pub(super) const TALLIED: [Self; 2] = [Self::Rows, Self::Meta];
 
     pub(super) fn key(self, key: &[u8]) -> Vec<u8> {
         [&[self as u8], key].concat()
@@ -39,12 +39,12 @@ impl Table {
 #[derive(Clone)]
 pub(crate) struct Tables {
     pub(super) engine: Arc<dyn Engine>,
-    life: Life,
+    salt: Salt,
 }
 
 impl Tables {
-    pub(crate) fn new(engine: Arc<dyn Engine>, life: Life) -> Self {
-        Self { engine, life }
+    pub(crate) fn new(engine: Arc<dyn Engine>, salt: Salt) -> Self {
+        Self { engine, salt }
     }
 
     /// Stamps an empty engine.
@@ -105,7 +105,7 @@ impl Tables {
     }
 
     fn checksum(&self, key: &[u8], value: &[u8]) -> u64 {
-        xxh3_64_with_seed(value, xxh3_64_with_seed(key, self.life.0))
+        xxh3_64_with_seed(value, xxh3_64_with_seed(key, self.salt.0))
     }
 }
 

@@ -143,7 +143,7 @@ format      2
 files       original
 log         65536 bytes, up to record 0
 checkpoint  up to record 0
-heads       0 entries, 0 bytes
+rows        0 entries, 0 bytes
 pages       1 entries, 5002 bytes
 meta        0 entries, 0 bytes";
     assert_eq!(folder::inspect(home.path()).unwrap().to_string(), expected);
@@ -185,7 +185,7 @@ fn a_reader_sees_every_finished_save_while_the_engine_compacts() {
         let writer = scope.spawn(|| {
             for number in 1..=SAVES {
                 let changes = vec![
-                    (Table::Heads, vec![], Some(key(number).into())),
+                    (Table::Rows, vec![], Some(key(number).into())),
                     (Table::Pages, key(number), Some(page(number))),
                     (Table::Pages, key(number.saturating_sub(LIFETIME)), None),
                 ];
@@ -195,7 +195,7 @@ fn a_reader_sees_every_finished_save_while_the_engine_compacts() {
         });
         while !writer.is_finished() {
             let seen = finished.load(Ordering::SeqCst);
-            let head = recovered.reader.get(Table::Heads, &[]).unwrap();
+            let head = recovered.reader.get(Table::Rows, &[]).unwrap();
             assert!(seen == 0 || head.unwrap() >= key(seen));
             for number in seen.saturating_sub(LIFETIME) + 1..=seen {
                 match recovered.reader.get(Table::Pages, &key(number)).unwrap() {

@@ -162,7 +162,7 @@ fn write_forever(path: &Path) {
     let mut disk = open(path).unwrap();
     for lsn in disk.recovered.last.0 + 1.. {
         append(&mut disk, lsn - 1, &numbered(lsn));
-        let changes = vec![(Table::Heads, vec![], Some(numbered(lsn)))];
+        let changes = vec![(Table::Rows, vec![], Some(numbered(lsn)))];
         let save = Save { id: lsn, changes, covers: (lsn % 3 == 0).then_some(Lsn(lsn)) };
         if let Some(checkpoint) = disk.saver.save(save).unwrap() {
             disk.log.cut(checkpoint).unwrap();
@@ -199,7 +199,7 @@ fn a_killed_process_leaves_an_original_and_whole_disk() {
         assert!(recovered.records.iter().all(|(lsn, record)| *record == numbered(lsn.0)));
         let covers = recovered.last.0 - recovered.records.len() as u64;
         assert!(covers >= checkpoint);
-        let head = recovered.reader.get(Table::Heads, &[]).unwrap();
+        let head = recovered.reader.get(Table::Rows, &[]).unwrap();
         assert!(covers == 0 || (covers..=recovered.last.0).any(|lsn| head == Some(numbered(lsn))));
     }
 }

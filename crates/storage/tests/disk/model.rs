@@ -10,7 +10,7 @@ use rand::{Rng, SeedableRng};
 pub(crate) const CLUSTER: u64 = 7;
 pub(crate) const NODE: u16 = 3;
 pub(crate) const FRESH: u32 = 99;
-const TABLES: [Table; 3] = [Table::Heads, Table::Pages, Table::Meta];
+const TABLES: [Table; 3] = [Table::Rows, Table::Pages, Table::Meta];
 
 #[derive(Clone, Default)]
 struct Saved {
