@@ -13,12 +13,12 @@ use edgeward_topology::SiteId;
 
 use crate::clock::Clock;
 use crate::exchange::{Exchange, Round};
+use crate::experiment::{Experiment, first_rules};
 use crate::load::{self, Access, Crew};
-use crate::machine::{self, Warden};
+use crate::machine::{self, Injector};
 use crate::plan::{Plan, SECOND_US};
 use crate::report::{self, Report, Summary};
 use crate::scenario::{Mix, Steps};
-use crate::setting::{Setting, first_rules};
 use crate::steps::Climb;
 use crate::tally::{Count, Measure, Series, Tally, Worst};
 use crate::{bins, etcd, scenario};
@@ -36,7 +36,7 @@ const PROGRESS_US: u64 = 5 * SECOND_US;
 #[derive(Clone, Debug)]
 pub struct RunOptions {
     /// Which, and where.
-    pub setting: Setting,
+    pub experiment: Experiment,
     /// Everything that is drawn at random is drawn from this.
     pub seed: u64,
     /// Where the report goes.
@@ -74,7 +74,7 @@ pub fn run(options: &RunOptions) -> Result<Report> {
     let result = run.perform();
     if let (Some(cluster), true) = (&run.cluster, result.is_err() || !run.summary.passed()) {
         keep_logs(cluster, &options.out)?;
-        Warden::crashes(cluster).iter().for_each(|crash| eprintln!("{crash}"));
+        Injector::crashes(cluster).iter().for_each(|crash| eprintln!("{crash}"));
     }
     result?;
     report::write(&run.summary, &options.out)
@@ -82,25 +82,28 @@ pub fn run(options: &RunOptions) -> Result<Report> {
 
 impl<'a> Run<'a> {
     fn open(options: &'a RunOptions) -> Result<Self> {
-        let setting = &options.setting;
-        let plan = Arc::new(setting.plan(options.seed)?);
-        let hosts = if options.external_nodes { &[][..] } else { &setting.hosts };
+        let experiment = &options.experiment;
+        let plan = Arc::new(experiment.plan(options.seed)?);
+        let hosts = if options.external_nodes { &[][..] } else { &experiment.hosts };
         let machines = hosts.len().max(1);
         let shared = machines > 1 || options.external_nodes;
-        ensure!(!shared || setting.secrets.is_some(), "give --secrets: see `edgeward lab secrets`");
+        ensure!(
+            !shared || experiment.secrets.is_some(),
+            "give --secrets: see `edgeward lab secrets`"
+        );
         ensure!(machines == 1 || plan.scenario.steps.is_none(), "steps need a single machine");
         ensure!(
-            !options.external_nodes || (plan.scenario.faults.is_empty() && setting.machine == 0),
+            !options.external_nodes || (plan.scenario.faults.is_empty() && experiment.machine == 0),
             "with external nodes the lab does no faults, and has no index: add --set faults=[]"
         );
         let run_key = format!("{:?} {} {hosts:?}", plan.scenario, plan.seed);
         let run_key = xxhash_rust::xxh3::xxh3_64(run_key.as_bytes());
-        let exchange = Exchange::open(hosts, setting.machine, run_key)?;
+        let exchange = Exchange::open(hosts, experiment.machine, run_key)?;
         exchange.swap(Round::Present, |_| Ok(Vec::new()))?;
         let (clock, clock_error_us) = exchange.first_clock()?;
         let archive = Archive::create(options.scratch.join("history"), shards(&plan, machines))?;
         let shaper = first_rules(&plan).map(|rules| Shaper::new(plan.topology.clone(), rules));
-        let summary = Summary::new(&plan, run_key, setting.machine, machines)?;
+        let summary = Summary::new(&plan, run_key, experiment.machine, machines)?;
         let cluster = None;
         Ok(Self {
             options,
@@ -142,7 +145,7 @@ impl<'a> Run<'a> {
         self.swap_histories()?;
         self.exchange.close();
         if let Some(cluster) = &self.cluster {
-            self.summary.incidents.extend(Warden::crashes(cluster));
+            self.summary.incidents.extend(Injector::crashes(cluster));
             cluster.kill_all()?;
         }
         self.summary.verdict = self.check(origin_us, uncertainty_us)?;
@@ -156,14 +159,14 @@ impl<'a> Run<'a> {
 
     /// Starts the nodes and connects the clients. Also gives the sets of cores that nodes are pinned to.
     fn start(&mut self) -> Result<(Crew, Vec<Vec<usize>>)> {
-        let (setting, plan) = (&self.options.setting, &self.plan);
+        let (experiment, plan) = (&self.options.experiment, &self.plan);
         let mut sites: Vec<SiteId> = plan.topology.sites().iter().map(|site| site.id).collect();
         let folder = self.options.scratch.join("cluster");
-        let secrets = setting.secrets.clone().unwrap_or_else(|| folder.join("secrets"));
+        let secrets = experiment.secrets.clone().unwrap_or_else(|| folder.join("secrets"));
         let mut node_cores = Vec::new();
         if !self.options.external_nodes {
-            sites = setting.sites(&plan.topology);
-            let spec = setting.spec(plan, &folder)?;
+            sites = experiment.sites(&plan.topology);
+            let spec = experiment.spec(plan, &folder)?;
             node_cores.extend(spec.cores.values().cloned());
             node_cores.dedup();
             let cluster = self.cluster.insert(Cluster::create(spec)?);
@@ -180,7 +183,7 @@ impl<'a> Run<'a> {
         let (token, ca_pem) = edgeward_local::credentials(&secrets)?;
         let access = Access {
             plan: Arc::clone(plan),
-            machine: setting.machine as u16,
+            machine: experiment.machine as u16,
             clock: self.clock,
             archive: Arc::clone(&self.archive),
             shaper: self.shaper.clone(),
@@ -203,17 +206,17 @@ impl<'a> Run<'a> {
     fn play(&mut self, crew: &Crew, origin_us: u64, factor: f64) -> Result<Tally> {
         let (plan, cluster, clock) =
             (&*self.plan, self.cluster.as_ref(), self.clock.from(origin_us));
-        let warden =
-            cluster.map(|cluster| Warden { plan, cluster, shaper: self.shaper.as_ref(), clock });
+        let injector =
+            cluster.map(|cluster| Injector { plan, cluster, shaper: self.shaper.as_ref(), clock });
         crew.begin_at(origin_us)?;
         let (tally, incidents) = thread::scope(|scope| {
             let sampler = scope.spawn(|| machine::sample(cluster, clock, plan.measured.end));
-            let warden = warden.map(|warden| scope.spawn(move || warden.run()));
+            let injector = injector.map(|injector| scope.spawn(move || injector.run()));
             if plan.scenario.steps.is_none() {
                 scope.spawn(|| show_progress(plan, crew, clock));
             }
             crew.each(move |driver| load::play(driver, factor))?;
-            let faults = warden.map(|warden| warden.join().expect("it does not panic"));
+            let faults = injector.map(|injector| injector.join().expect("it does not panic"));
             let (tally, incidents) = faults.transpose()?.unwrap_or_default();
             anyhow::Ok((tally.merge(sampler.join().expect("it does not panic")), incidents))
         })?;

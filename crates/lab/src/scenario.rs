@@ -3,8 +3,10 @@
 use std::collections::BTreeMap;
 use std::path::Path;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
+
+use crate::target::Target;
 
 /// The map has places for this many.
 pub(crate) const MAX_ZONES: usize = 24;
@@ -180,14 +182,6 @@ pub(crate) struct Steps {
     pub(crate) etcd: bool,
 }
 
-/// A bound on a figure, written like `"< 15"`.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(try_from = "String", into = "String")]
-pub(crate) struct Target {
-    relation: String,
-    pub(crate) bound: f64,
-}
-
 impl Scenario {
     /// Reads a file, and applies settings like `load.writes_per_s=1000` on top.
     pub(crate) fn read(path: &Path, settings: &[String]) -> Result<Self> {
@@ -272,34 +266,6 @@ fn apply(mut table: &mut toml::Table, setting: &str) -> Result<()> {
 
 fn default_gap_s() -> f64 {
     2.0
-}
-
-impl Target {
-    pub(crate) fn is_met(&self, value: f64) -> bool {
-        match self.relation.as_str() {
-            "<" => value < self.bound,
-            "<=" => value <= self.bound,
-            ">=" => value >= self.bound,
-            _ => value == self.bound,
-        }
-    }
-}
-
-impl TryFrom<String> for Target {
-    type Error = anyhow::Error;
-
-    fn try_from(text: String) -> Result<Self> {
-        let Some((relation @ ("<" | "<=" | "=" | ">="), bound)) = text.split_once(' ') else {
-            bail!("a target is <, <=, = or >=, a space, and a number");
-        };
-        Ok(Self { relation: relation.into(), bound: bound.parse()? })
-    }
-}
-
-impl From<Target> for String {
-    fn from(target: Target) -> Self {
-        format!("{} {}", target.relation, target.bound)
-    }
 }
 
 impl Default for Scenario {

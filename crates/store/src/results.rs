@@ -6,7 +6,7 @@
 
 use crate::codec::{Cursor, Encode};
 use crate::paged::{Ledger, Paged, Pager, Sealer};
-use crate::run::{Outcome, Run};
+use crate::result_run::{Outcome, Run};
 use crate::{Damage, PageId, RequestId};
 
 /// A run, and what is known of it without loading it.

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
-use edgeward_lab::{Host, Report, RunOptions, Setting};
+use edgeward_lab::{Experiment, Host, Report, RunOptions};
 use tokio::signal::unix::{SignalKind, signal};
 
 #[derive(clap::Args)]
@@ -27,11 +27,11 @@ enum Action {
         out: PathBuf,
     },
     /// Make the certificates and keys that the machines of a run share, in --secrets
-    Secrets(SettingArgs),
+    Secrets(ExperimentArgs),
     /// Run one machine's nodes until killed, for `lab run --external-nodes`
     Nodes {
         #[command(flatten)]
-        setting: SettingArgs,
+        experiment: ExperimentArgs,
         /// Where the nodes keep their disks. A folder that was used before is taken up again
         #[arg(long, value_name = "DIR")]
         data: PathBuf,
@@ -39,7 +39,7 @@ enum Action {
 }
 
 #[derive(clap::Args)]
-struct SettingArgs {
+struct ExperimentArgs {
     /// A file like those in scenarios/
     scenario: PathBuf,
     /// Change the scenario, as in load.writes_per_s=1000. May be repeated
@@ -63,7 +63,7 @@ struct SettingArgs {
 #[derive(clap::Args)]
 struct RunArgs {
     #[command(flatten)]
-    setting: SettingArgs,
+    experiment: ExperimentArgs,
     /// Where to write report.html and report.json
     #[arg(long, value_name = "DIR")]
     out: PathBuf,
@@ -96,14 +96,18 @@ pub(crate) fn run(args: Args) -> Result<()> {
             let folder = args.secrets.clone().context("give --secrets, the folder to make")?;
             edgeward_lab::make_secrets(&args.resolve()?, &folder)
         }
-        Action::Nodes { setting, data } => edgeward_lab::serve_nodes(&setting.resolve()?, &data),
+        Action::Nodes { experiment, data } => {
+            edgeward_lab::serve_nodes(&experiment.resolve()?, &data)
+        }
     }
 }
 
 fn run_scenario(args: RunArgs) -> Result<Report> {
-    let mut setting = args.setting.resolve()?;
-    setting.overrides.extend(args.duration.map(|it| format!("duration_s={:?}", it.as_secs_f64())));
-    let alone = setting.hosts.len() < 2 || args.external_nodes;
+    let mut experiment = args.experiment.resolve()?;
+    experiment
+        .overrides
+        .extend(args.duration.map(|it| format!("duration_s={:?}", it.as_secs_f64())));
+    let alone = experiment.hosts.len() < 2 || args.external_nodes;
     ensure!(alone || args.seed.is_some(), "give every machine the same --seed");
     // The system's temporary folder is often in memory, where a sync costs nothing.
     let parent = args.data.as_ref().unwrap_or(&args.out);
@@ -111,7 +115,7 @@ fn run_scenario(args: RunArgs) -> Result<Report> {
     let scratch = tempfile::Builder::new().prefix("run-").tempdir_in(parent)?;
     remove_on_interrupt(scratch.path())?;
     edgeward_lab::run(&RunOptions {
-        setting,
+        experiment,
         seed: args.seed.unwrap_or_else(|| rand::random::<u32>().into()),
         out: args.out,
         scratch: std::path::absolute(scratch.path())?,
@@ -152,10 +156,10 @@ fn conclude(report: &Report) -> Result<()> {
     Ok(())
 }
 
-impl SettingArgs {
-    fn resolve(self) -> Result<Setting> {
+impl ExperimentArgs {
+    fn resolve(self) -> Result<Experiment> {
         let Self { scenario, overrides, hosts, index: machine, secrets, binary } = self;
         let binary = binary.map_or_else(std::env::current_exe, Ok)?;
-        Ok(Setting { scenario, overrides, hosts, machine, secrets, binary })
+        Ok(Experiment { scenario, overrides, hosts, machine, secrets, binary })
     }
 }

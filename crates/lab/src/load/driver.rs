@@ -13,7 +13,7 @@ use edgeward_history::{Operation, Outcome, Record, Recorder};
 use edgeward_topology::SiteId;
 use rand::rngs::SmallRng;
 
-use super::watcher::Watcher;
+use super::deliveries::Watcher;
 use super::wire;
 use super::workload::{Draft, Query};
 use crate::clock::Clock;

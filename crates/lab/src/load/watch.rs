@@ -8,9 +8,9 @@ use edgeward_api::{self as api, Reason, action_result};
 use edgeward_history::{Delivery, Key, Operation};
 use tokio::time::{Instant, sleep, sleep_until};
 
+use super::deliveries::Watcher;
 use super::driver::{Driver, RETRY_PAUSE};
 use super::meter::Sent;
-use super::watcher::Watcher;
 use super::wire;
 use crate::plan::{Class, micros};
 use crate::tally::Measure;

@@ -4,8 +4,9 @@ use std::fmt;
 
 use super::{Summary, Trend, shown, whole_seconds};
 use crate::plan::SECOND_US;
-use crate::scenario::{Scenario, Target};
+use crate::scenario::Scenario;
 use crate::tally::{Count, Measure, Series, Worst};
+use crate::target::Target;
 
 const MS: f64 = 1e3;
 const S: f64 = 1e6;

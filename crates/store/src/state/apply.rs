@@ -12,7 +12,7 @@ use crate::history::{Edits, History};
 use crate::keys::{Entry, weight};
 use crate::limits::{MAX_EXPIRED_PER_STEP, MAX_ID_LEAD_MS};
 use crate::paged::Pager;
-use crate::run::Outcome;
+use crate::result_run::Outcome;
 use crate::transaction::{self, Effect, Plan};
 use crate::{Clock, Damage, Pages, Rejection, RequestId, Version, Written};
 

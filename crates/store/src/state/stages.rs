@@ -8,7 +8,7 @@ use crate::body::NEVER;
 use crate::keys::{Entry, weight};
 use crate::limits::{MAX_ID_LEAD_MS, MAX_PARTITION_BYTES, MAX_SCAN_ITEMS};
 use crate::paged::Pager;
-use crate::run::Outcome;
+use crate::result_run::Outcome;
 use crate::{
     Damage, Finding, Item, Obstacle, Pages, Rejection, Replaces, Restore, Summary, Version, Written,
 };

@@ -9,14 +9,14 @@ use edgeward_link::Rules;
 use edgeward_local::{Cluster, Spec};
 use edgeward_topology::{NodeId, SiteId, Topology};
 
-use crate::machine::{Warden, allowed_cores};
+use crate::machine::{Injector, allowed_cores};
 use crate::plan::Plan;
 use crate::scenario::Scenario;
 use crate::{Host, map};
 
 /// What every command of an experiment is told. All but `machine` is the same on every machine.
 #[derive(Clone, Debug, Default)]
-pub struct Setting {
+pub struct Experiment {
     /// The scenario file.
     pub scenario: PathBuf,
     /// Changes to it, each like `load.writes_per_s=1000`.
@@ -32,28 +32,28 @@ pub struct Setting {
 }
 
 /// Writes the certificates and keys that the machines of an experiment must share.
-pub fn make_secrets(setting: &Setting, folder: &Path) -> Result<()> {
-    let topology = setting.read()?.1;
+pub fn make_secrets(experiment: &Experiment, folder: &Path) -> Result<()> {
+    let topology = experiment.read()?.1;
     edgeward_local::make_secrets(&topology, folder)
 }
 
 /// Runs this machine's nodes in `folder` until they end, for a load that runs elsewhere. The first
 /// start in a folder founds their disks, and later ones take them up again.
-pub fn serve_nodes(setting: &Setting, folder: &Path) -> Result<()> {
-    ensure!(setting.secrets.is_some(), "give --hosts and --secrets, as for the load");
-    let plan = setting.plan(0)?;
-    let cluster = Cluster::create(setting.spec(&plan, folder)?)?;
+pub fn serve_nodes(experiment: &Experiment, folder: &Path) -> Result<()> {
+    ensure!(experiment.secrets.is_some(), "give --hosts and --secrets, as for the load");
+    let plan = experiment.plan(0)?;
+    let cluster = Cluster::create(experiment.spec(&plan, folder)?)?;
     cluster.start_all()?;
     eprintln!("Running {} node(s) in {}.", cluster.nodes().len(), folder.display());
     loop {
         std::thread::sleep(Duration::from_secs(1));
-        if let Some(crash) = Warden::crashes(&cluster).first() {
+        if let Some(crash) = Injector::crashes(&cluster).first() {
             bail!("{crash}");
         }
     }
 }
 
-impl Setting {
+impl Experiment {
     pub(crate) fn plan(&self, seed: u64) -> Result<Plan> {
         let (scenario, topology) = self.read()?;
         Plan::draw(scenario, seed, topology)

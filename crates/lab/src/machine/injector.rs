@@ -19,14 +19,14 @@ const READY_PATIENCE: Duration = Duration::from_secs(60);
 const READY_POLL: Duration = Duration::from_millis(20);
 
 #[derive(Clone, Copy)]
-pub(crate) struct Warden<'a> {
+pub(crate) struct Injector<'a> {
     pub(crate) plan: &'a Plan,
     pub(crate) cluster: &'a Cluster,
     pub(crate) shaper: Option<&'a Shaper>,
     pub(crate) clock: Clock,
 }
 
-/// What the warden has seen so far.
+/// What the injector has seen so far.
 #[derive(Default)]
 struct Log<'scope> {
     tally: Tally,
@@ -34,7 +34,7 @@ struct Log<'scope> {
     restarts: Vec<thread::ScopedJoinHandle<'scope, Option<u64>>>,
 }
 
-impl<'a> Warden<'a> {
+impl<'a> Injector<'a> {
     /// Returns when the plan has ended and every node has been started again, with the crashes.
     pub(crate) fn run(self) -> Result<(Tally, Vec<String>)> {
         thread::scope(|scope| {
