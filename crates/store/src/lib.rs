@@ -46,8 +46,13 @@ mod version;
 
 pub use body::Body;
 pub use command::{Clock, Command};
-pub use operation::*;
-pub use outcome::*;
+pub use operation::{
+    Action, Compare, Condition, Read, Replaces, RequestId, Restore, Summary, Test, Transaction,
+    Write,
+};
+pub use outcome::{
+    ActionResult, Change, Changes, Edit, Finding, Found, Item, Obstacle, Rejection, Written,
+};
 pub use page::{Damage, MemoryPages, PageId, Pages, Sealed};
 pub use state::{Export, Stage, State};
 pub use version::Version;
