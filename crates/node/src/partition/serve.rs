@@ -26,7 +26,7 @@ impl Partition {
         if term.stuck_since != Instant::NEVER {
             return cx.fail(key, self.unavailable(cx));
         }
-        if !has_room || term.reads.len() + term.controls.len() + term.watchers.len() > MAX_QUEUED {
+        if !has_room || term.reads.len() + term.controls.len() > MAX_QUEUED {
             return cx.answer(key, Err(Failure::Overloaded));
         }
         let (agreed_ms, is_restoring) = (cx.agreed_ms(), term.tenure.stage == Stage::Restoring);

@@ -16,9 +16,14 @@ use crate::{Answer, Failure, Instant, Operation};
 pub(crate) const WATCH_WAIT: Duration = ms(5000);
 /// Changes are kept this long after a watcher was last seen, and at least half of it.
 const KEEP_CHANGES_MS: u64 = 120_000;
+/// Counted apart from other requests: watchers wait by design, and must not keep writes out.
+const MAX_WATCHERS: usize = 16_384;
 
 impl Partition {
     pub(super) fn add_watcher(&mut self, key: JobKey, cx: &mut Context) {
+        if self.term().watchers.len() >= MAX_WATCHERS {
+            return cx.answer(key, Err(Failure::Overloaded));
+        }
         let Some(job) = cx.jobs.get(key) else { return };
         let until = cx.now() + WATCH_WAIT.min((job.deadline - cx.now()) * 3 / 4);
         if !self.answer_watcher(key, false, cx) {

@@ -1,6 +1,6 @@
 //! Bugs that were found by reading the code, each as the story that showed it.
 
-use edgeward_node::{Answer, Operation, Phase};
+use edgeward_node::{Answer, Failure, Operation, Phase};
 use edgeward_sim::{Cluster, Harm, Plan, Rare, Violation};
 use edgeward_storage::simulated::Restore;
 use edgeward_store::Read;
@@ -193,5 +193,22 @@ fn the_folders_of_nodes_that_stopped_cleanly_can_be_moved() -> Result<(), Violat
         cluster.heal();
         cluster.settle()?;
     }
+    cluster.finish()
+}
+
+#[test]
+fn a_crowd_of_watchers_does_not_keep_writes_out() -> Result<(), Violation> {
+    let mut cluster = Cluster::start(Plan::calm([1, 3, 1], &[Tolerance::LOCAL]))?;
+    cluster.put(0)?;
+    cluster.settle()?;
+    let leader = cluster.leader(0).expect("it has settled");
+    let Ok(Answer::Written(put)) = cluster.try_put(leader, 0)? else { panic!("nothing is amiss") };
+    let watch = Operation::Changes { after: put.version, prefix: Default::default() };
+    (0..17_000).for_each(|_| cluster.start_asking(leader, 0, watch.clone()));
+    cluster.wait(50)?;
+
+    assert_eq!(cluster.ask(leader, 0, watch)?, Err(Failure::Overloaded));
+    let answer = cluster.try_put(leader, 0)?;
+    assert!(answer.is_ok(), "{answer:?}");
     cluster.finish()
 }
