@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::Address;
 
 /// A configuration cannot be empty, so a vacancy's names this.
-pub(crate) const NOBODY: NodeId = NodeId(u16::MAX);
+pub(crate) const NOBODY: NodeId = NodeId::NOBODY;
 
 /// A partition's names, and where its generation's state begins.
 #[derive(Debug, Serialize, Deserialize)]

@@ -148,6 +148,7 @@ mod tests {
         check_refused("whether n0 was", |it| it.zones[0].sites[0].nodes[0].added = true);
         check_refused("n1 is missing", |it| _ = it.zones[0].sites[0].nodes.pop());
         check_refused("must be above n20", |it| it.zones[0].sites.push(site(10)));
+        check_refused("is reserved", |it| it.zones[0].sites.push(site(u16::MAX)));
         check_refused("added = true", |it| {
             it.zones[0].sites.push(site(21));
             it.zones[0].sites[2].nodes[0].added = false;

@@ -85,6 +85,8 @@ pub enum TopologyError {
     Malformed(String),
     #[error("{0} appears twice in the topology")]
     Duplicate(String),
+    #[error("the number of {0} is reserved: give that node a lower one")]
+    Reserved(NodeId),
     #[error("{0} is empty")]
     Empty(String),
     #[error("zone {from} gives a round trip to {to}, which is not a zone")]

@@ -43,3 +43,8 @@ id!(
     /// A zone's place in the topology's list of zones.
     ZoneId, "z"
 );
+
+impl NodeId {
+    /// Stands where a node must be named and there is none. No topology may have it.
+    pub const NOBODY: Self = Self(u16::MAX);
+}

@@ -231,6 +231,9 @@ fn check_names(file: &TopologyFile) -> Result<(), TopologyError> {
             check(format!("site {}", site.name), site.nodes.is_empty())?;
             for node in &site.nodes {
                 check(format!("node {}", node.id), false)?;
+                if node.id == NodeId::NOBODY {
+                    return Err(TopologyError::Reserved(node.id));
+                }
             }
         }
     }
