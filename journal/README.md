@@ -5,6 +5,7 @@ why we chose as we did, what failed, and what we guessed wrong.
 
 ## The protocol
 
+- [Three decisions that were argued](first-decisions.md): a core with no I/O, witnesses, and new names for disks that forget.
 - [A ballot for every handoff](handoff-ballots.md): why a move does not pass its ballot on, as DPaxos does.
 - [When an old intent may be forgotten](collection.md): the published rule loses data, and what we do instead.
 - [Ending a generation](generations.md): deleted partitions and lost zones, whose names live on.
@@ -71,6 +72,6 @@ why we chose as we did, what failed, and what we guessed wrong.
 - [Long runs](long-runs.md): whether anything drifts, and what an hour costs the lab.
 - [The history checker](history-checker.md): judging every operation of a run, not a sample.
 - [An audit from the outside](independent-audit.md): a client and checker that share no code with the rest.
-- [Reading for faults](reading-for-faults.md): five that no seed could draw.
+- [Reading for faults](reading-for-faults.md): those that no seed could draw.
 - [How the lab measures](measuring.md): the choices that keep it honest.
 - [Injecting delay](injecting-delay.md): accurately, and without paying for it in CPU.

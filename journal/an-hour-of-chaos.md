@@ -54,7 +54,7 @@ destroyed before the first were replaced. We could not trace that in those runs:
 From reading, we blamed three things. Repairs and copies waited while a node was in a storm. The budget for copies carried over
 only 20 ms. And a partition that had lost a disk waited in one queue with those that were only badly placed.
 
-All three were real, and `e8320f7` fixes them (`node/src/mending.rs`). But none was the cause. We ran the failed seed again with each node
+All three were real, and `e8320f7` fixes them (`node/src/context/urgency.rs`). But none was the cause. We ran the failed seed again with each node
 logging its queues every second, and the state of one partition in sixteen. Once under way, nodes were in a storm 7% of the time at most,
 and their queues held under ten partitions on average. Repairs were not waiting to begin. They began at once, and did not finish.
 

@@ -68,3 +68,16 @@ In 204, a node died with its clock ahead, and the leader's clock jumped
 before the dead node was missed. The two made a majority, and a partition refused every request ID as expired. The agreed
 time now leaps ahead only on readings that came after the leap was first seen. In 1187, a late frame from a member's earlier disk
 made its present one seem gone, and the leader never told it of the floor. Leaders now give up only on past members.
+
+## A second reading
+
+Another reader followed one write from the socket to the disk and back, and found two more.
+
+| what | why no test had seen it | now |
+|---|---|---|
+| Over 16,384 watchers of one partition made it refuse every write and read, for as long as they stayed. One connection with a read token may hold twice as many | The frontend counts watches apart from calls, but the partition counted them together. Scenarios have few watchers for each partition | Counted apart there too |
+| A topology could give a node the number 65535, which stands for nobody in a vacancy | Nothing numbers nodes from the top | Refused |
+
+It also found a bound that is looser than the documents said: a stream's small unread replies are counted in
+no pool. Counting them would add two atomic operations to every call, and refusals would take their place in the
+queue, so [the limits](../docs/limits.md#each-node) now say so instead.

@@ -14,7 +14,7 @@ remains of a disk that was set aside is the same question about another member.
   question.
 - **The directory** lists every partition, but hears of a move only afterwards.
 
-So a removal asks both of the last two (`frontend/reliance.rs`). Each node's sweep counts its replicas
+So a removal asks both of the last two (`frontend/cluster/reliance.rs`). Each node's sweep counts its replicas
 whose live intents name a member that is draining or gone, and says by which edition of the catalog
 it counted. Only when all of those are zero is the directory scanned, since that is the costly part.
 
