@@ -20,7 +20,7 @@ resend and 140 ms for a peer. So a busy node looked dead, and what followed made
 
 A turn now takes at most 8,192 parcels and 1,024 requests, and parcels first, since they are work that
 has been paid for. A stream may have 512 requests in the node's queue, so streams take turns. The rest
-wait in the stream's own lobby (`crates/server/src/frontend/lobby.rs`). Once that has stood for 150 ms,
+wait in the stream's own admission queue (`frontend/stream/admission.rs`). Once that has stood for 150 ms,
 which a burst or a pause does not, new calls are refused while those ahead have waited over 25 ms.
 
 | on a quiet machine, three runs | most completed | completed when offered twice that |
@@ -30,7 +30,7 @@ which a burst or a pause does not, new calls are refused while those ahead have 
 
 ## What failed
 
-- In `hot-partition`, 2,468 of about 50,000 requests to other partitions failed. We blamed the lobby,
+- In `hot-partition`, 2,468 of about 50,000 requests to other partitions failed. We blamed the admission queue,
   and gave them 150 ms while a hot partition is first in line. Then 2,492 failed, so that was not it.
   We now suspect that those of the flooding client queue behind its 360 MB/s in its own connection,
   where only the SDK could put them first. That was right: see below.
@@ -49,10 +49,10 @@ in `greedy-client`. Each cause showed only once the one before was gone.
 
 | cause | remedy |
 |---|---|
-| The SDK had one queue of 64 MiB to a node, and refused everybody when it was full. The lobby was one queue too, and told partitions apart by 256 bins, so one in 256 shared the flood's fate. | In both, partitions take turns (`crates/turns`), and a call is refused only behind its own long line, or a crowd. |
+| The SDK had one queue of 64 MiB to a node, and refused everybody when it was full. The admission queue was one queue too, and told partitions apart by 256 bins, so one in 256 shared the flood's fate. | In both, partitions take turns (`crates/turns`), and a call is refused only behind its own long line, or a crowd. |
 | The flood spent all of the client's retries. | Half of the budget is kept for partitions that have had little of it. |
 | Nearly every call of the flood was sent, decrypted and decoded, only to be refused. | After a final refusal, the SDK fails that partition's calls itself for 20 ms. |
-| Seats were freed as the node took a request, so megabytes queued for the log. | A stream has 512 KiB between its lobby and the sync. |
+| Credit was given back as the node took a request, so megabytes queued for the log. | A stream has 512 KiB between its admission queue and the sync. |
 | A leader commits without its slower follower, and ran far ahead of one that was checkpointing. Partitions led *there* had a p99 of 93 to 244 ms. | That room is held while a near follower is over 10 ms late, but for 40 ms at most, so a slow one leaves a stream 10 MB/s. |
 | A stream's task kept the thread for megabytes of calls, and nothing can overtake a full HTTP/2 window. | It yields after 256 calls, and the window is 1 MiB, not 4. A far client uploads more slowly for it. |
 | The saver and the compactor had as much of a node's one core as the node. | They run at nice 5. |

@@ -29,7 +29,7 @@ Their stream answered pings all along, so the SDK saw a healthy node with slow c
 | | |
 |---|---|
 | Take requests in whatever the backlog | Not built. It undoes the [overload](overload.md) rule that begun work goes first. |
-| Refuse stale submissions as the node reaches them | Not built. It still needs the node to get there, and covers neither the lobby nor one long turn. |
+| Refuse stale submissions as the node reaches them | Not built. It still needs the node to get there, and covers neither the admission queue nor one long turn. |
 | **Let the stream time its own calls out** | One timer for each stream, set for its earliest call. It does not matter why the node is late. |
 
 The stream waits 50 ms beyond the timeout, since the node's own verdict says more. Then it answers

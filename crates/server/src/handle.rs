@@ -45,15 +45,15 @@ pub struct Submission {
     /// Where their responses go.
     pub sink: ReplySink,
     /// The room that they take, if their sender counts it.
-    pub(crate) seats: Option<Seats>,
+    pub(crate) credit: Option<Credit>,
 }
 
 /// A submission's part of its stream's share of the node.
-pub(crate) struct Seats {
+pub(crate) struct Credit {
     /// Given up as the node takes the requests.
-    pub(crate) _in_queue: OwnedSemaphorePermit,
+    pub(crate) _requests: OwnedSemaphorePermit,
     /// For their bytes. Given up once the log and the followers have kept up with them.
-    pub(crate) luggage: OwnedSemaphorePermit,
+    pub(crate) bytes: OwnedSemaphorePermit,
 }
 
 pub(crate) struct Shared {
@@ -88,7 +88,7 @@ impl NodeHandle {
 
     /// Passes tagged requests to the node, and never waits. Each is answered exactly once.
     pub fn submit(&self, requests: Vec<(u64, Request)>, sink: &ReplySink) {
-        self.pass_on(Submission { requests, sink: sink.clone(), seats: None });
+        self.pass_on(Submission { requests, sink: sink.clone(), credit: None });
     }
 
     pub(crate) fn pass_on(&self, submission: Submission) {

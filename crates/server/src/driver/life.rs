@@ -8,8 +8,8 @@ use std::time::Duration;
 use edgeward_link::now_us;
 use edgeward_node::{Event, Frame, Node, Now, Phase};
 
+use super::credit::HeldCredit;
 use super::disk::{DiskEvent, DiskThreads};
-use super::luggage::Luggage;
 use super::sync_pacer::SyncPacer;
 use super::tickets::Tickets;
 use super::{Control, Driver, Ending, now};
@@ -34,7 +34,7 @@ pub(super) struct Life {
     stage: Stage,
     sync_pacer: SyncPacer,
     log_is_busy: bool,
-    luggage: Luggage,
+    held_credit: HeldCredit,
     disk_is_low: bool,
     files_are_original: bool,
     reported_phase: Option<Phase>,
@@ -73,7 +73,7 @@ impl Life {
             stage: Stage::Running,
             sync_pacer: SyncPacer::new(window.as_micros() as u64),
             log_is_busy: false,
-            luggage: Luggage::default(),
+            held_credit: HeldCredit::default(),
             disk_is_low: false,
             files_are_original,
             reported_phase: None,
@@ -185,7 +185,7 @@ impl Life {
             Input::Disk(DiskEvent::Synced { last, took_us }) => {
                 self.sync_pacer.note_sync(took_us);
                 self.log_is_busy = false;
-                self.luggage.handle_synced();
+                self.held_credit.handle_synced();
                 self.node.handle_synced(now, last);
             }
             Input::Disk(DiskEvent::Saved(id)) => self.node.handle_saved(now, id),
@@ -198,8 +198,8 @@ impl Life {
                 return Ok(count);
             }
             Input::Requests(Submission { requests, .. }) if requests.is_empty() => {}
-            Input::Requests(Submission { requests, sink, seats }) => {
-                seats.into_iter().for_each(|seats| self.luggage.take(seats));
+            Input::Requests(Submission { requests, sink, credit }) => {
+                credit.into_iter().for_each(|credit| self.held_credit.take(credit));
                 let count = requests.len();
                 let group = self.tickets.open_group(sink, count);
                 let issue = |(tag, request)| {
@@ -227,11 +227,11 @@ impl Life {
         {
             self.log_is_busy = true;
             self.sync_pacer.note_batch(now_us);
-            self.luggage.handle_batch();
+            self.held_credit.handle_batch();
             self.disk.append(batch);
         }
         let may_be_unwritten = self.log_is_busy || self.sync_pacer.is_holding_back();
-        self.luggage.release(may_be_unwritten, self.node.has_late_follower(), now_us);
+        self.held_credit.release(may_be_unwritten, self.node.has_late_follower(), now_us);
         while let Some(frame) = self.node.poll_frame() {
             driver.send(frame, now_us);
         }

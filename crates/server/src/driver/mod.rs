@@ -4,10 +4,10 @@
 //! old or damaged; the next begins as soon as there is a disk to begin it on. Connections and the
 //! handle carry on throughout.
 
+mod credit;
 mod disk;
 mod faults;
 mod life;
-mod luggage;
 mod sync_pacer;
 mod tickets;
 mod window;

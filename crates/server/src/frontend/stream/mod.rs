@@ -1,7 +1,7 @@
 //! Serves one batched stream: a batch in is one submission to the node, and whatever the node has
 //! answered by the time the socket is ready is one batch out.
 
-mod lobby;
+mod admission;
 mod unanswered;
 
 use std::collections::VecDeque;
@@ -16,7 +16,7 @@ use tokio::sync::mpsc;
 use tokio_stream::wrappers::ReceiverStream;
 use tonic::{Code, Status, Streaming};
 
-use self::lobby::Lobby;
+use self::admission::Admission;
 use self::unanswered::Unanswered;
 use super::caller::{Admitted, Caller, DEFAULT_TIMEOUT, Keyspaces};
 use super::quota::{LARGE_REPLY_BYTES, Pool, Room};
@@ -41,7 +41,7 @@ pub(super) fn open(caller: Arc<Caller>, inbound: Streaming<CallBatch>) -> Replie
         caller,
         sink,
         keyspaces: Keyspaces::default(),
-        lobby: Lobby::new(),
+        admission: Admission::new(),
         unanswered: Unanswered::new(),
         unread: VecDeque::new(),
         owes_batch: true,
@@ -56,7 +56,7 @@ struct Session {
     caller: Arc<Caller>,
     sink: ReplySink,
     keyspaces: Keyspaces,
-    lobby: Lobby,
+    admission: Admission,
     unanswered: Unanswered,
     /// With their sizes.
     unread: VecDeque<(Reply, usize, Option<Room>)>,
@@ -84,7 +84,7 @@ impl Session {
                 biased;
                 _ = responses.recv_many(&mut answered, usize::MAX) => self.take(&mut answered),
                 overdue = self.unanswered.overdue() => self.time_out(overdue),
-                () = self.lobby.room_freed(), if !self.lobby.is_empty() => self.pass_on(),
+                () = self.admission.room_freed(), if !self.admission.is_empty() => self.pass_on(),
                 slot = outbound.reserve(), if self.has_output() => {
                     let batch = self.batch(!is_open);
                     match slot {
@@ -136,7 +136,7 @@ impl Session {
             || Error::new(Reason::Malformed, "the call has no request that this node knows");
         let request = call.request.ok_or_else(empty)?;
         let partition = request.partition_hash();
-        if !self.lobby.lets_in(partition, now_us) {
+        if !self.admission.lets_in(partition, now_us) {
             self.caller.handle.metrics().shed_requests.inc();
             return Err(Pool::Calls.refusal());
         }
@@ -147,14 +147,14 @@ impl Session {
         let (admitted, request) = self.caller.admit(request, timeout, &mut self.keyspaces)?;
         let deadline_us = now_us + 1000 * u64::from(request.timeout_ms);
         let tag = self.unanswered.insert(call.tag, admitted, deadline_us);
-        self.lobby.push(partition, tag, request, now_us);
+        self.admission.push(partition, tag, request, now_us);
         Ok(())
     }
 
     fn pass_on(&mut self) {
-        if let Some((requests, seats)) = self.lobby.take(now_us()) {
-            let (sink, seats) = (self.sink.clone(), Some(seats));
-            self.caller.handle.pass_on(Submission { requests, sink, seats });
+        if let Some((requests, credit)) = self.admission.take(now_us()) {
+            let (sink, credit) = (self.sink.clone(), Some(credit));
+            self.caller.handle.pass_on(Submission { requests, sink, credit });
         }
     }
 

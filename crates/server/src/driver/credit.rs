@@ -1,26 +1,26 @@
-//! Holds the room that each stream has for bytes, until the node and its followers have dealt with
-//! them. A stream that sends much then waits in its own lobby, and not in the queues that all share.
+//! Holds each stream's credit for bytes, until the node and its followers have dealt with them.
+//! A stream that sends much then waits in its own admission queue, not in those that all share.
 
 use tokio::sync::OwnedSemaphorePermit;
 
-use crate::handle::Seats;
+use crate::handle::Credit;
 
 /// The longest that a late follower holds anything up. However slow it is, a stream may still send
 /// ten megabytes a second.
 const LONGEST_HOLD_US: u64 = 40_000;
 
-/// The room of the requests at each stage. The streams' own limits bound it.
+/// The credit of the requests at each stage. The streams' own limits bound it.
 #[derive(Default)]
-pub(super) struct Luggage {
+pub(super) struct HeldCredit {
     unwritten: Vec<OwnedSemaphorePermit>,
     unsynced: Vec<OwnedSemaphorePermit>,
     synced: Vec<OwnedSemaphorePermit>,
     released_at_us: u64,
 }
 
-impl Luggage {
-    pub(super) fn take(&mut self, seats: Seats) {
-        self.unwritten.push(seats.luggage);
+impl HeldCredit {
+    pub(super) fn take(&mut self, credit: Credit) {
+        self.unwritten.push(credit.bytes);
     }
 
     pub(super) fn handle_batch(&mut self) {

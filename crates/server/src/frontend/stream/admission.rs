@@ -11,34 +11,34 @@ use edgeward_node::Request;
 use edgeward_turns::Turns;
 use tokio::sync::Semaphore;
 
-use crate::handle::{Seats, payload};
+use crate::handle::{Credit, payload};
 
 /// How many of a stream's requests may be in the node's queue.
-const SEATS: usize = 512;
+const MAX_REQUESTS: usize = 512;
 /// How many of its bytes may be there or in a log that is not synced. The last request may go over.
-const LUGGAGE_BYTES: usize = 512 << 10;
+const MAX_BYTES: usize = 512 << 10;
 /// A call is refused if those ahead of it have waited for longer.
 const LONGEST_WAIT_US: u64 = 25_000;
 /// A queue that has stood for less than this is a burst or a pause, and is left to drain.
 const BURST_US: u64 = 150_000;
 
-pub(super) struct Lobby {
-    seats: Arc<Semaphore>,
-    luggage: Arc<Semaphore>,
-    /// Those for whom there is room, and their bytes.
-    party: (Vec<(u64, Request)>, usize),
+pub(super) struct Admission {
+    request_credit: Arc<Semaphore>,
+    byte_credit: Arc<Semaphore>,
+    /// The requests for which there is credit, and their bytes.
+    admitted: (Vec<(u64, Request)>, usize),
     waiting: Turns<(u64, Request)>,
     /// When the queue was last found empty by a call.
     clear_at_us: u64,
     refused_at_us: Option<u64>,
 }
 
-impl Lobby {
+impl Admission {
     pub(super) fn new() -> Self {
         Self {
-            seats: Arc::new(Semaphore::new(SEATS)),
-            luggage: Arc::new(Semaphore::new(LUGGAGE_BYTES)),
-            party: (Vec::new(), 0),
+            request_credit: Arc::new(Semaphore::new(MAX_REQUESTS)),
+            byte_credit: Arc::new(Semaphore::new(MAX_BYTES)),
+            admitted: (Vec::new(), 0),
             waiting: Turns::default(),
             clear_at_us: 0,
             refused_at_us: None,
@@ -65,7 +65,7 @@ impl Lobby {
     /// The connection's quota bounds how many are pushed.
     pub(super) fn push(&mut self, partition: u64, tag: u64, request: Request, now_us: u64) {
         if self.waiting.is_empty() && self.has_room() {
-            self.seat(tag, request);
+            self.admit(tag, request);
         } else {
             self.waiting.push(partition, (tag, request), now_us);
         }
@@ -77,35 +77,36 @@ impl Lobby {
 
     /// Resolves once there is room for one more.
     pub(super) async fn room_freed(&self) {
-        drop((self.luggage.acquire().await, self.seats.acquire().await));
+        drop((self.byte_credit.acquire().await, self.request_credit.acquire().await));
     }
 
     /// As many tagged requests as there is room for, and the room that they take.
-    pub(super) fn take(&mut self, now_us: u64) -> Option<(Vec<(u64, Request)>, Seats)> {
+    pub(super) fn take(&mut self, now_us: u64) -> Option<(Vec<(u64, Request)>, Credit)> {
         while self.has_room()
             && let Some(((tag, mut request), waited_us)) = self.waiting.pop(now_us)
         {
             request.timeout_ms = request.timeout_ms.saturating_sub((waited_us / 1000) as u32);
-            self.seat(tag, request);
+            self.admit(tag, request);
         }
-        let (requests, bytes) = std::mem::take(&mut self.party);
+        let (requests, bytes) = std::mem::take(&mut self.admitted);
         let claim = |room: &Arc<Semaphore>, wanted: usize| {
             let count = wanted.min(room.available_permits()) as u32;
             room.clone().try_acquire_many_owned(count).expect("nobody else takes any")
         };
         let count = Some(requests.len()).filter(|count| *count > 0)?;
-        let (_in_queue, luggage) = (claim(&self.seats, count), claim(&self.luggage, bytes));
-        Some((requests, Seats { _in_queue, luggage }))
+        let (_requests, bytes) =
+            (claim(&self.request_credit, count), claim(&self.byte_credit, bytes));
+        Some((requests, Credit { _requests, bytes }))
     }
 
     fn has_room(&self) -> bool {
-        self.party.0.len() < self.seats.available_permits()
-            && self.party.1 < self.luggage.available_permits()
+        self.admitted.0.len() < self.request_credit.available_permits()
+            && self.admitted.1 < self.byte_credit.available_permits()
     }
 
-    fn seat(&mut self, tag: u64, request: Request) {
-        self.party.1 += payload(&request);
-        self.party.0.push((tag, request));
+    fn admit(&mut self, tag: u64, request: Request) {
+        self.admitted.1 += payload(&request);
+        self.admitted.0.push((tag, request));
     }
 }
 
@@ -123,54 +124,58 @@ mod tests {
     }
 
     /// Offers calls for these partitions, each tagged with its own, and says how many were let in.
-    fn offer(lobby: &mut Lobby, partitions: impl Iterator<Item = u64>, now_us: u64) -> usize {
+    fn offer(
+        admission: &mut Admission,
+        partitions: impl Iterator<Item = u64>,
+        now_us: u64,
+    ) -> usize {
         let enter = |partition: &u64| {
-            let is_in = lobby.lets_in(*partition, now_us);
-            is_in.then(|| lobby.push(*partition, *partition, request(10), now_us)).is_some()
+            let is_in = admission.lets_in(*partition, now_us);
+            is_in.then(|| admission.push(*partition, *partition, request(10), now_us)).is_some()
         };
         partitions.filter(enter).count()
     }
 
     #[test]
-    fn a_burst_waits_for_seats_and_is_not_refused() {
-        let mut lobby = Lobby::new();
-        assert_eq!(offer(&mut lobby, 0..5000, 1_000_000), 5000);
-        let (requests, seats) = lobby.take(1_000_000).unwrap();
-        assert_eq!(requests.len(), SEATS);
-        assert!(lobby.take(1_000_000).is_none());
-        assert_eq!(offer(&mut lobby, 0..10, 1_100_000), 10);
-        drop(seats);
-        assert_eq!(lobby.take(1_100_000).unwrap().0[0].1.timeout_ms, 900);
+    fn a_burst_waits_for_credit_and_is_not_refused() {
+        let mut admission = Admission::new();
+        assert_eq!(offer(&mut admission, 0..5000, 1_000_000), 5000);
+        let (requests, credit) = admission.take(1_000_000).unwrap();
+        assert_eq!(requests.len(), MAX_REQUESTS);
+        assert!(admission.take(1_000_000).is_none());
+        assert_eq!(offer(&mut admission, 0..10, 1_100_000), 10);
+        drop(credit);
+        assert_eq!(admission.take(1_100_000).unwrap().0[0].1.timeout_ms, 900);
     }
 
     #[test]
     fn a_hot_partition_is_refused_while_every_other_goes_ahead_of_it() {
-        let mut lobby = Lobby::new();
-        offer(&mut lobby, std::iter::repeat_n(7, 5000), 0);
-        let first = lobby.take(0);
-        assert_eq!(offer(&mut lobby, [7; 10].into_iter(), 200_000), 0);
-        assert_eq!(offer(&mut lobby, 8..400, 200_000), 392);
+        let mut admission = Admission::new();
+        offer(&mut admission, std::iter::repeat_n(7, 5000), 0);
+        let first = admission.take(0);
+        assert_eq!(offer(&mut admission, [7; 10].into_iter(), 200_000), 0);
+        assert_eq!(offer(&mut admission, 8..400, 200_000), 392);
         drop(first);
-        let (requests, _) = lobby.take(200_000).unwrap();
+        let (requests, _) = admission.take(200_000).unwrap();
         assert_eq!(requests.iter().filter(|(tag, _)| *tag != 7).count(), 392);
     }
 
     #[test]
     fn a_standing_crowd_has_everybody_refused() {
-        let mut lobby = Lobby::new();
-        offer(&mut lobby, 0..2000, 0);
-        assert_eq!(offer(&mut lobby, 5000..5010, 200_000), 0);
+        let mut admission = Admission::new();
+        offer(&mut admission, 0..2000, 0);
+        assert_eq!(offer(&mut admission, 5000..5010, 200_000), 0);
     }
 
     #[test]
     fn bytes_hold_their_room_after_the_node_has_taken_them() {
-        let mut lobby = Lobby::new();
-        (0..2).for_each(|tag| lobby.push(7, tag, request(2 * LUGGAGE_BYTES), 0));
-        let (requests, seats) = lobby.take(0).unwrap();
-        let luggage = { seats }.luggage;
+        let mut admission = Admission::new();
+        (0..2).for_each(|tag| admission.push(7, tag, request(2 * MAX_BYTES), 0));
+        let (requests, credit) = admission.take(0).unwrap();
+        let bytes = { credit }.bytes;
         assert_eq!(requests.len(), 1);
-        assert!(lobby.take(0).is_none());
-        drop(luggage);
-        assert_eq!(lobby.take(0).unwrap().0.len(), 1);
+        assert!(admission.take(0).is_none());
+        drop(bytes);
+        assert_eq!(admission.take(0).unwrap().0.len(), 1);
     }
 }
