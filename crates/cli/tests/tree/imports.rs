@@ -61,12 +61,12 @@ struct Modules(BTreeMap<Name, Vec<Name>>);
 impl Modules {
     fn read(name: &str) -> Result<Self> {
         let (folder, mut modules) = (format!("crates/{name}/src"), BTreeMap::new());
-        for file in files(&folder, "rs")? {
+        for file in files(&folder, "rs")?.iter().filter(|file| !file.ends_with("tests.rs")) {
             let path = file.strip_prefix(Path::new(ROOT).join(&folder))?.with_extension("");
             let mut module: Name = path.iter().map(|it| it.to_string_lossy().into()).collect();
             module.pop_if(|last| ["mod", "lib", "main"].contains(&last.as_str()));
             let mut imports = Vec::new();
-            for item in syn::parse_file(&fs::read_to_string(&file)?)?.items {
+            for item in syn::parse_file(&fs::read_to_string(file)?)?.items {
                 if let Item::Use(item) = item {
                     flatten(&item.tree, module.clone(), &mut imports);
                 }
