@@ -79,7 +79,8 @@ impl Configuration {
     }
 }
 
-pub(crate) fn is_majority(group: &[Member], voted: impl Fn(Member) -> bool) -> bool {
+/// Whether more than half of a group pass the test.
+pub fn is_majority(group: &[Member], voted: impl Fn(Member) -> bool) -> bool {
     group.iter().filter(|member| voted(**member)).count() > group.len() / 2
 }
 

@@ -23,7 +23,7 @@ mod value;
 pub use acceptor::Acceptor;
 pub use ballot::{Ballot, Incarnation, Member, PartitionId, ReadRound, Slot};
 pub use blob::Blob;
-pub use configuration::Configuration;
+pub use configuration::{Configuration, is_majority};
 pub use intents::{Floor, Intent, Intents};
 pub use leader::{Leader, Reach};
 pub use log::{Chosen, Entry, Log};

@@ -8,7 +8,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use edgeward_paxos::{Configuration, Member};
+use edgeward_paxos::{Configuration, Member, is_majority};
 
 use crate::Instant;
 use crate::context::Context;
@@ -76,7 +76,7 @@ impl Copied {
 
 /// Nodes that are in doubt do not count as up, so no majority of a group ever gives up together.
 fn can_do_without_me(configuration: &Configuration, cx: &Context) -> bool {
-    let serves = |member: &&Member| **member != cx.me && cx.peers.is_confirmed(**member);
+    let serves = |member| member != cx.me && cx.peers.is_confirmed(member);
     let mut mine = configuration.groups().filter(|group| group.contains(&cx.me));
-    mine.all(|group| group.iter().filter(serves).count() > group.len() / 2)
+    mine.all(|group| is_majority(group, serves))
 }

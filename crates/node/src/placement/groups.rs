@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 use std::time::Duration;
 
-use edgeward_paxos::{Configuration, Member, PartitionId, Reach};
+use edgeward_paxos::{Configuration, Member, PartitionId, Reach, is_majority};
 use edgeward_topology::{NodeId, SiteId, Topology, ZoneId};
 
 use super::teams::preference;
@@ -222,8 +222,7 @@ impl<'a> Placer<'a> {
             self.current.is_none_or(|current| current.holds_data(*member))
                 || !self.cx.peers.just_returned(member.node, SETTLE, self.cx.now())
         };
-        group.iter().filter(|it| self.cx.peers.is_up(**it) && is_steady(it)).count()
-            > group.len() / 2
+        is_majority(group, |member| self.cx.peers.is_up(member) && is_steady(&member))
     }
 
     fn is_current(&self, group: &[Member]) -> bool {
@@ -254,6 +253,14 @@ pub(crate) fn is_lost(member: Member, cx: &Context) -> bool {
         || down_for.is_some_and(|down_for| down_for >= cx.settings.repair_after)
 }
 
+/// Whether load may be shifted to another node: it takes partitions, and has been up for a while.
+pub(crate) fn may_be_given_more(node: NodeId, cx: &Context) -> bool {
+    node != cx.me.node
+        && cx.catalog.topology.is_active(node)
+        && cx.peers.is_confirmed(cx.peers.member(node))
+        && !cx.peers.just_returned(node, SETTLE, cx.now())
+}
+
 /// Whether a node is too near its limit to be given more.
 pub(crate) fn is_full(node: NodeId, cx: &Context) -> bool {
     cx.peers.load(node).requests_per_second > cx.settings.full_rate / 4 * 3
@@ -270,8 +277,7 @@ pub(crate) fn unavailable<'a>(
     cx: &Context,
 ) -> Failure {
     let groups = configurations.flat_map(Configuration::groups);
-    let lost =
-        groups.filter(|it| it.iter().filter(|it| cx.peers.is_up(**it)).count() <= it.len() / 2);
+    let lost = groups.filter(|it| !is_majority(it, |member| cx.peers.is_up(member)));
     let zones = lost.filter_map(|group| cx.zone_of(group[0].node));
     let mut names: Vec<_> =
         zones.map(|zone| cx.catalog.topology.zone(zone).name.as_str()).collect();
@@ -290,8 +296,7 @@ pub(crate) fn regroup(
     is_alive: impl Fn(Member) -> bool,
     cx: &Context,
 ) -> Option<Configuration> {
-    let is_alive =
-        |group: &[Member]| group.iter().filter(|it| is_alive(**it)).count() > group.len() / 2;
+    let is_alive = |group: &[Member]| is_majority(group, &is_alive);
     let mut groups: Vec<_> = current.groups().collect();
     // The sort is stable, so groups that hold data stay ahead of witnesses.
     groups.sort_by_key(|group| (!group.contains(&cx.me), !is_alive(group)));

@@ -8,7 +8,8 @@ mod teams;
 
 pub(crate) use demand::Demand;
 pub(crate) use groups::{
-    Placer, SETTLE, is_full, is_lost, regroup, successors, too_few_nodes, unavailable,
+    Placer, SETTLE, is_full, is_lost, may_be_given_more, regroup, successors, too_few_nodes,
+    unavailable,
 };
 pub(crate) use registrars::registrars;
 pub(crate) use swap::{Swap, choose_newcomer};

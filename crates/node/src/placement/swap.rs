@@ -3,7 +3,7 @@
 use edgeward_paxos::Configuration;
 use edgeward_topology::NodeId;
 
-use super::groups::SETTLE;
+use super::groups::may_be_given_more;
 use crate::context::Context;
 
 /// A member is replaced only if it holds a quarter more than the newcomer, and this many more.
@@ -20,7 +20,7 @@ impl Swap {
     /// `configuration` with the swap made, if it still can be.
     pub(crate) fn apply(self, configuration: Configuration, cx: &Context) -> Configuration {
         let is_member = configuration.members().iter().any(|member| member.node == self.new);
-        if is_member || !is_usable(self.new, cx) {
+        if is_member || !may_be_given_more(self.new, cx) {
             return configuration;
         }
         let mut groups: Vec<_> = configuration.groups().map(<[_]>::to_vec).collect();
@@ -44,7 +44,8 @@ impl Swap {
 /// An added node of this zone that has too few, and how many fewer than the fullest.
 pub(crate) fn choose_newcomer(cx: &mut Context) -> Option<(NodeId, u32)> {
     let topology = &cx.catalog.topology;
-    let nodes = topology.zone(cx.zone).nodes.iter().copied().filter(|it| is_usable(*it, cx));
+    let nodes =
+        topology.zone(cx.zone).nodes.iter().copied().filter(|it| may_be_given_more(*it, cx));
     let most = nodes.clone().map(|node| replicas(node, cx)).max()?;
     let added = nodes.filter(|node| topology.node(*node).is_some_and(|node| node.added));
     let short: Vec<_> = added.filter(|node| is_fuller(most, replicas(*node, cx))).collect();
@@ -59,11 +60,4 @@ fn is_fuller(replicas: u32, than: u32) -> bool {
 
 fn replicas(node: NodeId, cx: &Context) -> u32 {
     cx.peers.load(node).replicas
-}
-
-fn is_usable(node: NodeId, cx: &Context) -> bool {
-    node != cx.me.node
-        && cx.catalog.topology.is_active(node)
-        && cx.peers.is_confirmed(cx.peers.member(node))
-        && !cx.peers.just_returned(node, SETTLE, cx.now())
 }

@@ -5,7 +5,7 @@ use edgeward_topology::NodeId;
 use crate::context::{Context, Index};
 use crate::frame::Load;
 use crate::partition::Partitions;
-use crate::placement::{SETTLE, is_full};
+use crate::placement::{is_full, may_be_given_more};
 use crate::{Instant, Reason};
 
 /// A node sheds only if it has this much more than the other, as a ratio and as a number.
@@ -60,13 +60,8 @@ impl Balancer {
     fn choose_heir(&self, cx: &Context) -> Option<(NodeId, f32, usize)> {
         let topology = &cx.catalog.topology;
         let rate = |node: &NodeId| cx.peers.load(*node).requests_per_second;
-        let is_usable = |node: &NodeId| {
-            *node != cx.me.node
-                && topology.is_active(*node)
-                && cx.peers.is_confirmed(cx.peers.member(*node))
-                && !cx.peers.just_returned(*node, SETTLE, cx.now())
-                && !cx.peers.is_strained(*node, cx.now())
-        };
+        let is_usable =
+            |node: &NodeId| may_be_given_more(*node, cx) && !cx.peers.is_strained(*node, cx.now());
         let site = || topology.site(cx.site).nodes.iter().copied().filter(is_usable);
         let zone = || topology.zone(cx.zone).nodes.iter().copied().filter(is_usable);
         let is_site_full =

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use edgeward_paxos::{Ballot, Configuration, Member};
+use edgeward_paxos::{Ballot, Configuration, Member, is_majority};
 use rand::Rng;
 
 use super::{ELECTION_WITHIN, TRIAL_WITHIN, Trouble, Turn};
@@ -290,7 +290,7 @@ impl Partition {
         let own = self.own_configuration(cx)?;
         let voted = |member| trial.voters.contains(&member);
         match self.home_jury(cx) {
-            Some(jury) if jury.iter().filter(|it| voted(**it)).count() <= jury.len() / 2 => None,
+            Some(jury) if !is_majority(jury, voted) => None,
             Some(_) => regroup(own, |member| cx.peers.is_up(member), cx),
             None => {
                 let is_alive = |it| voted(it) || own.holds_data(it) && cx.peers.is_up(it);
