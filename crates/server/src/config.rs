@@ -10,7 +10,7 @@ use edgeward_topology::{NodeId, Topology};
 
 use crate::{Secrets, SecretsError};
 
-/// Everything that [`crate::run`] needs.
+/// Everything that [`crate::run()`] needs.
 pub struct Config {
     /// Which node this is, and how it behaves.
     pub settings: Settings,

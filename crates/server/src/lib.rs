@@ -1,6 +1,6 @@
 //! One node on real sockets, disks and time.
 //!
-//! [`run`] puts the parts together. Requests come in through `clients` and [`frontend`], and cross
+//! [`run()`] puts the parts together. Requests come in through `clients` and [`frontend`], and cross
 //! a [`NodeHandle`] to the `driver`, which owns the node. Frames travel through `peers`.
 
 mod activity;

@@ -1,7 +1,7 @@
 //! Whole clusters of real nodes, on a simulated network, disk and clock, from one seed.
 //!
 //! A [`Plan`] says what a [`Cluster`] is like. [`run`] draws one from a seed, and takes it through
-//! load, faults and recovery; [`campaign`] does that for many seeds. A test can instead drive a
+//! load, faults and recovery; [`campaign()`] does that for many seeds. A test can instead drive a
 //! cluster step by step. Either way, everything in `checks` is checked all along.
 //!
 //! ```

@@ -1,8 +1,10 @@
 //! Notices that a follower in this zone is falling behind.
 //!
-//! A leader commits without its slowest follower, so nothing in the protocol keeps a flood from
-//! piling up in front of one, and of all that it leads itself. One Accept at a time is timed for each
-//! peer. A connection keeps its order, so that one's wait is everybody's.
+//! A leader commits without its slowest follower, so nothing in the protocol keeps a flood of Accepts
+//! from piling up at that follower, where they also delay the partitions that it leads itself. The
+//! driver therefore holds heavy senders back while a follower is late.
+//!
+//! One Accept at a time is timed for each peer. A connection keeps its order, so the others wait as long.
 
 use std::time::Duration;
 

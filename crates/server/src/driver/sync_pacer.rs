@@ -5,7 +5,7 @@
 
 /// Syncs start this many times their own length apart.
 const LENGTHS_APART: u64 = 4;
-/// But never more than this many tenths of the flush window, which then holds three turns.
+/// But never more than 3.4 flush windows apart, so that a batch gathers three turns at most.
 const MOST_TENTHS_OF_WINDOW: u64 = 34;
 
 pub(super) struct SyncPacer {

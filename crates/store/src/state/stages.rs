@@ -63,7 +63,7 @@ impl State {
     /// nothing else happens first.
     pub fn retirement_ms(&self, result_ttl_ms: u64) -> Option<u64> {
         let results_ms = || self.contents.results.newest_ms().saturating_add(result_ttl_ms + 1);
-        self.contents.is_husk().then(|| results_ms().max(self.changes_kept_until_ms()))
+        self.contents.is_deleted_and_still().then(|| results_ms().max(self.changes_kept_until_ms()))
     }
 
     /// The keys from `start` on, as far as one page of a scan goes.
@@ -90,7 +90,7 @@ impl State {
 impl Contents {
     /// Retires the partition if its version and its horizon are all that is left of it.
     pub(super) fn retire_if_spent(&mut self) {
-        if self.is_husk()
+        if self.is_deleted_and_still()
             && self.history.is_none()
             && self.results.newest_ms() < self.clock.horizon_ms
         {
@@ -174,7 +174,8 @@ impl Contents {
         self.clock.now_ms.saturating_add(MAX_ID_LEAD_MS + 1)
     }
 
-    fn is_husk(&self) -> bool {
+    /// Deleted, with no restore or expiry under way: only a new write could change it.
+    fn is_deleted_and_still(&self) -> bool {
         self.deleted && self.stage == Stage::Open && self.expires_at_ms == NEVER
     }
 }
