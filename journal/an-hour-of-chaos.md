@@ -87,7 +87,7 @@ Of the 124 that we followed, 17 lost their leader for good in those same two sec
    is enough. An empty member is better than a lost one: it votes, and the partition survives the next disk while the copy is still under way.
 
 `sim/tests/sim/repair.rs` has a story for the second and the third, and both fail on the old code. Its story of one storm after another
-passes on the old code too. The backlog's bound has no test of its own.
+passes on the old code too. The backlog's bound is tested in `node/backlog.rs`, since no simulated node is short of turns.
 
 ## The same seed again
 

@@ -67,7 +67,8 @@ Two seeds failed for reasons that had nothing to do with copies.
 In 204, a node died with its clock ahead, and the leader's clock jumped
 before the dead node was missed. The two made a majority, and a partition refused every request ID as expired. The agreed
 time now leaps ahead only on readings that came after the leap was first seen. In 1187, a late frame from a member's earlier disk
-made its present one seem gone, and the leader never told it of the floor. Leaders now give up only on past members.
+made its present one seem gone, and the leader never told it of the floor. Leaders now give up only on past members
+(the protocol's story `seemed_gone`).
 
 ## A second reading
 

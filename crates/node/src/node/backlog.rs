@@ -131,3 +131,51 @@ fn may_wait(parcel: &Parcel, is_unsettled: impl Fn(PartitionId) -> bool) -> bool
         _ => false,
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use edgeward_paxos::{Ballot, Member};
+    use edgeward_storage::simulated::Drive;
+    use edgeward_topology::{NodeId, Topology, TopologyFile};
+
+    use super::*;
+    use crate::frame::Poll;
+    use crate::{Frame, Now, Settings};
+
+    fn at(since_start: Duration) -> Now {
+        Now { instant: Instant(0) + since_start, unix_ms: since_start.as_millis() as u64 }
+    }
+
+    /// A node that has just been sent `count` parcels of the kind that may wait.
+    fn flooded(count: usize) -> Node {
+        let addresses = |node| (format!("{node}:1"), format!("{node}:2"));
+        let topology = Topology::new(TopologyFile::grid([1, 3, 1], |_, _| 0, addresses)).unwrap();
+        let (drive, cluster) = (Drive::new(0), topology.cluster_id());
+        drive.found(cluster, 0).unwrap();
+        let (recovered, start) = (drive.open(cluster, 0, 1).unwrap().recovered, at(ms(0)));
+        let mut node =
+            Node::start(Settings::new(NodeId(0)), topology, recovered, 0, start).unwrap();
+        let header = Header { from: Member::founding(NodeId(1)), ..node.header() };
+        let poll = Parcel::Failover(PartitionId(0, 0), Box::new(Poll::Check(Ballot::default())));
+        node.handle_frame(start, Frame { header, parcels: vec![poll; count] });
+        node
+    }
+
+    #[test]
+    fn a_node_that_gets_few_turns_keeps_no_parcel_waiting_for_long() {
+        let mut node = flooded(1000);
+        node.flush(at(ms(0)));
+        node.flush(at(ms(100)));
+        assert!(!node.backlog.is_empty(), "while turns come often, each takes only a slice");
+        node.flush(at(ms(1000)));
+        assert!(node.backlog.is_empty());
+    }
+
+    #[test]
+    fn a_turn_stays_short_however_much_is_overdue() {
+        let mut node = flooded(10 * MOST_OVERDUE);
+        let before = node.backlog.waiting.len();
+        node.flush(at(LONGEST_WAIT));
+        assert_eq!(before - node.backlog.waiting.len(), MOST_OVERDUE);
+    }
+}

@@ -6,6 +6,7 @@
 //! | `stand n1 n1/n2/n3 [n4]` | n1 stands with that intent (`/` parts groups), above n4's promise |
 //! | `propose n1 x [MIB]`, `warm n1 n4,n5`, `declare n1 HEIR CONFIGURATION` | a leader's calls |
 //! | `read`, `resend`, `discard`, `checkpoint`, `crash`, `slow-disk`, `sync` | each with a node |
+//! | `resend n1 n3` | n1 resends while n3 seems to be gone |
 //! | `run [FILTER]` | delivers matching packets, and the matching packets they cause |
 //! | `deliver FILTER` | delivers and prints the matching packets that are in flight now |
 //! | `repeat FILTER` | delivers again the last matching packet that was delivered |
@@ -72,6 +73,7 @@ impl Story {
             ("declare", [heir, place]) => Action::Declare(members(heir)[0], configuration(place)),
             ("read", []) => Action::Read,
             ("resend", []) => Action::Resend,
+            ("resend", [gone]) => Action::ResendWithout(members(gone)[0]),
             ("discard", []) => Action::Discard,
             ("checkpoint", []) => Action::Checkpoint,
             ("crash", []) => Action::Crash,

@@ -33,6 +33,8 @@ pub(crate) enum Action {
     Warm(Vec<Member>),
     Declare(Member, Configuration),
     Resend,
+    /// Resends while this member seems to be gone.
+    ResendWithout(Member),
     Resign,
     StopCollecting,
     Discard,

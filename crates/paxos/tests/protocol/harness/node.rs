@@ -143,6 +143,10 @@ impl Node {
                 replica.flush(outbox);
                 replica.resend(&|_| Reach::Up, outbox);
             }
+            (Action::ResendWithout(gone), _) => {
+                replica.flush(outbox);
+                replica.resend(&|it| if it == gone { Reach::Gone } else { Reach::Up }, outbox);
+            }
             (Action::Resign, _) => replica.resign(),
             (Action::Discard, _) => replica.discard(outbox),
             (Action::Queue(value), Some(_)) => {
