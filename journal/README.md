@@ -9,6 +9,7 @@ why we chose as we did, what failed, and what we guessed wrong.
 - [A ballot for every handoff](handoff-ballots.md): why a move does not pass its ballot on, as DPaxos does.
 - [When an old intent may be forgotten](collection.md): the published rule loses data, and what we do instead.
 - [Ending a generation](generations.md): deleted partitions and lost zones, whose names live on.
+- [A creation counts once it is confirmed](confirmed-creations.md): how a name died before its first write, and what closing that gap costs.
 
 ## Many partitions on many nodes
 

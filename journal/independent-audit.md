@@ -77,8 +77,8 @@ time, and its first floor named a majority that no longer existed. Giving the en
 a commit. So the directory's leaders now patrol for such entries, and start them.
 
 We then aimed at what was left, with eight creations a second and only the harshest scenes. One name still died: its two disks went
-12 and 21 s after it was abandoned, with a restart of every node between, and no patrol had finished it. **That is open.** A patrol narrows a window
-and cannot close it. Telling the members before the directory would, at the price of a round more in each creation.
+12 and 21 s after it was abandoned, with a restart of every node between, and no patrol had finished it. A patrol narrows a window
+and cannot close it. It is gone now, and [creations are confirmed](confirmed-creations.md) instead.
 
 ### Blaming the clock
 

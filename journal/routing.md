@@ -31,7 +31,7 @@ directory was asked may be given that answer.
 
 ## Creation cannot guess
 
-A first floor names disks, not nodes, and cannot be taken back. Had a far node filled in the
+A first floor names disks, not nodes, and at first could not be taken back. Had a far node filled in the
 incarnations that it last knew, a zone with replaced disks would get partitions that nobody could ever
 be elected for. So a node of the partition's own zone creates it, after hearing from each member or
 giving up on it.
@@ -54,5 +54,7 @@ the floor as its disks were replaced one by one, minutes apart. No write was los
 So a first leader now reports to the directory as every later one does, and the directory's leaders read through their entries for any
 that still hold a first floor. It costs a second directory write for each new partition, and a pass every ten seconds or so while the
 directory changes. A directory at rest is not read.
+
+That was not enough, and the patrol has [given way to a confirmation](confirmed-creations.md), which makes giving up safe after all.
 
 We had thought of creation as one write. It is two steps on different nodes, and nobody owned the gap.

@@ -25,6 +25,8 @@ pub enum Event {
     Arrived { address: Address, from: NodeId, reason: Reason },
     /// The intents before this node's were collected, this long after it began to lead.
     Collected { partition: PartitionId, after: Duration },
+    /// This node learned that a creation was never confirmed, and has been taken back.
+    CreationCancelled { partition: PartitionId },
     /// A peer that this node depends on went silent, or came back.
     PeerChanged { peer: NodeId, up: bool },
     /// Replicas of a partition that this node leads differ at one slot. Those that a majority

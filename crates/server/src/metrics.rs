@@ -109,7 +109,7 @@ impl Metrics {
             }
             Event::PeerChanged { up, .. } => _ = self.peers_lost.inc_by(u64::from(!up)),
             Event::Diverged { .. } => _ = self.divergences.inc(),
-            Event::Arrived { .. } | Event::CatalogChanged => {}
+            Event::Arrived { .. } | Event::CreationCancelled { .. } | Event::CatalogChanged => {}
         }
     }
 

@@ -61,6 +61,7 @@ rare! {
     AmbushedCollection: "a fault struck during a collection",
     AmbushedElection: "a fault struck during an election",
     AmbushedForward: "a fault struck as a request was passed on",
+    CreationCancelled: "a creation that was never confirmed was taken back",
     UsedAgain: "a retired partition's name was used again",
     ProposedTwice: "one request was committed in two slots",
     UnknownWasApplied: "a lookup found that a write with an unknown outcome was applied",
@@ -105,6 +106,7 @@ impl Tally {
 
     pub(crate) fn note_event(&mut self, event: &Event) {
         match event {
+            Event::CreationCancelled { .. } => self.note(Rare::CreationCancelled),
             Event::Elected { first: false, .. } => self.note(Rare::Reelected),
             Event::TookOver { reason: Reason::Asked, .. } => self.note(Rare::MovedOnRequest),
             Event::TookOver { reason: Reason::Followed, .. } => self.note(Rare::Followed),

@@ -38,6 +38,14 @@ impl Cluster {
         self.advance(milliseconds * MS, |_| false).map(drop)
     }
 
+    /// Lets time pass until the very moment that something has happened, which must be before long.
+    pub fn wait_until(&mut self, has_happened: impl Fn(&Self) -> bool) -> Result<(), Violation> {
+        match self.advance(COMMIT_WITHIN, has_happened)? {
+            true => Ok(()),
+            false => Err(Violation::Stuck("what the story waits for did not happen".into())),
+        }
+    }
+
     /// The running node that leads the highest ballot of a partition.
     pub fn leader(&self, partition: usize) -> Option<NodeId> {
         self.leading(partition).map(|(node, _)| node)

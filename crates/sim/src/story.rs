@@ -50,7 +50,11 @@ impl Cluster {
             say!(self, "{} is {partition:?}", address.id());
         }
         self.create_keyspaces()?;
-        self.drain_a_spare()?;
+        if self.dice.percent(12) {
+            self.disturb_a_creation()?;
+        } else {
+            self.drain_a_spare()?;
+        }
         if self.dice.percent(5) {
             self.nemesis.is_reckless = true;
             self.suffer()?;
@@ -90,7 +94,7 @@ impl Cluster {
     fn drain_a_spare(&mut self) -> Result<(), Violation> {
         let [_, sites, per_site] = self.plan.shape;
         let groups = self.catalog.keyspaces.values().map(|it| it.tolerance.group_size());
-        if Some(sites * per_site) <= groups.max() || !self.dice.percent(15) {
+        if Some(sites * per_site) <= groups.max() || !self.dice.percent(17) {
             return Ok(());
         }
         (0..self.addresses.len()).try_for_each(|partition| self.put(partition))?;

@@ -8,7 +8,7 @@ use crate::Error;
 use crate::files::{Files, publish};
 
 /// The format of the disks that this program writes and reads.
-pub const FORMAT_VERSION: u32 = 2;
+pub const FORMAT_VERSION: u32 = 3;
 
 pub(crate) const FILE: &str = "label";
 const MAGIC: &[u8] = b"edgeward";
@@ -89,8 +89,8 @@ mod tests {
 
     #[test]
     fn a_newer_format_is_refused_and_not_called_damage() {
-        let error = decode(&encode(3, LABEL, Salt(1))).unwrap_err();
-        assert_eq!(error, Error::Format { found: 3, supported: 2 });
+        let error = decode(&encode(FORMAT_VERSION + 1, LABEL, Salt(1))).unwrap_err();
+        assert_eq!(error, Error::Format { found: FORMAT_VERSION + 1, supported: FORMAT_VERSION });
     }
 
     #[test]

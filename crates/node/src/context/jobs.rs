@@ -56,15 +56,13 @@ pub(crate) enum Errand {
     Look,
     /// A look that no request waits for.
     Inquire,
-    Create,
+    /// Puts the entry that a search goes on with, if nobody else has been quicker.
+    Put,
     Publish(Ballot),
+    /// Puts a vacancy that no request waits for.
     Vacate,
     /// A look made after the fence of this edition.
     Vouch(u64),
-    /// Reads a page of the directory, for creations that were abandoned.
-    Patrol,
-    /// Starts the partition of one.
-    Finish,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -45,7 +45,11 @@ impl Partition {
             if self.is_in_doubt(cx) {
                 return;
             }
-            if std::mem::replace(&mut note.vouched, vouched) < vouched {
+            // A first slot tells later leaders that the creation was confirmed, even if they are
+            // cut off from the directory and nobody has written yet.
+            let is_blank =
+                self.replica.acceptor().log().last() == Slot(0) && !self.term().is_system;
+            if std::mem::replace(&mut note.vouched, vouched) < vouched || is_blank {
                 return self.command(&Command::Annotate(encode(&note)), cx);
             }
             if !self.may_put_off_arrival()

@@ -1,4 +1,9 @@
-//! How a leader's generation ends: it retires a deleted partition, or finds that it was replaced.
+//! How a leader's generation begins, and how it ends: it retires a deleted partition, or finds that
+//! it was replaced.
+//!
+//! A creation can be taken back until it is **confirmed**, by a leader's floor in the directory. No
+//! leader proposes or answers anything before it knows of that. So any slot in the log is proof of
+//! it, and later leaders need no directory.
 //!
 //! **Retiring** takes two steps. A command in the log freezes the state, after which no leader of
 //! this generation answers anything. Only then is the directory's entry made a vacancy. Any leader
@@ -10,7 +15,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use edgeward_paxos::Configuration;
+use edgeward_paxos::{Ballot, Configuration};
 use edgeward_store::{Clock, Command, Rejection, Stage};
 use edgeward_topology::NodeId;
 use thin_vec::ThinVec;
@@ -31,6 +36,8 @@ const ASK_AGAIN_AFTER: Duration = ms(1500);
 pub(super) struct Tenure {
     /// The generation and its members, which the floor that ends it does not name.
     pub(super) led: Option<(u32, Configuration)>,
+    /// Whether the generation is known to be past being taken back.
+    pub(super) is_confirmed: bool,
     /// As of the last slot that was applied.
     pub(super) stage: Stage,
     /// The edition of the last fence after which the directory still named this generation.
@@ -50,12 +57,27 @@ impl Partition {
         if floor.ballot.generation == *generation {
             return;
         }
-        let mut others: BTreeSet<_> = configuration.members().iter().map(|it| it.node).collect();
-        others.extend(registrars(&cx.catalog.topology, cx.zone, id));
-        others.remove(&cx.me.node);
+        let members = configuration.members().iter().map(|member| member.node);
+        self.tell_of_end(members.chain(registrars(&cx.catalog.topology, cx.zone, id)), cx);
+    }
+
+    /// Sends its floor to nodes that know an earlier generation, until each has answered.
+    pub(crate) fn tell_of_end(&self, nodes: impl Iterator<Item = NodeId>, cx: &mut Context) {
+        let others: BTreeSet<_> = nodes.filter(|node| *node != cx.me.node).collect();
         for node in others {
             cx.farewells.add(node, self.index);
-            cx.send(node, Parcel::Ended(id, Box::new(floor.clone())));
+            cx.send(node, Parcel::Ended(self.id(), Box::new(self.intents().floor().clone())));
+        }
+    }
+
+    /// The directory has held a floor of this ballot.
+    pub(crate) fn note_listed(&mut self, floor: Ballot, cx: &mut Context) {
+        let confirms = |own: Ballot| own.generation == floor.generation && floor.round > 0;
+        if self.is_unconfirmed() && confirms(self.leader().ballot()) {
+            let tenure = &mut self.term().tenure;
+            (tenure.is_confirmed, tenure.ask_at) = (true, cx.now());
+            self.tend_tenure(cx);
+            self.run_controls(cx);
         }
     }
 
@@ -81,7 +103,19 @@ impl Partition {
     #[inline]
     pub(super) fn is_in_doubt(&self, cx: &Context) -> bool {
         self.term.as_ref().is_some_and(|term| term.tenure.stage == Stage::Retired)
+            || self.is_unconfirmed()
             || self.fence(cx).is_some()
+    }
+
+    /// Whether it leads a creation that, for all it knows, may still be taken back.
+    #[inline]
+    pub(super) fn is_unconfirmed(&self) -> bool {
+        self.term.as_ref().is_some_and(|term| !term.tenure.is_confirmed)
+    }
+
+    /// Even with collection switched off, it takes a floor to confirm a creation.
+    pub(super) fn wants_floor(&self, cx: &Context) -> bool {
+        cx.settings.collect || self.is_unconfirmed()
     }
 
     /// Whether `heir` would serve a generation that may have been replaced.
@@ -154,15 +188,18 @@ impl Partition {
     /// Asks the directory for as long as it is in doubt, and lets the requests go afterwards.
     pub(super) fn tend_tenure(&mut self, cx: &mut Context) {
         let fence = self.fence(cx).map(|fence| (fence.edition, fence.is_settled));
-        if fence.is_none() && cx.settings.collect && self.leader().has_stopped_collecting() {
+        if fence.is_none() && self.wants_floor(cx) && self.leader().has_stopped_collecting() {
             self.replica.resume_collecting(&mut cx.outbox);
             self.take_output(cx);
             self.flush_soon(cx);
         }
+        let has_collected = self.leader().has_collected();
         let (now, index, tenure) = (cx.now(), self.index, &mut self.term().tenure);
         let chore = match fence {
             _ if tenure.stage == Stage::Retired => Chore::Vacate,
             Some((edition, true)) => Chore::Vouch(edition),
+            None if !tenure.is_confirmed && has_collected => Chore::Publish,
+            None if !tenure.is_confirmed => return,
             // Entries are still being written off, so the directory's word would prove nothing.
             Some((_, false)) | None => {
                 return cx.jobs.unrouted.extend(std::mem::take(&mut tenure.held));

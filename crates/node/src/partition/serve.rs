@@ -90,6 +90,7 @@ impl Partition {
 
     /// Proposes a command of the leader's own.
     pub(super) fn command(&mut self, command: &Command, cx: &mut Context) {
+        assert!(!self.is_unconfirmed(), "later leaders would take a slot for a confirmation");
         self.term().own_command = self.replica.propose(command.encode().into());
         self.flush_soon(cx);
     }

@@ -130,8 +130,10 @@ impl Partition {
             cx.terms += 1;
         }
         let led = Some((ballot.generation, self.leader().configuration().clone()));
+        let has_past = self.leader().inherited() > Slot(0);
         let term = self.term.as_mut().expect("just made");
         term.tenure.led = led;
+        term.tenure.is_confirmed |= has_past || term.is_system;
         // Rounds of confirmation are numbered afresh in each ballot.
         cx.jobs.unrouted.extend(term.reads.drain(..).map(|(_, job)| job));
         (term.ballot_since, term.resends, term.publish_at) = (now, 0, Instant::NEVER);
@@ -173,7 +175,7 @@ impl Partition {
         self.term().is_unannounced |= is_new_to_zone;
         // With a floor here, its successor would need no vote from behind the fence, and so would
         // not know that it is in doubt.
-        if !cx.settings.collect || self.is_fenced_from_afar(cx) {
+        if !self.wants_floor(cx) || self.is_fenced_from_afar(cx) {
             self.replica.stop_collecting();
         }
         self.set_claim(cx.me, ballot, cx);
@@ -206,6 +208,9 @@ impl Partition {
     /// Does whatever a commit or a vote has made possible.
     pub(super) fn advance_term(&mut self, cx: &mut Context) {
         self.answer_reads(cx);
+        if self.is_unconfirmed() {
+            self.tend_tenure(cx);
+        }
         let may_record_arrival = self.term().arrival.is_some() && !self.may_put_off_arrival();
         let term = self.term();
         if !term.is_informed || !term.controls.is_empty() || may_record_arrival {
@@ -241,7 +246,7 @@ impl Partition {
         if std::mem::take(&mut self.term().is_unannounced) {
             self.announce(cx);
         }
-        // A first leader reports too, which tells the directory that the creation is finished.
+        // Every node can work out where the system's partitions began.
         if self.has_moved() || !self.term().is_system {
             self.term().publish_at =
                 cx.now() + if was_handed { Duration::ZERO } else { PUBLISH_AFTER };

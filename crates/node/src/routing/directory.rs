@@ -1,7 +1,8 @@
 //! The directory: ordinary partitions that map each partition's ID to a floor.
 //!
-//! It alone creates a partition, by a conditional put of its first floor. After that it holds only
-//! hints, until a vacancy ends the generation. The root partition does the same for the directory's own partitions.
+//! It alone creates a partition: by a conditional put of its first floor, which the first leader
+//! confirms by publishing its own. After that it holds only hints, until a vacancy ends the
+//! generation. The root partition holds the hints for the directory's own partitions.
 
 use bytes::Bytes;
 use edgeward_paxos::{Ballot, Configuration, Floor, Member, PartitionId};
@@ -26,6 +27,8 @@ pub(super) struct Entry {
     pub(super) floor: Floor,
     /// Who led, or for a first floor, who should.
     pub(super) leader: NodeId,
+    /// For a creation that has yet to be confirmed, when it began by the agreed clock.
+    pub(super) created_ms: Option<u64>,
 }
 
 impl Entry {
@@ -45,7 +48,7 @@ impl Entry {
     }
 }
 
-fn sortable(Ballot { generation, round, candidate, hop }: Ballot) -> Vec<u8> {
+pub(super) fn sortable(Ballot { generation, round, candidate, hop }: Ballot) -> Vec<u8> {
     let mut bytes = [generation.to_be_bytes(), round.to_be_bytes()].concat();
     bytes.extend(candidate.node.0.to_be_bytes());
     bytes.extend([candidate.incarnation.0.to_be_bytes(), hop.to_be_bytes()].concat());
@@ -152,25 +155,15 @@ pub(super) fn put_if(address: &Address, test: Option<Test>, entry: &Entry) -> Bo
     Body::encode(&write).expect("an entry is within the limits")
 }
 
-fn write(errand: Errand, about: &Address, body: Body, cx: &mut Context) {
+pub(super) fn write(errand: Errand, about: &Address, body: Body, cx: &mut Context) {
     let id = RequestId::new(cx.agreed_ms(), cx.rng.random());
     send(errand, about, Operation::Write { id, body }, cx);
 }
 
 fn send(errand: Errand, about: &Address, operation: Operation, cx: &mut Context) {
     let Some(address) = home(about, &cx.catalog.topology) else { return };
-    send_to(errand, about.id(), address, operation, cx);
     cx.totals.directory_requests += 1;
-}
-
-pub(super) fn send_to(
-    errand: Errand,
-    about: PartitionId,
-    address: Address,
-    operation: Operation,
-    cx: &mut Context,
-) {
     let request = Request { address, origin: cx.me.node, timeout_ms: ERRAND_TIMEOUT_MS, operation };
-    let job = cx.jobs.insert(Asker::Errand(errand, about), request, cx.now());
+    let job = cx.jobs.insert(Asker::Errand(errand, about.id()), request, cx.now());
     cx.jobs.unrouted.push_back(job);
 }

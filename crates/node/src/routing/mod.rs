@@ -4,9 +4,9 @@
 //! with a hint, so a stale hint costs one redirect and never a chain. With no good hint, it
 //! searches: first its own zone's registrars, then the directory, which may be far away.
 
+mod abandoned;
 mod directory;
 mod hints;
-mod patrol;
 mod search;
 mod vacancy;
 
@@ -19,7 +19,6 @@ use slotmap::{Key, KeyData};
 
 pub(crate) use directory::founding_floors;
 use hints::Hints;
-use patrol::Patrol;
 use search::Search;
 pub use vacancy::Listing;
 
@@ -42,19 +41,12 @@ pub(crate) struct Router {
     hints: Hints,
     hint_checks: Pacer,
     searches: BTreeMap<PartitionId, Search>,
-    pub(crate) patrol: Patrol,
 }
 
 impl Router {
     pub(crate) fn new(life: u32) -> Self {
         let hint_checks = Pacer::new(ms(50));
-        Self {
-            life,
-            hints: Hints::default(),
-            hint_checks,
-            searches: BTreeMap::new(),
-            patrol: Patrol::default(),
-        }
+        Self { life, hints: Hints::default(), hint_checks, searches: BTreeMap::new() }
     }
 
     /// Serves the job here, holds it, passes it on, or hands it back.

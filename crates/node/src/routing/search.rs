@@ -8,7 +8,7 @@ use edgeward_topology::NodeId;
 use rand::seq::IndexedRandom;
 
 use super::directory::{self, Entry};
-use super::{Router, forward, founding_floors, is_defunct, vacancy};
+use super::{Router, abandoned, forward, founding_floors, is_defunct, vacancy};
 use crate::charter::is_vacant;
 use crate::context::{Asker, Chore, Context, Errand, Job, JobKey, Place};
 use crate::frame::{Hint, Pace, Parcel};
@@ -38,10 +38,17 @@ pub(super) struct Search {
 }
 
 enum Stage {
-    Zone { unanswered: usize, until: Instant },
+    Zone {
+        unanswered: usize,
+        until: Instant,
+    },
     Looking,
-    Creating(Box<Entry>),
-    Resting { until: Instant, is_absent: bool },
+    /// A first floor, or the vacancy that takes an abandoned one back.
+    Putting(Box<Entry>),
+    Resting {
+        until: Instant,
+        is_absent: bool,
+    },
 }
 
 impl Router {
@@ -126,7 +133,7 @@ impl Router {
             Chore::Inquire => directory::look_up(Errand::Inquire, &address, cx),
             Chore::Publish if partition.is_leading() => {
                 // With its leftovers: a member that learned it without would take them for told.
-                let entry = Entry { floor: floor.clone(), leader: cx.me.node };
+                let entry = Entry { floor: floor.clone(), leader: cx.me.node, created_ms: None };
                 directory::publish(&address, &entry, cx);
             }
             Chore::Publish => {}
@@ -151,10 +158,14 @@ impl Router {
     ) {
         match (errand, response.result) {
             (Errand::Publish(ballot), Ok(answer)) => {
-                partitions.get_mut(id).into_iter().for_each(|it| it.note_published(ballot));
-                // The directory knows better, perhaps of a later generation.
-                if matches!(answer, Answer::Written(put) if put.failed_condition.is_some()) {
-                    cx.chores.extend(partitions.find(id).map(|index| (Chore::Inquire, index)));
+                let Some(index) = partitions.find(id) else { return };
+                partitions[index].note_published(ballot);
+                match answer {
+                    Answer::Written(put) if put.failed_condition.is_none() => {
+                        partitions[index].note_listed(ballot, cx);
+                    }
+                    // The directory knows better, perhaps of a later generation.
+                    _ => cx.chores.push_back((Chore::Inquire, index)),
                 }
             }
             // Whoever wrote the vacancy, the one to learn is the one that the directory has.
@@ -164,22 +175,21 @@ impl Router {
             (Errand::Look | Errand::Inquire | Errand::Vouch(_), Ok(Answer::Found(found))) => {
                 let Finding::Item(item) = found.finding else { return };
                 match (errand, item.and_then(|item| Entry::decode(&item.value))) {
+                    (Errand::Look, Some(entry)) if abandoned::is_overdue(&entry, cx) => {
+                        let vacancy = abandoned::cancel(Errand::Put, &entry, cx);
+                        self.set_stage(id, Stage::Putting(Box::new(vacancy)));
+                    }
                     (Errand::Look, Some(entry)) => self.found_entry(id, entry, partitions, cx),
                     (Errand::Look, None) => self.handle_absent(id, None, cx),
                     // It ends no search, or a later search could take that one's answer for its own.
-                    (_, Some(entry)) if let Some(partition) = partitions.get_mut(id) => {
-                        partition.learn(&Intents::new(entry.floor.clone()), cx);
-                        if let Errand::Vouch(edition) = errand {
-                            partition.note_vouched(entry.floor.ballot.generation, edition, cx);
-                        }
-                    }
-                    _ => {}
+                    (_, Some(entry)) => inform_replica(errand, id, &entry, partitions, cx),
+                    (_, None) => {}
                 }
             }
-            (Errand::Create, result) => {
+            (Errand::Put, result) => {
                 let Some(search) = self.searches.get_mut(&id) else { return };
                 match (std::mem::replace(&mut search.stage, Stage::Looking), result) {
-                    (Stage::Creating(entry), Ok(Answer::Written(put)))
+                    (Stage::Putting(entry), Ok(Answer::Written(put)))
                         if put.failed_condition.is_none() =>
                     {
                         self.found_entry(id, *entry, partitions, cx);
@@ -188,8 +198,6 @@ impl Router {
                     (_, Err(_)) => self.give_up(id, cx),
                 }
             }
-            (Errand::Patrol, result) => self.patrol.handle_page(id, result.ok(), cx),
-            (Errand::Finish, _) => {}
             (Errand::Look, _) => self.give_up(id, cx),
             (Errand::Publish(_) | Errand::Inquire | Errand::Vacate | Errand::Vouch(_), _) => {}
         }
@@ -260,6 +268,7 @@ impl Router {
         partitions: &mut Partitions,
         cx: &mut Context,
     ) {
+        abandoned::tell_members(id, &entry, partitions, cx);
         let is_first = entry.floor.ballot.round == 0;
         // If the first leader died before it reached this member, nobody else will bring the floor.
         let stands_in =
@@ -339,8 +348,8 @@ impl Router {
         let rest = Stage::Resting { until: cx.now() + RETRY_AFTER, is_absent: true };
         match plan_creation(key, search.vacancy.as_ref(), cx) {
             Ok(Creation::Here(entry)) => {
-                directory::begin(Errand::Create, &search.address, &entry, cx);
-                search.stage = Stage::Creating(entry);
+                directory::begin(Errand::Put, &search.address, &entry, cx);
+                search.stage = Stage::Putting(entry);
             }
             Ok(Creation::Later) => search.stage = rest,
             Ok(Creation::At(node)) => {
@@ -370,6 +379,28 @@ impl Router {
 
     fn set_stage(&mut self, id: PartitionId, stage: Stage) {
         self.searches.entry(id).and_modify(|search| search.stage = stage);
+    }
+}
+
+/// Gives a replica the entry that it asked for.
+fn inform_replica(
+    errand: Errand,
+    id: PartitionId,
+    entry: &Entry,
+    partitions: &mut Partitions,
+    cx: &mut Context,
+) {
+    abandoned::tell_members(id, entry, partitions, cx);
+    let Some(partition) = partitions.get_mut(id) else { return };
+    partition.learn(&Intents::new(entry.floor.clone()), cx);
+    partition.note_listed(entry.floor.ballot, cx);
+    match errand {
+        Errand::Vouch(edition) => {
+            partition.note_vouched(entry.floor.ballot.generation, edition, cx);
+        }
+        // It would go on looking for a quorum until some client asked for the name.
+        _ if abandoned::is_overdue(entry, cx) => _ = abandoned::cancel(Errand::Vacate, entry, cx),
+        _ => {}
     }
 }
 
@@ -405,12 +436,12 @@ fn plan_creation(
         Some(vacancy) => directory::next_floor(vacancy, configuration.clone()),
         None => directory::first_floor(address, configuration.clone()),
     };
-    // A first floor cannot be taken back. If it named disks that are gone, nobody could be elected.
+    // If it named disks that are gone, nobody could be elected, and the name would have to wait.
     let mut undecided = configuration.members().to_vec();
     undecided.retain(|member| cx.peers.is_undecided(member.node));
     undecided.iter().for_each(|member| cx.peers.watch(member.node, Pace::Fast, cx.clock.instant));
     Ok(if undecided.is_empty() {
-        Creation::Here(Box::new(Entry { floor, leader }))
+        Creation::Here(Box::new(Entry { floor, leader, created_ms: Some(cx.agreed_ms()) }))
     } else {
         Creation::Later
     })

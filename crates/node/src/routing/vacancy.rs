@@ -73,7 +73,7 @@ pub(super) fn after(ballot: Ballot, charter: &Charter<'_>) -> Entry {
         leftovers: [].into(),
         charter: charter.encode(),
     };
-    Entry { floor, leader: NOBODY }
+    Entry { floor, leader: NOBODY, created_ms: None }
 }
 
 /// What a name that is vacant or new answers, or `None` if the operation creates a partition.

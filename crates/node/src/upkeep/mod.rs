@@ -236,7 +236,6 @@ impl Upkeep {
                     self.spreader.spread(partitions, cx);
                     strays::gather(partitions, cx);
                 }
-                router.patrol.advance(partitions, cx);
             }
         }
         if self.health == Health::Well && !cx.is_strained() {

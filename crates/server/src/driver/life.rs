@@ -338,6 +338,9 @@ fn log_event(event: &Event) {
         Event::PeerChanged { peer, up: true } => tracing::info!(%peer, "a peer is back"),
         Event::PeerChanged { peer, up: false } => tracing::warn!(%peer, "a peer went silent"),
         Event::CatalogChanged => tracing::info!("the catalog changed"),
+        Event::CreationCancelled { partition } => {
+            tracing::info!(%partition, "an unfinished creation was taken back");
+        }
         Event::Diverged { partition, outvoted } => {
             tracing::error!(%partition, ?outvoted, "the replicas of a partition differ");
         }

@@ -33,6 +33,11 @@ impl Agreement {
         }
     }
 
+    /// Whether an earlier generation of the partition committed anything.
+    pub(super) fn has_earlier(&self, log: LogId) -> bool {
+        self.logs.range((log.0, 0)..log).next().is_some()
+    }
+
     /// The partitions that have committed anything, the system's included.
     pub(super) fn partitions(&self) -> impl Iterator<Item = PartitionId> {
         self.logs.keys().map(|log| log.0)

@@ -83,7 +83,7 @@ impl Checks {
             return Ok(false);
         }
         self.durability.committed(log, slot, value)?;
-        if log.1 > 0 && slot == Slot(1) {
+        if slot == Slot(1) && self.agreement.has_earlier(log) {
             tally.note(Rare::UsedAgain);
         }
         if let Some(Command::Write { id, .. }) = Command::decode(value)

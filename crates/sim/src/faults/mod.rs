@@ -2,6 +2,7 @@
 
 mod ambush;
 mod amnesia;
+mod creation;
 mod nemesis;
 
 use edgeward_topology::NodeId;

@@ -1,6 +1,7 @@
 //! The simulator's tests, in one binary so that they are linked once.
 
 mod copies;
+mod creations;
 mod followers;
 mod lost_zone;
 mod mistakes;

@@ -125,7 +125,7 @@ impl Survey<'_> {
         let count: u64 = found.iter().map(|(count, _)| count).sum();
         let some: Vec<_> = found.into_iter().flat_map(|(_, some)| some).collect();
         let Some(example) = some.first().cloned() else { return Ok(None) };
-        // A partition that was created and never used has no leader to move it.
+        // An abandoned creation has no leader to move it. Any request starts it, or takes it back.
         join_all(some.into_iter().map(|it| self.call(it, Operation::Locate, WAKE_WITHIN_MS))).await;
         let (keyspace, name) = (example.keyspace(), example.name().escape_ascii());
         Ok(Some(format!(

@@ -1,0 +1,60 @@
+//! Takes back a creation that was never finished.
+//!
+//! A creation is two writes to the directory. The creator puts a first floor. Once that floor's
+//! members have elected a leader, the leader **confirms** the creation by publishing a floor of its
+//! own, and until it knows that this was done it proposes nothing and answers nothing.
+//!
+//! So while the entry is still a first floor, its generation has no past, whatever has become of its
+//! disks. Anybody may then make the entry a vacancy. The directory's log puts that write and the
+//! confirmation in order, and the later of the two fails.
+
+use edgeward_paxos::{Ballot, PartitionId};
+use edgeward_store::{Compare, Test};
+
+use super::directory::{self, Entry};
+use super::vacancy;
+use crate::Event;
+use crate::charter::{Charter, is_vacant};
+use crate::context::{Context, Errand};
+use crate::partition::Partitions;
+
+/// A creation has this long to be confirmed. Taking it back sooner would be as safe, but on a slow
+/// day each attempt might undo the one before.
+const CONFIRM_WITHIN_MS: u64 = 10_000;
+
+/// Whether the entry is of a creation that has had its time, or that a wrong clock has dated.
+pub(super) fn is_overdue(entry: &Entry, cx: &Context) -> bool {
+    entry.created_ms.is_some_and(|created| created.abs_diff(cx.agreed_ms()) > CONFIRM_WITHIN_MS)
+}
+
+/// Puts the vacancy that it returns, unless the creation has been confirmed meanwhile.
+pub(super) fn cancel(errand: Errand, entry: &Entry, cx: &mut Context) -> Entry {
+    let (ballot, charter) = (entry.floor.ballot, Charter::of(&entry.floor));
+    assert_eq!(ballot.round, 0, "only a first floor can be taken back");
+    let mut vacancy = vacancy::after(ballot, &charter);
+    vacancy.floor.leftovers = entry.floor.configuration.members().into();
+    let is_unconfirmed =
+        Test::Value(Compare::Less, directory::sortable(Ballot { round: 1, ..ballot }).into());
+    let address = charter.address();
+    let body = directory::put_if(&address, Some(is_unconfirmed), &vacancy);
+    directory::write(errand, &address, body, cx);
+    vacancy
+}
+
+/// If the entry is the vacancy of a cancelled creation, and that is news, tells its members. They
+/// may have no leader to do so, and a witness would never ask.
+pub(super) fn tell_members(
+    id: PartitionId,
+    Entry { floor, .. }: &Entry,
+    partitions: &mut Partitions,
+    cx: &mut Context,
+) {
+    let known = partitions.get(id).map(|it| it.replica().acceptor().intents().floor().ballot);
+    if is_vacant(&floor.configuration) && !floor.leftovers.is_empty() && known < Some(floor.ballot)
+    {
+        cx.report(Event::CreationCancelled { partition: id });
+        partitions.learn(id, floor, cx);
+        let members = floor.leftovers.iter().map(|member| member.node);
+        partitions.get(id).expect("it was just added").tell_of_end(members, cx);
+    }
+}

@@ -1,0 +1,117 @@
+//! Creations that are abandoned half way, and the race between confirming one and taking it back.
+
+use edgeward_node::Operation;
+use edgeward_sim::{Cluster, Harm, Plan, Rare, Violation};
+use edgeward_store::Read;
+use edgeward_topology::{NodeId, Tolerance, ZoneId};
+
+const CREATOR: NodeId = NodeId(0);
+const OUTSIDER: NodeId = NodeId(3);
+/// A little longer than a creation has to be confirmed.
+const OVERDUE_MS: u64 = 10_500;
+
+/// A settled cluster of three zones, in which nobody has used the one name yet.
+fn unused() -> Result<Cluster, Violation> {
+    let mut plan = Plan::calm([3, 3, 1], &[Tolerance::LOCAL]);
+    plan.settings.follow = false;
+    let mut cluster = Cluster::start(plan)?;
+    cluster.settle()?;
+    Ok(cluster)
+}
+
+/// The same, at the moment when a first write has brought the creation as far as `is_far_enough`.
+fn begun(is_far_enough: impl Fn(&Cluster) -> bool) -> Result<Cluster, Violation> {
+    let mut cluster = unused()?;
+    let put = cluster.draw_put(0);
+    cluster.start_asking(CREATOR, 0, put);
+    cluster.wait_until(is_far_enough)?;
+    Ok(cluster)
+}
+
+fn generation(cluster: &Cluster, node: NodeId) -> Option<u32> {
+    Some(cluster.replica(node, 0)?.acceptor().promised().generation)
+}
+
+#[test]
+fn a_name_outlives_every_disk_that_its_abandoned_creation_named() -> Result<(), Violation> {
+    let mut cluster = begun(|cluster| cluster.replica(CREATOR, 0).is_some())?;
+    for node in cluster.zone(ZoneId(0)).iter() {
+        cluster.wipe(node);
+        // Nobody stays up for long enough to look for abandoned creations.
+        cluster.inflict_for(Harm::Kill.on(cluster.all()), 100);
+        cluster.settle()?;
+    }
+    cluster.put(0)?;
+    assert!(cluster.tally().get(Rare::CreationCancelled) > 0);
+    cluster.finish()
+}
+
+#[test]
+fn a_first_leader_that_is_cut_off_does_not_answer_for_a_name_that_starts_elsewhere()
+-> Result<(), Violation> {
+    let (mut overlaps, mut confirmed) = (0, 0);
+    for wait_ms in (0..160).step_by(4) {
+        let mut cluster = begun(|cluster| cluster.replica(CREATOR, 0).is_some())?;
+        cluster.wait(wait_ms)?;
+        cluster.isolate(cluster.zone(ZoneId(0)));
+        cluster.wait(OVERDUE_MS)?;
+        let starts_elsewhere = cluster.try_put(OUTSIDER, 0)?.is_ok();
+        let still_leads = cluster.replica(CREATOR, 0).is_some_and(|it| it.leader().is_some());
+        let reads = cluster.ask(CREATOR, 0, Operation::Read(Read::Get { key: "k00".into() }))?;
+        let serves = cluster.try_put(CREATOR, 0)?.is_ok() || reads.is_ok();
+        assert!(!(starts_elsewhere && serves), "both answered, with a cut after {wait_ms} ms");
+        overlaps += usize::from(starts_elsewhere && still_leads);
+        confirmed += usize::from(serves);
+        cluster.heal();
+        cluster.finish()?;
+    }
+    assert!(overlaps > 0 && confirmed > 0, "{overlaps} overlaps, and {confirmed} confirmed");
+    Ok(())
+}
+
+#[test]
+fn of_a_late_confirmation_and_a_cancellation_only_one_succeeds() -> Result<(), Violation> {
+    let mut winners = std::collections::BTreeSet::new();
+    for wait_ms in (0..1600).step_by(20) {
+        let mut cluster = begun(|cluster| cluster.leader(0).is_some())?;
+        cluster.isolate(cluster.zone(ZoneId(0)));
+        cluster.wait(OVERDUE_MS)?;
+        cluster.heal();
+        let puts = [(); 2].map(|()| cluster.draw_put(0));
+        cluster.start_asking(CREATOR, 0, puts[0].clone());
+        cluster.wait(wait_ms)?;
+        cluster.start_asking(OUTSIDER, 0, puts[1].clone());
+        cluster.wait(3000)?;
+        winners.extend(cluster.leader(0).and_then(|leader| generation(&cluster, leader)));
+        // The history judges whether a write was lost.
+        cluster.finish()?;
+    }
+    assert_eq!(Vec::from_iter(winners), [0, 2], "each should win at some moment");
+    Ok(())
+}
+
+#[test]
+fn a_partition_that_was_created_and_never_written_elects_in_a_zone_that_is_cut_off()
+-> Result<(), Violation> {
+    let mut cluster = unused()?;
+    let site = cluster.node(CREATOR).expect("it runs").catalog().topology.sites()[0].name.clone();
+    cluster.ask(CREATOR, 0, Operation::Create { site })?.expect("nothing is amiss");
+    cluster.isolate(cluster.zone(ZoneId(0)));
+    cluster.inflict(Harm::PowerCut.on(CREATOR));
+    cluster.wait(OVERDUE_MS)?;
+    cluster.try_put(NodeId(1), 0)?.expect("the next leader needs no directory");
+    cluster.try_put(OUTSIDER, 0)?.expect_err("it must not start empty elsewhere");
+    cluster.heal();
+    cluster.finish()
+}
+
+#[test]
+fn the_last_member_of_an_abandoned_creation_takes_it_back_unasked() -> Result<(), Violation> {
+    let last = NodeId(1);
+    let mut cluster = begun(|cluster| cluster.replica(last, 0).is_some())?;
+    (cluster.zone(ZoneId(0)) - last).iter().for_each(|node| cluster.wipe(node));
+    cluster.wait(40_000)?;
+    assert_eq!(generation(&cluster, last), Some(1));
+    assert_eq!(cluster.node(last).expect("it runs").status().census.leaderless, 0);
+    cluster.finish()
+}
