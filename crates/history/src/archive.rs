@@ -4,7 +4,9 @@ use std::cmp::Reverse;
 use std::fs::{self, OpenOptions};
 use std::io::{self, Write as _};
 use std::path::PathBuf;
+use std::sync::mpsc::{self, SyncSender};
 use std::sync::{Arc, Mutex};
+use std::thread::{self, JoinHandle};
 
 use rayon::prelude::*;
 
@@ -13,6 +15,8 @@ use crate::{Record, Rules, Verdict};
 
 /// A recorder writes a shard's records out when it has this much of them.
 const BUFFER_BYTES: usize = 32 << 10;
+/// So many of those may wait for the disk before recording does.
+const MOST_UNWRITTEN: usize = 4096;
 
 /// A folder with one file of records for each shard.
 #[derive(Debug)]
@@ -45,7 +49,11 @@ impl Archive {
 
     /// A buffered writer, for one thread.
     pub fn recorder(self: &Arc<Self>) -> Recorder {
-        Recorder { archive: Arc::clone(self), buffers: vec![Vec::new(); self.shards()] }
+        Recorder {
+            archive: Arc::clone(self),
+            buffers: vec![Vec::new(); self.shards()],
+            writer: None,
+        }
     }
 
     /// A shard's records, encoded, as [`Self::append`] takes them.
@@ -87,10 +95,20 @@ impl Archive {
 }
 
 /// Adds records to an archive. They are all there only after [`Self::flush`].
+///
+/// A thread of its own does the writing. A client that stood still whenever the disk did would
+/// record its own deafness as requests that nobody answered.
 #[derive(Debug)]
 pub struct Recorder {
     archive: Arc<Archive>,
     buffers: Vec<Vec<u8>>,
+    writer: Option<Writer>,
+}
+
+#[derive(Debug)]
+struct Writer {
+    queue: SyncSender<(usize, Vec<u8>)>,
+    thread: JoinHandle<io::Result<()>>,
 }
 
 impl Recorder {
@@ -104,14 +122,62 @@ impl Recorder {
 
     /// Writes out what is buffered.
     pub fn flush(&mut self) -> io::Result<()> {
-        (0..self.buffers.len()).try_for_each(|shard| self.write_out(shard))
+        (0..self.buffers.len()).try_for_each(|shard| self.write_out(shard))?;
+        self.writer.take().map_or(Ok(()), Writer::finish)
     }
 
     fn write_out(&mut self, shard: usize) -> io::Result<()> {
-        if !self.buffers[shard].is_empty() {
-            self.archive.append(shard, &self.buffers[shard])?;
-            self.buffers[shard].clear();
+        let records = std::mem::take(&mut self.buffers[shard]);
+        if records.is_empty() {
+            return Ok(());
         }
+        let writer = self.writer.take().map_or_else(|| Writer::start(self.archive.clone()), Ok)?;
+        if writer.queue.send((shard, records)).is_err() {
+            // Only an error ends it early.
+            return writer.finish();
+        }
+        self.writer = Some(writer);
         Ok(())
+    }
+}
+
+impl Writer {
+    fn start(archive: Arc<Archive>) -> io::Result<Self> {
+        let (queue, queued) = mpsc::sync_channel::<(usize, Vec<u8>)>(MOST_UNWRITTEN);
+        let write = move || queued.iter().try_for_each(|(shard, it)| archive.append(shard, &it));
+        Ok(Self { queue, thread: thread::Builder::new().name("recorder".into()).spawn(write)? })
+    }
+
+    fn finish(self) -> io::Result<()> {
+        drop(self.queue);
+        self.thread.join().expect("writing does not panic")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+    use crate::Operation;
+
+    #[test]
+    fn recording_goes_on_while_the_disk_stands_still() {
+        let folder = tempfile::tempdir().unwrap();
+        let archive = Archive::create(folder.path(), 1).unwrap();
+        let operation = Operation::Silence;
+        let record = Record { partition: 0, clock: 0, invoked_us: 1, returned_us: 2, operation };
+        let size = postcard::to_stdvec(&record).unwrap().len();
+
+        let (stall, mut recorder) = (archive.files[0].lock().unwrap(), archive.recorder());
+        let (done, ended) = mpsc::channel();
+        thread::spawn(move || {
+            (0..BUFFER_BYTES).for_each(|_| recorder.record(&record).unwrap());
+            done.send(recorder).ok();
+        });
+        let mut recorder = ended.recv_timeout(Duration::from_secs(60)).unwrap();
+        drop(stall);
+        recorder.flush().unwrap();
+        assert_eq!(archive.export(0).unwrap().len(), BUFFER_BYTES * size);
     }
 }
