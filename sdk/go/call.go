@@ -59,6 +59,9 @@ type call struct {
 	failures int
 	// The stream to pass over next time, if there is another.
 	shun *stream
+	// How many attempts were given up with no word from their nodes. After two, or one that was
+	// overdue, that stream's whole site is passed over: its nodes often share a machine or a link.
+	lapses int
 	// Some attempt may have been applied. Nothing but a success ends that doubt.
 	doubt bool
 	// The last error that a node gave, and the last trouble with reaching one.
@@ -120,6 +123,9 @@ func (c *call) run(ctx context.Context) *pb.Reply {
 			select {
 			case <-ctx.Done():
 				return nil
+			case <-c.overdue():
+				c.lapse()
+				last = <-c.news
 			case last = <-c.news:
 			}
 			if c.handle(last) {
@@ -135,6 +141,22 @@ func (c *call) run(ctx context.Context) *pb.Reply {
 	return nil
 }
 
+// overdue fires when the latest attempt is. Other kinds of call give their node all their time.
+func (c *call) overdue() <-chan time.Time {
+	if c.kind != kindRead && c.kind != kindWrite {
+		return nil
+	}
+	return time.After(time.Until(c.live[len(c.live)-1].overdue))
+}
+
+// lapse ends every live attempt, each of which then has its news.
+func (c *call) lapse() {
+	c.lapses = max(c.lapses, 2)
+	for _, a := range c.live {
+		a.stream.giveUp(a)
+	}
+}
+
 // start sends an attempt, waiting for a usable node if it must.
 func (c *call) start(ctx context.Context) bool {
 	router, hints := c.client.router, c.client.leaders
@@ -145,7 +167,13 @@ func (c *call) start(ctx context.Context) bool {
 			c.verdict = newError(ErrUnreachable, ErrRefused, "the client is closed")
 			return false
 		}
-		s := router.choose(c.hash, hints, func(s *stream) bool { return s.is(slow) && s != c.shun })
+		var s *stream
+		if c.lapses >= 2 && c.shun != nil {
+			s = router.choose(c.hash, hints, func(s *stream) bool { return s.is(slow) && s.site != c.shun.site })
+		}
+		if s == nil {
+			s = router.choose(c.hash, hints, func(s *stream) bool { return s.is(slow) && s != c.shun })
+		}
 		if s == nil && c.shun.is(slow) {
 			s = c.shun
 		}
@@ -189,7 +217,8 @@ func (c *call) handle(n news) bool {
 	}
 	c.live = slices.DeleteFunc(c.live, func(a *attempt) bool { return a == n.attempt })
 	if n.lost != nil {
-		c.doubt, c.trouble = true, n.lost
+		c.doubt, c.trouble, c.shun = true, n.lost, n.attempt.stream
+		c.lapses++
 		return false
 	}
 	if leader := leaderIn(n.reply); leader != nil {
@@ -239,7 +268,7 @@ func (c *call) backOff(ctx context.Context) bool {
 
 func (c *call) attemptLimit() time.Duration {
 	if c.kind == kindRead || c.kind == kindWrite {
-		return firstAttempt << min(c.failures, 3)
+		return firstAttempt << min(c.failures+c.lapses/2, 3)
 	}
 	return maxTimeout
 }

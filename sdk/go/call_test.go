@@ -120,6 +120,17 @@ func TestSilentNodesAreLeft(t *testing.T) {
 	}
 }
 
+func TestASiteThatShowsLifeButNeverGetsToACallIsLeft(t *testing.T) {
+	onFakeTime(t, "for another in the zone", func(t *testing.T) {
+		ada, cluster := connectToFakes(t, func(node uint32, _ *pb.Call) *pb.Reply {
+			return map[uint32]*pb.Reply{0: hold, 1: hold, 2: wrote(1)}[node]
+		})
+		if _, err := ada.Delete(t.Context(), "gold"); err != nil || len(cluster.seen()) != 2 {
+			t.Error(err, cluster.seen())
+		}
+	})
+}
+
 func TestCallsGoToALeaderOnlyIfItIsNear(t *testing.T) {
 	for leader, site := range map[uint32]string{2: "near", 3: "here"} {
 		onFakeTime(t, site, func(t *testing.T) {

@@ -20,6 +20,7 @@ const (
 // link keeps one stream open to one node, for as long as the router wants that.
 type link struct {
 	node      uint32
+	site      string
 	address   string
 	roundTrip time.Duration
 	// Nil between connections.
@@ -70,7 +71,7 @@ func (l *link) carry(ctx context.Context, r *router) (opened bool, why *Error) {
 	patience.Stop()
 
 	// The client may be further from its site than the topology supposes.
-	s := newStream(l.node, max(l.roundTrip, time.Since(began)/(2*handshakeRoundTrips)), hangUp)
+	s := newStream(l.node, l.site, max(l.roundTrip, time.Since(began)/(2*handshakeRoundTrips)), hangUp)
 	l.stream.Store(s)
 	defer l.stream.CompareAndSwap(s, nil)
 	l.failed.Store(false)

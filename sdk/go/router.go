@@ -231,7 +231,7 @@ func newRoutes(topology *pb.Topology, site string, old []*link) *routes {
 		for _, s := range topology.Zones[zone].Sites {
 			for _, node := range s.Nodes {
 				if isSite(s) == atSite {
-					tier = append(tier, linkTo(node, roundTrips[zone], old))
+					tier = append(tier, linkTo(node, s.Name, roundTrips[zone], old))
 				}
 			}
 		}
@@ -253,13 +253,13 @@ func newRoutes(topology *pb.Topology, site string, old []*link) *routes {
 	return routes
 }
 
-func linkTo(node *pb.Topology_Node, roundTrip time.Duration, old []*link) *link {
+func linkTo(node *pb.Topology_Node, site string, roundTrip time.Duration, old []*link) *link {
 	for _, l := range old {
 		if l.node == node.Id && l.address == node.ClientAddress {
 			return l
 		}
 	}
-	return &link{node: node.Id, address: node.ClientAddress, roundTrip: roundTrip}
+	return &link{node: node.Id, site: site, address: node.ClientAddress, roundTrip: roundTrip}
 }
 
 // nearestUsable gives the first tier that has a usable stream, or -1.

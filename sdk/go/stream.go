@@ -16,6 +16,9 @@ const (
 	maxOutboxBytes = 64 << 20
 	// Lets the node's own verdict, which says more than a timeout here would, arrive in time.
 	verdictSlack = 30 * time.Millisecond
+	// A node's clock starts only when it reads a call, and a starved node may be seconds behind with
+	// its reading while its answers to older calls keep the stream alive.
+	overdueAfter = 400 * time.Millisecond
 
 	// Field numbers of CallBatch and Call.
 	fieldCalls, fieldTag, fieldTimeout = 1, 1, 2
@@ -35,6 +38,8 @@ type attempt struct {
 	stream  *stream
 	tag     uint64
 	isWatch bool
+	// When its node should long have answered, if only to say that its time is up.
+	overdue time.Time
 	// The attempt gets at most one hint of a stall, and then exactly one reply or loss.
 	news   chan<- news
 	hinted bool
@@ -50,6 +55,7 @@ type news struct {
 // stream carries the attempts at one node over one connection, in batches.
 type stream struct {
 	node   uint32
+	site   string
 	health atomic.Int32
 	// Ends the connection.
 	hangUp context.CancelFunc
@@ -70,8 +76,8 @@ type stream struct {
 	timer *time.Timer
 }
 
-func newStream(node uint32, roundTrip time.Duration, hangUp context.CancelFunc) *stream {
-	s := &stream{node: node, hangUp: hangUp, wake: make(chan struct{}, 1)}
+func newStream(node uint32, site string, roundTrip time.Duration, hangUp context.CancelFunc) *stream {
+	s := &stream{node: node, site: site, hangUp: hangUp, wake: make(chan struct{}, 1)}
 	s.attempts, s.pulse = map[uint64]*attempt{}, pulse{roundTrip: roundTrip}
 	s.health.Store(int32(unusable))
 	s.timer = time.AfterFunc(quietWhenIdle, s.checkPulse)
@@ -110,6 +116,7 @@ func (s *stream) send(c *call) (*attempt, *Error) {
 	left := c.deadline.Sub(now)
 	timeout := min(max(left-s.pulse.roundTrip-max(verdictSlack, left/10), left*3/4), c.attemptLimit())
 	s.pulse.handleSent(now, s.queue(a.tag, timeout, c.request), s.stake())
+	a.overdue = now.Add(timeout + s.pulse.roundTrip + time.Duration(s.outboxBytes)*timePerByte + overdueAfter)
 	if s.pulse.due != due {
 		s.timer.Reset(s.pulse.due.Sub(now))
 	}
@@ -133,6 +140,15 @@ func (s *stream) queue(tag uint64, timeout time.Duration, request []byte) (size 
 	s.outboxBytes += size
 	s.wakeWriter()
 	return size
+}
+
+// giveUp tells an attempt's call that it is lost, unless that has already been told its end.
+func (s *stream) giveUp(a *attempt) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.take(a.tag) != nil {
+		a.news <- news{attempt: a, lost: newError(ErrUnreachable, ErrRetry, "n%d is far behind", s.node)}
+	}
 }
 
 // forget stops waiting for an attempt, which may yet be applied.

@@ -1,5 +1,6 @@
 //! The nodes that a client may use, the state of its stream to each, and the choice among them.
 
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use edgeward_api::{Error, Reason, Topology, topology};
@@ -49,6 +50,8 @@ pub(super) struct Link {
     /// Attempts outstanding, apart from watches.
     pub(super) calls: u32,
     pub(super) watches: u32,
+    /// Equal for the nodes of one site.
+    pub(super) site: usize,
     address: String,
     tier: usize,
     epoch: u64,
@@ -106,11 +109,14 @@ impl Links {
         site: &str,
     ) -> Result<Vec<u32>, Error> {
         let tiers = tiers(topology, site)?;
+        let sites = topology.zones.iter().flat_map(|zone| &zone.sites).enumerate();
+        let sites: BTreeMap<_, _> =
+            sites.flat_map(|(site, it)| it.nodes.iter().map(move |node| (node.id, site))).collect();
         let mut old = std::mem::take(&mut self.links);
         for (tier, (nodes, _)) in tiers.iter().enumerate() {
             for node in nodes {
                 let (index, address) = (node.id as usize, &node.client_address);
-                let slot = old.get_mut(index);
+                let (slot, site) = (old.get_mut(index), sites[&node.id]);
                 let kept = slot.and_then(|slot| slot.take_if(|link| link.address == *address));
                 let link = kept.unwrap_or_else(|| Link {
                     state: State::Closed { until: now },
@@ -119,12 +125,13 @@ impl Links {
                     calls: 0,
                     watches: 0,
                     address: address.clone(),
+                    site,
                     tier,
                     epoch: 0,
                     failures: 0,
                 });
                 self.links.resize_with(self.links.len().max(index + 1), || None);
-                self.links[index] = Some(Link { tier, ..link });
+                self.links[index] = Some(Link { site, tier, ..link });
             }
         }
         let ids = |nodes: &[&topology::Node]| nodes.iter().map(|node| node.id).collect();
@@ -179,6 +186,11 @@ impl Links {
         })
     }
 
+    /// The nearest node that still speaks, even if it has asked to be avoided.
+    pub(super) fn last_resort(&self) -> Option<u32> {
+        self.in_reach().find(|node| self.link(*node).suspicion() < Suspicion::Silent)
+    }
+
     pub(super) fn handle_opened(&mut self, now: Instant, node: u32) {
         let round_trip = self.tiers[self.link(node).tier].round_trip;
         let link = self.get(node).expect("the caller has just looked it up");
@@ -201,7 +213,8 @@ impl Links {
     }
 
     /// Opens what is due, and reaches further out or less far as the nearer tiers allow.
-    pub(super) fn maintain(&mut self, now: Instant) {
+    /// The client itself was not running for the last `absence`, which no handshake is charged for.
+    pub(super) fn maintain(&mut self, now: Instant, absence: Duration) {
         self.adjust_reach(now);
         for node in self.in_reach().collect::<Vec<_>>() {
             match self.link(node).state {
@@ -213,8 +226,14 @@ impl Links {
                     let address = link.address.clone();
                     self.orders.push(Order::Open(id, address));
                 }
-                State::Opening { since } if now - since >= CONNECT_TIMEOUT => self.close(now, node),
-                State::Closed { .. } | State::Opening { .. } | State::Open(_) => {}
+                State::Opening { since } if now - since >= CONNECT_TIMEOUT + absence => {
+                    self.close(now, node);
+                }
+                State::Opening { since } => {
+                    let link = self.get(node).expect("tiers hold only known nodes");
+                    link.state = State::Opening { since: now.min(since + absence) };
+                }
+                State::Closed { .. } | State::Open(_) => {}
             }
         }
     }

@@ -30,7 +30,7 @@ pub(crate) use self::links::{LinkId, Order};
 pub(crate) use self::outbox::FRAME_HEADER_BYTES;
 pub(crate) use self::pending::{Done, Pending};
 use self::pending::{Kind, MAX_PENDING, Tag};
-use self::pulse::{Stake, Suspicion};
+use self::pulse::{Stake, Suspicion, time_to_send};
 
 /// Ticks are frequent while calls are under way, so that no call needs a timer of its own.
 const BUSY_TICK: Duration = Duration::from_millis(2);
@@ -39,6 +39,8 @@ const IDLE_TICK: Duration = Duration::from_millis(50);
 const TICK_LATENESS: Duration = Duration::from_millis(2);
 /// The least time between two searches for calls past their deadline.
 const SWEEP_GAP: Duration = Duration::from_millis(10);
+/// A client that was held up gives its streams as long again, up to this, before it fails any call.
+const LONGEST_REPRIEVE: Duration = Duration::from_millis(250);
 
 const BACKOFF_MIN: Duration = Duration::from_millis(4);
 const BACKOFF_MAX: Duration = Duration::from_millis(250);
@@ -87,6 +89,8 @@ pub(crate) struct Dispatcher {
     born: Instant,
     busy_until: Instant,
     next_sweep: Option<Instant>,
+    /// Until when the next sweep has been put off. That is done only once.
+    reprieve: Option<Instant>,
     last_tick: Instant,
     next_tick: Instant,
     finished: Vec<(Done, Result<reply::Response, Error>)>,
@@ -116,6 +120,7 @@ impl Dispatcher {
             born: now,
             busy_until: now + IDLE_TICK,
             next_sweep: None,
+            reprieve: None,
             last_tick: now,
             next_tick: now,
             finished: Vec::new(),
@@ -132,7 +137,7 @@ impl Dispatcher {
             return false;
         }
         call.serial = self.stats.calls as u32;
-        self.next_sweep = Some(self.next_sweep.map_or(call.deadline, |at| at.min(call.deadline)));
+        self.sweep_by(call.deadline);
         if call.kind != Kind::Watch {
             self.busy_until = now + IDLE_TICK;
         }
@@ -212,13 +217,16 @@ impl Dispatcher {
         self.hedges.earn(earned);
         self.overload_retries.earn(earned);
         self.hushed.tick(now);
-        if self.next_sweep.is_some_and(|at| now >= at) {
+        // Answers may be waiting unread, and calls unwritten, through no fault of any node.
+        if self.next_sweep.is_some_and(|at| now >= at)
+            && now >= *self.reprieve.get_or_insert(now + absence.min(LONGEST_REPRIEVE))
+        {
             self.sweep(now);
         }
         for node in self.links.in_reach().collect::<Vec<_>>() {
             self.check_pulse(now, node, absence);
         }
-        self.links.maintain(now);
+        self.links.maintain(now, absence);
         while let Some(&Reverse((_, index, serial))) =
             self.backoffs.peek().filter(|Reverse((due, ..))| *due <= now)
         {
@@ -273,11 +281,17 @@ impl Dispatcher {
     fn route(&mut self, now: Instant, index: usize) {
         let call = &mut self.calls[index];
         let (hash, shun, leader) = (call.hash, call.shun, self.leaders.get(call.hash));
-        let chosen = self.links.choose(hash, leader, |node, _| Some(node) != shun);
+        let site = shun.filter(|_| call.shuns_site()).and_then(|it| Some(self.links.get(it)?.site));
+        let chosen = site.and_then(|site| self.links.choose(hash, leader, |_, it| it.site != site));
+        let chosen =
+            chosen.or_else(|| self.links.choose(hash, leader, |node, _| Some(node) != shun));
         let chosen =
             chosen.or_else(|| shun.and_then(|_| self.links.choose(hash, leader, |_, _| true)));
-        call.parked = chosen.is_none();
-        let Some(mut node) = chosen else { return };
+        let Some(mut node) = chosen else {
+            call.park(now);
+            let due = call.due();
+            return self.sweep_by(due);
+        };
         if self.links.get(node).is_some_and(|link| link.suspicion() == Suspicion::Stalled) {
             node = self.detour(index).unwrap_or(node);
         }
@@ -300,6 +314,7 @@ impl Dispatcher {
         let State::Open(pulse) = &mut link.state else {
             unreachable!("only open links are chosen")
         };
+        call.parked = false;
         call.prepare(now, index, pulse.round_trip());
         let size = call.call.encoded_len();
         let refusal = if let Some(error) = call.check_size(size) {
@@ -308,11 +323,13 @@ impl Dispatcher {
             Error::new(Reason::Overloaded, "this client is sending faster than its node reads")
         } else {
             link.outbox.push_call(call.hash, &call.call, size, now_us);
-            call.handle_sent(node);
+            let transit = pulse.round_trip() + time_to_send(link.outbox.bytes() as u64);
+            call.handle_sent(now, node, transit);
             let is_watch = call.kind == Kind::Watch;
             pulse.handle_sent(now, size, if is_watch { Stake::Watches } else { Stake::Calls });
             *if is_watch { &mut link.watches } else { &mut link.calls } += 1;
-            return;
+            let due = call.due();
+            return self.sweep_by(due);
         };
         if !call.is_live() {
             self.handle_error(now, index, node, refusal);
@@ -336,7 +353,7 @@ impl Dispatcher {
         }
         match response {
             reply::Response::Error(error) if awaited => self.handle_error(now, index, node, error),
-            reply::Response::Error(_) => {}
+            reply::Response::Error(error) => call.handle_late_error(error),
             // Even from an abandoned attempt: they all have one request ID, and so one result.
             response => {
                 self.hedges.earn(Budget::PER_SUCCESS);
@@ -349,8 +366,10 @@ impl Dispatcher {
 
     fn handle_error(&mut self, now: Instant, index: usize, node: u32, error: Error) {
         let now_us = self.age_us(now);
+        // Such a node gets no retry, so there is no flood to spare it, and the call may as well wait.
+        let is_avoided = self.links.get(node).is_some_and(|link| link.avoid);
         let call = &mut self.calls[index];
-        let overloaded = error.reason() == Reason::Overloaded;
+        let overloaded = error.reason() == Reason::Overloaded && !is_avoided;
         let is_final = error.fate() == Fate::Refused || error.reason() == Reason::RequestIdExpired;
         self.stats.overloads += u64::from(overloaded);
         call.handle_error(error);
@@ -418,12 +437,29 @@ impl Dispatcher {
         }
     }
 
+    fn sweep_by(&mut self, due: Instant) {
+        self.next_sweep = Some(self.next_sweep.map_or(due, |at| at.min(due)));
+    }
+
     fn sweep(&mut self, now: Instant) {
         let late = Error::new(Reason::TimedOut, NO_ANSWER);
         self.fail_where(|call| call.deadline <= now && call.is_live(), &late);
         self.fail_where(|call| call.deadline <= now, &self.trouble.clone());
-        let next = self.calls.iter().map(|(_, call)| call.deadline).min();
-        self.next_sweep = next.map(|next| next.max(now + SWEEP_GAP));
+        for index in self.indexes(|call| call.due() <= now) {
+            let call = &mut self.calls[index];
+            if call.is_live() {
+                call.lapse().for_each(|node| release(&mut self.links, node, call.kind));
+                self.stats.retries += 1;
+                self.route(now, index);
+            } else if let Some(node) = self.links.last_resort() {
+                // It will most likely refuse, but the caller then hears why, and from a node.
+                self.send(now, index, node);
+            } else {
+                call.park(now);
+            }
+        }
+        let next = self.calls.iter().map(|(_, call)| call.due()).min();
+        (self.next_sweep, self.reprieve) = (next.map(|next| next.max(now + SWEEP_GAP)), None);
     }
 
     fn fail_where(&mut self, test: impl Fn(&Pending) -> bool, otherwise: &Error) {

@@ -48,6 +48,10 @@ impl Outbox {
                 && self.waiting.wait_us(partition, now_us) > LONGEST_WAIT_US
     }
 
+    pub(super) fn bytes(&self) -> usize {
+        self.buffer.len() + self.waiting_bytes
+    }
+
     pub(super) fn push_call(&mut self, partition: u64, call: &Call, size: usize, now_us: u64) {
         if self.waiting.is_empty() && self.buffer.len() < READY_BYTES {
             self.begin_call(size);

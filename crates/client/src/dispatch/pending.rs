@@ -15,6 +15,12 @@ const FIRST_ATTEMPT: Duration = Duration::from_secs(1);
 /// Lets the node's own verdict, which says more than a timeout here would, arrive in time. A long
 /// call allows a tenth of its time, since a node that takes so long is likely to be late as well.
 const VERDICT_SLACK: Duration = Duration::from_millis(30);
+/// A node's clock starts only when it reads a call, and a starved node may be seconds behind with
+/// its reading while its answers to older calls keep the stream alive. So an attempt that has
+/// outlasted its timeout by this much is given up here.
+const OVERDUE_AFTER: Duration = Duration::from_millis(400);
+/// With this long left, a call that has found no usable node tries one that asked to be avoided.
+const LAST_RESORT_MARGIN: Duration = Duration::from_secs(2);
 
 /// Room for what a batch holds besides one large call.
 const BATCH_OVERHEAD: usize = 64;
@@ -61,6 +67,9 @@ pub(crate) struct Pending {
     pub(super) failures: u32,
     /// The node to pass over next time, if there is another.
     pub(super) shun: Option<u32>,
+    /// How many attempts were given up with no word from their nodes.
+    lapses: u8,
+    overdue_at: Instant,
     attempts: u8,
     /// Some attempt may have been applied. Nothing but a success ends that doubt.
     doubt: bool,
@@ -92,6 +101,8 @@ impl Pending {
             parked: false,
             failures: 0,
             shun: None,
+            lapses: 0,
+            overdue_at: deadline,
             attempts: 0,
             doubt: false,
             error: None,
@@ -140,7 +151,29 @@ impl Pending {
         })
     }
 
-    pub(super) fn handle_sent(&mut self, node: u32) {
+    /// When it fails or, before that, has waited too long for a word from any node.
+    pub(super) fn due(&self) -> Instant {
+        let is_waiting = self.is_live() || self.parked && self.error.is_none();
+        if is_waiting { self.overdue_at.min(self.deadline) } else { self.deadline }
+    }
+
+    pub(super) fn park(&mut self, now: Instant) {
+        let margin = LAST_RESORT_MARGIN.min(self.deadline.saturating_duration_since(now) / 2);
+        (self.parked, self.overdue_at) = (true, self.deadline - margin);
+    }
+
+    /// The nodes of a site often share a machine or a link, and then are all deaf together.
+    pub(super) fn shuns_site(&self) -> bool {
+        self.lapses >= 2
+    }
+
+    /// `transit` is how long the attempt and its answer may be on their way.
+    pub(super) fn handle_sent(&mut self, now: Instant, node: u32, transit: Duration) {
+        let timeout = Duration::from_millis(self.call.timeout_ms.into());
+        self.overdue_at = match self.kind {
+            Kind::Read | Kind::Write => now + timeout + transit + OVERDUE_AFTER,
+            Kind::Watch | Kind::Placement => self.deadline,
+        };
         let free = self.live.iter_mut().find(|attempt| attempt.is_none());
         *free.expect("a call has at most one hedge") = Some((node, self.attempts));
     }
@@ -157,10 +190,26 @@ impl Pending {
         self.error = Some(Box::new(error));
     }
 
+    /// An attempt that was given up has failed after all, which says more than silence does.
+    pub(super) fn handle_late_error(&mut self, error: Error) {
+        self.error.get_or_insert_with(|| Box::new(error));
+    }
+
+    /// Gives up on every live attempt, and returns their nodes. There is not time to try many more.
+    pub(super) fn lapse(&mut self) -> impl Iterator<Item = u32> + use<> {
+        let nodes = self.live.map(|live| Some(live?.0));
+        nodes.iter().flatten().for_each(|node| _ = self.abandon(*node));
+        (self.lapses, self.failures) = (self.lapses.max(2), self.failures + 1);
+        nodes.into_iter().flatten()
+    }
+
     /// Stops waiting for the attempt at `node`, which may yet be applied. Whether there was one.
     pub(super) fn abandon(&mut self, node: u32) -> bool {
         let live = self.live.iter_mut().find_map(|live| live.take_if(|(at, _)| *at == node));
-        self.doubt |= live.is_some();
+        if live.is_some() {
+            (self.doubt, self.shun, self.lapses) =
+                (true, Some(node), self.lapses.saturating_add(1));
+        }
         live.is_some()
     }
 

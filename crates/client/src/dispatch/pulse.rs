@@ -50,6 +50,10 @@ pub(super) struct Pulse {
     suspicion: Suspicion,
 }
 
+pub(super) fn time_to_send(bytes: u64) -> Duration {
+    Duration::from_nanos(bytes * NANOS_PER_BYTE)
+}
+
 impl Pulse {
     /// The first ping is due at once, to measure the round trip that `guess` stands in for.
     pub(super) fn new(now: Instant, guess: Duration) -> Self {
@@ -92,7 +96,7 @@ impl Pulse {
         let due = self.waiting.is_none() && now >= self.ping_due;
         if due {
             self.pinged.get_or_insert(now);
-            self.waiting = Some((now, Duration::from_nanos(self.unheard_bytes * NANOS_PER_BYTE)));
+            self.waiting = Some((now, time_to_send(self.unheard_bytes)));
         }
         due
     }

@@ -34,6 +34,8 @@ struct World {
     streams: BTreeMap<u32, LinkId>,
     /// These take connections and calls, and say nothing.
     silent: Vec<u32>,
+    /// These ask to be avoided.
+    unready: Vec<u32>,
     /// What has been sent, and not yet taken by the test.
     sent: Vec<(u32, Call)>,
 }
@@ -42,7 +44,8 @@ impl World {
     fn new() -> Self {
         let now = Instant::now();
         let dispatcher = Dispatcher::new(now, &topology(), "s0", 5000).unwrap();
-        let mut world = Self { now, dispatcher, streams: [].into(), silent: vec![], sent: vec![] };
+        let (silent, unready) = (vec![], vec![]);
+        let mut world = Self { now, dispatcher, streams: [].into(), silent, unready, sent: vec![] };
         world.run(10);
         world
     }
@@ -80,6 +83,7 @@ impl World {
 
     fn say(&mut self, node: u32, batch: ReplyBatch) {
         if !self.silent.contains(&node) {
+            let batch = ReplyBatch { avoid: self.unready.contains(&node), ..batch };
             self.dispatcher.handle_heard(self.now, self.streams[&node], Some(batch));
         }
     }
@@ -189,6 +193,100 @@ fn the_clients_own_pause_is_not_held_against_the_node() {
     world.now += Duration::from_millis(500);
     world.run(1);
     assert_eq!(world.dispatcher.stats().silences, 0);
+}
+
+#[test]
+fn an_answer_that_came_while_the_client_was_paused_is_read_before_the_call_fails() {
+    let mut world = World::new();
+    let outcome = world.put();
+    let attempt = world.attempt_within(1);
+    world.now += Duration::from_secs(15);
+    world.run(1);
+    world.answer(&attempt, Ok(attempt.0));
+    world.run(1);
+    assert!(outcome.lock().unwrap().take().unwrap().is_ok());
+}
+
+#[test]
+fn a_node_that_shows_life_but_never_gets_to_a_call_is_left_for_another_site() {
+    let mut world = World::new();
+    let outcome = world.put();
+    let (first, second) = (world.attempt_within(1000), world.attempt_within(500));
+    assert!(first.0 < 2 && (2..4).contains(&second.0));
+    assert_eq!(first.1.request, second.1.request);
+    world.answer(&second, Err(Reason::Forbidden));
+    assert_eq!(world.failure(&outcome), (Reason::Forbidden, Fate::Unknown));
+}
+
+#[test]
+fn a_site_whose_nodes_fall_silent_in_turn_is_left() {
+    let mut world = World::new();
+    let pin = call::Request::Pin(Default::default());
+    let deadline = world.now + Duration::from_secs(3);
+    world.dispatcher.start(world.now, Pending::new(pin, deadline, Box::new(drop)));
+    let mut node = world.attempt_within(1).0;
+    for _ in 0..2 {
+        assert!(node < 2);
+        world.silent = vec![node];
+        world.say(1 - node, ReplyBatch::default());
+        node = world.attempt_within(200).0;
+    }
+    assert!((2..4).contains(&node));
+}
+
+#[test]
+fn an_error_from_a_node_that_was_left_is_still_an_answer() {
+    let mut world = World::new();
+    let outcome = world.put();
+    let first = world.attempt_within(1);
+    world.silent = vec![first.0];
+    world.run(200);
+    world.silent.clear();
+    world.answer(&first, Err(Reason::Overloaded));
+    world.run(2820);
+    assert_eq!(world.failure(&outcome), (Reason::Overloaded, Fate::Unknown));
+}
+
+#[test]
+fn when_every_node_asks_to_be_avoided_one_of_them_still_gets_to_refuse() {
+    let mut world = World::new();
+    world.unready = (0..12).collect();
+    world.run(2500);
+    let outcome = world.put();
+    let attempt = world.attempt_within(1600);
+    world.answer(&attempt, Err(Reason::NotServing));
+    world.run(1420);
+    assert!(world.sent.is_empty());
+    assert_eq!(world.failure(&outcome), (Reason::NotServing, Fate::Retry));
+}
+
+#[test]
+fn calls_that_such_a_node_refuses_go_on_waiting_for_a_better_one() {
+    let mut world = World::new();
+    world.unready = (0..12).collect();
+    world.run(2500);
+    (0..1000).for_each(|_| drop(world.put()));
+    world.run(1600);
+    for attempt in std::mem::take(&mut world.sent) {
+        world.answer(&attempt, Err(Reason::Overloaded));
+    }
+    world.unready.clear();
+    world.run(300);
+    assert_eq!(world.sent.len(), 1000);
+}
+
+#[test]
+fn a_starved_client_does_not_start_its_handshakes_again_for_ever() {
+    let mut world = World::new();
+    world.silent = (0..12).collect();
+    world.dispatcher.reconnect(world.now);
+    world.run(50);
+    let opening = world.streams[&0];
+    for _ in 0..10 {
+        world.now += Duration::from_secs(1);
+        world.run(1);
+    }
+    assert_eq!(world.streams.get(&0), Some(&opening));
 }
 
 #[test]
