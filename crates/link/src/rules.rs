@@ -63,6 +63,8 @@ pub enum End {
 pub struct NodeFaults {
     /// Added to each sync of the log, and to each save.
     pub disk_delay_us: u64,
+    /// Added to each read of the state engine that begins from now on.
+    pub read_delay_us: u64,
     /// No write finishes.
     pub disk_stalled: bool,
     /// Every write fails for want of room.

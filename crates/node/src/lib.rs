@@ -34,6 +34,7 @@ mod time;
 mod upkeep;
 
 pub use catalog::{CATALOG_KEY, Catalog, Fence, Keyspace, SYSTEM_KEYSPACE};
+pub use disk::{Fetch, Fetched};
 pub use edgeward_paxos::{Ballot, Incarnation, Member, PartitionId};
 pub use frame::{Frame, FrameError, Lane, MAX_FRAME_BYTES, WIRE_VERSION};
 pub use node::Node;

@@ -226,6 +226,8 @@ fn register_status(registry: &mut Registry, status: &Status) {
         ("scrubbed_bytes", "State read back to look for damage", totals.scrubbed_bytes),
         ("scrub_passes", "Times the scrubber reached its last replica", totals.scrub_passes),
         ("comparisons", "Checksums that every replica gave", totals.comparisons),
+        ("fetches", "Reads of the disk that one partition waited for", totals.fetches),
+        ("blocking_reads", "Reads of the disk that the node waited for", totals.blocking_reads),
         ("copied_bytes", "State copied to other nodes", totals.copied_bytes),
     ];
     for (name, help, value) in counters {

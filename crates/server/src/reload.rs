@@ -7,7 +7,7 @@ use edgeward_link::Rules;
 use edgeward_topology::Topology;
 use tokio::signal::unix::Signal;
 use tokio::sync::mpsc;
-use tokio::task::spawn_blocking;
+use tokio::task::{block_in_place, spawn_blocking};
 use tokio::time::timeout;
 
 use crate::driver::Control;
@@ -46,7 +46,7 @@ impl Reloader {
 
     async fn reload_rules(&self) {
         let catalog = self.handle.catalog();
-        match read_rules(&self.config, &catalog.topology) {
+        match block_in_place(|| read_rules(&self.config, &catalog.topology)) {
             Ok(Some(rules)) => _ = self.control.send(Control::Rules(rules)).await,
             Ok(None) => {}
             Err(error) => tracing::error!(%error, "keeping the old fault rules"),

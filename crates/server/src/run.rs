@@ -19,14 +19,17 @@ use crate::tasks::rethrow;
 use crate::tls::Tls;
 use crate::{Config, NodeHandle, SecretsError, ServerError, monitor};
 
-/// Runs a node on the calling thread until SIGTERM or SIGINT, and then leaves in good order.
+/// Runs a node until SIGTERM or SIGINT, and then leaves in good order.
 pub fn run(config: Config) -> Result<(), ServerError> {
     let limit = getrlimit(Resource::Nofile);
     if setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit }).is_err() {
         tracing::warn!(limit = limit.current, "cannot raise the limit on open files");
     }
     let window = Window::new(config.flush_window);
-    let home = Builder::new_current_thread().enable_all().on_thread_park(window.nap()).build()?;
+    // One thread does the work. This kind of runtime can pass that on when the thread must block.
+    let mut home = Builder::new_multi_thread();
+    home.worker_threads(1).thread_name("node").enable_all().on_thread_park(window.nap());
+    let home = home.build()?;
     let io = (config.io_threads > 0).then(|| {
         let mut builder = Builder::new_multi_thread();
         builder.worker_threads(config.io_threads).thread_name("io").enable_all().build()
@@ -60,7 +63,6 @@ async fn serve(config: Config, window: Window, connections: Handle) -> Result<()
     let rules = read_rules(&config, &config.topology)?;
     let reloader = Reloader { config: config.clone(), handle, tls, control: control.clone() };
     services.spawn(reloader.run(hangup));
-    // A task, because waking the future that `block_on` runs costs a system call each time.
     let mut driver = tokio::spawn(Driver::new(config, port, peers, orders, window, rules)?.run());
     loop {
         tokio::select! {

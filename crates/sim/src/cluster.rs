@@ -112,6 +112,7 @@ impl Cluster {
             Event::Arrive(packet) => self.arrive(packet),
             Event::Append(node, life) => self.append(node, life),
             Event::Save(node, life) => self.save(node, life),
+            Event::Fetch(node, life) => self.fetch(node, life),
             Event::NextFault => {
                 self.next_fault();
                 Ok(())

@@ -3,7 +3,8 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use edgeward_node::{
-    Frame, Incarnation, Instant, Member, Node, Now, Phase, Request, Settings, Ticket, Trace,
+    Fetch, Fetched, Frame, Incarnation, Instant, Member, Node, Now, Phase, Request, Settings,
+    Ticket, Trace,
 };
 use edgeward_storage::simulated::Drive;
 use edgeward_storage::{Batch, Disk, Error, Log, Lsn, Save, Saver};
@@ -46,6 +47,9 @@ pub(crate) struct Process {
     flushes: (Micros, u32),
     appending: Option<Batch>,
     saving: VecDeque<Save>,
+    fetching: Vec<Fetch>,
+    /// Those that have read the engine, and are yet to come back.
+    fetched: Vec<Fetched>,
     /// What came while it was paused.
     inbox: Vec<Input>,
 }
@@ -55,6 +59,7 @@ pub(crate) enum Input {
     Request(Ticket, Request),
     Synced(Lsn),
     Saved(u64),
+    Fetched(Fetched),
 }
 
 impl Input {
@@ -64,6 +69,7 @@ impl Input {
             Self::Request(ticket, request) => node.handle_request(now, ticket, request),
             Self::Synced(last) => node.handle_synced(now, last),
             Self::Saved(number) => node.handle_saved(now, number),
+            Self::Fetched(fetched) => node.handle_fetched(now, fetched),
         }
     }
 }
@@ -174,6 +180,21 @@ impl Cluster {
         self.input(id, Input::Saved(number))
     }
 
+    /// Fetches overtake each other, and some bring what the engine held a while ago.
+    pub(crate) fn fetch(&mut self, id: NodeId, life: u32) -> Result<(), Violation> {
+        let (choice, reads_early) = (self.dice.any() as usize, self.dice.percent(50));
+        let Some(process) = self.disk_turn(id, life, Event::Fetch(id, life)) else { return Ok(()) };
+        let Process { fetching, fetched, .. } = process;
+        if reads_early {
+            fetched.extend(fetching.drain(..).map(Fetch::run));
+        }
+        let done = match choice % (fetching.len() + fetched.len()) {
+            at if at < fetching.len() => fetching.swap_remove(at).run(),
+            at => fetched.swap_remove(at - fetching.len()),
+        };
+        self.input(id, Input::Fetched(done))
+    }
+
     fn start_process(&mut self, id: NodeId, disk: Disk) -> Result<(), Violation> {
         let Disk { log, saver, recovered } = disk;
         let member = Member { node: id, incarnation: Incarnation(recovered.label.incarnation) };
@@ -203,6 +224,8 @@ impl Cluster {
             flushes: (started, 0),
             appending: None,
             saving: VecDeque::new(),
+            fetching: Vec::new(),
+            fetched: Vec::new(),
             inbox: Vec::new(),
         });
         #[cfg(feature = "mistakes")]
@@ -232,7 +255,7 @@ impl Cluster {
         }
         node.flush(now);
         self.drain_reports(id)?;
-        self.drain_writes(id);
+        self.drain_disk_work(id);
         while let Some((ticket, response)) = self.running(id).node.poll_response() {
             self.handle_response(id, ticket, response)?;
         }
@@ -275,7 +298,7 @@ impl Cluster {
         Ok(())
     }
 
-    fn drain_writes(&mut self, id: NodeId) {
+    fn drain_disk_work(&mut self, id: NodeId) {
         let life = self.machines[id.index()].lives;
         let process = self.running(id);
         let was_idle = process.saving.is_empty();
@@ -289,6 +312,10 @@ impl Cluster {
         }
         if starts_saving {
             self.use_disk(id, Event::Save(id, life));
+        }
+        while let Some(fetch) = self.running(id).node.poll_fetch() {
+            self.running(id).fetching.push(fetch);
+            self.use_disk(id, Event::Fetch(id, life));
         }
     }
 
@@ -354,7 +381,7 @@ impl Cluster {
         self.agenda.after(self.dice.within(slowest / 8..=slowest), done);
     }
 
-    /// The process whose write may now happen. If its disk is stalled, `again` is put off.
+    /// The process whose write or fetch may now happen. If its disk is stalled, `again` is put off.
     fn disk_turn(&mut self, id: NodeId, life: u32, again: Event) -> Option<&mut Process> {
         if self.machines[id.index()].lives != life || self.node(id).is_none() {
             return None;

@@ -38,6 +38,17 @@ impl LargeValues {
         }
     }
 
+    /// It is not kept, so this only has it brought to hand.
+    pub(crate) fn warm(&self, id: PageId, pager: &mut Pager) {
+        if self.pages.get(&id).is_some_and(Option::is_none) {
+            pager.pages.is_at_hand(id);
+        }
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.pages.is_empty()
+    }
+
     pub(crate) fn remove(&mut self, id: PageId, ledger: &mut Ledger) {
         match self.pages.remove(&id) {
             Some(Some(page)) => ledger.memory -= page.len(),

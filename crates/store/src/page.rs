@@ -38,6 +38,12 @@ pub struct Damage(pub String);
 pub trait Pages {
     /// The bytes saved under `id`. The state checks their hash.
     fn read(&mut self, id: PageId) -> Result<Bytes, Damage>;
+
+    /// Whether reading `id` would be quick. It is asked of pages that will soon be read, so one that
+    /// is not at hand is worth fetching.
+    fn is_at_hand(&mut self, _id: PageId) -> bool {
+        true
+    }
 }
 
 /// What must be saved, all or none, to bring the stored state up to date.

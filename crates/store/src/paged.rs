@@ -35,6 +35,8 @@ pub(crate) struct Ledger {
     pub(crate) retired: Vec<PageId>,
     /// The memory of all content that is loaded.
     pub(crate) memory: usize,
+    /// How many leaves are not.
+    pub(crate) stored_leaves: u32,
 }
 
 /// What it takes to load or change a page.
@@ -97,6 +99,9 @@ const IN_HEAD: u8 = 0;
 const IN_PAGE: u8 = 1;
 
 impl<T: Content> Paged<T> {
+    /// What it adds to [`Ledger::stored_leaves`] while it is stored.
+    const LEAVES: u32 = matches!(T::KIND, Kind::Leaf) as u32;
+
     pub(crate) fn new(content: T, ledger: &mut Ledger) -> Self {
         ledger.memory += content.memory();
         Self { place: Place::Memory, content, id: PageId::default() }
@@ -122,6 +127,15 @@ impl<T: Content> Paged<T> {
         Ok(&mut self.content)
     }
 
+    pub(crate) fn is_loaded(&self) -> bool {
+        self.place != Place::Stored
+    }
+
+    /// Loads it, if that takes no waiting.
+    pub(crate) fn warm(&mut self, pager: &mut Pager) -> Result<Option<&mut T>, Damage> {
+        (self.is_loaded() || pager.pages.is_at_hand(self.id)).then(|| self.load(pager)).transpose()
+    }
+
     #[cold]
     fn fetch(&mut self, pager: &mut Pager) -> Result<(), Damage> {
         let bytes = pager.read(self.id, T::KIND)?;
@@ -129,6 +143,7 @@ impl<T: Content> Paged<T> {
             .ok_or_else(|| Damage(format!("page {:?} cannot be decoded", self.id)))?;
         self.place = Place::Cached;
         pager.ledger.memory += self.content.memory();
+        pager.ledger.stored_leaves -= Self::LEAVES;
         Ok(())
     }
 
@@ -163,11 +178,13 @@ impl<T: Content> Paged<T> {
     pub(crate) fn discard(self, ledger: &mut Ledger) {
         ledger.retired.extend(self.id());
         ledger.memory -= self.content.memory();
+        ledger.stored_leaves -= if self.is_loaded() { 0 } else { Self::LEAVES };
     }
 
     pub(crate) fn shed(&mut self, ledger: &mut Ledger) {
         if self.place == Place::Cached {
             ledger.memory -= std::mem::take(&mut self.content).memory();
+            ledger.stored_leaves += Self::LEAVES;
             self.place = Place::Stored;
         }
     }
@@ -197,6 +214,7 @@ impl<T: Content> Paged<T> {
         match head.byte()? {
             IN_HEAD => Some(Self::new(T::decode(head.string()?)?, ledger)),
             IN_PAGE => {
+                ledger.stored_leaves += Self::LEAVES;
                 Some(Self { place: Place::Stored, content: T::default(), id: PageId(head.u128()?) })
             }
             _ => None,

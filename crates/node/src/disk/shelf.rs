@@ -1,25 +1,26 @@
 //! The state engine as the node sees it: writes take effect at once, and reach the disk later.
 
-use std::cell::OnceCell;
+use std::cell::{Cell, OnceCell};
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use edgeward_paxos::PartitionId;
-use edgeward_storage::{Error, Lsn, Reader, Save, Table};
+use edgeward_storage::{Error, Lsn, Reader, Save};
 use edgeward_store::{Damage, PageId, Pages};
 use rustc_hash::FxHashMap;
 
-/// What is kept in the engine.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub(crate) enum Key {
-    Row(PartitionId),
-    Head(PartitionId),
-    Page(PartitionId, PageId),
-    Facts,
-}
+use super::fetches::{Fetch, Fetches};
+use super::key::Key;
+use crate::Instant;
 
 pub(crate) struct Shelf {
-    reader: Box<dyn Reader>,
+    reader: Arc<dyn Reader>,
+    pub(crate) fetches: Fetches,
+    /// How often something that was asked for was not at hand.
+    lacked: u64,
+    /// How many reads were fetched, and how many held the node up.
+    reads: (u64, Cell<u64>),
     /// The first read that failed.
     error: OnceCell<Error>,
     /// Changes that the engine does not show yet, with the save that has each.
@@ -43,14 +44,17 @@ struct Pending {
 }
 
 /// One partition's pages.
-pub(crate) struct PagesOf<'a>(&'a Shelf, PartitionId);
+pub(crate) struct PagesOf<'a>(&'a mut Shelf, PartitionId);
 
 impl Shelf {
     pub(crate) fn new(reader: Box<dyn Reader>) -> Self {
         let saves = VecDeque::from([Pending { id: 1, ..Pending::default() }]);
         let unsaved = FxHashMap::default();
         Self {
-            reader,
+            reader: reader.into(),
+            fetches: Fetches::default(),
+            lacked: 0,
+            reads: Default::default(),
             error: OnceCell::new(),
             unsaved,
             saves,
@@ -69,11 +73,36 @@ impl Shelf {
         self.error.get().cloned().unwrap_or_else(|| Error::Damaged(why.into()))
     }
 
-    /// Reads something that must be there.
+    /// Whether `get` would be quick. If not, the key is fetched, and its partition is then woken.
+    pub(crate) fn ask(&mut self, key: Key) -> bool {
+        let partition = key.partition().expect("only a start reads the facts");
+        let is_at_hand = self.unsaved.contains_key(&key) || self.fetches.ask(partition, key);
+        self.lacked += u64::from(!is_at_hand);
+        is_at_hand
+    }
+
+    pub(crate) fn lacked(&self) -> u64 {
+        self.lacked
+    }
+
+    pub(crate) fn poll_fetch(&mut self, now: Instant) -> Option<Fetch> {
+        self.fetches.poll(&self.reader, now).inspect(|_| self.reads.0 += 1)
+    }
+
+    /// How many reads were fetched, and how many held the node up.
+    pub(crate) fn reads(&self) -> (u64, u64) {
+        (self.reads.0, self.reads.1.get())
+    }
+
+    /// Reads something that must be there, and waits for the disk unless it is at hand.
     pub(crate) fn get(&self, key: Key) -> Result<Bytes, Damage> {
         let value = match self.unsaved.get(&key) {
             Some((_, value)) => value.clone(),
             None => {
+                if let Some(value) = self.fetches.get(key) {
+                    return Ok(value);
+                }
+                self.reads.1.update(|count| count + 1);
                 let (table, bytes) = key.encode();
                 let read = self.reader.get(table, &bytes);
                 read.map_err(|error| Damage(self.error.get_or_init(|| error).to_string()))?
@@ -82,12 +111,13 @@ impl Shelf {
         value.ok_or_else(|| Damage(format!("{key:?} is missing from the state engine")))
     }
 
-    pub(crate) fn pages(&self, partition: PartitionId) -> PagesOf<'_> {
+    pub(crate) fn pages(&mut self, partition: PartitionId) -> PagesOf<'_> {
         PagesOf(self, partition)
     }
 
     /// Puts, or deletes with `None`. Changes between two calls of `close` are saved atomically.
     pub(crate) fn set(&mut self, key: Key, value: Option<Bytes>) {
+        self.fetches.note_written(key);
         self.unsaved_bytes += size(&value);
         self.bytes_written += size(&value) as u64;
         let open = self.saves.back_mut().expect("one save is always open");
@@ -146,17 +176,9 @@ impl Pages for PagesOf<'_> {
     fn read(&mut self, id: PageId) -> Result<Bytes, Damage> {
         self.0.get(Key::Page(self.1, id))
     }
-}
 
-impl Key {
-    pub(crate) fn encode(self) -> (Table, Vec<u8>) {
-        let bytes = |id: PartitionId| id.to_bytes().to_vec();
-        match self {
-            Self::Row(id) => (Table::Rows, bytes(id)),
-            Self::Head(id) => (Table::Pages, bytes(id)),
-            Self::Page(id, page) => (Table::Pages, [id.to_bytes(), page.0.to_be_bytes()].concat()),
-            Self::Facts => (Table::Meta, b"facts".to_vec()),
-        }
+    fn is_at_hand(&mut self, id: PageId) -> bool {
+        self.0.ask(Key::Page(self.1, id))
     }
 }
 

@@ -2,6 +2,7 @@
 
 mod backlog;
 mod parcels;
+mod waiting;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -12,6 +13,7 @@ use edgeward_topology::{NodeId, Topology};
 use rand::Rng;
 
 use backlog::Backlog;
+use waiting::Waiting;
 
 use crate::boot::{BootCheck, Copied, recover};
 use crate::context::{Asker, Context};
@@ -21,8 +23,8 @@ use crate::peers::Route;
 use crate::routing::{Router, founding_floors};
 use crate::upkeep::Upkeep;
 use crate::{
-    Catalog, Event, Failure, Frame, Instant, Lane, Now, Phase, Request, Response, Settings, Status,
-    Ticket, Trace,
+    Catalog, Event, Failure, Fetch, Fetched, Frame, Instant, Lane, Now, Phase, Request, Response,
+    Settings, Status, Ticket, Totals, Trace,
 };
 
 /// Requests are refused while this much waits for the log, or for the state engine.
@@ -40,6 +42,7 @@ pub struct Node {
     router: Router,
     upkeep: Upkeep,
     backlog: Backlog,
+    waiting: Waiting,
     boot_check: BootCheck,
     life: u32,
 }
@@ -71,7 +74,8 @@ impl Node {
         let boot_check = BootCheck::new(found, copied, witnesses, now.instant);
         let life = cx.rng.random();
         let (router, upkeep) = (Router::new(life), Upkeep::new(now.instant));
-        Ok(Self { cx, partitions, router, upkeep, backlog: Backlog::default(), boot_check, life })
+        let (backlog, waiting) = (Backlog::default(), Waiting::default());
+        Ok(Self { cx, partitions, router, upkeep, backlog, waiting, boot_check, life })
     }
 
     /// Takes a frame from a peer.
@@ -126,6 +130,12 @@ impl Node {
         self.cx.shelf.handle_saved(id);
     }
 
+    /// Takes the result of a [`Fetch`].
+    pub fn handle_fetched(&mut self, now: Now, fetched: Fetched) {
+        self.cx.clock = now;
+        self.cx.shelf.fetches.handle_fetched(fetched, now.instant);
+    }
+
     /// While its disk is nearly full, the node steps aside as if it were dead.
     pub fn set_disk_low(&mut self, is_low: bool) {
         self.upkeep.disk_is_low = is_low;
@@ -157,6 +167,7 @@ impl Node {
         self.boot_check.note_catalog(&self.cx);
         self.work_off_backlog();
         self.upkeep.run(&mut self.partitions, &mut self.router, &mut self.cx);
+        self.resume_waiting();
         self.start_trials();
         while !self.cx.is_untrusted() && self.do_queued_work() {}
         self.cx.shelf.close(self.cx.journal.last(), None);
@@ -203,6 +214,11 @@ impl Node {
         self.cx.shelf.poll_save(self.cx.journal.synced()).filter(|_| !self.cx.is_untrusted())
     }
 
+    /// The next read of the state engine, which a partition waits for. Each must be made.
+    pub fn poll_fetch(&mut self) -> Option<Fetch> {
+        self.cx.shelf.poll_fetch(self.cx.now())
+    }
+
     /// The next thing worth logging or counting.
     pub fn poll_event(&mut self) -> Option<Event> {
         self.cx.events.pop_front()
@@ -234,6 +250,7 @@ impl Node {
     pub fn status(&self) -> Status {
         let mut census = self.upkeep.census().clone();
         (census.leading, census.cached_bytes) = (self.cx.terms.into(), self.cx.cached_bytes as u64);
+        let (fetches, blocking_reads) = self.cx.shelf.reads();
         Status {
             member: self.cx.me,
             phase: self.cx.phase.clone(),
@@ -242,7 +259,7 @@ impl Node {
             lacks_catalog: self.boot_check.lacks_catalog(),
             peers: self.cx.peers.watched().collect(),
             census,
-            totals: self.cx.totals.clone(),
+            totals: Totals { fetches, blocking_reads, ..self.cx.totals.clone() },
         }
     }
 
@@ -300,7 +317,7 @@ impl Node {
         }
         self.take_each(own_votes, |node, parcel| {
             let Parcel::Paxos(id, message) = parcel else { unreachable!("it was put there above") };
-            node.handle_message(node.cx.me, id, message);
+            node.handle_message(None, id, message);
         });
         worked
     }

@@ -1,11 +1,11 @@
 //! Unpacks a peer's frame, and gives each parcel to the part of the node that it is for.
 
-use edgeward_paxos::{Member, Message, PartitionId};
+use edgeward_paxos::{Message, PartitionId};
 
 use super::{MAX_ENGINE_BACKLOG, MAX_LOG_BACKLOG, Node};
 use crate::context::Asker;
 use crate::disk::LogRecord;
-use crate::frame::{Forward, Header, Health, Outcome, Parcel, Poll, Reply, Transfer, Vote};
+use crate::frame::{Forward, Header, Health, Outcome, Parcel, Poll, Reply, Scrub, Transfer, Vote};
 use crate::peers::{Arrival, Route};
 use crate::{Catalog, Failure, Frame, Lane, Operation};
 
@@ -99,6 +99,16 @@ impl Node {
             _ if cx.is_untrusted() || cx.journal.backlog() > 4 * MAX_LOG_BACKLOG => {}
             // Other nodes' leaders do not feel this engine's backlog, so refusals cannot bound it.
             _ if cx.shelf.unsaved_bytes() > 2 * MAX_ENGINE_BACKLOG => {}
+            Parcel::Transfer(id, _) | Parcel::Scrub(id, _) if self.must_wait(id, &parcel) => {
+                self.waiting.hold(id, Some(header), parcel);
+            }
+            parcel => self.give_to_partition(header, parcel),
+        }
+    }
+
+    fn give_to_partition(&mut self, header: &Header, parcel: Parcel) {
+        let (from, cx) = (header.from, &mut self.cx);
+        match parcel {
             Parcel::Where(id) => self.router.handle_where(from.node, id, &self.partitions, cx),
             Parcel::Ended(id, floor) => {
                 self.router.handle_ended(id, &floor, &mut self.partitions, cx);
@@ -107,7 +117,7 @@ impl Node {
             Parcel::Noted(id) => {
                 self.partitions.find(id).inspect(|it| cx.farewells.cross_off(from.node, *it));
             }
-            Parcel::Paxos(id, message) => self.handle_message(from, id, message),
+            Parcel::Paxos(id, message) => self.handle_message(Some(header), id, message),
             Parcel::Failover(id, poll) => match (self.partitions.get_mut(id), *poll) {
                 (Some(partition), poll) => partition.handle_poll(from, poll, cx),
                 (None, Poll::Question { trial, .. }) => {
@@ -133,10 +143,36 @@ impl Node {
                     partition.handle_baton(*baton, cx);
                 }
             }
+            _ => unreachable!("the node itself takes the others"),
         }
     }
 
-    pub(super) fn handle_message(&mut self, from: Member, id: PartitionId, message: Message) {
+    /// Whether the partition must first read its disk.
+    fn must_wait(&mut self, id: PartitionId, parcel: &Parcel) -> bool {
+        let (Some(partition), cx) = (self.partitions.get_mut(id), &mut self.cx) else {
+            return false;
+        };
+        self.waiting.has_line(id)
+            || match parcel {
+                Parcel::Transfer(_, transfer) => {
+                    matches!(**transfer, Transfer::Offer { .. }) && !partition.has_state_ready(cx)
+                }
+                Parcel::Scrub(_, scrub) => match &**scrub {
+                    Scrub::Question(stretch) => !partition.is_ready_to_sum(&stretch.start, cx),
+                    Scrub::Answer { .. } | Scrub::Outvoted { .. } => false,
+                },
+                _ => false,
+            }
+    }
+
+    /// The node's own votes have no header.
+    pub(super) fn handle_message(
+        &mut self,
+        header: Option<&Header>,
+        id: PartitionId,
+        message: Message,
+    ) {
+        let from = header.map_or(self.cx.me, |header| header.from);
         if let Message::Accepted { end, .. } = message {
             self.cx.lag.handle_accepted(from.node, id, end);
         }
@@ -144,7 +180,11 @@ impl Node {
         if !matches!(message, Message::Copy(_))
             && let Some(index) = self.partitions.find_or_add(id, message.floor(), &mut self.cx)
         {
-            self.partitions[index].handle_message(from, message, &mut self.cx);
+            let partition = &mut self.partitions[index];
+            if self.waiting.has_line(id) || !partition.is_ready_for(&message, &mut self.cx) {
+                return self.waiting.hold(id, header, Parcel::Paxos(id, message));
+            }
+            partition.handle_message(from, message, &mut self.cx);
         }
     }
 

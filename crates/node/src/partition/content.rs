@@ -3,7 +3,7 @@
 use std::sync::LazyLock;
 
 use bytes::Bytes;
-use edgeward_paxos::{Notice, PartitionId, Replica, Slot};
+use edgeward_paxos::{Log, Notice, PartitionId, Replica, Slot};
 use edgeward_storage::Lsn;
 use edgeward_store::{Damage, Finding, Pages, Read, Rejection, State, Written};
 
@@ -34,10 +34,21 @@ pub(super) struct Content {
     changed: bool,
     /// Whether it was used since the evictor last came by.
     used: bool,
+    /// What [`State::is_warm`] last said, kept here since a follower seldom touches its state.
+    is_warm: bool,
+    /// Whether the state is in memory only because it is being scrubbed.
+    is_borrowed: bool,
     /// Its share of the cache.
     bytes: u32,
     /// How much has been applied to it since it was sealed.
     unsealed_bytes: u32,
+}
+
+impl Content {
+    #[inline]
+    pub(super) fn is_warm(&self) -> bool {
+        self.is_warm
+    }
 }
 
 impl Partition {
@@ -89,7 +100,10 @@ impl Partition {
 
     /// Returns whether it freed anything.
     pub(crate) fn evict_if_unused(&mut self, cx: &mut Context) -> bool {
-        if self.content.state.is_none() || std::mem::take(&mut self.content.used) {
+        if self.content.state.is_none()
+            || std::mem::take(&mut self.content.used)
+            || cx.shelf.fetches.is_waiting(self.id())
+        {
             return false;
         }
         self.apply_committed(cx);
@@ -100,6 +114,20 @@ impl Partition {
         self.content.state = None;
         self.account(cx);
         true
+    }
+
+    /// Like `warm_for_read`, but a state that is loaded for this stays only as long as it must.
+    pub(super) fn borrow_state(&mut self, read: &Read, cx: &mut Context) -> bool {
+        self.content.is_borrowed |= self.content.state.is_none();
+        self.warm_for_read(read, cx)
+    }
+
+    /// Left in memory, it would keep an idle node sweeping for as long as scrubbing goes on.
+    pub(crate) fn give_back_state(&mut self, cx: &mut Context) {
+        if self.content.is_borrowed && !cx.shelf.fetches.is_waiting(self.id()) {
+            (self.content.is_borrowed, self.content.used) = (false, false);
+            self.evict_if_unused(cx);
+        }
     }
 
     /// Gives back the memory of a partition that has gone quiet.
@@ -118,6 +146,14 @@ impl Partition {
         cx: &mut Context,
         action: impl FnOnce(&mut State, &mut dyn Pages) -> Result<T, Damage>,
     ) -> Option<T> {
+        self.with_state_and_log(cx, |state, _, pages| action(state, pages))
+    }
+
+    pub(super) fn with_state_and_log<T>(
+        &mut self,
+        cx: &mut Context,
+        action: impl FnOnce(&mut State, &Log, &mut dyn Pages) -> Result<T, Damage>,
+    ) -> Option<T> {
         if cx.is_untrusted() {
             return None;
         }
@@ -128,7 +164,8 @@ impl Partition {
         }
         self.content.used = true;
         let state = self.content.state.as_mut().expect("just loaded");
-        let result = action(state, &mut cx.shelf.pages(self.replica.id()));
+        let log = self.replica.acceptor().log();
+        let result = action(state, log, &mut cx.shelf.pages(self.replica.id()));
         self.account(cx);
         cx.intact(result)
     }
@@ -182,10 +219,9 @@ impl Partition {
                 self.save(cx);
             }
         }
-        // Left in memory, it would keep an idle node sweeping for as long as scrubbing goes on.
-        if was_asked && was_evicted {
-            self.content.used = false;
-            self.evict_if_unused(cx);
+        if was_asked {
+            self.content.is_borrowed |= was_evicted;
+            self.give_back_state(cx);
         }
     }
 
@@ -300,6 +336,7 @@ impl Partition {
         // Slots that are kept for other members go when the state does.
         let log = self.replica.acceptor().log().bytes();
         let bytes = self.content.state.as_ref().map_or(0, |state| state.memory() + log);
+        self.content.is_warm = self.content.state.as_deref().is_some_and(State::is_warm);
         self.set_share(bytes, cx);
     }
 

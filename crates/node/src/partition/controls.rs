@@ -30,6 +30,10 @@ struct Note {
 impl Partition {
     pub(super) fn run_controls(&mut self, cx: &mut Context) {
         while self.is_leading() && self.may_command() && !self.leader().is_declaring() {
+            // A new leader cannot put off its first look: it does not yet know what it may serve.
+            if self.term().is_informed && !self.has_state_ready(cx) {
+                return;
+            }
             let Some(mut note) = self.note(cx) else { return };
             let pinned = note.pinned.as_ref().and_then(|it| cx.catalog.topology.site_named(it));
             self.term().pinned = pinned.map(|site| site.id);

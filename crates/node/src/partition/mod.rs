@@ -16,6 +16,7 @@ mod scrub;
 mod serve;
 mod table;
 mod term;
+mod warmth;
 mod watch;
 
 use std::cmp::Reverse;

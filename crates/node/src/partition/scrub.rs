@@ -25,11 +25,18 @@ const STRETCH_KEYS: u32 = 256;
 const MAX_QUESTIONS: usize = 16;
 
 impl Partition {
-    /// Reads its stored row and head, and returns the pages to read and the bytes read. `None` if
-    /// there is nothing to scrub.
+    pub(crate) fn has_something_to_scrub(&self) -> bool {
+        self.has_head() || self.is_leading()
+    }
+
+    /// Reads its stored row and head, and returns the pages to read and the bytes read. `None`
+    /// while they are being fetched.
     pub(crate) fn scrub_head(&mut self, cx: &mut Context) -> Option<(Vec<PageId>, u64)> {
         if !self.has_head() {
-            return self.is_leading().then(Default::default);
+            return Some(Default::default());
+        }
+        if [Key::Row(self.id()), Key::Head(self.id())].map(|key| cx.shelf.ask(key)) != [true; 2] {
+            return None;
         }
         let read = || {
             let row = cx.shelf.get(Key::Row(self.id()))?;
@@ -37,13 +44,16 @@ impl Partition {
             Ok((State::open(&head)?.page_ids(), (row.len() + head.len()) as u64))
         };
         let read = read();
-        cx.intact(read)
+        Some(cx.intact(read).unwrap_or_default())
     }
 
-    /// Returns the bytes that it read.
-    pub(crate) fn scrub_page(&mut self, page: PageId, cx: &mut Context) -> u64 {
+    /// Returns the bytes that it read, or `None` while the page is being fetched.
+    pub(crate) fn scrub_page(&mut self, page: PageId, cx: &mut Context) -> Option<u64> {
+        if !cx.shelf.ask(Key::Page(self.id(), page)) {
+            return None;
+        }
         let damage = match cx.shelf.get(Key::Page(self.id(), page)) {
-            Ok(bytes) if PageId::of(&bytes) == page => return bytes.len() as u64,
+            Ok(bytes) if PageId::of(&bytes) == page => return Some(bytes.len() as u64),
             Ok(_) => Damage(format!("a page of {} does not match its hash", self.id())),
             Err(damage) => damage,
         };
@@ -51,7 +61,13 @@ impl Partition {
         if self.peek(cx, |state, _| Ok(state.page_ids().contains(&page))) == Some(true) {
             cx.distrust(damage.to_string());
         }
-        0
+        Some(0)
+    }
+
+    /// Whether it can sum up the stretch from `start` without waiting for the disk. The caller must
+    /// go on to `give_back_state`.
+    pub(crate) fn is_ready_to_sum(&mut self, start: &Bytes, cx: &mut Context) -> bool {
+        self.borrow_state(&stretch_from(start.clone()), cx)
     }
 
     /// Asks the other data members about the stretch from `start`, if it leads. Returns that
@@ -87,6 +103,9 @@ impl Partition {
         cx.questions.push((self.index, from, stretch));
         self.answer_questions(cx);
         self.apply_committed(cx);
+        if !self.is_questioned(cx) {
+            self.give_back_state(cx);
+        }
     }
 
     pub(super) fn is_questioned(&self, cx: &Context) -> bool {
@@ -118,10 +137,14 @@ impl Partition {
     }
 }
 
+fn stretch_from(start: Bytes) -> Read {
+    Read::Scan { start, end: None, limit: STRETCH_KEYS }
+}
+
 /// The digest covers how the state came about, and the scan what it now holds. Neither depends on
 /// how the keys are cut into pages, which differs between replicas.
 fn sum(state: &mut State, start: Bytes, pages: &mut dyn Pages) -> Result<Sum, Damage> {
-    let found = state.read(&Read::Scan { start, end: None, limit: STRETCH_KEYS }, pages)?;
+    let found = state.read(&stretch_from(start), pages)?;
     let bytes = encode(&(state.digest(), state.note(), &found));
     let next = match found {
         Ok(Found { finding: Finding::Items { next, .. }, .. }) => next,

@@ -26,10 +26,11 @@ impl Partition {
         if term.stuck_since != Instant::NEVER {
             return cx.fail(key, self.unavailable(cx));
         }
-        if !has_room || term.reads.len() + term.controls.len() > MAX_QUEUED {
+        let (agreed_ms, is_restoring) = (cx.agreed_ms(), term.tenure.stage == Stage::Restoring);
+        if !has_room || term.reads.len() + term.controls.len() > MAX_QUEUED || self.is_too_cold(cx)
+        {
             return cx.answer(key, Err(Failure::Overloaded));
         }
-        let (agreed_ms, is_restoring) = (cx.agreed_ms(), term.tenure.stage == Stage::Restoring);
         if self.join_original(key, cx) {
             return;
         }
@@ -122,6 +123,7 @@ impl Partition {
     pub(super) fn answer_reads(&mut self, cx: &mut Context) {
         while let Some(&(round, key)) = self.term().reads.front()
             && self.leader().may_read(round)
+            && self.is_ready_to_read(key, cx)
         {
             self.term().reads.pop_front();
             if self.must_refuse_read(cx) {

@@ -39,8 +39,7 @@ impl Partition {
         term.note_progress();
         term.has_news = true;
         if !term.watchers.is_empty() {
-            self.answer_watchers(Instant(0), cx);
-            self.keep_changes(cx);
+            self.attend_watchers(Instant(0), cx);
         }
         self.note_expiry(cx);
     }
@@ -48,8 +47,7 @@ impl Partition {
     pub(super) fn tend_watchers(&mut self, cx: &mut Context) {
         let first = |partition: &mut Self| partition.term().watchers.iter().map(|it| it.0).min();
         if first(self).is_some_and(|until| until <= cx.now()) {
-            self.answer_watchers(cx.now(), cx);
-            self.keep_changes(cx);
+            self.attend_watchers(cx.now(), cx);
         }
         if let Some(until) = first(self) {
             self.wake(until.max(cx.now() + ms(20)), cx);
@@ -79,23 +77,24 @@ impl Partition {
             if expiry_ms != u64::MAX {
                 self.wake(cx.now() + ms((expiry_ms - now_ms).min(60_000)), cx);
             }
-        } else if self.may_command() {
+        } else if self.may_command() && self.has_state_ready(cx) {
             self.expire_or_retire(now_ms, cx);
         }
     }
 
     /// Answers those that have news, and those whose wait ended by `now`.
-    fn answer_watchers(&mut self, now: Instant, cx: &mut Context) {
+    pub(super) fn attend_watchers(&mut self, now: Instant, cx: &mut Context) {
         let mut watchers = std::mem::take(&mut self.term().watchers);
         watchers.retain(|(until, key)| !self.answer_watcher(*key, *until <= now, cx));
         self.term().watchers = watchers;
+        self.keep_changes(cx);
     }
 
     /// Returns whether the job is done with.
     fn answer_watcher(&mut self, key: JobKey, even_if_empty: bool, cx: &mut Context) -> bool {
         let operation = cx.jobs.get(key).map(|job| job.request.operation.clone());
         let Some(Operation::Changes { after, prefix }) = operation else { return true };
-        if !self.leader().is_current() {
+        if !self.leader().is_current() || !self.is_ready_for_watchers(cx) {
             return false;
         }
         if self.must_refuse_read(cx) {
@@ -127,6 +126,9 @@ impl Partition {
     }
 
     fn keep_changes(&mut self, cx: &mut Context) {
+        if !self.has_state_ready(cx) {
+            return;
+        }
         let agreed_ms = cx.agreed_ms();
         let times = self.with_state(cx, |state, _| {
             Ok((state.now_ms().max(agreed_ms), state.changes_kept_until_ms()))

@@ -34,7 +34,7 @@ use crate::{Census, Event, Failure, Instant, Operation, Phase};
 
 /// Timers are looked at this often, so that they never cost a wake-up of their own.
 const TICK: Duration = ms(20);
-/// A sync that takes this long makes the node step aside.
+/// A sync that takes this long, or as long with no read finished, makes the node step aside.
 const STALL: Duration = ms(1000);
 /// After this long between flushes, silence from peers is more likely our own deafness.
 const PAUSE: Duration = ms(90);
@@ -158,6 +158,18 @@ impl Upkeep {
         }
     }
 
+    /// A fetch has come back for the partition at `index`.
+    pub(crate) fn resume_scrubbing(
+        &mut self,
+        index: Index,
+        partitions: &mut Partitions,
+        cx: &mut Context,
+    ) {
+        if self.health == Health::Well && self.scrubber.is_visiting(index) {
+            self.scrubber.step(partitions, self.sweep.census(), cx);
+        }
+    }
+
     pub(crate) fn run(
         &mut self,
         partitions: &mut Partitions,
@@ -247,9 +259,9 @@ impl Upkeep {
     }
 
     fn check_health(&mut self, cx: &mut Context) {
-        self.disk_is_stalled = cx.journal.waiting_for(cx.now()) > STALL + cx.slack(&[])
-            && cx.now() >= self.judge_from
-            || self.disk_is_stalled && cx.journal.waiting_for(cx.now()) > STALL;
+        let waited = cx.journal.waiting_for(cx.now()).max(cx.shelf.fetches.waiting_for(cx.now()));
+        self.disk_is_stalled = waited > STALL + cx.slack(&[]) && cx.now() >= self.judge_from
+            || self.disk_is_stalled && waited > STALL;
         let health = match cx.phase {
             _ if self.disk_is_stalled || self.disk_is_low || self.stopped.is_some() => {
                 Health::Unwell

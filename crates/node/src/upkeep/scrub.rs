@@ -42,7 +42,10 @@ pub(crate) struct Scrubber {
 /// What is left to do at one partition.
 struct Visit {
     index: Index,
-    pages: Vec<PageId>,
+    /// `None` until the head has been read.
+    pages: Option<Vec<PageId>>,
+    /// What this step has read, in bytes and in pages. It goes on as fetches come back.
+    step: (u64, usize),
     compare_from: Option<Bytes>,
 }
 
@@ -55,7 +58,7 @@ struct Comparison {
 }
 
 impl Scrubber {
-    /// Called every tick. It takes one step at most.
+    /// Called every tick, and when a fetch comes back. It takes one step at most.
     pub(crate) fn step(&mut self, partitions: &mut Partitions, census: &Census, cx: &mut Context) {
         let now = cx.now();
         let is_over = |it: &mut Comparison| it.answers.len() == it.members.len() || now >= it.until;
@@ -68,12 +71,23 @@ impl Scrubber {
         if rate == 0 || census.exposed > 0 || now < self.step_at || self.comparison.is_some() {
             return;
         }
-        let bytes = match self.visit.take() {
-            Some(visit) => self.go_on(visit, partitions, cx),
-            None => self.begin_visit(partitions, cx),
+        let bytes = match self.visit.take().or_else(|| self.begin_visit(partitions, cx)) {
+            Some(mut visit) => {
+                let Some(bytes) = self.go_on(&mut visit, partitions, cx) else {
+                    self.visit = Some(visit);
+                    return;
+                };
+                self.keep(visit, partitions);
+                bytes
+            }
+            None => 0,
         };
         cx.totals.scrubbed_bytes += bytes;
         self.step_at = now + Duration::from_secs_f64(bytes.max(STEP_BYTES) as f64 / rate as f64);
+    }
+
+    pub(crate) fn is_visiting(&self, index: Index) -> bool {
+        self.visit.as_ref().is_some_and(|visit| visit.index == index)
     }
 
     pub(crate) fn handle_scrub(
@@ -103,8 +117,7 @@ impl Scrubber {
         }
     }
 
-    /// Returns the bytes that it read.
-    fn begin_visit(&mut self, partitions: &mut Partitions, cx: &mut Context) -> u64 {
+    fn begin_visit(&mut self, partitions: &Partitions, cx: &mut Context) -> Option<Visit> {
         let (now, every) = (cx.now(), cx.settings.scrub_every);
         if self.left == 0 && now >= *self.pass_at.get_or_insert(now + every / 8) {
             // Anywhere, or a node that restarts often would never reach its last partitions.
@@ -116,36 +129,54 @@ impl Scrubber {
             (self.hand, self.left) = ((self.hand + 1) % self.count, self.left - 1);
             cx.totals.scrub_passes += u64::from(self.left == 0);
             let index = Index(self.hand as u32);
-            if let Some((pages, bytes)) = partitions[index].scrub_head(cx) {
-                self.keep(Visit { index, pages, compare_from: Some(Bytes::new()) }, partitions);
-                return bytes;
+            if partitions[index].has_something_to_scrub() {
+                let compare_from = Some(Bytes::new());
+                return Some(Visit { index, pages: None, step: (0, 0), compare_from });
             }
         }
-        0
+        None
     }
 
-    fn go_on(&mut self, mut visit: Visit, partitions: &mut Partitions, cx: &mut Context) -> u64 {
-        let (partition, mut bytes) = (&mut partitions[visit.index], 0);
-        if !visit.pages.is_empty() {
-            for _ in 0..PAGES_PER_STEP {
-                let Some(page) = visit.pages.pop_if(|_| bytes < STEP_BYTES) else { break };
-                bytes += partition.scrub_page(page, cx);
-            }
-        } else if let Some(start) = visit.compare_from.take()
-            && let Some((stretch, sum, members)) = partition.ask_members(start, cx)
+    /// Returns the bytes that the step read, or `None` if it waits for a fetch.
+    fn go_on(
+        &mut self,
+        visit: &mut Visit,
+        partitions: &mut Partitions,
+        cx: &mut Context,
+    ) -> Option<u64> {
+        let partition = &mut partitions[visit.index];
+        let Some(pages) = &mut visit.pages else {
+            let (pages, bytes) = partition.scrub_head(cx)?;
+            visit.pages = Some(pages);
+            return Some(bytes);
+        };
+        while let (bytes @ ..STEP_BYTES, count @ ..PAGES_PER_STEP) = visit.step
+            && let Some(page) = pages.last()
         {
-            (visit.compare_from, bytes) = (sum.next, sum.bytes);
-            let until = cx.now() + ANSWERS_WITHIN + cx.peers.furthest(&members) * 2;
-            let (partition, answers) = (partition.replica().id(), vec![(cx.me, sum.checksum)]);
-            self.comparison = Some(Comparison { partition, stretch, members, answers, until });
+            visit.step = (bytes + partition.scrub_page(*page, cx)?, count + 1);
+            pages.pop();
         }
-        self.keep(visit, partitions);
-        bytes
+        if let (bytes, 1..) = std::mem::take(&mut visit.step) {
+            return Some(bytes);
+        }
+        let start = visit.compare_from.as_ref().filter(|_| partition.is_leading());
+        if start.is_some_and(|start| !partition.is_ready_to_sum(start, cx)) {
+            return None;
+        }
+        let asked = visit.compare_from.take().and_then(|start| partition.ask_members(start, cx));
+        partition.give_back_state(cx);
+        let Some((stretch, sum, members)) = asked else { return Some(0) };
+        visit.compare_from = sum.next;
+        let until = cx.now() + ANSWERS_WITHIN + cx.peers.furthest(&members) * 2;
+        let (partition, answers) = (partition.replica().id(), vec![(cx.me, sum.checksum)]);
+        self.comparison = Some(Comparison { partition, stretch, members, answers, until });
+        Some(sum.bytes)
     }
 
     fn keep(&mut self, visit: Visit, partitions: &Partitions) {
         let will_compare = visit.compare_from.is_some() && partitions[visit.index].is_leading();
-        self.visit = (will_compare || !visit.pages.is_empty()).then_some(visit);
+        let has_pages = visit.pages.as_ref().is_some_and(|pages| !pages.is_empty());
+        self.visit = (will_compare || has_pages).then_some(visit);
     }
 }
 

@@ -1,14 +1,15 @@
-//! The two threads that wait for the disk so that the node's thread never does: one for the log,
-//! and one for the state engine.
+//! The threads that wait for the disk so that the node does not: one for the log, one for saves,
+//! and a few for fetches.
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::sync::mpsc::{self, RecvTimeoutError};
+use std::sync::{Arc, Mutex};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use edgeward_link::{NodeFaults, now_us};
+use edgeward_node::{Fetch, Fetched};
 use edgeward_storage::{Batch, Checkpoint, Error, Log, Lsn, Save, Saver};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::sync::watch;
@@ -17,6 +18,8 @@ use crate::handle::Shared;
 
 const ROOM_PERIOD: Duration = Duration::from_secs(1);
 const STALL_PERIOD: Duration = Duration::from_millis(5);
+/// A disk serves several reads in the time of one.
+const READERS: usize = 8;
 
 pub(super) enum DiskEvent {
     Synced {
@@ -24,6 +27,7 @@ pub(super) enum DiskEvent {
         took_us: u64,
     },
     Saved(u64),
+    Fetched(Fetched),
     /// Nothing more will be written. After a failed sync, nobody knows what the disk holds.
     Failed(Error),
 }
@@ -34,15 +38,16 @@ enum LogJob {
     AdoptFiles,
 }
 
-/// The queues are bounded from outside: the log gets one batch at a time, and the node bounds saves.
+/// The queues are bounded from outside: the log gets one batch at a time, and the node bounds the rest.
 pub(super) struct DiskThreads {
     pub(super) events: UnboundedReceiver<DiskEvent>,
     log: mpsc::Sender<LogJob>,
     saves: mpsc::Sender<Save>,
-    threads: [JoinHandle<()>; 2],
+    fetches: mpsc::Sender<Fetch>,
+    threads: Vec<JoinHandle<()>>,
 }
 
-/// What both threads need.
+/// What all the threads need.
 #[derive(Clone)]
 pub(super) struct Surroundings {
     pub(super) shared: Arc<Shared>,
@@ -56,17 +61,24 @@ impl DiskThreads {
         let ((log_jobs, log_queue), (saves, save_queue)) = (mpsc::channel(), mpsc::channel());
         let worker = || Worker { around: around.clone(), report: report.clone() };
         let cuts = log_jobs.clone();
-        let threads = [
+        let mut threads = vec![
             worker().spawn("log", move |worker| worker.write_log(log, &log_queue))?,
             worker().spawn("saver", move |worker| {
                 edgeward_storage::folder::give_way();
                 worker.save(saver, &save_queue, &cuts)
             })?,
         ];
-        Ok(Self { events, log: log_jobs, saves, threads })
+        let (fetches, fetch_queue) = mpsc::channel();
+        for queue in std::iter::repeat_n(Arc::new(Mutex::new(fetch_queue)), READERS) {
+            threads.push(worker().spawn("reader", move |worker| {
+                worker.fetch(&queue);
+                Ok(())
+            })?);
+        }
+        Ok(Self { events, log: log_jobs, saves, fetches, threads })
     }
 
-    // A thread that takes no more jobs has reported why, so these three need no error.
+    // A thread that takes no more jobs has reported why, so these need no error.
 
     pub(super) fn append(&self, batch: Batch) {
         self.log.send(LogJob::Append(batch)).ok();
@@ -76,14 +88,18 @@ impl DiskThreads {
         self.saves.send(save).ok();
     }
 
+    pub(super) fn fetch(&self, fetch: Fetch) {
+        self.fetches.send(fetch).ok();
+    }
+
     pub(super) fn adopt_files(&self) {
         self.log.send(LogJob::AdoptFiles).ok();
     }
 
     /// Blocks until the threads have let go of the disk.
     pub(super) fn close(self) {
-        let Self { events, log, saves, threads } = self;
-        drop((events, log, saves));
+        let Self { events, log, saves, fetches, threads } = self;
+        drop((events, log, saves, fetches));
         for thread in threads {
             thread.join().expect("a worker catches its panics");
         }
@@ -151,6 +167,13 @@ impl Worker {
             }
             self.tell(DiskEvent::Saved(id));
             self.around.shared.metrics.save.observe_us(now_us() - start_us);
+        }
+    }
+
+    fn fetch(&self, queue: &Mutex<mpsc::Receiver<Fetch>>) {
+        let next = || queue.lock().expect("nobody panics while waiting").recv().ok();
+        while let Some(fetch) = next().filter(|_| !self.report.is_closed()) {
+            self.tell(DiskEvent::Fetched(fetch.run()));
         }
     }
 

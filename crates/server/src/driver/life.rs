@@ -189,6 +189,7 @@ impl Life {
                 self.node.handle_synced(now, last);
             }
             Input::Disk(DiskEvent::Saved(id)) => self.node.handle_saved(now, id),
+            Input::Disk(DiskEvent::Fetched(fetched)) => self.node.handle_fetched(now, fetched),
             Input::Disk(DiskEvent::Failed(error)) => return Err(Ending::Disk(error)),
             Input::Frames(Arrival { from, frames, .. }) => {
                 let count = frames.iter().map(|frame| 1 + frame.parts().count()).sum();
@@ -229,6 +230,9 @@ impl Life {
             self.sync_pacer.note_batch(now_us);
             self.held_credit.handle_batch();
             self.disk.append(batch);
+        }
+        while let Some(fetch) = self.node.poll_fetch() {
+            self.disk.fetch(fetch);
         }
         let may_be_unwritten = self.log_is_busy || self.sync_pacer.is_holding_back();
         self.held_credit.release(may_be_unwritten, self.node.has_late_follower(), now_us);

@@ -8,6 +8,7 @@ mod credit;
 mod disk;
 mod faults;
 mod life;
+mod reader;
 mod sync_pacer;
 mod tickets;
 mod window;
@@ -21,12 +22,13 @@ use edgeward_node::{Frame, Instant, Lane, Node, Now};
 use edgeward_storage::{Disk, Error, folder};
 use edgeward_topology::NodeId;
 use tokio::sync::{mpsc, watch};
-use tokio::task::spawn_blocking;
+use tokio::task::{block_in_place, spawn_blocking};
 use tokio::time::{sleep, timeout};
 
 use self::disk::{DiskThreads, Surroundings};
 use self::faults::LinkFaults;
 use self::life::Life;
+use self::reader::Considerate;
 pub(crate) use self::window::Window;
 use crate::handle::Shared;
 use crate::peers::Peers;
@@ -142,7 +144,7 @@ impl Driver {
         );
         around.shared.metrics.disk_low.set(1);
         self.meanwhile(async {
-            while around.measure_room() < wanted {
+            while block_in_place(|| around.measure_room()) < wanted {
                 sleep(BREATHER).await;
             }
         })
@@ -246,7 +248,9 @@ fn open(config: &Config, around: &Surroundings) -> Result<Life, Error> {
     around.suffer()?;
     let (cluster, me) = (config.topology.cluster_id(), config.settings.me);
     let (fresh, options) = (rand::random_range(1..=u32::MAX), folder::Options::default());
-    let Disk { log, saver, recovered } = folder::open(&config.data, cluster, me.0, fresh, options)?;
+    let Disk { log, saver, mut recovered } =
+        folder::open(&config.data, cluster, me.0, fresh, options)?;
+    recovered.reader = Box::new(Considerate::new(recovered.reader, around.faults.clone()));
     let (incarnation, original) = (recovered.label.incarnation, recovered.files_are_original);
     tracing::info!(incarnation, original, records = recovered.records.len(), "opened the disk");
     if incarnation == fresh {

@@ -41,9 +41,9 @@ pub enum Harm {
     Loss(u64),
     /// Frames to and from other nodes are late by up to this many milliseconds.
     Lag(u64),
-    /// Writes take hundreds of milliseconds.
+    /// Writes and fetches take hundreds of milliseconds.
     SlowDisk,
-    /// No write finishes.
+    /// No write or fetch finishes.
     StalledDisk,
     /// The disk is nearly full, and the node is told.
     LowDisk,

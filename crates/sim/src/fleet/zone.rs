@@ -114,6 +114,9 @@ impl Zone {
             pass(me, Input::Saved(save.id));
             engine.save(save);
         }
+        while let Some(fetch) = node.poll_fetch() {
+            pass(me, Input::Fetched(fetch.run()));
+        }
         while let Some((to, lane, frame)) = node.poll_frame() {
             links.insert((to, lane as u8));
             let (zone, input) = (zone_of(to, topology), Input::Frame(frame));

@@ -25,7 +25,7 @@ pub enum Table {
 }
 
 /// Reads saved state. It sees every finished save, and perhaps part of one that is under way.
-pub trait Reader: Send {
+pub trait Reader: Send + Sync {
     /// The value of one key.
     fn get(&self, table: Table, key: &[u8]) -> Result<Option<Bytes>, Error>;
 

@@ -3,6 +3,7 @@
 mod apply;
 mod head;
 mod stages;
+mod warm;
 
 use bytes::Bytes;
 
@@ -11,7 +12,6 @@ pub use self::stages::{Export, Stage};
 use crate::body::NEVER;
 use crate::history::History;
 use crate::keys::Keys;
-use crate::limits::MAX_SCAN_ITEMS;
 use crate::paged::{Ledger, Pager};
 use crate::results::Results;
 use crate::{Changes, Clock, Damage, Finding, Found, PageId, Pages, Read, Rejection, Version};
@@ -90,11 +90,7 @@ impl State {
         let finding = match read {
             Read::Get { key } => Finding::Item(contents.keys.get(key, &mut pager)?),
             Read::Scan { start, end, limit } => {
-                let limit = match *limit as usize {
-                    limit @ 1..MAX_SCAN_ITEMS => limit,
-                    _ => MAX_SCAN_ITEMS,
-                };
-                contents.keys.scan(start, end.as_deref(), limit, &mut pager)?
+                contents.keys.scan(start, end.as_deref(), warm::scan_limit(*limit), &mut pager)?
             }
             Read::Outcome(id) if id.issued_ms() < contents.clock.horizon_ms => {
                 return Ok(Err(Rejection::RequestIdExpired));

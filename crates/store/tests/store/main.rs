@@ -8,3 +8,4 @@ mod random;
 mod replica;
 mod rules;
 mod stages;
+mod warm;

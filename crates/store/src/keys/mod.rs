@@ -1,5 +1,7 @@
 //! A partition's ordered map: a flat list of leaves, which the head names one by one.
 
+mod warm;
+
 use bytes::Bytes;
 use smallvec::{SmallVec, smallvec};
 
