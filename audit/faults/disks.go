@@ -33,16 +33,23 @@ func forget(harm func(*Director, int)) func(*Director) {
 	}
 }
 
+// splitGroup takes a zone's leader and two others. It copies the disk of one and cuts the other off,
+// so that only the leader is sure to keep what is written next.
+func (d *Director) splitGroup() (keeper, copied, behind int) {
+	zone := len(d.Cluster.Zones) - 1 - d.RNG.IntN(3)
+	keeper = d.leader(zone)
+	rest := without(d.Cluster.Zones[zone], keeper)
+	copied, behind = rest[0], rest[1]
+	d.say("node %d keeps, %d is copied, %d is behind", keeper, copied, behind)
+	d.keepCopy(copied)
+	d.isolate(behind)
+	return keeper, copied, behind
+}
+
 // amnesia leaves the latest writes on one stopped node. The two that run, one that missed them and
 // one that forgot them, look like a majority, and must not act as one.
 func (d *Director) amnesia() {
-	zone := len(d.Cluster.Zones) - 1 - d.RNG.IntN(3)
-	keeper := d.leader(zone)
-	rest := without(d.Cluster.Zones[zone], keeper)
-	forgetful, behind := rest[0], rest[1]
-	d.say("node %d keeps, %d forgets, %d is behind", keeper, forgetful, behind)
-	d.keepCopy(forgetful)
-	d.isolate(behind)
+	keeper, forgetful, behind := d.splitGroup()
 	d.survive(behind)
 	d.kill(keeper, forgetful)
 	load.Pick(d.RNG, []func(int){d.wipe, d.rollBack, d.refound})(forgetful)
@@ -55,13 +62,7 @@ func (d *Director) amnesia() {
 // hotCopy is amnesia with no witness: every node is killed a moment after the copy was made, before
 // it has saved what it saw of that moment.
 func (d *Director) hotCopy() {
-	zone := len(d.Cluster.Zones) - 1 - d.RNG.IntN(3)
-	keeper := d.leader(zone)
-	rest := without(d.Cluster.Zones[zone], keeper)
-	copied, behind := rest[0], rest[1]
-	d.say("node %d keeps, %d is copied, %d is behind", keeper, copied, behind)
-	d.keepCopy(copied)
-	d.isolate(behind)
+	keeper, copied, _ := d.splitGroup()
 	time.Sleep(time.Duration(150+d.RNG.IntN(500)) * time.Millisecond)
 	d.kill(d.Cluster.All()...)
 	d.rollBack(copied)
