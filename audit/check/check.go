@@ -5,6 +5,7 @@ package check
 import (
 	"fmt"
 	"sync"
+	"time"
 
 	"edgeward.dev/audit/record"
 )
@@ -40,6 +41,9 @@ type Verdict struct {
 	mutex      sync.Mutex
 	checked    map[Promise]int
 	violations map[Promise][]string
+
+	firstBlindSearch sync.Once
+	blindSearchesEnd time.Time
 }
 
 // Count notes that n more things were held against a promise.

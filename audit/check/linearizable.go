@@ -14,7 +14,7 @@ import (
 )
 
 // A search that is cut short proves nothing, so it counts as a violation.
-const searchLimit = 5 * time.Minute
+const searchLimit, blindSearchesLimit = 5 * time.Minute, time.Minute
 
 // state is the registers' values, empty where absent. It has no version: the order must fit values
 // and real time, so a cluster cannot vouch for itself.
@@ -29,16 +29,40 @@ var model = porcupine.NondeterministicModel{
 }
 
 func (j *judge) linearizable() {
-	var operations []porcupine.Operation
+	operations := j.operations(j.counts())
+	if len(operations) == 0 {
+		return
+	}
+	limit := searchLimit
+	if j.Last == nil {
+		limit = j.verdict.blindSearchLimit()
+	}
+	result := porcupine.CheckOperationsTimeout(model.ToModel(), operations, limit)
+	j.verdict.Count(Linearizable, len(operations)-1)
+	j.require(Linearizable, result == porcupine.Ok, "Porcupine says %s of %d operations", result, len(operations))
+}
+
+// blindSearchLimit is for a history with no last scan, whose search may never end. Such searches
+// share one allowance, however many there are. Each is given a moment even after that, which is
+// enough for most.
+func (v *Verdict) blindSearchLimit() time.Duration {
+	v.firstBlindSearch.Do(func() { v.blindSearchesEnd = time.Now().Add(blindSearchesLimit) })
+	return min(max(time.Until(v.blindSearchesEnd), 100*time.Millisecond), blindSearchesLimit/6)
+}
+
+func (j *judge) operations(counts map[*write]int64) (operations []porcupine.Operation) {
 	add := func(start, end time.Duration, s step) {
 		operations = append(operations, porcupine.Operation{Input: s, Call: int64(start), Return: int64(end)})
 	}
+	lastAnswer := time.Duration(-1)
 	for _, attempt := range j.Attempts {
+		if attempt.Succeeded() {
+			lastAnswer = max(lastAnswer, attempt.End)
+		}
 		if attempt.Reply.GetGet() != nil || attempt.Reply.GetScan() != nil && len(attempt.Call.GetScan().GetStart()) == 0 {
 			add(attempt.Start, attempt.End, func(s state) []any { return only(s, s.shows(attempt)) })
 		}
 	}
-	counts := j.counts()
 	for _, w := range j.writes {
 		counted := w.receipt != "" && j.Last != nil
 		switch {
@@ -55,19 +79,15 @@ func (j *judge) linearizable() {
 				count, known := counts[w]
 				return only(after, result.FailedCondition == nil && (!known || integer(*after.at([]byte(record.Counter))) == count))
 			})
-		case !counted:
+		case !counted && w.start <= lastAnswer:
+			// One that began after the last answer can explain nothing, and would double the search.
 			add(w.start, w.end, func(s state) []any {
 				after, _ := s.apply(w)
 				return []any{s, after}
 			})
 		}
 	}
-	if len(operations) == 0 {
-		return
-	}
-	result := porcupine.CheckOperationsTimeout(model.ToModel(), operations, searchLimit)
-	j.verdict.Count(Linearizable, len(operations)-1)
-	j.require(Linearizable, result == porcupine.Ok, "Porcupine says %s of %d operations", result, len(operations))
+	return operations
 }
 
 // counts is what the counter must be after each write that added to it, going by the order of their

@@ -98,6 +98,7 @@ var planted = []struct {
 }{
 	{"an overwritten write is lost", NothingLost, func(s *story) { delete(s.Last.Items, "r/w1") }},
 	{"the partition never comes back", NothingLost, func(s *story) { s.Last = nil }},
+	{"it comes back too late", NothingLost, func(s *story) { s.Late = true }},
 	{"it comes back empty", NothingLost, func(s *story) { s.Last = &record.Snapshot{} }},
 	{"a stale read", Linearizable, func(s *story) { s.read.Reply = got("w1", 1) }},
 	{"a stale read under a fresh version", Linearizable, func(s *story) { s.read.Reply = got("w1", 2) }},

@@ -95,7 +95,7 @@ func (j *judge) receiptOf(w *write) *pb.Item {
 
 // receipts holds each write against the last scan.
 func (j *judge) receipts() {
-	j.require(NothingLost, j.Last != nil, "could not be read after every fault had ended")
+	j.require(NothingLost, j.Last != nil && !j.Late, "could not be read after every fault had ended (read later: %v)", j.Late)
 	if j.Last == nil {
 		return
 	}

@@ -20,6 +20,9 @@ import (
 // Patience is how long anything that must happen in the end may take. It is no measure of speed.
 const Patience = time.Minute
 
+// lateTries is how many times Patience is granted again to a partition that could not be read.
+const lateTries = 5
+
 // Kind is how a partition is used.
 type Kind int
 
@@ -241,6 +244,20 @@ func (l *Load) Finish() {
 	})
 	l.stopWatching()
 	l.watchers.Wait()
+	l.readLate()
+}
+
+// readLate goes on trying the partitions that could not be read. They have broken a promise already,
+// but only a last scan tells whether they lost anything, and keeps Porcupine's search short.
+func (l *Load) readLate() {
+	Each(l.Partitions, func(p *Partition) {
+		for tries, rng := 0, l.newRNG(); p.Last == nil && tries < lateTries; tries++ {
+			p.Late = Eventually(func() bool {
+				time.Sleep(time.Second) // The cluster may be short of CPU.
+				return p.scanWhole(Pick(rng, l.Nodes))
+			})
+		}
+	})
 }
 
 func (p *Partition) scanWhole(node *client.Node) bool {

@@ -101,6 +101,8 @@ type Partition struct {
 	Windows  []Window
 	// Last is read once every fault has ended and every call has returned. Nil if that failed.
 	Last *Snapshot
+	// Late means that Last was read only after the time allowed for it.
+	Late bool
 }
 
 func (p *Partition) String() string { return p.Keyspace + "/" + p.Name }
