@@ -17,6 +17,7 @@ import (
 	"edgeward.dev/audit/check"
 	"edgeward.dev/audit/cluster"
 	"edgeward.dev/audit/faults"
+	"edgeward.dev/audit/features"
 	"edgeward.dev/audit/intruder"
 	"edgeward.dev/audit/load"
 	"edgeward.dev/audit/record"
@@ -27,6 +28,7 @@ var (
 	seed       = flag.Uint64("seed", rand.Uint64N(1e9), "draws the faults, the requests and the nodes' settings. If even, zones talk through gateways")
 	duration   = flag.Duration("duration", 5*time.Minute, "how long to play scenes, though each is played at least once")
 	sceneNames = flag.String("scenes", "", "play only some of "+strings.Join(faults.Names(), ","))
+	featureSet = flag.String("features", "", "further workloads: all, none, or some of "+strings.Join(features.Names(), ",")+" (default: all, or none with -scenes)")
 	zones      = flag.String("zones", "5,5,3,3,3", "the nodes in each zone. (2,0) needs a zone of five, and (1,2) five zones")
 	size       = flag.Int("partitions", 6, "roaming partitions in each keyspace")
 	sleepers   = flag.Int("sleepers", 3000, "partitions that are mostly idle, and all probed at once in each scene")
@@ -56,6 +58,16 @@ func main() {
 
 func list(text string) []string {
 	return strings.FieldsFunc(text, func(r rune) bool { return r == ',' })
+}
+
+func chosenFeatures() []string {
+	switch {
+	case *featureSet == "all" || *featureSet == "" && *sceneNames == "":
+		return features.Names()
+	case *featureSet == "none":
+		return nil
+	}
+	return list(*featureSet)
 }
 
 func run() (kept bool, err error) {
@@ -114,6 +126,10 @@ func audit(layout *cluster.Layout, processes *cluster.Processes) (bool, error) {
 	if err := clients.Start(); err != nil {
 		return false, err
 	}
+	further, err := features.Start(clients, verdict, chosenFeatures())
+	if err != nil {
+		return false, err
+	}
 	attacker, err := intruder.New(layout, verdict)
 	if err != nil {
 		return false, err
@@ -131,6 +147,7 @@ func audit(layout *cluster.Layout, processes *cluster.Processes) (bool, error) {
 	stopHaunting()
 	clients.Finish()
 	log.Print("the load has ended")
+	further.Finish(director.Pauses, director.WrongClocks)
 	for _, node := range nodes {
 		node.Close()
 	}
@@ -172,10 +189,7 @@ func judge(verdict *check.Verdict, clients *load.Load, pauses []record.Pause) {
 		turns <- struct{}{}
 		defer func() { <-turns }()
 		if !check.Partition(verdict, p.Partition, pauses) || *keep {
-			file, err := os.Create(clients.Layout.Path(p.Keyspace + "-" + p.Name + ".history"))
-			cluster.Must(err)
-			defer file.Close()
-			p.Dump(file)
+			clients.Keep(p)
 		}
 	})
 }

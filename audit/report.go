@@ -25,11 +25,14 @@ func report(out io.Writer, verdict *check.Verdict, clients *load.Load, played ma
 	tried := map[check.Promise]string{
 		check.DarkZone:    fmt.Sprint("dark-zone ×", played["dark-zone"]),
 		check.CutOffZone:  fmt.Sprint("cut-off-zone ×", played["cut-off-zone"]),
+		check.LostZone:    fmt.Sprint("lost-zone ×", played["lost-zone"]),
+		check.Membership:  fmt.Sprint("replace-node ×", played["replace-node"], ", add-zone ×", played["add-zone"]),
+		check.Limits:      "none",
 		check.Credentials: "bad tokens and certificates",
 		check.BadInput:    "hostile fields and bytes",
 	}
 	fmt.Fprintf(out, "\nSeed %d, %d nodes. %s\n\n%s\n\n", *seed, len(clients.Nodes), strings.Join(scenes, ", "), tally(clients))
-	const row = "| %-33s | %-27s | %18v | %-11s |\n"
+	const row = "| %-33s | %-28s | %18v | %-11s |\n"
 	fmt.Fprintf(out, row+"|---|---|--:|---|\n", "promise", "faults tried", "operations checked", "result")
 	var findings []string
 	for _, promise := range check.Promises {

@@ -30,11 +30,21 @@ const (
 	SoundDisks   Promise = "Only harmed disks are replaced"
 	Credentials  Promise = "No entry without credentials"
 	BadInput     Promise = "Bad input stops no node"
+	Conditions   Promise = "Conditions see the true versions"
+	Expiry       Promise = "Things expire, and not early"
+	Transfers    Promise = "A transfer happens exactly once"
+	Backups      Promise = "A backup restores a snapshot"
+	LostZone     Promise = "A lost zone is recovered"
+	Membership   Promise = "Nodes join and leave safely"
+	Keyspaces    Promise = "Keyspaces last, and confine"
+	Pins         Promise = "A pin holds"
+	Limits       Promise = "Limits are as documented"
 )
 
 // Promises is every promise, in the order of the table.
 var Promises = []Promise{NothingLost, Linearizable, OneValue, AtMostOnce, FirstResult, NotApplied,
-	Answered, Serves, Watches, DarkZone, CutOffZone, Recovers, SoundDisks, Credentials, BadInput}
+	Answered, Serves, Watches, DarkZone, CutOffZone, Recovers, SoundDisks, Credentials, BadInput,
+	Conditions, Expiry, Transfers, Backups, LostZone, Membership, Keyspaces, Pins, Limits}
 
 // Verdict gathers findings. Its zero value is ready, and it is safe to share.
 type Verdict struct {
@@ -83,15 +93,33 @@ type judge struct {
 
 // Partition adds one partition's findings to the verdict, and tells whether it kept every promise.
 func Partition(verdict *Verdict, history *record.Partition, pauses []record.Pause) bool {
-	j := &judge{Partition: history, verdict: verdict, writes: gather(history), clean: true}
-	j.receipts()
-	j.retries()
-	j.linearizable()
-	j.versions()
-	j.watches()
+	j := newJudge(verdict, history)
+	if j.givenUp() {
+		j.recovered()
+	} else {
+		j.receipts()
+		j.retries()
+		j.linearizable()
+		j.versions()
+		j.watches()
+		j.backups()
+	}
 	j.answers(pauses)
 	j.windows()
 	return j.clean
+}
+
+// Answers is Partition for a history with any keys. It checks only what needs no model of them.
+func Answers(verdict *Verdict, history *record.Partition, pauses []record.Pause) bool {
+	j := newJudge(verdict, history)
+	j.retries()
+	j.versionsNeverGoBack()
+	j.answers(pauses)
+	return j.clean
+}
+
+func newJudge(verdict *Verdict, history *record.Partition) *judge {
+	return &judge{Partition: history, verdict: verdict, writes: gather(history), clean: true}
 }
 
 func (j *judge) require(promise Promise, holds bool, format string, args ...any) {

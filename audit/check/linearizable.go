@@ -185,8 +185,11 @@ func holds(condition *pb.Condition, stored string) bool {
 	case *pb.Condition_Integer:
 		order = cmp.Compare(integer(stored), test.Integer)
 	}
-	// In the order of pb.Compare.
-	return [...]bool{order == 0, order != 0, order < 0, order <= 0, order > 0, order >= 0}[condition.Compare]
+	return relates(order, condition.Compare)
+}
+
+func relates(order int, relation pb.Compare) bool {
+	return [...]bool{order == 0, order != 0, order < 0, order <= 0, order > 0, order >= 0}[relation]
 }
 
 func sameValues(a, b *pb.WriteResponse) bool {

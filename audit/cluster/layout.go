@@ -3,12 +3,14 @@
 package cluster
 
 import (
+	"cmp"
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"edgeward.dev/audit/client"
@@ -27,22 +29,29 @@ type Layout struct {
 	Nodes          []Node
 	// Zones lists each zone's nodes.
 	Zones [][]int
+
+	firstPort int
+	// guests were added after the founding. No client knows them, and each is removed again.
+	guests []Node
 }
 
 // NewLayout makes zones of the given sizes, each of three sites, and deals their nodes out to hosts.
 // Node n listens at port+2n and the one after.
 func NewLayout(binary, folder string, sizes []int, hosts []string, port int) *Layout {
-	l := &Layout{Binary: binary, Folder: folder, Zones: make([][]int, len(sizes))}
+	l := &Layout{Binary: binary, Folder: folder, Zones: make([][]int, len(sizes)), firstPort: port}
 	for zone, size := range sizes {
 		for i := range size {
 			id := len(l.Nodes)
-			host, site := hosts[id%len(hosts)], fmt.Sprintf("%s-s%d", ZoneName(zone), i*3/size)
-			l.Nodes = append(l.Nodes, Node{id, zone, site,
-				fmt.Sprintf("%s:%d", host, port+2*id+1), fmt.Sprintf("%s:%d", host, port+2*id)})
+			l.Nodes = append(l.Nodes, l.newNode(id, zone, i*3/size, hosts[id%len(hosts)]))
 			l.Zones[zone] = append(l.Zones[zone], id)
 		}
 	}
 	return l
+}
+
+func (l *Layout) newNode(id, zone, site int, host string) Node {
+	port := l.firstPort + 2*id
+	return Node{id, zone, fmt.Sprintf("%s-s%d", ZoneName(zone), site), fmt.Sprintf("%s:%d", host, port+1), fmt.Sprintf("%s:%d", host, port)}
 }
 
 // ZoneName is a zone's name in the topology.
@@ -55,29 +64,45 @@ func (l *Layout) Path(parts ...string) string {
 
 // Prepare writes the topology and makes the secrets.
 func (l *Layout) Prepare() error {
-	text := "cluster = \"audit\"\n"
-	for zone, ids := range l.Zones {
-		text += fmt.Sprintf("[[zones]]\nname = %q\n", ZoneName(zone))
-		for other := range zone {
-			text += fmt.Sprintf("round_trip_ms.%s = %d\n", ZoneName(other), 30+10*(zone-other))
-		}
-		for i, id := range ids {
-			node := l.Nodes[id]
-			if i == 0 || node.Site != l.Nodes[id-1].Site {
-				text += fmt.Sprintf("[[zones.sites]]\nname = %q\n", node.Site)
-			}
-			text += fmt.Sprintf("[[zones.sites.nodes]]\nid = %d\npeer_address = %q\nclient_address = %q\n",
-				id, node.PeerAddress, node.ClientAddress)
-		}
-	}
 	if err := os.MkdirAll(l.Folder, 0o755); err != nil {
 		return err
 	}
-	if err := os.WriteFile(l.Path("topology.toml"), []byte(text), 0o644); err != nil {
+	if err := os.WriteFile(l.Path("topology.toml"), []byte(l.topology()), 0o644); err != nil {
 		return err
 	}
 	_, err := l.Command("certs", "init", "--topology", l.Path("topology.toml"), "--secrets", l.Path("secrets"))
 	return err
+}
+
+func (l *Layout) topology() string {
+	nodes := slices.Concat(l.Nodes, l.guests)
+	slices.SortStableFunc(nodes, func(a, b Node) int { return cmp.Or(cmp.Compare(a.Zone, b.Zone), cmp.Compare(a.Site, b.Site)) })
+	text := "cluster = \"audit\"\n"
+	for i, node := range nodes {
+		if i == 0 || node.Zone != nodes[i-1].Zone {
+			text += fmt.Sprintf("[[zones]]\nname = %q\n", ZoneName(node.Zone))
+			for other := range node.Zone {
+				text += fmt.Sprintf("round_trip_ms.%s = %d\n", ZoneName(other), l.roundTripMs(other, node.Zone))
+			}
+		}
+		if i == 0 || node.Site != nodes[i-1].Site {
+			text += fmt.Sprintf("[[zones.sites]]\nname = %q\n", node.Site)
+		}
+		text += fmt.Sprintf("[[zones.sites.nodes]]\nid = %d\npeer_address = %q\nclient_address = %q\n",
+			node.ID, node.PeerAddress, node.ClientAddress)
+		if node.ID >= len(l.Nodes) {
+			text += "added = true\n"
+		}
+	}
+	return text
+}
+
+// roundTripMs puts an added zone nearest to all, so that second copies move there.
+func (l *Layout) roundTripMs(earlier, later int) int {
+	if later >= len(l.Zones) {
+		return 30
+	}
+	return 30 + 10*(later-earlier)
 }
 
 // Command runs `edgeward` to its end, and returns what it printed.

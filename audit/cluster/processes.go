@@ -102,7 +102,11 @@ func Copy(from, to string) {
 }
 
 func (p *Processes) identity(id int) []string {
-	return []string{"--id", strconv.Itoa(id), "--topology", p.Path("topology.toml"), "--data", p.Data(id)}
+	topology := p.Path("topology.toml")
+	if id >= len(p.Nodes) {
+		topology = p.Path(grownTopology)
+	}
+	return []string{"--id", strconv.Itoa(id), "--topology", topology, "--data", p.Data(id)}
 }
 
 // StartStopped starts every node that is not running.
@@ -187,7 +191,7 @@ func (p *Processes) Panics() []string {
 func (p *Processes) Divergences() []string { return p.logged(`the replicas of a partition differ.*`) }
 
 func (p *Processes) logged(pattern string) (all []string) {
-	for id := range p.Nodes {
+	for id := range p.running {
 		log, err := os.ReadFile(p.Data(id) + ".log")
 		Must(err)
 		for _, found := range regexp.MustCompile(pattern).FindAllString(string(log), -1) {

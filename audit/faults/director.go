@@ -30,6 +30,8 @@ type Director struct {
 	// Played counts the scenes by name.
 	Played map[string]int
 	Pauses []record.Pause
+	// WrongClocks is when some node's clock was wrong.
+	WrongClocks []record.Span
 
 	scene string
 	rules cluster.Rules
@@ -130,7 +132,7 @@ func (d *Director) status(id int) *pb.NodeStatus {
 func (d *Director) leader(zone int) int {
 	request := &pb.LocateRequest{Keyspace: "local", Partition: fmt.Append(nil, "pinned-", zone)}
 	location, asked := &pb.Location{}, load.Pick(d.RNG, d.Cluster.Zones[zone])
-	if d.Load.Nodes[asked].Ask(client.Data+"Locate", request, location) != nil || d.Cluster.Nodes[location.Leader].Zone != zone {
+	if d.Load.Nodes[asked].Ask(client.Data+"Locate", request, location) != nil || !slices.Contains(d.Cluster.Zones[zone], int(location.Leader)) {
 		return asked
 	}
 	return int(location.Leader)
@@ -192,6 +194,10 @@ func (d *Director) afflict(faults cluster.NodeFaults, ids ...int) {
 
 // demand probes the chosen partitions through some nodes, and notes what was promised of them.
 func (d *Director) demand(demand record.Demand, through []int, chosen func(*load.Partition) bool) {
+	d.probe(demand, through, slices.DeleteFunc(slices.Clone(d.Load.Partitions), func(p *load.Partition) bool { return !chosen(p) }))
+}
+
+func (d *Director) probe(demand record.Demand, through []int, partitions []*load.Partition) {
 	// Nodes read new rules within a moment. A write that slipped in before would prove nothing.
 	time.Sleep(200 * time.Millisecond)
 	wanted := (*record.Attempt).Succeeded
@@ -199,7 +205,6 @@ func (d *Director) demand(demand record.Demand, through []int, chosen func(*load
 		wanted = (*record.Attempt).NotApplied
 	}
 	window := record.Window{Demand: demand, Fault: d.scene, Start: record.Now()}
-	partitions := slices.DeleteFunc(slices.Clone(d.Load.Partitions), func(p *load.Partition) bool { return !chosen(p) })
 	var slow atomic.Int32
 	load.Each(partitions, func(p *load.Partition) {
 		kept := d.Load.Probe(p, through, wanted)

@@ -46,6 +46,9 @@ var scenes = []scene{
 	{"two-zones", (*Director).twoZones},
 	{"blackout", (*Director).blackout},
 	{"storm", (*Director).storm},
+	{"replace-node", (*Director).replaceNode},
+	{"add-zone", (*Director).addZone},
+	{"lost-zone", (*Director).lostZone},
 }
 
 func lose(fault func(*Director, ...int)) func(*Director) {
@@ -91,13 +94,14 @@ func (d *Director) lossy() {
 
 // clock sets one clock wrong, which the design says cannot push the horizon of request IDs ahead.
 func (d *Director) clock() {
-	id := d.leader(d.zone())
+	id, start := d.leader(d.zone()), record.Now()
 	for range 2 {
 		offset := load.Pick(d.RNG, []time.Duration{20 * time.Second, 10 * time.Minute, 24 * time.Hour}) * time.Duration(1-2*d.RNG.IntN(2))
 		d.say("node %d by %v", id, offset)
 		d.afflict(cluster.NodeFaults{ClockOffsetMs: offset.Milliseconds()}, id)
 		d.survive()
 	}
+	d.WrongClocks = append(d.WrongClocks, record.Span{Start: start, End: record.Now()})
 }
 
 // site is two nodes in a zone of five, which only f_d = 2 is sure to survive.

@@ -57,7 +57,7 @@ func (l *Load) floods() {
 	rng := l.newRNG()
 	for n := 0; l.Flood > 0 && !l.stopping.Load(); n++ {
 		p := newPartition(Pick(rng, l.lasting()), Flooded, "flooded", n)
-		l.flooded = append(l.flooded, p)
+		l.admit(p)
 		w := &worker{Load: l, p: p, rng: rng}
 		for range 2 {
 			w.flood()
@@ -79,7 +79,7 @@ func (w *worker) flood() {
 	}
 	var calls []*pb.Call
 	for range writes {
-		id := w.newID()
+		id := w.NewID()
 		call := &pb.Call{Request: &pb.Call_Transact{Transact: &pb.TransactRequest{
 			Keyspace: w.p.Keyspace, Partition: name, RequestId: id, Actions: []*pb.Action{
 				{Kind: &pb.Action_Put_{Put: &pb.Action_Put{Key: []byte("padding"), Value: padding}}},

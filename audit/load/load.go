@@ -20,9 +20,6 @@ import (
 // Patience is how long anything that must happen in the end may take. It is no measure of speed.
 const Patience = time.Minute
 
-// lateTries is how many times Patience is granted again to a partition that could not be read.
-const lateTries = 5
-
 // Kind is how a partition is used.
 type Kind int
 
@@ -50,7 +47,7 @@ type Partition struct {
 	Zone int
 	// Clients mostly ask the nodes of one zone, which changes, so that the partition follows them.
 	crowd   atomic.Int32
-	watched atomic.Uint64
+	watched atomic.Pointer[pb.WatchResponse]
 }
 
 // Load is every client.
@@ -65,13 +62,16 @@ type Load struct {
 	// Rest is the longest that a client waits between requests.
 	Rest time.Duration
 
-	// Partitions leaves the newborn and the flooded out until Finish has returned.
-	Partitions       []*Partition
-	newborn, flooded []*Partition
+	// Partitions leaves out the latecomers, which are made during the run, until Finish has returned.
+	Partitions []*Partition
+	latecomers []*Partition
+	mutex      sync.Mutex
+	finally    []func()
 
 	serial                   atomic.Uint64
 	stopping                 atomic.Bool
 	clients, calls, watchers sync.WaitGroup
+	watching                 context.Context
 	stopWatching             context.CancelFunc
 }
 
@@ -83,6 +83,15 @@ func Eventually(try func() bool) bool {
 		}
 	}
 	return false
+}
+
+// Insist is Eventually for work that can fail, and returns the last error.
+func Insist(try func() error) (err error) {
+	Eventually(func() bool {
+		err = try()
+		return err == nil
+	})
+	return err
 }
 
 // Each runs do for all items at once, and waits.
@@ -120,12 +129,10 @@ func newPartition(keyspace *pb.Keyspace, kind Kind, name string, number int) *Pa
 // Start makes the keyspaces and partitions, and sets the clients going.
 func (l *Load) Start() error {
 	for i, keyspace := range l.keyspaces() {
-		var err error
-		if i >= 2 && !Eventually(func() bool {
-			err = l.Nodes[0].Ask(client.Cluster+"CreateKeyspace", keyspace, &pb.Keyspace{})
-			return err == nil
-		}) {
-			return fmt.Errorf("creating keyspace %s: %w", keyspace.Name, err)
+		if i >= 2 {
+			if err := l.CreateKeyspace(keyspace); err != nil {
+				return err
+			}
 		}
 		for n := range l.Size {
 			if keyspace.ResultTtlMs != 0 {
@@ -145,16 +152,14 @@ func (l *Load) Start() error {
 	if err := l.place(); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithCancel(context.Background())
-	l.stopWatching = cancel
+	l.watching, l.stopWatching = context.WithCancel(context.Background())
 	for _, p := range busy {
 		l.startClients(p, l.stopping.Load)
 		if rng := l.newRNG(); p.Kind != Pinned {
-			l.clients.Go(func() { l.move(p, rng) })
+			l.clients.Go(func() { l.move(p, rng, l.stopping.Load) })
 		}
 		for range 2 {
-			rng := l.newRNG()
-			l.watchers.Go(func() { l.watch(ctx, p, rng) })
+			l.Watch(p)
 		}
 	}
 	l.clients.Go(l.bear)
@@ -162,6 +167,14 @@ func (l *Load) Start() error {
 	for range wanderers {
 		rng := l.newRNG()
 		l.clients.Go(func() { l.wander(sleepers, rng) })
+	}
+	return nil
+}
+
+// CreateKeyspace expects a healthy cluster.
+func (l *Load) CreateKeyspace(keyspace *pb.Keyspace) error {
+	if err := Insist(func() error { return l.Nodes[0].Ask(client.Cluster+"CreateKeyspace", keyspace, &pb.Keyspace{}) }); err != nil {
+		return fmt.Errorf("creating keyspace %s: %w", keyspace.Name, err)
 	}
 	return nil
 }
@@ -176,8 +189,12 @@ func (l *Load) place() error {
 			return fmt.Errorf("node %d did not learn the keyspaces", node.ID)
 		}
 	}
+	return l.create(l.Partitions)
+}
+
+func (l *Load) create(partitions []*Partition) error {
 	var failure atomic.Pointer[Partition]
-	Each(l.Partitions, func(p *Partition) {
+	Each(partitions, func(p *Partition) {
 		placed := l.Probe(p, l.Layout.Zones[p.crowd.Load()], (*record.Attempt).Succeeded)
 		if p.Kind == Pinned {
 			node := l.Layout.Nodes[l.Layout.Zones[p.Zone][0]]
@@ -209,7 +226,7 @@ func (l *Load) bear() {
 	keyspaces := l.lasting()
 	for n := 0; !l.stopping.Load(); n++ {
 		p, until := newPartition(keyspaces[n%len(keyspaces)], Newborn, "newborn", n), record.Now()+time.Second
-		l.newborn = append(l.newborn, p)
+		l.admit(p)
 		l.startClients(p, func() bool { return record.Now() > until })
 		time.Sleep(2 * time.Second / time.Duration(l.Size))
 	}
@@ -219,63 +236,7 @@ func (l *Load) bear() {
 func (l *Load) Probe(p *Partition, through []int, wanted func(*record.Attempt) bool) bool {
 	w := &worker{Load: l, p: p, rng: l.newRNG()}
 	return Eventually(func() bool {
-		attempt := await(w.send(w.transaction(w.newID(), false), Pick(w.rng, through)))
+		attempt := await(w.send(w.transaction(w.NewID(), false), Pick(w.rng, through)))
 		return attempt != nil && wanted(attempt)
 	})
-}
-
-// Finish stops the clients, and reads each partition for the last time. Every fault must have ended.
-func (l *Load) Finish() {
-	l.stopping.Store(true)
-	l.clients.Wait()
-	l.calls.Wait()
-	l.Partitions = slices.Concat(l.Partitions, l.newborn, l.flooded)
-	Each(l.Partitions, func(p *Partition) {
-		start := record.Now()
-		l.Probe(p, l.Layout.All(), (*record.Attempt).Succeeded)
-		p.Windows = append(p.Windows, record.Window{Fault: "the calm at the end", Start: start, End: record.Now()})
-	})
-	l.calls.Wait()
-	Each(l.Partitions, func(p *Partition) {
-		rng := l.newRNG()
-		if Eventually(func() bool { return p.scanWhole(Pick(rng, l.Nodes)) }) && p.Kind <= Pinned {
-			Eventually(func() bool { return p.watched.Load() >= p.Last.Version })
-		}
-	})
-	l.stopWatching()
-	l.watchers.Wait()
-	l.readLate()
-}
-
-// readLate goes on trying the partitions that could not be read. They have broken a promise already,
-// but only a last scan tells whether they lost anything, and keeps Porcupine's search short.
-func (l *Load) readLate() {
-	Each(l.Partitions, func(p *Partition) {
-		for tries, rng := 0, l.newRNG(); p.Last == nil && tries < lateTries; tries++ {
-			p.Late = Eventually(func() bool {
-				time.Sleep(time.Second) // The cluster may be short of CPU.
-				return p.scanWhole(Pick(rng, l.Nodes))
-			})
-		}
-	})
-}
-
-func (p *Partition) scanWhole(node *client.Node) bool {
-	snapshot := &record.Snapshot{Items: map[string]*pb.Item{}}
-	for start := []byte(nil); ; {
-		request := &pb.ScanRequest{Keyspace: p.Keyspace, Partition: []byte(p.Name), Start: start, Limit: 1000}
-		attempt := node.Unary(&pb.Call{Request: &pb.Call_Scan{Scan: request}})
-		p.Attempts = append(p.Attempts, attempt)
-		page := attempt.Reply.GetScan()
-		if page == nil || start != nil && page.Version != snapshot.Version {
-			return false
-		}
-		for _, item := range page.Items {
-			snapshot.Items[string(item.Key)] = item
-		}
-		if snapshot.Version, start = page.Version, page.Next; start == nil {
-			p.Last = snapshot
-			return true
-		}
-	}
 }

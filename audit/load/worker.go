@@ -38,7 +38,7 @@ func (w *worker) step() {
 	time.Sleep(time.Duration(w.rng.Int64N(int64(w.Rest))))
 	name := []byte(w.p.Name)
 	phase := (record.Now() + time.Duration(w.p.Zone)*fleetingUse) % fleetingCycle
-	resting, id := w.p.Kind == Fleeting && phase > fleetingUse, w.newID()
+	resting, id := w.p.Kind == Fleeting && phase > fleetingUse, w.NewID()
 	switch draw := w.rng.IntN(100); {
 	case resting && len(w.past) > 0 && w.past[len(w.past)-1].call.GetDeletePartition() == nil:
 		request := &pb.DeletePartitionRequest{Keyspace: w.p.Keyspace, Partition: name, RequestId: id}
@@ -72,8 +72,9 @@ func (w *worker) step() {
 	}
 }
 
-func (w *worker) newID() []byte {
-	return fmt.Appendf(nil, "%013d-%d", time.Now().UnixMilli(), w.serial.Add(1))
+// NewID makes a request ID.
+func (l *Load) NewID() []byte {
+	return fmt.Appendf(nil, "%013d-%d", time.Now().UnixMilli(), l.serial.Add(1))
 }
 
 // key is any register but the counter.
@@ -178,9 +179,9 @@ func await(done <-chan *record.Attempt) *record.Attempt {
 }
 
 // move keeps a partition on the move.
-func (l *Load) move(p *Partition, rng *rand.Rand) {
+func (l *Load) move(p *Partition, rng *rand.Rand, done func() bool) {
 	w := &worker{Load: l, p: p, rng: rng}
-	for !l.stopping.Load() {
+	for !done() {
 		time.Sleep(time.Duration(rng.IntN(2000)) * time.Millisecond)
 		w.raceMoves()
 	}
@@ -207,8 +208,9 @@ func (l *Load) watch(ctx context.Context, p *Partition, rng *rand.Rand) {
 			time.AfterFunc(time.Duration(500+rng.IntN(8000))*time.Millisecond, leave)
 			failure := Pick(rng, l.Nodes).Watch(stay, request, func(response *pb.WatchResponse) {
 				watch.Responses, heard = append(watch.Responses, response), record.Now()
+				watch.Arrivals = append(watch.Arrivals, heard)
 				request.After = proto.Uint64(response.Through)
-				p.watched.Store(response.Through)
+				p.watched.Store(response)
 			})
 			watch.Gone, watch.Unheard = failure.GetReason() == pb.Reason_REASON_CHANGES_GONE, record.Now()-heard
 			time.Sleep(50 * time.Millisecond)

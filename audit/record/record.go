@@ -28,6 +28,12 @@ var origin = time.Now()
 // Now is the time on the record's clock.
 func Now() time.Duration { return time.Since(origin) }
 
+// UnixMs turns a time on the record's clock into milliseconds since 1970.
+func UnixMs(at time.Duration) uint64 { return uint64(origin.Add(at).UnixMilli()) }
+
+// Span is a stretch of time.
+type Span struct{ Start, End time.Duration }
+
 // Attempt is one call to one node.
 type Attempt struct {
 	Node       int
@@ -59,6 +65,8 @@ func (a *Attempt) String() string {
 type Watch struct {
 	// The first is a progress mark that says where the watch began.
 	Responses []*pb.WatchResponse
+	// Arrivals has the time of each response.
+	Arrivals []time.Duration
 	// Gone means that it ended with REASON_CHANGES_GONE, after going Unheard for that long.
 	Gone    bool
 	Unheard time.Duration
@@ -103,6 +111,10 @@ type Partition struct {
 	Last *Snapshot
 	// Late means that Last was read only after the time allowed for it.
 	Late bool
+	// Restored is what each backup of it turned out to hold.
+	Restored []Restored
+	// Loss is set if a zone was given up for its keyspace.
+	Loss *Loss
 }
 
 func (p *Partition) String() string { return p.Keyspace + "/" + p.Name }

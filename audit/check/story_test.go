@@ -15,6 +15,7 @@ type story struct {
 	*record.Partition
 	first, second, retry, refused, unknown, outcome, read, lastRead *record.Attempt
 	watch                                                           *record.Watch
+	pauses                                                          []record.Pause
 }
 
 func transact(id string) *pb.Call {
@@ -72,30 +73,11 @@ func newStory() *story {
 	return s
 }
 
-func (s *story) judge(pauses ...record.Pause) *Verdict {
-	verdict := &Verdict{}
-	Partition(verdict, s.Partition, pauses)
-	return verdict
-}
+func judgeStory(verdict *Verdict, s *story) { Partition(verdict, s.Partition, s.pauses) }
 
-func TestSoundHistoriesPass(t *testing.T) {
-	overlapping, frozen := newStory(), newStory()
-	overlapping.read.Start, overlapping.read.Reply = overlapping.second.Start, got("w1", 1)
-	frozen.unknown.Silent = true
-	for _, verdict := range []*Verdict{newStory().judge(), overlapping.judge(), frozen.judge(record.Pause{Start: 51, End: 52})} {
-		for _, promise := range Promises {
-			if _, violations := verdict.Of(promise); len(violations) > 0 {
-				t.Errorf("%s: %v", promise, violations)
-			}
-		}
-	}
-}
-
-var planted = []struct {
-	name    string
-	promise Promise
-	spoil   func(*story)
-}{
+var planted = []spoiled[story]{
+	{"a read overlaps the next write", sound, func(s *story) { s.read.Start, s.read.Reply = s.second.Start, got("w1", 1) }},
+	{"a frozen node is silent", sound, func(s *story) { s.unknown.Silent, s.pauses = true, []record.Pause{{Start: 51, End: 52}} }},
 	{"an overwritten write is lost", NothingLost, func(s *story) { delete(s.Last.Items, "r/w1") }},
 	{"the partition never comes back", NothingLost, func(s *story) { s.Last = nil }},
 	{"it comes back too late", NothingLost, func(s *story) { s.Late = true }},
@@ -139,15 +121,7 @@ var planted = []struct {
 	{"a watch is dropped", Watches, func(s *story) { s.watch.Gone = true }},
 }
 
-func TestPlantedViolationsAreFound(t *testing.T) {
-	for _, test := range planted {
-		s := newStory()
-		test.spoil(s)
-		if _, violations := s.judge().Of(test.promise); len(violations) == 0 {
-			t.Errorf("%q missed that %s", test.promise, test.name)
-		}
-	}
-}
+func TestPlantedViolationsAreFound(t *testing.T) { plant(t, newStory, judgeStory, planted) }
 
 func TestAnIncarnationChangesWithHarmAndOnlyThen(t *testing.T) {
 	for _, harmed := range []bool{false, true} {

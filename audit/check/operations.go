@@ -1,0 +1,81 @@
+package check
+
+import (
+	"slices"
+
+	"edgeward.dev/audit/pb"
+	"edgeward.dev/audit/record"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+)
+
+// Done is told how a step of a runbook ended, after it has been repeated for long enough.
+func Done(verdict *Verdict, promise Promise, err error) {
+	verdict.Require(promise, err == nil, "at %v: %v", record.Now(), err)
+}
+
+// Decided tells whether the cluster has either made a change of membership or refused it.
+func Decided(err error) bool { return err == nil || status.Code(err) == codes.FailedPrecondition }
+
+// Refused is told the answer to a change of membership that would break a promise.
+func Refused(verdict *Verdict, what string, err error) {
+	verdict.Require(Membership, err != nil && Decided(err), "%s was not refused: %v", what, err)
+}
+
+// Edge requires a write at a limit to raise the version by one. One past it must have the documented
+// reason, and change nothing.
+func Edge(verdict *Verdict, name string, reason pb.Reason, reply *pb.Reply, raised uint64) {
+	right := reply.GetError().GetReason() == reason && raised == 0
+	if reason == pb.Reason_REASON_UNSPECIFIED {
+		right = reply.GetWrite() != nil && raised == 1
+	}
+	verdict.Require(Limits, right, "%s should give %v, but gave %.300v and raised the version by %d", name, reason, reply, raised)
+}
+
+// Listed requires a node to list each keyspace whose creation was acknowledged, with those settings.
+// So of two racing creations with different settings, only one can have been.
+func Listed(verdict *Verdict, node int, created, listed []*pb.Keyspace) {
+	for _, keyspace := range created {
+		found := slices.ContainsFunc(listed, func(k *pb.Keyspace) bool { return proto.Equal(k, keyspace) })
+		verdict.Require(Keyspaces, found, "n%d does not list %v", node, keyspace)
+	}
+}
+
+// Confined requires a partition never to have been led outside its keyspace's zones, and no node
+// outside them to hold a copy.
+func Confined(verdict *Verdict, history *record.Partition, allowed, holding []string) bool {
+	j := newJudge(verdict, history)
+	for _, attempt := range j.Attempts {
+		if location := attempt.Reply.GetLocation(); location != nil {
+			j.require(Keyspaces, slices.Contains(allowed, location.Zone), "%v, outside %v", attempt, allowed)
+		}
+	}
+	for _, zone := range holding {
+		j.require(Keyspaces, slices.Contains(allowed, zone), "%s holds a copy, outside %v", zone, allowed)
+	}
+	return j.clean
+}
+
+// Pinned is for a partition that is only ever pinned to one site. Once that has been acknowledged, the
+// pin must always be shown, and no move to another site may succeed.
+func Pinned(verdict *Verdict, history *record.Partition) bool {
+	j := newJudge(verdict, history)
+	site, since := "", never
+	for _, attempt := range j.Attempts {
+		if pin := attempt.Call.GetPin(); pin != nil && attempt.Succeeded() {
+			site, since = pin.GetSite(), min(since, attempt.End)
+		}
+	}
+	for _, attempt := range j.Attempts {
+		if attempt.Start < since || attempt.Reply == nil {
+			continue
+		}
+		if move := attempt.Call.GetMove(); move != nil && move.Site != site {
+			j.require(Pins, !attempt.Succeeded(), "%v, though pinned to %s", attempt, site)
+		} else if location := attempt.Reply.GetLocation(); location != nil {
+			j.require(Pins, location.GetPinned() == site, "%v, though pinned to %s", attempt, site)
+		}
+	}
+	return j.clean
+}

@@ -1,0 +1,40 @@
+package check
+
+import (
+	"strings"
+
+	"edgeward.dev/audit/pb"
+	"edgeward.dev/audit/record"
+	"google.golang.org/protobuf/proto"
+)
+
+// Items requires each item to be in just one place: under a key, or in a parcel whose ticket exists.
+// Nothing may have changed between the partitions' last scans.
+func Items(verdict *Verdict, items []string, traders []*record.Partition) bool {
+	last := map[string]map[string]*pb.Item{}
+	for _, trader := range traders {
+		if verdict.Require(Transfers, trader.Last != nil, "%v could not be read", trader); trader.Last == nil {
+			return false
+		}
+		last[trader.String()] = trader.Last.Items
+	}
+	places := map[string][]string{}
+	for trader, stored := range last {
+		for key, item := range stored {
+			parcel := &pb.TransferRecord{}
+			if strings.HasPrefix(key, record.ItemPrefix) {
+				places[string(item.Value)] = append(places[string(item.Value)], trader+" "+key)
+			} else if id, is := strings.CutPrefix(key, record.ParcelPrefix); is && proto.Unmarshal(item.Value, parcel) == nil &&
+				last[parcel.Keyspace+"/"+string(parcel.Partition)][record.TicketPrefix+id] != nil {
+				places[string(parcel.Value)] = append(places[string(parcel.Value)], trader+" "+key)
+			}
+		}
+	}
+	clean := len(places) <= len(items)
+	verdict.Require(Transfers, clean, "%d items have become %d", len(items), len(places))
+	for _, item := range items {
+		verdict.Require(Transfers, len(places[item]) == 1, "%s is in %v", item, places[item])
+		clean = clean && len(places[item]) == 1
+	}
+	return clean
+}

@@ -1,0 +1,72 @@
+package features
+
+import (
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"edgeward.dev/audit/check"
+	"edgeward.dev/audit/load"
+	"edgeward.dev/audit/pb"
+	"edgeward.dev/audit/record"
+	"google.golang.org/protobuf/proto"
+)
+
+// startLifetimes gives new partitions, or their one key, some seconds to live, and then leaves them
+// idle. So the deadline must outlast elections, moves and restarts with no write to remind anyone.
+func startLifetimes(r *Run) (func(), error) {
+	var born atomic.Int32
+	var mutex sync.Mutex
+	lives := map[*load.Partition]record.Lifetime{}
+	for range 3 {
+		r.repeat(50, func(rng *rand.Rand) {
+			p := r.partition(load.Pick(rng, readyMade), "mortal", int(born.Add(1)))
+			if life, known := r.live(p, rng); known {
+				mutex.Lock()
+				defer mutex.Unlock()
+				lives[p] = life
+			}
+		})
+	}
+	return func() {
+		var group sync.WaitGroup
+		for p, life := range lives {
+			group.Go(func() {
+				time.Sleep(life.Set.End + life.TTL + time.Second - record.Now())
+				stays := life.Cancelled != 0 || !r.clocks.Right(life.Set.Start, life.Set.End)
+				p.Last = r.read(p.Keyspace, p.Name, func(s *record.Snapshot) bool { return stays || len(s.Items) == 0 })
+				r.keepUnless(check.Lifetime(r.verdict, life, r.clocks), p)
+			})
+		}
+		group.Wait()
+	}, nil
+}
+
+// live returns false if the outcome of one of its writes stayed unknown.
+func (r *Run) live(p *load.Partition, rng *rand.Rand) (life record.Lifetime, known bool) {
+	life = record.Lifetime{Partition: p.Partition, TTL: time.Duration(1000+rng.IntN(7000)) * time.Millisecond}
+	ttl, whole, value := uint64(life.TTL.Milliseconds()), rng.IntN(2) == 0, []byte("alive")
+	expire := func(ttl *uint64) bool {
+		request := &pb.ExpirePartitionRequest{Keyspace: p.Keyspace, Partition: []byte(p.Name), RequestId: r.NewID(), TtlMs: ttl}
+		return r.insist(p, &pb.Call{Request: &pb.Call_ExpirePartition{ExpirePartition: request}}, rng) != nil
+	}
+	life.Set.Start = record.Now()
+	if whole {
+		known = r.transact(p, rng, nil, put("k", value)) != nil && expire(proto.Uint64(ttl))
+	} else {
+		known = r.transact(p, rng, nil, putFor("k", value, ttl)) != nil
+	}
+	if life.Set.End = record.Now(); !known {
+		return life, false
+	}
+	if rng.IntN(2) == 0 {
+		r.Send(p, move(p, load.Pick(rng, r.Layout.Nodes).Site), rng)
+	}
+	r.Send(p, get(p, "k"), rng)
+	if rng.IntN(3) == 0 {
+		known = whole && expire(nil) || !whole && r.transact(p, rng, nil, put("k", value)) != nil
+		life.Cancelled = record.Now()
+	}
+	return life, known
+}

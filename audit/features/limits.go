@@ -1,0 +1,72 @@
+package features
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"time"
+
+	"edgeward.dev/audit/check"
+	"edgeward.dev/audit/load"
+	"edgeward.dev/audit/pb"
+	"edgeward.dev/audit/record"
+)
+
+// edge is a transaction at a limit of docs/limits.md, or just past it. Its reason is unset if it applies.
+type edge struct {
+	name    string
+	reason  pb.Reason
+	id      []byte
+	actions []*pb.Action
+}
+
+func edges(used []byte) []edge {
+	const mib = 1 << 20
+	large := func(key string, size int) *pb.Action { return put(key, bytes.Repeat([]byte{'x'}, size)) }
+	read := &pb.Action{Kind: &pb.Action_Get_{Get: &pb.Action_Get{Key: []byte("large")}}}
+	issued := func(offset time.Duration) []byte { return fmt.Append(nil, time.Now().Add(offset).UnixMilli(), "-edge") }
+	one := func(actions ...*pb.Action) []*pb.Action { return actions }
+	return []edge{
+		{name: "the longest key", actions: one(large(strings.Repeat("k", 1024), 1))},
+		{"a longer key", pb.Reason_REASON_KEY_TOO_LARGE, nil, one(large(strings.Repeat("k", 1025), 1))},
+		{"an empty key", pb.Reason_REASON_EMPTY_KEY, nil, one(large("", 1))},
+		{name: "the largest value", actions: one(large("large", mib))},
+		{"a larger value", pb.Reason_REASON_VALUE_TOO_LARGE, nil, one(large("large", mib+1))},
+		{name: "the most steps", actions: slices.Repeat(one(large("k", 1)), 256)},
+		{"more steps", pb.Reason_REASON_TOO_MANY_STEPS, nil, slices.Repeat(one(large("k", 1)), 257)},
+		{name: "nearly 4 MiB", actions: slices.Repeat(one(large("k", mib-1024)), 4)},
+		{"over 4 MiB", pb.Reason_REASON_TRANSACTION_TOO_LARGE, nil, slices.Repeat(one(large("k", mib)), 5)},
+		{name: "getting 1 MiB", actions: one(large("k", 1), read)},
+		{"getting more", pb.Reason_REASON_TRANSACTION_TOO_LARGE, nil, one(large("k", 1), read, read)},
+		{name: "the largest integer", actions: one(put("n", []byte("9223372036854775806")), add("n"))},
+		{"a larger one", pb.Reason_REASON_OVERFLOW, nil, one(large("k", 2), add("n"))},
+		{"adding to text", pb.Reason_REASON_NOT_AN_INTEGER, nil, one(large("k", 2), add("k"))},
+		{"an ID of no form", pb.Reason_REASON_BAD_REQUEST_ID, []byte("order-42"), one(large("k", 1))},
+		{"another write's ID", pb.Reason_REASON_REQUEST_ID_REUSED, used, one(large("other", 1))},
+		{"an ID from the future", pb.Reason_REASON_REQUEST_ID_FROM_FUTURE, issued(time.Hour), one(large("k", 1))},
+		{"an expired ID", pb.Reason_REASON_REQUEST_ID_EXPIRED, issued(-time.Hour), one(large("k", 1))},
+	}
+}
+
+// startLimits waits for the calm, since it needs right clocks and one answer to each request.
+func startLimits(r *Run) (func(), error) {
+	return func() {
+		p, rng, used := load.Named("local", "edges"), rand.New(rand.NewPCG(r.Seed, 0)), r.NewID()
+		version := r.insist(p, transaction(p, used, nil, []*pb.Action{put("k", nil)}), rng).GetWrite().GetVersion()
+		for _, e := range edges(used) {
+			if e.id == nil {
+				e.id = r.NewID()
+			}
+			var attempt *record.Attempt
+			load.Eventually(func() bool {
+				attempt = load.Pick(rng, r.Nodes).Unary(transaction(p, e.id, nil, e.actions))
+				return attempt.Succeeded() || attempt.Reply.GetError().GetFate() == pb.Fate_FATE_REFUSED || attempt.Failed(pb.Reason_REASON_REQUEST_ID_EXPIRED)
+			})
+			after := r.insist(p, get(p, "absent"), rng).GetGet().GetVersion()
+			check.Edge(r.verdict, e.name, e.reason, attempt.Reply, after-version)
+			version = after
+		}
+	}, nil
+}

@@ -1,0 +1,44 @@
+package record
+
+import "time"
+
+// Author is the key in which each transaction on a ledger puts its request ID. A ledger is a
+// partition that is watched from its first write, so that its state at every version is known.
+const Author = "by"
+
+// The keys of docs/transfers.md, and those of the items that are traded.
+const (
+	TicketPrefix = "~transfer/in/"
+	ParcelPrefix = "~transfer/out/"
+	ItemPrefix   = "item/"
+)
+
+// Restored is a partition as it was read after a backup of it had been restored elsewhere.
+type Restored struct {
+	*Snapshot
+	// Began is when the backup did, and Read is when this had been read.
+	Began, Read time.Duration
+}
+
+// Loss is the course of docs/runbooks/lost-zone.md, for one partition.
+type Loss struct {
+	// Backup is when the backup began, and Dark is from the zone's end until its return was complete.
+	Backup time.Duration
+	Dark   Span
+	// Recovered is when the command had finished, and Returning is when the zone was started again.
+	Recovered, Returning time.Duration
+	// Kept is the version through which the command said that nothing was lost, if it named one.
+	Kept uint64
+	// Elsewhere means that the partition was pinned in another zone.
+	Elsewhere bool
+}
+
+// Lifetime is a partition that was given one key, and a time to live for that key or for itself.
+type Lifetime struct {
+	*Partition
+	// Set covers every attempt at setting the time to live.
+	Set Span
+	TTL time.Duration
+	// Cancelled is when the expiry had been called off, or zero if that was never tried.
+	Cancelled time.Duration
+}
