@@ -44,7 +44,7 @@ const reborn = 1.8e15
 // newLossStory has a write at each of the times 0, 10, 20 and 50. The backup begins after the first and
 // holds the second, the third is lost with the zone, and the last is the new partition's.
 func newLossStory() *record.Partition {
-	p := &record.Partition{Loss: &record.Loss{Backup: 6, Dark: record.Span{Start: 30, End: 70}, Recovered: 40, Returning: 60},
+	p := &record.Partition{Loss: &record.Loss{Nodes: []int{0}, Backup: 6, Dark: record.Span{Start: 30, End: 70}, Recovered: 40, Returning: 60},
 		Last: &record.Snapshot{Version: reborn + 1, Items: map[string]*pb.Item{record.Counter: item(record.Counter, "3", reborn+1)}}}
 	for n, span := range []record.Span{{Start: 0, End: 5}, {Start: 10, End: 15}, {Start: 20, End: 25}, {Start: 50, End: 55}} {
 		id := fmt.Sprint("w", n)
@@ -80,6 +80,7 @@ func TestLostZones(t *testing.T) {
 		{"one in another zone is given up", LostZone, func(p *history) { p.Loss.Elsewhere = true }},
 		{"one is given up while its zone is well", LostZone, func(p *history) { p.Loss.Dark.Start = 56 }},
 		{"old data is served in the end", LostZone, answer(&record.Attempt{Start: 71, End: 72, Call: &pb.Call{}, Reply: got("w2", 3)})},
+		{"it is served to another zone", LostZone, answer(&record.Attempt{Node: 5, Start: 61, End: 62, Call: &pb.Call{}, Reply: got("w2", 3)})},
 		{"it is seen empty", LostZone, answer(&record.Attempt{Start: 35, End: 36, Call: &pb.Call{}, Reply: empty})},
 		{"an old request applies anew", LostZone, answer(&record.Attempt{Start: 56, End: 57, Call: transact("w2"), Reply: written(reborn + 2)})},
 		{"a watcher is not told", LostZone, func(p *history) {
@@ -178,5 +179,19 @@ func TestLimits(t *testing.T) {
 		{"the limit is lower", Limits, func(l *limit) { l.at = l.past }},
 		{"it is higher", Limits, func(l *limit) { l.past = l.at }},
 		{"half of a rejected write applies", Limits, func(l *limit) { l.raisedPast = 1 }},
+	})
+}
+
+// eavesdropper watches with a token that was revoked before version 2 was written.
+type eavesdropper struct {
+	told  uint64
+	ended bool
+}
+
+func TestRevocations(t *testing.T) {
+	judge := func(v *Verdict, e *eavesdropper) { Revoked(v, "local/secret", 2, e.told, e.ended) }
+	plant(t, func() *eavesdropper { return &eavesdropper{1, true} }, judge, []spoiled[eavesdropper]{
+		{"one more change gets through", Credentials, func(e *eavesdropper) { e.told = 2 }},
+		{"the watch stays open", Credentials, func(e *eavesdropper) { e.ended = false }},
 	})
 }

@@ -1,6 +1,8 @@
 package check
 
 import (
+	"slices"
+
 	"edgeward.dev/audit/pb"
 	"edgeward.dev/audit/record"
 )
@@ -20,7 +22,7 @@ func (j *judge) recovered() {
 	j.require(LostZone, counterFits(j.Last), "has the counter %v, or a write that applied twice", j.Last.Items[record.Counter])
 	cut := j.Loss.Kept
 	for _, w := range j.writes {
-		if w.changed() && w.result.Version < newGeneration && j.receiptOf(w) != nil {
+		if w.changed() && w.result.Version < newGeneration && !j.answeredOnReturn(w) && j.receiptOf(w) != nil {
 			cut = max(cut, w.result.Version)
 		}
 	}
@@ -54,16 +56,24 @@ func (j *judge) generation(attempt *record.Attempt) {
 	}
 	version := max(reply.GetGet().GetVersion(), reply.GetScan().GetVersion(), reply.GetWrite().GetVersion())
 	if version < newGeneration {
-		superseded := attempt.Start > loss.Dark.End || loss.Recovered != 0 && attempt.Start > loss.Recovered && attempt.End < loss.Returning
+		// The zone may serve it until it reaches another, so never through a node of another.
+		returning := attempt.End > loss.Returning && attempt.Start < loss.Dark.End && slices.Contains(loss.Nodes, attempt.Node)
+		superseded := loss.Recovered != 0 && attempt.Start > loss.Recovered && !returning
 		j.require(LostZone, !superseded, "%v is from the old partition (%+v)", attempt, loss)
 		return
 	}
 	j.require(LostZone, attempt.End > loss.Dark.Start, "%v, while the zone was well", attempt)
 	j.require(LostZone, !isEmpty(attempt.Call, reply), "%v shows it empty", attempt)
 	if w := parse(attempt.Call); w != nil {
-		first := j.writes[w.id].result
-		j.require(LostZone, first.Version == version, "%v, though the old partition said %v", attempt, first)
+		w = j.writes[w.id]
+		j.require(LostZone, w.result.Version == version || j.answeredOnReturn(w), "%v, after %v", attempt, w.result)
 	}
+}
+
+// answeredOnReturn tells whether the zone answered a write as it came back, before it knew that it had been
+// given up. The new partition cannot know of that answer.
+func (j *judge) answeredOnReturn(w *write) bool {
+	return w.result.Version < newGeneration && w.acknowledged > j.Loss.Returning
 }
 
 // isEmpty goes by the counter, which every partition has before its backup.

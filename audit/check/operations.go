@@ -33,6 +33,13 @@ func Edge(verdict *Verdict, name string, reason pb.Reason, reply *pb.Reply, rais
 	verdict.Require(Limits, right, "%s should give %v, but gave %.300v and raised the version by %d", name, reason, reply, raised)
 }
 
+// Revoked requires a watch to end, and to be told of no write that began after its node had turned its
+// token away.
+func Revoked(verdict *Verdict, partition string, secret, told uint64, ended bool) {
+	verdict.Require(Credentials, told < secret && ended,
+		"%s: a revoked token's watch was told version %d, and %d was written after the revocation (ended: %v)", partition, told, secret, ended)
+}
+
 // Listed requires a node to list each keyspace whose creation was acknowledged, with those settings.
 // So of two racing creations with different settings, only one can have been.
 func Listed(verdict *Verdict, node int, created, listed []*pb.Keyspace) {

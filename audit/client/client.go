@@ -46,6 +46,9 @@ func Dial(id int, address string, trust *tls.Config, token string) (*Node, error
 	return &Node{ID: id, Conn: conn, token: token}, err
 }
 
+// As shares the connection with the holder of another token.
+func (n *Node) As(token string) *Node { return &Node{ID: n.ID, Conn: n.Conn, token: token} }
+
 // Bearing adds a token to a context.
 func Bearing(ctx context.Context, token string) context.Context {
 	return metadata.AppendToOutgoingContext(ctx, "authorization", "Bearer "+token)

@@ -131,7 +131,18 @@ func (l *Layout) Trust() (*tls.Config, error) {
 }
 
 // Dial returns an administrator's connection to each node.
-func (l *Layout) Dial() ([]*client.Node, error) {
+func (l *Layout) Dial() ([]*client.Node, error) { return l.dial(l.Nodes...) }
+
+// DialGuest is Dial for one node that was added.
+func (l *Layout) DialGuest(id int) (*client.Node, error) {
+	nodes, err := l.dial(l.guests[id-len(l.Nodes)])
+	if err != nil {
+		return nil, err
+	}
+	return nodes[0], nil
+}
+
+func (l *Layout) dial(places ...Node) ([]*client.Node, error) {
 	token, err := l.AdminToken()
 	if err != nil {
 		return nil, err
@@ -140,9 +151,9 @@ func (l *Layout) Dial() ([]*client.Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	nodes := make([]*client.Node, len(l.Nodes))
-	for id, node := range l.Nodes {
-		if nodes[id], err = client.Dial(id, node.ClientAddress, trust, token); err != nil {
+	nodes := make([]*client.Node, len(places))
+	for i, place := range places {
+		if nodes[i], err = client.Dial(place.ID, place.ClientAddress, trust, token); err != nil {
 			return nil, err
 		}
 	}

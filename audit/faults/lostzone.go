@@ -13,7 +13,7 @@ import (
 )
 
 // lostZone follows docs/runbooks/lost-zone.md for a keyspace of its own, while partitions move in and
-// out. Then the zone comes back, with the old data.
+// out. Then the zone comes back with the old data, from its disks or still in its leaders' memory.
 func (d *Director) lostZone() {
 	zone, keyspace := d.zone(), fmt.Sprint("doomed-", d.Played[d.scene])
 	nodes := d.Cluster.Zones[zone]
@@ -23,7 +23,7 @@ func (d *Director) lostZone() {
 	}
 	defer stop()
 	d.linger()
-	loss := record.Loss{Backup: record.Now()}
+	loss := record.Loss{Nodes: nodes, Backup: record.Now()}
 	var backup string
 	if !d.insist(check.LostZone, func() (err error) {
 		backup, err = d.Cluster.Backup(load.Patience, "backup", "create", keyspace)
@@ -36,8 +36,13 @@ func (d *Director) lostZone() {
 	// The zone is well, so this must give nothing up. The histories will tell.
 	_, _ = d.Cluster.Operate(load.Patience, restore...)
 	d.linger()
-	d.say("nodes %v", nodes)
-	d.kill(nodes...)
+	frozen := d.RNG.IntN(2) == 0
+	d.say("nodes %v (frozen: %v)", nodes, frozen)
+	if frozen {
+		d.freeze(nodes...)
+	} else {
+		d.kill(nodes...)
+	}
 	loss.Dark.Start = record.Now()
 	said, recovered := d.recoverZone(restore, "lost", "salvage", name, "--keyspace", keyspace)
 	if recovered {

@@ -12,6 +12,7 @@ import (
 	"edgeward.dev/audit/cluster"
 	"edgeward.dev/audit/load"
 	"edgeward.dev/audit/pb"
+	"edgeward.dev/audit/record"
 )
 
 // replaceNode adds a node and drains a founder, whose disk must then be needed by nobody. Then it
@@ -44,6 +45,7 @@ func (d *Director) replaceNode() {
 		d.remove(guests, guests)
 	}
 	d.loseOneMore(zone)
+	d.revive(guests)
 }
 
 // addZone adds a zone, moves partitions there, and removes it again.
@@ -67,6 +69,7 @@ func (d *Director) addZone() {
 	d.askToRemoveOnlyCopies(guests, site(0))
 	d.remove(guests, guests)
 	d.loseOneMore(d.zone())
+	d.revive(guests)
 }
 
 // askToRemoveOnlyCopies pins a `local` partition in a zone, and kills the zone. Its nodes can then be
@@ -124,12 +127,37 @@ func (d *Director) add(zone int, sites ...int) (ids []int, added bool) {
 	return ids, added
 }
 
-// remove asks again and again from the start of the drain, and destroys the nodes the moment that the
+// remove asks again and again from the start of the drain, and kills the nodes the moment that the
 // cluster agrees. So if it agrees too early, something is lost.
 func (d *Director) remove(ids, running []int) {
 	d.despiteMishap(running, func() bool {
 		return d.insist(check.Membership, func() error { return d.setState(pb.SetNodeStateRequest_STATE_DRAINING, ids...) }) &&
 			d.insist(check.Membership, func() error { return d.setState(pb.SetNodeStateRequest_STATE_REMOVED, ids...) })
+	})
+	d.kill(ids...)
+}
+
+// revive starts removed nodes, which may not know it, on their old disks. Whatever they answer goes
+// into the record, and in the end they must refuse.
+func (d *Director) revive(ids []int) {
+	for _, id := range ids {
+		d.Cluster.Start(id)
+	}
+	load.Each(ids, func(id int) {
+		node, err := d.Cluster.DialGuest(id)
+		cluster.Must(err)
+		defer node.Conn.Close()
+		until, busy := record.Now()+4*time.Second, d.Load.Partitions[:d.Load.Size]
+		check.Done(d.Verdict, check.Membership, load.Insist(func() error {
+			p := busy[rand.IntN(len(busy))]
+			read := node.Unary(&pb.Call{Request: &pb.Call_Get{Get: &pb.GetRequest{Keyspace: p.Keyspace, Partition: []byte(p.Name), Key: []byte(record.Counter)}}})
+			if read.Succeeded() {
+				p.Update(func() { p.Attempts = append(p.Attempts, read) })
+			} else if read.Reply != nil && record.Now() > until {
+				return nil
+			}
+			return fmt.Errorf("n%d was removed, but does not refuse: %v", id, read)
+		}))
 	})
 	d.kill(ids...)
 	for _, id := range ids {

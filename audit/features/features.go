@@ -31,6 +31,7 @@ var features = []feature{
 	{"backups", startBackups},
 	{"keyspaces", startKeyspaces},
 	{"pins", startPins},
+	{"revocations", startRevocations},
 	{"limits", startLimits},
 }
 

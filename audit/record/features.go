@@ -22,6 +22,8 @@ type Restored struct {
 
 // Loss is the course of docs/runbooks/lost-zone.md, for one partition.
 type Loss struct {
+	// Nodes is the zone's.
+	Nodes []int
 	// Backup is when the backup began, and Dark is from the zone's end until its return was complete.
 	Backup time.Duration
 	Dark   Span
