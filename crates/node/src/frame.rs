@@ -51,6 +51,8 @@ pub(crate) struct Header {
     /// Counts this life's frames to this peer in the commit lane. Zero in the bulk lane.
     pub(crate) sequence: u64,
     pub(crate) health: Health,
+    /// Set if its disk will not vote again unless an operator adopts it.
+    pub(crate) in_doubt: bool,
     /// How often it wants to hear from the receiver.
     pub(crate) wants: Pace,
     /// How much longer than usual it would wait for that.
@@ -126,6 +128,10 @@ pub(crate) enum Parcel {
         /// The witness has forgotten nothing that it saw in this boot of its own, or since.
         unbroken_since: u32,
     },
+    /// From a disk that is in doubt: which configurations does this partition still need?
+    IntentsWanted(PartitionId),
+    /// The answer.
+    Intents(PartitionId, Box<Intents>),
     /// An encoded frame on its way through an exit or a gateway, between nodes that have no connection.
     Relay {
         to: NodeId,

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use edgeward_paxos::Member;
+use edgeward_paxos::{Intents, Member, PartitionId};
 use edgeward_topology::NodeId;
 
 use super::copied::Copied;
@@ -83,6 +83,12 @@ impl BootCheck {
         }
     }
 
+    pub(crate) fn handle_intents(&mut self, id: PartitionId, told: Intents, own: &Partitions) {
+        if let (Some(copied), Some(partition)) = (&mut self.copied, own.get(id)) {
+            copied.handle_intents(partition.replica(), told);
+        }
+    }
+
     pub(crate) fn handle_edition(&mut self, edition: u64, cx: &Context) {
         self.heard_at = cx.now();
         if edition > cx.catalog.edition {
@@ -133,6 +139,10 @@ impl BootCheck {
         self.copied.as_ref()?.doubt()
     }
 
+    pub(crate) fn is_in_doubt(&self) -> bool {
+        !self.passed && self.copied.as_ref().is_some_and(Copied::is_in_doubt)
+    }
+
     pub(crate) fn has_passed(&self) -> bool {
         self.passed
     }
@@ -151,7 +161,6 @@ impl BootCheck {
             && self.copied.is_none()
             && agreeing > zone.len() / 2
             && cx.now() - self.started >= PATIENCE;
-        let is_in_doubt = self.copied.as_ref().is_some_and(Copied::is_in_doubt);
-        self.silent.is_empty() && !is_in_doubt || may_go_alone
+        self.silent.is_empty() && !self.is_in_doubt() || may_go_alone
     }
 }

@@ -5,17 +5,20 @@
 //! stopped cleanly, which leaves only a later boot to rule out; and its witnesses must have
 //! forgotten nothing since the copy last saw them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use edgeward_paxos::{Configuration, Member, is_majority};
+use edgeward_paxos::{Configuration, Intents, Member, PartitionId, Reach, Replica, is_majority};
+use rand::seq::IndexedRandom;
 
 use crate::Instant;
 use crate::context::Context;
+use crate::frame::Parcel;
 use crate::partition::Partitions;
 use crate::time::ms;
 
 const REVIEW_EVERY: Duration = ms(1000);
+const QUESTIONS_PER_REVIEW: usize = 1024;
 
 /// The extra check of a copied folder.
 pub(crate) struct Copied {
@@ -24,14 +27,17 @@ pub(crate) struct Copied {
     /// Why it may be old. No answer can settle this.
     doubt: Option<String>,
     review_at: Instant,
+    /// What peers have said of the partitions that seemed to need this disk. Its own records are as
+    /// old as it is, and a node that does not vote hears of no change unless it asks.
+    newer: BTreeMap<PartitionId, Intents>,
 }
 
 impl Copied {
     pub(crate) fn new(stopped_cleanly: bool, cx: &Context) -> Self {
         let doubt = (!stopped_cleanly).then(|| "its node had not stopped cleanly".to_owned());
-        // Until then an operator can adopt it, and no leader has yet given its place away.
+        // Until then an operator can adopt it. Leaders do not wait, and give its places away.
         let review_at = cx.now() + cx.settings.repair_after;
-        Self { known: cx.witnessed.boots(), doubt, review_at }
+        Self { known: cx.witnessed.boots(), doubt, review_at, newer: BTreeMap::new() }
     }
 
     pub(crate) fn doubt(&self) -> Option<String> {
@@ -59,24 +65,44 @@ impl Copied {
         }
     }
 
+    pub(crate) fn handle_intents(&mut self, own: &Replica, told: Intents) {
+        if told.floor().ballot > self.intents_of(own).floor().ballot {
+            self.newer.insert(own.id(), told);
+        }
+    }
+
     /// Gives up a disk that is in doubt once no partition needs it, so that the node is refilled.
     pub(crate) fn review(&mut self, partitions: &Partitions, cx: &mut Context) {
         if !self.is_in_doubt() || cx.now() < self.review_at {
             return;
         }
         self.review_at = cx.now() + REVIEW_EVERY;
-        let mut live = partitions.iter().flat_map(|it| it.replica().acceptor().intents().live());
-        if live.all(|configuration| can_do_without_me(configuration, cx))
+        let all = partitions.iter().map(|it| (it.replica().id(), self.intents_of(it.replica())));
+        let needs_me = |(_, intents): &(_, &Intents)| intents.live().any(|it| needs_me(it, cx));
+        let needing: Vec<_> = all.filter(needs_me).collect();
+        if needing.is_empty()
             && let Some(doubt) = self.doubt()
         {
-            cx.distrust(format!("{doubt}. The others have a quorum without it"));
+            return cx.distrust(format!("{doubt}. The others do not need it"));
         }
+        for (id, intents) in needing.choose_multiple(&mut cx.rng, QUESTIONS_PER_REVIEW) {
+            let members = intents.live().flat_map(Configuration::members);
+            for node in BTreeSet::from_iter(members.map(|member| member.node)) {
+                cx.send(node, Parcel::IntentsWanted(*id));
+            }
+        }
+    }
+
+    fn intents_of<'a>(&'a self, own: &'a Replica) -> &'a Intents {
+        self.newer.get(&own.id()).unwrap_or(own.acceptor().intents())
     }
 }
 
-/// Nodes that are in doubt do not count as up, so no majority of a group ever gives up together.
-fn can_do_without_me(configuration: &Configuration, cx: &Context) -> bool {
+/// Whether adopting this disk could give a group a majority that it lacks. Nodes that are in doubt
+/// do not serve, so no majority of a group ever gives up together.
+fn needs_me(configuration: &Configuration, cx: &Context) -> bool {
     let serves = |member| member != cx.me && cx.peers.is_confirmed(member);
+    let may_serve = |member| cx.peers.reach(member) != Reach::Gone;
     let mut mine = configuration.groups().filter(|group| group.contains(&cx.me));
-    mine.all(|group| is_majority(group, serves))
+    mine.any(|group| !is_majority(group, serves) && is_majority(group, may_serve))
 }

@@ -344,6 +344,7 @@ impl Node {
             position: self.cx.journal.position(),
             sequence: 0,
             health: self.upkeep.health(),
+            in_doubt: self.boot_check.is_in_doubt(),
             wants: Pace::None,
             slack_ms: 0,
             deaf: false,

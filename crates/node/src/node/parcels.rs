@@ -94,6 +94,9 @@ impl Node {
             Parcel::Reply(reply) => self.router.handle_reply(from.node, *reply, cx),
             Parcel::Register(id, hint) => self.router.handle_register(id, *hint, cx),
             Parcel::There(id, hint) => self.router.handle_there(id, hint.map(|it| *it), cx),
+            Parcel::Intents(id, intents) => {
+                self.boot_check.handle_intents(id, *intents, &self.partitions);
+            }
             // An unchecked or stalled disk must not vote, and a log that is behind must not grow.
             _ if self.upkeep.health() == Health::Unwell => {}
             _ if cx.is_untrusted() || cx.journal.backlog() > 4 * MAX_LOG_BACKLOG => {}
@@ -109,6 +112,12 @@ impl Node {
     fn give_to_partition(&mut self, header: &Header, parcel: Parcel) {
         let (from, cx) = (header.from, &mut self.cx);
         match parcel {
+            Parcel::IntentsWanted(id) => {
+                if let Some(partition) = self.partitions.get(id) {
+                    let intents = partition.replica().acceptor().intents().clone();
+                    cx.send(from.node, Parcel::Intents(id, Box::new(intents)));
+                }
+            }
             Parcel::Where(id) => self.router.handle_where(from.node, id, &self.partitions, cx),
             Parcel::Ended(id, floor) => {
                 self.router.handle_ended(id, &floor, &mut self.partitions, cx);

@@ -138,6 +138,10 @@ impl Peers {
         self.lately_heard(node).is_some_and(|peer| peer.health == Health::Leaving)
     }
 
+    pub(crate) fn is_in_doubt(&self, node: NodeId) -> bool {
+        self.lately_heard(node).is_some_and(|peer| peer.in_doubt)
+    }
+
     /// Whether it was heard from so lately that nobody should yet suspect it.
     pub(crate) fn was_just_heard(&self, node: NodeId, now: Instant) -> bool {
         self.get(node).is_some_and(|peer| peer.was_just_heard(now, self.slack))
@@ -256,14 +260,14 @@ impl Peers {
     pub(crate) fn handle_header(&mut self, header: &Header, route: Route, now: Now) -> Arrival {
         let node = header.from.node;
         let Some(Some(peer)) = self.table.get_mut(node.index()) else { return Arrival::Ignored };
-        let before = (peer.verdict, peer.member, peer.boot, peer.asked, peer.deaf_to_it());
+        let standing = |peer: &Peer| (peer.verdict, peer.member, peer.boot, peer.in_doubt);
+        let (before, asked, was_deaf) = (standing(peer), peer.asked, peer.deaf_to_it());
         let arrival = peer.hear(header, route, now.instant);
         if arrival == Arrival::Ignored {
             return arrival;
         }
-        let (verdict, member, boot, asked, was_deaf) = before;
         let must_answer = peer.asked > asked || was_deaf;
-        if (verdict, member, boot) != (peer.verdict, peer.member, peer.boot) {
+        if before != standing(peer) {
             self.changes.push(PeerChange { node, up: peer.verdict != Verdict::Down });
             self.agree_on_time(now);
         }

@@ -37,6 +37,7 @@ pub(super) struct Peer {
     pub(super) member: Member,
     pub(super) boot: u32,
     pub(super) health: Health,
+    pub(super) in_doubt: bool,
     pub(super) load: Load,
     pub(super) clock_base_ms: i64,
     pub(super) round_trip: Duration,
@@ -95,6 +96,7 @@ impl Peer {
             member: Member::founding(node),
             boot: 0,
             health: Health::Well,
+            in_doubt: false,
             load: Load::default(),
             clock_base_ms: 0,
             round_trip: Duration::ZERO,
@@ -224,7 +226,7 @@ impl Peer {
                 (header.position.boot, header.health, header.load);
             self.clock_base_ms = clock_base_ms(Now { instant: now, unix_ms: header.unix_ms });
             (self.asked, self.silent) = (header.wants, false);
-            self.slack_received = ms(header.slack_ms.into());
+            (self.slack_received, self.in_doubt) = (ms(header.slack_ms.into()), header.in_doubt);
             // A link that works only one way is of no use. A peer that does not watch us cannot
             // know that it is deaf, but we can, once we have been calling to it for long enough.
             let is_overdue = self.verdict == Verdict::Down || now - self.watched_since > SLOW.1;

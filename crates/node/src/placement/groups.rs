@@ -246,10 +246,11 @@ impl<'a> Placer<'a> {
     }
 }
 
-/// Whether a member's disk is gone, or has been silent for too long to count on.
+/// Whether a member's disk is gone, is in doubt, or has been silent for too long to count on.
 pub(crate) fn is_lost(member: Member, cx: &Context) -> bool {
     let down_for = cx.peers.down_for(member.node, cx.now());
     cx.peers.reach(member) == Reach::Gone
+        || cx.peers.is_in_doubt(member.node)
         || down_for.is_some_and(|down_for| down_for >= cx.settings.repair_after)
 }
 

@@ -2,6 +2,7 @@
 
 use edgeward_paxos::Member;
 use edgeward_sim::{Cluster, Harm, Plan, Violation};
+use edgeward_storage::simulated::Restore;
 use edgeward_topology::{NodeId, Tolerance, ZoneId};
 
 /// Whether no configuration that its leader still needs counts on the first disk of `node`.
@@ -76,5 +77,20 @@ fn a_lost_disk_is_replaced_while_storms_follow_one_another() -> Result<(), Viola
     }
     assert!((0..PARTITIONS).all(|partition| has_replaced(&cluster, partition, wiped)));
     cluster.heal();
+    cluster.finish()
+}
+
+#[test]
+fn a_disk_in_doubt_is_replaced_without_the_wait_that_a_silent_one_gets() -> Result<(), Violation> {
+    let mut cluster = Cluster::start(Plan::calm([1, 5, 1], &[Tolerance::LOCAL]))?;
+    cluster.put(0)?;
+    cluster.settle()?;
+    let followers = cluster.members(0) - cluster.leader(0).expect("it has settled");
+    let copied = followers.iter().next().expect("there are two");
+    cluster.back_up(copied);
+    cluster.put_back(Restore::CopiedFolder);
+    cluster.wait(3000)?;
+    assert!(cluster.node(copied).expect("it runs").status().doubt.is_some());
+    assert!(has_replaced(&cluster, 0, copied));
     cluster.finish()
 }

@@ -123,6 +123,32 @@ fn a_copy_does_not_vote_when_its_witnesses_forgot_its_last_second() -> Result<()
     cluster.finish()
 }
 
+/// By its own records its group has lost a member or two, and so cannot do without it.
+#[test]
+fn a_copy_is_given_up_although_it_names_disks_that_were_replaced_since() -> Result<(), Violation> {
+    for replaced in 1..=2 {
+        let mut cluster = Cluster::start(Plan::calm([1, 5, 1], &[Tolerance::LOCAL]))?;
+        cluster.put(0)?;
+        cluster.settle()?;
+        let members = Vec::from_iter(cluster.members(0).iter());
+        cluster.inflict(Harm::Kill.on(members[0]));
+        cluster.wait(25_000)?;
+        for other in &members[1..=replaced] {
+            cluster.wipe(*other);
+            cluster.wait(10_000)?;
+        }
+        cluster.back_up(members[0]);
+        cluster.put_back(Restore::CopiedFolder);
+        cluster.heal();
+        cluster.wait(5000)?;
+        assert!(is_in_doubt(&cluster, members[0]));
+        cluster.wait(25_000)?;
+        assert!(!is_in_doubt(&cluster, members[0]));
+        cluster.finish()?;
+    }
+    Ok(())
+}
+
 fn is_in_doubt(cluster: &Cluster, node: NodeId) -> bool {
     let status = cluster.node(node).expect("it runs").status();
     status.phase == Phase::Checking && status.doubt.is_some()
