@@ -13,7 +13,7 @@ busiest moment, and freed memory that the allocator kept.
 |---|---|---|
 | at first | 258 MiB | 2,390 |
 | mimalloc told to purge at once, with no huge pages | 208-215 MiB | |
-| jemalloc, and clearing out in a lull | 139 MiB | 1,235 |
+| jemalloc, and clearing out when idle | 139 MiB | 1,235 |
 | the same with huge pages | 166 MiB | 1,461 |
 
 | the whole scenario, with witnesses | anonymous memory | bytes a replica |
@@ -22,9 +22,9 @@ busiest moment, and freed memory that the allocator kept.
 | the same with no huge pages | 170-179 MiB | |
 | with huge pages, once leaders announce their last commits | 184-194 MiB | 1,302 |
 
-- **A lull** is six seconds with no write and no read. The node then evicts all state and shrinks its
+- **Idleness** (`upkeep/idleness.rs`) is six seconds with no write and no read. The node then evicts all state and shrinks its
   queues. Before, state stayed for two tidying sweeps after its save, which is up to 45 s. At first
-  a lull waited until nothing was left to save, and a few late changes then held it up for 30 s: 1,558 bytes.
+  this waited until nothing was left to save, and a few late changes then held it up for 30 s: 1,558 bytes.
 - **jemalloc** has a thread that returns freed pages. mimalloc does that as it allocates, and an idle
   thread does not allocate.
 - **Huge pages** cost 7% here, and [save CPU under load](waiting-for-memory.md). Left on, they also
@@ -41,7 +41,7 @@ whole scenario said otherwise. Of one node's 201 MB, 164 were allocated, and muc
 | records of 400 bytes, in chunks of 100 KiB that the allocator rounded to 116 | 91 | chunks that fill one of its sizes; thin lists make a record 376 |
 | charters, 32 bytes each, in pages that they kept 43% full | 15 | up to 30 bytes lie in the record itself; a longer name still costs an allocation |
 | terms of 448 bytes | 20 | 320, with rare lists and the demand's run behind one pointer each |
-| a configuration for each hint, in pages 16 to 36% full | 7 | shared in a lull |
+| a configuration for each hint, in pages 16 to 36% full | 7 | shared when idle |
 | the allocator's own records, which follow the peak | 13 | larger slabs for the sizes that a full cache has |
 
 Time mattered too. Saving at 12 MB/s took most of the warm-up, and a leader that clears out announces its last

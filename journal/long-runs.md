@@ -43,4 +43,4 @@ A second run, of 25 minutes, had [the work on fairness](overload.md#fairness) in
 | local write p99, ms | 38 | 32 | 244 | infinite | 52 | 81 | 47 | 98 | 29 | 31 |
 
 In the fourth, the machine's disk [stalled for 15 s](idle-memory.md#a-limit-that-is-enforced) and 62,353 requests failed. The checks passed. A node kept about 20 MB
-of what that backlog took, since some queues shrink only in a lull; we did not find out which. Whether checkpoints raise the p99 could not be seen through this noise.
+of what that backlog took, since some queues shrink only on an idle node; we did not find out which. Whether checkpoints raise the p99 could not be seen through this noise.

@@ -104,7 +104,7 @@ pub(crate) struct Load {
 pub(crate) enum Parcel {
     Paxos(PartitionId, Message),
     Failover(PartitionId, Box<Poll>),
-    Transfer(PartitionId, Box<Transfer>),
+    CopyStep(PartitionId, Box<CopyStep>),
     /// Travels beside a handoff, with what the heir would like to know but can do without.
     Baton(PartitionId, Box<Baton>),
     Forward(Box<Forward>),
@@ -182,7 +182,7 @@ pub(crate) struct Claim {
 
 /// The steps of a copy. The receiver pulls what it lacks, so a copy can resume.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum Transfer {
+pub(crate) enum CopyStep {
     /// The head, with all the pages if they are few.
     Offer {
         copy: Box<Copy>,
@@ -293,17 +293,17 @@ impl Frame {
 
     /// Whether it starts a copy, for traces.
     pub fn has_offer(&self) -> bool {
-        self.transfers().any(|transfer| matches!(transfer, Transfer::Offer { .. }))
+        self.copy_steps().any(|step| matches!(step, CopyStep::Offer { .. }))
     }
 
     /// Whether it carries on a copy that did not fit in its offer, for traces.
     pub fn has_chunk(&self) -> bool {
-        self.transfers().any(|transfer| matches!(transfer, Transfer::Pages(_)))
+        self.copy_steps().any(|step| matches!(step, CopyStep::Pages(_)))
     }
 
     /// Whether it asks for a copy's pages, for traces.
     pub fn has_want(&self) -> bool {
-        self.transfers().any(|transfer| matches!(transfer, Transfer::Want { .. }))
+        self.copy_steps().any(|step| matches!(step, CopyStep::Want { .. }))
     }
 
     /// Whether it passes on a request, for traces.
@@ -335,9 +335,9 @@ impl Frame {
         Ok(frame)
     }
 
-    fn transfers(&self) -> impl Iterator<Item = &Transfer> {
+    fn copy_steps(&self) -> impl Iterator<Item = &CopyStep> {
         self.parcels.iter().filter_map(|parcel| match parcel {
-            Parcel::Transfer(_, transfer) => Some(&**transfer),
+            Parcel::CopyStep(_, step) => Some(&**step),
             _ => None,
         })
     }
@@ -348,7 +348,7 @@ impl fmt::Display for Parcel {
         match self {
             Self::Paxos(partition, message) => write!(f, "{partition} {message:?}"),
             Self::Failover(partition, poll) => write!(f, "{partition} {poll:?}"),
-            Self::Transfer(partition, transfer) => write!(f, "{partition} {transfer:?}"),
+            Self::CopyStep(partition, step) => write!(f, "{partition} {step:?}"),
             Self::Forward(forward) => {
                 let Forward { job, request, ballot, relay, .. } = &**forward;
                 let (verb, id) = (if *relay { "Relay" } else { "Forward" }, request.address.id());
@@ -370,10 +370,10 @@ impl Parcel {
         let sum = |pages: &[Bytes]| pages.iter().map(Bytes::len).sum::<usize>();
         match self {
             Self::Paxos(_, message) => message.size(),
-            Self::Transfer(_, transfer) => match &**transfer {
-                Transfer::Offer { copy, pages } => copy.image.len() + sum(pages),
-                Transfer::Want { pages, .. } => 20 * pages.len(),
-                Transfer::Pages(pages) => sum(pages),
+            Self::CopyStep(_, step) => match &**step {
+                CopyStep::Offer { copy, pages } => copy.image.len() + sum(pages),
+                CopyStep::Want { pages, .. } => 20 * pages.len(),
+                CopyStep::Pages(pages) => sum(pages),
             },
             Self::Relay { frame, .. } => frame.len(),
             Self::Forward(forward) => forward.request.size(),
@@ -395,9 +395,9 @@ impl Parcel {
                 Poll::Answer(vote) => vote.intents.as_ref().map(Intents::floor),
                 Poll::Check(_) | Poll::Ended(_) => None,
             },
-            Self::Transfer(_, transfer) => match &**transfer {
-                Transfer::Offer { copy, .. } => Some(copy.intents.floor()),
-                Transfer::Want { .. } | Transfer::Pages(_) => None,
+            Self::CopyStep(_, step) => match &**step {
+                CopyStep::Offer { copy, .. } => Some(copy.intents.floor()),
+                CopyStep::Want { .. } | CopyStep::Pages(_) => None,
             },
             Self::Forward(forward) => forward.floor.as_deref(),
             Self::Ended(_, floor) => Some(floor),

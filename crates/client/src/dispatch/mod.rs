@@ -2,7 +2,6 @@
 //! clock: inputs are `start`, `handle_*` and `tick`, and outputs are `poll_*` and `take_*`.
 
 mod budget;
-mod hush;
 mod leaders;
 mod links;
 mod outbox;
@@ -10,6 +9,7 @@ mod pending;
 mod pulse;
 #[cfg(test)]
 mod tests;
+mod throttle;
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -23,7 +23,6 @@ use rand::Rng;
 use slab::Slab;
 
 use self::budget::{Budget, SharedBudget};
-use self::hush::Hushed;
 use self::leaders::Leaders;
 use self::links::{Link, Links, State};
 pub(crate) use self::links::{LinkId, Order};
@@ -31,6 +30,7 @@ pub(crate) use self::outbox::FRAME_HEADER_BYTES;
 pub(crate) use self::pending::{Done, Pending};
 use self::pending::{Kind, MAX_PENDING, Tag};
 use self::pulse::{Stake, Suspicion, time_to_send};
+use self::throttle::Throttled;
 
 /// Ticks are frequent while calls are under way, so that no call needs a timer of its own.
 const BUSY_TICK: Duration = Duration::from_millis(2);
@@ -81,7 +81,7 @@ pub(crate) struct Dispatcher {
     backoffs: BinaryHeap<Reverse<(Instant, usize, u32)>>,
     hedges: Budget,
     overload_retries: SharedBudget,
-    hushed: Hushed,
+    throttled: Throttled,
     /// Why the last connection failed, for calls that never hear from a node.
     trouble: Error,
     /// The newest edition of the topology that a node has spoken of, and that node.
@@ -114,7 +114,7 @@ impl Dispatcher {
             backoffs: BinaryHeap::new(),
             hedges: Budget::full(),
             overload_retries: SharedBudget::full(),
-            hushed: Hushed::default(),
+            throttled: Throttled::default(),
             trouble: Error::new(Reason::Unreachable, "no node is serving"),
             newest_edition: (topology.edition, topology.node),
             born: now,
@@ -131,7 +131,7 @@ impl Dispatcher {
     /// Returns whether [`Self::tick`] is now due sooner than it last said.
     pub(crate) fn start(&mut self, now: Instant, mut call: Pending) -> bool {
         self.stats.calls += 1;
-        if self.calls.len() >= self.max_pending || self.hushed.contains(call.hash) {
+        if self.calls.len() >= self.max_pending || self.throttled.contains(call.hash) {
             let error = Error::new(Reason::Overloaded, "this client has too many calls under way");
             self.finished.push(call.fail(&error));
             return false;
@@ -216,7 +216,7 @@ impl Dispatcher {
         let earned = (now - self.last_tick).as_secs_f32() * Budget::PER_SECOND;
         self.hedges.earn(earned);
         self.overload_retries.earn(earned);
-        self.hushed.tick(now);
+        self.throttled.tick(now);
         // Answers may be waiting unread, and calls unwritten, through no fault of any node.
         if self.next_sweep.is_some_and(|at| now >= at)
             && now >= *self.reprieve.get_or_insert(now + absence.min(LONGEST_REPRIEVE))
@@ -386,7 +386,7 @@ impl Dispatcher {
             self.backoffs.push(Reverse((due, index, call.serial)));
         } else {
             if overloaded && in_time {
-                self.hushed.add(call.hash, now);
+                self.throttled.add(call.hash, now);
             }
             let failed = self.remove(index).fail(&self.trouble);
             self.finished.push(failed);

@@ -376,8 +376,8 @@ fn a_flooded_partition_leaves_the_others_their_turn_and_their_retries() {
     let mut sent = std::mem::take(&mut world.sent);
     sent.sort_by_key(is_calm);
     sent.iter().for_each(|attempt| world.answer(attempt, Err(Reason::Overloaded)));
-    let hushed = world.put_to("hot", 0);
-    assert_eq!(world.failure(&hushed), (Reason::Overloaded, Fate::Retry));
+    let throttled = world.put_to("hot", 0);
+    assert_eq!(world.failure(&throttled), (Reason::Overloaded, Fate::Retry));
     world.run(60);
     let retry = std::mem::take(&mut world.sent).into_iter().find(is_calm).unwrap();
     world.answer(&retry, Ok(0));

@@ -21,7 +21,7 @@ pub(crate) fn recover(
     cx: &mut Context,
 ) -> Result<(Partitions, bool), Error> {
     let (table, key) = Key::Facts.encode();
-    let facts = cx.shelf.reader().get(table, &key)?.map(|bytes| decode::<Facts>(&bytes));
+    let facts = cx.engine.reader().get(table, &key)?.map(|bytes| decode::<Facts>(&bytes));
     let Facts { mut boot, witnessed, mut catalog } = facts.transpose()?.unwrap_or_default();
     witnessed.into_iter().for_each(|sighting| cx.witnessed.restore(sighting));
     let mut partitions = load_rows(cx)?;
@@ -47,7 +47,7 @@ pub(crate) fn recover(
         partitions[index].finish_replay(cx);
     }
     match &cx.phase {
-        Phase::Untrusted(why) => Err(cx.shelf.verdict(why)),
+        Phase::Untrusted(why) => Err(cx.engine.verdict(why)),
         _ => Ok((partitions, stopped_cleanly)),
     }
 }
@@ -55,7 +55,7 @@ pub(crate) fn recover(
 fn load_rows(cx: &Context) -> Result<Partitions, Error> {
     let mut partitions = Partitions::default();
     let mut result = Ok(());
-    cx.shelf.reader().scan(Table::Rows, &[], &mut |key, bytes| match (
+    cx.engine.reader().scan(Table::Rows, &[], &mut |key, bytes| match (
         key.try_into(),
         decode::<Row>(&bytes),
     ) {

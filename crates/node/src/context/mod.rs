@@ -33,7 +33,7 @@ use storm::Storm;
 use urgency::Lines;
 pub(crate) use urgency::{Places, Urgency};
 
-use crate::disk::{Journal, LogRecord, Shelf};
+use crate::disk::{Engine, Journal, LogRecord};
 use crate::frame::{Hint, Lane, Outcome, Parcel, Position, Reply, Stretch};
 use crate::peers::{Peers, Witnessed};
 use crate::time::ms;
@@ -69,7 +69,7 @@ pub(crate) struct Context {
     pub(crate) witnessed: Witnessed,
     pub(crate) outbox: Outbox,
     pub(crate) journal: Journal,
-    pub(crate) shelf: Shelf,
+    pub(crate) engine: Engine,
     pub(crate) jobs: Jobs,
 
     /// A partition is in each of these lists at most once, so the table's size bounds them.
@@ -147,7 +147,7 @@ impl Context {
             witnessed: Witnessed::default(),
             outbox: Outbox::new(me),
             journal: Journal::new(Position::default(), 0),
-            shelf: Shelf::new(reader),
+            engine: Engine::new(reader),
             jobs: Jobs::default(),
             dirty: Vec::new(),
             unflushed: Vec::new(),

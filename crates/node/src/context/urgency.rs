@@ -23,14 +23,14 @@ pub(crate) enum Urgency {
     /// A member that should hold the data lacks it.
     Unfilled,
     /// A member's disk is lost.
-    Bereft,
+    DiskLost,
     /// It is at least halfway to losing its election quorum. With f_z = 0 and f_d = 1, one more
     /// disk would do that.
-    Grave,
+    Critical,
 }
 
 impl Urgency {
-    const MOST_FIRST: [Self; 4] = [Self::Grave, Self::Bereft, Self::Unfilled, Self::Routine];
+    const MOST_FIRST: [Self; 4] = [Self::Critical, Self::DiskLost, Self::Unfilled, Self::Routine];
 
     /// What it comes to that these members of a configuration are lost.
     pub(crate) fn of_losses(of: &Configuration, is_lost: impl Fn(Member) -> bool) -> Self {
@@ -42,11 +42,11 @@ impl Urgency {
         let mut losses: Vec<_> = of.groups().map(lost).collect();
         losses.sort_unstable();
         let worst: usize = losses.iter().rev().take(groups).sum();
-        if worst * 2 >= majority * groups { Self::Grave } else { Self::Bereft }
+        if worst * 2 >= majority * groups { Self::Critical } else { Self::DiskLost }
     }
 
     fn may_go_in_storm(self, waited: Duration) -> bool {
-        self >= Self::Bereft || self == Self::Unfilled && waited >= FILLING_YIELDS
+        self >= Self::DiskLost || self == Self::Unfilled && waited >= FILLING_YIELDS
     }
 }
 
@@ -114,15 +114,15 @@ mod tests {
     }
 
     #[test]
-    fn losses_are_grave_halfway_to_the_loss_of_an_election_quorum() {
+    fn losses_are_critical_halfway_to_the_loss_of_an_election_quorum() {
         let urgency = |zones: u16, lost: &[u16]| {
             let group = |zone| (0..3).map(|at| Member::founding(NodeId(zone * 3 + at))).collect();
             let configuration = Configuration::new((0..zones).map(group).collect());
             Urgency::of_losses(&configuration, |member| lost.contains(&member.node.0))
         };
         assert_eq!(urgency(1, &[]), Urgency::Routine);
-        assert_eq!(urgency(1, &[2]), Urgency::Grave);
-        assert_eq!(urgency(3, &[2]), Urgency::Bereft);
-        assert_eq!(urgency(3, &[2, 7]), Urgency::Grave);
+        assert_eq!(urgency(1, &[2]), Urgency::Critical);
+        assert_eq!(urgency(3, &[2]), Urgency::DiskLost);
+        assert_eq!(urgency(3, &[2, 7]), Urgency::Critical);
     }
 }

@@ -4,10 +4,10 @@
 //! head and some pages, with the number of the last record that it includes. A restart loads the
 //! rows and replays the later records. Once every partition has been saved, the log is cut.
 
+mod engine;
 mod fetches;
 mod journal;
 mod key;
-mod shelf;
 
 use bytes::Bytes;
 use edgeward_paxos::{Acceptor, PartitionId, Record};
@@ -15,10 +15,10 @@ use edgeward_storage::Lsn;
 use edgeward_store::PageId;
 use serde::{Deserialize, Serialize};
 
+pub(crate) use engine::Engine;
 pub use fetches::{Fetch, Fetched};
 pub(crate) use journal::Journal;
 pub(crate) use key::Key;
-pub(crate) use shelf::Shelf;
 
 use crate::frame::Claim;
 use crate::peers::Sighting;

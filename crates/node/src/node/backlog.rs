@@ -127,7 +127,7 @@ fn may_wait(parcel: &Parcel, is_unsettled: impl Fn(PartitionId) -> bool) -> bool
         // The first commit after an election has the partition's state to load.
         Parcel::Paxos(id, Message::Accept(_) | Message::Accepted { .. }) => is_unsettled(*id),
         Parcel::Paxos(_, Message::Confirm { .. } | Message::Confirmed { .. }) => false,
-        Parcel::Paxos(..) | Parcel::Failover(..) | Parcel::Transfer(..) | Parcel::Baton(..) => true,
+        Parcel::Paxos(..) | Parcel::Failover(..) | Parcel::CopyStep(..) | Parcel::Baton(..) => true,
         _ => false,
     }
 }

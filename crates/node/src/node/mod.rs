@@ -127,13 +127,13 @@ impl Node {
     /// Says that the state engine shows the saves up to `id`.
     pub fn handle_saved(&mut self, now: Now, id: u64) {
         self.cx.clock = now;
-        self.cx.shelf.handle_saved(id);
+        self.cx.engine.handle_saved(id);
     }
 
     /// Takes the result of a [`Fetch`].
     pub fn handle_fetched(&mut self, now: Now, fetched: Fetched) {
         self.cx.clock = now;
-        self.cx.shelf.fetches.handle_fetched(fetched, now.instant);
+        self.cx.engine.fetches.handle_fetched(fetched, now.instant);
     }
 
     /// While its disk is nearly full, the node steps aside as if it were dead.
@@ -170,7 +170,7 @@ impl Node {
         self.resume_waiting();
         self.start_trials();
         while !self.cx.is_untrusted() && self.do_queued_work() {}
-        self.cx.shelf.close(self.cx.journal.last(), None);
+        self.cx.engine.close(self.cx.journal.last(), None);
         let header = self.header();
         self.cx.peers.seal_frames(header, now.instant, &mut self.cx.totals);
     }
@@ -211,12 +211,12 @@ impl Node {
 
     /// The next save for the state engine. Saves must be made in order.
     pub fn poll_save(&mut self) -> Option<Save> {
-        self.cx.shelf.poll_save(self.cx.journal.synced()).filter(|_| !self.cx.is_untrusted())
+        self.cx.engine.poll_save(self.cx.journal.synced()).filter(|_| !self.cx.is_untrusted())
     }
 
     /// The next read of the state engine, which a partition waits for. Each must be made.
     pub fn poll_fetch(&mut self) -> Option<Fetch> {
-        self.cx.shelf.poll_fetch(self.cx.now())
+        self.cx.engine.poll_fetch(self.cx.now())
     }
 
     /// The next thing worth logging or counting.
@@ -238,7 +238,7 @@ impl Node {
     /// read that failed for lack of descriptors or memory says nothing about the bytes.
     pub fn disk_error(&self) -> Option<Error> {
         let Phase::Untrusted(why) = &self.cx.phase else { return None };
-        Some(self.cx.shelf.verdict(why))
+        Some(self.cx.engine.verdict(why))
     }
 
     /// The newest catalog that it knows.
@@ -250,7 +250,7 @@ impl Node {
     pub fn status(&self) -> Status {
         let mut census = self.upkeep.census().clone();
         (census.leading, census.cached_bytes) = (self.cx.terms.into(), self.cx.cached_bytes as u64);
-        let (fetches, blocking_reads) = self.cx.shelf.reads();
+        let (fetches, blocking_reads) = self.cx.engine.reads();
         Status {
             member: self.cx.me,
             phase: self.cx.phase.clone(),
@@ -284,8 +284,8 @@ impl Node {
         if !self.upkeep.takes_requests(cx) {
             return Some(Failure::NotServing);
         }
-        let is_behind =
-            cx.journal.backlog() > MAX_LOG_BACKLOG || cx.shelf.unsaved_bytes() > MAX_ENGINE_BACKLOG;
+        let is_behind = cx.journal.backlog() > MAX_LOG_BACKLOG
+            || cx.engine.unsaved_bytes() > MAX_ENGINE_BACKLOG;
         (is_behind || cx.is_cache_overfull() || !cx.jobs.has_room()).then_some(Failure::Overloaded)
     }
 

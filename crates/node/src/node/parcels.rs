@@ -5,7 +5,7 @@ use edgeward_paxos::{Message, PartitionId};
 use super::{MAX_ENGINE_BACKLOG, MAX_LOG_BACKLOG, Node};
 use crate::context::Asker;
 use crate::disk::LogRecord;
-use crate::frame::{Forward, Header, Health, Outcome, Parcel, Poll, Reply, Scrub, Transfer, Vote};
+use crate::frame::{CopyStep, Forward, Header, Health, Outcome, Parcel, Poll, Reply, Scrub, Vote};
 use crate::peers::{Arrival, Route};
 use crate::{Catalog, Failure, Frame, Lane, Operation};
 
@@ -101,8 +101,8 @@ impl Node {
             _ if self.upkeep.health() == Health::Unwell => {}
             _ if cx.is_untrusted() || cx.journal.backlog() > 4 * MAX_LOG_BACKLOG => {}
             // Other nodes' leaders do not feel this engine's backlog, so refusals cannot bound it.
-            _ if cx.shelf.unsaved_bytes() > 2 * MAX_ENGINE_BACKLOG => {}
-            Parcel::Transfer(id, _) | Parcel::Scrub(id, _) if self.must_wait(id, &parcel) => {
+            _ if cx.engine.unsaved_bytes() > 2 * MAX_ENGINE_BACKLOG => {}
+            Parcel::CopyStep(id, _) | Parcel::Scrub(id, _) if self.must_wait(id, &parcel) => {
                 self.waiting.hold(id, Some(header), parcel);
             }
             parcel => self.give_to_partition(header, parcel),
@@ -135,13 +135,13 @@ impl Node {
                 }
                 (None, Poll::Answer(_) | Poll::Check(_) | Poll::Ended(_)) => {}
             },
-            Parcel::Transfer(id, transfer) => {
-                let floor = match &*transfer {
-                    Transfer::Offer { copy, .. } => Some(copy.intents.floor()),
-                    Transfer::Want { .. } | Transfer::Pages(_) => None,
+            Parcel::CopyStep(id, step) => {
+                let floor = match &*step {
+                    CopyStep::Offer { copy, .. } => Some(copy.intents.floor()),
+                    CopyStep::Want { .. } | CopyStep::Pages(_) => None,
                 };
                 if let Some(index) = self.partitions.find_or_add(id, floor, cx) {
-                    self.partitions[index].handle_transfer(from, *transfer, cx);
+                    self.partitions[index].handle_copy_step(from, *step, cx);
                 }
             }
             Parcel::Scrub(id, scrub) => {
@@ -163,8 +163,8 @@ impl Node {
         };
         self.waiting.has_line(id)
             || match parcel {
-                Parcel::Transfer(_, transfer) => {
-                    matches!(**transfer, Transfer::Offer { .. }) && !partition.has_state_ready(cx)
+                Parcel::CopyStep(_, step) => {
+                    matches!(**step, CopyStep::Offer { .. }) && !partition.has_state_ready(cx)
                 }
                 Parcel::Scrub(_, scrub) => match &**scrub {
                     Scrub::Question(stretch) => !partition.is_ready_to_sum(&stretch.start, cx),

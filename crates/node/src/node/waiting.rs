@@ -46,7 +46,7 @@ impl Node {
     /// Lets the partitions whose fetches have come back try again. It comes after eviction in a
     /// flush, so that even with no cache at all a partition gets to use what it waited for.
     pub(super) fn resume_waiting(&mut self) {
-        while let Some(id) = self.cx.shelf.fetches.wake() {
+        while let Some(id) = self.cx.engine.fetches.wake() {
             // As if they had only now arrived, since the node may have stopped voting meanwhile.
             for (header, parcel) in self.waiting.take(id) {
                 match (header, parcel) {
@@ -62,7 +62,7 @@ impl Node {
                 self.partitions[index].resume(&mut self.cx);
                 self.upkeep.resume_scrubbing(index, &mut self.partitions, &mut self.cx);
             }
-            self.cx.shelf.fetches.rest(id);
+            self.cx.engine.fetches.rest(id);
             self.partitions[index].give_back_state(&mut self.cx);
         }
     }

@@ -73,7 +73,7 @@ impl Partition {
                 Some(Notice::Dropped) => self.replace_content(None, cx),
                 _ => self.apply_committed(cx),
             },
-            LogRecord::Page(_, page) => _ = self.shelve_page(page, cx),
+            LogRecord::Page(_, page) => _ = self.store_page(page, cx),
             LogRecord::Following(_, claim) => self.claim = Some(claim),
             LogRecord::Boot(_)
             | LogRecord::Witnessed(_)
@@ -86,7 +86,7 @@ impl Partition {
         self.replica.finish_replay(&mut cx.outbox);
         self.absorb(cx);
         self.replica.shrink();
-        if self.transfers.is_some() {
+        if self.copies.is_some() {
             self.wake(cx.now(), cx);
         }
     }
@@ -102,7 +102,7 @@ impl Partition {
     pub(crate) fn evict_if_unused(&mut self, cx: &mut Context) -> bool {
         if self.content.state.is_none()
             || std::mem::take(&mut self.content.used)
-            || cx.shelf.fetches.is_waiting(self.id())
+            || cx.engine.fetches.is_waiting(self.id())
         {
             return false;
         }
@@ -124,7 +124,7 @@ impl Partition {
 
     /// Left in memory, it would keep an idle node sweeping for as long as scrubbing goes on.
     pub(crate) fn give_back_state(&mut self, cx: &mut Context) {
-        if self.content.is_borrowed && !cx.shelf.fetches.is_waiting(self.id()) {
+        if self.content.is_borrowed && !cx.engine.fetches.is_waiting(self.id()) {
             (self.content.is_borrowed, self.content.used) = (false, false);
             self.evict_if_unused(cx);
         }
@@ -165,7 +165,7 @@ impl Partition {
         self.content.used = true;
         let state = self.content.state.as_mut().expect("just loaded");
         let log = self.replica.acceptor().log();
-        let result = action(state, log, &mut cx.shelf.pages(self.replica.id()));
+        let result = action(state, log, &mut cx.engine.pages(self.replica.id()));
         self.account(cx);
         cx.intact(result)
     }
@@ -244,7 +244,7 @@ impl Partition {
         let Content { state, used, unsealed_bytes, .. } = &mut self.content;
         (*used, *unsealed_bytes) = (true, unsealed_bytes.saturating_add(value.len() as u32));
         let state = state.as_mut().expect("just loaded");
-        let result = state.apply(value, &mut cx.shelf.pages(partition));
+        let result = state.apply(value, &mut cx.engine.pages(partition));
         cx.intact(result)?
     }
 
@@ -259,7 +259,7 @@ impl Partition {
         log.commit().since(log.applied()) < MOST_PUT_OFF
             && log.bytes() < MOST_PUT_OFF_BYTES
             && (self.is_unsaved && self.content.state.is_some())
-            && !(self.is_leading() || self.replica.is_candidate() || self.transfers.is_some())
+            && !(self.is_leading() || self.replica.is_candidate() || self.copies.is_some())
             && self.id() != *ROOT
     }
 
@@ -294,7 +294,7 @@ impl Partition {
         let acceptor = self.replica.to_save();
         let row =
             Row { through: self.through, acceptor, leader: self.claim, spare: self.spare_pages() };
-        cx.shelf.set(Key::Row(self.id()), Some(encode(&row)));
+        cx.engine.set(Key::Row(self.id()), Some(encode(&row)));
         head
     }
 
@@ -302,7 +302,7 @@ impl Partition {
         let id = self.id();
         if self.replica.acceptor().log().applied() == Slot(0) {
             if std::mem::take(&mut self.content.has_head) {
-                cx.shelf.set(Key::Head(id), None);
+                cx.engine.set(Key::Head(id), None);
             }
             (self.content.state, self.content.changed) = (None, false);
             self.account(cx);
@@ -314,21 +314,21 @@ impl Partition {
         self.content.unsealed_bytes = 0;
         let sealed = self.content.state.as_mut().expect("changed state is never evicted").seal();
         for (page, bytes) in sealed.added {
-            cx.shelf.set(Key::Page(id, page), Some(bytes));
+            cx.engine.set(Key::Page(id, page), Some(bytes));
         }
         if self.is_copying() {
             self.add_spare_pages(sealed.removed);
         } else {
-            sealed.removed.into_iter().for_each(|page| cx.shelf.set(Key::Page(id, page), None));
+            sealed.removed.into_iter().for_each(|page| cx.engine.set(Key::Page(id, page), None));
         }
-        cx.shelf.set(Key::Head(id), Some(sealed.head.clone()));
+        cx.engine.set(Key::Head(id), Some(sealed.head.clone()));
         self.content.has_head = true;
         self.account(cx);
         Some(sealed.head)
     }
 
     fn load(&self, cx: &mut Context) -> Option<Box<State>> {
-        let state = cx.shelf.get(Key::Head(self.id())).and_then(|head| State::open(&head));
+        let state = cx.engine.get(Key::Head(self.id())).and_then(|head| State::open(&head));
         cx.intact(state).map(Box::new)
     }
 

@@ -14,7 +14,7 @@ use super::Partition;
 use crate::Instant;
 use crate::context::{Context, Places, Urgency};
 use crate::disk::{Key, LogRecord};
-use crate::frame::{Lane, Parcel, Transfer};
+use crate::frame::{CopyStep, Lane, Parcel};
 use crate::time::ms;
 
 /// A state of up to this many pages goes with its offer, in one message.
@@ -33,7 +33,7 @@ const REUSE_BYTES: usize = 1 << 20;
 const REUSE_PAUSE: Duration = ms(10);
 
 #[derive(Default)]
-pub(super) struct Transfers {
+pub(super) struct Copies {
     outgoing: Vec<Outgoing>,
     incoming: Option<Incoming>,
     /// Pages in the engine that the state may not need. They stay while a copy might.
@@ -71,22 +71,22 @@ struct Incoming {
 }
 
 impl Partition {
-    pub(crate) fn handle_transfer(&mut self, from: Member, transfer: Transfer, cx: &mut Context) {
-        match transfer {
-            Transfer::Offer { copy, pages } => self.handle_offer(from, copy, pages, cx),
-            Transfer::Pages(pages) => self.handle_pages(pages, cx),
-            Transfer::Want { pages, asked_us } => self.handle_want(from, pages, asked_us, cx),
+    pub(crate) fn handle_copy_step(&mut self, from: Member, step: CopyStep, cx: &mut Context) {
+        match step {
+            CopyStep::Offer { copy, pages } => self.handle_offer(from, copy, pages, cx),
+            CopyStep::Pages(pages) => self.handle_pages(pages, cx),
+            CopyStep::Want { pages, asked_us } => self.handle_want(from, pages, asked_us, cx),
         }
     }
 
     /// Its turn in the node's queue of copies. Its receivers take turns too.
     pub(crate) fn send_copies(&mut self, line: Urgency, cx: &mut Context) {
-        let Some(transfers) = &mut self.transfers else { return };
-        transfers.in_copying.leave(line);
-        if let Some(at) = transfers.outgoing.iter().position(|it| !it.wanted.is_empty()) {
-            transfers.outgoing.rotate_left(at + 1);
-            let has_more = transfers.outgoing.iter().rev().skip(1).any(|it| !it.wanted.is_empty());
-            let outgoing = transfers.outgoing.last_mut().expect("just found");
+        let Some(copies) = &mut self.copies else { return };
+        copies.in_copying.leave(line);
+        if let Some(at) = copies.outgoing.iter().position(|it| !it.wanted.is_empty()) {
+            copies.outgoing.rotate_left(at + 1);
+            let has_more = copies.outgoing.iter().rev().skip(1).any(|it| !it.wanted.is_empty());
+            let outgoing = copies.outgoing.last_mut().expect("just found");
             outgoing.send_piece(self.replica.id(), cx);
             if has_more || !outgoing.wanted.is_empty() {
                 self.queue_for_copying(cx);
@@ -98,10 +98,10 @@ impl Partition {
     /// Its turn in the node's queue of copies that candidates wait for.
     pub(crate) fn send_fetched(&mut self, cx: &mut Context) {
         let (id, promised) = (self.id(), self.replica.acceptor().promised());
-        let Some(transfers) = &mut self.transfers else { return };
-        transfers.in_fetched = false;
+        let Some(copies) = &mut self.copies else { return };
+        copies.in_fetched = false;
         let is_due = |it: &&mut Outgoing| it.is_fetch(promised) && !it.wanted.is_empty();
-        if let Some(outgoing) = transfers.outgoing.iter_mut().find(is_due) {
+        if let Some(outgoing) = copies.outgoing.iter_mut().find(is_due) {
             outgoing.send_piece(id, cx);
             self.queue_for_fetch(cx);
         }
@@ -127,7 +127,7 @@ impl Partition {
         cx.peers.send(
             to.node,
             lane,
-            Parcel::Transfer(id, Box::new(Transfer::Offer { copy, pages })),
+            Parcel::CopyStep(id, Box::new(CopyStep::Offer { copy, pages })),
         );
     }
 
@@ -142,7 +142,7 @@ impl Partition {
             return;
         }
         let is_urgent = self.is_copy_awaited();
-        let outgoing = &mut self.transfers.get_or_insert_default().outgoing;
+        let outgoing = &mut self.copies.get_or_insert_default().outgoing;
         outgoing.retain(|other| other.to.node != to.node);
         outgoing.push(Outgoing {
             to,
@@ -163,56 +163,56 @@ impl Partition {
     }
 
     pub(super) fn make_urgent_offers(&mut self, cx: &mut Context) {
-        if self.transfers.is_some() {
+        if self.copies.is_some() {
             self.make_offers(|outgoing| outgoing.is_urgent, cx);
         }
     }
 
     /// Moves its waiting copies ahead, if a disk was lost since they joined their line.
     pub(super) fn hasten_copies(&mut self, cx: &mut Context) {
-        if self.transfers.as_ref().is_some_and(|it| it.in_copying.is_waiting()) {
+        if self.copies.as_ref().is_some_and(|it| it.in_copying.is_waiting()) {
             self.queue_for_copying(cx);
         }
     }
 
     pub(super) fn is_copying(&self) -> bool {
-        let is_active = |it: &Transfers| !it.outgoing.is_empty() || it.incoming.is_some();
-        self.transfers.as_deref().is_some_and(is_active)
+        let is_active = |it: &Copies| !it.outgoing.is_empty() || it.incoming.is_some();
+        self.copies.as_deref().is_some_and(is_active)
     }
 
     pub(super) fn is_receiving_copy(&self) -> bool {
-        self.transfers.as_ref().is_some_and(|transfers| transfers.incoming.is_some())
+        self.copies.as_ref().is_some_and(|copies| copies.incoming.is_some())
     }
 
     pub(super) fn is_copy_arriving(&self, cx: &Context) -> bool {
-        let incoming = self.transfers.as_ref().and_then(|transfers| transfers.incoming.as_ref());
+        let incoming = self.copies.as_ref().and_then(|copies| copies.incoming.as_ref());
         incoming.is_some_and(|incoming| cx.now() - incoming.active_at < RETRY_AFTER * 3)
     }
 
     pub(super) fn cancel_outgoing_copies(&mut self) {
-        if let Some(transfers) = &mut self.transfers {
-            transfers.outgoing.clear();
+        if let Some(copies) = &mut self.copies {
+            copies.outgoing.clear();
         }
     }
 
     /// Stops copying to nodes that the leader no longer warms.
     pub(super) fn cancel_unwanted_copies(&mut self) {
-        if let (Some(transfers), Some(leader)) = (&mut self.transfers, self.replica.leader()) {
-            transfers.outgoing.retain(|outgoing| leader.sends_to(outgoing.to));
+        if let (Some(copies), Some(leader)) = (&mut self.copies, self.replica.leader()) {
+            copies.outgoing.retain(|outgoing| leader.sends_to(outgoing.to));
         }
     }
 
     /// Asks again for pages that have not come, and forgets copies that have ended.
-    pub(super) fn tend_transfers(&mut self, cx: &mut Context) {
-        let Some(transfers) = &mut self.transfers else { return };
+    pub(super) fn tend_copies(&mut self, cx: &mut Context) {
+        let Some(copies) = &mut self.copies else { return };
         let now = cx.now();
         let is_alive = |it: &Outgoing| {
             it.pages.is_none() || !it.wanted.is_empty() || now - it.active_at < GIVE_UP_AFTER
         };
-        transfers.outgoing.retain(is_alive);
+        copies.outgoing.retain(is_alive);
         // A sender with a long queue is slow but alive, and what has arrived is worth keeping.
-        transfers.incoming.take_if(|incoming| now - incoming.active_at > GIVE_UP_AFTER * 4);
-        if transfers.incoming.as_ref().is_some_and(|it| now - it.active_at > RETRY_AFTER) {
+        copies.incoming.take_if(|incoming| now - incoming.active_at > GIVE_UP_AFTER * 4);
+        if copies.incoming.as_ref().is_some_and(|it| now - it.active_at > RETRY_AFTER) {
             self.ask_for_pages(cx);
         }
         if self.incoming().is_some_and(|incoming| !incoming.on_disk.is_empty()) {
@@ -222,7 +222,7 @@ impl Partition {
         if self.is_copying() {
             self.wake(now + RETRY_AFTER, cx);
         } else if self.spare_pages().is_empty() {
-            self.transfers = None;
+            self.copies = None;
         } else {
             cx.has_spare_pages = true;
             self.mark_unsaved(cx);
@@ -230,41 +230,41 @@ impl Partition {
     }
 
     pub(super) fn spare_pages(&self) -> Vec<PageId> {
-        self.transfers.iter().flat_map(|transfers| transfers.spare.iter().copied()).collect()
+        self.copies.iter().flat_map(|copies| copies.spare.iter().copied()).collect()
     }
 
     pub(super) fn add_spare_pages(&mut self, pages: Vec<PageId>) {
         if !pages.is_empty() {
-            self.transfers.get_or_insert_default().spare.extend(pages);
+            self.copies.get_or_insert_default().spare.extend(pages);
         }
     }
 
     /// Only as part of a save, so that no saved head outlives its pages.
     pub(super) fn delete_spare_pages(&mut self, cx: &mut Context) {
-        if self.transfers.is_none() || self.is_copying() {
+        if self.copies.is_none() || self.is_copying() {
             return;
         }
         let Some(needed) = self.with_state(cx, |state, _| Ok(state.page_ids())) else { return };
-        let mut spare = self.transfers.take().expect("checked above").spare;
+        let mut spare = self.copies.take().expect("checked above").spare;
         needed.iter().for_each(|page| _ = spare.remove(page));
-        spare.into_iter().for_each(|page| cx.shelf.set(Key::Page(self.id(), page), None));
+        spare.into_iter().for_each(|page| cx.engine.set(Key::Page(self.id(), page), None));
     }
 
-    pub(super) fn shelve_page(&mut self, page: Bytes, cx: &mut Context) -> PageId {
+    pub(super) fn store_page(&mut self, page: Bytes, cx: &mut Context) -> PageId {
         let id = PageId::of(&page);
-        cx.shelf.set(Key::Page(self.id(), id), Some(page));
+        cx.engine.set(Key::Page(self.id(), id), Some(page));
         self.add_spare_pages(vec![id]);
         id
     }
 
     fn make_offers(&mut self, is_due: impl Fn(&Outgoing) -> bool, cx: &mut Context) {
         let is_due = |outgoing: &Outgoing| outgoing.pages.is_none() && is_due(outgoing);
-        if !self.transfers.as_ref().is_some_and(|it| it.outgoing.iter().any(is_due)) {
+        if !self.copies.as_ref().is_some_and(|it| it.outgoing.iter().any(is_due)) {
             return;
         }
         let Some((head, pages, size)) = self.sealed_state(cx) else { return };
-        let transfers = self.transfers.as_mut().expect("it has an outgoing copy");
-        for outgoing in transfers.outgoing.iter_mut().filter(|it| is_due(it)) {
+        let copies = self.copies.as_mut().expect("it has an outgoing copy");
+        for outgoing in copies.outgoing.iter_mut().filter(|it| is_due(it)) {
             (outgoing.pages, outgoing.active_at) =
                 (Some(pages.iter().copied().collect()), cx.now());
             self.replica.send_copy(outgoing.to, outgoing.ballot, head.clone(), &mut cx.outbox);
@@ -293,17 +293,16 @@ impl Partition {
             return self.handle_message(from, Message::Copy(copy), cx);
         }
         let Ok(state) = State::open(&copy.image) else { return };
-        let transfers = self.transfers.get_or_insert_default();
+        let copies = self.copies.get_or_insert_default();
         let rank = |copy: &Copy| (copy.ballot, copy.chosen.through);
-        if transfers.incoming.as_ref().is_some_and(|under_way| rank(&under_way.copy) > rank(&copy))
-        {
+        if copies.incoming.as_ref().is_some_and(|under_way| rank(&under_way.copy) > rank(&copy)) {
             return;
         }
-        let arrived = transfers.incoming.take().map(|earlier| earlier.arrived).unwrap_or_default();
+        let arrived = copies.incoming.take().map(|earlier| earlier.arrived).unwrap_or_default();
         let missing = state.page_ids().into_iter().filter(|page| !arrived.contains(page)).collect();
         let active_at = cx.now();
         let (on_disk, awaited) = (Vec::new(), 0);
-        transfers.incoming =
+        copies.incoming =
             Some(Incoming { from, copy, missing, on_disk, arrived, awaited, active_at });
         self.wake(active_at + RETRY_AFTER, cx);
         pages.into_iter().for_each(|page| _ = self.take_page(page, cx));
@@ -350,7 +349,7 @@ impl Partition {
         incoming.arrived.insert(id);
         incoming.active_at = cx.now();
         self.log(&LogRecord::Page(self.id(), page.clone()), cx);
-        self.shelve_page(page, cx);
+        self.store_page(page, cx);
         true
     }
 
@@ -364,11 +363,11 @@ impl Partition {
 
     /// Hands a whole copy to the protocol, or asks for more of it.
     fn advance_incoming(&mut self, cx: &mut Context) {
-        let Some(transfers) = &mut self.transfers else { return };
+        let Some(copies) = &mut self.copies else { return };
         let is_whole = |it: &mut Incoming| it.missing.is_empty() && it.on_disk.is_empty();
-        if let Some(done) = transfers.incoming.take_if(is_whole) {
+        if let Some(done) = copies.incoming.take_if(is_whole) {
             self.handle_message(done.from, Message::Copy(done.copy), cx);
-        } else if transfers.incoming.as_ref().is_some_and(|incoming| incoming.awaited == 0) {
+        } else if copies.incoming.as_ref().is_some_and(|incoming| incoming.awaited == 0) {
             self.ask_for_pages(cx);
         }
     }
@@ -379,8 +378,8 @@ impl Partition {
         let Some(incoming) = self.incoming() else { return };
         let pages: Vec<_> = incoming.missing.iter().copied().take(WINDOW_PAGES).collect();
         incoming.awaited = pages.len();
-        let want = Transfer::Want { pages, asked_us: cx.now().0 };
-        cx.send(incoming.from.node, Parcel::Transfer(id, Box::new(want)));
+        let want = CopyStep::Want { pages, asked_us: cx.now().0 };
+        cx.send(incoming.from.node, Parcel::CopyStep(id, Box::new(want)));
     }
 
     fn handle_want(&mut self, from: Member, pages: Vec<PageId>, asked_us: u64, cx: &mut Context) {
@@ -408,24 +407,24 @@ impl Partition {
         let is_member = |it: &Outgoing| {
             self.replica.leader().is_some_and(|leader| leader.configuration().holds_data(it.to))
         };
-        let fills = self.transfers.as_ref().is_some_and(|it| it.outgoing.iter().any(is_member));
+        let fills = self.copies.as_ref().is_some_and(|it| it.outgoing.iter().any(is_member));
         let line = self.urgency(cx).max(if fills { Urgency::Unfilled } else { Urgency::Routine });
-        let places = &mut self.transfers.get_or_insert_default().in_copying;
+        let places = &mut self.copies.get_or_insert_default().in_copying;
         cx.copying.join(line, self.index, places, cx.now());
     }
 
     fn queue_for_fetch(&mut self, cx: &mut Context) {
-        if !std::mem::replace(&mut self.transfers.get_or_insert_default().in_fetched, true) {
+        if !std::mem::replace(&mut self.copies.get_or_insert_default().in_fetched, true) {
             cx.fetched.push_back(self.index);
         }
     }
 
     fn incoming(&mut self) -> Option<&mut Incoming> {
-        self.transfers.as_mut()?.incoming.as_mut()
+        self.copies.as_mut()?.incoming.as_mut()
     }
 
     fn outgoing_to(&mut self, to: Member) -> Option<&mut Outgoing> {
-        self.transfers.as_mut()?.outgoing.iter_mut().find(|outgoing| outgoing.to == to)
+        self.copies.as_mut()?.outgoing.iter_mut().find(|outgoing| outgoing.to == to)
     }
 }
 
@@ -447,13 +446,13 @@ impl Outgoing {
         }
         self.active_at = cx.now();
         charge(bytes, cx);
-        let parcel = Parcel::Transfer(id, Box::new(Transfer::Pages(pages)));
+        let parcel = Parcel::CopyStep(id, Box::new(CopyStep::Pages(pages)));
         cx.peers.send(self.to.node, Lane::Bulk, parcel);
     }
 }
 
 fn read_page(key: Key, cx: &mut Context) -> Option<Bytes> {
-    let page = cx.shelf.get(key);
+    let page = cx.engine.get(key);
     cx.intact(page)
 }
 

@@ -2,7 +2,7 @@
 //!
 //! A settled partition is only a replica and a note of who leads it. The rest is boxed, and exists
 //! only while it is needed: a [`Term`] while leading, a [`Vigil`] while something is amiss, and
-//! [`Transfers`] during a copy.
+//! [`Copies`] during a copy.
 
 mod content;
 mod controls;
@@ -27,7 +27,7 @@ use edgeward_storage::Lsn;
 use edgeward_topology::NodeId;
 
 use content::Content;
-use copies::Transfers;
+use copies::Copies;
 use failover::Vigil;
 pub(crate) use table::Partitions;
 use term::Term;
@@ -47,7 +47,7 @@ pub(crate) struct Partition {
     claim: Option<Claim>,
     term: Option<Box<Term>>,
     vigil: Option<Box<Vigil>>,
-    transfers: Option<Box<Transfers>>,
+    copies: Option<Box<Copies>>,
     /// Its last record in the log.
     through: Lsn,
     /// When its timer fires. Entries in the heap for any other time are void.
@@ -82,7 +82,7 @@ impl Partition {
             claim: None,
             term: None,
             vigil: None,
-            transfers: None,
+            copies: None,
             through: Lsn(0),
             due: Instant::NEVER,
             is_unsaved: false,
@@ -146,7 +146,7 @@ impl Partition {
     pub(crate) fn handle_timer(&mut self, at: Instant, cx: &mut Context) {
         if at == self.due {
             self.due = Instant::NEVER;
-            self.tend_transfers(cx);
+            self.tend_copies(cx);
             self.tend_term(cx);
             self.mind(cx);
         }

@@ -35,12 +35,12 @@ impl Partition {
         if !self.has_head() {
             return Some(Default::default());
         }
-        if [Key::Row(self.id()), Key::Head(self.id())].map(|key| cx.shelf.ask(key)) != [true; 2] {
+        if [Key::Row(self.id()), Key::Head(self.id())].map(|key| cx.engine.ask(key)) != [true; 2] {
             return None;
         }
         let read = || {
-            let row = cx.shelf.get(Key::Row(self.id()))?;
-            let head = cx.shelf.get(Key::Head(self.id()))?;
+            let row = cx.engine.get(Key::Row(self.id()))?;
+            let head = cx.engine.get(Key::Head(self.id()))?;
             Ok((State::open(&head)?.page_ids(), (row.len() + head.len()) as u64))
         };
         let read = read();
@@ -49,10 +49,10 @@ impl Partition {
 
     /// Returns the bytes that it read, or `None` while the page is being fetched.
     pub(crate) fn scrub_page(&mut self, page: PageId, cx: &mut Context) -> Option<u64> {
-        if !cx.shelf.ask(Key::Page(self.id(), page)) {
+        if !cx.engine.ask(Key::Page(self.id(), page)) {
             return None;
         }
-        let damage = match cx.shelf.get(Key::Page(self.id(), page)) {
+        let damage = match cx.engine.get(Key::Page(self.id(), page)) {
             Ok(bytes) if PageId::of(&bytes) == page => return Some(bytes.len() as u64),
             Ok(_) => Damage(format!("a page of {} does not match its hash", self.id())),
             Err(damage) => damage,

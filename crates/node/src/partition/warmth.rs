@@ -58,7 +58,7 @@ impl Partition {
         if self.content.is_warm() {
             return false;
         }
-        cx.shelf.fetches.len() >= MOST_FETCHES || {
+        cx.engine.fetches.len() >= MOST_FETCHES || {
             self.has_state_ready(cx);
             false
         }
@@ -157,11 +157,11 @@ impl Partition {
         if self.replica.acceptor().log().applied() == Slot(0) {
             return true;
         }
-        if self.cached_state().is_none() && !cx.shelf.ask(Key::Head(id)) {
+        if self.cached_state().is_none() && !cx.engine.ask(Key::Head(id)) {
             return false;
         }
-        let lacked = cx.shelf.lacked();
+        let lacked = cx.engine.lacked();
         self.with_state_and_log(cx, warm);
-        cx.shelf.lacked() == lacked
+        cx.engine.lacked() == lacked
     }
 }

@@ -60,7 +60,7 @@ impl Checkpointer {
             self.round = Some(Round {
                 covers,
                 remaining,
-                saved_before: cx.shelf.bytes_written(),
+                saved_before: cx.engine.bytes_written(),
                 logged: 0,
             });
         }
@@ -78,16 +78,16 @@ impl Checkpointer {
         // With steps of a fixed size, the long turns of an overloaded node would never end a round.
         let lately = logged - std::mem::replace(&mut round.logged, logged);
         let step = lately.clamp(STEP_BYTES, LARGEST_STEP_BYTES);
-        let stop = allowed.min(cx.shelf.bytes_written() + step);
+        let stop = allowed.min(cx.engine.bytes_written() + step);
         // Waiting for a whole step's worth keeps saves few and large.
-        if allowed < cx.shelf.bytes_written() + STEP_BYTES
-            || cx.shelf.unsaved_bytes() > MAX_UNSAVED_BYTES
+        if allowed < cx.engine.bytes_written() + STEP_BYTES
+            || cx.engine.unsaved_bytes() > MAX_UNSAVED_BYTES
         {
             return false;
         }
-        while cx.shelf.bytes_written() < stop {
+        while cx.engine.bytes_written() < stop {
             let Some(index) = round.remaining.pop() else {
-                self.last_size = cx.shelf.bytes_written() - round.saved_before;
+                self.last_size = cx.engine.bytes_written() - round.saved_before;
                 finish(round.covers, cx);
                 self.round = None;
                 return false;
@@ -129,6 +129,6 @@ impl Checkpointer {
 fn finish(covers: Lsn, cx: &mut Context) {
     let (boot, witnessed) = (cx.journal.boot_pushed(), cx.witnessed.all());
     let facts = Facts { boot, witnessed, catalog: cx.catalog.encode() };
-    cx.shelf.set(Key::Facts, Some(encode(&facts)));
-    cx.shelf.close(cx.journal.last(), Some(covers));
+    cx.engine.set(Key::Facts, Some(encode(&facts)));
+    cx.engine.close(cx.journal.last(), Some(covers));
 }

@@ -3,7 +3,7 @@
 mod balance;
 mod checkpoint;
 mod farewells;
-mod lull;
+mod idleness;
 mod repairs;
 mod scrub;
 mod spread;
@@ -18,7 +18,7 @@ use edgeward_topology::NodeId;
 
 use balance::Balancer;
 use checkpoint::Checkpointer;
-use lull::Lull;
+use idleness::Idleness;
 use repairs::Repairs;
 use scrub::Scrubber;
 use spread::Spreader;
@@ -47,7 +47,7 @@ const LINGER: Duration = ms(300);
 pub(crate) struct Upkeep {
     sweep: Sweep,
     checkpointer: Checkpointer,
-    lull: Lull,
+    idleness: Idleness,
     repairs: Repairs,
     balancer: Balancer,
     spreader: Spreader,
@@ -75,7 +75,7 @@ impl Upkeep {
         Self {
             sweep: Sweep::default(),
             checkpointer: Checkpointer::default(),
-            lull: Lull::default(),
+            idleness: Idleness::default(),
             repairs: Repairs::default(),
             balancer: Balancer::default(),
             spreader: Spreader::default(),
@@ -235,9 +235,9 @@ impl Upkeep {
             }
             farewells::repeat(partitions, cx);
             self.balancer.measure(cx);
-            self.lull.observe(cx);
+            self.idleness.observe(cx);
             // Only what has been saved can leave memory. A few stragglers must not hold up the rest.
-            if self.checkpointer.is_idle() && self.lull.take(cx) {
+            if self.checkpointer.is_idle() && self.idleness.take(cx) {
                 self.sweep.clear_out();
                 router.shrink(partitions, cx);
                 cx.shrink();
@@ -259,7 +259,7 @@ impl Upkeep {
     }
 
     fn check_health(&mut self, cx: &mut Context) {
-        let waited = cx.journal.waiting_for(cx.now()).max(cx.shelf.fetches.waiting_for(cx.now()));
+        let waited = cx.journal.waiting_for(cx.now()).max(cx.engine.fetches.waiting_for(cx.now()));
         self.disk_is_stalled = waited > STALL + cx.slack(&[]) && cx.now() >= self.judge_from
             || self.disk_is_stalled && waited > STALL;
         let health = match cx.phase {
@@ -311,7 +311,7 @@ impl Upkeep {
         let is_far_over = cx.cached_bytes.saturating_sub(cx.settings.cache_bytes) > 16 << 20;
         let (mut evicted, most) = (0, if is_far_over { 512 } else { 32 });
         for _ in 0..partitions.len().min(1024) {
-            let is_behind = cx.shelf.unsaved_bytes() > 64 << 20;
+            let is_behind = cx.engine.unsaved_bytes() > 64 << 20;
             if cx.cached_bytes <= cx.settings.cache_bytes || evicted >= most || is_behind {
                 return;
             }

@@ -11,7 +11,7 @@ const REPAIRS_PER_FLUSH: usize = 32;
 /// Routine repairs start while fewer plans than this are under way. Those that replace a lost disk
 /// have room beyond that, which the others cannot take.
 const MAX_ROUTINE_PLANS: u32 = 64;
-const MAX_BEREFT_PLANS: u32 = 192;
+const MAX_DISK_LOST_PLANS: u32 = 192;
 const MAX_BACKGROUND_PLANS: u32 = 256;
 /// A strained node starts routine repairs this far apart. Each is a copy, and the next false alarm
 /// may undo it. None at all would leave a pin or a drain undone for as long as the strain lasts.
@@ -30,8 +30,8 @@ impl Repairs {
         for _ in 0..REPAIRS_PER_FLUSH {
             let least = match cx.background_plans {
                 ..MAX_ROUTINE_PLANS if !is_sparing || now >= self.routine_at => Urgency::Routine,
-                ..MAX_BEREFT_PLANS => Urgency::Bereft,
-                MAX_BEREFT_PLANS..MAX_BACKGROUND_PLANS => Urgency::Grave,
+                ..MAX_DISK_LOST_PLANS => Urgency::DiskLost,
+                MAX_DISK_LOST_PLANS..MAX_BACKGROUND_PLANS => Urgency::Critical,
                 MAX_BACKGROUND_PLANS.. => return,
             };
             let Some((line, index)) = cx.to_repair.next(least, cx.is_in_storm(), now) else {

@@ -18,7 +18,7 @@ use crate::{Census, Instant};
 
 /// The weight of the partitions that one step visits.
 const URGENT_STEP: usize = 512;
-const LULL_STEP: usize = 2048;
+const IDLE_STEP: usize = 2048;
 const LAZY_STEP: usize = 256;
 /// Lazy sweeps are at least this far apart, plus a little for each partition.
 const LAZY_GAP: Duration = ms(500);
@@ -91,9 +91,9 @@ impl Sweep {
         let Some(pass) = &mut self.pass else { return false };
         // Whoever waits for the next pass must not wait long for this one.
         let is_urgent = pass.purpose.is_urgent || self.next.as_ref().is_some_and(|it| it.is_urgent);
-        let is_lull = pass.purpose.clear_out || self.next.as_ref().is_some_and(|it| it.clear_out);
-        let mut left = match (is_lull, is_urgent) {
-            (true, _) => LULL_STEP,
+        let is_idle = pass.purpose.clear_out || self.next.as_ref().is_some_and(|it| it.clear_out);
+        let mut left = match (is_idle, is_urgent) {
+            (true, _) => IDLE_STEP,
             (false, true) => URGENT_STEP,
             (false, false) => LAZY_STEP,
         };

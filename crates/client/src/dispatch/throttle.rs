@@ -7,15 +7,15 @@ use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
 /// Less than a node lets calls wait before it refuses any, so that it does not run out of work.
-const HUSH: Duration = Duration::from_millis(20);
+const THROTTLE_FOR: Duration = Duration::from_millis(20);
 
-/// Until when each partition is hushed.
+/// Until when each partition is throttled.
 #[derive(Default)]
-pub(super) struct Hushed(HashMap<u64, Instant>);
+pub(super) struct Throttled(HashMap<u64, Instant>);
 
-impl Hushed {
+impl Throttled {
     pub(super) fn add(&mut self, partition: u64, now: Instant) {
-        self.0.entry(partition).or_insert(now + HUSH);
+        self.0.entry(partition).or_insert(now + THROTTLE_FOR);
     }
 
     pub(super) fn contains(&self, partition: u64) -> bool {

@@ -9,12 +9,12 @@ use crate::context::Context;
 use crate::time::ms;
 
 /// A little longer than a still log waits to be saved, so that the saving has begun.
-const LULL: Duration = ms(6000);
+const IDLE_AFTER: Duration = ms(6000);
 /// Once this much more has been saved, there is enough to let go for another pass to be worth it.
 const SAVED_SINCE_BYTES: u64 = 256 << 10;
 
 #[derive(Default)]
-pub(crate) struct Lull {
+pub(crate) struct Idleness {
     /// The log's position and the reads served, and since when they have stood there.
     activity: (Lsn, u64),
     since: Instant,
@@ -22,7 +22,7 @@ pub(crate) struct Lull {
     taken_at: Option<u64>,
 }
 
-impl Lull {
+impl Idleness {
     pub(crate) fn observe(&mut self, cx: &Context) {
         let activity = (cx.journal.position().synced, cx.totals.reads);
         if activity != self.activity {
@@ -30,11 +30,12 @@ impl Lull {
         }
     }
 
-    /// True once in each lull, and again if much was saved late. Leaders announce their last commits
-    /// as they clear out, which brings those states back into their followers' memory.
+    /// True once each time that the node falls idle, and again if much was saved late. Leaders
+    /// announce their last commits as they clear out, which brings those states back into their
+    /// followers' memory.
     pub(crate) fn take(&mut self, cx: &Context) -> bool {
-        let saved = cx.shelf.bytes_written();
-        let is_due = cx.now() - self.since >= LULL
+        let saved = cx.engine.bytes_written();
+        let is_due = cx.now() - self.since >= IDLE_AFTER
             && self.taken_at.is_none_or(|before| saved - before > SAVED_SINCE_BYTES);
         if is_due {
             self.taken_at = Some(saved);

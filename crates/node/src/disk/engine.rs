@@ -14,7 +14,7 @@ use super::fetches::{Fetch, Fetches};
 use super::key::Key;
 use crate::Instant;
 
-pub(crate) struct Shelf {
+pub(crate) struct Engine {
     reader: Arc<dyn Reader>,
     pub(crate) fetches: Fetches,
     /// How often something that was asked for was not at hand.
@@ -44,9 +44,9 @@ struct Pending {
 }
 
 /// One partition's pages.
-pub(crate) struct PagesOf<'a>(&'a mut Shelf, PartitionId);
+pub(crate) struct PagesOf<'a>(&'a mut Engine, PartitionId);
 
-impl Shelf {
+impl Engine {
     pub(crate) fn new(reader: Box<dyn Reader>) -> Self {
         let saves = VecDeque::from([Pending { id: 1, ..Pending::default() }]);
         let unsaved = FxHashMap::default();
