@@ -12,6 +12,7 @@ mod generation;
 mod large_answers;
 mod moves;
 mod prefetch;
+mod registration;
 mod scrub;
 mod serve;
 mod table;

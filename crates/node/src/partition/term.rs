@@ -12,7 +12,7 @@ use super::moves::Plan;
 use super::{Partition, Purpose};
 use crate::context::{Chore, Context, JobKey, Places};
 use crate::frame::{Baton, Pace, Parcel};
-use crate::placement::{Demand, registrars};
+use crate::placement::Demand;
 use crate::time::ms;
 use crate::{Census, Event, Instant, Reason, SYSTEM_KEYSPACE};
 
@@ -21,8 +21,6 @@ const RESEND_AFTER: Duration = ms(60);
 /// After an election or a repair the directory's hint is still of use, and the node is busy.
 const PUBLISH_AFTER: Duration = ms(2000);
 const PUBLISH_AGAIN_AFTER: Duration = ms(5000);
-/// Zones beyond these ask the directory, or each node's share of the news would grow with the cluster.
-const ANNOUNCED_ZONES: usize = 24;
 
 /// What a leader keeps besides the protocol's own state. It outlasts handoffs to itself.
 pub(super) struct Term {
@@ -353,37 +351,6 @@ impl Partition {
         let reason = term.plan.as_ref().map_or(Reason::Repaired, |plan| plan.reason);
         let baton = Box::new(Baton { reason });
         cx.send(heir, Parcel::Baton(self.id(), baton));
-    }
-
-    /// Lets this zone's registrars pass askers on to the new zone, and forget the partition.
-    pub(super) fn tell_old_registrars(&mut self, heir: NodeId, cx: &mut Context) {
-        if cx.zone_of(heir) != Some(cx.zone) {
-            for node in registrars(&cx.catalog.topology, cx.zone, self.id()) {
-                cx.send(node, Parcel::Register(self.id(), Box::new(self.hint(cx))));
-            }
-        }
-    }
-
-    /// Tells a registrar in each zone nearby, so that players who turn up there need not wait for
-    /// the directory. Moves inside the zone are not announced: its nodes pass requests on.
-    fn announce(&self, cx: &mut Context) {
-        let (catalog, hint) = (cx.catalog.clone(), self.hint(cx));
-        for zone in catalog.topology.zone(cx.zone).neighbours.iter().take(ANNOUNCED_ZONES) {
-            let [node, _] = registrars(&catalog.topology, *zone, self.id());
-            if cx.peers.is_node_up(node) {
-                cx.send(node, Parcel::Register(self.id(), Box::new(hint.clone())));
-            }
-        }
-    }
-
-    fn register(&self, is_due: impl Fn(NodeId) -> bool, cx: &mut Context) {
-        let members = self.leader().configuration().data_members();
-        for node in registrars(&cx.catalog.topology, cx.zone, self.id()) {
-            // A member knows already.
-            if is_due(node) && !members.contains(&cx.peers.member(node)) {
-                cx.send(node, Parcel::Register(self.id(), Box::new(self.hint(cx))));
-            }
-        }
     }
 
     /// Whether this is not the first leader in its first configuration.

@@ -5,6 +5,8 @@
 //! searches: first its own zone's registrars, then the directory, which may be far away.
 
 mod abandoned;
+mod chores;
+mod creation;
 mod directory;
 mod hints;
 mod search;
@@ -226,7 +228,7 @@ impl Router {
             } else if let Some((errand, id, response)) = cx.jobs.errands_done.pop_front() {
                 self.handle_errand(errand, id, response, partitions, cx);
             } else if let Some((chore, index)) = cx.chores.pop_front() {
-                self.do_chore(chore, &mut partitions[index], cx);
+                chores::do_chore(chore, &mut partitions[index], cx);
             } else {
                 return worked;
             }

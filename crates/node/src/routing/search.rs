@@ -2,18 +2,20 @@
 
 use std::time::Duration;
 
-use edgeward_paxos::{Floor, Intents, PartitionId};
+use edgeward_paxos::{Floor, PartitionId};
 use edgeward_store::Finding;
 use edgeward_topology::NodeId;
 use rand::seq::IndexedRandom;
 
+use super::chores::inform_replica;
+use super::creation::{Creation, plan_creation};
 use super::directory::{self, Entry};
 use super::{Router, abandoned, forward, founding_floors, is_defunct, vacancy};
 use crate::charter::is_vacant;
-use crate::context::{Asker, Chore, Context, Errand, Job, JobKey, Place};
-use crate::frame::{Hint, Pace, Parcel};
-use crate::partition::{Partition, Partitions};
-use crate::placement::{Placer, registrars, too_few_nodes};
+use crate::context::{Chore, Context, Errand, Job, JobKey, Place};
+use crate::frame::{Hint, Parcel};
+use crate::partition::Partitions;
+use crate::placement::registrars;
 use crate::time::ms;
 use crate::{Address, Answer, Failure, Instant, Operation, Response, SYSTEM_KEYSPACE};
 
@@ -123,28 +125,6 @@ impl Router {
         });
         for (id, is_absent) in due.collect::<Vec<_>>() {
             if is_absent { self.create(id, cx) } else { self.ask_directory(id, cx) }
-        }
-    }
-
-    pub(super) fn do_chore(&mut self, chore: Chore, partition: &mut Partition, cx: &mut Context) {
-        let floor = partition.replica().acceptor().intents().floor();
-        let address = crate::charter::Charter::of(floor).address();
-        match chore {
-            Chore::Inquire => directory::look_up(Errand::Inquire, &address, cx),
-            Chore::Publish if partition.is_leading() => {
-                // With its leftovers: a member that learned it without would take them for told.
-                let entry = Entry { floor: floor.clone(), leader: cx.me.node, created_ms: None };
-                directory::publish(&address, &entry, cx);
-            }
-            Chore::Publish => {}
-            Chore::Vouch(edition) => directory::look_up(Errand::Vouch(edition), &address, cx),
-            Chore::Vacate => {
-                let ballot = floor.ballot;
-                if let Some(charter) = partition.next_charter(cx) {
-                    let entry = vacancy::after(ballot, &charter);
-                    directory::begin(Errand::Vacate, &address, &entry, cx);
-                }
-            }
         }
     }
 
@@ -380,69 +360,4 @@ impl Router {
     fn set_stage(&mut self, id: PartitionId, stage: Stage) {
         self.searches.entry(id).and_modify(|search| search.stage = stage);
     }
-}
-
-/// Gives a replica the entry that it asked for.
-fn inform_replica(
-    errand: Errand,
-    id: PartitionId,
-    entry: &Entry,
-    partitions: &mut Partitions,
-    cx: &mut Context,
-) {
-    abandoned::tell_members(id, entry, partitions, cx);
-    let Some(partition) = partitions.get_mut(id) else { return };
-    partition.learn(&Intents::new(entry.floor.clone()), cx);
-    partition.note_listed(entry.floor.ballot, cx);
-    match errand {
-        Errand::Vouch(edition) => {
-            partition.note_vouched(entry.floor.ballot.generation, edition, cx);
-        }
-        // It would go on looking for a quorum until some client asked for the name.
-        _ if abandoned::is_overdue(entry, cx) => _ = abandoned::cancel(Errand::Vacate, entry, cx),
-        _ => {}
-    }
-}
-
-enum Creation {
-    Here(Box<Entry>),
-    /// A node of the zone where it belongs knows better who is up there.
-    At(NodeId),
-    /// Some of the members have yet to be heard from.
-    Later,
-}
-
-fn plan_creation(
-    key: JobKey,
-    vacancy: Option<&Floor>,
-    cx: &mut Context,
-) -> Result<Creation, Failure> {
-    let job = cx.jobs.get(key).expect("the caller has just seen it");
-    let (address, topology) = (&job.request.address, &cx.catalog.topology);
-    let placer = Placer::new(cx, address.id(), address.keyspace(), None)?;
-    let leader = match &job.request.operation {
-        Operation::Create { site } => {
-            let found =
-                topology.site_named(site).ok_or_else(|| Failure::NoSuchSite(site.clone()))?;
-            placer.heir_at(found.id)?
-        }
-        _ => placer.heir_near(cx.site_of(job.request.origin).unwrap_or(cx.site))?,
-    };
-    if cx.zone_of(leader) != Some(cx.zone) && !matches!(job.asker, Asker::Peer { .. }) {
-        return Ok(Creation::At(leader));
-    }
-    let configuration = placer.configure(leader).ok_or_else(too_few_nodes)?;
-    let floor = match vacancy {
-        Some(vacancy) => directory::next_floor(vacancy, configuration.clone()),
-        None => directory::first_floor(address, configuration.clone()),
-    };
-    // If it named disks that are gone, nobody could be elected, and the name would have to wait.
-    let mut undecided = configuration.members().to_vec();
-    undecided.retain(|member| cx.peers.is_undecided(member.node));
-    undecided.iter().for_each(|member| cx.peers.watch(member.node, Pace::Fast, cx.clock.instant));
-    Ok(if undecided.is_empty() {
-        Creation::Here(Box::new(Entry { floor, leader, created_ms: Some(cx.agreed_ms()) }))
-    } else {
-        Creation::Later
-    })
 }

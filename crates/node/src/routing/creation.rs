@@ -1,0 +1,53 @@
+//! Chooses a new partition's first leader and members, or the node that should choose them.
+
+use edgeward_paxos::Floor;
+use edgeward_topology::NodeId;
+
+use super::directory::{self, Entry};
+use crate::context::{Asker, Context, JobKey};
+use crate::frame::Pace;
+use crate::placement::{Placer, too_few_nodes};
+use crate::{Failure, Operation};
+
+pub(super) enum Creation {
+    Here(Box<Entry>),
+    /// A node of the zone where it belongs knows better who is up there.
+    At(NodeId),
+    /// Some of the members have yet to be heard from.
+    Later,
+}
+
+pub(super) fn plan_creation(
+    key: JobKey,
+    vacancy: Option<&Floor>,
+    cx: &mut Context,
+) -> Result<Creation, Failure> {
+    let job = cx.jobs.get(key).expect("the caller has just seen it");
+    let (address, topology) = (&job.request.address, &cx.catalog.topology);
+    let placer = Placer::new(cx, address.id(), address.keyspace(), None)?;
+    let leader = match &job.request.operation {
+        Operation::Create { site } => {
+            let found =
+                topology.site_named(site).ok_or_else(|| Failure::NoSuchSite(site.clone()))?;
+            placer.heir_at(found.id)?
+        }
+        _ => placer.heir_near(cx.site_of(job.request.origin).unwrap_or(cx.site))?,
+    };
+    if cx.zone_of(leader) != Some(cx.zone) && !matches!(job.asker, Asker::Peer { .. }) {
+        return Ok(Creation::At(leader));
+    }
+    let configuration = placer.configure(leader).ok_or_else(too_few_nodes)?;
+    let floor = match vacancy {
+        Some(vacancy) => directory::next_floor(vacancy, configuration.clone()),
+        None => directory::first_floor(address, configuration.clone()),
+    };
+    // If it named disks that are gone, nobody could be elected, and the name would have to wait.
+    let mut undecided = configuration.members().to_vec();
+    undecided.retain(|member| cx.peers.is_undecided(member.node));
+    undecided.iter().for_each(|member| cx.peers.watch(member.node, Pace::Fast, cx.clock.instant));
+    Ok(if undecided.is_empty() {
+        Creation::Here(Box::new(Entry { floor, leader, created_ms: Some(cx.agreed_ms()) }))
+    } else {
+        Creation::Later
+    })
+}
