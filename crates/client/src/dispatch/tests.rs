@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex};
 use std::task::Waker;
 
 use bytes::BytesMut;
-use edgeward_api::{Call, CallBatch, PutRequest, WriteResponse, call, topology};
+use edgeward_api::{Call, CallBatch, PutRequest, Reply, WriteResponse, call, topology};
 
 use super::*;
 use crate::link::take_message;
