@@ -43,8 +43,9 @@ impl Partition {
         if !self.term().reads.is_empty() {
             self.has_state_ready(cx);
         }
+        // Not by the timer: before that fired, the head would have been forgotten again.
         if self.term().expiry_ms <= cx.agreed_ms() {
-            self.wake(cx.now(), cx);
+            self.tend_expiry(cx);
         }
         if !self.term().watchers.is_empty() {
             self.attend_watchers(Instant(0), cx);

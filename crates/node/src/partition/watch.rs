@@ -77,8 +77,12 @@ impl Partition {
             if expiry_ms != u64::MAX {
                 self.wake(cx.now() + ms((expiry_ms - now_ms).min(60_000)), cx);
             }
-        } else if self.may_command() && self.has_state_ready(cx) {
-            self.expire_or_retire(now_ms, cx);
+        } else if self.may_command() {
+            match self.has_state_ready(cx) {
+                true => self.expire_or_retire(now_ms, cx),
+                // A head that comes while the node stands aside resumes nothing.
+                false => self.wake(cx.now() + ms(1000), cx),
+            }
         }
     }
 

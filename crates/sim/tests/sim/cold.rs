@@ -69,3 +69,29 @@ fn a_node_whose_reads_stall_steps_aside() -> Result<(), Violation> {
     cluster.heal();
     cluster.finish()
 }
+
+/// Nobody asks for it, so nothing but the timer has its head fetched.
+#[test]
+fn a_deleted_partition_retires_although_it_is_not_in_memory() -> Result<(), Violation> {
+    let mut cluster = uncached(|plan| plan.result_ttl_ms = 3000)?;
+    cluster.delete(0)?;
+    cluster.wait(10_000)?;
+    assert!(cluster.holders(0).is_empty(), "it is still on {:?}", cluster.holders(0));
+    cluster.finish()
+}
+
+#[test]
+fn it_retires_although_its_head_came_while_the_node_stood_aside() -> Result<(), Violation> {
+    let mut plan = Plan::calm([1, 1, 1], &[Tolerance { f_d: 0, f_z: 0 }]);
+    (plan.settings.cache_bytes, plan.result_ttl_ms) = (0, 3000);
+    let mut cluster = Cluster::start(plan)?;
+    cluster.put(0)?;
+    cluster.delete(0)?;
+    cluster.wait(2700)?;
+    cluster.inflict_for(Harm::StalledDisk.on(cluster.all()), 800);
+    cluster.wait(600)?;
+    cluster.inflict_for(Harm::LowDisk.on(cluster.all()), 1000);
+    cluster.wait(10_000)?;
+    assert!(cluster.holders(0).is_empty(), "it is still on {:?}", cluster.holders(0));
+    cluster.finish()
+}
