@@ -28,6 +28,8 @@ struct Known {
     partition: usize,
     /// `None` for a write that only sets the partition's expiry.
     write: Option<history::Write>,
+    /// What may follow from it later. It counts as a write of unknown outcome.
+    expiry: Option<history::Write>,
     acknowledged_at: Option<Micros>,
 }
 
@@ -45,12 +47,20 @@ impl History {
         }
         let seen = match (operation, result) {
             (Operation::Write { id, body }, _) => {
-                self.introduce(partition, span.start, *id, body);
+                self.introduce(partition, *id, body);
                 let outcome = match result {
                     Ok(Answer::Written(result)) => Outcome::Written(written(result)),
                     Err(failure) if failure.fate() != Fate::Unknown => Outcome::Refused,
                     _ => Outcome::Unknown,
                 };
+                // With each attempt, since the first to be answered need not be the first sent.
+                if let Some(write) = self.writes[id].expiry.clone()
+                    && outcome != Outcome::Refused
+                {
+                    let (id, outcome) = (!(id.0 as u64), Outcome::Unknown);
+                    let expiry = history::Operation::Write { id, write, outcome };
+                    self.records.push(record(partition, span.start..span.start, expiry));
+                }
                 self.attempt(*id, outcome, span.end)
             }
             (Operation::Read(read), Ok(Answer::Found(found))) => self.read(read, found, &span)?,
@@ -106,8 +116,8 @@ impl History {
         self.first_versions.get(&(partition as u32)).is_some_and(|first| version.0 < *first)
     }
 
-    /// Learns what a write is. An expiry that it may cause counts as a delete of unknown outcome.
-    fn introduce(&mut self, partition: usize, now: Micros, id: RequestId, body: &Body) {
+    /// Learns what a write is.
+    fn introduce(&mut self, partition: usize, id: RequestId, body: &Body) {
         if self.writes.contains_key(&id) {
             return;
         }
@@ -127,12 +137,7 @@ impl History {
                 (Some(history::Write::Transaction { conditions, actions }), expiry)
             }
         };
-        self.writes.insert(id, Known { partition, write, acknowledged_at: None });
-        if let Some(write) = expiry {
-            let expiry =
-                history::Operation::Write { id: !(id.0 as u64), write, outcome: Outcome::Unknown };
-            self.records.push(record(partition, now..now, expiry));
-        }
+        self.writes.insert(id, Known { partition, write, expiry, acknowledged_at: None });
     }
 
     fn attempt(
@@ -247,5 +252,36 @@ fn change(change: &Change) -> history::Change {
     match change.edits.iter().map(edit).collect() {
         Some(edits) => history::Change::Edits { version, edits },
         None => history::Change::PartitionDeleted { version },
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use edgeward_store::{Transaction, Version};
+
+    use super::*;
+    use crate::keys::key;
+
+    /// A retry of a put is answered first, and was sent after the key was seen to have expired.
+    fn judge_expiry(first: Range<Micros>, failure: Failure) -> Result<u64, Violation> {
+        let actions = vec![Action::Put { key: key(0), value: "v".into(), ttl_ms: Some(1) }];
+        let write = Write::Transaction(Transaction { conditions: Vec::new(), actions });
+        let put = Operation::Write { id: RequestId(1), body: Body::encode(&write).unwrap() };
+        let (version, results) = (Version(1), vec![ActionResult::Put]);
+        let written = Answer::Written(Written { version, failed_condition: None, results });
+        let expired = Answer::Found(Found { version: Version(2), finding: Finding::Item(None) });
+
+        let mut history = History::default();
+        history.note(0, 20..30, &Operation::Read(Read::Get { key: key(0) }), &Ok(expired))?;
+        history.note(0, 40..50, &put, &Ok(written))?;
+        history.note(0, first, &put, &Err(failure))?;
+        history.finish(false)
+    }
+
+    #[test]
+    fn an_expiry_may_follow_any_attempt_that_can_have_been_applied() {
+        assert!(judge_expiry(10..60, Failure::TimedOut).is_ok());
+        assert!(judge_expiry(35..60, Failure::TimedOut).is_err());
+        assert!(judge_expiry(10..60, Failure::Overloaded).is_err());
     }
 }
