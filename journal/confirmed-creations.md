@@ -60,3 +60,10 @@ begins by striking a creation. On the code with the patrol, 11 of 2,000 then fai
 | holding requests until the confirmation | two generations both answer, and an acknowledged write is lost |
 | the condition on the cancellation | an acknowledged write is lost |
 | the first slot | a partition that was never written cannot elect in a zone that is cut off |
+
+## What we missed
+
+We took the first floor's disks not to matter, but they do again if the creation is finished after all. One fresh seed in 10,000 wiped a
+whole group of a `regional` creation in three seconds, before it was overdue. The other two groups elected a leader, which confirmed,
+acknowledged writes, and had not finished its repair when a zone was cut off. Two groups of three were then missing, although the cluster
+had looked whole after each disk. A leader now repairs first and confirms afterwards.

@@ -193,12 +193,12 @@ impl Partition {
             self.take_output(cx);
             self.flush_soon(cx);
         }
-        let has_collected = self.leader().has_collected();
+        let may_confirm = self.may_confirm(cx);
         let (now, index, tenure) = (cx.now(), self.index, &mut self.term().tenure);
         let chore = match fence {
             _ if tenure.stage == Stage::Retired => Chore::Vacate,
             Some((edition, true)) => Chore::Vouch(edition),
-            None if !tenure.is_confirmed && has_collected => Chore::Publish,
+            None if may_confirm => Chore::Publish,
             None if !tenure.is_confirmed => return,
             // Entries are still being written off, so the directory's word would prove nothing.
             Some((_, false)) | None => {
@@ -212,6 +212,14 @@ impl Partition {
         }
         let at = tenure.ask_at;
         self.wake(at, cx);
+    }
+
+    /// No node counts an abandoned creation as short of replicas, so it may have lost any number of
+    /// disks unnoticed. It replaces them first, or its writes would survive less than was promised.
+    fn may_confirm(&self, cx: &Context) -> bool {
+        self.is_unconfirmed()
+            && self.leader().has_collected()
+            && !self.placer(cx).is_ok_and(|placer| placer.mend().is_some())
     }
 
     /// The latest fence that concerns it, if it has not been vouched for since.

@@ -277,7 +277,10 @@ impl Partition {
         }
         if self.term.as_ref().is_some_and(|term| term.publish_at <= now) {
             self.term().publish_at = now + PUBLISH_AGAIN_AFTER;
-            cx.chores.push_back((Chore::Publish, self.index));
+            // The tenure decides when a creation is confirmed.
+            if !self.is_unconfirmed() {
+                cx.chores.push_back((Chore::Publish, self.index));
+            }
         }
         if self.is_leading() {
             self.tend_tenure(cx);

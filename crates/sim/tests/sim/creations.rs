@@ -115,3 +115,27 @@ fn the_last_member_of_an_abandoned_creation_takes_it_back_unasked() -> Result<()
     assert_eq!(cluster.node(last).expect("it runs").status().census.leaderless, 0);
     cluster.finish()
 }
+
+/// The cluster looked whole after each of those disks, so the first write is owed the full tolerance.
+#[test]
+fn a_creation_that_has_lost_a_group_is_repaired_before_it_answers() -> Result<(), Violation> {
+    for seed in 0..12 {
+        let mut plan = Plan::calm([3, 3, 1], &[Tolerance::REGIONAL]);
+        (plan.seed, plan.settings.follow) = (seed, false);
+        let mut cluster = Cluster::start(plan)?;
+        cluster.wait(2000)?;
+        let put = cluster.draw_put(0);
+        cluster.start_asking(CREATOR, 0, put);
+        cluster.wait_until(|cluster| cluster.replica(CREATOR, 0).is_some())?;
+        for node in cluster.zone(ZoneId(0)).iter() {
+            cluster.wipe(node);
+            cluster.settle()?;
+        }
+        // Lost frames let the first write overtake the repair.
+        cluster.inflict(Harm::Loss(15).on(cluster.zone(ZoneId(2))));
+        cluster.put(0)?;
+        cluster.inflict(Harm::PowerCut.on(cluster.zone(ZoneId(2))));
+        cluster.finish()?;
+    }
+    Ok(())
+}
