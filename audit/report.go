@@ -19,7 +19,7 @@ func report(out io.Writer, verdict *check.Verdict, clients *load.Load, played ma
 		scenes, total = append(scenes, fmt.Sprint(name, " ×", played[name])), total+played[name]
 	}
 	all := fmt.Sprintf("%d scenes of %d kinds", total, len(played))
-	if total == 0 {
+	if *hosts != "" {
 		all = "those made from outside"
 	}
 	tried := map[check.Promise]string{

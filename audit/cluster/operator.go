@@ -22,14 +22,19 @@ var operatorLog sync.Mutex
 // Operate runs a command of the runbooks as an administrator, and kills it after a time. It returns
 // what the command printed, and adds all that it said to operator.log.
 func (l *Layout) Operate(limit time.Duration, args ...string) (string, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), limit)
+	defer cancel()
+	return l.OperateUntil(ctx, args...)
+}
+
+// OperateUntil is Operate for a command that is killed when a context ends.
+func (l *Layout) OperateUntil(ctx context.Context, args ...string) (string, error) {
 	token, err := l.AdminToken()
 	Must(err)
 	var addresses []string
 	for _, node := range l.Nodes {
 		addresses = append(addresses, node.ClientAddress)
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), limit)
-	defer cancel()
 	var complaint strings.Builder
 	command, start := exec.CommandContext(ctx, l.Binary, args...), record.Now()
 	command.Stderr = &complaint

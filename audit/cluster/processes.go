@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"os/signal"
 	"regexp"
 	"slices"
 	"strconv"
@@ -79,6 +80,8 @@ func Must(err error) {
 
 // Found makes every node's first disk, and starts them.
 func (p *Processes) Found() {
+	// Nodes inherit this. Otherwise a SIGHUP would end one that has yet to set its handlers up.
+	signal.Ignore(syscall.SIGHUP)
 	p.running = map[int]*process{}
 	p.SetRules(Healthy())
 	for id := range p.Nodes {
@@ -128,9 +131,8 @@ func (p *Processes) Start(id int) {
 	log, err := os.OpenFile(p.Data(id)+".log", os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o644)
 	Must(err)
 	defer log.Close()
-	// Until a node has set its handlers up, a SIGHUP would end it.
-	args := append([]string{p.Binary, "node", "--secrets", p.Path("secrets"), "--faults", p.Path("rules.json")}, p.identity(id)...)
-	command := exec.Command("nohup", append(args, p.Flags...)...)
+	args := append([]string{"node", "--secrets", p.Path("secrets"), "--faults", p.Path("rules.json")}, p.identity(id)...)
+	command := exec.Command(p.Binary, append(args, p.Flags...)...)
 	command.Stdout, command.Stderr = log, log
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	Must(command.Start())

@@ -1,86 +1,150 @@
 package faults
 
 import (
+	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
 	"edgeward.dev/audit/check"
+	"edgeward.dev/audit/client"
 	"edgeward.dev/audit/cluster"
 	"edgeward.dev/audit/load"
 	"edgeward.dev/audit/pb"
 	"edgeward.dev/audit/record"
 )
 
-// lostZone follows docs/runbooks/lost-zone.md for a keyspace of its own, while partitions move in and
-// out. Then the zone comes back with the old data, from its disks or still in its leaders' memory.
+// recovery follows docs/runbooks/lost-zone.md.
+type recovery struct {
+	*Director
+	record.Loss
+	zone, keyspace string
+	backups        []string
+	// said is what the restore printed.
+	said string
+}
+
+// lostZone gives a zone up, for a keyspace of its own whose partitions are moving in and out. The zone
+// then comes back with the old data, from its disks or still in its leaders' memory.
 func (d *Director) lostZone() {
-	zone, keyspace := d.zone(), fmt.Sprint("doomed-", d.Played[d.scene])
-	nodes := d.Cluster.Zones[zone]
-	partitions, stop, err := d.Load.Populate(&pb.Keyspace{Name: keyspace, FD: 1})
+	zone := d.zone()
+	r := &recovery{Director: d, Loss: record.Loss{Nodes: d.Cluster.Zones[zone]},
+		zone: cluster.ZoneName(zone), keyspace: fmt.Sprint("doomed-", d.Played[d.scene])}
+	partitions, stop, err := d.Load.Populate(&pb.Keyspace{Name: r.keyspace, FD: 1})
 	if check.Done(d.Verdict, check.LostZone, err); err != nil {
 		return
 	}
 	defer stop()
 	d.linger()
-	loss := record.Loss{Nodes: nodes, Backup: record.Now()}
-	var backup string
-	if !d.insist(check.LostZone, func() (err error) {
-		backup, err = d.Cluster.Backup(load.Patience, "backup", "create", keyspace)
-		return err
-	}) {
+	r.Backup = record.Now()
+	if !d.insist(check.LostZone, func() error { return r.save("backup", "create", r.keyspace) }) {
 		return
 	}
-	name := cluster.ZoneName(zone)
-	restore := []string{"lost", "restore", name, "--keyspace", keyspace, "--confirm", name, "--from", backup}
 	// The zone is well, so this must give nothing up. The histories will tell.
-	_, _ = d.Cluster.Operate(load.Patience, restore...)
+	_ = r.restore(context.Background())
 	d.linger()
-	frozen := d.RNG.IntN(2) == 0
-	d.say("nodes %v (frozen: %v)", nodes, frozen)
-	if frozen {
-		d.freeze(nodes...)
-	} else {
-		d.kill(nodes...)
-	}
-	loss.Dark.Start = record.Now()
-	said, recovered := d.recoverZone(restore, "lost", "salvage", name, "--keyspace", keyspace)
-	if recovered {
-		d.say("recovered")
-		loss.Recovered = record.Now()
-		d.probe(record.Serves, d.others(nodes...), partitions)
-	}
-	loss.Returning = record.Now()
-	d.mend()
-	loss.Dark.End = record.Now()
-	d.probe(record.Serves, nodes, partitions)
+	r.loseAndRecover(partitions)
+	d.probe(record.Serves, r.Nodes, partitions)
 	for _, p := range partitions {
-		own := loss
-		own.Kept, own.Elsewhere = keptThrough(said, p), p.Kind == load.Pinned && p.Zone != zone
-		p.Loss = &own
+		loss := r.Loss
+		loss.Kept, loss.Elsewhere = r.keptThrough(p), p.Kind == load.Pinned && p.Zone != zone
+		p.Loss = &loss
 	}
 }
 
-// recoverZone salvages and restores. Its first restore is killed at some point, which may be after its end.
-func (d *Director) recoverZone(restore []string, salvage ...string) (said string, recovered bool) {
-	limit := time.Duration(d.RNG.IntN(15_000)) * time.Millisecond
-	recovered = d.insist(check.LostZone, func() error {
-		salvaged, err := d.Cluster.Backup(load.Patience, salvage...)
-		if err != nil {
-			return err
-		} else if salvaged != "" {
-			restore = append(restore, "--from", salvaged)
+// loseAndRecover interrupts the first restore, and half the time lets the zone return before the next.
+func (r *recovery) loseAndRecover(partitions []*load.Partition) {
+	frozen, early := r.RNG.IntN(2) == 0, r.RNG.IntN(2) == 0
+	r.say("nodes %v (frozen: %v, back early: %v)", r.Nodes, frozen, early)
+	if frozen {
+		r.freeze(r.Nodes...)
+	} else {
+		r.kill(r.Nodes...)
+	}
+	r.Dark.Start = record.Now()
+	var finished bool
+	r.insist(check.LostZone, func() error {
+		err := r.salvage()
+		if err == nil {
+			finished, err = r.interruptRestore()
 		}
-		said, err = d.Cluster.Operate(limit, restore...)
-		limit = load.Patience
 		return err
 	})
-	return said, recovered
+	if early {
+		r.bringBack()
+	}
+	if finished || r.insist(check.LostZone, func() error { return r.resume(early) }) {
+		r.say("recovered")
+		r.Recovered = record.Now()
+		r.probe(record.Serves, r.others(r.Nodes...), partitions)
+	}
+	if !early {
+		r.bringBack()
+	}
+	r.mend()
+	r.Dark.End = record.Now()
+}
+
+func (r *recovery) bringBack() {
+	r.Returning = record.Now()
+	r.thaw()
+	r.Cluster.StartStopped()
+}
+
+func (r *recovery) save(command ...string) error {
+	backup, err := r.Cluster.Backup(load.Patience, command...)
+	if backup != "" {
+		r.backups = append(r.backups, "--from", backup)
+	}
+	return err
+}
+
+func (r *recovery) salvage() error {
+	return r.save("lost", "salvage", r.zone, "--keyspace", r.keyspace)
+}
+
+func (r *recovery) restore(ctx context.Context) (err error) {
+	ctx, cancel := context.WithTimeout(ctx, load.Patience)
+	defer cancel()
+	r.said, err = r.Cluster.OperateUntil(ctx, slices.Concat([]string{"lost", "restore", r.zone, "--keyspace", r.keyspace, "--confirm", r.zone}, r.backups)...)
+	return err
+}
+
+// interruptRestore kills the command some time after it has fenced the zone, unless it ends first.
+func (r *recovery) interruptRestore() (finished bool, err error) {
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	delay := time.Duration(r.RNG.IntN(load.Pick(r.RNG, []int{300, 2000, 8000}))) * time.Millisecond
+	go func() {
+		for ctx.Err() == nil && !r.fenced() {
+			time.Sleep(20 * time.Millisecond)
+		}
+		time.AfterFunc(delay, cancel)
+	}()
+	if err = r.restore(ctx); err != nil && ctx.Err() != nil {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+func (r *recovery) fenced() bool {
+	page, request := &pb.ListPartitionsResponse{}, &pb.ListPartitionsRequest{Keyspace: r.keyspace}
+	return r.Load.Nodes[r.others(r.Nodes...)[0]].Ask(client.Cluster+"ListPartitions", request, page) == nil && len(page.OpenFences) > 0
+}
+
+// resume runs the same command again. If that refuses while the zone is away, a newer copy may have turned up.
+func (r *recovery) resume(zoneIsBack bool) error {
+	err := r.restore(context.Background())
+	if err != nil && !zoneIsBack {
+		_ = r.salvage()
+	}
+	return err
 }
 
 // keptThrough finds the version after which the command said that a partition's writes may be lost.
-func keptThrough(said string, p *load.Partition) (version uint64) {
-	for line := range strings.Lines(said) {
+func (r *recovery) keptThrough(p *load.Partition) (version uint64) {
+	for line := range strings.Lines(r.said) {
 		if _, err := fmt.Sscanf(line, p.String()+" writes after version %d", &version); err == nil {
 			break
 		}

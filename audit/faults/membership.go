@@ -165,16 +165,26 @@ func (d *Director) revive(ids []int) {
 	}
 }
 
-// despiteMishap crashes some nodes or all, and starts them again, soon after some work has begun.
+// despiteMishap crashes some nodes or cuts them off for a while, soon after some work has begun.
 func (d *Director) despiteMishap(guests []int, work func() bool) bool {
-	done := make(chan bool)
+	done, everyone := make(chan bool), slices.Concat(d.Cluster.All(), guests)
 	go func() { done <- work() }()
 	time.Sleep(time.Duration(d.RNG.IntN(1500)) * time.Millisecond)
-	victims := load.Pick(d.RNG, [][]int{nil, guests, {load.Pick(d.RNG, d.Cluster.All())}, slices.Concat(d.Cluster.All(), guests)})
-	d.say("meanwhile %v crash", victims)
-	d.kill(victims...)
-	for _, id := range victims {
-		d.Cluster.Start(id)
+	victims := load.Pick(d.RNG, [][]int{nil, guests, {load.Pick(d.RNG, everyone)}, d.Cluster.Zones[d.zone()], everyone})
+	if d.RNG.IntN(2) == 0 {
+		d.say("meanwhile %v crash", victims)
+		d.kill(victims...)
+		for _, id := range victims {
+			d.Cluster.Start(id)
+		}
+	} else if rest := without(everyone, victims...); len(victims) > 0 && len(rest) > 0 {
+		d.say("meanwhile %v are cut off", victims)
+		d.cut(victims, rest)
+		d.cut(rest, victims)
+		d.linger()
+		d.linger()
+		d.rules.Cuts = nil
+		d.Cluster.SetRules(d.rules)
 	}
 	return <-done
 }
