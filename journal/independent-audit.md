@@ -87,3 +87,43 @@ sets one clock wrong. That looked like no coincidence, but 26 repeats of the sce
 On 2 cores of its own it came back, once with no clock wrong at all: starved nodes take each other for dead, and the work that follows keeps them
 starved. It outlasted the load by four minutes. **That is open too**, and we did not trace which work sustains it. That run replaces a silent member
 after 2 s, a tenth of the default, and has 1 MB of cache, both of which may well feed it.
+
+## The third audit
+
+A third person listed the promises again. Half of the runbooks and of the data model had never been checked from outside: transfers, version
+conditions, expiry, backups, membership and lost zones. They now run through the same faults as everything else.
+
+**Replay, not search.** Porcupine suits keys that change only when asked. Expiry changes them unasked, and a version condition needs the
+versions that the model leaves out. So a *ledger* is watched from its first write, and each transaction puts its own ID in one key. The watch then
+gives the state at every version, and every condition, read, deadline and restored backup is compared with that, in linear time. It trusts
+versions, so it stands beside the search and does not replace it. One ledger of each keyspace has 600 KiB between its keys, since a backup that
+fits one page is a snapshot however it is made.
+
+**Believe the answer at once.** A removal that comes too early harms nobody while the node still runs. So the audit asks for it every 50 ms from
+the start of the drain, and kills the node, and f_d more, when the cluster first agrees.
+
+No acknowledged write was lost, no item was doubled, and every backup was a snapshot. What it found, on `ba94ff9`, was again outside the log:
+
+| finding | how |
+|---|---|
+| A revoked token's open watch was sent a value that was written after its node had turned the token away | by hand, then `-features revocations`: both ways of watching, every time |
+| A node said `no_such_keyspace`, a final error, about a keyspace whose creation another had acknowledged | twice in one run of some 140 creations, seed 218357270 |
+| `lost restore` was killed after its last partition, and the zone came back. Run again, it said only that the zone was not gone, and never that five partitions had been given up | once in six early returns, seed 309955795 |
+| After a restore, a partition that had applied an ID from 50 s ahead called fresh IDs expired | by hand. It is safe, and was not documented |
+
+The audit was wrong twice. It forbade one request ID an answer from both the old partition and the new, but a zone that thaws may serve for a
+moment, as the runbook says: this one did for 70 ms. That rule now covers only answers from before the zone's return, and a stricter one was
+added, that the old data is never served *through another zone*. And it started nodes under `nohup`, so a SIGHUP in the first instant could
+still kill one.
+
+It also missed one. A review of the code found that idle partitions whose state was not in memory never expired anything, on `e5c0c38`, which the
+audit had just passed for expiry. It had read each key until it was gone, and the first read woke the partition. Now, if a key in one half of them is
+overdue, the other half is left alone for a minute and read once. That found the bug in 8 partitions of about 57.
+
+### A verdict without last scans
+
+Without its last scan, each unanswered write of a partition may or may not have applied, and the search can double with each. No method bounds
+that in general, so three things keep it from mattering. Writes that began after the last answer are dropped, which changes no verdict, and
+settles a partition that simply died. A partition that cannot be read within the minute has broken a promise, but is tried for five minutes
+more, for its receipts. What is left shares one minute of searching, and fails if that is not enough. The starved run that we had stopped after nine
+minutes now ends in five. It still failed on `ba94ff9`, but with a verdict: two partitions were read late, and nothing was lost or out of order.

@@ -13,34 +13,58 @@ import (
 	"google.golang.org/protobuf/proto"
 )
 
+// These are never backed up, since that would wake their partitions.
+var mortalKeyspaces = []*pb.Keyspace{{Name: "mortals-near", FD: 1}, {Name: "mortals-far", FD: 1, FZ: 1}}
+
 // startLifetimes gives new partitions, or their one key, some seconds to live, and then leaves them
 // idle. So the deadline must outlast elections, moves and restarts with no write to remind anyone.
 func startLifetimes(r *Run) (func(), error) {
+	for _, keyspace := range mortalKeyspaces {
+		if err := r.CreateKeyspace(keyspace); err != nil {
+			return nil, err
+		}
+	}
 	var born atomic.Int32
 	var mutex sync.Mutex
-	lives := map[*load.Partition]record.Lifetime{}
+	var lives []record.Lifetime
 	for range 3 {
 		r.repeat(50, func(rng *rand.Rand) {
-			p := r.partition(load.Pick(rng, readyMade), "mortal", int(born.Add(1)))
+			p := r.partition(load.Pick(rng, mortalKeyspaces).Name, "mortal", int(born.Add(1)))
 			if life, known := r.live(p, rng); known {
 				mutex.Lock()
 				defer mutex.Unlock()
-				lives[p] = life
+				lives = append(lives, life)
 			}
 		})
 	}
 	return func() {
-		var group sync.WaitGroup
-		for p, life := range lives {
-			group.Go(func() {
-				time.Sleep(life.Set.End + life.TTL + time.Second - record.Now())
-				stays := life.Cancelled != 0 || !r.clocks.Right(life.Set.Start, life.Set.End)
-				p.Last = r.read(p.Keyspace, p.Name, func(s *record.Snapshot) bool { return stays || len(s.Items) == 0 })
-				r.keepUnless(check.Lifetime(r.verdict, life, r.clocks), p)
-			})
+		// A read may be what reminds a partition. So if some were overdue when first read, the others
+		// are left alone for all the time that is allowed, and then get no second chance.
+		rand.Shuffle(len(lives), func(a, b int) { lives[a], lives[b] = lives[b], lives[a] })
+		overdue := r.judgeLives(lives[:len(lives)/2], false)
+		if overdue {
+			time.Sleep(load.Patience)
 		}
-		group.Wait()
+		r.judgeLives(lives[len(lives)/2:], overdue)
 	}, nil
+}
+
+// judgeLives tells whether a key was read after its time.
+func (r *Run) judgeLives(lives []record.Lifetime, once bool) bool {
+	var overdue atomic.Bool
+	load.Each(lives, func(life record.Lifetime) {
+		time.Sleep(life.Set.End + life.TTL + time.Second - record.Now())
+		stays := life.Cancelled != 0 || !r.clocks.Right(life.Set.Start, life.Set.End)
+		life.Last = r.read(life.Keyspace, life.Name, func(s *record.Snapshot) bool {
+			if stays || len(s.Items) == 0 {
+				return true
+			}
+			overdue.Store(true)
+			return once
+		})
+		r.keepUnless(check.Lifetime(r.verdict, life, r.clocks), &load.Partition{Partition: life.Partition})
+	})
+	return overdue.Load()
 }
 
 // live returns false if the outcome of one of its writes stayed unknown.
