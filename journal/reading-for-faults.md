@@ -53,7 +53,7 @@ then `Stopped`, which costs one sync at the stop. A copy without that record is 
 since which of its own boots it has never crashed. If the copy last saw it in an earlier one, it is in doubt too.
 
 A disk in doubt does not vote. It is set aside once every group that it is in has a majority of others
-serving, and otherwise waits for them or for `edgeward disk adopt`. The price is a refill for a folder that was moved
+serving, or has lost a majority for good, and otherwise waits for them or for `edgeward disk adopt`. The price is a refill for a folder that was moved
 after a `kill -9`.
 
 `--strict` does not apply these tests to original files. It would have to doubt every disk after every

@@ -95,3 +95,13 @@ check that the cluster recovers:
 | 91056878 | A partition's first leader died before its other data member had heard of it, and that member was the node being asked. It never took the floor, so it never stood. | fixed, with a story |
 | 91015430 | A repair copied a large partition to three nodes at the seed's 1 MB/s, and was still making progress at the deadline. Some pages were sent twice. | [fixed](slow-copies.md), with stories |
 | 91064463 | A candidate fetched a large partition at 1 MB/s from a node that went on serving five other copies of it, so the election took over 20 s. | [fixed](slow-copies.md), with stories |
+
+## After cold reads and confirmed creations
+
+Of 10,000 fresh seeds on `e5c0c38`, two failed. A third bug was found by reading, and no seed could have shown it.
+
+| | what happened | |
+|---|---|---|
+| by reading | An idle partition that was not in memory never expired a key, and never retired. Its timer had the head fetched; the head's arrival only set the timer again; and by then the head was forgotten. So it fetched for ever. No check demands that an expiry happens. | fixed, with two stories |
+| 710011555 | A creation that had lost a whole group [acknowledged writes before its repair](confirmed-creations.md#what-we-missed). | fixed, with a story |
+| 710010931 | A false alarm. The history dated a key's expiry from the first attempt at its put to be *answered*, and here a retry overtook the attempt that had been applied. | It now counts from each attempt that was not refused |
