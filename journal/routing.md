@@ -29,6 +29,10 @@ duplicated forward could be refused once and applied once. Protocol messages nee
 Likewise "this partition does not exist" is a read. Only requests that were waiting *before* the
 directory was asked may be given that answer.
 
+So is "there is no such keyspace", which we had missed. A node went by its own catalog, unless a peer had shown a newer edition, and
+the audit twice got that final error for a keyspace whose creation had been acknowledged. Now the node first reads the catalog from the root
+partition, once for all requests that wait. The price is that a mistyped name gets a retryable error in a zone that is cut off.
+
 ## Creation cannot guess
 
 A first floor names disks, not nodes, and at first could not be taken back. Had a far node filled in the

@@ -102,10 +102,22 @@ impl Admin {
         Err(error)
     }
 
+    /// A node lists the keyspaces that it has heard of, so the list cannot show that one is absent.
+    /// A call that names it can: that is refused for good only on the root partition's word.
     pub(crate) async fn keyspace(&self, name: &str) -> Result<Option<Keyspace>> {
-        let listed =
-            self.call(async |mut it| it.list_keyspaces(ListKeyspacesRequest {}).await).await?;
-        Ok(listed.keyspaces.into_iter().find(|keyspace| keyspace.name == name))
+        let find = async |mut node: ClusterClient| {
+            let listed = node.list_keyspaces(ListKeyspacesRequest {}).await?.into_inner();
+            if let Some(keyspace) = listed.keyspaces.into_iter().find(|it| it.name == name) {
+                return Ok(tonic::Response::new(keyspace));
+            }
+            let request = ListPartitionsRequest { keyspace: name.into(), page_token: Bytes::new() };
+            node.list_partitions(request).await?;
+            Err(Error::new(Reason::Unavailable, "the node has only just heard of it").into())
+        };
+        match self.call(find).await {
+            Err(error) if error.reason() == Reason::NoSuchKeyspace => Ok(None),
+            found => Ok(Some(found?)),
+        }
     }
 
     pub(crate) async fn list(&self, keyspace: &str) -> Result<Listing> {

@@ -5,12 +5,14 @@ use std::io::{Read, Write};
 use std::net::{Shutdown, TcpStream};
 use std::process::Command;
 
+use edgeward_link::{End, Rules};
 use edgeward_node::WIRE_VERSION;
 use edgeward_topology::{NodeId, TopologyFile};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
-use crate::support::{BINARY, TestCluster, grid};
+use crate::clients::{run, shell};
+use crate::support::{BINARY, TestCluster, grid, until};
 
 const FIRST: NodeId = NodeId(0);
 
@@ -19,6 +21,40 @@ fn check_fails(command: &mut Command, saying: &str) {
     let output = command.output().unwrap();
     let said = String::from_utf8_lossy(&output.stderr);
     assert!(output.status.code() == Some(1) && said.contains(saying), "{}: {said}", output.status);
+}
+
+#[test]
+fn a_node_that_has_not_heard_of_a_keyspace_does_not_say_that_there_is_none() {
+    let (cluster, behind) = (TestCluster::running(1, &[]), NodeId(2));
+    let address = &cluster.topology().node(behind).unwrap().client_address;
+    let post = |method: &str, body: &str| {
+        let access = r#"--cacert "$EDGEWARD_CA" -H "Authorization: Bearer $EDGEWARD_TOKEN""#;
+        run(&cluster, 0, &format!("curl -sS {access} https://{address}/v1/{method} -d '{body}'"))
+    };
+    let calls = [
+        ("get", r#"{"keyspace": "young", "partition": "a", "key": "k"}"#),
+        ("list-partitions", r#"{"keyspace": "young"}"#),
+    ];
+    for (method, body) in calls {
+        until("it is denied", || post(method, body).contains("no_such_keyspace"));
+    }
+
+    let mut rules = Rules::harmless();
+    rules.cut_between(vec![End::Node(behind)], vec![End::Node(FIRST), End::Node(NodeId(1))]);
+    cluster.set_rules(&rules).unwrap();
+    cluster.until_metric(behind, "peers_down", |down| down == 2.0);
+    run(&cluster, 0, "edgeward keyspace create young");
+    for (method, body) in calls {
+        let answer = post(method, body);
+        assert!(answer.contains("retry") && !answer.contains("no_such_keyspace"), "{answer}");
+    }
+    let backup =
+        format!("edgeward backup create young --to $OUT/b --address {address} --timeout 1s");
+    let said = String::from_utf8(shell(&cluster, &backup).stderr).unwrap();
+    assert!(!said.contains("there is no keyspace"), "{said}");
+
+    cluster.set_rules(&Rules::harmless()).unwrap();
+    run(&cluster, 0, &format!("edgeward put young/a k v --address {address}"));
 }
 
 #[test]

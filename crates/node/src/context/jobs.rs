@@ -63,6 +63,8 @@ pub(crate) enum Errand {
     Vacate,
     /// A look made after the fence of this edition.
     Vouch(u64),
+    /// Reads the catalog, which lacks something that a request names.
+    Recheck,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -9,6 +9,7 @@ mod chores;
 mod creation;
 mod directory;
 mod hints;
+mod recheck;
 mod search;
 mod vacancy;
 
@@ -21,6 +22,7 @@ use slotmap::{Key, KeyData};
 
 pub(crate) use directory::founding_floors;
 use hints::Hints;
+use recheck::Recheck;
 use search::Search;
 pub use vacancy::Listing;
 
@@ -29,7 +31,7 @@ use crate::frame::{Forward, Hint, Outcome, Pace, Parcel, Reply};
 use crate::partition::{Partition, Partitions, WATCH_WAIT};
 use crate::placement::{successors, unavailable};
 use crate::time::ms;
-use crate::{Answer, Failure, Instant, Operation, Response, SYSTEM_KEYSPACE};
+use crate::{Answer, Failure, Instant, Operation, Response};
 
 /// A forward with no answer after this, plus three round trips, is tried by another way.
 const STALL: Duration = ms(250);
@@ -43,12 +45,19 @@ pub(crate) struct Router {
     hints: Hints,
     hint_checks: Pacer,
     searches: BTreeMap<PartitionId, Search>,
+    recheck: Recheck,
 }
 
 impl Router {
     pub(crate) fn new(life: u32) -> Self {
         let hint_checks = Pacer::new(ms(50));
-        Self { life, hints: Hints::default(), hint_checks, searches: BTreeMap::new() }
+        Self {
+            life,
+            hints: Hints::default(),
+            hint_checks,
+            searches: BTreeMap::new(),
+            recheck: Recheck::default(),
+        }
     }
 
     /// Serves the job here, holds it, passes it on, or hands it back.
@@ -62,14 +71,13 @@ impl Router {
             let result = answer_alone(job.request.operation.clone(), partition, cx);
             return cx.finish(key, Response { leader: None, result });
         }
-        if let Some(partition) = partition.as_mut().filter(|partition| partition.is_leading()) {
-            return partition.serve(key, cx);
+        let led = partition.as_mut().filter(|partition| partition.is_leading());
+        let needs_catalog = led.is_none() || recheck::site(&job.request.operation).is_some();
+        if needs_catalog && recheck::unknown_name(&job.request, &cx.catalog).is_some() {
+            return self.recheck.hold(key, cx);
         }
-        let keyspace = job.request.address.keyspace();
-        if !cx.catalog.keyspaces.contains_key(&**keyspace) && **keyspace != *SYSTEM_KEYSPACE {
-            let failure = Failure::NoSuchKeyspace(keyspace.to_string());
-            return cx
-                .fail(key, if cx.catalog_may_be_old() { Failure::NotServing } else { failure });
+        if let Some(partition) = led {
+            return partition.serve(key, cx);
         }
         let cached = self.hints.get(id).cloned();
         if let Some(cached) = cached.as_ref().filter(|hint| hint.leader == Some(cx.me.node)) {

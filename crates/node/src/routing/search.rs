@@ -178,6 +178,7 @@ impl Router {
                     (_, Err(_)) => self.give_up(id, cx),
                 }
             }
+            (Errand::Recheck, result) => self.recheck.handle_answer(result.ok(), cx),
             (Errand::Look, _) => self.give_up(id, cx),
             (Errand::Publish(_) | Errand::Inquire | Errand::Vacate | Errand::Vouch(_), _) => {}
         }

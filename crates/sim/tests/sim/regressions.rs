@@ -55,6 +55,20 @@ fn a_node_with_a_blank_disk_does_not_deny_a_keyspace() -> Result<(), Violation> 
 }
 
 #[test]
+fn a_node_that_cannot_check_its_catalog_denies_no_site() -> Result<(), Violation> {
+    let (mut cluster, leader) = settled(Plan::calm([1, 3, 1], &[Tolerance::LOCAL]))?;
+    let (asked, nowhere) = (first(cluster.all() - leader), Operation::Move { site: "new".into() });
+    let refusal = cluster.ask(asked, 0, nowhere.clone())?;
+    assert_eq!(refusal.err(), Some(Failure::NoSuchSite("new".into())));
+
+    // Cut off, the leader cannot know that the site has not been added since.
+    cluster.isolate(leader);
+    assert_eq!(cluster.ask(leader, 0, nowhere)?.map_err(|it| it.fate()).err(), Some(Fate::Retry));
+    cluster.heal();
+    cluster.finish()
+}
+
+#[test]
 fn a_member_that_missed_a_retirement_drops_its_data() -> Result<(), Violation> {
     let mut plan = Plan::calm([1, 3, 1], &[Tolerance::LOCAL]);
     plan.result_ttl_ms = 1500;
@@ -224,7 +238,8 @@ fn a_member_stands_in_for_a_first_leader_that_died_unheard() -> Result<(), Viola
 }
 
 #[test]
-fn an_abandoned_creation_is_finished_before_its_disks_are_all_gone() -> Result<(), Violation> {
+fn an_abandoned_creation_does_not_cost_the_name_when_its_disks_go_slowly() -> Result<(), Violation>
+{
     let mut cluster = Cluster::start(Plan::calm([1, 3, 1], &[Tolerance::LOCAL]))?;
     let [leader, second, third] = [0, 1, 2].map(NodeId);
     cluster.settle()?;

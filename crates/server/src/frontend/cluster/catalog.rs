@@ -1,4 +1,4 @@
-//! Changes the catalog, which is one key of the root partition.
+//! Reads and changes the catalog, which is one key of the root partition.
 
 use std::time::Duration;
 
@@ -48,21 +48,29 @@ pub(super) async fn change_catalog(
     Ok(catalog)
 }
 
+/// The catalog as the root partition has it, and its version there. This node's own may lag, so
+/// only this can show that something does not exist.
+pub(super) async fn newest_catalog(
+    handle: &NodeHandle,
+    deadline: Instant,
+) -> Result<(Catalog, Version), Error> {
+    let read = Read::Get { key: Bytes::from_static(CATALOG_KEY) };
+    Ok(match ask_root(handle, deadline, Operation::Read(read)).await? {
+        Answer::Found(Found { finding: Finding::Item(Some(item)), .. }) => {
+            let unreadable = || Error::new(Reason::Malformed, "this node cannot read the catalog");
+            (Catalog::decode(&item.value).ok_or_else(unreadable)?, item.version)
+        }
+        _ => (Catalog::founding(handle.catalog().topology.clone()), Version(0)),
+    })
+}
+
 async fn try_change(
     handle: &NodeHandle,
     deadline: Instant,
     change: &impl Fn(&mut Catalog) -> Result<(), Error>,
 ) -> Result<Catalog, Error> {
     let key = Bytes::from_static(CATALOG_KEY);
-    let answer =
-        ask_root(handle, deadline, Operation::Read(Read::Get { key: key.clone() })).await?;
-    let (old, version) = match answer {
-        Answer::Found(Found { finding: Finding::Item(Some(item)), .. }) => {
-            let unreadable = || Error::new(Reason::Malformed, "this node cannot read the catalog");
-            (Catalog::decode(&item.value).ok_or_else(unreadable)?, item.version)
-        }
-        _ => (Catalog::founding(handle.catalog().topology.clone()), Version(0)),
-    };
+    let (old, version) = newest_catalog(handle, deadline).await?;
     let mut new = old.clone();
     change(&mut new)?;
     // Until the first edition is saved, each node goes by its own file, which may have been edited.

@@ -17,8 +17,9 @@ use edgeward_store::{
 };
 use edgeward_topology::{NodeId, Topology};
 use futures_util::future::try_join_all;
+use tokio::time::Instant;
 
-use super::catalog::change_catalog;
+use super::catalog::{change_catalog, newest_catalog};
 use crate::frontend::caller::Caller;
 use crate::frontend::{answers, data, requests};
 
@@ -43,7 +44,7 @@ impl Recovery {
         request: api::ListPartitionsRequest,
     ) -> Result<api::ListPartitionsResponse, Error> {
         let api::ListPartitionsRequest { keyspace, page_token } = request;
-        self.admit(&keyspace, page_token.is_empty().then_some("list the partitions"))?;
+        self.admit(&keyspace, page_token.is_empty().then_some("list the partitions")).await?;
         let count = self.topology().file().directory_partitions;
         let (index, start) = match page_token.first_chunk().map(|it| u16::from_be_bytes(*it)) {
             None if page_token.is_empty() => (0, Bytes::new()),
@@ -76,7 +77,7 @@ impl Recovery {
         self,
         request: api::ExportPartitionRequest,
     ) -> Result<api::ExportPartitionResponse, Error> {
-        self.admit(&request.keyspace, None)?;
+        self.admit(&request.keyspace, None).await?;
         let address = address(&request.keyspace, &request.partition)?;
         let export = Operation::Export { start: request.start, own_copy: request.own_copy };
         let response = self.call(address, export, None).await;
@@ -101,11 +102,11 @@ impl Recovery {
     ) -> Result<api::RestorePartitionResponse, Error> {
         let (name, replaces) = (request.partition.escape_ascii().to_string(), request.replaces());
         let action = format!("restore partition {name:.64} ({})", replaces.as_str_name());
-        self.admit(&request.keyspace, (request.number == 0).then_some(&action))?;
+        self.admit(&request.keyspace, (request.number == 0).then_some(&action)).await?;
         let address = address(&request.keyspace, &request.partition)?;
-        let site = self.topology().site_named(&request.site);
-        let site =
-            site.ok_or_else(|| answers::failure(&Failure::NoSuchSite(request.site.clone())))?;
+        let Some(site) = self.topology().site_named(&request.site) else {
+            return Err(self.deny(answers::failure(&Failure::NoSuchSite(request.site))).await);
+        };
         let body = Body::encode(&Write::Restore(Box::new(part(request))));
         let write = self.write(body.map_err(|rejection| answers::rejection(&rejection))?);
         let outcome = match self.call(address, write, site.nodes.first().copied()).await.result {
@@ -124,7 +125,7 @@ impl Recovery {
         self,
         request: api::InspectPartitionsRequest,
     ) -> Result<api::InspectPartitionsResponse, Error> {
-        self.admit(&request.keyspace, None)?;
+        self.admit(&request.keyspace, None).await?;
         if request.partitions.len() > MAX_INSPECTED {
             let message = format!("at most {MAX_INSPECTED} partitions can be inspected at once");
             return Err(Error::new(Reason::RequestTooLarge, message));
@@ -155,12 +156,10 @@ impl Recovery {
         request: api::FenceZoneRequest,
     ) -> Result<api::FenceZoneResponse, Error> {
         let api::FenceZoneRequest { keyspace, zone, settled } = request;
-        self.admit(&keyspace, Some(&format!("fence zone {zone:.64} (settled: {settled})")))?;
+        self.admit(&keyspace, Some(&format!("fence zone {zone:.64} (settled: {settled})"))).await?;
         if self.topology().zone_named(&zone).is_none() {
-            return Err(Error::new(
-                Reason::NoSuchSite,
-                format!("there is no zone named {zone:.64}"),
-            ));
+            let message = format!("there is no zone named {zone:.64}");
+            return Err(self.deny(Error::new(Reason::NoSuchSite, message)).await);
         }
         if self.catalog.keyspaces[&keyspace].tolerance.f_z > 0 {
             let message = format!("the partitions of {keyspace} survive the loss of a zone");
@@ -181,7 +180,7 @@ impl Recovery {
         let api::WriteOffPartitionRequest { keyspace, partition, zone, entry_version } = request;
         let name = partition.escape_ascii().to_string();
         let action = format!("write off partition {name:.64}, lost with zone {zone:.64}");
-        self.admit(&keyspace, Some(&action))?;
+        self.admit(&keyspace, Some(&action)).await?;
         if !self.open_fences(&keyspace).contains(&zone) {
             let message = "this node knows of no open fence around that zone";
             return Err(Error::new(Reason::Unavailable, message));
@@ -206,16 +205,26 @@ impl Recovery {
 
     /// A backup takes a step for every partition, so only the steps that begin something, or that
     /// change something, have an `action` for the log. Refusals are always logged.
-    fn admit(&self, keyspace: &str, action: Option<&str>) -> Result<(), Error> {
+    async fn admit(&self, keyspace: &str, action: Option<&str>) -> Result<(), Error> {
         if action.is_some() || self.caller.grant.allows(Access::Admin, Some(keyspace)).is_err() {
             let action = action.unwrap_or("read partitions");
             self.caller.admin(Some(keyspace), &format!("{action} in keyspace {keyspace:.64}"))?;
         }
         requests::check_keyspace_name(keyspace)?;
         if !self.catalog.keyspaces.contains_key(keyspace) {
-            return Err(answers::failure(&Failure::NoSuchKeyspace(keyspace.to_owned())));
+            return Err(self
+                .deny(answers::failure(&Failure::NoSuchKeyspace(keyspace.into())))
+                .await);
         }
         Ok(())
+    }
+
+    /// Gives a final `error` about a name that this node's catalog lacks, unless that may be old.
+    async fn deny(&self, error: Error) -> Error {
+        match newest_catalog(&self.caller.handle, Instant::now() + self.timeout).await {
+            Ok((newest, _)) if newest.edition <= self.catalog.edition => error,
+            _ => Error::new(Reason::NotServing, "this node's catalog may be old: try another"),
+        }
     }
 
     fn topology(&self) -> &Topology {
