@@ -44,3 +44,26 @@ A second run, of 25 minutes, had [the work on fairness](overload.md#fairness) in
 
 In the fourth, the machine's disk [stalled for 15 s](idle-memory.md#a-limit-that-is-enforced) and 62,353 requests failed. The checks passed. A node kept about 20 MB
 of what that backlog took, since some queues shrink only on an idle node; we did not find out which. Whether checkpoints raise the p99 could not be seen through this noise.
+
+## A megabyte a minute
+
+In ten minutes of `peak`, a node's memory still grew by about 1 MB a minute. We suspected what moves leave behind. To find out, we
+took jemalloc's heap profiles of every node in two runs of nine minutes, and compared those of nine nodes in each. They are
+samples, so a change of under half a megabyte means little.
+
+| MB a node | 18 nodes, 6,000 moves a minute, from minute 2 to 8 | 9 nodes at the city's load, from minute 2.5 to 5.5 | its bound |
+|---|---|---|---|
+| all that is allocated | 26.1 to 31.9 | 71.1 to 73.3 | |
+| the engine's cache of what it has read | 0.6 to 4.3 | 3.7 to 4.5 | 4 MiB, besides its tables' indexes |
+| the buffers of connections to peers | 4.8 to 6.4 | 4.5 to 6.4 | about 1 MiB each, and three to a connection |
+
+Tombstones did not show, although the first run had ten times the city's moves for each node. A node has one record for a
+partition however often it comes and goes, and the hints have limits of their own.
+
+So we found no leak, and changed nothing. The cache fills slowly because little but scrubbing reads. A connection's buffers stay at the
+size of the largest frame so far, and large frames are rare. The city has six times the peers of the second run, so we believe that
+those buffers are most of its megabyte, but we did not profile the city. Keeping less than 1 MiB would lower that ceiling, at the price
+of an allocation for each large frame.
+
+The second run failed its checks, with 1,373 violations; those shown were unanswered requests in its sixth minute, when other work
+starved its cores. It was on `92465aa`. Its figures above end before that.
