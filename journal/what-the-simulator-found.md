@@ -98,10 +98,11 @@ check that the cluster recovers:
 
 ## After cold reads and confirmed creations
 
-Of 10,000 fresh seeds on `e5c0c38`, two failed. A third bug was found by reading, and no seed could have shown it.
+Of 10,000 fresh seeds on `e5c0c38`, two failed, and of 16,000 after their fixes, one. A further bug was found by reading, and no seed could have shown it.
 
 | | what happened | |
 |---|---|---|
 | by reading | An idle partition that was not in memory never expired a key, and never retired. Its timer had the head fetched; the head's arrival only set the timer again; and by then the head was forgotten. So it fetched for ever. No check demands that an expiry happens. | fixed, with two stories |
 | 710011555 | A creation that had lost a whole group [acknowledged writes before its repair](confirmed-creations.md#what-we-missed). | fixed, with a story |
 | 710010931 | A false alarm. The history dated a key's expiry from the first attempt at its put to be *answered*, and here a retry overtook the attempt that had been applied. | It now counts from each attempt that was not refused |
+| 720031240 | The two ends of a lost handoff outbid each other 1,300 times. Each last knew the other as leader, so neither took it for a candidate to wait for, and both ranked first. Both had to fetch a copy, which takes longer than a trial. | An outbid candidate now always gives its rival time. With a story |

@@ -298,3 +298,35 @@ fn a_member_that_slept_through_a_move_cannot_vouch_for_the_old_leader() -> Resul
     assert!(cluster.leader(0).is_some(), "the two that are left are a quorum");
     cluster.finish()
 }
+
+/// Each last knew the other as leader, and both must fetch a copy, which outlasts a trial.
+#[test]
+fn the_two_ends_of_a_lost_handoff_do_not_outbid_each_other_for_ever() -> Result<(), Violation> {
+    let pairs = (0..5).flat_map(|a| (0..5).map(move |b| (NodeId(a), NodeId(b))));
+    for (giver, heir) in pairs.filter(|(giver, heir)| giver != heir) {
+        let mut plan = Plan::calm([1, 5, 1], &[Tolerance { f_d: 2, f_z: 0 }]);
+        (plan.settings.cache_bytes, plan.settings.follow) = (0, false);
+        let (mut cluster, _) = settled(plan)?;
+        cluster.move_to(0, giver)?;
+        cluster.settle()?;
+        cluster.lay(Ambush { step: Step::Handoff, blow: Blow::Lose });
+        cluster.start_move(0, heir);
+        cluster.wait_until(|it| it.replica(giver, 0).is_some_and(|it| it.has_handed_off()))?;
+        cluster.isolate(giver);
+        cluster.isolate(heir);
+        let others = cluster.all() - giver - heir;
+        cluster.put(0)?;
+        cluster.wait(1000)?;
+        cluster.inflict(Harm::Kill.on(others));
+        cluster.heal();
+        cluster.inflict(Harm::Lag(30).on(others));
+        cluster.wait(8000)?;
+        let Ballot { round, .. } =
+            cluster.replica(giver, 0).expect("it runs").acceptor().promised();
+        assert!(round < 10, "{giver} and {heir} came to round {round}");
+        assert!(cluster.leader(0).is_some());
+        cluster.heal();
+        cluster.finish()?;
+    }
+    Ok(())
+}

@@ -41,6 +41,8 @@ pub(super) struct Vigil {
     is_cut_off: bool,
     /// Whether a voter could still hear a leader that this node cannot.
     was_overruled: bool,
+    /// Whether its own candidacy was outbid, and nobody has been seen to lead since.
+    was_outbid: bool,
     /// Requests that wait for a leader, and when the first came.
     parked: Vec<JobKey>,
     parked_since: Instant,
@@ -125,6 +127,8 @@ impl Partition {
             if matches!(trouble, Trouble::None | Trouble::Unfinished) {
                 (vigil.failures, vigil.was_overruled) = (0, false);
             }
+            vigil.was_outbid = trouble == Trouble::Leaderless
+                && (vigil.was_outbid || vigil.trouble == Trouble::Standing);
             (vigil.trouble, vigil.promised, vigil.since) = (trouble, promised, now);
             (vigil.trial, vigil.next_try) = (None, now);
         }
@@ -227,6 +231,7 @@ impl Partition {
                 turn: Turn::None,
                 is_cut_off: false,
                 was_overruled: false,
+                was_outbid: false,
                 parked: Vec::new(),
                 parked_since: cx.now(),
                 baton: None,

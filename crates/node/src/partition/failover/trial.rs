@@ -161,8 +161,10 @@ impl Partition {
     /// The node that it last promised to, if that is up and has not been seen to win.
     fn other_candidate(&self, cx: &Context) -> Option<Member> {
         let Ballot { round, candidate, hop, .. } = self.replica.acceptor().promised();
-        let is_standing =
-            round > 0 && hop == 0 && self.claim.is_none_or(|claim| claim.member != candidate);
+        // A rival that once led must be given its time too, or two such would outbid each other for ever.
+        let was_outbid = self.vigil.as_ref().is_some_and(|vigil| vigil.was_outbid);
+        let has_won = !was_outbid && self.claim.is_some_and(|claim| claim.member == candidate);
+        let is_standing = round > 0 && hop == 0 && !has_won;
         (is_standing && candidate != cx.me && cx.peers.is_up(candidate)).then_some(candidate)
     }
 
