@@ -162,3 +162,26 @@ impl Wait {
         self.entries.iter_mut().find(|entry| entry.key == key)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Address;
+
+    #[test]
+    fn a_head_that_is_written_during_its_fetch_is_not_taken_from_it() {
+        let partition = Address::root().id();
+        let key = Key::Head(partition);
+        for is_written in [false, true] {
+            let mut fetches = Fetches { in_flight: 1, ..Fetches::default() };
+            assert!(!fetches.ask(partition, key));
+            if is_written {
+                fetches.note_written(key);
+            }
+            let value = Some(Bytes::from_static(b"old"));
+            fetches.handle_fetched(Fetched { partition, key, value }, Instant(0));
+            assert!(fetches.ask(partition, key));
+            assert_eq!(fetches.get(key).is_none(), is_written);
+        }
+    }
+}
