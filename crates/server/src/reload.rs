@@ -7,11 +7,11 @@ use edgeward_link::Rules;
 use edgeward_topology::Topology;
 use tokio::signal::unix::Signal;
 use tokio::sync::mpsc;
-use tokio::task::{block_in_place, spawn_blocking};
+use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
 use crate::driver::Control;
-use crate::tasks::rethrow;
+use crate::tasks::{block, rethrow};
 use crate::tls::Tls;
 use crate::{Config, NodeHandle, ServerError};
 
@@ -46,7 +46,7 @@ impl Reloader {
 
     async fn reload_rules(&self) {
         let catalog = self.handle.catalog();
-        match block_in_place(|| read_rules(&self.config, &catalog.topology)) {
+        match block(|| read_rules(&self.config, &catalog.topology)) {
             Ok(Some(rules)) => _ = self.control.send(Control::Rules(rules)).await,
             Ok(None) => {}
             Err(error) => tracing::error!(%error, "keeping the old fault rules"),

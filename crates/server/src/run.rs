@@ -26,8 +26,12 @@ pub fn run(config: Config) -> Result<(), ServerError> {
         tracing::warn!(limit = limit.current, "cannot raise the limit on open files");
     }
     let window = Window::new(config.flush_window);
-    // One thread does the work. This kind of runtime can pass that on when the thread must block.
-    let mut home = Builder::new_multi_thread();
+    // Either way one thread does the work. If that includes the connections, it takes the kind of
+    // runtime that can pass them on when the thread must block.
+    let mut home = match config.io_threads {
+        0 => Builder::new_multi_thread(),
+        _ => Builder::new_current_thread(),
+    };
     home.worker_threads(1).thread_name("node").enable_all().on_thread_park(window.nap());
     let home = home.build()?;
     let io = (config.io_threads > 0).then(|| {
@@ -63,6 +67,7 @@ async fn serve(config: Config, window: Window, connections: Handle) -> Result<()
     let rules = read_rules(&config, &config.topology)?;
     let reloader = Reloader { config: config.clone(), handle, tls, control: control.clone() };
     services.spawn(reloader.run(hangup));
+    // A task, because waking the future that `block_on` runs costs a system call each time.
     let mut driver = tokio::spawn(Driver::new(config, port, peers, orders, window, rules)?.run());
     loop {
         tokio::select! {

@@ -22,7 +22,7 @@ use edgeward_node::{Frame, Instant, Lane, Node, Now};
 use edgeward_storage::{Disk, Error, folder};
 use edgeward_topology::NodeId;
 use tokio::sync::{mpsc, watch};
-use tokio::task::{block_in_place, spawn_blocking};
+use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
 use self::disk::{DiskThreads, Surroundings};
@@ -32,7 +32,7 @@ use self::reader::Considerate;
 pub(crate) use self::window::Window;
 use crate::handle::Shared;
 use crate::peers::Peers;
-use crate::tasks::rethrow;
+use crate::tasks::{block, rethrow};
 use crate::{Config, NodePort, ServerError};
 
 /// The pause after a life that ended badly, so that a hopeless disk causes no busy loop.
@@ -144,7 +144,7 @@ impl Driver {
         );
         around.shared.metrics.disk_low.set(1);
         self.meanwhile(async {
-            while block_in_place(|| around.measure_room()) < wanted {
+            while block(|| around.measure_room()) < wanted {
                 sleep(BREATHER).await;
             }
         })

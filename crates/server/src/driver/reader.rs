@@ -6,7 +6,8 @@ use bytes::Bytes;
 use edgeward_link::NodeFaults;
 use edgeward_storage::{Error, Reader, Table};
 use tokio::sync::watch;
-use tokio::task::block_in_place;
+
+use crate::tasks::block;
 
 /// A reader that leaves the runtime's other tasks to another thread for as long as it blocks. So
 /// however long the disk takes, streams go on ending their calls on time.
@@ -23,7 +24,7 @@ impl Considerate {
 
 impl Reader for Considerate {
     fn get(&self, table: Table, key: &[u8]) -> Result<Option<Bytes>, Error> {
-        block_in_place(|| {
+        block(|| {
             let delay_us = self.faults.borrow().read_delay_us;
             std::thread::sleep(Duration::from_micros(delay_us));
             self.reader.get(table, key)
@@ -36,10 +37,10 @@ impl Reader for Considerate {
         prefix: &[u8],
         visit: &mut dyn FnMut(&[u8], Bytes),
     ) -> Result<(), Error> {
-        block_in_place(|| self.reader.scan(table, prefix, visit))
+        block(|| self.reader.scan(table, prefix, visit))
     }
 
     fn keys(&self, table: Table, prefix: &[u8]) -> Result<Vec<Vec<u8>>, Error> {
-        block_in_place(|| self.reader.keys(table, prefix))
+        block(|| self.reader.keys(table, prefix))
     }
 }
