@@ -15,6 +15,8 @@ use crate::{Instant, Operation};
 
 /// Requests for partitions that are not in memory are refused while this many fetches wait.
 const MOST_FETCHES: usize = 4096;
+/// And while the cache is this far over its size.
+const MOST_EXCESS_BYTES: usize = 96 << 20;
 /// How many of a partition's reads have their pages fetched at the same time.
 const READS_AHEAD: usize = 32;
 
@@ -59,10 +61,15 @@ impl Partition {
         if self.content.is_warm() {
             return false;
         }
-        cx.engine.fetches.len() >= MOST_FETCHES || {
-            self.has_state_ready(cx);
-            false
+        // A slow disk also holds eviction up, so whatever is loaded now would stay.
+        let excess = cx.cached_bytes.saturating_sub(cx.settings.cache_bytes);
+        let has_no_room =
+            excess > MOST_EXCESS_BYTES && self.cached_state().is_none() && self.has_head();
+        if has_no_room || cx.engine.fetches.len() >= MOST_FETCHES {
+            return true;
         }
+        self.has_state_ready(cx);
+        false
     }
 
     /// Whether the first read can be answered without waiting for the disk.
