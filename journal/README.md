@@ -44,6 +44,7 @@ why we chose as we did, what failed, and what we guessed wrong.
 - [More writes from the same cores](more-writes.md): followers that put off applying, and a node for each core.
 - [Overload](overload.md): refusing early, and taking turns.
 - [Unanswered requests](unanswered-requests.md): a deadline that was measured from the wrong place.
+- [Cold reads](cold-reads.md): a partition waits for the disk, and its node does not.
 - [Memory at rest](idle-memory.md): what an idle replica costs.
 - [Threads and wake-ups](threads-and-wake-ups.md): one thread, a log thread, and a short nap.
 - [TCP or QUIC](tcp-or-quic.md): which keeps writes quick when packets are lost.

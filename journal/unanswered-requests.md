@@ -70,3 +70,29 @@ followed to the end, the timer that we had suspected played no part that we coul
 2 s, because starved nodes [widen their timeouts](election-storms.md). The election took under 2 s more. The rest was
 probes that timed out on their way to a leader that was there, since each hop waited for a paused node. We changed nothing: shorter
 timeouts are what made storms. This shows that starvation can explain the three cases, not that it did.
+
+## The second time
+
+Three more runs broke the promise: 240 nodes with one machine saturated, `big-data` on a disk that stalled, and a short `chaos` under
+load. We brought back the first two. For the first, one of three lab machines, with its load and its site's three nodes, shared a
+core with a busy loop at the lowest priority. For the second we [stalled every disk](cold-reads.md) for 15 s. The check was right, and is as it was.
+
+| where a request waited, or its answer was lost | now |
+|---|---|
+| In a starved node's socket. Its clock starts when it reads a call, and its answers to older calls kept the stream alive. | The SDKs give an attempt up 400 ms after its timeout, and go to another site. |
+| Between the nodes of one starved site, which fell silent in turn. | After two, the SDKs leave the site. |
+| In the Rust SDK, which threw away an error from a node that it had left. | It is kept, and given if nothing better comes. |
+| In a client that had itself been held up, and looked at its deadlines before its sockets. | It first gives its streams as long again, up to 250 ms. Nor does its pause count against a handshake. |
+| In the Rust SDK, when every node had asked to be avoided. It sent nothing, and said `unreachable`. | With 2 s left it asks one of them, so that the caller hears a node's refusal. |
+| Behind a read of the disk on the node's thread. | See [cold reads](cold-reads.md). |
+| In the lab, whose clients wrote their history to the disk on their own thread. | Another thread writes it. |
+
+| partitions with an unanswered request | before | after |
+|---|---|---|
+| a starved machine, four runs | 594, 887, 94, 0 | 0, 0, 0, 0 |
+| a tenth of `big-data`, every disk stalled | 4,940 and 4,937 | 0 |
+
+The first row's changes were made together, so we cannot say which mattered most. We had expected the second to end once nodes no longer froze, and it
+stayed at 4,894: they now all stepped aside, and the SDK would not talk to any. Our first cure for that made things worse, since a stalled node refuses
+as overloaded, and calls that could have outwaited the stall failed at once. The short `chaos` passed three starved runs both before and after, so
+for that we have only the likeness of the symptom. The 240 nodes were not run again.
