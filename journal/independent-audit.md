@@ -107,7 +107,7 @@ No acknowledged write was lost, no item was doubled, and every backup was a snap
 | finding | how |
 |---|---|
 | A revoked token's open watch was sent a value that was written after its node had turned the token away | by hand, then `-features revocations`: both ways of watching, every time |
-| A node said `no_such_keyspace`, a final error, about a keyspace whose creation another had acknowledged | twice in one run of some 140 creations, seed 218357270 |
+| A node said `no_such_keyspace`, a final error, about a keyspace whose creation another had acknowledged | twice in one run of some 140 creations, seed 218357270. With links cut throughout (seed 4711), 31 and 144 times; none since `bd7aaf0` |
 | `lost restore` was killed after its last partition, and the zone came back. Run again, it said only that the zone was not gone, and never that five partitions had been given up | once in six early returns, seed 309955795 |
 | After a restore, a partition that had applied an ID from 50 s ahead called fresh IDs expired | by hand. It is safe, and was not documented |
 
@@ -118,7 +118,7 @@ still kill one.
 
 It also missed one. A review of the code found that idle partitions whose state was not in memory never expired anything, on `e5c0c38`, which the
 audit had just passed for expiry. It had read each key until it was gone, and the first read woke the partition. Now, if a key in one half of them is
-overdue, the other half is left alone for a minute and read once. That found the bug in 8 partitions of about 57.
+overdue, the other half is left alone for a minute and read once. That found the bug in 8 partitions of about 57, and the same seed passes since `7a2fc28`.
 
 ### A verdict without last scans
 
