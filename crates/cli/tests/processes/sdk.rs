@@ -82,3 +82,24 @@ async fn a_flood_is_refused_retryably_and_nothing_refused_is_applied() {
     let applied = partition.put("k", "v").await.unwrap().version - 2;
     assert!((saved..=saved + unknown).contains(&applied), "{applied} of {saved} and {unknown}");
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_waiting_watch_is_told_nothing_that_was_written_after_its_revocation() {
+    let cluster = TestCluster::running(1, &[]);
+    let writer = cluster.client().await.partition("local", "secrets");
+    let version = writer.put("key", "before").await.unwrap().version;
+    let token = cluster.run("token create spy --access read");
+    let watcher = cluster.client().await.partition("local", "secrets");
+    watcher.client().set_token(token["secret"].as_str().unwrap()).unwrap();
+    watcher.get("key").await.unwrap();
+    let mut watch = watcher.watch("").after(version);
+    let watching = tokio::spawn(async move { watch.next().await });
+
+    cluster.run(&format!("token revoke {}", token["id"].as_str().unwrap()));
+    for node in cluster.nodes() {
+        cluster.until_logged(*node, "the catalog changed");
+    }
+    assert_eq!(watcher.get("key").await.unwrap_err().reason(), Reason::TokenRevoked);
+    writer.put("key", "after").await.unwrap();
+    assert_eq!(patiently(watching).await.unwrap().unwrap_err().reason(), Reason::TokenRevoked);
+}

@@ -106,6 +106,13 @@ impl Caller {
         catalog: &Catalog,
     ) -> reply::Response {
         self.forget(admitted);
+        // A watch or a read can wait for long, and must not bring news from after a revocation. A
+        // change has been made by now, and its caller has to be told so.
+        if !admitted.changes_things()
+            && let Err(error) = self.check_token(catalog)
+        {
+            return reply::Response::Error(error);
+        }
         answers::reply(admitted.asked, response, &catalog.topology)
     }
 

@@ -29,7 +29,7 @@ impl TestCluster {
 
     /// Runs a command that must succeed.
     #[track_caller]
-    fn run(&self, words: &str) -> Json {
+    pub(crate) fn run(&self, words: &str) -> Json {
         printed(&self.operator(words).output().unwrap(), 0)
     }
 
