@@ -55,8 +55,10 @@ pub async fn replace(
     recovery: &Recovery<'_>,
     survey: Survey,
 ) -> Result<Vec<Replacement>> {
-    let Survey { answering, lost, awaiting, is_fence_open, .. } = survey;
-    if let Some(node) = answering.first().filter(|_| awaiting.is_empty() && !is_fence_open) {
+    let Survey { answering, lost, awaiting, replaced, is_fence_open, .. } = survey;
+    // After an earlier run, this refusal would read as if nothing had been given up.
+    let is_first_run = awaiting.is_empty() && replaced.is_empty() && !is_fence_open;
+    if let Some(node) = answering.first().filter(|_| is_first_run) {
         bail!("n{node} of zone {} answers, so the zone is not gone", recovery.zone);
     }
     let names = lost.iter().map(|loss| &loss.partition).chain(&awaiting);

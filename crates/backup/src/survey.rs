@@ -40,6 +40,8 @@ pub struct Survey {
     pub lost: Vec<Loss>,
     /// Written off by an earlier run, and not yet restored.
     pub awaiting: Vec<Bytes>,
+    /// Written off and restored by an earlier run.
+    pub replaced: Vec<Bytes>,
     /// Those that the directory places in the zone, but which had moved out.
     pub escaped: Vec<Bytes>,
     pub(crate) is_fence_open: bool,
@@ -106,7 +108,9 @@ pub async fn survey(admin: &Admin, keyspace: &str, zone: &str) -> Result<Survey>
         entry.lost_with.as_deref() == Some(zone)
             && survey.lost.binary_search_by(|it| it.partition.cmp(&entry.partition)).is_err()
     });
+    survey.replaced = listing.entries.iter().map(|entry| entry.partition.clone()).collect();
     survey.awaiting = unrestored(admin, keyspace, listing.entries).await;
+    survey.replaced.retain(|name| survey.awaiting.binary_search(name).is_err());
     Ok(survey)
 }
 

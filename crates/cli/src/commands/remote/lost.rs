@@ -85,8 +85,9 @@ impl Run for Args {
             Action::Restore { empty_if_missing, at, .. } => {
                 let (empty_if_missing, sites) = (*empty_if_missing, at.clone());
                 let recovery = Recovery { keyspace, zone, backups, empty_if_missing, sites };
+                let earlier = survey.replaced.iter().map(|name| printable(name)).collect();
                 let replaced = edgeward_backup::replace(&admin, &recovery, survey).await?;
-                report(subject, &replaced, output)?;
+                report(subject, &replaced, earlier, output)?;
             }
         }
         Ok(true)
@@ -130,7 +131,12 @@ async fn list(survey: &Survey, backups: &[Backup], output: &mut Output) -> Resul
     })
 }
 
-fn report(subject: &Subject, replaced: &[Replacement], output: &mut Output) -> Result<()> {
+fn report(
+    subject: &Subject,
+    replaced: &[Replacement],
+    earlier: Vec<String>,
+    output: &mut Output,
+) -> Result<()> {
     let Subject { zone, keyspace, .. } = subject;
     let (mut table, mut objects) = ("PARTITION\tWHAT MAY BE LOST\n".to_owned(), Vec::new());
     for Replacement { partition, saved } in replaced {
@@ -140,11 +146,15 @@ fn report(subject: &Subject, replaced: &[Replacement], output: &mut Output) -> R
         objects.push(json!({ "partition": name, "saved": object(*saved) }));
     }
     if output.is_json {
-        output.line(json!({ "restored": objects }))?;
+        output.line(json!({ "restored": objects, "restored_earlier": earlier }))?;
     } else {
         output.table(if replaced.is_empty() { "" } else { &table })?;
         output
             .line(format!("Restored {} partitions that went with zone {zone}.", replaced.len()))?;
+        for name in earlier {
+            output
+                .line(format!("{keyspace}/{name} was given up and restored by an earlier run."))?;
+        }
     }
     if !replaced.is_empty() {
         eprintln!(

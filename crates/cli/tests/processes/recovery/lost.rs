@@ -84,6 +84,8 @@ async fn a_lost_zones_partitions_are_replaced_and_its_return_does_not_bring_them
         cluster.until_metric(node, "tombstones", |count| count >= 3.0);
     }
     assert_eq!(text(&new_kept, "gold").await.unwrap(), "7");
+    let again = cluster.run(&restore);
+    assert_eq!(again, json!({ "restored": [], "restored_earlier": ["idle", "kept", "young"] }));
     assert_eq!(kept.pin("z2-s0").await.unwrap().zone, "z2", "the zone is of use again");
     assert_eq!(text(&kept, "gold").await.unwrap(), "7");
     bystanders.finish().await;
