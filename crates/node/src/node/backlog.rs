@@ -93,11 +93,9 @@ impl Node {
     }
 
     /// Elections that are under way are finished before many more begin, so that each is quick,
-    /// and finds its partition still in the processor's cache. But a strained node has only a few turns
-    /// a second, and a backlog in most of them.
+    /// and finds its partition still in the processor's cache.
     pub(super) fn start_trials(&mut self) {
-        let most =
-            if self.backlog.is_empty() || self.cx.is_strained() { TRIALS_PER_TURN } else { 1 };
+        let most = if self.backlog.is_empty() { TRIALS_PER_TURN } else { 1 };
         for _ in 0..if self.upkeep.health() == Health::Unwell { 0 } else { most } {
             let (now, is_waiting) = (self.cx.now(), |index| self.partitions[index].is_in_line());
             let Some(index) = self.cx.storm.next_in_line(now, is_waiting) else { return };

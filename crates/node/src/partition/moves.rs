@@ -15,7 +15,7 @@ use crate::placement::{Placer, Swap, is_full, is_lost, regroup};
 use crate::time::ms;
 use crate::{Failure, Instant, Phase, Reason};
 
-/// How often a plan is held against what is known of the peers, if the node has time to spare.
+/// How often a plan is held against what is known of the peers.
 const REPLAN_EVERY: Duration = ms(40);
 /// For the warming, besides a second for each megabyte.
 const WARM_WITHIN: Duration = ms(20_000);
@@ -237,10 +237,9 @@ impl Partition {
             let at = plan.replan_at;
             return self.wake(at, cx);
         }
-        let replan_at = now + REPLAN_EVERY + cx.slack(&[]) / 2;
-        plan.replan_at = replan_at;
+        plan.replan_at = now + REPLAN_EVERY;
         plan.askers.retain(|job| cx.jobs.contains(*job));
-        self.wake(replan_at, cx);
+        self.wake(now + REPLAN_EVERY, cx);
         let has_failed = is_late || !cx.peers.is_node_up(heir);
         if is_declaring {
             // Starting again would undo a repair that is only slow, and be no quicker itself.
