@@ -92,6 +92,7 @@ impl Node {
             .lacks_catalog()
             .then_some(Failure::NotServing)
             .or_else(|| self.refusal())
+            .or_else(|| self.upkeep.must_put_repairs_first(&self.cx).then_some(Failure::Overloaded))
         {
             Some(failure) => self.refuse(Asker::Client(ticket), failure),
             None => {

@@ -13,6 +13,7 @@ mod sweep;
 use std::collections::binary_heap::PeekMut;
 use std::time::Duration;
 
+use edgeward_paxos::{Member, Reach};
 use edgeward_storage::Lsn;
 use edgeward_topology::NodeId;
 
@@ -38,6 +39,8 @@ const TICK: Duration = ms(20);
 const STALL: Duration = ms(1000);
 /// After this long between flushes, silence from peers is more likely our own deafness.
 const PAUSE: Duration = ms(90);
+/// The slack of a node that gets only a few turns a second.
+const STARVED: Duration = ms(700);
 /// The timers of one flush, by their partitions' weight. They are taken in batches, to look ahead.
 const TIMER_WEIGHT_PER_FLUSH: usize = 256;
 const TIMER_BATCH: usize = 32;
@@ -117,6 +120,16 @@ impl Upkeep {
             Phase::Leaving => self.health != Health::Unwell && cx.now() - self.led_at < LINGER,
             Phase::Checking | Phase::Left | Phase::Untrusted(_) => false,
         }
+    }
+
+    /// Whether clients are turned away, because the node is starved and its partitions have lost a
+    /// disk. It could serve few of them anyway, and the next lost disk would be one too many.
+    pub(crate) fn must_put_repairs_first(&self, cx: &Context) -> bool {
+        let is_gone = |member: &Member| cx.peers.reach(*member) == Reach::Gone;
+        // Slack outlasts the starving by up to a minute, so the last pause must be recent too.
+        cx.now() < self.judge_from + ms(1000)
+            && cx.slack(&[]) > STARVED
+            && self.census().stranded.keys().any(is_gone)
     }
 
     pub(crate) fn next_deadline(&self, cx: &Context) -> Instant {

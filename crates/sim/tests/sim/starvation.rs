@@ -1,6 +1,6 @@
 //! Nodes that get too little CPU are slow, and must not be taken for dead again and again.
 
-use edgeward_node::Operation;
+use edgeward_node::{Failure, Operation};
 use edgeward_sim::{Cluster, Harm, Nodes, Plan, Rare, Violation};
 use edgeward_store::Read;
 use edgeward_topology::{NodeId, Tolerance, ZoneId};
@@ -67,5 +67,24 @@ fn partitions_follow_their_players_to_a_starved_node_only_once_it_is_well() -> R
         cluster.wait(1000)?;
     }
     assert_eq!(followed(&cluster), PARTITIONS);
+    cluster.finish()
+}
+
+#[test]
+fn clients_are_turned_away_only_while_a_starved_node_has_a_disk_to_replace() -> Result<(), Violation>
+{
+    let (mut cluster, [starved, away, wiped]) = one_zone(false)?;
+    let is_turned_away = |cluster: &mut Cluster| -> Result<bool, Violation> {
+        (0..6).try_for_each(|_| starve(cluster, starved.into()))?;
+        Ok(matches!(cluster.try_put(starved, 0)?, Err(Failure::Overloaded)))
+    };
+    assert!(!is_turned_away(&mut cluster)?);
+    // With no quorum, the repair cannot end before the test has looked.
+    cluster.inflict(Harm::Kill.on(away));
+    cluster.wipe(wiped);
+    assert!(is_turned_away(&mut cluster)?);
+    cluster.wait(1000)?;
+    assert!(!matches!(cluster.try_put(starved, 0)?, Err(Failure::Overloaded)));
+    cluster.heal();
     cluster.finish()
 }
