@@ -70,6 +70,7 @@ why we chose as we did, what failed, and what we guessed wrong.
 - [What the simulator found](what-the-simulator-found.md): the bugs around the protocol.
 - [Copies on a slow budget](slow-copies.md): three kinds of waste behind two slow seeds.
 - [An hour of chaos](an-hour-of-chaos.md): what filled the disks, and how slow repair lost data.
+- [Starved nodes](starved-nodes.md): timeouts that follow delays, a replay that outlasted a life, and a folder that waited for ever.
 - [Hearsay about a leader that had finished](stale-hearsay.md): a partition with a quorum and no leader.
 - [Long runs](long-runs.md): whether anything drifts, and what an hour costs the lab.
 - [The history checker](history-checker.md): judging every operation of a run, not a sample.

@@ -129,5 +129,7 @@ Every run kept its disks in memory, and shared the machine with other work.
 The hour that passed had five times the cores of the one that failed, so it does not show that the fixes alone were enough.
 Between the first two rows, a short run found [a partition with a quorum and no leader](stale-hearsay.md).
 
-**On one core the final code still fails**, and by more than `5c08be6` did. It completed 7% of its writes. No answer was wrong, but we
+**On one core `7bc5047` still failed**, and by more than `5c08be6` did. It completed 7% of its writes. No answer was wrong, but we
 do not know whether those 363 partitions were lost, or only slow to return, nor whether a later change made it worse.
+
+[Starved nodes](starved-nodes.md) takes it from there.

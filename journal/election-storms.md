@@ -9,7 +9,8 @@ request, and the backlog took 75 s to drain. Late beats caused elections, whose 
 So every timeout now has a *slack*. It grows by 60 ms when a peer that was given up on carries on with
 no frame missing, which shows that it was slow and not gone, and it halves in two seconds. A cut link
 loses frames, so a real failure adds nothing. We first let it halve in seven seconds. The set-up of a
-run then left enough behind that we suspected it of delaying the first real failover.
+run then left enough behind that we suspected it of delaying the first real failover. (This rule was
+[replaced later](starved-nodes.md): it needed false alarms to go on.)
 
 **Real alarms, too many at once.** With 21,930 partitions hit, `zone-loss` recovered in 2,736 ms at
 p50 and 4,145 ms at p99, and 9,171 requests failed. With 3,200 it took 700 and 823 ms, so the time was

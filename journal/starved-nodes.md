@@ -1,0 +1,109 @@
+# Starved nodes
+
+## The problem
+
+Two runs still failed on `7bc5047`, both with twenty or so nodes on one or two cores. In the audit, nodes took each other for dead for minutes
+after the load had gone. In [`chaos`](an-hour-of-chaos.md), 363 of 2,000 partitions never came back.
+
+```sh
+taskset -c 0,1 scripts/audit -seed 330021491 -scenes clock,kill,isolate,storm,disk-wiped -duration 3m
+taskset -c 0 edgeward lab run scenarios/chaos.toml --seed 576050248 --duration 1200s --data /dev/shm/chaos --out results/starved
+```
+
+We had taken them for one fault. We ran both again on `ba94ff9`, with each node logging its turns, queues and counts every second. Both failed
+again, and there were three faults.
+
+## 1. Only false alarms kept the timeouts long
+
+[Slack](election-storms.md) grew by 60 ms for each false alarm, and halved in two seconds. So a node could keep half a second of it only by
+being wrong about three times a second. That was the steady state: in the audit's second minute, with every node running, peers were found silent
+93 times a second. The elections and repairs that followed were the load that made the beats late.
+
+| option | verdict |
+|---|---|
+| Let slack fade more slowly | Not built. False alarms would be rarer but never stop, and one slow peer would delay the failover of all others. |
+| Measure round trips, with an echo in each frame | Not built. We had expected seconds of queueing, but the logs showed short queues and long gaps between turns. |
+| **Follow the delays that are seen, for each peer** | Chosen: `node/src/peers/slack.rs`. |
+
+A late frame now calls for three times its delay, whether or not it caused an alarm. One delay can only double the slack and add 125 ms,
+so a single pause of any length is forgotten in four seconds. Time that lost frames explain does not count, so a real failure adds nothing.
+Each frame says how much slack its receiver has, and beats are spaced out to match.
+
+A node with more slack than one delay can cause is *strained*. Partitions do not follow their players to it, since it would only lose them again. It stops
+scrubbing and tidying teams, and starts two routine repairs a second at most.
+
+| the audit's second minute, per second | `ba94ff9` | with this |
+|---|---|---|
+| peers found silent, real faults included | 93 | 9 |
+| elections | 128 | 38 |
+| handoffs that nobody asked for, other than following | 339 | 85 |
+| writes committed | 548 | 1,725 |
+| verdict | **failed**: not whole a minute after its second scene | passed, eight scenes |
+
+The price should be slower failover after a hiccup. On a quiet machine we could not see it:
+
+| recovery p99 in ms, three runs each, in turn | `ba94ff9` | `65c9c86` |
+|---|---|---|
+| `node-loss` | 255, 261, 253 | 258, 254, 276 |
+| `zone-loss` | 864, 1,020, 782 | 791, 913, 815 |
+
+After a long spell of starving it is real: slack can reach 2 s, and takes a minute to run out.
+
+Our first version counted a delay only if no frame was missing. The simulator reorders frames, and its story of a starved node failed at once.
+
+## 2. A slow node replayed for longer than it lived
+
+In `chaos` most alarms were real, and the change above did little to them. What stood out was the time from a start to serving. Its median
+rose from 3 s to 9, and the worst were over 20 s, while a node is restarted about every 40 s. The log is cut after 128 MiB, which a node with a core
+replays in about a second. A strained node now cuts it after an eighth of that. The median stayed at 2 to 4 s.
+
+## 3. A copied folder could wait for ever
+
+At the end of the failed run, with the machine idle, four nodes were still not voting. Each had been put back on an old copy of its folder, and was
+[in doubt](../docs/runbooks/disks.md#a-copied-or-moved-folder). Such a node gives its disk up once no group needs it, and it judged that by its own
+records. Those are as old as the copy. If they named one disk that had since been replaced, it would wait for good, and its zone would be a node short
+for every later fault. That rule came in between `5c08be6`, which had nearly passed, and `7bc5047`.
+
+It needs no starving: `sim/tests/sim/review.rs` has the story, on a calm cluster. We did not show that stale records, and not real losses, held those four.
+
+- The node now asks the members of each partition that seems to need it for their intents, and judges by the newest.
+- It does not wait for a group that would have no majority even with it.
+- Its frames say that it is in doubt, and leaders replace it at once. They used to give it the 20 s that a silent node gets, a third of the time between two lost disks.
+
+## One core
+
+| code | seed | seconds | operations checked | unavailable afterwards | verdict |
+|---|---|---|---|---|---|
+| `ba94ff9` | 576050248 | 1,200 | 904,494 | 400 | **failed** |
+| with 1 and 2, first version | 576050248 | 1,200 | 1,533,207 | 0 | passed |
+| `65c9c86`: 1 and 2 | 576050248 | 1,200 | 1,431,756 | 0 | passed |
+| `65c9c86` | 2557902121 | 1,200 | 1,522,863 | 0 | passed |
+| with 3 as well | 576050248 | 1,200 | 1,398,281 | 0 | passed |
+FINAL
+## Half a core still loses partitions
+
+We then gave half of that core to a busy loop. Each node has a fortieth of a core, and the cluster completes under 1% of its writes. The nodes stay
+calm and go on repairing, but the last partitions of a lost disk take longer than the minute after which the lab destroys the next.
+We counted the replicas that still named a lost disk half a minute after it went, summed over the disks of a run.
+
+| the first 28 disks, two seeds | replicas left at 30 s | unavailable afterwards |
+|---|---|---|
+| with 1 to 3 | 8,405; 3,658 | stopped early, with repairs stuck for minutes |
+| and more trials in a turn, and plans looked at less often (`98f1146`) | 10,205; 4,735 | 17; 1 |
+| and that, and clients turned away while a disk is lost | 5,611; 2,679 | 0; 10 |
+
+We had been sure of the second row, since a node with three turns a second began only three elections a second. It gained nothing, and the next commit removed it.
+The third seemed to help, so we tried it alone.
+
+| the first 24 disks, four seeds | replicas left at 30 s | unavailable afterwards |
+|---|---|---|
+| without | 2,003; 628; 3,493; 1,782 | 3; 1; 1; 0 |
+| clients turned away (`140d367`) | 1,950; 462; 2,762; 468 | 1; 0; **13**; 0 |
+
+It left less to repair on every seed, so we kept it. **The verdicts do not show a gain**, and its worst run is the worst of the eight.
+
+We looked at those 13. Their group lost one disk, and a second 65 s later, before the replacement of the first had been declared.
+The third member still had the data, but one of three is no quorum. That is two failures where the keyspace allows one, and the partitions refused as they should.
+For any pace of lost disks there is a machine too slow to keep up. What is left to an operator is the alert on replicas that are short, more CPU, or f_d = 2.
+
+We also tried the audit on one core. It gave up before its first scene, unable to create its 3,000 partitions within a minute.
