@@ -27,8 +27,7 @@ after 10 s whoever reads it may make it a vacancy. [The protocol](../docs/protoc
 
 - **Later leaders must not need the directory**, or a zone that is cut off could not elect. Nothing is proposed before the
   confirmation, so any slot proves it. The first leader commits one even if nobody writes.
-- **A leader replaces lost disks before it confirms.** We had missed that an abandoned creation can still have a quorum after losing a
-  whole group unnoticed. It then acknowledged writes that one more fault could strand, which a fresh seed found.
+- **A leader replaces lost disks before it confirms.** We had [missed that](#what-we-missed).
 - **Age decides when to cancel, not liveness.** We first meant to cancel when the members have no quorum. But a far node does not
   watch them, and may never learn that their disks are new. And a starved one would undo creations that are only slow.
 - **Nobody looks for abandoned creations.** A request for the name cancels it, and so does a member that finds no quorum. If there
