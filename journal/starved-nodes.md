@@ -79,7 +79,7 @@ It needs no starving: `sim/tests/sim/review.rs` has the story, on a calm cluster
 | `65c9c86`: 1 and 2 | 576050248 | 1,200 | 1,431,756 | 0 | passed |
 | `65c9c86` | 2557902121 | 1,200 | 1,522,863 | 0 | passed |
 | with 3 as well | 576050248 | 1,200 | 1,398,281 | 0 | passed |
-FINAL
+
 ## Half a core still loses partitions
 
 We then gave half of that core to a busy loop. Each node has a fortieth of a core, and the cluster completes under 1% of its writes. The nodes stay
