@@ -85,8 +85,8 @@ and cannot close it. It is gone now, and [creations are confirmed](confirmed-cre
 Twice, on a machine with a load average of 160 to 250, hundreds of partitions took no write for up to a minute, and both times in the scene that
 sets one clock wrong. That looked like no coincidence, but 26 repeats of the scene took 0.5 to 6 s. On 8 cores of its own, no scene took over 5.6 s.
 On 2 cores of its own it came back, once with no clock wrong at all: starved nodes take each other for dead, and the work that follows keeps them
-starved. It outlasted the load by four minutes. **That is open too**, and we did not trace which work sustains it. That run replaces a silent member
-after 2 s, a tenth of the default, and has 1 MB of cache, both of which may well feed it.
+starved. It outlasted the load by four minutes. That run replaces a silent member after 2 s, a tenth of the default, and has 1 MB of cache.
+[Starved nodes](starved-nodes.md) tells how the cause was found.
 
 ## The third audit
 
@@ -127,3 +127,37 @@ that in general, so three things keep it from mattering. Writes that began after
 settles a partition that simply died. A partition that cannot be read within the minute has broken a promise, but is tried for five minutes
 more, for its receipts. What is left shares one minute of searching, and fails if that is not enough. The starved run that we had stopped after nine
 minutes now ends in five. It still failed on `ba94ff9`, but with a verdict: two partitions were read late, and nothing was lost or out of order.
+
+## The check repeated
+
+A fourth person, who wrote neither the system nor the audit, ran all of it again on `140d367`: 16 runs, with fresh seeds and those that had failed,
+on one machine and on nine with power cuts. None broke a promise. [The guarantees](../docs/guarantees.md#results) have the figures.
+
+| finding | what became of it | held by | on `140d367` |
+|---|---|---|---|
+| A name died before its first write | [Creations are confirmed](confirmed-creations.md) | sim `creations` | 88961971 passed, but it had once passed by luck too |
+| Starved nodes collapsed | [Timeouts follow the delays that are seen](starved-nodes.md). Half a core can still lose the race to repair | sim `starvation` | 330021491 and four fresh seeds passed on 2 cores, each in under five minutes. Writes waited up to 19.5 s |
+| A revoked token's watch was told one more change | `cc1e969` checks the token again before a read or a watch is answered | processes `sdk` | both ways of watching, in six runs |
+| `no_such_keyspace` for a keyspace that exists | `bd7aaf0` asks the root partition first | processes `refusals`; sim `regressions` | 218357270 and 4711 passed |
+| A backup gave up, saying that an old keyspace did not exist | The same commit | processes `refusals` | six runs took backups throughout |
+| A repeated `lost restore` hid what the first had given up | `3edfbf2` names those partitions, though not what they lost | processes `recovery` | 309955795 passed, but see below |
+| Idle partitions never expired | `7a2fc28` | sim `cold`, for retirement; the audit's `lifetimes` | 939408090 passed |
+| Fresh IDs were called expired after a restore | Unchanged, and now in the runbook | | |
+| The API's page said that more methods take GET than do | The page was corrected | | |
+
+### Checking the checker's changes
+
+The third auditor had changed three of the audit's own checks, so we read those for anything that they let through.
+
+- **Dropping writes that began after the last answer** removes only steps that the search was free to skip. A search that runs out of time
+  and a partition that is read late both still fail.
+- **Ignoring SIGHUP** hides no more than `nohup` did.
+- **The rule for a zone that returns** is looser than this page says above. "Never through another zone" is enforced only once the restore has
+  finished. If the zone is back before that, an old answer through any node is excused, as is the loss of that write.
+
+So we ran a copy of the audit that enforces it from the moment of the return, on four fresh seeds (499277346, 545627155, 546488285, 764506881). In 22 lost zones,
+11 of them back early, it found nothing. The old partitions gave 139 answers, all through their own zone, and the last 116 ms after its return.
+We did not keep that rule. A second run may give a partition up just after its zone has come back, and we have not shown that the rule is sound then.
+
+That copy also counted what each repeated `lost restore` printed. Two that ran with the zone back named partitions from the first run. **None met the very case
+of the finding**, with all of them restored already, so only the regression test shows that fix.
