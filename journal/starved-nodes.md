@@ -79,6 +79,13 @@ It needs no starving: `sim/tests/sim/review.rs` has the story, on a calm cluster
 | `65c9c86`: 1 and 2 | 576050248 | 1,200 | 1,431,756 | 0 | passed |
 | `65c9c86` | 2557902121 | 1,200 | 1,522,863 | 0 | passed |
 | with 3 as well | 576050248 | 1,200 | 1,398,281 | 0 | passed |
+| `140d367`, the final code | 576050248 | 1,200 | 1,962,692 | **1** | **failed** |
+
+All but the last had extra logging, and were built without link-time optimisation. The last took in a third more load, and we had not kept its disks.
+
+To catch such a partition in the act, we ran the final code ten more times, for 600 s each, with every node logging the partitions that kept a lost disk.
+Four had that seed. None lost a partition, and we saw none keep a lost disk for much over half a minute. That is a diagnosis that found nothing, and does not undo the failure.
+XRUNS
 
 ## Half a core still loses partitions
 
@@ -102,8 +109,16 @@ The third seemed to help, so we tried it alone.
 
 It left less to repair on every seed, so we kept it. **The verdicts do not show a gain**, and its worst run is the worst of the eight.
 
+Six more runs of the final code, of 600 s with fresh seeds, left 0, 0, 0, 0, 78 and 111 unavailable. In the last, two nodes of a zone came back with new disks 7 s apart.
+
 We looked at those 13. Their group lost one disk, and a second 65 s later, before the replacement of the first had been declared.
 The third member still had the data, but one of three is no quorum. That is two failures where the keyspace allows one, and the partitions refused as they should.
 For any pace of lost disks there is a machine too slow to keep up. What is left to an operator is the alert on replicas that are short, more CPU, or f_d = 2.
+
+The logs show two things that make repair slower than it need be. We have changed neither.
+
+- **A `local` partition may be moved to another zone while it has a lost disk.** If its leader then fails, an election needs both zones, and one of them has no node to spare.
+  Several of the partitions that waited longest were in that state. It should be repaired first.
+- **A rescue or an election keeps the lost disk in its configuration**, so the repair waits for that one's copies and collection.
 
 We also tried the audit on one core. It gave up before its first scene, unable to create its 3,000 partitions within a minute.
