@@ -11,7 +11,7 @@ taskset -c 0 edgeward lab run scenarios/chaos.toml --seed 576050248 --duration 1
 ```
 
 We had taken them for one fault. We ran both again on `ba94ff9`, with each node logging its turns, queues and counts every second. Both failed
-again, and there were three faults.
+again, and there were three faults. A fourth showed once those were gone.
 
 ## 1. Only false alarms kept the timeouts long
 
@@ -84,8 +84,24 @@ It needs no starving: `sim/tests/sim/review.rs` has the story, on a calm cluster
 All but the last had extra logging, and were built without link-time optimisation. The last took in a third more load, and we had not kept its disks.
 
 To catch such a partition in the act, we ran the final code ten more times, for 600 s each, with every node logging the partitions that kept a lost disk.
-Four had that seed. None lost a partition, and we saw none keep a lost disk for much over half a minute. That is a diagnosis that found nothing, and does not undo the failure.
-XRUNS
+Four had that seed. None lost a partition, and we saw none keep a lost disk for much over half a minute. That found nothing.
+Fourteen more runs of that seed, for the whole 1,200 s, did catch it: in four, one partition lost its quorum at the same moment.
+
+## 4. A move can name a disk that is long gone
+
+In three of the four it was the very partition of the failed run. A leader in another zone had just moved it to n5, n7 and n8, while n7 was
+restarting. The group named n7's *founding* disk, which had been destroyed minutes before. That is what a node assumes of a peer that it has not heard from since its own start,
+and a silent member is accepted as a minority. Seconds later n5's disk was wiped. n7 came back with a good disk, but under a name that the group did not have.
+
+So one lost disk and one restart left a partition with no quorum for good. Only n8 had its data. Starving is not needed for that, and only made the silence more likely.
+
+A move that a client asks for, or that follows its players, now waits until each new data member has been seen with the disk that the move names. `sim/tests/sim/repair.rs`
+has the story. Our first fix asked only whether the node had been heard from, and the story still failed: a node that is checking its disk is heard, but does not yet count as replaced.
+
+- **The price:** a leader that has never heard from a silent node cannot move a partition into a zone that needs that node for a full group.
+- **It is not the whole fix.** A leader may remember a disk that was replaced since, while nobody watched. Creations, drains and repairs may still guess.
+  The new zone's own nodes know best, and should name the members.
+- `chaos` on one core has not been run again with it.
 
 ## Half a core still loses partitions
 
@@ -115,7 +131,7 @@ We looked at those 13. Their group lost one disk, and a second 65 s later, befor
 The third member still had the data, but one of three is no quorum. That is two failures where the keyspace allows one, and the partitions refused as they should.
 For any pace of lost disks there is a machine too slow to keep up. What is left to an operator is the alert on replicas that are short, more CPU, or f_d = 2.
 
-The logs show two things that make repair slower than it need be. We have changed neither.
+The logs show two things that make repair slower than it need be. We have changed neither. Some of the losses above may also have been the fourth fault.
 
 - **A `local` partition may be moved to another zone while it has a lost disk.** If its leader then fails, an election needs both zones, and one of them has no node to spare.
   Several of the partitions that waited longest were in that state. It should be repaired first.
