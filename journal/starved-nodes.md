@@ -98,7 +98,8 @@ So one lost disk and one restart left a partition with no quorum for good. Only 
 A move that a client asks for, or that follows its players, now waits until each new data member has been seen with the disk that the move names. `sim/tests/sim/repair.rs`
 has the story. Our first fix asked only whether the node had been heard from, and the story still failed: a node that is checking its disk is heard, but does not yet count as replaced.
 
-- **The price:** a leader that has never heard from a silent node cannot move a partition into a zone that needs that node for a full group.
+- **The price:** a leader that has never heard from a silent node cannot move a partition into a zone that needs that node for a full group. The move gives up
+  after 20 s, and the partition starts no repair meanwhile.
 - **It is not the whole fix.** A leader may remember a disk that was replaced since, while nobody watched. Creations, drains and repairs may still guess.
   The new zone's own nodes know best, and should name the members.
 - `chaos` on one core has not been run again with it.
