@@ -79,12 +79,12 @@ It needs no starving: `sim/tests/sim/review.rs` has the story, on a calm cluster
 | `65c9c86`: 1 and 2 | 576050248 | 1,200 | 1,431,756 | 0 | passed |
 | `65c9c86` | 2557902121 | 1,200 | 1,522,863 | 0 | passed |
 | with 3 as well | 576050248 | 1,200 | 1,398,281 | 0 | passed |
-| `140d367`, the final code | 576050248 | 1,200 | 1,962,692 | **1** | **failed** |
+| `140d367` | 576050248 | 1,200 | 1,962,692 | **1** | **failed** |
 
 All but the last had extra logging, and were built without link-time optimisation. The last took in a third more load, and we had not kept its disks.
 
-To catch such a partition in the act, we ran the final code ten more times, for 600 s each, with every node logging the partitions that kept a lost disk.
-Four had that seed. None lost a partition, and we saw none keep a lost disk for much over half a minute. That found nothing.
+To catch such a partition in the act, we ran `140d367` ten more times, for 600 s each, with every node logging the partitions that kept a lost disk.
+Four had that seed. None lost a partition. They were too short: that seed does its harm after about 800 s.
 Fourteen more runs of that seed, for the whole 1,200 s, did catch it: in four, one partition lost its quorum at the same moment.
 
 ## 4. A move can name a disk that is long gone
@@ -126,7 +126,7 @@ The third seemed to help, so we tried it alone.
 
 It left less to repair on every seed, so we kept it. **The verdicts do not show a gain**, and its worst run is the worst of the eight.
 
-Six more runs of the final code, of 600 s with fresh seeds, left 0, 0, 0, 0, 78 and 111 unavailable. In the last, two nodes of a zone came back with new disks 7 s apart.
+Six more runs of `140d367`, of 600 s with fresh seeds, left 0, 0, 0, 0, 78 and 111 unavailable. In the last, two nodes of a zone came back with new disks 7 s apart.
 
 We looked at those 13. Their group lost one disk, and a second 65 s later, before the replacement of the first had been declared.
 The third member still had the data, but one of three is no quorum. That is two failures where the keyspace allows one, and the partitions refused as they should.
