@@ -15,7 +15,7 @@ use crate::charter::Charter;
 use crate::{Catalog, Reason, Request, Response};
 
 /// Raised whenever a frame's encoding changes.
-pub const WIRE_VERSION: u16 = 4;
+pub const WIRE_VERSION: u16 = 5;
 
 /// No frame is larger. Most are cut at a megabyte, but one message is never split.
 pub const MAX_FRAME_BYTES: usize = 64 << 20;
@@ -63,7 +63,16 @@ pub(crate) struct Header {
     pub(crate) hears: bool,
     pub(crate) unix_ms: u64,
     pub(crate) edition: u64,
+    /// The checksum of its roster.
+    pub(crate) roster: u32,
     pub(crate) load: Load,
+}
+
+/// A node's word on which disk it has. The greater of two is the later.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Enrolment {
+    pub(crate) number: u32,
+    pub(crate) member: Member,
 }
 
 /// How far a disk has come. An honest disk never goes back.
@@ -141,6 +150,8 @@ pub(crate) enum Parcel {
     CatalogWanted,
     Catalog(Box<Catalog>),
     Scrub(PartitionId, Box<Scrub>),
+    /// To a peer whose roster differs.
+    Roster(Vec<Enrolment>),
 }
 
 /// A trial vote, which changes nothing on disk.

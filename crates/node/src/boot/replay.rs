@@ -22,8 +22,9 @@ pub(crate) fn recover(
 ) -> Result<(Partitions, bool), Error> {
     let (table, key) = Key::Facts.encode();
     let facts = cx.engine.reader().get(table, &key)?.map(|bytes| decode::<Facts>(&bytes));
-    let Facts { mut boot, witnessed, mut catalog } = facts.transpose()?.unwrap_or_default();
+    let Facts { mut boot, witnessed, mut catalog, roster } = facts.transpose()?.unwrap_or_default();
     witnessed.into_iter().for_each(|sighting| cx.witnessed.restore(sighting));
+    cx.peers.roster.merge(roster);
     let mut partitions = load_rows(cx)?;
     let replayed_bytes = records.iter().map(|(_, bytes)| bytes.len() as u64).sum();
     let mut stopped = (0, 0);
@@ -31,6 +32,7 @@ pub(crate) fn recover(
         match decode(&bytes)? {
             LogRecord::Boot(count) => boot = boot.max(count),
             LogRecord::Witnessed(all) => all.into_iter().for_each(|it| cx.witnessed.restore(it)),
+            LogRecord::Enrolled(news) => _ = cx.peers.roster.merge(news),
             LogRecord::Catalog(bytes) => catalog = bytes,
             LogRecord::Stopped { boot, unbroken_since } => stopped = (boot, unbroken_since),
             record => replay(lsn, record, &mut partitions, cx)?,

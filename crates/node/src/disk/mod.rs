@@ -20,7 +20,7 @@ pub use fetches::{Fetch, Fetched};
 pub(crate) use journal::Journal;
 pub(crate) use key::Key;
 
-use crate::frame::Claim;
+use crate::frame::{Claim, Enrolment};
 use crate::peers::Sighting;
 
 /// One record of the log.
@@ -39,6 +39,7 @@ pub(crate) enum LogRecord {
         boot: u32,
         unbroken_since: u32,
     },
+    Enrolled(Vec<Enrolment>),
 }
 
 /// A saved partition, without its state. All rows are read at a start, so they are kept small.
@@ -57,6 +58,7 @@ pub(crate) struct Facts {
     pub(crate) boot: u32,
     pub(crate) witnessed: Vec<Sighting>,
     pub(crate) catalog: Bytes,
+    pub(crate) roster: Vec<Enrolment>,
 }
 
 pub(crate) fn encode(value: &impl Serialize) -> Bytes {

@@ -352,6 +352,7 @@ impl Node {
             hears: false,
             unix_ms: self.cx.clock.unix_ms,
             edition: self.cx.catalog.edition,
+            roster: self.cx.peers.roster.checksum(),
             load: self.upkeep.load(&self.cx),
         }
     }

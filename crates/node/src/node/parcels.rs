@@ -86,6 +86,12 @@ impl Node {
                 cx.peers.send(from.node, Lane::Bulk, Parcel::Catalog(catalog));
             }
             Parcel::Catalog(catalog) => cx.adopt_catalog(*catalog),
+            Parcel::Roster(told) => {
+                let news = cx.peers.roster.merge(told);
+                if !news.is_empty() {
+                    cx.journal.push(&LogRecord::Enrolled(news));
+                }
+            }
             // It may speak for partitions that have been replaced.
             _ if cx.catalog.has_fenced_since(header.edition, from.node) => {}
             // Served twice, a request could be refused once and applied once.

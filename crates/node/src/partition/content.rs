@@ -78,6 +78,7 @@ impl Partition {
             LogRecord::Boot(_)
             | LogRecord::Witnessed(_)
             | LogRecord::Catalog(_)
+            | LogRecord::Enrolled(_)
             | LogRecord::Stopped { .. } => {}
         }
     }

@@ -218,20 +218,12 @@ impl Partition {
                 && !cx.peers.is_undecided(member.node)
                 && (!must_be_warm || is_warm(*member) || !cx.peers.is_up(*member))
         };
-        // A node that has not been heard from is taken to have its founding disk. If it has another,
-        // it would be no member when it came back, and one more lost disk would be one too many.
-        let is_guess = |member: &Member| {
-            let was_seen =
-                cx.peers.boot(member.node).is_some() && cx.peers.member(member.node) == *member;
-            !was_seen && *member != cx.me && !current.members().contains(member)
-        };
-        let is_optional = matches!(plan.reason, Reason::Asked | Reason::Followed);
         let heir = cx.peers.member(plan.heir);
         if is_warm(heir)
-            && !(is_optional && plan.configuration.data_members().iter().any(is_guess))
             && plan.configuration.holds_data(heir)
             && plan.configuration.is_replication_quorum(is_warm)
             && plan.configuration.members().iter().all(is_decided)
+            && cx.peers.knows_disks(&plan.configuration, current.members())
         {
             self.declare(cx);
         }

@@ -6,6 +6,7 @@
 mod gateways;
 mod outgoing;
 mod peer;
+mod roster;
 mod sightings;
 mod slack;
 
@@ -17,6 +18,7 @@ use edgeward_topology::{NodeId, NodeState, Topology};
 
 use gateways::Way;
 use peer::{Peer, Verdict};
+use roster::Roster;
 pub(crate) use sightings::{Sighting, Witnessed};
 use slack::Slack;
 
@@ -55,6 +57,7 @@ pub(crate) struct PeerChange {
 
 pub(crate) struct Peers {
     me: Member,
+    pub(crate) roster: Roster,
     /// By node number.
     table: Vec<Option<Box<Peer>>>,
     /// Those that we watch, or that watch us.
@@ -79,6 +82,7 @@ impl Peers {
         let (table, in_touch, queued, changes, ways, frames) = Default::default();
         Self {
             me,
+            roster: Roster::new(me),
             table,
             in_touch,
             queued,
@@ -168,15 +172,6 @@ impl Peers {
     /// Whether it came back from being down less than `span` ago.
     pub(crate) fn just_returned(&self, node: NodeId, span: Duration, now: Instant) -> bool {
         self.get(node).is_some_and(|peer| peer.returned && now - peer.verdict_since < span)
-    }
-
-    /// The node with the disk that it was last seen to have, or else its founding one.
-    pub(crate) fn member(&self, node: NodeId) -> Member {
-        match self.get(node) {
-            None if node == self.me.node => self.me,
-            None => Member::founding(node),
-            Some(peer) => peer.member,
-        }
     }
 
     /// Its boot count, if it has been heard from.
@@ -275,6 +270,7 @@ impl Peers {
             self.keep_in_touch(node);
             self.queue_beat(node);
         }
+        self.compare_rosters(node, now.instant);
         arrival
     }
 

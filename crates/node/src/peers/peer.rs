@@ -45,6 +45,9 @@ pub(super) struct Peer {
     /// Whether it is in this node's zone.
     pub(super) near: bool,
     pub(super) removed: bool,
+    /// The checksum of its roster, and when it may next be sent ours.
+    pub(super) roster: u32,
+    pub(super) tell_roster_at: Instant,
 
     pub(super) verdict: Verdict,
     pub(super) verdict_since: Instant,
@@ -103,6 +106,8 @@ impl Peer {
             zone: ZoneId::default(),
             near: false,
             removed: false,
+            roster: 0,
+            tell_roster_at: Instant(0),
             verdict: Verdict::Unknown,
             verdict_since: Instant(0),
             returned: false,
@@ -225,7 +230,7 @@ impl Peer {
             (self.boot, self.health, self.load) =
                 (header.position.boot, header.health, header.load);
             self.clock_base_ms = clock_base_ms(Now { instant: now, unix_ms: header.unix_ms });
-            (self.asked, self.silent) = (header.wants, false);
+            (self.asked, self.silent, self.roster) = (header.wants, false, header.roster);
             (self.slack_received, self.in_doubt) = (ms(header.slack_ms.into()), header.in_doubt);
             // A link that works only one way is of no use. A peer that does not watch us cannot
             // know that it is deaf, but we can, once we have been calling to it for long enough.

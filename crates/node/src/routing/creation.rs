@@ -13,7 +13,7 @@ pub(super) enum Creation {
     Here(Box<Entry>),
     /// A node of the zone where it belongs knows better who is up there.
     At(NodeId),
-    /// Some of the members have yet to be heard from.
+    /// Some of the members have yet to be heard from, or heard of.
     Later,
 }
 
@@ -45,7 +45,7 @@ pub(super) fn plan_creation(
     let mut undecided = configuration.members().to_vec();
     undecided.retain(|member| cx.peers.is_undecided(member.node));
     undecided.iter().for_each(|member| cx.peers.watch(member.node, Pace::Fast, cx.clock.instant));
-    Ok(if undecided.is_empty() {
+    Ok(if undecided.is_empty() && cx.peers.knows_disks(&configuration, &[]) {
         Creation::Here(Box::new(Entry { floor, leader, created_ms: Some(cx.agreed_ms()) }))
     } else {
         Creation::Later

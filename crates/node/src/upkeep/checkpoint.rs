@@ -128,7 +128,8 @@ impl Checkpointer {
 
 fn finish(covers: Lsn, cx: &mut Context) {
     let (boot, witnessed) = (cx.journal.boot_pushed(), cx.witnessed.all());
-    let facts = Facts { boot, witnessed, catalog: cx.catalog.encode() };
+    let facts =
+        Facts { boot, witnessed, catalog: cx.catalog.encode(), roster: cx.peers.roster.all() };
     cx.engine.set(Key::Facts, Some(encode(&facts)));
     cx.engine.close(cx.journal.last(), Some(covers));
 }

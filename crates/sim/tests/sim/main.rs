@@ -13,6 +13,7 @@ mod repair;
 mod retirement;
 mod review;
 mod rolling;
+mod roster;
 mod seeds;
 mod starvation;
 mod storms;

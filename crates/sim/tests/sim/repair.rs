@@ -94,23 +94,3 @@ fn a_disk_in_doubt_is_replaced_without_the_wait_that_a_silent_one_gets() -> Resu
     assert!(has_replaced(&cluster, 0, copied));
     cluster.finish()
 }
-
-#[test]
-fn a_move_does_not_guess_the_disk_of_a_silent_node() -> Result<(), Violation> {
-    let mut plan = Plan::calm([2, 3, 1], &[Tolerance::LOCAL]);
-    plan.settings.follow = false;
-    let (mut cluster, _) = led_by_one(plan)?;
-    let far = Vec::from_iter(cluster.zone(ZoneId(1)).iter());
-    cluster.wipe(far[2]);
-    cluster.wait(10_000)?;
-    cluster.inflict(Harm::Kill.on(far[2]));
-    // A restart makes the leader's zone forget which disk that node has.
-    cluster.inflict_for(Harm::Kill.on(cluster.zone(ZoneId(0))), 100);
-    cluster.wait(5000)?;
-    cluster.put(0)?;
-    cluster.start_move(0, far[0]);
-    cluster.wait(5000)?;
-    cluster.wipe(far[0]);
-    cluster.heal();
-    cluster.finish()
-}
