@@ -11,6 +11,9 @@ pub struct Settings {
     pub me: NodeId,
     /// How much partition state is kept in memory.
     pub cache_bytes: usize,
+    /// How far the cache may outgrow that before requests are refused. From half way there, those for
+    /// partitions that are not in memory are. Evicted state that is still to be saved gets a third.
+    pub cache_slack_bytes: usize,
     /// How much log is written, at least, before it is cut.
     pub checkpoint_bytes: usize,
     /// After a restart, wait for every witness, however long it takes.
@@ -44,6 +47,7 @@ impl Settings {
         Self {
             me,
             cache_bytes: 1 << 30,
+            cache_slack_bytes: 192 << 20,
             checkpoint_bytes: 128 << 20,
             strict: false,
             collect: true,

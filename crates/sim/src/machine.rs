@@ -196,7 +196,7 @@ impl Cluster {
     }
 
     fn start_process(&mut self, id: NodeId, disk: Disk) -> Result<(), Violation> {
-        let Disk { log, saver, recovered } = disk;
+        let Disk { log, mut saver, recovered } = disk;
         let member = Member { node: id, incarnation: Incarnation(recovered.label.incarnation) };
         say!(self, "{id} starts as {member}, at record {}", recovered.last.0);
         let machine = &mut self.machines[id.index()];
@@ -209,7 +209,8 @@ impl Cluster {
         let (settings, started) =
             (Settings { me: id, ..self.plan.settings.clone() }, self.agenda.now());
         let (seed, now) = (self.dice.any(), self.clocks(id, started));
-        let node = match Node::start(settings, self.topology.clone(), recovered, seed, now) {
+        let save = |save| saver.save(save).map(drop);
+        let node = match Node::start(settings, self.topology.clone(), recovered, save, seed, now) {
             Ok(node) => node,
             Err(error) => return self.handle_disk_error(id, &error),
         };
@@ -386,7 +387,11 @@ impl Cluster {
         if self.machines[id.index()].lives != life || self.node(id).is_none() {
             return None;
         }
-        if self.faults.has(id, Harm::StalledDisk) {
+        let is_stalled = |harm| {
+            harm == Harm::StalledDisk
+                || harm == Harm::StalledSaves && matches!(again, Event::Save(..))
+        };
+        if self.faults.any(id, is_stalled) {
             self.agenda.after(STALL_STEP, again);
             return None;
         }

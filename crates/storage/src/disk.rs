@@ -2,14 +2,12 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
-
 use crate::files::Files;
 use crate::label::{self, Salt};
 use crate::log::{self, Layout, Scan};
 use crate::progress::Progress;
 use crate::state::{Engine, Stamp, Tables};
-use crate::{Error, Label, Log, Lsn, Reader, Saver};
+use crate::{Error, Label, Log, Lsn, Reader, Records, Saver};
 
 /// An open disk. It stays locked until all three parts are dropped.
 pub struct Disk {
@@ -30,8 +28,8 @@ pub struct Recovered {
     pub files_are_original: bool,
     /// The saved state.
     pub reader: Box<dyn Reader>,
-    /// Every record after the last checkpoint, in order.
-    pub records: Vec<(Lsn, Bytes)>,
+    /// Every record after the last checkpoint.
+    pub records: Records,
     /// The last record ever appended; the next batch comes after it.
     pub last: Lsn,
 }
@@ -77,14 +75,14 @@ impl Verified {
         let files_are_original = files.are_original()?;
         let tables = Tables::new(open_engine()?, salt);
         let stamp = tables.verify()?;
-        let scan = Scan::read(&*files, salt, layout.block, stamp.covers)?;
+        let scan = Scan::read(&*files, salt, layout.block)?;
         check_agreement(&stamp, &scan)?;
         Ok(Self { files, layout, label, salt, files_are_original, tables, stamp, scan })
     }
 
     /// Clears away what a crash left unfinished, and makes the disk writable.
     pub(crate) fn resume(self) -> Result<Disk, Error> {
-        let Self { files, layout, label, salt, files_are_original, tables, stamp, mut scan } = self;
+        let Self { files, layout, label, salt, files_are_original, tables, stamp, scan } = self;
         // Writing erases some signs of a restore, so the verdict is recorded first.
         files.set_original(files_are_original)?;
         let progress = Arc::new(Progress::default());
@@ -94,7 +92,7 @@ impl Verified {
             label,
             files_are_original,
             reader: Box::new(tables.clone()),
-            records: std::mem::take(&mut scan.records),
+            records: Records::after(stamp.covers, &scan, Arc::clone(&files), salt),
             last: scan.last,
         };
         let log = Log::resume(files, salt, layout, scan, Arc::clone(&progress))?;

@@ -23,7 +23,7 @@ mod summary;
 pub use disk::{Disk, Recovered};
 pub use error::Error;
 pub use label::{FORMAT_VERSION, Label};
-pub use log::{Batch, Log};
+pub use log::{Batch, Log, Records};
 pub use lsn::Lsn;
 pub use state::{Checkpoint, Reader, Save, Saver, Table};
 pub use summary::{Summary, TableSummary};

@@ -28,7 +28,7 @@ fn plant(cluster: &TestCluster, spoil: impl Fn(&mut Vec<u8>)) -> bool {
         }
     };
     disk.recovered.reader.scan(Table::Pages, &[], &mut visit).unwrap();
-    let covers = Some(Lsn(disk.recovered.last.0 - disk.recovered.records.len() as u64));
+    let covers = Some(Lsn(disk.recovered.last.0 - disk.recovered.records.count()));
     !changes.is_empty() && disk.saver.save(Save { id: 1, changes, covers }).is_ok()
 }
 

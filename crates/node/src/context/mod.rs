@@ -44,8 +44,6 @@ use crate::{
 /// Events beyond this are dropped, if the driver does not take them.
 const MAX_EVENTS: usize = 1 << 18;
 
-/// How far the cache may outgrow its setting before requests are refused.
-const CACHE_SLACK_BYTES: usize = 192 << 20;
 const MAX_SHARED_CONFIGURATIONS: usize = 4096;
 /// Any more stay outside their teams, which costs only frames.
 const MAX_STRAYS: usize = 1 << 14;
@@ -187,8 +185,8 @@ impl Context {
     }
 
     /// Changed state leaves memory only as fast as the engine takes it, which writes can outrun.
-    pub(crate) fn is_cache_overfull(&self) -> bool {
-        self.cached_bytes.saturating_sub(self.settings.cache_bytes) > CACHE_SLACK_BYTES
+    pub(crate) fn cache_excess(&self) -> usize {
+        self.cached_bytes.saturating_sub(self.settings.cache_bytes)
     }
 
     /// Makes a configuration share its memory with equal ones that were seen lately.

@@ -154,7 +154,8 @@ mod tests {
         drive.found(cluster, 0).unwrap();
         let (recovered, start) = (drive.open(cluster, 0, 1).unwrap().recovered, at(ms(0)));
         let mut node =
-            Node::start(Settings::new(NodeId(0)), topology, recovered, 0, start).unwrap();
+            Node::start(Settings::new(NodeId(0)), topology, recovered, |_| Ok(()), 0, start)
+                .unwrap();
         let header = Header { from: Member::founding(NodeId(1)), ..node.header() };
         let poll = Parcel::Failover(PartitionId(0, 0), Box::new(Poll::Check(Ballot::default())));
         node.handle_frame(start, Frame { header, parcels: vec![poll; count] });

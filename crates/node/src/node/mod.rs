@@ -24,7 +24,7 @@ use crate::routing::{Router, founding_floors};
 use crate::upkeep::Upkeep;
 use crate::{
     Catalog, Event, Failure, Fetch, Fetched, Frame, Instant, Lane, Now, Phase, Request, Response,
-    Settings, Status, Ticket, Totals, Trace,
+    SYSTEM_KEYSPACE, Settings, Status, Ticket, Totals, Trace,
 };
 
 /// Requests are refused while this much waits for the log, or for the state engine.
@@ -49,19 +49,21 @@ pub struct Node {
 
 impl Node {
     /// Starts from what is on disk. `topology` is used until the root partition has a newer one.
+    /// If the log touches more than the cache holds, `save` is called, and must finish the save.
     ///
     /// Panics if `settings.me` is not in the topology.
     pub fn start(
         settings: Settings,
         topology: Topology,
         recovered: Recovered,
+        mut save: impl FnMut(Save) -> Result<(), Error>,
         seed: u64,
         now: Now,
     ) -> Result<Self, Error> {
         let Recovered { label, files_are_original, reader, records, last } = recovered;
         let me = Member { node: settings.me, incarnation: Incarnation(label.incarnation) };
         let mut cx = Context::new(settings, me, Catalog::founding(topology), reader, (seed, now));
-        let (mut partitions, stopped_cleanly) = recover(records, last, &mut cx)?;
+        let (mut partitions, stopped_cleanly) = recover(&records, last, &mut save, &mut cx)?;
         for (id, floor) in founding_floors(&cx.catalog.topology, |_| true) {
             if floor.configuration.members().contains(&me) {
                 partitions.learn(id, &floor, &mut cx);
@@ -91,7 +93,7 @@ impl Node {
             .boot_check
             .lacks_catalog()
             .then_some(Failure::NotServing)
-            .or_else(|| self.refusal())
+            .or_else(|| self.refusal(&request))
             .or_else(|| self.upkeep.must_put_repairs_first(&self.cx).then_some(Failure::Overloaded))
         {
             Some(failure) => self.refuse(Asker::Client(ticket), failure),
@@ -280,14 +282,17 @@ impl Node {
         self.cx.outbox.plant(mistake);
     }
 
-    fn refusal(&self) -> Option<Failure> {
+    fn refusal(&self, request: &Request) -> Option<Failure> {
         let cx = &self.cx;
         if !self.upkeep.takes_requests(cx) {
             return Some(Failure::NotServing);
         }
         let is_behind = cx.journal.backlog() > MAX_LOG_BACKLOG
             || cx.engine.unsaved_bytes() > MAX_ENGINE_BACKLOG;
-        (is_behind || cx.is_cache_overfull() || !cx.jobs.has_room()).then_some(Failure::Overloaded)
+        // The directory is small, and nodes that have memory to spare wait for it too.
+        let is_overfull = cx.cache_excess() > cx.settings.cache_slack_bytes
+            && **request.address.keyspace() != *SYSTEM_KEYSPACE;
+        (is_behind || is_overfull || !cx.jobs.has_room()).then_some(Failure::Overloaded)
     }
 
     fn refuse(&mut self, asker: Asker, failure: Failure) {

@@ -214,7 +214,7 @@ impl Node {
             return self.cx.send(header.from.node, Parcel::Reply(reply));
         }
         let asker = Asker::Peer { node: header.from.node, life: header.life, job, relay };
-        if let Some(failure) = self.refusal() {
+        if let Some(failure) = self.refusal(&request) {
             return self.refuse(asker, failure);
         }
         if fence > self.cx.catalog.edition {

@@ -61,10 +61,13 @@ impl Partition {
         partition
     }
 
+    /// Whether a record has had its effect here already.
+    pub(crate) fn includes(&self, lsn: Lsn) -> bool {
+        lsn <= self.through
+    }
+
     pub(crate) fn replay(&mut self, lsn: Lsn, record: LogRecord, cx: &mut Context) {
-        if lsn <= self.through {
-            return;
-        }
+        assert!(!self.includes(lsn), "a partition's records are replayed once, and in order");
         self.through = lsn;
         self.mark_unsaved(cx);
         match record {
@@ -80,6 +83,19 @@ impl Partition {
             | LogRecord::Catalog(_)
             | LogRecord::Enrolled(_)
             | LogRecord::Stopped { .. } => {}
+        }
+    }
+
+    /// Leaves the cache within its size, if it was before this partition's records.
+    ///
+    /// The state that was used last is the one to go: the next window takes the partitions in the
+    /// same order, so evicting the oldest would have every one of them miss.
+    pub(crate) fn pause_replay(&mut self, cx: &mut Context) {
+        self.replica.shrink();
+        self.account(cx);
+        if cx.cached_bytes > cx.settings.cache_bytes {
+            self.content.used = false;
+            self.evict_if_unused(cx);
         }
     }
 
@@ -317,7 +333,7 @@ impl Partition {
         for (page, bytes) in sealed.added {
             cx.engine.set(Key::Page(id, page), Some(bytes));
         }
-        if self.is_copying() {
+        if self.may_need_spare_pages(cx) {
             self.add_spare_pages(sealed.removed);
         } else {
             sealed.removed.into_iter().for_each(|page| cx.engine.set(Key::Page(id, page), None));

@@ -11,12 +11,10 @@ use edgeward_store::{Damage, Pages, Read, State};
 use super::Partition;
 use crate::context::{Context, JobKey};
 use crate::disk::Key;
-use crate::{Instant, Operation};
+use crate::{Instant, Operation, SYSTEM_KEYSPACE};
 
 /// Requests for partitions that are not in memory are refused while this many fetches wait.
 const MOST_FETCHES: usize = 4096;
-/// And while the cache is this far over its size.
-const MOST_EXCESS_BYTES: usize = 96 << 20;
 /// How many of a partition's reads have their pages fetched at the same time.
 const READS_AHEAD: usize = 32;
 
@@ -62,10 +60,12 @@ impl Partition {
             return false;
         }
         // A slow disk also holds eviction up, so whatever is loaded now would stay.
-        let excess = cx.cached_bytes.saturating_sub(cx.settings.cache_bytes);
-        let has_no_room =
-            excess > MOST_EXCESS_BYTES && self.cached_state().is_none() && self.has_head();
-        if has_no_room || cx.engine.fetches.len() >= MOST_FETCHES {
+        let is_far_over = cx.cache_excess() > cx.settings.cache_slack_bytes / 2;
+        let has_no_room = is_far_over && self.cached_state().is_none() && self.has_head();
+        // The directory is small, and nodes whose disks are well wait for it too.
+        if (has_no_room || cx.engine.fetches.len() >= MOST_FETCHES)
+            && self.charter().keyspace != SYSTEM_KEYSPACE
+        {
             return true;
         }
         self.has_state_ready(cx);

@@ -321,10 +321,10 @@ impl Upkeep {
     /// A clock: each visit takes a partition's mark of recent use, or its state if it has none.
     fn evict(&mut self, partitions: &mut Partitions, cx: &mut Context) {
         // One turn can load hundreds of states, so a cache that is far over its size must lose as many.
-        let is_far_over = cx.cached_bytes.saturating_sub(cx.settings.cache_bytes) > 16 << 20;
+        let is_far_over = cx.cache_excess() > 16 << 20;
         let (mut evicted, most) = (0, if is_far_over { 512 } else { 32 });
         for _ in 0..partitions.len().min(1024) {
-            let is_behind = cx.engine.unsaved_bytes() > 64 << 20;
+            let is_behind = cx.engine.unsaved_bytes() > cx.settings.cache_slack_bytes / 3;
             if cx.cached_bytes <= cx.settings.cache_bytes || evicted >= most || is_behind {
                 return;
             }

@@ -248,11 +248,11 @@ fn open(config: &Config, around: &Surroundings) -> Result<Life, Error> {
     around.suffer()?;
     let (cluster, me) = (config.topology.cluster_id(), config.settings.me);
     let (fresh, options) = (rand::random_range(1..=u32::MAX), folder::Options::default());
-    let Disk { log, saver, mut recovered } =
+    let Disk { log, mut saver, mut recovered } =
         folder::open(&config.data, cluster, me.0, fresh, options)?;
     recovered.reader = Box::new(Considerate::new(recovered.reader, around.faults.clone()));
     let (incarnation, original) = (recovered.label.incarnation, recovered.files_are_original);
-    tracing::info!(incarnation, original, records = recovered.records.len(), "opened the disk");
+    tracing::info!(incarnation, original, records = recovered.records.count(), "opened the disk");
     if incarnation == fresh {
         tracing::warn!(
             "the disk is new, so this node is nobody's member until leaders add it; \
@@ -260,7 +260,8 @@ fn open(config: &Config, around: &Surroundings) -> Result<Life, Error> {
         );
     }
     let (settings, topology) = (config.settings.clone(), config.topology.clone());
-    let node = Node::start(settings, topology, recovered, rand::random(), now(&around.shared))?;
+    let (save, now) = (|save| saver.save(save).map(drop), now(&around.shared));
+    let node = Node::start(settings, topology, recovered, save, rand::random(), now)?;
     around.measure_room();
     let disk = DiskThreads::start(log, saver, around)
         .map_err(|error| Error::Io(format!("cannot start the disk's threads: {error}")))?;

@@ -45,6 +45,8 @@ pub enum Harm {
     SlowDisk,
     /// No write or fetch finishes.
     StalledDisk,
+    /// The log and fetches work, but no save finishes.
+    StalledSaves,
     /// The disk is nearly full, and the node is told.
     LowDisk,
     /// The disk is full.

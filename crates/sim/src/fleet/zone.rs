@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use edgeward_node::{Instant, Node, Now, Response, Settings, Status, Ticket};
-use edgeward_storage::{Label, Lsn, Recovered};
+use edgeward_storage::{Label, Lsn, Records, Recovered};
 use edgeward_topology::{NodeId, Topology, ZoneId};
 
 use super::engine::Engine;
@@ -46,11 +46,12 @@ impl Zone {
                 label: Label { cluster: topology.cluster_id(), node: me.0, incarnation: 0 },
                 files_are_original: true,
                 reader: Box::new(engine.clone()),
-                records: Vec::new(),
+                records: Records::default(),
                 last: Lsn(0),
             };
             let (settings, seed) = (Settings { me, ..settings.clone() }, seed << 16 | me.0 as u64);
-            let node = Node::start(settings, topology.clone(), recovered, seed, clock(0));
+            let save = |_| unreachable!("there is nothing to replay");
+            let node = Node::start(settings, topology.clone(), recovered, save, seed, clock(0));
             let node = node.expect("an empty disk has no damage");
             Machine { node, engine, has_input: true, links: BTreeSet::new() }
         };

@@ -5,6 +5,7 @@ mod copies;
 mod creations;
 mod followers;
 mod lost_zone;
+mod memory;
 mod mistakes;
 mod moves;
 mod placement;

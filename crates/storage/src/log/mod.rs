@@ -6,6 +6,7 @@
 
 mod batch;
 mod pace;
+mod records;
 mod scan;
 mod sector;
 mod segment;
@@ -14,6 +15,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 pub use batch::Batch;
+pub use records::Records;
 pub(crate) use scan::Scan;
 pub(crate) use segment::Segment;
 use segment::{Supply, Workshop};

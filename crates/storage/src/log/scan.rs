@@ -18,11 +18,11 @@ pub(crate) struct Scan {
     /// The first record that is, or would be, in the log.
     pub(crate) first: Lsn,
     pub(crate) last: Lsn,
-    /// The records that the engine does not cover.
-    pub(crate) records: Vec<(Lsn, Bytes)>,
     /// How many checkpoints the last batch knew of.
     pub(crate) checkpoints: u64,
     pub(super) segments: Vec<Segment>,
+    /// Where the first batch starts.
+    pub(super) start: u64,
     /// For each batch, the position at which it ends and its last record.
     pub(super) batches: Vec<(u64, Lsn)>,
     /// Where the last batch starts and ends.
@@ -34,33 +34,27 @@ pub(crate) struct Scan {
 }
 
 impl Scan {
-    pub(crate) fn read(
-        files: &dyn Files,
-        salt: Salt,
-        block: usize,
-        covers: Lsn,
-    ) -> Result<Self, Error> {
+    pub(crate) fn read(files: &dyn Files, salt: Salt, block: usize) -> Result<Self, Error> {
         let (segments, leftovers) = find_segments(files, block)?;
-        let mut cursor = Cursor { files, salt, segments: &segments, loaded: None };
+        let mut cursor = Cursor::new(files, salt, &segments);
+        let mut position = cursor.first_batch()?;
         let mut scan = Self {
             first: Lsn(0),
             last: Lsn(0),
-            records: Vec::new(),
             checkpoints: 0,
             segments: segments.clone(),
+            start: position,
             batches: Vec::new(),
             newest: (0, 0),
             debris: Vec::new(),
             leftovers,
         };
-        let mut position = cursor.first_batch()?;
-        while let Some((header, records)) = cursor.batch(position)? {
+        while let Some((header, _)) = cursor.batch(position)? {
             if scan.batches.is_empty() {
                 scan.first = Lsn(header.after.0 + 1);
             } else if header.after != scan.last {
                 return Err(damaged(position, "a batch does not follow the one before"));
             }
-            scan.records.extend(records.into_iter().filter(|(lsn, _)| *lsn > covers));
             (scan.last, scan.checkpoints) = (header.last(), header.checkpoints);
             scan.newest = (position, position + header.span);
             position += header.span;
@@ -109,21 +103,25 @@ fn find_segments(files: &dyn Files, block: usize) -> Result<(Vec<Segment>, Vec<S
     Ok((run, leftovers))
 }
 
-fn damaged(position: u64, problem: &str) -> Error {
+pub(super) fn damaged(position: u64, problem: &str) -> Error {
     Error::Damaged(format!("in the log at position {position:x}, {problem}"))
 }
 
 type WholeBatch = (Header, Vec<(Lsn, Bytes)>);
 
 /// Reads sectors by position, with one segment in memory at a time.
-struct Cursor<'a> {
+pub(super) struct Cursor<'a> {
     files: &'a dyn Files,
     salt: Salt,
     segments: &'a [Segment],
     loaded: Option<(Segment, Vec<u8>)>,
 }
 
-impl Cursor<'_> {
+impl<'a> Cursor<'a> {
+    pub(super) fn new(files: &'a dyn Files, salt: Salt, segments: &'a [Segment]) -> Self {
+        Self { files, salt, segments, loaded: None }
+    }
+
     /// The positions of all sectors from `start` on.
     fn positions(&self, start: u64) -> impl Iterator<Item = u64> + use<> {
         (start..self.segments.last().map_or(0, |last| last.end)).step_by(SECTOR)
@@ -156,7 +154,7 @@ impl Cursor<'_> {
     }
 
     /// The batch at `start`, or `None` if some of it was provably never written.
-    fn batch(&mut self, start: u64) -> Result<Option<WholeBatch>, Error> {
+    pub(super) fn batch(&mut self, start: u64) -> Result<Option<WholeBatch>, Error> {
         let header = match self.sector(start)? {
             Some((stamp, _)) if stamp < start => return Ok(None),
             Some((stamp, payload)) if stamp == start => Header::decode(payload),

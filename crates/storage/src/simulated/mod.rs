@@ -13,7 +13,8 @@
 //! batch.push(|out| out.extend(b"promise"));
 //! disk.log.append(batch)?;
 //! drive.lose_power();
-//! assert_eq!(drive.open(7, 0, 99)?.recovered.records, [(Lsn(1), "promise".into())]);
+//! let records = drive.open(7, 0, 99)?.recovered.records;
+//! assert!(records.read().eq([Ok((Lsn(1), "promise".into()))]));
 //! # Ok::<(), edgeward_storage::Error>(())
 //! ```
 

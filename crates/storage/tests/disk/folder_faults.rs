@@ -196,8 +196,9 @@ fn a_killed_process_leaves_an_original_and_whole_disk() {
         let confirmed = numbers.last().unwrap_or(early);
         let recovered = open(home.path()).unwrap().recovered;
         assert!(recovered.files_are_original && recovered.last.0 >= confirmed);
-        assert!(recovered.records.iter().all(|(lsn, record)| *record == numbered(lsn.0)));
-        let covers = recovered.last.0 - recovered.records.len() as u64;
+        let records = recovered.records.read().collect::<Result<Vec<_>, _>>().unwrap();
+        assert!(records.iter().all(|(lsn, record)| *record == numbered(lsn.0)));
+        let covers = recovered.last.0 - records.len() as u64;
         assert!(covers >= checkpoint);
         let head = recovered.reader.get(Table::Rows, &[]).unwrap();
         assert!(covers == 0 || (covers..=recovered.last.0).any(|lsn| head == Some(numbered(lsn))));

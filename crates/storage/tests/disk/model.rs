@@ -86,9 +86,11 @@ impl Model {
     pub(crate) fn check(&mut self, disk: &Disk) -> Result<(), Error> {
         let (recovered, last) = (&disk.recovered, disk.recovered.last.0 as usize);
         assert!(last == self.confirmed || last == self.records.len(), "lost confirmed records");
-        let covers = last - recovered.records.len();
+        let records = recovered.records.read().collect::<Result<Vec<_>, _>>()?;
+        assert_eq!(records.len() as u64, recovered.records.count());
+        let covers = last - records.len();
         let expected = (covers..last).map(|at| (Lsn(at as u64 + 1), self.records[at].clone()));
-        assert!(recovered.records.iter().cloned().eq(expected), "wrong records");
+        assert!(records.into_iter().eq(expected), "wrong records");
         let entries = read_all(&*recovered.reader)?;
         let state = self.states.iter().find(|s| s.covers == covers && s.entries == entries);
         self.states = vec![state.expect("a state that some prefix of the saves left").clone()];

@@ -51,6 +51,19 @@ fn crashes_lose_nothing_confirmed_and_never_look_like_damage() {
 }
 
 #[test]
+fn records_stay_on_the_disk_until_they_are_read_and_are_checked_then() {
+    let drive = Drive::new(0);
+    let mut log = open(&drive).unwrap().log;
+    let mut batch = Batch::after(Lsn(0));
+    batch.push(|out| out.resize(100_000, 7));
+    log.append(batch).unwrap();
+    let records = open(&drive).unwrap().recovered.records;
+    assert!(matches!(records.read().collect::<Vec<_>>()[..], [Ok((Lsn(1), _))]));
+    (0..100).for_each(|_| drive.corrupt_log());
+    assert!(matches!(records.read().next(), Some(Err(Error::Damaged(_)))));
+}
+
+#[test]
 fn a_seed_decides_everything() {
     assert_eq!(crash_repeatedly(1), crash_repeatedly(1));
     assert_ne!(crash_repeatedly(1), crash_repeatedly(2));

@@ -17,6 +17,7 @@ use receive::Incoming;
 use send::Outgoing;
 
 use super::Partition;
+use crate::Phase;
 use crate::context::{Context, Places};
 use crate::disk::Key;
 use crate::frame::CopyStep;
@@ -53,6 +54,11 @@ impl Partition {
         self.copies.as_deref().is_some_and(is_active)
     }
 
+    /// A replay cannot tell whether a later record installs the copy whose pages it has met.
+    pub(super) fn may_need_spare_pages(&self, cx: &Context) -> bool {
+        self.is_copying() || self.copies.is_some() && cx.phase == Phase::Checking
+    }
+
     /// Asks again for pages that have not come, and forgets copies that have ended.
     pub(super) fn tend_copies(&mut self, cx: &mut Context) {
         let Some(copies) = &mut self.copies else { return };
@@ -81,7 +87,7 @@ impl Partition {
 
     /// Only as part of a save, so that no saved head outlives its pages.
     pub(super) fn delete_spare_pages(&mut self, cx: &mut Context) {
-        if self.copies.is_none() || self.is_copying() {
+        if self.copies.is_none() || self.may_need_spare_pages(cx) {
             return;
         }
         let Some(needed) = self.with_state(cx, |state, _| Ok(state.page_ids())) else { return };

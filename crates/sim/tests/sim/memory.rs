@@ -1,0 +1,123 @@
+//! What a node keeps in memory when its saves fall behind, and when it starts again afterwards.
+
+use edgeward_node::{Address, Failure};
+use edgeward_sim::{Cluster, Harm, Plan, Violation, Way};
+use edgeward_topology::{NodeId, Tolerance};
+
+const PARTITIONS: usize = 16;
+/// A filled partition takes a little more than a sixth of this.
+const SLACK: usize = 6 << 20;
+
+fn three_nodes(cache_bytes: usize, checkpoint_bytes: usize) -> Result<Cluster, Violation> {
+    let mut plan = Plan::calm([1, 3, 1], &[Tolerance::LOCAL; PARTITIONS]);
+    plan.partitions.iter_mut().for_each(|partition| partition.is_large = true);
+    let settings = &mut plan.settings;
+    (settings.cache_bytes, settings.cache_slack_bytes) = (cache_bytes, SLACK);
+    (settings.checkpoint_bytes, settings.follow) = (checkpoint_bytes, false);
+    let mut cluster = Cluster::start(plan)?;
+    cluster.settle().map(|()| cluster)
+}
+
+fn cached(cluster: &Cluster, node: NodeId) -> usize {
+    cluster.node(node).expect("it runs").status().census.cached_bytes as usize
+}
+
+/// Stalls the saves of `node`, and has it follow large writes until it caches more than `bytes`.
+/// Returns how many partitions that took.
+fn swell(cluster: &mut Cluster, node: NodeId, bytes: usize) -> Result<usize, Violation> {
+    cluster.inflict(Harm::StalledSaves.on(node));
+    let leader = (cluster.all() - node).iter().next().expect("there are three");
+    let mut filled = 0;
+    while cached(cluster, node) <= bytes {
+        cluster.fill(filled, cluster.site_of(leader))?;
+        cluster.wait(1000)?;
+        filled += 1;
+    }
+    Ok(filled)
+}
+
+/// Returns what the node caches once it has replayed its log.
+fn restart(cluster: &mut Cluster, node: NodeId) -> Result<usize, Violation> {
+    let member = cluster.node(node).expect("it runs").status().member;
+    cluster.inflict(Harm::PowerCut.on(node));
+    cluster.heal();
+    cluster.wait_until(|cluster| cluster.node(node).is_some())?;
+    assert_eq!(cluster.node(node).expect("it runs").status().member, member, "it lost its disk");
+    Ok(cached(cluster, node))
+}
+
+#[test]
+fn a_replay_keeps_to_the_size_of_the_cache() -> Result<(), Violation> {
+    let (node, cache_bytes) = (NodeId(2), 2 << 20);
+    let mut cluster = three_nodes(cache_bytes, 128 << 20)?;
+    let filled = swell(&mut cluster, node, cache_bytes + SLACK)?;
+    // Each start finds whichever of the last one's saves the power cut has spared.
+    for _ in 0..3 {
+        let cached = restart(&mut cluster, node)?;
+        assert!(cached <= cache_bytes, "the replay left {cached} bytes in memory");
+    }
+    (0..filled).try_for_each(|partition| cluster.move_to(partition, node))?;
+    cluster.finish()
+}
+
+#[test]
+fn a_replay_that_evicts_in_the_middle_of_a_copy_keeps_its_pages() -> Result<(), Violation> {
+    let node = NodeId(2);
+    // A window of the log then holds the first two writes, and a quarter of the copy.
+    let mut cluster = three_nodes(0, 2 << 20)?;
+    let site = cluster.site_of(NodeId(0));
+    cluster.fill(0, site)?;
+    cluster.wait(10_000)?;
+    cluster.inflict(Harm::StalledSaves.on(node));
+    (0..2).try_for_each(|_| cluster.put(0))?;
+    cluster.wait(100)?;
+    cluster.inflict_for(Harm::Cut(cluster.all(), Way::Both).on(node), 1000);
+    cluster.fill(0, site)?;
+    cluster.wait(3000)?;
+    assert!(cluster.node(NodeId(0)).expect("it runs").status().totals.copied_bytes > 1_000_000);
+    restart(&mut cluster, node)?;
+    cluster.move_to(0, node)?;
+    cluster.finish()
+}
+
+#[test]
+fn a_cache_far_over_its_size_refuses_only_partitions_that_it_lacks() -> Result<(), Violation> {
+    let (node, cold) = (NodeId(2), PARTITIONS - 1);
+    let mut cluster = three_nodes(0, 128 << 20)?;
+    cluster.put(cold)?;
+    cluster.move_to(cold, node)?;
+    cluster.wait(1000)?;
+    let warm = swell(&mut cluster, node, SLACK / 2)? - 1;
+    cluster.move_to(warm, node)?;
+    let before = cached(&cluster, node);
+    assert_eq!(cluster.try_put(node, cold)?, Err(Failure::Overloaded));
+    assert_eq!(cached(&cluster, node), before);
+    assert!(cluster.try_put(node, warm)?.is_ok());
+    cluster.heal();
+    cluster.wait(1000)?;
+    assert!(cluster.try_put(node, cold)?.is_ok());
+    cluster.finish()
+}
+
+/// Each new partition needs its entry, so a refusal there would reach nodes that have memory to spare.
+#[test]
+fn it_never_refuses_the_directory() -> Result<(), Violation> {
+    for excess in [SLACK / 2, SLACK] {
+        let mut cluster = three_nodes(0, 128 << 20)?;
+        let leads = |cluster: &Cluster, node: NodeId| {
+            let replica = cluster.node(node).and_then(|it| it.replica(Address::directory(0).id()));
+            replica.is_some_and(|it| it.leader().is_some())
+        };
+        let node = cluster.all().iter().find(|it| leads(&cluster, *it)).expect("it has settled");
+        (0..PARTITIONS / 2).try_for_each(|partition| cluster.put(partition))?;
+        swell(&mut cluster, node, excess)?;
+        (PARTITIONS / 2..PARTITIONS).try_for_each(|partition| cluster.put(partition))?;
+        assert!(
+            leads(&cluster, node) && cached(&cluster, node) > excess,
+            "it had to recover first"
+        );
+        cluster.heal();
+        cluster.finish()?;
+    }
+    Ok(())
+}
