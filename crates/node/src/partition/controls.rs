@@ -178,7 +178,7 @@ impl Partition {
             self.start_plan(heir, Reason::Asked, cx);
         }
         match &mut self.term().plan {
-            Some(plan) => plan.add_asker(key),
+            Some(plan) => plan.add_asker(key, site),
             None => return Err(crate::placement::too_few_nodes()),
         }
         Ok(())

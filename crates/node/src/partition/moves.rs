@@ -46,6 +46,8 @@ pub(super) struct Plan {
     /// What a node must hold to count as warm. It is sent the rest as it comes.
     target: Slot,
     askers: Vec<JobKey>,
+    /// Where they want it. That is the heir's site, unless they wait for a lost disk to be replaced.
+    asked_for: Option<SiteId>,
     /// Whether it counts against the node's limit.
     is_background: bool,
     since: Instant,
@@ -54,8 +56,9 @@ pub(super) struct Plan {
 }
 
 impl Plan {
-    pub(super) fn add_asker(&mut self, job: JobKey) {
+    pub(super) fn add_asker(&mut self, job: JobKey, site: SiteId) {
         self.askers.push(job);
+        self.asked_for = Some(site);
     }
 }
 
@@ -98,7 +101,20 @@ impl Partition {
     }
 
     pub(crate) fn start_plan(&mut self, heir: NodeId, reason: Reason, cx: &mut Context) {
-        self.start(heir, reason, None, cx);
+        match self.must_mend_first(reason, cx) {
+            true => self.start(cx.me.node, Reason::Repaired, None, cx),
+            false => self.start(heir, reason, None, cx),
+        }
+    }
+
+    /// A move depends on more nodes than a repair does, and may wait long for them. Meanwhile the
+    /// next disk could go.
+    fn must_mend_first(&self, reason: Reason, cx: &Context) -> bool {
+        reason != Reason::Drained && self.can_mend(cx)
+    }
+
+    fn can_mend(&self, cx: &Context) -> bool {
+        self.placer(cx).is_ok_and(|placer| placer.mend().is_some())
     }
 
     pub(crate) fn start_swap(&mut self, swap: Swap, cx: &mut Context) {
@@ -173,11 +189,17 @@ impl Partition {
         term.plan.as_ref().is_some_and(|it| matches!(it.reason, Reason::Asked | Reason::Followed))
     }
 
-    /// Cancels the plan, unless it leads to `site` anyway.
+    /// Turns away those who asked for another site, and cancels the plan unless it leads to `site`
+    /// anyway or replaces a lost disk.
     pub(super) fn overtake_plan(&mut self, site: SiteId, cx: &mut Context) {
         let Some(plan) = &self.term().plan else { return };
-        if cx.site_of(plan.heir) != Some(site) {
-            self.cancel_plan(&Failure::Overtaken(cx.catalog.topology.site(site).name.clone()), cx);
+        let (heir, asked_for) = (plan.heir, plan.asked_for);
+        let failure = Failure::Overtaken(cx.catalog.topology.site(site).name.clone());
+        if asked_for != Some(site) {
+            self.turn_askers_away(&failure, cx);
+        }
+        if cx.site_of(heir) != Some(site) && !(heir == cx.me.node && self.can_mend(cx)) {
+            self.cancel_plan(&failure, cx);
         }
     }
 
@@ -233,7 +255,8 @@ impl Partition {
         let now = cx.now();
         let is_declaring = self.leader().is_declaring();
         let Some(plan) = &mut self.term().plan else { return };
-        let (heir, tidying, is_late) = (plan.heir, plan.tidying, now >= plan.deadline);
+        let (heir, reason, tidying) = (plan.heir, plan.reason, plan.tidying);
+        let is_late = now >= plan.deadline;
         if now < plan.replan_at {
             let at = plan.replan_at;
             return self.wake(at, cx);
@@ -252,6 +275,10 @@ impl Partition {
                 self.rescue(cx);
             }
             return;
+        }
+        if heir != cx.me.node && self.must_mend_first(reason, cx) {
+            self.end_plan(cx);
+            return self.start_plan(heir, reason, cx);
         }
         let is_wanted = heir == cx.me.node || cx.catalog.topology.is_active(heir);
         let configuration = self.configure(heir, tidying, cx).filter(|_| is_wanted);
@@ -381,6 +408,7 @@ impl Partition {
             tidying: None,
             target,
             askers,
+            asked_for: None,
             is_background,
             since: cx.now(),
             replan_at,
@@ -390,9 +418,13 @@ impl Partition {
         self.wake(replan_at, cx);
     }
 
-    fn cancel_plan(&mut self, failure: &Failure, cx: &mut Context) {
+    fn turn_askers_away(&mut self, failure: &Failure, cx: &mut Context) {
         let askers = self.term().plan.as_mut().map(|plan| std::mem::take(&mut plan.askers));
         askers.into_iter().flatten().for_each(|job| cx.answer(job, Err(failure.clone())));
+    }
+
+    fn cancel_plan(&mut self, failure: &Failure, cx: &mut Context) {
+        self.turn_askers_away(failure, cx);
         self.end_plan(cx);
         self.replica.warm(&[], &mut cx.outbox);
         self.cancel_unwanted_copies();

@@ -94,3 +94,26 @@ fn a_disk_in_doubt_is_replaced_without_the_wait_that_a_silent_one_gets() -> Resu
     assert!(has_replaced(&cluster, 0, copied));
     cluster.finish()
 }
+
+#[test]
+fn a_slow_move_does_not_hold_up_a_repair() -> Result<(), Violation> {
+    let mut plan = Plan::calm([2, 3, 1], &[Tolerance::LOCAL]);
+    plan.partitions[0].is_large = true;
+    // The move's copies take several seconds.
+    (plan.settings.copy_bytes_per_second, plan.settings.cache_bytes) = (300_000, 0);
+    plan.settings.follow = false;
+    let (mut cluster, [leader, _, wiped]) = led_by_one(plan)?;
+    cluster.fill(0, cluster.site_of(leader))?;
+    cluster.settle()?;
+    let far = Vec::from_iter(cluster.zone(ZoneId(1)).iter());
+    cluster.start_move(0, far[0]);
+    cluster.wait(200)?;
+    cluster.wipe(wiped);
+    for heir in far.iter().cycle().take(15) {
+        cluster.wait(300)?;
+        cluster.start_move(0, *heir);
+    }
+    assert!(has_replaced(&cluster, 0, wiped));
+    cluster.move_to(0, far[0])?;
+    cluster.finish()
+}
