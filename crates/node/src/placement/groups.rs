@@ -291,7 +291,8 @@ pub(crate) fn unavailable<'a>(
 }
 
 /// The same groups in a new order, for when there is no time to find others: this node's first,
-/// then those that are alive. `None` if too few are.
+/// then those that are alive. `None` if too few are. A node whose disk is gone takes part with its
+/// new one, which saves the repair that would follow.
 pub(crate) fn regroup(
     current: &Configuration,
     is_alive: impl Fn(Member) -> bool,
@@ -303,7 +304,13 @@ pub(crate) fn regroup(
     groups.sort_by_key(|group| (!group.contains(&cx.me), !is_alive(group)));
     let can_commit =
         groups[..current.tolerance().data_groups()].iter().all(|group| is_alive(group));
-    can_commit.then(|| Configuration::new(groups.into_iter().map(<[Member]>::to_vec).collect()))
+    let renew = |member: &Member| {
+        let new = cx.peers.member(member.node);
+        let is_fit = cx.peers.is_confirmed(new) && cx.catalog.topology.is_active(new.node);
+        if is_fit { new } else { *member }
+    };
+    let groups = groups.into_iter().map(|group| group.iter().map(renew).collect());
+    can_commit.then(|| Configuration::new(groups.collect()))
 }
 
 /// The data members in the order in which they stand. It differs between partitions, so that a
