@@ -13,6 +13,7 @@ mod large_answers;
 mod moves;
 mod prefetch;
 mod registration;
+mod review;
 mod scrub;
 mod serve;
 mod table;

@@ -9,9 +9,9 @@ use edgeward_paxos::{Configuration, Member, Reach, Slot};
 use edgeward_topology::{NodeId, SiteId};
 
 use super::Partition;
-use crate::context::{Context, JobKey, Urgency};
+use crate::context::{Context, JobKey};
 use crate::frame::Pace;
-use crate::placement::{Placer, Swap, is_full, is_lost, regroup};
+use crate::placement::{Placer, Swap, is_full, regroup};
 use crate::time::ms;
 use crate::{Failure, Instant, Phase, Reason};
 
@@ -24,8 +24,6 @@ const WAIT_FOR_ALL: Duration = ms(1000);
 const DECLARE_WITHIN: Duration = ms(1000);
 /// A handoff to the leader itself may be this much later.
 const REPAIR_OVERRUN: Duration = ms(10_000);
-/// A leader that cannot commit for this long makes way, in case another node can.
-const RESIGN_AFTER: Duration = ms(1000);
 /// No partition is moved for balance until it has stayed this long.
 const BALANCE_DWELL: Duration = ms(10_000);
 /// A larger partition keeps its followers after a move: there are few, and each copy is dear.
@@ -63,30 +61,6 @@ impl Plan {
 }
 
 impl Partition {
-    /// Its turn in the node's queue of repairs.
-    pub(crate) fn start_repair(&mut self, line: Urgency, cx: &mut Context) {
-        let Some(term) = &mut self.term else { return };
-        term.in_repair_lines.leave(line);
-        if term.plan.is_some() || term.stuck_since != Instant::NEVER {
-            return;
-        }
-        let (pinned, Ok(placer)) = (term.pinned, self.placer(cx)) else { return };
-        let pinned = pinned.filter(|site| *site != cx.site);
-        let plan = if placer.must_leave() {
-            placer.successor().map(|heir| (heir, Reason::Drained))
-        } else if let Some(heir) = pinned.and_then(|site| placer.heir_at(site).ok()) {
-            Some((heir, Reason::Asked))
-        } else {
-            let better = self.configure(cx.me.node, None, cx);
-            let is_better = better.is_some_and(|it| it != *self.leader().configuration());
-            // An abandoned hop is collected only by a later one.
-            (is_better || self.has_abandoned_hop()).then_some((cx.me.node, Reason::Repaired))
-        };
-        if let Some((heir, reason)) = plan {
-            self.start_plan(heir, reason, cx);
-        }
-    }
-
     /// Its requests a second, if it may be moved for balance.
     pub(crate) fn rate_if_movable(&self, cx: &Context) -> Option<f32> {
         let term = self.term.as_ref()?;
@@ -298,65 +272,6 @@ impl Partition {
         }
     }
 
-    /// Checks that the configuration still works, and that it is still the right one.
-    pub(super) fn review(&mut self, cx: &mut Context) {
-        let is_up = |member| cx.peers.is_up(member);
-        let own = self.leader().ballot();
-        let (newest, _) = self.intents().newest();
-        if newest > own && !newest.same_round(own) {
-            // Somebody's candidacy left an intent that only a higher ballot can collect.
-            return self.stand_again(newest, cx);
-        }
-        if self.leader().configuration().is_replication_quorum(is_up) {
-            self.term().stuck_since = Instant::NEVER;
-            return self.review_soon(cx);
-        }
-        let can_rescue =
-            self.intents().below(own.next_hop()).all(|it| it.is_election_quorum(is_up))
-                && regroup(self.leader().configuration(), is_up, cx).is_some();
-        if can_rescue {
-            self.term().stuck_since = Instant::NEVER;
-            let is_rescuing = self.leader().is_declaring()
-                && self
-                    .term
-                    .as_ref()
-                    .and_then(|it| it.plan.as_ref())
-                    .is_some_and(|plan| plan.configuration.is_replication_quorum(is_up));
-            if !is_rescuing {
-                cx.storm.add_replica(cx.now());
-                self.rescue(cx);
-            }
-            return;
-        }
-        let since = self.term().stuck_since.min(cx.now());
-        self.term().stuck_since = since;
-        match cx.now() - since >= RESIGN_AFTER {
-            true => self.resign(cx),
-            false => self.wake(since + RESIGN_AFTER, cx),
-        }
-    }
-
-    /// Queues it for a closer look, if a glance finds anything to improve.
-    pub(super) fn review_soon(&mut self, cx: &mut Context) {
-        let Some(term) = &self.term else { return };
-        let is_due = term.plan.is_none()
-            && (term.pinned.is_some_and(|site| site != cx.site)
-                || self.has_abandoned_hop()
-                || self.placer(cx).is_ok_and(|placer| placer.may_improve()));
-        if is_due {
-            let (line, index, now) = (self.urgency(cx), self.index, cx.now());
-            cx.to_repair.join(line, index, &mut self.term().in_repair_lines, now);
-        }
-    }
-
-    /// How much the disks that it has lost endanger it. Until it is collected, an old
-    /// configuration is needed for elections as much as the new one.
-    pub(super) fn urgency(&self, cx: &Context) -> Urgency {
-        let is_lost = |member| is_lost(member, cx);
-        let each = self.intents().live().map(|live| Urgency::of_losses(live, is_lost));
-        each.max().expect("the floor is live")
-    }
-
     /// Forgets the applied slots if `next` has new data members. They would all be sent at once,
     /// whereas a copy waits for its turn.
     pub(super) fn leave_holes_to_copies(&mut self, next: &Configuration) {
@@ -370,13 +285,21 @@ impl Partition {
         if cx.settings.collect { self.leader().has_collected() } else { self.leader().is_current() }
     }
 
-    fn has_abandoned_hop(&self) -> bool {
+    pub(super) fn has_abandoned_hop(&self) -> bool {
         !self.leader().is_declaring() && self.intents().newest().0 > self.leader().ballot()
+    }
+
+    /// Whether it is declaring a configuration that could commit.
+    pub(super) fn is_rescuing(&self, cx: &Context) -> bool {
+        let can_commit =
+            |it: &Plan| it.configuration.is_replication_quorum(|it| cx.peers.is_up(it));
+        self.leader().is_declaring()
+            && self.term.as_ref().and_then(|term| term.plan.as_deref()).is_some_and(can_commit)
     }
 
     /// Hands off to itself at once, with the groups that are alive as the data groups. This also
     /// abandons an open hop.
-    fn rescue(&mut self, cx: &mut Context) {
+    pub(super) fn rescue(&mut self, cx: &mut Context) {
         let current = self.leader().configuration();
         let regrouped = regroup(current, |member| cx.peers.is_up(member), cx);
         let configuration = regrouped.unwrap_or_else(|| current.clone());
