@@ -186,10 +186,11 @@ func (c *call) start(ctx context.Context) bool {
 			}
 			continue
 		}
-		c.trouble = cmp.Or(weather.trouble, c.trouble)
-		if weather.trouble != nil && weather.trouble.Fate == ErrRefused {
+		trouble := weather.troubleFor(router.dialer.token.Load())
+		c.trouble = cmp.Or(trouble, c.trouble)
+		if trouble != nil && trouble.Fate == ErrRefused {
 			// Such as an expired token, which no amount of waiting mends.
-			c.verdict = weather.trouble
+			c.verdict = trouble
 			return false
 		}
 		select {

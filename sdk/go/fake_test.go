@@ -11,7 +11,9 @@ import (
 
 	pb "edgeward.dev/edgeward/edgewardv1"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/test/bufconn"
+	"google.golang.org/protobuf/proto"
 )
 
 // A script says what a node does with a call. It gives a reply, or one of the two below.
@@ -32,6 +34,10 @@ type fakeCluster struct {
 	mu     sync.Mutex
 	calls  []*pb.Call
 	frozen map[uint32]bool
+	// If set, judges the token of each new stream.
+	admit func(token string) *pb.Error
+	// That of each call's stream.
+	tokens []string
 }
 
 type fakeNode struct {
@@ -79,8 +85,14 @@ func (n *fakeNode) GetTopology(context.Context, *pb.GetTopologyRequest) (*pb.Top
 }
 
 func (n *fakeNode) Stream(stream pb.Data_StreamServer) error {
+	token := metadata.ValueFromIncomingContext(stream.Context(), "authorization")[0]
+	if refusal := n.refusal(token); refusal != nil {
+		encoded, err := proto.Marshal(refusal)
+		stream.SetTrailer(metadata.Pairs("edgeward-error-bin", string(encoded)))
+		return err
+	}
 	for batch := new(pb.CallBatch); ; {
-		replies, open := n.answer(batch)
+		replies, open := n.answer(batch, token)
 		if !open {
 			return nil
 		}
@@ -94,12 +106,22 @@ func (n *fakeNode) Stream(stream pb.Data_StreamServer) error {
 	}
 }
 
-func (n *fakeNode) answer(batch *pb.CallBatch) (replies *pb.ReplyBatch, open bool) {
+func (n *fakeNode) refusal(token string) *pb.Error {
+	n.mu.Lock()
+	admit := n.admit
+	n.mu.Unlock()
+	if admit == nil {
+		return nil
+	}
+	return admit(token)
+}
+
+func (n *fakeNode) answer(batch *pb.CallBatch, token string) (replies *pb.ReplyBatch, open bool) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	replies = &pb.ReplyBatch{Pong: batch.Ping}
 	for _, call := range batch.Calls {
-		n.calls = append(n.calls, call)
+		n.calls, n.tokens = append(n.calls, call), append(n.tokens, token)
 		switch reply := n.script(n.id, call); reply {
 		case hangUp:
 			return nil, false

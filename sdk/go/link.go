@@ -33,7 +33,8 @@ type link struct {
 
 func (l *link) keepOpen(ctx context.Context, r *router) {
 	for failures := 0; ; failures++ {
-		opened, why := l.carry(ctx, r)
+		token := r.dialer.token.Load()
+		opened, why := l.carry(ctx, r, token)
 		if ctx.Err() != nil {
 			return
 		}
@@ -41,7 +42,7 @@ func (l *link) keepOpen(ctx context.Context, r *router) {
 			failures = 0
 		}
 		l.failed.Store(true)
-		r.handleTrouble(why)
+		r.changeWeather(why, token)
 		if !sleep(ctx, backoff(reconnectMin, reconnectMax, failures)) {
 			return
 		}
@@ -49,7 +50,7 @@ func (l *link) keepOpen(ctx context.Context, r *router) {
 }
 
 // carry runs one connection until it breaks, and says why it did.
-func (l *link) carry(ctx context.Context, r *router) (opened bool, why *Error) {
+func (l *link) carry(ctx context.Context, r *router, token *string) (opened bool, why *Error) {
 	ctx, hangUp := context.WithCancel(r.dialer.sign(ctx))
 	defer hangUp()
 	began, patience := time.Now(), time.AfterFunc(connectTimeout, hangUp)
@@ -74,12 +75,18 @@ func (l *link) carry(ctx context.Context, r *router) (opened bool, why *Error) {
 	s := newStream(l.node, l.site, max(l.roundTrip, time.Since(began)/(2*handshakeRoundTrips)), hangUp)
 	l.stream.Store(s)
 	defer l.stream.CompareAndSwap(s, nil)
+	if r.dialer.token.Load() != token {
+		// SetToken came too early to find this stream, so it must not take any call.
+		why = newError(ErrUnreachable, ErrRetry, "the token was replaced")
+		s.handleEnd(why)
+		return true, why
+	}
 	l.failed.Store(false)
 	r.tasks.Go(func() { s.write(rpc) })
 	for ; err == nil; batch, err = rpc.Recv() {
 		r.handleEdition(batch.Edition, l.address)
 		if s.handleBatch(batch) {
-			r.handleTrouble(nil)
+			r.changeWeather(nil, token)
 		}
 	}
 	why = connectionError(l.address, err, rpc.Trailer())

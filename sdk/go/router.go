@@ -60,7 +60,17 @@ type edition struct {
 type weather struct {
 	// Why the last connection failed. Nil if one has become usable since.
 	trouble *Error
+	// What that connection was opened with.
+	token   *string
 	changed chan struct{}
+}
+
+// troubleFor passes over a failure with an earlier token, which says nothing of this one.
+func (w *weather) troubleFor(token *string) *Error {
+	if w.token != token {
+		return nil
+	}
+	return w.trouble
 }
 
 func startRouter(ctx context.Context, d *dialer, seeds []string, site string) (*router, *Error) {
@@ -97,7 +107,6 @@ func (r *router) close() {
 
 // reconnect replaces every stream, since each is bound to the token that opened it.
 func (r *router) reconnect() {
-	r.handleTrouble(nil)
 	for _, l := range slices.Concat(r.routes.Load().tiers...) {
 		if s := l.stream.Load(); s != nil {
 			s.hangUp()
@@ -124,8 +133,8 @@ func (r *router) choose(hash uint64, hints *leaders, fits func(*stream) bool) *s
 	return nil
 }
 
-func (r *router) handleTrouble(trouble *Error) {
-	close(r.weather.Swap(&weather{trouble, make(chan struct{})}).changed)
+func (r *router) changeWeather(trouble *Error, token *string) {
+	close(r.weather.Swap(&weather{trouble, token, make(chan struct{})}).changed)
 }
 
 func (r *router) handleEdition(number uint64, address string) {
