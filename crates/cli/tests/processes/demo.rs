@@ -13,6 +13,8 @@ use crate::support::{BINARY, until};
 struct Demo {
     process: Child,
     folder: PathBuf,
+    /// Stands in for `/tmp`.
+    scratch: tempfile::TempDir,
     /// Up to "Ready".
     lines: Vec<String>,
     _output: BufReader<ChildStdout>,
@@ -22,11 +24,13 @@ impl Demo {
     fn start(folder: &Path, host: &str) -> Self {
         let mut command = Command::new(BINARY);
         command.args(["demo", "--host", host, "--keep"]).arg(folder).stdout(Stdio::piped());
-        let mut process = command.env("XDG_STATE_HOME", folder).spawn().unwrap();
+        let scratch = tempfile::tempdir().unwrap();
+        command.env("XDG_STATE_HOME", folder).env("TMPDIR", scratch.path());
+        let mut process = command.spawn().unwrap();
         let mut output = BufReader::new(process.stdout.take().unwrap());
         let lines = output.by_ref().lines().map(Result::unwrap);
         let lines = lines.take_while(|line| !line.starts_with("Ready")).collect();
-        Self { process, folder: folder.into(), lines, _output: output }
+        Self { process, folder: folder.into(), scratch, lines, _output: output }
     }
 
     /// Runs the suggested commands that `keep` picks, and returns what they print.
@@ -54,6 +58,7 @@ impl Demo {
         // An orphan that nobody has reaped yet has no executable any more.
         let runs = |pid| Path::new(&format!("/proc/{pid}/exe")).exists();
         until("the nodes to end", || !pids.iter().any(runs));
+        assert_eq!(self.scratch.path().read_dir().unwrap().count(), 0, "it left a folder behind");
         status.success()
     }
 }

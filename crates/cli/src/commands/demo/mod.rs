@@ -59,8 +59,15 @@ pub(crate) fn run(args: &Args) -> Result<()> {
         let mut interrupt = signal(SignalKind::interrupt())?;
         let mut terminate = signal(SignalKind::terminate())?;
         let mut hangup = signal(SignalKind::hangup())?;
-        let scratch = tempfile::Builder::new().prefix("edgeward-demo-").tempdir()?;
-        let folder = std::path::absolute(args.keep.as_deref().unwrap_or(scratch.path()))?;
+        // Made only if it is needed, since a demo that is killed cannot remove it.
+        let scratch;
+        let folder = std::path::absolute(match &args.keep {
+            Some(folder) => folder,
+            None => {
+                scratch = tempfile::Builder::new().prefix("edgeward-demo-").tempdir()?;
+                scratch.path()
+            }
+        })?;
         let console = Console::bind(args.host, args.port + CONSOLE_PORT_OFFSET).await?;
         let cluster = Arc::new(start(args, &folder)?);
         let addresses = cluster.topology().nodes().map(|node| node.client_address.clone());
