@@ -81,6 +81,18 @@ fn a_short_chaos_breaks_no_promise() {
     assert_eq!(passed_figures(folder.path(), 150)["unavailable_after_heal"], 0);
 }
 
+/// Three zones leave a `regional` partition nowhere to go.
+#[test]
+fn a_zone_that_comes_back_is_not_taken_for_a_repair() {
+    let _turn = MACHINE.lock().unwrap_or_else(PoisonError::into_inner);
+    let folder = tempfile::tempdir().unwrap();
+    let outage = "--set faults=[{kind='zone-outage',from=0.1,until=0.3}]";
+    let flags =
+        format!("{SMALL} {outage} --set partitions.doomed=0 --duration 10s --seed 1 --out .");
+    expect_success(start(folder.path(), "run", "zone-loss", &flags));
+    assert_eq!(passed_figures(folder.path(), 150)["repair_s"], 1e99);
+}
+
 #[test]
 fn three_machines_kill_every_node_and_merge_their_reports() {
     let _turn = MACHINE.lock().unwrap_or_else(PoisonError::into_inner);
@@ -114,5 +126,8 @@ fn the_load_can_run_apart_from_its_nodes() {
     nodes.kill().unwrap();
     nodes.wait().unwrap();
     load.unwrap();
-    passed_figures(folder.path(), 150);
+    let figures = passed_figures(folder.path(), 150);
+    for name in ["elections", "server_cpu_us_per_write", "rss_mb_per_node"] {
+        assert!(figures[name].is_null(), "{name} was never measured, and must meet no target");
+    }
 }

@@ -7,6 +7,11 @@ use crate::plan::SECOND_US;
 const BINS_MAX: u64 = 120;
 pub(crate) const TENTHS: u8 = 10;
 
+/// The second that a time falls in.
+pub(crate) fn second(at_us: u64) -> usize {
+    (at_us / SECOND_US) as usize
+}
+
 /// The width of a bin of the latency plots.
 pub(crate) fn bin_us(end_us: u64) -> u64 {
     end_us.div_ceil(BINS_MAX).next_multiple_of(SECOND_US)

@@ -1,6 +1,7 @@
 //! What a run measures, in a form that adds up across threads and machines.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use hdrhistogram::Histogram;
 use hdrhistogram::serialization::{Serializer as _, V2Serializer};
@@ -169,13 +170,18 @@ impl Tally {
         self.durations.get(&measure).map(|durations| durations.quantile(quantile))
     }
 
-    pub(crate) fn sum(&self, count: Count, seconds: std::ops::Range<usize>) -> f64 {
+    /// Whether it was counted at all, if only as zero.
+    pub(crate) fn has(&self, count: Count) -> bool {
+        self.counts.contains_key(&count)
+    }
+
+    pub(crate) fn sum(&self, count: Count, seconds: Range<usize>) -> f64 {
         let all = self.counts.get(&count).into_iter().flatten();
         all.take(seconds.end).skip(seconds.start).sum::<u64>() as f64
     }
 
     /// For each second.
-    pub(crate) fn mean(&self, count: Count, seconds: std::ops::Range<usize>) -> f64 {
+    pub(crate) fn mean(&self, count: Count, seconds: Range<usize>) -> f64 {
         self.sum(count, seconds.clone()) / seconds.len().max(1) as f64
     }
 }

@@ -2,7 +2,7 @@
 //! the players, and never where a leader happened to be.
 
 use super::driver::Driver;
-use crate::bins::{bin_us, tenth_of};
+use crate::bins::{bin_us, second, tenth_of};
 use crate::plan::{Class, MoveKind, Plan, SECOND_US};
 use crate::tally::{Count, Measure, Series, Tally};
 
@@ -17,10 +17,6 @@ pub(super) struct Sent {
     pub(super) due_us: u64,
     pub(super) is_write: bool,
     pub(super) is_visit: bool,
-}
-
-pub(super) fn second(at_us: u64) -> usize {
-    (at_us / SECOND_US) as usize
 }
 
 impl Driver {

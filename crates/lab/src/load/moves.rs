@@ -6,8 +6,8 @@ use std::time::Duration;
 use edgeward_api::{self as api, Reason, call::Request};
 
 use super::driver::Driver;
-use super::meter::second;
 use super::wire;
+use crate::bins::second;
 use crate::plan::{FOLLOW_LIMIT_US, Move, MoveKind};
 use crate::tally::{Count, Measure};
 

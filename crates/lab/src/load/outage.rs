@@ -127,13 +127,14 @@ async fn recover(driver: Rc<Driver>, index: usize, number: u32, was_dark: bool) 
 }
 
 /// A partition is repaired when its members are all up and filled, and none is in the lost zone.
+/// One that is whole again only because the zone is back never was: else a short outage would meet
+/// any target.
 async fn await_repair(driver: Rc<Driver>, index: usize, mut numbers: Vec<u32>) {
     let driver = &*driver;
     let (outage, measure) = (&driver.plan.outages[index], Measure::Repair(index as u8));
     let still_short = |number| async move {
         let location = driver.locate(number, driver.deadline()).await;
-        let is_back = driver.now_us() >= outage.during.end;
-        if location.is_some_and(|it| it.whole && (is_back || hit(driver, outage, &it).is_none())) {
+        if location.is_some_and(|it| it.whole && hit(driver, outage, &it).is_none()) {
             let duration = driver.now_us() - outage.during.start;
             driver.desk.tally.borrow_mut().time(measure, Some(duration));
             return None;
@@ -141,7 +142,7 @@ async fn await_repair(driver: Rc<Driver>, index: usize, mut numbers: Vec<u32>) {
         Some(number)
     };
     tokio::time::sleep(2 * REPAIR_POLL).await;
-    while !numbers.is_empty() && driver.now_us() < driver.plan.measured.end {
+    while !numbers.is_empty() && driver.now_us() < outage.during.end {
         tokio::time::sleep(REPAIR_POLL).await;
         let looks = stream::iter(numbers).map(still_short).buffer_unordered(LOCATES_AT_ONCE);
         numbers = looks.filter_map(ready).collect().await;

@@ -1,12 +1,14 @@
 //! Reads each node's CPU, memory and counters, once a second.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::thread;
 
 use edgeward_local::Cluster;
 use edgeward_topology::NodeId;
 
 use super::{disk, usage};
+use crate::bins::second;
 use crate::clock::Clock;
 use crate::plan::{SECOND_US, micros};
 use crate::tally::{Count, Measure, Tally};
@@ -61,20 +63,23 @@ pub(crate) fn sample(cluster: Option<&Cluster>, clock: Clock, end_us: u64) -> Ta
 }
 
 fn each_second(clock: Clock, end_us: u64, read: impl Fn(&mut Sampler)) -> Tally {
-    let (mut sampler, mut next_us) = (Sampler::default(), 0);
-    while next_us <= end_us {
-        thread::sleep(clock.until(next_us));
-        sampler.second = (next_us / SECOND_US).checked_sub(1).map(|second| second as usize);
+    let (mut sampler, last) = (Sampler::default(), second(end_us));
+    loop {
+        let ended = sampler.seconds.end;
+        thread::sleep(clock.until(ended as u64 * SECOND_US));
         read(&mut sampler);
-        next_us = (next_us + SECOND_US).max(clock.now_us() / SECOND_US * SECOND_US);
+        if ended == last {
+            return sampler.tally;
+        }
+        sampler.seconds = ended..second(clock.now_us()).clamp(ended + 1, last);
     }
-    sampler.tally
 }
 
 #[derive(Default)]
 struct Sampler {
-    /// The one that has just ended. The first reading only sets the counters' starting points.
-    second: Option<usize>,
+    /// Those since the last reading: more than one if that was slow. None at the first reading,
+    /// which only sets the counters' starting points.
+    seconds: Range<usize>,
     pid: Option<u32>,
     last: BTreeMap<Count, u64>,
     /// How many have been seen in each bucket of each histogram.
@@ -101,15 +106,15 @@ impl Sampler {
         self.level(Count::DiskBytes, disk::used_bytes(&cluster.data_folder(node)));
         let Ok(text) = cluster.metrics(node) else { return };
         for (count, name) in COUNTERS {
-            self.counter(count, total(&text, name));
+            total(&text, name).inspect(|&value| self.counter(count, value));
         }
         for (count, name) in LEVELS {
-            self.level(count, total(&text, name));
+            total(&text, name).inspect(|&value| self.level(count, value));
         }
         for (measure, name) in HISTOGRAMS {
             for (duration, count) in buckets(&text, name) {
                 let seen = self.timings.insert((name, duration), count).unwrap_or(0);
-                for _ in (seen..count).filter(|_| self.second.is_some()) {
+                for _ in (seen..count).filter(|_| !self.seconds.is_empty()) {
                     self.tally.time(measure, duration);
                 }
             }
@@ -118,21 +123,22 @@ impl Sampler {
 
     fn counter(&mut self, count: Count, value: u64) {
         let last = self.last.insert(count, value).unwrap_or(0);
-        self.level(count, value.saturating_sub(last));
+        if let Some(second) = self.seconds.clone().next_back() {
+            self.tally.count(count, second, value.saturating_sub(last));
+        }
     }
 
     fn level(&mut self, count: Count, value: u64) {
-        if let Some(second) = self.second {
-            self.tally.count(count, second, value);
-        }
+        self.seconds.clone().for_each(|second| self.tally.count(count, second, value));
     }
 }
 
-/// A series, summed over its labels.
-fn total(metrics: &str, name: &str) -> u64 {
+/// A series, summed over its labels. One that a node does not have must not pass for zero.
+fn total(metrics: &str, name: &str) -> Option<u64> {
     let rests = metrics.lines().filter_map(|line| line.strip_prefix(name));
     let values = rests.filter(|rest| rest.starts_with([' ', '{']));
-    values.filter_map(|rest| rest.rsplit(' ').next()?.parse::<f64>().ok()).sum::<f64>() as u64
+    let values = values.filter_map(|rest| rest.rsplit(' ').next()?.parse::<f64>().ok());
+    values.reduce(|a, b| a + b).map(|sum| sum as u64)
 }
 
 /// A histogram of seconds: each bucket's upper bound in microseconds, if it has one, and its count.
@@ -150,13 +156,27 @@ fn buckets(metrics: &str, name: &str) -> Vec<(Option<u64>, u64)> {
 
 #[cfg(test)]
 mod tests {
+    use std::cell::Cell;
+
     use super::*;
+
+    #[test]
+    fn a_sampler_that_is_late_leaves_no_second_out() {
+        let (long_after, readings) = (Clock { offset_us: 3600 * SECOND_US as i64 }, Cell::new(0));
+        let tally = each_second(long_after, 4 * SECOND_US, |sampler| {
+            sampler.level(Count::RssBytes, 7);
+            sampler.counter(Count::ServerCpuUs, readings.replace(100));
+        });
+        assert_eq!(tally.mean(Count::RssBytes, 0..4), 7.0);
+        assert_eq!(tally.sum(Count::ServerCpuUs, 0..4), 100.0);
+    }
 
     #[test]
     fn series_are_told_from_those_that_begin_alike() {
         let text = "a 1\na_max 7\nb{r=\"x\"} 2\nb{r=\"y\"} 3\n\
                     c_bucket{le=\"0.5\"} 2\nc_bucket{le=\"+Inf\"} 3\nc_count 3\n";
-        assert_eq!(["a", "b", "b{r=\"y\"}"].map(|name| total(text, name)), [1, 5, 3]);
+        assert_eq!(["a", "b", "b{r=\"y\"}"].map(|name| total(text, name)), [1, 5, 3].map(Some));
+        assert_eq!(total(text, "d"), None);
         assert_eq!(buckets(text, "c"), [(Some(500_000), 2), (None, 1)]);
     }
 }

@@ -117,7 +117,8 @@ impl Figures {
         let shed_per_s = tally.mean(Count::ShedRequests, steady.clone());
         self.add("shed_per_s", summary.scenario.load.flood.map(|_| shed_per_s));
         self.add("failed_moves", tally.sum(Count::FailedMoves, measured));
-        self.add("elections", tally.sum(Count::Elections, 0..steady.end));
+        let elections = tally.sum(Count::Elections, 0..steady.end);
+        self.add("elections", tally.has(Count::Elections).then_some(elections));
     }
 
     /// The last outage's figures have plain names, and earlier ones' begin with what was lost.
@@ -166,9 +167,13 @@ impl Figures {
     fn add_costs(&mut self, summary: &Summary) {
         let mean = |count| summary.tally.mean(count, whole_seconds(&summary.steady));
         let (cpu_us, writes) = (mean(Count::ServerCpuUs), mean(Count::Writes));
-        self.add("server_cpu_us_per_write", ratio(cpu_us, writes).unwrap_or(0.0));
-        self.add("server_cores", cpu_us / S);
         self.add("lab_cores", mean(Count::LabCpuUs) / S);
+        // Nodes that run elsewhere are not sampled, and a zero would meet every target.
+        if !summary.tally.has(Count::ServerCpuUs) {
+            return;
+        }
+        self.add("server_cpu_us_per_write", ratio(cpu_us, writes));
+        self.add("server_cores", cpu_us / S);
         if summary.scenario.load.writes_per_s == 0.0 {
             self.add("idle_cpu_percent_per_node", 100.0 * cpu_us / S / summary.nodes as f64);
         }
@@ -207,9 +212,7 @@ impl Figures {
         }
         let trades =
             [("transfers", Count::Transfers), ("abandoned_transfers", Count::AbandonedTransfers)];
-        for (name, count) in
-            trades.into_iter().filter(|it| summary.tally.counts.contains_key(&it.1))
-        {
+        for (name, count) in trades.into_iter().filter(|it| summary.tally.has(it.1)) {
             self.add(name, summary.tally.sum(count, 0..usize::MAX));
         }
     }

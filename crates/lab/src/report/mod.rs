@@ -85,6 +85,9 @@ fn render(summary: &Summary, out: &Path) -> Result<Report> {
     let mut details: Vec<_> = Trend::of(summary).lines().collect();
     details.extend(targets.iter().map(ToString::to_string));
     details.extend(summary.violations().map(|violation| format!("VIOLATION {violation}")));
+    if let count @ 1.. = summary.tally.unavailable_after_heal {
+        details.push(format!("UNAVAILABLE {count} partitions took no write after the faults"));
+    }
     let names = HEADLINE.into_iter().chain(targets.iter().map(|target| target.name));
     let mut names: Vec<_> = names.filter(|&name| name != "violations").collect();
     names.extend(["checked_ops", "violations"]);
