@@ -112,6 +112,8 @@ func (in *Intruder) tokens(rng *rand.Rand) error {
 	}
 	ctx := context.Background()
 	for _, method := range methods() {
+		// A node closes a connection that has shown no valid token for 30 s, maybe in mid-request.
+		in.web.CloseIdleConnections()
 		node, body := load.Pick(rng, in.nodes), plausible(method.Input())
 		for flaw, token := range bad {
 			bearing := client.Bearing(ctx, token)
