@@ -1,7 +1,9 @@
 package check
 
 import (
+	"cmp"
 	"slices"
+	"time"
 
 	"edgeward.dev/audit/pb"
 	"edgeward.dev/audit/record"
@@ -31,14 +33,21 @@ func (j *judge) recovered() {
 			continue
 		} else if w.changed() {
 			whileDark := w.start > j.Loss.Dark.Start && w.acknowledged < j.Loss.Returning
-			safe := w.acknowledged < j.Loss.Backup || w.result.Version <= cut || w.result.Version > newGeneration || whileDark
+			afterwards := w.acknowledged > j.Loss.Returning && !j.answeredOnReturn(w)
+			safe := w.acknowledged < j.Loss.Backup || w.result.Version <= cut || w.result.Version > newGeneration || whileDark || afterwards
 			j.require(LostZone, !safe || j.receiptOf(w) != nil, "%v is lost (%+v)", w.attempts, j.Loss)
 		} else if w.refused() {
 			j.require(NotApplied, j.receiptOf(w) == nil, "%v took effect", w.attempts)
 		}
 	}
+	reached := map[int]time.Duration{}
 	for _, attempt := range j.Attempts {
-		j.generation(attempt)
+		if version, _ := versionOf(attempt); version > newGeneration {
+			reached[attempt.Node] = min(cmp.Or(reached[attempt.Node], never), attempt.End)
+		}
+	}
+	for _, attempt := range j.Attempts {
+		j.generation(attempt, cmp.Or(reached[attempt.Node], never))
 	}
 	for _, watch := range j.Watches {
 		if n := len(watch.Responses); n > 0 {
@@ -48,18 +57,21 @@ func (j *judge) recovered() {
 	}
 }
 
-// generation requires an answer to come from the old partition or the new one, as its time demands.
-func (j *judge) generation(attempt *record.Attempt) {
+// versionOf is for the answer to a read or a write.
+func versionOf(attempt *record.Attempt) (version uint64, answered bool) {
+	get, scan, write := attempt.Reply.GetGet(), attempt.Reply.GetScan(), attempt.Reply.GetWrite()
+	return max(get.GetVersion(), scan.GetVersion(), write.GetVersion()), get != nil || scan != nil || write != nil
+}
+
+// generation requires an answer to come from the old partition or the new one, as its time demands. Its
+// node first answered from the new one at reached, and so had reached another zone by then.
+func (j *judge) generation(attempt *record.Attempt, reached time.Duration) {
 	reply, loss := attempt.Reply, j.Loss
-	if reply.GetGet() == nil && reply.GetScan() == nil && reply.GetWrite() == nil {
+	version, answered := versionOf(attempt)
+	if !answered {
 		return
-	}
-	version := max(reply.GetGet().GetVersion(), reply.GetScan().GetVersion(), reply.GetWrite().GetVersion())
-	if version < newGeneration {
-		// The zone may serve it until it reaches another, so never through a node of another.
-		returning := attempt.End > loss.Returning && attempt.Start < loss.Dark.End && slices.Contains(loss.Nodes, attempt.Node)
-		superseded := loss.Recovered != 0 && attempt.Start > loss.Recovered && !returning
-		j.require(LostZone, !superseded, "%v is from the old partition (%+v)", attempt, loss)
+	} else if version < newGeneration {
+		j.require(LostZone, j.mayBeOld(attempt) && attempt.Start < reached, "%v is from the old partition (%+v)", attempt, loss)
 		return
 	}
 	j.require(LostZone, attempt.End > loss.Dark.Start, "%v, while the zone was well", attempt)
@@ -70,10 +82,23 @@ func (j *judge) generation(attempt *record.Attempt) {
 	}
 }
 
-// answeredOnReturn tells whether the zone answered a write as it came back, before it knew that it had been
-// given up. The new partition cannot know of that answer.
+// mayBeOld tells whether the old partition may give an answer. A zone that comes back may serve it until
+// it reaches another, so never through a node of another, whether or not the restore has finished. Only
+// a request from before the fence is excused, since it may have been waiting in the zone all along.
+func (j *judge) mayBeOld(attempt *record.Attempt) bool {
+	loss := j.Loss
+	if attempt.End > loss.Returning && slices.Contains(loss.Nodes, attempt.Node) {
+		return attempt.Start < loss.Dark.End
+	}
+	fenced := loss.Fenced != 0 && attempt.Start > loss.Fenced && attempt.End > loss.Returning
+	return !fenced && (loss.Recovered == 0 || attempt.Start < loss.Recovered)
+}
+
+// answeredOnReturn tells whether the zone answered a write as it came back, before it could know that it had
+// been given up. The new partition cannot know of that answer.
 func (j *judge) answeredOnReturn(w *write) bool {
-	return w.result.Version < newGeneration && w.acknowledged > j.Loss.Returning
+	return w.result.Version < newGeneration && w.acknowledged > j.Loss.Returning &&
+		slices.ContainsFunc(w.attempts, func(a *record.Attempt) bool { return a.Reply.GetWrite() == w.result && j.mayBeOld(a) })
 }
 
 // isEmpty goes by the counter, which every partition has before its backup.

@@ -63,6 +63,7 @@ func (r *recovery) loseAndRecover(partitions []*load.Partition) {
 		r.kill(r.Nodes...)
 	}
 	r.Dark.Start = record.Now()
+	fenced, stopWatching := r.watchFence()
 	var finished bool
 	r.insist(check.LostZone, func() error {
 		err := r.salvage()
@@ -83,6 +84,9 @@ func (r *recovery) loseAndRecover(partitions []*load.Partition) {
 		r.bringBack()
 	}
 	r.mend()
+	stopWatching()
+	r.Fenced = <-fenced
+	r.say("fenced everywhere at %.2f, and back at %.2f", r.Fenced.Seconds(), r.Returning.Seconds())
 	r.Dark.End = record.Now()
 }
 
@@ -131,6 +135,31 @@ func (r *recovery) interruptRestore() (finished bool, err error) {
 func (r *recovery) fenced() bool {
 	page, request := &pb.ListPartitionsResponse{}, &pb.ListPartitionsRequest{Keyspace: r.keyspace}
 	return r.Load.Nodes[r.others(r.Nodes...)[0]].Ask(client.Cluster+"ListPartitions", request, page) == nil && len(page.OpenFences) > 0
+}
+
+// watchFence gives the time when all other zones had the fence, or zero if it is stopped before that.
+func (r *recovery) watchFence() (<-chan time.Duration, func()) {
+	ctx, stop := context.WithCancel(context.Background())
+	at := make(chan time.Duration, 1)
+	editions := func() (all []uint64) {
+		for _, id := range r.others(r.Nodes...) {
+			all = append(all, r.status(id).GetEdition())
+		}
+		return all
+	}
+	go func() {
+		defer close(at)
+		for newest := uint64(0); ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
+			if newest == 0 && r.fenced() {
+				newest = slices.Max(editions())
+			}
+			if newest != 0 && slices.Min(editions()) >= newest {
+				at <- record.Now()
+				return
+			}
+		}
+	}()
+	return at, stop
 }
 
 // resume runs the same command again. If that refuses while the zone is away, a newer copy may have turned up.

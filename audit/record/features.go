@@ -29,6 +29,8 @@ type Loss struct {
 	Dark   Span
 	// Recovered is when the command had finished, and Returning is when the zone was started again.
 	Recovered, Returning time.Duration
+	// Fenced is when every node of the other zones was known to have the fence, or zero.
+	Fenced time.Duration
 	// Kept is the version through which the command said that nothing was lost, if it named one.
 	Kept uint64
 	// Elsewhere means that the partition was pinned in another zone.
