@@ -39,12 +39,14 @@ const (
 	Keyspaces    Promise = "Keyspaces last, and confine"
 	Pins         Promise = "A pin holds"
 	Limits       Promise = "Limits are as documented"
+	Placement    Promise = "Partitions go where they should"
+	Rolling      Promise = "A rolling restart fails nothing"
 )
 
 // Promises is every promise, in the order of the table.
 var Promises = []Promise{NothingLost, Linearizable, OneValue, AtMostOnce, FirstResult, NotApplied,
 	Answered, Serves, Watches, DarkZone, CutOffZone, Recovers, SoundDisks, Credentials, BadInput,
-	Conditions, Expiry, Transfers, Backups, LostZone, Membership, Keyspaces, Pins, Limits}
+	Conditions, Expiry, Transfers, Backups, LostZone, Membership, Keyspaces, Pins, Limits, Placement, Rolling}
 
 // Verdict gathers findings. Its zero value is ready, and it is safe to share.
 type Verdict struct {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"testing"
+	"time"
 
 	"edgeward.dev/audit/pb"
 	"edgeward.dev/audit/record"
@@ -48,7 +49,7 @@ func newLossStory() *record.Partition {
 		Last: &record.Snapshot{Version: reborn + 1, Items: map[string]*pb.Item{record.Counter: item(record.Counter, "3", reborn+1)}}}
 	for n, span := range []record.Span{{Start: 0, End: 5}, {Start: 10, End: 15}, {Start: 20, End: 25}, {Start: 50, End: 55}} {
 		id := fmt.Sprint("w", n)
-		p.Attempts = append(p.Attempts, &record.Attempt{Start: span.Start, End: span.End, Call: transact(id), Reply: written(int64(n + 1))})
+		p.Attempts = append(p.Attempts, &record.Attempt{Node: 4, Start: span.Start, End: span.End, Call: transact(id), Reply: written(int64(n + 1))})
 		p.Last.Items["r/"+id] = item("r/"+id, "1", reborn)
 	}
 	p.Attempts[3].Reply = written(reborn + 1)
@@ -86,6 +87,63 @@ func TestLostZones(t *testing.T) {
 		{"a watcher is not told", LostZone, func(p *history) {
 			p.Watches = []*record.Watch{{Responses: []*pb.WatchResponse{{Through: 1}, {Through: reborn + 1}}}}
 		}},
+	})
+}
+
+// newEarlyReturnStory has the zone back at 40, after the fence and before the restore has finished.
+func newEarlyReturnStory() *record.Partition {
+	p := newLossStory()
+	p.Loss.Fenced, p.Loss.Returning, p.Loss.Recovered = 35, 40, 48
+	return p
+}
+
+func TestZonesThatReturnEarly(t *testing.T) {
+	type history = record.Partition
+	read := func(node int, start, end time.Duration, version uint64) func(*history) {
+		return func(p *history) {
+			p.Attempts = append(p.Attempts, &record.Attempt{Node: node, Start: start, End: end, Call: &pb.Call{}, Reply: got("w2", version)})
+		}
+	}
+	lostWrite := func(node int, start time.Duration) func(*history) {
+		return func(p *history) {
+			p.Attempts = append(p.Attempts, &record.Attempt{Node: node, Start: start, End: 42, Call: transact("late"), Reply: written(4)})
+		}
+	}
+	plant(t, newEarlyReturnStory, func(v *Verdict, p *history) { Partition(v, p, nil) }, []spoiled[history]{
+		{"the zone serves old data to its own", sound, read(0, 41, 42, 3)},
+		{"it takes a write from them, which is lost", sound, lostWrite(0, 41)},
+		{"it answers a write that waited there from before the fence", sound, lostWrite(5, 33)},
+		{"it serves old data to another zone", LostZone, read(5, 41, 42, 3)},
+		{"it takes a write from another zone, which is lost", LostZone, lostWrite(5, 41)},
+		{"it answers one that was sent after the fence", LostZone, lostWrite(5, 36)},
+		{"a node goes back to the old data", LostZone, func(p *history) { read(0, 42, 43, reborn)(p); read(0, 44, 45, 3)(p) }},
+	})
+}
+
+// calm is a request and a ballot after a rolling restart, and where a partition is whose users went to Europe.
+type calm struct {
+	request, located *pb.Reply
+	ballot           *pb.Ballot
+}
+
+func TestRestartsAndPlacement(t *testing.T) {
+	newCalm := func() *calm {
+		return &calm{written(1), &pb.Reply{Response: &pb.Reply_Location{Location: &pb.Location{Zone: "europe"}}}, &pb.Ballot{Round: 1, Hop: 1}}
+	}
+	judge := func(v *Verdict, c *calm) {
+		HandedOff(v, []Succession{{&pb.Ballot{Round: 1}, c.ballot}})
+		Undisturbed(v, 1, []*record.Attempt{{Reply: c.request}})
+		Done(v, Placement, LedIn(&record.Attempt{Reply: c.located}, "europe"))
+	}
+	plant(t, newCalm, judge, []spoiled[calm]{
+		{"a flood crowds a request out", sound, func(c *calm) {
+			c.request = &pb.Reply{Response: &pb.Reply_Error{Error: &pb.Error{Reason: pb.Reason_REASON_OVERLOADED}}}
+		}},
+		{"a request must be sent again", Rolling, func(c *calm) { c.request = failed(pb.Fate_FATE_RETRY) }},
+		{"it gets no answer", Rolling, func(c *calm) { c.request = nil }},
+		{"the node hands nothing off", Rolling, func(c *calm) { c.ballot.Round++ }},
+		{"a partition stays behind", Placement, func(c *calm) { c.located.GetLocation().Zone = "asia" }},
+		{"its move is refused", Placement, func(c *calm) { c.located = failed(pb.Fate_FATE_RETRY) }},
 	})
 }
 

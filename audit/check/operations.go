@@ -1,6 +1,7 @@
 package check
 
 import (
+	"fmt"
 	"slices"
 
 	"edgeward.dev/audit/pb"
@@ -85,4 +86,36 @@ func Pinned(verdict *Verdict, history *record.Partition) bool {
 		}
 	}
 	return j.clean
+}
+
+// LedIn is nil if the answer to a move, a pin or a locate shows a leader in the zone.
+func LedIn(attempt *record.Attempt, zone string) error {
+	if attempt.Reply.GetLocation().GetZone() != zone {
+		return fmt.Errorf("not led in %s: %v", zone, attempt)
+	}
+	return nil
+}
+
+// Undisturbed requires success of every request that other nodes were sent while one restarted. Only
+// overload is excused, which the floods are there to cause.
+func Undisturbed(verdict *Verdict, restarted int, attempts []*record.Attempt) {
+	for _, attempt := range attempts {
+		verdict.Require(Rolling, attempt.Succeeded() || attempt.Failed(pb.Reason_REASON_OVERLOADED), "%v, while n%d restarted", attempt, restarted)
+	}
+}
+
+// Succession is a partition's ballot before its leader was told to stop, and some time after.
+type Succession struct{ Before, After *pb.Ballot }
+
+// HandedOff counts those that needed no election, which raises the round. A patient request outlasts an
+// election, so only this shows that a node hands off. It requires no more than a majority, since a busy
+// machine can cause an election at any time.
+func HandedOff(verdict *Verdict, successions []Succession) (count int) {
+	for _, s := range successions {
+		if s.After.GetRound() == s.Before.GetRound() && s.After.GetHop() > s.Before.GetHop() {
+			count++
+		}
+	}
+	verdict.Require(Rolling, 2*count > len(successions), "only %d of %d partitions were handed off", count, len(successions))
+	return count
 }

@@ -49,6 +49,11 @@ var scenes = []scene{
 	{"replace-node", (*Director).replaceNode},
 	{"add-zone", (*Director).addZone},
 	{"lost-zone", (*Director).lostZone},
+	{"rolling", (*Director).rolling},
+	{"commute", (*Director).commute},
+	{"disk-forgotten", (*Director).diskForgotten},
+	{"disk-unseen", (*Director).diskUnseen},
+	{"drained-in", (*Director).drainedIn},
 }
 
 func lose(fault func(*Director, ...int)) func(*Director) {

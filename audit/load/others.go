@@ -18,6 +18,32 @@ func Named(keyspace, name string) *Partition {
 	return &Partition{Partition: &record.Partition{Keyspace: keyspace, Name: name}}
 }
 
+// Newcomer is a partition that is used only by its caller, and judged with the load's own.
+func (l *Load) Newcomer(keyspace, name string) *Partition {
+	p := Named(keyspace, name)
+	p.Kind, p.Fd = Newborn, 1
+	if keyspace == "regional" {
+		p.Fz = 1
+	}
+	l.admit(p)
+	return p
+}
+
+// Steadily writes and reads in turn until it is done, and returns what it recorded. Nothing is sent
+// twice, and a node may take so long that no failure is a matter of speed.
+func (l *Load) Steadily(p *Partition, through []int, done func() bool) (attempts []*record.Attempt) {
+	w := &worker{Load: l, p: p, rng: l.newRNG()}
+	read := &pb.Call_Get{Get: &pb.GetRequest{Keyspace: p.Keyspace, Partition: []byte(p.Name), Key: []byte(record.Counter)}}
+	for !done() {
+		for _, call := range []*pb.Call{w.transaction(w.NewID(), false), {Request: read}} {
+			call.TimeoutMs = 20_000
+			attempts = append(attempts, l.Nodes[Pick(w.rng, through)].Streamed(call))
+		}
+	}
+	p.Update(func() { p.Attempts = append(p.Attempts, attempts...) })
+	return attempts
+}
+
 // Go runs one more client, which must return soon after Stopping says so.
 func (l *Load) Go(client func(*rand.Rand)) {
 	rng := l.newRNG()
