@@ -161,3 +161,42 @@ We did not keep that rule. A second run may give a partition up just after its z
 
 That copy also counted what each repeated `lost restore` printed. Two that ran with the zone back named partitions from the first run. **None met the very case
 of the finding**, with all of them restored already, so only the regression test shows that fix.
+
+## The fourth audit
+
+A fifth person listed the promises once more, and added five scenes. What is still untried is in [the guarantees](../docs/guarantees.md#the-audit).
+
+### Groups that name a disk that is gone
+
+[That bug](starved-nodes.md#4-a-move-can-name-a-disk-that-is-long-gone) took twenty minutes of `chaos` on one core to show, in under a third of the runs. No audit had seen it,
+because each scene begins with a whole cluster and this takes four faults in a row. Three scenes now replace a node's disk, wait for the repair, stop the node, and bring
+partitions into its zone. They differ in why the sender does not know the new disk. Then the node returns, and a neighbour loses its disk.
+
+We first thought that the node must be left to catch up, which would also give a repair the time to hide the bug. It need not be. Whatever was committed while it was away is on
+both of its neighbours, so it and either of them hold everything. Two zones are treated at once, since `regional` would outlive one. In one, the disk goes the moment that
+the node serves, with writes slowed by 60 ms so that no repair slips in. In the other it goes just before: that is two faults for a moment, but only one disk is gone, so the zone must serve once the node is back.
+
+| scene | the sender | on `95c6c90`, with 9 nodes and seed 11 |
+|---|---|---|
+| `disk-forgotten` | has restarted since the node stopped | 16 of 32 moves and pins were refused for a whole minute, and 29 partitions could never be read again |
+| `disk-unseen` | was cut off while the disk was replaced | 33 could never be read again, in both zones |
+| `drained-in` | was added since, and is drained | all 24 that were drained could never be read again |
+
+As a control we left the first disk alone. `disk-unseen` and `drained-in` then passed on the same code, on 9 nodes and on 19, so they ask for nothing that a sound group cannot give.
+
+### A check that could not fail
+
+`rolling` sends each request once, and gives it 20 s so that speed decides nothing. We tried it with SIGKILL in place of SIGTERM, and **it passed**: a node that forwards
+a patient request waits the election out. So it now compares ballots too, since a handoff leaves the round alone. With SIGTERM 65 of 65 partitions
+were handed off, and with SIGKILL 5 of 73. It asks for a majority, because a busy machine can cause an election at any time.
+
+### The zone that returns early
+
+The stricter rule above is now in, with one exception that makes it sound. A request that was sent before the other zones had the fence may have waited in a frozen node all along. So the scene notes
+when they all have it. No request that begins after that may bring an old answer out of the returned zone through another, and a write that is acknowledged that way may not be lost.
+And once a node of the zone has answered from the new partition, it has plainly reached another zone, and may never answer from the old one again.
+
+### One false alarm
+
+One run failed because a request with a bad token got no HTTP answer at all. It was sent 30 s after the intruder had opened its connections, which is when a node closes one that has shown
+no valid token. The intruder now opens fresh ones for each method, and still requires a refusal of every request.
