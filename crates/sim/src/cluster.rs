@@ -1,14 +1,14 @@
 //! The simulated world, and the loop that moves it on.
 
 use edgeward_node::{Address, Catalog, Node};
-use edgeward_topology::{NodeId, Topology, ZoneId};
+use edgeward_topology::{NodeId, SiteId, Topology, ZoneId};
 
-use crate::agenda::{Agenda, Event, Micros};
+use crate::agenda::{Agenda, Event, MS, Micros};
 use crate::checks::Checks;
 use crate::clients::Clients;
 use crate::dice::Dice;
 use crate::faults::{Faults, Nemesis};
-use crate::machine::Machine;
+use crate::machine::{EPOCH_MS, Machine};
 use crate::transcript::Transcript;
 use crate::{Meter, Nodes, Plan, Sink, Tally, Violation};
 
@@ -80,6 +80,11 @@ impl Cluster {
         self.topology.node(node).expect("a node of this cluster").zone
     }
 
+    /// The site that a node is at.
+    pub fn site_of(&self, node: NodeId) -> SiteId {
+        self.topology.node(node).expect("a node of this cluster").site
+    }
+
     /// A node, if its process is running.
     pub fn node(&self, node: NodeId) -> Option<&Node> {
         self.machines[node.index()].process.as_ref().map(|process| &process.node)
@@ -88,6 +93,27 @@ impl Cluster {
     /// How often each rare state has been reached.
     pub fn tally(&self) -> &Tally {
         &self.tally
+    }
+
+    /// The nodes that no fault strikes.
+    pub(crate) fn well(&self) -> Nodes {
+        self.all() - self.faults.struck()
+    }
+
+    /// The true time, in milliseconds since 1970.
+    pub(crate) fn unix_ms(&self) -> u64 {
+        EPOCH_MS + self.agenda.now() / MS
+    }
+
+    /// Lets time pass until `is_done` comes true. If that takes over `span`, the cluster is stuck.
+    pub(crate) fn demand(
+        &mut self,
+        span: Micros,
+        is_done: impl Fn(&Self) -> bool,
+        complaint: &str,
+    ) -> Result<(), Violation> {
+        let is_in_time = self.advance(span, is_done)?;
+        if is_in_time { Ok(()) } else { Err(Violation::Stuck(complaint.into())) }
     }
 
     /// Lets `span` pass, or less if `is_done` comes true, and says whether it did.

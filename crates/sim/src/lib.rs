@@ -1,6 +1,6 @@
 //! Whole clusters of real nodes, on a simulated network, disk and clock, from one seed.
 //!
-//! A [`Plan`] says what a [`Cluster`] is like. [`run`] draws one from a seed, and takes it through
+//! A [`Plan`] says what a [`Cluster`] is like. [`run()`] draws one from a seed, and takes it through
 //! load, faults and recovery; [`campaign()`] does that for many seeds. A test can instead drive a
 //! cluster step by step. Either way, everything in `checks` is checked all along.
 //!
@@ -32,10 +32,11 @@ mod network;
 mod nodes;
 mod plan;
 mod rare;
+mod run;
 mod script;
-mod story;
 mod traffic;
 mod transcript;
+mod writes;
 
 pub use campaign::{Summary, campaign};
 pub use checks::Violation;
@@ -46,6 +47,6 @@ pub use lost_zone::lose_zone;
 pub use nodes::Nodes;
 pub use plan::{PartitionPlan, Plan};
 pub use rare::{Rare, Tally};
-pub use story::{Report, run};
+pub use run::{Report, run};
 pub use traffic::{Meter, Move, Players, Served, Volume};
 pub use transcript::Sink;

@@ -4,17 +4,15 @@
 
 use std::collections::BTreeSet;
 
-use edgeward_node::{Address, Answer, CATALOG_KEY, Catalog, Failure, Fate, Listing, Operation};
+use edgeward_node::{Address, Answer, Catalog, Failure, Fate, Listing, Operation};
 use edgeward_store::{
-    Action, Finding, Obstacle, Read, Rejection, Replaces, Restore, Summary, Transaction, Version,
-    Write,
+    Finding, Obstacle, Read, Rejection, Replaces, Restore, Summary, Version, Write,
 };
 use edgeward_topology::{NodeId, NodeState, Tolerance, Topology, ZoneId};
 
-use crate::agenda::{MS, SECOND};
-use crate::machine::EPOCH_MS;
+use crate::agenda::SECOND;
 use crate::transcript::say;
-use crate::{Cluster, Harm, Nodes, Plan, Sink, Violation, Way};
+use crate::{Cluster, Harm, Nodes, Plan, Sink, Violation, Way, writes};
 
 const PARTITIONS: usize = 5;
 const GONE: ZoneId = ZoneId(0);
@@ -39,7 +37,7 @@ impl Cluster {
         remove: bool,
         meanwhile: impl FnOnce(&mut Self) -> Result<(), Violation>,
     ) -> Result<usize, Violation> {
-        let outside = self.all() - self.zone(GONE);
+        let outside = self.survivors();
         self.fence_first_zone(false, remove)?;
         let mut lost = self.judge_lost(outside, 0..self.addresses.len())?;
         say!(self, "LOST {:?}", lost.iter().map(|it| it.1.address.id()).collect::<Vec<_>>());
@@ -56,7 +54,7 @@ impl Cluster {
     }
 
     fn lose_zone(&mut self) -> Result<(), Violation> {
-        let (inside, outside) = (self.zone(GONE), self.all() - self.zone(GONE));
+        let (inside, outside) = (self.zone(GONE), self.survivors());
         self.create_keyspaces()?;
         self.recover()?;
         self.start_load();
@@ -127,7 +125,7 @@ impl Cluster {
 
     fn write_off(&mut self, partition: usize, listing: &Listing) -> Result<(), Violation> {
         let (home, _) = Listing::place(&listing.address, &self.topology).expect("it has an entry");
-        let (zone, now_ms) = (&self.topology.zone(GONE).name, EPOCH_MS + self.agenda.now() / MS);
+        let (zone, now_ms) = (&self.topology.zone(GONE).name, self.unix_ms());
         let write = listing.write_off(zone, now_ms).decode().expect("it was just encoded");
         self.ask_system(&home, |cluster| cluster.identify(&write))?;
         if self.listing(partition)?.members.is_empty() {
@@ -153,7 +151,7 @@ impl Cluster {
 
     /// Puts up the fence, or settles it, and waits until the other zones know.
     pub fn fence_first_zone(&mut self, is_settled: bool, remove: bool) -> Result<(), Violation> {
-        let outside = self.all() - self.zone(GONE);
+        let outside = self.survivors();
         let mut catalogs = outside.iter().filter_map(|node| Some(self.node(node)?.catalog()));
         let mut catalog = Catalog::clone(catalogs.next().expect("the survivors run"));
         catalog.fence(&self.topology.zone(GONE).name, "local", is_settled);
@@ -162,8 +160,7 @@ impl Cluster {
         let nodes = file.zones[GONE.index()].sites.iter_mut().flat_map(|site| &mut site.nodes);
         nodes.filter(|_| remove).for_each(|node| node.state = NodeState::Removed);
         catalog.topology = Topology::new(file).expect("removed nodes keep their entries");
-        let put = Action::Put { key: CATALOG_KEY.into(), value: catalog.encode(), ttl_ms: None };
-        let write = Write::Transaction(Transaction { conditions: Vec::new(), actions: vec![put] });
+        let write = writes::put_catalog(&catalog);
         self.ask_system(&Address::root(), |cluster| cluster.identify(&write))?;
         self.await_edition(outside, catalog.edition)
     }
@@ -188,7 +185,7 @@ impl Cluster {
         address: &Address,
         operation: impl Fn(&mut Self) -> Operation,
     ) -> Result<Option<Answer>, Violation> {
-        let (outside, limit) = (self.all() - self.zone(GONE), self.agenda.now() + 20 * SECOND);
+        let (outside, limit) = (self.survivors(), self.agenda.now() + 20 * SECOND);
         self.clients.unrecorded = address.clone();
         loop {
             let node = self.dice.pick_from(outside.iter()).expect("there are survivors");
@@ -204,15 +201,17 @@ impl Cluster {
         }
     }
 
+    fn survivors(&self) -> Nodes {
+        self.all() - self.zone(GONE)
+    }
+
     fn edition(&self, nodes: Nodes) -> u64 {
         let edition = |node: NodeId| self.node(node).map_or(0, |node| node.catalog().edition);
         nodes.iter().map(edition).min().unwrap_or(0)
     }
 
     fn await_edition(&mut self, nodes: Nodes, edition: u64) -> Result<(), Violation> {
-        match self.advance(10 * SECOND, |cluster| cluster.edition(nodes) >= edition)? {
-            true => Ok(()),
-            false => Err(Violation::Stuck(format!("the fence did not reach all of {nodes:?}"))),
-        }
+        let complaint = format!("the fence did not reach all of {nodes:?}");
+        self.demand(10 * SECOND, |cluster| cluster.edition(nodes) >= edition, &complaint)
     }
 }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use edgeward_node::{Address, Keyspace, Settings};
+use edgeward_paxos::PartitionId;
 use edgeward_topology::{NodeId, Tolerance, Topology, TopologyFile};
 
 use crate::agenda::{MS, Micros};
@@ -124,6 +125,12 @@ impl Plan {
         let grid = TopologyFile::grid(self.shape, round_trip_ms, addresses);
         let file = TopologyFile { directory_partitions: self.directory_partitions, ..grid };
         Topology::new(file).expect("a grid is a valid topology")
+    }
+
+    /// The directory's, and the root.
+    pub(crate) fn system_partitions(&self) -> impl Iterator<Item = PartitionId> {
+        let directory = (0..self.directory_partitions).map(Address::directory);
+        directory.chain([Address::root()]).map(|address| address.id())
     }
 
     pub(crate) fn addresses(&self) -> Vec<Address> {

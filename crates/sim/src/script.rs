@@ -1,16 +1,16 @@
 //! The steps of which stories are made, whether a seed tells them or a test.
 
-use edgeward_node::{Address, Answer, CATALOG_KEY, Catalog, Failure, Fate, Keyspace, Operation};
+use edgeward_node::{Answer, Catalog, Failure, Fate, Keyspace, Operation};
 use edgeward_paxos::Replica;
-use edgeward_store::{Action, Finding, Found, Read, Transaction, Write};
-use edgeward_topology::{NodeId, NodeState, SiteId, Tolerance, Topology, ZoneId};
+use edgeward_store::{Finding, Found, Read, Write};
+use edgeward_topology::{NodeId, NodeState, Tolerance, Topology, ZoneId};
 
 use crate::agenda::{MS, Micros, SECOND};
 use crate::clients::Call;
 use crate::keys::key;
 use crate::plan::keyspace;
 use crate::transcript::say;
-use crate::{Cluster, Nodes, Plan, Sink, Violation};
+use crate::{Cluster, Nodes, Plan, Sink, Violation, writes};
 
 /// How long a partition may refuse once its faults are within the tolerance.
 const COMMIT_WITHIN: Micros = 20 * SECOND;
@@ -40,10 +40,7 @@ impl Cluster {
 
     /// Lets time pass until the very moment that something has happened, which must be before long.
     pub fn wait_until(&mut self, has_happened: impl Fn(&Self) -> bool) -> Result<(), Violation> {
-        match self.advance(COMMIT_WITHIN, has_happened)? {
-            true => Ok(()),
-            false => Err(Violation::Stuck("what the story waits for did not happen".into())),
-        }
+        self.demand(COMMIT_WITHIN, has_happened, "what the story waits for did not happen")
     }
 
     /// The running node that leads the highest ballot of a partition.
@@ -153,16 +150,13 @@ impl Cluster {
 
     /// Waits until the floors of the root and the whole directory have this tolerance.
     pub fn await_directory(&mut self, tolerance: Tolerance) -> Result<(), Violation> {
-        let directory = (0..self.plan.directory_partitions).map(Address::directory);
-        let ids: Vec<_> = directory.chain([Address::root()]).map(|address| address.id()).collect();
+        let ids: Vec<_> = self.plan.system_partitions().collect();
         let has_it = |cluster: &Self, id| {
             let mut leaders = cluster.replicas(id, cluster.all()).filter_map(|it| it.1.leader());
             leaders.any(|it| it.has_collected() && it.configuration().tolerance() == tolerance)
         };
-        match self.advance(SETTLE_WITHIN, |cluster| ids.iter().all(|id| has_it(cluster, *id)))? {
-            true => Ok(()),
-            false => Err(Violation::Stuck(format!("the directory never came to {tolerance}"))),
-        }
+        let all_have_it = |cluster: &Self| ids.iter().all(|id| has_it(cluster, *id));
+        self.demand(SETTLE_WITHIN, all_have_it, &format!("the directory never came to {tolerance}"))
     }
 
     /// Waits until every partition has one leader and one live intent, is as whole as it can be,
@@ -202,11 +196,10 @@ impl Cluster {
         self.publish(catalog)?;
         let has_it =
             |cluster: &Self, id| cluster.node(id).is_some_and(|it| it.catalog().edition == 1);
-        match self.advance(COMMIT_WITHIN, |it| it.all().iter().all(|node| has_it(it, node)))? {
-            // The directory must grow to match before it can be asked to survive as much.
-            true => self.settle(),
-            false => Err(Violation::Stuck("the catalog did not reach every node".into())),
-        }
+        let all_have_it = |cluster: &Self| cluster.all().iter().all(|node| has_it(cluster, node));
+        self.demand(COMMIT_WITHIN, all_have_it, "the catalog did not reach every node")?;
+        // The directory must grow to match before it can be asked to survive as much.
+        self.settle()
     }
 
     pub(crate) fn recover(&mut self) -> Result<(), Violation> {
@@ -216,7 +209,7 @@ impl Cluster {
 
     /// Looks up the writes whose outcome is unknown, and scans every partition.
     pub(crate) fn read_back(&mut self) -> Result<(), Violation> {
-        let well = self.all() - self.faults.struck();
+        let well = self.well();
         for (partition, id) in self.clients.writes.clone() {
             if !self.checks.history.is_acknowledged(id) {
                 let node = self.leader(partition).filter(|leader| well.contains(*leader));
@@ -252,9 +245,7 @@ impl Cluster {
     /// Writes the next edition of the catalog.
     fn publish(&mut self, catalog: Catalog) -> Result<(), Violation> {
         let catalog = Catalog { edition: self.catalog.edition + 1, ..catalog };
-        let put = Action::Put { key: CATALOG_KEY.into(), value: catalog.encode(), ttl_ms: None };
-        let write = Write::Transaction(Transaction { conditions: Vec::new(), actions: vec![put] });
-        self.insist(None, |cluster| cluster.identify(&write))?;
+        self.insist(None, |cluster| cluster.identify(&writes::put_catalog(&catalog)))?;
         self.catalog = catalog;
         Ok(())
     }
@@ -267,8 +258,7 @@ impl Cluster {
     ) -> Result<Answer, Violation> {
         let limit = self.agenda.now() + COMMIT_WITHIN;
         loop {
-            let well = self.all() - self.faults.struck();
-            let node = self.dice.pick_from(well.iter()).expect("some node is well");
+            let node = self.dice.pick_from(self.well().iter()).expect("some node is well");
             let operation = operation(self);
             match self.call(node, partition, operation)? {
                 Ok(answer) => return Ok(answer),
@@ -304,10 +294,5 @@ impl Cluster {
         let replicas = self.replicas(self.addresses[partition].id(), self.all());
         let terms = replicas.filter_map(|(by, it)| Some((it.leader()?.ballot(), by.node, it)));
         terms.max_by_key(|term| term.0).map(|(_, node, replica)| (node, replica))
-    }
-
-    /// The site that a node is at.
-    pub fn site_of(&self, node: NodeId) -> SiteId {
-        self.topology.node(node).expect("a node of this cluster").site
     }
 }

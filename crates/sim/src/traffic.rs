@@ -1,13 +1,13 @@
 //! Steady traffic from players at known sites, and a meter of what it costs.
 
 use edgeward_node::{Address, Frame, Operation};
-use edgeward_store::{Action, Read, Transaction, Write};
+use edgeward_store::{Action, Read};
 use edgeward_topology::{NodeId, SiteId};
 
 use crate::agenda::{MS, Micros};
 use crate::clients::Call;
 use crate::keys::key;
-use crate::{Cluster, Violation};
+use crate::{Cluster, Violation, writes};
 
 /// Together these make a partition of about 10 KB.
 const KEYS: u64 = 50;
@@ -107,7 +107,7 @@ impl Cluster {
         let bytes = if is_large { LARGE_VALUE_BYTES } else { VALUE_BYTES };
         let write = |cluster: &mut Self| {
             let actions = (0..KEYS).map(|number| cluster.draw_value(key(number), bytes)).collect();
-            cluster.identify(&Write::Transaction(Transaction { conditions: Vec::new(), actions }))
+            cluster.identify(&writes::unconditional(actions))
         };
         self.insist(Some(partition), write)?;
         self.move_to(partition, self.topology.site(site).nodes[0])
@@ -143,7 +143,7 @@ impl Cluster {
 
     fn put_to(&mut self, key: bytes::Bytes) -> Operation {
         let actions = vec![self.draw_value(key, VALUE_BYTES)];
-        self.identify(&Write::Transaction(Transaction { conditions: Vec::new(), actions }))
+        self.identify(&writes::unconditional(actions))
     }
 
     fn draw_value(&mut self, key: bytes::Bytes, length: usize) -> Action {

@@ -105,7 +105,7 @@ impl History {
         judge(&history::check(std::mem::take(&mut self.records), &rules))
     }
 
-    /// A zone that has not heard of its fence may give such answers. `loss` checks who else does.
+    /// A zone that has not heard of its fence may give such answers. `replaced` checks who else does.
     fn is_from_replaced(&self, partition: usize, answer: &Answer) -> bool {
         let version = match answer {
             Answer::Written(written) => written.version,

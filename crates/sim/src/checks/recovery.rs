@@ -3,7 +3,7 @@
 
 use std::collections::BTreeSet;
 
-use edgeward_node::{Address, Phase};
+use edgeward_node::Phase;
 use edgeward_paxos::{Member, PartitionId, Replica};
 use edgeward_topology::{NodeId, Tolerance};
 
@@ -12,14 +12,13 @@ use crate::{Cluster, Nodes};
 impl Cluster {
     /// What is still amiss, if anything. Nodes that a fault strikes are not looked at.
     pub(crate) fn unsettled(&self) -> Option<String> {
-        let well = self.all() - self.faults.struck();
+        let well = self.well();
         let is_serving =
             |id: &NodeId| self.node(*id).is_some_and(|it| *it.phase() == Phase::Serving);
         if let Some(node) = well.iter().find(|node| !is_serving(node)) {
             return Some(format!("{node} is not serving"));
         }
-        let directory = (0..self.plan.directory_partitions).map(Address::directory);
-        let system = directory.chain([Address::root()]).map(|address| address.id());
+        let system = self.plan.system_partitions();
         let partitions: BTreeSet<_> = self.checks.agreement.partitions().chain(system).collect();
         partitions
             .into_iter()

@@ -14,7 +14,7 @@ impl Cluster {
     /// Lets a settled cluster rest, and then looks on each disk for state that nothing needs.
     pub fn check_remains(&mut self) -> Result<(), Violation> {
         self.wait(QUIET_MS)?;
-        (self.all() - self.faults.struck()).iter().try_for_each(|node| self.check_disk(node))
+        self.well().iter().try_for_each(|node| self.check_disk(node))
     }
 
     fn check_disk(&self, id: NodeId) -> Result<(), Violation> {

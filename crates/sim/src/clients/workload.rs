@@ -13,8 +13,7 @@ use super::Call;
 use crate::agenda::{Event, MS, Micros};
 use crate::dice::Dice;
 use crate::keys::{key, key_prefix};
-use crate::machine::EPOCH_MS;
-use crate::{Cluster, Plan};
+use crate::{Cluster, Plan, writes};
 
 /// Keys below this hold text, and the few after it hold counters.
 const TEXT_KEYS: u64 = 14;
@@ -150,12 +149,12 @@ impl Cluster {
     /// A put of a new value, under a new request ID.
     pub fn draw_put(&mut self, partition: usize) -> Operation {
         let actions = vec![self.draw_put_action(partition, None)];
-        self.identify(&Write::Transaction(Transaction { conditions: Vec::new(), actions }))
+        self.identify(&writes::unconditional(actions))
     }
 
     pub(crate) fn identify(&mut self, write: &Write) -> Operation {
         self.clients.workload.serial += 1;
-        let (now_ms, serial) = (EPOCH_MS + self.agenda.now() / MS, self.clients.workload.serial);
+        let (now_ms, serial) = (self.unix_ms(), self.clients.workload.serial);
         let body = Body::encode(write).expect("the write is within the limits");
         Operation::Write { id: RequestId::new(now_ms, serial.into()), body }
     }

@@ -196,7 +196,7 @@ impl Cluster {
 
     /// The node alone, or with its site, its zone, some of all nodes, or every one.
     fn draw_around(&mut self, node: NodeId) -> Nodes {
-        let site = self.topology.node(node).expect("a node of this cluster").site;
+        let site = self.site_of(node);
         match self.dice.index(20) {
             0..11 => node.into(),
             11..13 => self.topology.site(site).nodes.iter().copied().collect(),

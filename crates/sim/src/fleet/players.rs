@@ -5,14 +5,14 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use edgeward_node::{Address, Answer, Fate, Operation, Request, Response, Ticket};
-use edgeward_store::{Action, Body, Finding, Read, RequestId, Transaction, Write};
+use edgeward_store::{Action, Body, Finding, Read, RequestId};
 use edgeward_topology::{NodeId, SiteId, Topology, ZoneId};
 
 use super::zone::Delivery;
 use super::{Figures, zone_of};
-use crate::Violation;
 use crate::dice::Dice;
 use crate::machine::{EPOCH_MS, Input};
+use crate::{Violation, writes};
 
 const KEY: Bytes = Bytes::from_static(b"count");
 const TIMEOUT_MS: u32 = 3000;
@@ -239,8 +239,8 @@ impl Call {
             Kind::Move => Operation::Move { site: site() },
             Kind::Read | Kind::ReadBack => Operation::Read(Read::Get { key: KEY }),
             Kind::Write(serial) | Kind::Probe(serial) => {
-                let (conditions, actions) = (Vec::new(), vec![Action::Add { key: KEY, delta: 1 }]);
-                let body = Body::encode(&Write::Transaction(Transaction { conditions, actions }));
+                let actions = vec![Action::Add { key: KEY, delta: 1 }];
+                let body = Body::encode(&writes::unconditional(actions));
                 let id = RequestId::new(EPOCH_MS + self.due_ms, serial.into());
                 Operation::Write { id, body: body.expect("the write is within the limits") }
             }
