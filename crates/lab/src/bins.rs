@@ -1,4 +1,4 @@
-//! How the time of a run is cut up, for the plots and for the trend.
+//! How the time of a run is cut up, into seconds, the bins of the plots, and tenths.
 
 use std::ops::Range;
 
@@ -10,6 +10,13 @@ pub(crate) const TENTHS: u8 = 10;
 /// The second that a time falls in.
 pub(crate) fn second(at_us: u64) -> usize {
     (at_us / SECOND_US) as usize
+}
+
+/// The seconds that lie wholly inside a time, or the one that it begins in if none does.
+pub(crate) fn whole_seconds(during: &Range<u64>) -> Range<usize> {
+    let [first, end] = [during.start.div_ceil(SECOND_US), during.end / SECOND_US];
+    let first = if first < end { first } else { during.start / SECOND_US };
+    first as usize..end.max(first + 1) as usize
 }
 
 /// The width of a bin of the latency plots.

@@ -20,13 +20,13 @@ use tokio::task::JoinSet;
 use tonic::client::Grpc;
 use tonic::transport::{Channel, Endpoint};
 
+use crate::bins::{second, whole_seconds};
+use crate::climb::Climb;
 use crate::clock::Clock;
 use crate::load::{even_value, key_bytes, poisson_gap_us};
 use crate::machine::{pin_thread, usage};
 use crate::plan::{Plan, SECOND_US};
-use crate::report::whole_seconds;
 use crate::scenario::Steps;
-use crate::steps::Climb;
 use crate::tally::{Count, Measure, Series, Tally};
 
 const MEMBERS: u16 = 3;
@@ -174,7 +174,7 @@ impl Load<'_> {
         let (mut alarm, mut rng) = (Alarm::new()?, SmallRng::from_os_rng());
         let (mut puts, mut tally, mut due_us) = (JoinSet::new(), Tally::default(), 0);
         let count = |tally: &mut Tally, (due_us, done_us): (u64, Option<u64>)| {
-            done_us.inspect(|at_us| tally.count(Count::Writes, (at_us / SECOND_US) as usize, 1));
+            done_us.inspect(|&at_us| tally.count(Count::Writes, second(at_us), 1));
             if plan.steady.contains(&due_us) {
                 tally
                     .time(Measure::Steady(Series::LocalWrite), done_us.map(|at_us| at_us - due_us));

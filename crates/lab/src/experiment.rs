@@ -1,6 +1,5 @@
 //! Which experiment is meant, and which of its machines this is.
 
-use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -9,7 +8,7 @@ use edgeward_link::Rules;
 use edgeward_local::{Cluster, Spec};
 use edgeward_topology::{NodeId, SiteId, Topology};
 
-use crate::machine::{Injector, allowed_cores};
+use crate::machine::{Injector, share_out};
 use crate::plan::Plan;
 use crate::scenario::Scenario;
 use crate::{Host, map};
@@ -103,23 +102,6 @@ impl Experiment {
             ..Spec::new(&self.binary, folder, plan.topology.clone())
         })
     }
-}
-
-/// Gives each set of nodes so many cores of its own. Zero pins nothing.
-fn share_out(sets: &[&[NodeId]], each: usize) -> Result<BTreeMap<NodeId, Vec<usize>>> {
-    if each == 0 {
-        return Ok(BTreeMap::new());
-    }
-    let allowed = allowed_cores()?;
-    ensure!(
-        allowed.len() > each * sets.len(),
-        "{} times {each} cores leave none of this machine's {} for the load: \
-         lower cluster.cores_per_node or cluster.cores_per_site",
-        sets.len(),
-        allowed.len()
-    );
-    let shares = sets.iter().zip(allowed.chunks(each));
-    Ok(shares.flat_map(|(set, cores)| set.iter().map(|node| (*node, cores.to_vec()))).collect())
 }
 
 /// `None` if nothing is ever injected, so that the nodes run exactly as in production.

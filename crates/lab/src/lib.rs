@@ -8,6 +8,7 @@
 //! The lab knows nothing of a node but its API, its metrics and its process.
 
 mod bins;
+mod climb;
 mod clock;
 mod etcd;
 mod exchange;
@@ -16,11 +17,11 @@ mod load;
 mod machine;
 mod map;
 mod plan;
+mod progress;
 mod report;
 mod run;
 mod scenario;
 mod shaped;
-mod steps;
 mod tally;
 mod target;
 

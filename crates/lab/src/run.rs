@@ -11,6 +11,7 @@ use edgeward_link::Shaper;
 use edgeward_local::Cluster;
 use edgeward_topology::SiteId;
 
+use crate::climb::Climb;
 use crate::clock::Clock;
 use crate::exchange::{Exchange, Round};
 use crate::experiment::{Experiment, first_rules};
@@ -19,18 +20,14 @@ use crate::machine::{self, Injector};
 use crate::plan::{Plan, SECOND_US};
 use crate::report::{self, Report, Summary};
 use crate::scenario::{Mix, Steps};
-use crate::steps::Climb;
-use crate::tally::{Count, Measure, Series, Tally, Worst};
-use crate::{bins, etcd, scenario};
+use crate::tally::{Tally, Worst};
+use crate::{bins, etcd, progress};
 
 const READY_PATIENCE: Duration = Duration::from_secs(120);
 /// After a tour, how long the partitions have to settle before their intents are counted.
 const SETTLING: Duration = Duration::from_secs(5);
 /// The checker holds a shard in memory on each core.
 const RECORDS_PER_SHARD: f64 = 500_000.0;
-/// A machine with fewer cores has too few nodes to keep one busy with interrupts.
-const CORES_TO_SPARE_ONE: usize = 24;
-const PROGRESS_US: u64 = 5 * SECOND_US;
 
 /// How to run an experiment.
 #[derive(Clone, Debug)]
@@ -68,7 +65,7 @@ struct Run<'a> {
 /// gives the report on the whole.
 pub fn run(options: &RunOptions) -> Result<Report> {
     machine::raise_file_limit()?;
-    leave_the_disk_its_core(&options.scratch)?;
+    machine::leave_the_disk_its_core(&options.scratch)?;
     fs::create_dir_all(&options.out).context("cannot make the folder for the report")?;
     let mut run = Run::open(options)?;
     let result = run.perform();
@@ -179,7 +176,7 @@ impl<'a> Run<'a> {
             cluster.start_all()?;
             cluster.wait_ready(READY_PATIENCE)?;
         }
-        let (cores, threads) = load_cores(&plan.scenario.load, &node_cores)?;
+        let (cores, threads) = machine::load_cores(&plan.scenario.load, &node_cores)?;
         let (token, ca_pem) = edgeward_local::credentials(&secrets)?;
         let access = Access {
             plan: Arc::clone(plan),
@@ -213,7 +210,7 @@ impl<'a> Run<'a> {
             let sampler = scope.spawn(|| machine::sample(cluster, clock, plan.measured.end));
             let injector = injector.map(|injector| scope.spawn(move || injector.run()));
             if plan.scenario.steps.is_none() {
-                scope.spawn(|| show_progress(plan, crew, clock));
+                scope.spawn(|| progress::show(plan, crew, clock));
             }
             crew.each(move |driver| load::play(driver, factor))?;
             let faults = injector.map(|injector| injector.join().expect("it does not panic"));
@@ -226,7 +223,7 @@ impl<'a> Run<'a> {
 
     fn climb(&mut self, crew: &Crew, steps: &Steps) -> Result<Tally> {
         let (first, seconds) =
-            (self.plan.scenario.load.writes_per_s, report::whole_seconds(&self.plan.steady));
+            (self.plan.scenario.load.writes_per_s, bins::whole_seconds(&self.plan.steady));
         let offer = |rate| self.play(crew, self.clock.now_us() + SECOND_US / 2, rate / first);
         let (climb, best) = Climb::run(steps, first, &seconds, offer)?;
         self.summary.climb = Some(climb);
@@ -314,7 +311,7 @@ impl<'a> Run<'a> {
             return Ok(());
         };
         eprintln!("{version}");
-        let (cores, threads) = load_cores(&self.plan.scenario.load, node_cores)?;
+        let (cores, threads) = machine::load_cores(&self.plan.scenario.load, node_cores)?;
         let folder = self.options.scratch.join("etcd");
         let climb = etcd::climb(&self.plan, steps, &folder, node_cores, (&cores, threads.min(9)))?;
         self.summary.etcd = Some((version, climb));
@@ -328,62 +325,6 @@ fn shards(plan: &Plan, machines: usize) -> usize {
     let records = load.writes_per_s * (1.0 + load.reads_per_write) * plan.measured.end as f64 / 1e6;
     let least = if plan.scenario.steps.is_some() { 256 } else { 32 };
     ((records / RECORDS_PER_SHARD) as usize).clamp(least, 1024).next_multiple_of(machines)
-}
-
-/// Keeps this thread, and so every thread and node that it starts, off the disk's core.
-fn leave_the_disk_its_core(scratch: &Path) -> Result<()> {
-    let mut cores = machine::allowed_cores()?;
-    let core = machine::disk_core(scratch).filter(|core| cores.contains(core));
-    if let Some(core) = core.filter(|_| cores.len() >= CORES_TO_SPARE_ONE) {
-        eprintln!("leaving core {core} to the disk's interrupts");
-        cores.retain(|other| *other != core);
-        machine::pin_thread(&cores)?;
-    }
-    Ok(())
-}
-
-/// The cores that the load is pinned to, if the nodes are pinned, and how many threads it has.
-fn load_cores(load: &scenario::Load, node_cores: &[Vec<usize>]) -> Result<(Vec<usize>, usize)> {
-    let mut cores = machine::allowed_cores()?;
-    let mut threads = cores.len().div_ceil(5);
-    if node_cores.is_empty() {
-        cores.clear();
-    } else {
-        cores.retain(|core| !node_cores.iter().any(|taken| taken.contains(core)));
-        threads = cores.len();
-    }
-    Ok((cores, if load.threads > 0 { load.threads } else { threads }))
-}
-
-fn show_progress(plan: &Plan, crew: &Crew, clock: Clock) -> Result<()> {
-    let bin_us = bins::bin_us(plan.measured.end);
-    for at_us in (0..plan.measured.end).step_by(PROGRESS_US as usize).skip(1) {
-        thread::sleep(clock.until(at_us));
-        let measure =
-            Measure::Binned(Series::LocalWrite, (at_us / bin_us).saturating_sub(2) as u16);
-        let tally = crew.tally(move |tally| Tally {
-            durations: tally
-                .durations
-                .get(&measure)
-                .map(|it| (measure, it.clone()))
-                .into_iter()
-                .collect(),
-            counts: tally.counts.clone(),
-            ..Tally::default()
-        })?;
-        let seconds = report::whole_seconds(&(at_us - PROGRESS_US..at_us));
-        let [writes, reads, moves] =
-            [Count::Writes, Count::Reads, Count::Moves].map(|it| tally.mean(it, seconds.clone()));
-        let [p50, p99] = [0.5, 0.99].map(|it| tally.quantile(measure, it).unwrap_or(0.0) / 1e3);
-        eprintln!(
-            "{:5} s  {writes:7.0} writes/s  {reads:7.0} reads/s  {:6.0} moves/min  \
-             local p50 {p50:.1} p99 {p99:.1} ms  {} failed",
-            at_us / SECOND_US,
-            moves * 60.0,
-            tally.sum(Count::FailedRequests, 0..seconds.end),
-        );
-    }
-    Ok(())
 }
 
 fn say(began: Instant, what: &str) {

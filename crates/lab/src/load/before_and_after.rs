@@ -4,11 +4,11 @@ use std::rc::Rc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use edgeward_api::{CreatePartitionRequest, Error, Fate, MoveRequest, Reason, call::Request};
+use edgeward_api::{CreatePartitionRequest, Error, Fate, Reason, call::Request};
 use edgeward_history::Key;
 use futures_util::{StreamExt, TryStreamExt, stream};
 
-use super::driver::{Driver, Errand, RETRY_PAUSE};
+use super::driver::{Driver, PendingWrite, RETRY_PAUSE};
 use super::wire;
 use super::workload::{self, Draft, Query};
 use crate::plan::Class;
@@ -28,22 +28,20 @@ const PAGE_KEYS: u32 = 1000;
 /// leader has left meanwhile, so that every run begins alike.
 pub(crate) async fn set_up(driver: Rc<Driver>) -> Result<()> {
     let driver = &*driver;
-    let site = || driver.plan.topology.site(driver.site).name.clone();
     for_each_partition(driver, 0, SMALL_AT_ONCE, |number| {
         let (keyspace, partition) = wire::address(&driver.plan, number);
-        let request = CreatePartitionRequest { keyspace, partition, site: site() };
+        let request =
+            CreatePartitionRequest { keyspace, partition, site: driver.site_name().into() };
         place(driver, number, Request::CreatePartition(request))
     })
     .await?;
     for_each_partition(driver, 0, BULKY_AT_ONCE, |number| fill(driver, number)).await?;
     for_each_partition(driver, 0, SMALL_AT_ONCE, |number| async move {
         let location = driver.locate(number, driver.deadline()).await;
-        if location.is_some_and(|location| location.site == site()) {
+        if location.is_some_and(|location| location.site == driver.site_name()) {
             return Ok(());
         }
-        let (keyspace, partition) = wire::address(&driver.plan, number);
-        place(driver, number, Request::Move(MoveRequest { keyspace, partition, site: site() }))
-            .await
+        place(driver, number, driver.move_here(number)).await
     })
     .await
 }
@@ -71,7 +69,7 @@ fn is_passing(error: &Error) -> bool {
 async fn fill(driver: &Driver, number: u32) -> Result<()> {
     let drafts = workload::fill(&driver.plan, number, &mut driver.rng.borrow_mut());
     let write = |draft| async move {
-        let response = driver.insist(&mut Errand::new(number, draft), SET_UP_PATIENCE).await;
+        let response = driver.insist(&mut PendingWrite::new(number, draft), SET_UP_PATIENCE).await;
         let errors = || driver.desk.tally.borrow().errors.clone();
         response
             .map(drop)
@@ -86,7 +84,7 @@ pub(crate) async fn probe_after_heal(driver: Rc<Driver>) -> Result<()> {
     let give_up = Instant::now() + HEAL_PATIENCE;
     for_each_partition(driver, u64::MAX, SMALL_AT_ONCE, |number| async move {
         let patience = give_up.saturating_duration_since(Instant::now()).max(RETRY_PAUSE);
-        if driver.insist(&mut Errand::new(number, Draft::probe()), patience).await.is_none() {
+        if driver.insist(&mut PendingWrite::new(number, Draft::probe()), patience).await.is_none() {
             driver.desk.tally.borrow_mut().unavailable_after_heal += 1;
         }
         Ok(())

@@ -51,7 +51,7 @@ pub(crate) struct Driver {
 }
 
 /// A write, over all the attempts at it.
-pub(super) struct Errand {
+pub(super) struct PendingWrite {
     number: u32,
     draft: Draft,
     id: RequestId,
@@ -61,7 +61,7 @@ pub(super) struct Errand {
     hopeful: bool,
 }
 
-impl Errand {
+impl PendingWrite {
     pub(super) fn new(number: u32, draft: Draft) -> Self {
         Self { number, draft, id: RequestId::generate(), in_doubt: false, hopeful: true }
     }
@@ -71,6 +71,10 @@ impl Driver {
     /// Since the load began.
     pub(super) fn now_us(&self) -> u64 {
         self.desk.run_clock.get().now_us()
+    }
+
+    pub(super) fn site_name(&self) -> &str {
+        &self.plan.topology.site(self.site).name
     }
 
     pub(super) fn deadline(&self) -> Duration {
@@ -94,36 +98,36 @@ impl Driver {
     /// One attempt, within which the SDK may retry.
     pub(super) async fn write(
         &self,
-        errand: &mut Errand,
+        pending: &mut PendingWrite,
         timeout: Duration,
     ) -> Option<api::WriteResponse> {
-        let request = errand.draft.request(wire::address(&self.plan, errand.number), errand.id);
+        let request = pending.draft.request(wire::address(&self.plan, pending.number), pending.id);
         let invoked_us = self.desk.clock.now_us();
-        let (outcome, response) = match self.call(errand.number, request, timeout).await {
+        let (outcome, response) = match self.call(pending.number, request, timeout).await {
             Ok(Response::Write(done)) => (Outcome::Written(wire::written(&done)), Some(done)),
             Ok(other) => panic!("a write was answered with {other:?}"),
             Err(error) => {
                 let unknown = error.fate() == Fate::Unknown;
-                errand.in_doubt |= unknown;
-                errand.hopeful = error.fate() != Fate::Refused
+                pending.in_doubt |= unknown;
+                pending.hopeful = error.fate() != Fate::Refused
                     && error.reason() != api::Reason::RequestIdExpired;
                 (if unknown { Outcome::Unknown } else { Outcome::Refused }, None)
             }
         };
-        let (id, write) = (errand.id.0 as u64, errand.draft.recorded());
-        self.record(errand.number, invoked_us, Operation::Write { id, write, outcome });
+        let (id, write) = (pending.id.0 as u64, pending.draft.recorded());
+        self.record(pending.number, invoked_us, Operation::Write { id, write, outcome });
         response
     }
 
     /// Tries a write again and again, under one request ID.
     pub(super) async fn insist(
         &self,
-        errand: &mut Errand,
+        pending: &mut PendingWrite,
         patience: Duration,
     ) -> Option<api::WriteResponse> {
         let end = Instant::now() + patience;
-        while errand.hopeful && Instant::now() < end {
-            if let Some(response) = self.write(errand, self.deadline()).await {
+        while pending.hopeful && Instant::now() < end {
+            if let Some(response) = self.write(pending, self.deadline()).await {
                 return Some(response);
             }
             tokio::time::sleep(RETRY_PAUSE).await;
@@ -155,6 +159,12 @@ impl Driver {
         let (keyspace, partition) = wire::address(&self.plan, number);
         let request = Request::Locate(api::LocateRequest { keyspace, partition });
         self.place(number, request, timeout).await.ok()
+    }
+
+    /// Asks for a partition to be led at this client's site.
+    pub(super) fn move_here(&self, number: u32) -> Request {
+        let (keyspace, partition) = wire::address(&self.plan, number);
+        Request::Move(api::MoveRequest { keyspace, partition, site: self.site_name().into() })
     }
 
     /// Any request that is answered with a location.

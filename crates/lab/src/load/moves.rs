@@ -3,10 +3,9 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use edgeward_api::{self as api, Reason, call::Request};
+use edgeward_api::{self as api, Reason};
 
 use super::driver::Driver;
-use super::wire;
 use crate::bins::second;
 use crate::plan::{FOLLOW_LIMIT_US, Move, MoveKind};
 use crate::tally::{Count, Measure};
@@ -25,7 +24,7 @@ pub(super) async fn make(driver: Rc<Driver>, number: u32, step: Move) {
     let result = ask(&driver, number).await;
     let is_racing = matches!(step.kind, MoveKind::Racing { .. });
     let completed = match &result {
-        Ok(location) => is_racing || is_here(&driver, location),
+        Ok(location) => is_racing || location.site == driver.site_name(),
         Err(error) => is_racing && error.reason() == Reason::Overtaken,
     };
     let duration = count(&driver, &step, completed);
@@ -47,10 +46,7 @@ pub(super) async fn rival(driver: Rc<Driver>, number: u32) {
 }
 
 async fn ask(driver: &Driver, number: u32) -> Result<api::Location, api::Error> {
-    let (keyspace, partition) = wire::address(&driver.plan, number);
-    let site = driver.plan.topology.site(driver.site).name.clone();
-    let request = Request::Move(api::MoveRequest { keyspace, partition, site });
-    driver.place(number, request, MOVE_PATIENCE).await
+    driver.place(number, driver.move_here(number), MOVE_PATIENCE).await
 }
 
 async fn await_follow(driver: &Driver, number: u32, step: &Move) {
@@ -59,7 +55,7 @@ async fn await_follow(driver: &Driver, number: u32, step: &Move) {
     while !followed && driver.now_us() < limit_us.min(plan.measured.end) {
         tokio::time::sleep(FOLLOW_POLL).await;
         let location = driver.locate(number, driver.deadline()).await;
-        followed = location.is_some_and(|location| is_here(driver, &location));
+        followed = location.is_some_and(|location| location.site == driver.site_name());
     }
     if followed || limit_us <= plan.measured.end {
         let duration = count(driver, step, followed);
@@ -68,10 +64,6 @@ async fn await_follow(driver: &Driver, number: u32, step: &Move) {
             driver.desk.tally.borrow_mut().time(Measure::Follow, duration);
         }
     }
-}
-
-fn is_here(driver: &Driver, location: &api::Location) -> bool {
-    location.site == driver.plan.topology.site(driver.site).name
 }
 
 /// Counts a move that has just ended, and gives how long it took.

@@ -12,7 +12,7 @@ use rand::prelude::*;
 use rand_distr::Exp1;
 use tokio::task::JoinSet;
 
-use super::driver::{Driver, Errand};
+use super::driver::{Driver, PendingWrite};
 use super::meter::Sent;
 use super::{moves, outage, trade, watch, workload};
 use crate::plan::{HOT, MoveKind, micros};
@@ -217,8 +217,8 @@ impl Agenda {
                 Some(flood) => workload::flood(plan, number, flood.value_bytes, rng),
                 None => workload::write(plan, number, rng),
             };
-            let errand = Errand::new(number, draft);
-            self.tasks.spawn_local(write(driver, sent, errand));
+            let pending = PendingWrite::new(number, draft);
+            self.tasks.spawn_local(write(driver, sent, pending));
         } else {
             let query = workload::read(plan, number, rng);
             self.tasks.spawn_local(async move {
@@ -230,14 +230,16 @@ impl Agenda {
     }
 }
 
-async fn write(driver: Rc<Driver>, sent: Sent, mut errand: Errand) {
+async fn write(driver: Rc<Driver>, sent: Sent, mut pending: PendingWrite) {
     driver.meter_lateness(&sent);
-    let response = driver.write(&mut errand, driver.deadline()).await;
+    let response = driver.write(&mut pending, driver.deadline()).await;
     driver.meter(&sent, response.is_some());
     match response {
         Some(response) => watch::expect(&driver, &sent, &response),
         // It has failed, but learning its outcome makes the history's check exact.
-        None if errand.in_doubt => _ = Box::pin(driver.insist(&mut errand, RESOLVE_PATIENCE)).await,
+        None if pending.in_doubt => {
+            _ = Box::pin(driver.insist(&mut pending, RESOLVE_PATIENCE)).await;
+        }
         None => {}
     }
 }

@@ -12,7 +12,7 @@ use edgeward_topology::NodeId;
 use futures_util::{StreamExt, stream};
 use tokio::task::JoinSet;
 
-use super::driver::{Driver, Errand};
+use super::driver::{Driver, PendingWrite};
 use super::workload::Draft;
 use crate::plan::{Class, FOLLOW_LIMIT_US, HOT, Outage, SECOND_US, Scope};
 use crate::tally::Measure;
@@ -110,7 +110,7 @@ async fn recover(driver: Rc<Driver>, index: usize, number: u32, was_dark: bool) 
     let outage = &driver.plan.outages[index];
     let acknowledged = loop {
         let response =
-            driver.insist(&mut Errand::new(number, Draft::probe()), PROBE_PATIENCE).await;
+            driver.insist(&mut PendingWrite::new(number, Draft::probe()), PROBE_PATIENCE).await;
         let lost = |leader| outage.takes(NodeId(leader as u16), &driver.plan.topology);
         let slipped_through = response.as_ref().and_then(|it| it.leader).is_some_and(lost);
         if !slipped_through || driver.now_us() >= outage.during.end {

@@ -18,7 +18,7 @@ use rand::prelude::*;
 use tokio::time::sleep;
 
 use super::driver::{Driver, RETRY_PAUSE};
-use crate::plan::SECOND_US;
+use crate::bins::second;
 use crate::tally::Count;
 
 const KEYSPACES: [&str; 4] = ["local", "local", "local", "regional"];
@@ -166,6 +166,5 @@ fn stalls(driver: &Driver) -> Vec<Partition> {
 }
 
 fn note(driver: &Driver, count: Count) {
-    let second = (driver.now_us() / SECOND_US) as usize;
-    driver.desk.tally.borrow_mut().count(count, second, 1);
+    driver.desk.tally.borrow_mut().count(count, second(driver.now_us()), 1);
 }

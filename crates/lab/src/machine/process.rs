@@ -3,7 +3,6 @@
 use std::{fs, io};
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
 pub(crate) struct Usage {
     /// Of all its threads, in the kernel too.
@@ -19,18 +18,6 @@ pub(crate) fn usage(pid: u32) -> Option<Usage> {
     let field = |number: usize| fields.get(number - 3)?.parse::<u64>().ok();
     let cpu_us = (field(14)? + field(15)?) * 1_000_000 / rustix::param::clock_ticks_per_second();
     Some(Usage { cpu_us, rss_bytes: field(24)? * rustix::param::page_size() as u64 })
-}
-
-pub(crate) fn allowed_cores() -> io::Result<Vec<usize>> {
-    let set = sched_getaffinity(None)?;
-    Ok((0..CpuSet::MAX_CPU).filter(|&core| set.is_set(core)).collect())
-}
-
-/// With no cores, leaves the thread free.
-pub(crate) fn pin_thread(cores: &[usize]) -> io::Result<()> {
-    let mut set = CpuSet::new();
-    cores.iter().for_each(|&core| set.set(core));
-    if cores.is_empty() { Ok(()) } else { Ok(sched_setaffinity(None, &set)?) }
 }
 
 /// The city's clients hold thousands of descriptors.

@@ -2,7 +2,8 @@
 
 use std::fmt;
 
-use super::{Summary, Trend, shown, whole_seconds};
+use super::{Summary, Trend, shown};
+use crate::bins::{second, whole_seconds};
 use crate::plan::SECOND_US;
 use crate::scenario::Scenario;
 use crate::tally::{Count, Measure, Series, Worst};
@@ -106,7 +107,7 @@ impl Figures {
 
     fn add_load(&mut self, summary: &Summary) {
         let (tally, steady) = (&summary.tally, whole_seconds(&summary.steady));
-        let measured = (summary.measured.start / SECOND_US) as usize..usize::MAX;
+        let measured = second(summary.measured.start)..usize::MAX;
         self.add("nodes", summary.nodes as f64);
         self.add("partitions", summary.verdict.partitions as f64);
         self.add("steady_s", steady.len() as f64);

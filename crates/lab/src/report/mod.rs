@@ -8,14 +8,12 @@ mod summary;
 mod trend;
 
 use std::fs;
-use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use serde_json::{Map, Value, json};
 
-use crate::plan::SECOND_US;
-use crate::steps::Climb;
+use crate::climb::Climb;
 use figures::Figures;
 pub(crate) use summary::Summary;
 use trend::Trend;
@@ -67,13 +65,6 @@ pub fn merge(folders: &[PathBuf], out: &Path) -> Result<Report> {
 pub(crate) fn write(summary: &Summary, out: &Path) -> Result<Report> {
     fs::write(out.join(SUMMARY_FILE), postcard::to_stdvec(summary)?)?;
     render(summary, out)
-}
-
-/// The seconds that lie wholly inside a time, or the one that it begins in if none does.
-pub(crate) fn whole_seconds(during: &Range<u64>) -> Range<usize> {
-    let [first, end] = [during.start.div_ceil(SECOND_US), during.end / SECOND_US];
-    let first = if first < end { first } else { during.start / SECOND_US };
-    first as usize..end.max(first + 1) as usize
 }
 
 fn render(summary: &Summary, out: &Path) -> Result<Report> {

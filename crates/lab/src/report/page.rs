@@ -6,8 +6,8 @@ use super::figures::Figures;
 use super::plot::{Plot, escape};
 use super::{Summary, Trend, shown};
 use crate::bins::bin_us;
+use crate::climb::Climb;
 use crate::plan::SECOND_US;
-use crate::steps::Climb;
 use crate::tally::{Count, Measure, Series};
 
 type Line = (String, Vec<(f64, f64)>);

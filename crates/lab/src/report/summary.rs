@@ -6,10 +6,10 @@ use anyhow::{Result, ensure};
 use edgeward_history::Verdict;
 use serde::{Deserialize, Serialize};
 
+use crate::climb::Climb;
 use crate::machine::allowed_cores;
 use crate::plan::Plan;
 use crate::scenario::Scenario;
-use crate::steps::Climb;
 use crate::tally::Tally;
 
 #[derive(Serialize, Deserialize)]

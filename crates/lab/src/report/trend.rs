@@ -2,8 +2,8 @@
 
 use serde_json::{Map, Value};
 
-use super::{Summary, number, shown, whole_seconds};
-use crate::bins::TENTHS;
+use super::{Summary, number, shown};
+use crate::bins::{TENTHS, whole_seconds};
 use crate::plan::SECOND_US;
 use crate::tally::{Count, Measure};
 

@@ -1,0 +1,69 @@
+//! Which cores the nodes, the load and the disk's interrupts get.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::path::Path;
+
+use anyhow::{Result, ensure};
+use edgeward_topology::NodeId;
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+
+use super::interrupts::disk_core;
+use crate::scenario::Load;
+
+/// A machine with fewer cores has too few nodes to keep one busy with interrupts.
+const CORES_TO_SPARE_ONE: usize = 24;
+
+pub(crate) fn allowed_cores() -> io::Result<Vec<usize>> {
+    let set = sched_getaffinity(None)?;
+    Ok((0..CpuSet::MAX_CPU).filter(|&core| set.is_set(core)).collect())
+}
+
+/// With no cores, leaves the thread free.
+pub(crate) fn pin_thread(cores: &[usize]) -> io::Result<()> {
+    let mut set = CpuSet::new();
+    cores.iter().for_each(|&core| set.set(core));
+    if cores.is_empty() { Ok(()) } else { Ok(sched_setaffinity(None, &set)?) }
+}
+
+/// Gives each set of nodes so many cores of its own. Zero pins nothing.
+pub(crate) fn share_out(sets: &[&[NodeId]], each: usize) -> Result<BTreeMap<NodeId, Vec<usize>>> {
+    if each == 0 {
+        return Ok(BTreeMap::new());
+    }
+    let allowed = allowed_cores()?;
+    ensure!(
+        allowed.len() > each * sets.len(),
+        "{} times {each} cores leave none of this machine's {} for the load: \
+         lower cluster.cores_per_node or cluster.cores_per_site",
+        sets.len(),
+        allowed.len()
+    );
+    let shares = sets.iter().zip(allowed.chunks(each));
+    Ok(shares.flat_map(|(set, cores)| set.iter().map(|node| (*node, cores.to_vec()))).collect())
+}
+
+/// Keeps this thread, and so every thread and node that it starts, off the disk's core.
+pub(crate) fn leave_the_disk_its_core(scratch: &Path) -> Result<()> {
+    let mut cores = allowed_cores()?;
+    let core = disk_core(scratch).filter(|core| cores.contains(core));
+    if let Some(core) = core.filter(|_| cores.len() >= CORES_TO_SPARE_ONE) {
+        eprintln!("leaving core {core} to the disk's interrupts");
+        cores.retain(|other| *other != core);
+        pin_thread(&cores)?;
+    }
+    Ok(())
+}
+
+/// The cores that the load is pinned to, if the nodes are pinned, and how many threads it has.
+pub(crate) fn load_cores(load: &Load, node_cores: &[Vec<usize>]) -> Result<(Vec<usize>, usize)> {
+    let mut cores = allowed_cores()?;
+    let mut threads = cores.len().div_ceil(5);
+    if node_cores.is_empty() {
+        cores.clear();
+    } else {
+        cores.retain(|core| !node_cores.iter().any(|taken| taken.contains(core)));
+        threads = cores.len();
+    }
+    Ok((cores, if load.threads > 0 { load.threads } else { threads }))
+}
