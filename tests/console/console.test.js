@@ -118,3 +118,31 @@ for (const hasPositions of [true, false]) {
       assert.equal(await page.locator("#panel .card li").count(), 40);
     }));
 }
+
+test("a zone or a site whose nodes were all removed is gone, and not unreachable", () =>
+  withPage(browser, {}, async (page, sees) => {
+    let nearest;
+    await poseAsFleet(page, demo.origin, false, ({ zones }) => {
+      const named = (name) => zones.find((zone) => zone.name === name);
+      for (const site of [...named("nairobi").sites, named("frankfurt").sites[2]]) site.nodes = [];
+      nearest = `${named("sydney").round_trips_ms.at(-1)} ms to auckland`;
+    });
+    await sees("#figures", "915 of 916");
+    await sees("#news", /^n85 is unreachable/);
+    assert.equal(await page.locator("#labels a").count(), 23);
+    await page.locator("#labels").getByText("sydney").click();
+    await sees("#panel", nearest);
+  }));
+
+test("the page leaves a node that answers but has been removed", () =>
+  withPage(browser, {}, async (page, sees) => {
+    const other = "127.0.0.2:1";
+    await poseAsFleet(page, demo.origin, true, ({ zones }) => {
+      zones[0].sites[0].nodes[0].client_address = other;
+    });
+    await sees("#figures", "915 of 960");
+    const json = { error: { reason: "not_serving", message: "this node has been removed" } };
+    const turned = page.waitForRequest((request) => request.url().includes(other));
+    await page.route(`${demo.origin}/v1/*`, (route) => route.fulfill({ status: 503, json }));
+    await turned;
+  }));

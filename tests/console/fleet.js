@@ -64,9 +64,11 @@ function overview(round) {
   };
 }
 
-export async function poseAsFleet(page, origin, hasPositions) {
+/** `change` may alter the topology before the page sees it. */
+export async function poseAsFleet(page, origin, hasPositions, change = () => {}) {
   let round = 0;
   const json = topology(hasPositions, new URL(origin).host);
+  change(json);
   await page.route("**/v1/get-topology", (route) => route.fulfill({ json }));
   await page.route("**/v1/get-overview", (route) => route.fulfill({ json: overview(round++) }));
   await page.goto(`${origin}/console/#token=none`);

@@ -2,6 +2,8 @@
 
 /** Longer than a node takes to give up on a silent zone. */
 const TIMEOUT_MS = 5000;
+/** Failures that are the node's own. */
+const ASK_ANOTHER = ["unreachable", "too_many_connections", "not_serving"];
 
 /** The node that served the page, then whichever the topology offers. */
 let origins = [location.origin];
@@ -49,7 +51,7 @@ export async function ask(path, method = "GET") {
     body = { error: { reason: "unreachable", message: `${origins[asked]} does not answer` } };
   }
   if (!body.error) return body;
-  if (["unreachable", "too_many_connections"].includes(body.error.reason) && current === asked) {
+  if (ASK_ANOTHER.includes(body.error.reason) && current === asked) {
     current = (current + 1) % origins.length;
   }
   throw Object.assign(new Error(body.error.message), body.error, { status: response?.status });

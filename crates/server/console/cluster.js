@@ -16,7 +16,8 @@ export class Cluster {
   overview = null;
   #seenMoves = new Set();
 
-  setTopology({ cluster, edition, zones }) {
+  setTopology({ cluster, edition, zones: listed }) {
+    const zones = withNodes(listed);
     Object.assign(this, { name: cluster, edition, zones });
     for (const zone of zones) {
       for (const site of zone.sites) {
@@ -83,6 +84,14 @@ export class Cluster {
       far: quantiles(overview.far_writes),
     });
   }
+}
+
+/** Sites and zones stay in the topology after their last node was removed, and would look dark. */
+function withNodes(zones) {
+  for (const zone of zones) zone.sites = zone.sites.filter((site) => site.nodes.length > 0);
+  const isKept = (_, index) => zones[index].sites.length > 0;
+  for (const zone of zones) zone.round_trips_ms = zone.round_trips_ms.filter(isKept);
+  return zones.filter(isKept);
 }
 
 /** The colour of a keyspace's partitions. Only the two ready-made ones have their own. */

@@ -59,11 +59,15 @@ async function repeat(periodMs, isWanted, refresh, showFailure) {
   for (;;) {
     const pause = new Promise((resolve) => setTimeout(resolve, periodMs));
     if (!document.hidden && api.hasToken() && isWanted()) {
-      await refresh().then(render, (error) => {
+      try {
+        await refresh();
+        render();
+      } catch (error) {
+        // Even a slip in drawing must not end the loop, or the page would stand still as "live".
         if (!error.reason) reportError(error);
         else if (error.status === 401) askForToken(error.message);
         else showFailure?.(error);
-      });
+      }
     }
     await pause;
   }
