@@ -1,7 +1,8 @@
 // The two charts. They show what this tab has seen: the cluster keeps no history.
 
 import { HISTORY_MS } from "./cluster.js";
-import { $, brief, h, millis, update } from "./dom.js";
+import { $, h, update } from "./dom.js";
+import { brief, millis } from "./numbers.js";
 import { Painter } from "./paint.js";
 
 const [LEFT, TOP, BOTTOM] = [46, 8, 18];

@@ -1,6 +1,6 @@
 // What the page knows of the cluster: the topology, with the latest reports hung on it.
 
-import { sum } from "./dom.js";
+import { sum } from "./numbers.js";
 
 export const HISTORY_MS = 120_000;
 const MOVES_KEPT = 60;

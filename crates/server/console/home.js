@@ -2,7 +2,9 @@
 
 import { isDemo } from "./api.js";
 import { tint } from "./cluster.js";
-import { brief, count, escapeName, h, partitionPage, plural, readable, sum } from "./dom.js";
+import { h } from "./dom.js";
+import { brief, count, plural, sum } from "./numbers.js";
+import { escapeName, partitionPage, readable } from "./pages.js";
 
 export function figures(cluster) {
   const { all, players, overview } = cluster;

@@ -3,9 +3,10 @@
 import * as api from "./api.js";
 import { drawCharts } from "./chart.js";
 import { Cluster } from "./cluster.js";
-import { $, h, partitionPage, readable, update } from "./dom.js";
+import { $, h, update } from "./dom.js";
 import { figures, homePanel, news } from "./home.js";
 import { ClusterMap, loadLandMask } from "./map.js";
+import { partitionPage, readable } from "./pages.js";
 import { partitionPanel } from "./partition.js";
 import { zonePanel } from "./zone.js";
 

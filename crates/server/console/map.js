@@ -2,8 +2,10 @@
 // changes, the cluster with each overview, and whatever is moving in every frame.
 
 import { tint } from "./cluster.js";
-import { $, brief, h, plural, update, zonePage } from "./dom.js";
+import { $, h, update } from "./dom.js";
 import { ROOMY, along, arrange, distance } from "./layout.js";
+import { brief, plural } from "./numbers.js";
+import { zonePage } from "./pages.js";
 import { Painter, ease } from "./paint.js";
 import { Crowd } from "./players.js";
 import { buttons } from "./zone.js";

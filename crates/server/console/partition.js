@@ -1,8 +1,10 @@
 // A partition's page: who leads it, its live intents with their quorums, and its last moves.
 
 import { tint } from "./cluster.js";
-import { ago, count, h, plural, readable } from "./dom.js";
+import { h } from "./dom.js";
 import { route } from "./home.js";
+import { ago, count, plural } from "./numbers.js";
+import { readable } from "./pages.js";
 
 const CAUSES = {
   asked: "as a client asked",

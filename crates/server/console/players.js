@@ -2,8 +2,9 @@
 // partition is a diamond inside the site that leads it. A thread joins the two while they are apart.
 
 import { tint } from "./cluster.js";
-import { millis, partitionPage } from "./dom.js";
 import { ROOMY, along, distance, polar } from "./layout.js";
+import { millis } from "./numbers.js";
+import { partitionPage } from "./pages.js";
 import { ease } from "./paint.js";
 
 const JOURNEY_MS = 1400;

@@ -1,8 +1,9 @@
 // A zone's page: its sites and their nodes, and in the demo the buttons that kill and revive them.
 
 import { isDemo } from "./api.js";
-import { brief, count, h, plural } from "./dom.js";
+import { h } from "./dom.js";
 import { busyRows } from "./home.js";
+import { brief, count, plural } from "./numbers.js";
 
 export function zonePanel(cluster, zone) {
   const isHere = (busy) => cluster.nodes.get(busy.leader)?.site.zone === zone;

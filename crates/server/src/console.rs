@@ -35,6 +35,8 @@ const FILES: &[(&str, &[u8])] = &files![
     "layout.js",
     "main.js",
     "map.js",
+    "numbers.js",
+    "pages.js",
     "paint.js",
     "partition.js",
     "players.js",
