@@ -52,3 +52,14 @@ requests. It cannot tell its own starvation from a node's silence, and does not 
 With every put sent to its leader, etcd reached 23,500 a second here, on a busy machine. Spreading
 the puts over its members did better in two noisy pairs of runs (19,900 against 12,400, and 15,000
 against 13,400). So the lab tries both, and compares with the better.
+
+## Zeros that met their targets
+
+A later reading of the lab, which asked of each target how it could be met falsely, found three ways.
+
+- `repair_s` counted a partition as repaired once its zone was back. In a full `zone-loss` the zone is away
+  for 65 s, so the target of 60 s could be missed; in a shortened one it could not. Three zones, in which no
+  repair is possible at all, reported 6.13 s. Such a partition now counts as infinitely slow.
+- Nodes that run elsewhere are not sampled, and so had no elections and used no CPU or memory. Those figures
+  are now left out, and a target that names one is missed.
+- A reading that took over a second left the next second without a value, which the means took for zero.
