@@ -6,6 +6,7 @@ use edgeward_node::{
     Fetch, Fetched, Frame, Incarnation, Instant, Member, Node, Now, Phase, Request, Settings,
     Ticket, Trace,
 };
+use edgeward_paxos::Record;
 use edgeward_storage::simulated::Drive;
 use edgeward_storage::{Batch, Disk, Error, Log, Lsn, Save, Saver};
 use edgeward_topology::{NodeId, Topology};
@@ -275,6 +276,9 @@ impl Cluster {
         while let Some(trace) = self.running(id).node.poll_trace() {
             match trace {
                 Trace::Wrote { lsn, partition, record } => {
+                    if let Record::Learned(intents) = &record {
+                        self.checks.names.learned(partition, intents, self.agenda.now())?;
+                    }
                     self.checks.durability.wrote(member, lsn, partition, record);
                 }
                 Trace::Committed { partition, generation, slot, value } => {
@@ -328,7 +332,9 @@ impl Cluster {
                 process.has_served = true;
                 let adopted = process.log.adopt_files();
                 say!(self, "{id} serves");
-                self.checks.disks.serves(self.machines[id.index()].member)?;
+                let member = self.machines[id.index()].member;
+                self.checks.disks.serves(member)?;
+                self.checks.names.serves(member, self.agenda.now());
                 adopted.or_else(|error| self.handle_disk_error(id, &error))
             }
             Phase::Checking | Phase::Serving | Phase::Leaving => Ok(()),

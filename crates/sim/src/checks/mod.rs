@@ -5,6 +5,7 @@ mod answers;
 mod disks;
 mod durability;
 mod history;
+mod names;
 mod recovery;
 mod remains;
 mod replaced;
@@ -54,6 +55,7 @@ pub(crate) struct Checks {
     pub(crate) answers: answers::Answers,
     pub(crate) disks: disks::Disks,
     pub(crate) history: history::History,
+    pub(crate) names: names::Names,
     pub(crate) replaced: replaced::Replaced,
 }
 
@@ -65,6 +67,7 @@ impl Checks {
             answers: answers::Answers::new(plan.flush_window),
             disks: disks::Disks::default(),
             history: history::History::default(),
+            names: names::Names::default(),
             replaced: replaced::Replaced::default(),
         }
     }
