@@ -117,3 +117,51 @@ impl Answers {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use edgeward_node::Address;
+    use edgeward_store::{Body, Write};
+
+    use super::*;
+
+    const NODE: NodeId = NodeId(0);
+    const TICKET: Ticket = Ticket(1);
+    const ID: RequestId = RequestId(7);
+
+    /// A write that was sent at zero, and is due after 100 ms.
+    fn asked() -> Answers {
+        let body = Body::encode(&Write::DeletePartition).unwrap();
+        let (address, operation) = (Address::root(), Operation::Write { id: ID, body });
+        let request = Request { address, origin: NODE, timeout_ms: 100, operation };
+        let mut answers = Answers::new(0);
+        answers.asked(NODE, TICKET, &request, 0);
+        answers
+    }
+
+    fn fail(answers: &mut Answers, failure: Failure, now: Micros) -> Result<(), Violation> {
+        answers.answered(NODE, TICKET, &Response { leader: None, result: Err(failure) }, now)
+    }
+
+    #[test]
+    fn an_answer_comes_once_and_in_time() {
+        let mut answers = asked();
+        assert!(answers.finish(200 * MS).is_err() && answers.owes_nothing(NODE).is_err());
+        assert!(fail(&mut asked(), Failure::TimedOut, 200 * MS).is_err());
+        assert_eq!(fail(&mut answers, Failure::TimedOut, 100 * MS), Ok(()));
+        assert!(fail(&mut answers, Failure::TimedOut, 100 * MS).is_err());
+    }
+
+    #[test]
+    fn only_a_write_of_unknown_fate_may_commit_after_it_failed() {
+        let commit_after = |failure| {
+            let mut answers = asked();
+            fail(&mut answers, failure, MS)?;
+            answers.committed(ID, 2 * MS);
+            answers.finish(3 * MS)
+        };
+        assert_eq!(commit_after(Failure::TimedOut), Ok(()));
+        let refused = commit_after(Failure::Overloaded);
+        assert!(matches!(refused, Err(Violation::RefusedButCommitted(_))), "{refused:?}");
+    }
+}
