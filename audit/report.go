@@ -27,7 +27,7 @@ func report(out io.Writer, verdict *check.Verdict, clients *load.Load, played ma
 		check.CutOffZone:  fmt.Sprint("cut-off-zone ×", played["cut-off-zone"]),
 		check.LostZone:    fmt.Sprint("lost-zone ×", played["lost-zone"]),
 		check.Membership:  fmt.Sprint("replace-node ×", played["replace-node"], ", add-zone ×", played["add-zone"]),
-		check.Placement:   fmt.Sprint("commute ×", played["commute"], ", absences ×", played["disk-forgotten"]+played["disk-unseen"]+played["drained-in"]),
+		check.Placement:   fmt.Sprint("commute ×", played["commute"], ", absences ×", played["disk-forgotten"]+played["disk-unseen"]+played["disk-missed"]+played["drained-in"]),
 		check.Rolling:     fmt.Sprint("rolling ×", played["rolling"]),
 		check.Limits:      "none",
 		check.Credentials: "bad tokens and certificates",

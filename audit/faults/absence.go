@@ -61,20 +61,23 @@ func (d *Director) diskForgotten() {
 	}
 }
 
-// diskUnseen cuts the strangers off while the disks are replaced, so that they remember the old ones.
-func (d *Director) diskUnseen() {
-	a := d.newAbsence()
-	for _, id := range a.strangers {
-		d.isolate(id)
-	}
-	time.Sleep(200 * time.Millisecond)
-	a.replaceDisks()
-	if d.startAndAwait(a.absent...) && d.insist(check.Recovers, a.repaired) {
-		d.kill(a.absent...)
-		d.rules = cluster.Healthy()
-		d.Cluster.SetRules(d.rules)
-		a.settle()
-		a.loseSecondDisks()
+// unseen keeps the strangers away while the disks are replaced, so that they remember the old ones.
+func unseen(blind func(*Director, ...int)) func(*Director) {
+	return func(d *Director) {
+		a := d.newAbsence()
+		for _, id := range a.strangers {
+			blind(d, id)
+		}
+		time.Sleep(200 * time.Millisecond)
+		a.replaceDisks()
+		if d.startAndAwait(a.absent...) && d.insist(check.Recovers, a.repaired) {
+			d.kill(a.absent...)
+			d.rules = cluster.Healthy()
+			d.Cluster.SetRules(d.rules)
+			d.thaw()
+			a.settle()
+			a.loseSecondDisks()
+		}
 	}
 }
 

@@ -52,8 +52,9 @@ var scenes = []scene{
 	{"rolling", (*Director).rolling},
 	{"commute", (*Director).commute},
 	{"disk-forgotten", (*Director).diskForgotten},
-	{"disk-unseen", (*Director).diskUnseen},
+	{"disk-unseen", unseen((*Director).isolate)},
 	{"drained-in", (*Director).drainedIn},
+	{"disk-missed", unseen((*Director).freeze)},
 }
 
 func lose(fault func(*Director, ...int)) func(*Director) {
