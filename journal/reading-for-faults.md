@@ -81,4 +81,4 @@ Another reader followed one write from the socket to the disk and back, and foun
 
 It also found a bound that is looser than the documents said: a stream's small unread replies are counted in
 no pool. Counting them would add two atomic operations to every call, and refusals would take their place in the
-queue, so [the limits](../docs/limits.md#each-node) now say so instead.
+queue, so [the limits](../docs/limits.md#each-node) said so instead. They have [since been bounded](unread-replies.md).

@@ -201,9 +201,14 @@ impl NodePort {
         self.shared.stopping.send_replace(true);
     }
 
+    /// Gives up the room of requests that are answered without a ticket, which would otherwise do so.
+    pub fn release(&self, submission: &Submission) {
+        self.shared.release(submission.weight());
+    }
+
     /// Answers requests that the node will not see.
     pub(crate) fn turn_away(&self, submission: Submission) {
-        self.shared.release(submission.weight());
+        self.release(&submission);
         submission.refuse(&Failure::NotServing);
     }
 }

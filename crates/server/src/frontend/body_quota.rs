@@ -1,5 +1,5 @@
-//! Counts the bodies of single requests and responses against their connection's quota, so that a
-//! client cannot fill memory by opening many and then stalling. The batched stream counts its own.
+//! Counts the bodies of requests and responses against their connection's quota and backlog, so that
+//! a client cannot fill memory by opening many and then stalling.
 
 use std::sync::Arc;
 
@@ -12,22 +12,38 @@ use tonic::Status;
 use super::connection::Connection;
 use super::quota::{LARGE_REPLY_BYTES, Pool, Room};
 
+/// What HTTP/2 and we keep for each part of a response that waits, besides its bytes.
+const PART_OVERHEAD_BYTES: usize = 512;
+
 /// Holds room for what has been read of a request, until the reader drops it.
 pub(super) fn request(body: Body, connection: Arc<Connection>) -> Body {
     let mut held = Held { connection, rooms: Vec::new() };
     meter(body, move |data| held.take(Pool::Uploads, data.len()).map(|()| data))
 }
 
-/// Holds room for each large part of a response, until it has been written to the socket.
+/// Counts the parts of a response, each until it has been written to the socket.
 pub(super) fn response(body: Body, connection: Arc<Connection>) -> Body {
+    let mut is_first = true;
     meter(body, move |data| {
+        let is_first = std::mem::take(&mut is_first);
         if data.len() < LARGE_REPLY_BYTES {
-            return Ok(data);
+            // One is no more than its request held. Only a watch goes on to send more.
+            return Ok(if is_first { data } else { in_backlog(data, &connection) });
         }
         let mut held = Held { connection: connection.clone(), rooms: Vec::new() };
         held.take(Pool::Replies, data.len())?;
-        Ok(Bytes::from_owner(Unread { data, _held: held }))
+        Ok(in_backlog(Bytes::from_owner(Unread { data, _held: held }), &connection))
     })
+}
+
+/// Likewise for the batched stream, which has refused what it must before it encodes a batch.
+pub(super) fn batches(body: Body, connection: Arc<Connection>) -> Body {
+    meter(body, move |data| Ok(in_backlog(data, &connection)))
+}
+
+fn in_backlog(data: Bytes, connection: &Connection) -> Bytes {
+    let charge = connection.backlog.charge(data.len() + PART_OVERHEAD_BYTES);
+    Bytes::from_owner(Unread { data, _held: charge })
 }
 
 fn meter(body: Body, mut pass: impl FnMut(Bytes) -> Result<Bytes, Error> + Send + 'static) -> Body {
@@ -65,12 +81,12 @@ impl Drop for Held {
     }
 }
 
-struct Unread {
+struct Unread<T> {
     data: Bytes,
-    _held: Held,
+    _held: T,
 }
 
-impl AsRef<[u8]> for Unread {
+impl<T> AsRef<[u8]> for Unread<T> {
     fn as_ref(&self) -> &[u8] {
         &self.data
     }

@@ -27,7 +27,7 @@ pub(super) async fn admit(State(gate): State<Gate>, mut request: Request, next: 
             let connection = caller.connection.clone();
             request.extensions_mut().insert(Arc::new(caller));
             if request.uri().path() == stream::PATH {
-                return next.run(request).await;
+                return next.run(request).await.map(|body| body_quota::batches(body, connection));
             }
             let request = request.map(|body| body_quota::request(body, connection.clone()));
             next.run(request).await.map(|body| body_quota::response(body, connection))

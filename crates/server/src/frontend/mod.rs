@@ -5,6 +5,7 @@
 //! so a method that is added to the `.proto` gets its HTTP route, and its checks, by itself.
 
 mod answers;
+mod backlog;
 mod body_quota;
 mod caller;
 mod cluster;
@@ -39,6 +40,7 @@ use tonic::service::Routes;
 use tonic_health::pb::health_server::HealthServer;
 use tower::ServiceExt;
 
+use self::backlog::{Backlog, Backlogs};
 use self::connection::Connection;
 use self::gate::Gate;
 use self::other_nodes::OtherNodes;
@@ -64,6 +66,7 @@ pub struct Frontend {
     handle: NodeHandle,
     router: Router,
     pools: Arc<Pools>,
+    backlogs: Arc<Backlogs>,
 }
 
 impl Frontend {
@@ -97,7 +100,8 @@ impl Frontend {
         let health = HealthServer::new(health::Service(handle.clone()));
         let open = monitor::routes(handle.clone()).route_service(health::PATHS, health);
         let guarded = guarded.layer(axum::middleware::from_fn(console::allow_other_nodes_pages));
-        Self { handle, router: open.merge(console::pages()).merge(guarded), pools: Arc::default() }
+        let router = open.merge(console::pages()).merge(guarded);
+        Self { handle, router, pools: Arc::default(), backlogs: Arc::default() }
     }
 
     /// Serves one connection, in HTTP/2 or HTTP/1.1, until it ends or the node stops.
@@ -106,7 +110,8 @@ impl Frontend {
         stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
         remote: SocketAddr,
     ) {
-        let connection = Arc::new(Connection::new(remote, Quota::new(self.pools)));
+        let (quota, backlog) = (Quota::new(self.pools), Backlog::new(&self.backlogs));
+        let connection = Arc::new(Connection::new(remote, quota, backlog));
         let service = hyper::service::service_fn(|mut request: hyper::Request<Incoming>| {
             request.extensions_mut().insert(connection.clone());
             self.router.clone().oneshot(request)
@@ -129,6 +134,10 @@ impl Frontend {
         };
         tokio::select! {
             biased;
+            // Not gracefully, which would wait for the client to read.
+            () = connection.backlog.evicted() => {
+                return tracing::warn!(%remote, "closed the connection with the most unread replies");
+            }
             ended = &mut serving => {
                 return ended.unwrap_or_else(|error| tracing::debug!(%remote, %error, "lost a client"));
             }

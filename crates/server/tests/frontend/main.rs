@@ -9,4 +9,5 @@ mod http;
 mod overload;
 mod sdk;
 mod silence;
+mod stream;
 mod support;

@@ -159,6 +159,7 @@ impl StandIn {
         while let Some(submission) = self.port.submissions.recv().await {
             // A test that has dropped the switch has no use for it.
             drop(stalled.wait_for(|stalled| !stalled).await);
+            self.port.release(&submission);
             let new =
                 submission.requests.into_iter().map(|(tag, it)| (tag, it, submission.sink.clone()));
             for (tag, request, sink) in new.chain(std::mem::take(&mut self.waiting)) {

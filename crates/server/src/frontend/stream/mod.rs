@@ -11,6 +11,8 @@ use std::time::Duration;
 use edgeward_api::{Call, CallBatch, Error, Fate, Reason, Reply, ReplyBatch, reply};
 use edgeward_link::now_us;
 use edgeward_node::Response;
+use futures_util::StreamExt;
+use futures_util::stream::Map;
 use prost::Message;
 use tokio::sync::mpsc;
 use tokio_stream::wrappers::ReceiverStream;
@@ -18,6 +20,7 @@ use tonic::{Code, Status, Streaming};
 
 use self::admission::Admission;
 use self::unanswered::Unanswered;
+use super::backlog::Charge;
 use super::caller::{Admitted, Caller, DEFAULT_TIMEOUT, Keyspaces};
 use super::quota::{LARGE_REPLY_BYTES, Pool, Room};
 use super::refusal::too_large;
@@ -32,12 +35,17 @@ const CALLS_PER_TURN: usize = 256;
 
 pub(super) const PATH: &str = "/edgeward.v1.Data/Stream";
 
-pub(super) type Replies = ReceiverStream<Result<ReplyBatch, Status>>;
+pub(super) type Replies = Map<ReceiverStream<Outbound>, fn(Outbound) -> Result<ReplyBatch, Status>>;
+type Outbound = Result<(ReplyBatch, Charge), Status>;
+/// A reply, its size, and its room if it is large.
+type Unread = (Reply, usize, Option<Room>);
 
 pub(super) fn open(caller: Arc<Caller>, inbound: Streaming<CallBatch>) -> Replies {
     let (outbound, replies) = mpsc::channel(1);
     let (sink, responses) = mpsc::unbounded_channel();
     let session = Session {
+        charge: caller.connection.backlog.charge(0),
+        uncharged_bytes: 0,
         caller,
         sink,
         keyspaces: Keyspaces::default(),
@@ -49,7 +57,8 @@ pub(super) fn open(caller: Arc<Caller>, inbound: Streaming<CallBatch>) -> Replie
     };
     // A task of its own, since the node's answers must be taken even while the client reads none.
     tokio::spawn(session.run(inbound, responses, outbound));
-    ReceiverStream::new(replies)
+    // Once it is taken, a batch is encoded, and the gate charges for those bytes.
+    ReceiverStream::new(replies).map(|outbound| outbound.map(|(batch, _charge)| batch))
 }
 
 struct Session {
@@ -58,8 +67,10 @@ struct Session {
     keyspaces: Keyspaces,
     admission: Admission,
     unanswered: Unanswered,
-    /// With their sizes.
-    unread: VecDeque<(Reply, usize, Option<Room>)>,
+    unread: VecDeque<Unread>,
+    /// For `unread`. It is brought up to date once a turn, so that a reply touches nothing shared.
+    charge: Charge,
+    uncharged_bytes: usize,
     owes_batch: bool,
     owes_pong: bool,
 }
@@ -69,12 +80,13 @@ impl Session {
         mut self,
         mut inbound: Streaming<CallBatch>,
         mut responses: mpsc::UnboundedReceiver<Vec<(u64, Response)>>,
-        outbound: mpsc::Sender<Result<ReplyBatch, Status>>,
+        outbound: mpsc::Sender<Outbound>,
     ) {
         let handle = self.caller.handle.clone();
         let mut stopping = std::pin::pin!(handle.stopping());
         let (mut answered, mut ending, mut calls_read) = (Vec::new(), None, 0);
         while ending.is_none() || self.has_output() || !self.unanswered.is_empty() {
+            self.charge.add(std::mem::take(&mut self.uncharged_bytes));
             if calls_read >= CALLS_PER_TURN {
                 calls_read = 0;
                 tokio::task::yield_now().await;
@@ -117,7 +129,7 @@ impl Session {
 
     fn submit(&mut self, batch: CallBatch) {
         self.owes_pong |= batch.ping;
-        if batch.calls.is_empty() {
+        if batch.calls.is_empty() || self.caller.connection.backlog.is_evicted() {
             return;
         }
         let token = self.caller.check_token(&self.caller.handle.catalog());
@@ -170,7 +182,7 @@ impl Session {
                 Reply { tag, response: Some(self.caller.finish(admitted, response, &catalog)) };
             let (size, quota) = (reply.encoded_len(), &self.caller.connection.quota);
             match (size >= LARGE_REPLY_BYTES).then(|| quota.take(Pool::Replies, size)).transpose() {
-                Ok(room) => self.unread.push_back((reply, size, room)),
+                Ok(room) => self.queue(reply, size, room),
                 Err(mut error) => {
                     if admitted.changes_things() {
                         error.set_fate(Fate::Unknown);
@@ -190,10 +202,15 @@ impl Session {
     fn refuse(&mut self, tag: u64, error: Error) {
         let reply = Reply { tag, response: Some(reply::Response::Error(error)) };
         let size = reply.encoded_len();
-        self.unread.push_back((reply, size, None));
+        self.queue(reply, size, None);
     }
 
-    fn batch(&mut self, is_ending: bool) -> ReplyBatch {
+    fn queue(&mut self, reply: Reply, size: usize, room: Option<Room>) {
+        self.uncharged_bytes += size + size_of::<Unread>();
+        self.unread.push_back((reply, size, room));
+    }
+
+    fn batch(&mut self, is_ending: bool) -> (ReplyBatch, Charge) {
         let (mut replies, mut bytes) = (Vec::with_capacity(self.unread.len().min(1024)), 0);
         while bytes < BATCH_BYTES
             && let Some((reply, size, room)) = self.unread.pop_front()
@@ -205,7 +222,8 @@ impl Session {
         let (handle, pong) = (&self.caller.handle, self.owes_pong);
         (self.owes_batch, self.owes_pong) = (false, false);
         let (edition, avoid) = (handle.catalog().edition, is_ending || !handle.is_ready());
-        ReplyBatch { replies, edition, avoid, pong }
+        let charge = self.charge.split_off(bytes + replies.len() * size_of::<Unread>());
+        (ReplyBatch { replies, edition, avoid, pong }, charge)
     }
 }
 

@@ -1,0 +1,128 @@
+//! The batched stream with no SDK before it, so that nothing is retried, reordered or read unasked.
+
+use std::time::Duration;
+
+use edgeward_api::call::Request;
+use edgeward_api::reply::Response;
+use edgeward_api::{
+    Access, Call, CallBatch, GetRequest, PutRequest, Reason, Reply, ReplyBatch, RevokeTokenRequest,
+    WatchRequest,
+};
+use futures_util::{StreamExt, stream};
+use tonic::client::Grpc;
+use tonic::transport::{Channel, Endpoint};
+use tonic::{Status, Streaming};
+use tonic_prost::ProstCodec;
+
+use crate::support::{Server, token};
+
+const PATIENCE: Duration = Duration::from_secs(90);
+
+async fn connect(server: &Server) -> Channel {
+    let endpoint = Endpoint::from_shared(format!("http://{}", server.address)).unwrap();
+    // Streams that are not read must not use up the window that others' headers and replies need.
+    let endpoint = endpoint.initial_stream_window_size(1 << 16);
+    endpoint.initial_connection_window_size(1 << 30).connect().await.unwrap()
+}
+
+/// Sends one batch, whose tags count from zero, and leaves the stream open.
+async fn open(channel: Channel, token: &str, requests: Vec<Request>) -> Streaming<ReplyBatch> {
+    let call = |(request, tag)| Call { tag, timeout_ms: u32::MAX, request: Some(request) };
+    let batch = CallBatch { calls: requests.into_iter().zip(0..).map(call).collect(), ping: false };
+    let mut request = tonic::Request::new(stream::iter([batch]).chain(stream::pending()));
+    request.metadata_mut().insert("authorization", format!("Bearer {token}").parse().unwrap());
+    let (mut grpc, path) = (Grpc::new(channel), "/edgeward.v1.Data/Stream".parse().unwrap());
+    grpc.ready().await.unwrap();
+    grpc.streaming(request, path, ProstCodec::default()).await.unwrap().into_inner()
+}
+
+async fn read(stream: &mut Streaming<ReplyBatch>, count: usize) -> Result<Vec<Reply>, Status> {
+    let mut replies = Vec::new();
+    while replies.len() < count {
+        let batch = tokio::time::timeout(PATIENCE, stream.message()).await.expect("it is silent");
+        replies.extend(batch?.ok_or_else(|| Status::aborted("it ended"))?.replies);
+    }
+    Ok(replies)
+}
+
+fn get() -> Request {
+    let (keyspace, partition, key) = ("local".into(), "p".into(), "k".into());
+    Request::Get(GetRequest { keyspace, partition, key })
+}
+
+#[tokio::test]
+async fn unread_small_replies_are_bounded_at_the_cost_of_those_who_have_most() {
+    // Too few for a stream to stop taking calls, and too small to need room as large replies.
+    check_is_bounded(1, 8000, 1900).await;
+}
+
+#[tokio::test]
+async fn so_are_replies_that_have_left_their_stream_and_wait_for_the_socket() {
+    check_is_bounded(16, 1, 950_000).await;
+}
+
+/// One connection is merely slow, with this many `streams` of `gets`. Eight have four times as many.
+async fn check_is_bounded(streams: usize, gets: usize, value_bytes: usize) {
+    let server = Server::start().await;
+    let partition = server.client().await.partition("local", "p");
+    partition.put("k", vec![0; value_bytes]).await.unwrap();
+    let mut progress = partition.watch("done");
+    progress.restart().await.unwrap();
+    let mut unread = Vec::new();
+    for times in [1, 4, 4, 4, 4, 4, 4, 4, 4] {
+        let channel = connect(&server).await;
+        for _ in 0..times * streams {
+            let (keyspace, partition, key) = ("local".into(), "p".into(), "done".into());
+            let done = Request::Put(PutRequest { keyspace, partition, key, ..Default::default() });
+            let requests = [vec![get(); gets], vec![done]].concat();
+            unread.push(open(channel.clone(), &server.token, requests).await);
+            // So all its gets have been answered, and a client that reads is still being served.
+            let done = tokio::time::timeout(PATIENCE, progress.next()).await.expect("it is served");
+            assert_eq!(done.unwrap().changes.len(), 1);
+        }
+    }
+
+    let mut kept = Vec::new();
+    for mut stream in unread {
+        let replies = read(&mut stream, gets + 1).await;
+        let is_value = |reply: &&Reply| matches!(reply.response, Some(Response::Get(_)));
+        replies.iter().for_each(|all| assert_eq!(all.iter().filter(is_value).count(), gets));
+        kept.push(replies.is_ok());
+    }
+    assert!(!kept[..streams].contains(&false), "the slow client lost its replies");
+    let kept_mib = (kept.iter().filter(|it| **it).count() * gets * value_bytes) >> 20;
+    assert!((128..=256).contains(&kept_mib), "{kept_mib} MiB were kept: {kept:?}");
+}
+
+#[tokio::test]
+async fn a_watch_that_waits_through_its_revocation_is_refused_what_another_is_told() {
+    let server = Server::start().await;
+    let admin = server.client().await;
+    let partition = admin.partition("local", "p");
+    let after = Some(partition.put("k", "before").await.unwrap().version);
+    let watch = WatchRequest {
+        keyspace: "local".into(),
+        partition: "p".into(),
+        after,
+        ..Default::default()
+    };
+    let tokens = [(); 2].map(|()| token(Access::Read, &[], 0));
+    let mut streams = Vec::new();
+    for token in &tokens {
+        let requests = vec![Request::Watch(watch.clone()), get()];
+        let mut stream = open(connect(&server).await, &token.secret, requests).await;
+        // The node takes calls in order. It has answered the second, so it holds the first.
+        let replies = read(&mut stream, 1).await.unwrap();
+        assert!(matches!(replies[..], [Reply { tag: 1, response: Some(Response::Get(_)) }]));
+        streams.push(stream);
+    }
+
+    let id = tokens[0].id.clone();
+    admin.cluster(None).await.unwrap().revoke_token(RevokeTokenRequest { id }).await.unwrap();
+    partition.put("k", "after").await.unwrap();
+    let mut told = async |at: usize| read(&mut streams[at], 1).await.unwrap().remove(0).response;
+    let (revoked, other) = (told(0).await.unwrap(), told(1).await.unwrap());
+    assert!(matches!(other, Response::Watch(it) if it.changes[0].edits[0].value == "after"));
+    let is_refused = matches!(&revoked, Response::Error(it) if it.reason() == Reason::TokenRevoked);
+    assert!(is_refused, "{revoked:?}");
+}
