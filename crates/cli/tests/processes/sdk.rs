@@ -2,11 +2,11 @@
 
 use edgeward_client::{Fate, Partition, Reason, Transaction};
 use edgeward_topology::NodeId;
-use futures_util::StreamExt;
 use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
 
-use crate::support::{PATIENCE, TestCluster};
+use crate::support::{PATIENCE, TestCluster, until};
 
 async fn leader(partition: &Partition) -> NodeId {
     NodeId(partition.locate().await.unwrap().leader as u16)
@@ -87,19 +87,48 @@ async fn a_flood_is_refused_retryably_and_nothing_refused_is_applied() {
 async fn a_waiting_watch_is_told_nothing_that_was_written_after_its_revocation() {
     let cluster = TestCluster::running(1, &[]);
     let writer = cluster.client().await.partition("local", "secrets");
+    // A node holds a watch for five seconds, and a starved machine may need longer to revoke. Such
+    // a round is judged like any other, but proves nothing, so it does not count.
+    for _ in 0..5 {
+        if patiently(revoke_while_watching(&cluster, &writer)).await {
+            return;
+        }
+    }
+    panic!("the watch was never seen to wait through its revocation");
+}
+
+/// Returns whether the leader surely held the watch from before the revocation until after it.
+async fn revoke_while_watching(cluster: &TestCluster, writer: &Partition) -> bool {
     let version = writer.put("key", "before").await.unwrap().version;
     let token = cluster.run("token create spy --access read");
-    let watcher = cluster.client().await.partition("local", "secrets");
-    watcher.client().set_token(token["secret"].as_str().unwrap()).unwrap();
+    let spy = cluster.client_of(&[leader(writer).await], "z0-s0").await;
+    spy.set_token(token["secret"].as_str().unwrap()).unwrap();
+    let watcher = spy.partition("local", "secrets");
     watcher.get("key").await.unwrap();
+    let resent = || spy.stats().retries + spy.stats().hedges;
+    let (resent_before, calls_before) = (resent(), spy.stats().calls);
     let mut watch = watcher.watch("").after(version);
-    let watching = tokio::spawn(async move { watch.next().await });
+    let mut step = std::pin::pin!(watch.next());
+    assert!(step.as_mut().now_or_never().is_none());
+    assert_eq!(spy.stats().calls, calls_before + 1, "the watch has been sent");
+    // This follows it on the client's only stream, so the watch has been let in with a good token.
+    watcher.get("key").await.unwrap();
 
+    let log = |node: &NodeId| std::fs::read_to_string(cluster.log_path(*node)).unwrap();
+    let changes = |node| log(node).matches("the catalog changed").count();
+    let before: Vec<_> = cluster.nodes().iter().map(|node| (node, changes(node))).collect();
     cluster.run(&format!("token revoke {}", token["id"].as_str().unwrap()));
-    for node in cluster.nodes() {
-        cluster.until_logged(*node, "the catalog changed");
-    }
+    until("the revocation", || before.iter().all(|(node, count)| changes(node) > *count));
     assert_eq!(watcher.get("key").await.unwrap_err().reason(), Reason::TokenRevoked);
+    // Replies keep their order too, so one that the node gave before that refusal would be here.
+    if let Some(early) = step.as_mut().now_or_never() {
+        assert!(
+            early.map_or_else(|it| it.reason() == Reason::TokenRevoked, |it| it.changes.is_empty())
+        );
+        return false;
+    }
     writer.put("key", "after").await.unwrap();
-    assert_eq!(patiently(watching).await.unwrap().unwrap_err().reason(), Reason::TokenRevoked);
+    assert_eq!(step.await.unwrap_err().reason(), Reason::TokenRevoked);
+    // Had it been sent again, it might have been refused on its way in.
+    resent() == resent_before && spy.stats().overloads == 0
 }

@@ -55,9 +55,14 @@ impl TestCluster {
     /// A client that can reach only the nodes of its own zone.
     async fn client_at(&self, site: &str) -> Client {
         let zone = self.topology().zone(self.topology().site_named(site).unwrap().zone);
-        let seeds = zone.nodes.iter().map(|it| &self.topology().node(*it).unwrap().client_address);
+        self.client_of(&zone.nodes, site).await
+    }
+
+    /// A client that can reach only these nodes.
+    pub(crate) async fn client_of(&self, nodes: &[NodeId], site: &str) -> Client {
+        let seeds = nodes.iter().map(|it| &self.topology().node(*it).unwrap().client_address);
         let builder = Client::builder(seeds).ca_pem(std::fs::read(self.ca_path()).unwrap());
-        let builder = builder.connector(Within(zone.nodes.clone()));
+        let builder = builder.connector(Within(nodes.to_vec()));
         builder.timeout(PATIENCE).token(self.token().unwrap()).site(site).connect().await.unwrap()
     }
 }
