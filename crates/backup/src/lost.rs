@@ -14,7 +14,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use crate::format::Image;
 use crate::restore::{Loader, hash, usable_sites};
 use crate::survey::{judge, tolerance};
-use crate::{Admin, Backup, Loss, Remnant, Survey};
+use crate::{Admin, Backup, Loss, Manifest, Remnant, Survey};
 
 /// What is to be replaced, and with what.
 pub struct Recovery<'a> {
@@ -56,10 +56,11 @@ pub async fn replace(
     survey: Survey,
 ) -> Result<Vec<Replacement>> {
     let Survey { answering, lost, awaiting, replaced, is_fence_open, .. } = survey;
-    // After an earlier run, this refusal would read as if nothing had been given up.
-    let is_first_run = awaiting.is_empty() && replaced.is_empty() && !is_fence_open;
-    if let Some(node) = answering.first().filter(|_| is_first_run) {
-        bail!("n{node} of zone {} answers, so the zone is not gone", recovery.zone);
+    // A zone that answers is not given up. But a run that was begun before it came back is
+    // finished, and one that had finished is repeated, since it may never have said what it did.
+    let alive = answering.first().filter(|_| !is_fence_open);
+    if let Some(node) = alive.filter(|_| awaiting.is_empty() && replaced.is_empty()) {
+        return Err(not_gone(*node, recovery.zone, &replaced));
     }
     let names = lost.iter().map(|loss| &loss.partition).chain(&awaiting);
     let saved = recovery.check(admin, &names.cloned().collect()).await?;
@@ -84,13 +85,45 @@ pub async fn replace(
     }
     let lacking = names.iter().filter(|name| !saved.contains_key(*name));
     loader.load_all(lacking.map(|name| Image { name: name.clone(), ..Image::default() })).await?;
+    if let Some(node) = alive.filter(|_| !loader.has_found_its_own())
+        && !loader.has_loaded_any(&replaced).await?
+    {
+        return Err(not_gone(*node, recovery.zone, &replaced));
+    }
     loader.finish().occupied.iter().for_each(|name| _ = names.remove(name));
     let replacement = |partition| Replacement { saved: saved.get(&partition).copied(), partition };
     Ok(names.into_iter().map(replacement).collect())
 }
 
-/// Verifies the backups, and says what they have of these partitions.
-pub async fn saved(backups: &[Backup], names: &BTreeSet<Bytes>) -> Result<BTreeMap<Bytes, Saved>> {
+/// It names what was given up before, lest it read as if nothing ever had been.
+fn not_gone(node: u32, zone: &str, replaced: &[Bytes]) -> anyhow::Error {
+    let earlier = replaced.first().map(|first| {
+        let (count, first) = (replaced.len(), first.escape_ascii());
+        format!(
+            ". An earlier recovery gave up {count} partitions, such as {first}, but they were last \
+             restored from other backups than these, so this is no repeat of it"
+        )
+    });
+    let earlier = earlier.unwrap_or_default();
+    anyhow!("n{node} of zone {zone} answers, so the zone is not gone. Nothing was changed{earlier}")
+}
+
+/// Verifies the backups, and says what they have of these partitions of the keyspace.
+pub async fn saved(
+    admin: &Admin,
+    keyspace: &str,
+    backups: &[Backup],
+    names: &BTreeSet<Bytes>,
+) -> Result<BTreeMap<Bytes, Saved>> {
+    let cluster = &admin.client.topology().cluster;
+    for Backup { manifest, place } in backups {
+        let Manifest { cluster: its_cluster, keyspace: its_keyspace, .. } = manifest;
+        ensure!(
+            its_cluster == cluster && its_keyspace == keyspace,
+            "{place} is a backup of keyspace {its_keyspace} in cluster {its_cluster}, and not of \
+             {keyspace} in {cluster}"
+        );
+    }
     let mut all = BTreeMap::<Bytes, Saved>::new();
     for (at, backup) in backups.iter().enumerate() {
         let note = |image: &Image| {
@@ -127,12 +160,7 @@ impl Recovery<'_> {
         admin: &Admin,
         names: &BTreeSet<Bytes>,
     ) -> Result<BTreeMap<Bytes, Saved>> {
-        for Backup { manifest, place } in self.backups {
-            let (cluster, keyspace) = (&manifest.cluster, &manifest.keyspace);
-            let is_ours = *cluster == admin.client.topology().cluster && keyspace == self.keyspace;
-            ensure!(is_ours, "{place} is a backup of keyspace {keyspace} in cluster {cluster}");
-        }
-        let saved = saved(self.backups, names).await?;
+        let saved = saved(admin, self.keyspace, self.backups, names).await?;
         let mut lacking = names.iter().filter(|name| !saved.contains_key(*name));
         if let Some(first) = lacking.next().filter(|_| !self.empty_if_missing) {
             let (first, count) = (first.escape_ascii(), lacking.count() + 1);

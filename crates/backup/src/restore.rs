@@ -116,15 +116,34 @@ impl<'a> Loader<'a> {
         images.try_for_each_concurrent(self.admin.pace.parallel, &load).await
     }
 
+    /// Whether any image so far has been loaded, by this run or by an earlier one with its mark.
+    pub(crate) fn has_found_its_own(&self) -> bool {
+        let Restored { loaded, done_before, .. } = *self.restored.borrow();
+        loaded + done_before > 0
+    }
+
+    /// Whether a restore with this mark was the last to load any of these. It changes none of them.
+    pub(crate) async fn has_loaded_any(&self, names: &[Bytes]) -> Result<bool> {
+        let ask = async |name: &Bytes| {
+            // A part that is out of turn is never loaded, but a restore that is done says so first.
+            let first = self.first_part(&Image { name: name.clone(), ..Image::default() });
+            self.send(&RestorePartitionRequest { number: u32::MAX, ..first }).await
+        };
+        let outcomes = stream::iter(names).map(&ask).buffer_unordered(self.admin.pace.parallel);
+        let any = outcomes.try_any(async |outcome| outcome == Outcome::Done).await;
+        any.map_err(|error| anyhow!("cannot tell what an earlier run restored: {error}"))
+    }
+
     pub(crate) fn finish(self) -> Restored {
         let mut restored = self.restored.into_inner();
         restored.occupied.sort();
         restored
     }
 
-    async fn load(&self, image: &Image) -> Result<Outcome, Error> {
+    /// With no keys yet.
+    fn first_part(&self, image: &Image) -> RestorePartitionRequest {
         let Image { version, expires_at_ms, horizon_ms, .. } = *image;
-        let mut part = RestorePartitionRequest {
+        RestorePartitionRequest {
             keyspace: self.keyspace.into(),
             partition: image.name.clone(),
             site: self.site_for(image),
@@ -132,14 +151,18 @@ impl<'a> Loader<'a> {
             replaces: self.replaces.into(),
             source: Some(PartitionSummary { version, expires_at_ms, horizon_ms }),
             ..RestorePartitionRequest::default()
-        };
+        }
+    }
+
+    async fn load(&self, image: &Image) -> Result<Outcome, Error> {
+        let mut part = self.first_part(image);
         let mut keys = image.keys.iter().cloned().peekable();
         let outcome = loop {
             let mut bytes = 0;
             while let Some((key, held)) = keys.next_if(|_| bytes < PART_BYTES) {
                 bytes += key.len() + held.value.len() + KEY_OVERHEAD_BYTES;
                 let (value, expires_at_ms) = (held.value, held.expires_at_ms);
-                part.items.push(Item { key, value, version, expires_at_ms });
+                part.items.push(Item { key, value, version: image.version, expires_at_ms });
             }
             part.last = keys.peek().is_none();
             let outcome = self.send(&part).await?;

@@ -4,7 +4,7 @@
 //! newer than the last backup, though. It goes into a backup of its own before the partition is
 //! written off, so that it outlives an interrupted recovery.
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Result, anyhow, bail, ensure};
 use bytes::Bytes;
 use edgeward_client::api::{ExportPartitionRequest, ExportPartitionResponse};
 
@@ -14,6 +14,10 @@ use crate::{Admin, Backup, Place, Remnant, Survey};
 
 /// Writes every remnant that `survey` found into a new folder of `root`. Changes nothing else.
 pub async fn salvage(admin: &Admin, survey: &Survey, root: &Place) -> Result<Backup> {
+    // An empty backup would read as if there were nothing to save.
+    if let Some(node) = survey.answering.first() {
+        bail!("n{node} of zone {} answers, so the zone is not gone", survey.zone);
+    }
     let mut writer = Writer::new(root, describe(admin, &survey.keyspace).await?);
     writer.manifest.salvaged = Some(survey.zone.clone());
     for loss in &survey.lost {

@@ -3,7 +3,7 @@
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Result, ensure};
-use edgeward_backup::{Backup, Place, Recovery, Replacement, Saved, Survey};
+use edgeward_backup::{Admin, Backup, Place, Recovery, Replacement, Saved, Survey};
 use futures_util::future::try_join_all;
 use serde_json::{Value as Json, json};
 
@@ -77,7 +77,7 @@ impl Run for Args {
         let admin = pacing.connect(options).await?;
         let survey = edgeward_backup::survey(&admin, keyspace, zone).await?;
         match &self.action {
-            Action::List(_) => list(&survey, backups, output).await?,
+            Action::List(_) => list(&admin, &survey, backups, output).await?,
             Action::Salvage { to, .. } => {
                 let backup = edgeward_backup::salvage(&admin, &survey, &Place::open(to)?).await?;
                 show(&backup, "complete", output)?;
@@ -86,21 +86,33 @@ impl Run for Args {
                 let (empty_if_missing, sites) = (*empty_if_missing, at.clone());
                 let recovery = Recovery { keyspace, zone, backups, empty_if_missing, sites };
                 let earlier = survey.replaced.iter().map(|name| printable(name)).collect();
+                let answering = survey.answering.first().copied();
                 let replaced = edgeward_backup::replace(&admin, &recovery, survey).await?;
                 report(subject, &replaced, earlier, output)?;
+                if let Some(node) = answering {
+                    eprintln!(
+                        "note: n{node} of zone {zone} answers again, so this only completed an \
+                         earlier run, and gave nothing more up."
+                    );
+                }
             }
         }
         Ok(true)
     }
 }
 
-async fn list(survey: &Survey, backups: &[Backup], output: &mut Output) -> Result<()> {
+async fn list(
+    admin: &Admin,
+    survey: &Survey,
+    backups: &[Backup],
+    output: &mut Output,
+) -> Result<()> {
     let Survey { keyspace, zone, .. } = survey;
     let lost = survey.lost.iter().map(|loss| (&loss.partition, "lost", loss.remnant));
     let awaiting = survey.awaiting.iter().map(|name| (name, "written off", None));
     let all: Vec<_> = lost.chain(awaiting).collect();
     let names = all.iter().map(|(name, ..)| (*name).clone()).collect();
-    let saved = edgeward_backup::saved(backups, &names).await?;
+    let saved = edgeward_backup::saved(admin, keyspace, backups, &names).await?;
     let mut table = "PARTITION\tSTATE\tIN THE BACKUPS\tON OTHER NODES\n".to_owned();
     let mut objects = Vec::new();
     for (name, state, remnant) in all {

@@ -50,6 +50,9 @@ async fn a_lost_zones_partitions_are_replaced_and_its_return_does_not_bring_them
     fled.put("gold", "2").await.unwrap();
     let restore = format!("lost restore z2 --from {backup} --confirm z2");
     cluster.refused(&restore, "the zone is not gone");
+    cluster.refused("lost salvage z2 --to backups", "the zone is not gone");
+    let wrong = format!("lost list z2 --from {}", cluster.back_up("regional", ""));
+    cluster.refused(&wrong, "is a backup of keyspace regional");
     let bystanders = Witnesses::start(std::slice::from_ref(&outside), "local");
     let regional = Witnesses::start(std::slice::from_ref(&outside), "regional");
 
@@ -87,6 +90,14 @@ async fn a_lost_zones_partitions_are_replaced_and_its_return_does_not_bring_them
     let again = cluster.run(&restore);
     assert_eq!(again, json!({ "restored": [], "restored_earlier": ["idle", "kept", "young"] }));
     assert_eq!(kept.pin("z2-s0").await.unwrap().zone, "z2", "the zone is of use again");
+    // Only that very command is a repeat. Any other means to give up a zone that is well.
+    let newer = format!("--from {}", cluster.back_up("local", ""));
+    for flags in [newer.as_str(), "--empty-if-missing"] {
+        let another = format!("lost restore z2 --confirm z2 {flags}");
+        cluster.refused(&another, "the zone is not gone");
+        cluster.refused(&another, "An earlier recovery gave up 3 partitions, such as idle");
+    }
+    assert_eq!(cluster.run(&restore), again);
     assert_eq!(text(&kept, "gold").await.unwrap(), "7");
     bystanders.finish().await;
     regional.finish().await;
