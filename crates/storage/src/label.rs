@@ -30,7 +30,8 @@ pub struct Label {
 pub(crate) struct Salt(pub(crate) u64);
 
 impl Label {
-    pub(crate) fn check_owner(self, cluster: u64, node: u16) -> Result<(), Error> {
+    /// Fails unless it is this node's.
+    pub fn check_owner(self, cluster: u64, node: u16) -> Result<(), Error> {
         if self.cluster != cluster {
             return Err(Error::Foreign(format!("cluster {:x}, not {cluster:x}", self.cluster)));
         }
@@ -60,7 +61,7 @@ fn encode(format: u32, label: Label, salt: Salt) -> Vec<u8> {
     out
 }
 
-fn decode(bytes: &[u8]) -> Result<(Label, Salt), Error> {
+pub(crate) fn decode(bytes: &[u8]) -> Result<(Label, Salt), Error> {
     // Every format keeps the magic and the version in front and the checksum at the end. The
     // checksum is tested first, so that a rotten version does not look like a newer one.
     let damaged = || Error::Damaged("the label fails its checksum".into());

@@ -6,7 +6,7 @@ use anyhow::{Context, bail, ensure};
 use edgeward_storage::folder;
 use edgeward_topology::{NodeId, Topology};
 
-use super::remote::reliance;
+use super::remote::{reliance, topology_file};
 use crate::connection::Options;
 use crate::topology_file::TopologyArg;
 
@@ -55,7 +55,7 @@ enum Action {
 
 #[derive(clap::Args)]
 struct Prune {
-    /// The node's number in the topology
+    /// Refuse unless the folder is this node's
     #[arg(long, env = "EDGEWARD_ID", value_name = "NUMBER")]
     id: Option<u16>,
     #[command(flatten)]
@@ -121,9 +121,14 @@ fn prune(args: &Prune) -> anyhow::Result<()> {
         return Ok(());
     }
     if !args.force {
-        let node = NodeId(args.id.context("give the node's number with --id")?);
-        let ask =
-            async { anyhow::Ok(reliance(&args.options.connect().await?, &[node], true).await?) };
+        let label = folder::label(data)?;
+        let ask = async {
+            let client = args.options.connect().await?;
+            let cluster = Topology::parse(&topology_file(&client).await?.toml)?.cluster_id();
+            // What is said of another node, or by another cluster, is no reason to delete these.
+            label.check_owner(cluster, args.id.unwrap_or(label.node))?;
+            anyhow::Ok(reliance(&client, &[NodeId(label.node)], true).await?)
+        };
         let runtime = crate::commands::runtime()?;
         if let Some(why) = runtime.block_on(ask)?.obstacle {
             bail!("they are kept, since not every partition has replaced them: {why}");

@@ -126,6 +126,12 @@ async fn a_disk_that_was_set_aside_is_kept_while_a_partition_may_need_it() {
     cluster.wait_ready(PATIENCE).unwrap();
     let prune = "edgeward disk prune --id 1 --data $OUT/n1/data --yes";
     until("the reason", || run(&cluster, 1, prune).contains("still count them as members"));
+    // Nothing relies on a past disk of n2, nor on any in another cluster.
+    let mistyped = run(&cluster, 1, &prune.replace("--id 1", "--id 2"));
+    assert!(mistyped.contains("belongs to node 1, not node 2"), "{mistyped}");
+    let ours = prune.replace("$OUT", cluster.folder().to_str().unwrap());
+    let misdirected = run(&TestCluster::running(1, &[]), 1, &ours);
+    assert!(misdirected.contains("belongs to cluster"), "{misdirected}");
 
     cluster.start(NodeId(0)).unwrap();
     until("the refill", || shell(&cluster, prune).status.success());

@@ -23,7 +23,7 @@ use serde::Serialize;
 
 use crate::disk::{self, Verified};
 use crate::files::Files;
-use crate::label::Salt;
+use crate::label::{self, Salt};
 use crate::log::{BLOCK, Layout};
 use crate::{Disk, Error, Label, Summary};
 
@@ -111,6 +111,12 @@ pub fn open(
 /// Checks every record and value of a stopped node's disk, and says what it holds.
 pub fn inspect(path: &Path) -> Result<Summary, Error> {
     Summary::of(&Folder::with_disk(path)?.verify(None, &Options::default())?)
+}
+
+/// Says whose disk a folder holds. The folder may be in use.
+pub fn label(path: &Path) -> Result<Label, Error> {
+    let file = path.join(DISK).join(label::FILE);
+    Ok(label::decode(&fs::read(&file).map_err(failed("read", &file))?)?.0)
 }
 
 /// Makes a stopped node's files count as the originals, if they are whole.

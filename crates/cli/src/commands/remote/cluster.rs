@@ -62,10 +62,7 @@ struct Nodes {
 impl Run for Args {
     async fn run(self, options: &Options, output: &mut Output) -> Result<bool> {
         let client = options.connect().await?;
-        let read = async {
-            Ok(client.cluster(None).await?.get_topology_file(GetTopologyFileRequest {}).await?)
-        };
-        let file = client.in_time(read).await?;
+        let file = topology_file(&client).await?;
         let topology = Topology::parse(&file.toml)?;
         let (nodes, state, news) = match &self.action {
             Action::Topology if output.is_json => return output.show(&file, "").map(|()| true),
@@ -95,6 +92,13 @@ impl Run for Args {
         }
         Ok(true)
     }
+}
+
+pub(crate) async fn topology_file(client: &Client) -> Result<TopologyFile, Error> {
+    let request = GetTopologyFileRequest {};
+    client
+        .in_time(async { Ok(client.cluster(None).await?.get_topology_file(request).await?) })
+        .await
 }
 
 /// Asks what still relies on some nodes, or on the disks that they have set aside.

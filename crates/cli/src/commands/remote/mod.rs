@@ -20,7 +20,7 @@ use bytes::Bytes;
 use edgeward_client::{Error, Fate, Partition};
 use serde_json::json;
 
-pub(crate) use self::cluster::reliance;
+pub(crate) use self::cluster::{reliance, topology_file};
 use self::output::Output;
 use crate::connection::{Options, advice};
 
