@@ -43,6 +43,7 @@ why we chose as we did, what failed, and what we guessed wrong.
 - [Waiting for memory](waiting-for-memory.md): what limits one node's rate.
 - [More writes from the same cores](more-writes.md): followers that put off applying, and a node for each core.
 - [Overload](overload.md): refusing early, and taking turns.
+- [Replies that nobody reads](unread-replies.md): why they close a connection, and refuse nobody.
 - [Unanswered requests](unanswered-requests.md): a deadline that was measured from the wrong place.
 - [Cold reads](cold-reads.md): a partition waits for the disk, and its node does not.
 - [Memory at rest](idle-memory.md): what an idle replica costs.
@@ -60,6 +61,7 @@ why we chose as we did, what failed, and what we guessed wrong.
 ## Operating
 
 - [Backup snapshots](backup-snapshots.md): one version of a large, busy partition.
+- [The runbooks, taken literally](runbooks-taken-literally.md): a mistyped number that could delete a last copy, and what counts as a repeat.
 - [Safe removal](safe-removal.md): when a node may be removed, or an old disk deleted.
 - [A rolling restart that failed requests](rolling-restart.md): and why the busy machine was not to blame.
 - [The console](console.md): a live map that the nodes do not feel.

@@ -100,7 +100,10 @@ impl Backup {
 
     /// Like [`Self::find`], for a backup that should be there.
     pub async fn open(place: Place) -> Result<Self> {
-        let absent = format!("{place} has no {MANIFEST}: it is no backup, or was never finished");
+        let absent = format!(
+            "{place} has no {MANIFEST}: it is no backup, or was never finished. \
+             `edgeward backup list` shows the backups in a folder"
+        );
         Self::find(place).await?.context(absent)
     }
 

@@ -34,6 +34,7 @@ impl Place {
             let timeout = AmazonS3ConfigKey::Client(ClientConfigKey::Timeout);
             let builder = AmazonS3Builder::from_env().with_bucket_name(bucket);
             let builder = builder.with_config(timeout, format!("{}s", TRANSFER_TIME.as_secs()));
+            check_endpoint(&builder)?;
             return Ok(Self {
                 store: Arc::new(builder.build()?),
                 path: Path::parse(prefix)?,
@@ -78,6 +79,16 @@ impl fmt::Display for Place {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.write_str(&self.name)
     }
+}
+
+/// Left to the HTTP client, this mistake is reported as a bare "builder error".
+fn check_endpoint(builder: &AmazonS3Builder) -> Result<()> {
+    let endpoint = builder.get_config_value(&AmazonS3ConfigKey::Endpoint).unwrap_or_default();
+    let allowed = builder.get_config_value(&AmazonS3ConfigKey::Client(ClientConfigKey::AllowHttp));
+    if endpoint.starts_with("http://") && allowed.is_none_or(|it| it == "false") {
+        bail!("{endpoint} is not encrypted: use https, or set AWS_ALLOW_HTTP=true");
+    }
+    Ok(())
 }
 
 /// An object's path may not have `..` in it, and the folder may not exist yet.

@@ -34,7 +34,7 @@ pub struct Secrets {
 #[allow(missing_docs, reason = "the messages say it")]
 pub enum SecretsError {
     #[error("{0}; `edgeward certs` makes the secrets folder's files")]
-    File(#[from] io::Error),
+    File(io::Error),
     #[error("{} exists already, and replacing it would lock every node and client out", .0.display())]
     Exists(PathBuf),
     #[error("node {0} is not in the topology")]
@@ -43,6 +43,13 @@ pub enum SecretsError {
     Issue(#[from] rcgen::Error),
     #[error("{} cannot be used: {why}", path.display())]
     Unusable { path: PathBuf, why: String },
+}
+
+/// Not derived, which would make it the source too, and have its message printed twice.
+impl From<io::Error> for SecretsError {
+    fn from(error: io::Error) -> Self {
+        Self::File(error)
+    }
 }
 
 impl Secrets {

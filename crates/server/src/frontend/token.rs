@@ -163,8 +163,9 @@ impl Grant {
 
 /// Adds a revocation, and drops those whose tokens are long expired.
 pub(super) fn revoke(catalog: &mut Catalog, id: &str, now_ms: u64) -> Result<(), Error> {
-    let (expires_at_ms, serial) = parse_id(id)
-        .ok_or_else(|| Error::new(Reason::Malformed, "give the token's ID, not its secret"))?;
+    let advice = "give the token's ID, such as 1a2f53b9c3b-aedcc37258bf03fa, and not its secret";
+    let (expires_at_ms, serial) =
+        parse_id(id).ok_or_else(|| Error::new(Reason::Malformed, advice))?;
     catalog.extras.retain(|name, _| {
         let revoked = name.strip_prefix(REVOKED).and_then(parse_id);
         revoked.is_none_or(|(expiry, _)| expiry.saturating_add(REVOCATION_MARGIN_MS) > now_ms)

@@ -163,6 +163,10 @@ async fn list(root: &Place, output: &mut Output) -> Result<bool> {
     }
     if output.is_json {
         output.line(json!({ "backups": objects }))?;
+    } else if objects.is_empty() {
+        output.line(format!(
+            "There are no backups in {root}. Give what `backup create` had as --to."
+        ))?;
     } else {
         output.table(&rows)?;
     }
