@@ -139,7 +139,7 @@ fn inspection_reports_what_was_saved() {
     open(home.path()).unwrap().saver.save(Save { id: 1, changes, covers: Some(Lsn(0)) }).unwrap();
     let expected = "\
 owner       node 3 of cluster 7, incarnation 99
-format      3
+format      4
 files       original
 log         65536 bytes, up to record 0
 checkpoint  up to record 0
