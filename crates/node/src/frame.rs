@@ -63,7 +63,8 @@ pub(crate) struct Header {
     pub(crate) hears: bool,
     pub(crate) unix_ms: u64,
     pub(crate) edition: u64,
-    /// The checksum of its roster.
+    /// The number under which its disk is enrolled, and the checksum of its roster.
+    pub(crate) enrolment: u32,
     pub(crate) roster: u32,
     pub(crate) load: Load,
 }

@@ -42,7 +42,7 @@ pub(crate) fn recover(
     let facts = cx.engine.reader().get(table, &key)?.map(|bytes| decode::<Facts>(&bytes));
     let Facts { mut boot, witnessed, mut catalog, roster } = facts.transpose()?.unwrap_or_default();
     witnessed.into_iter().for_each(|sighting| cx.witnessed.restore(sighting));
-    cx.peers.roster.merge(roster);
+    cx.peers.enrol(&roster);
     let mut partitions = load_rows(cx)?;
     let (mut window, mut replayed_bytes, mut stopped) = (Window::default(), 0, (0, 0));
     for record in records.read() {
@@ -51,7 +51,7 @@ pub(crate) fn recover(
         match decode(&bytes)? {
             LogRecord::Boot(count) => boot = boot.max(count),
             LogRecord::Witnessed(all) => all.into_iter().for_each(|it| cx.witnessed.restore(it)),
-            LogRecord::Enrolled(news) => _ = cx.peers.roster.merge(news),
+            LogRecord::Enrolled(news) => _ = cx.peers.enrol(&news),
             LogRecord::Catalog(bytes) => catalog = bytes,
             LogRecord::Stopped { boot, unbroken_since } => stopped = (boot, unbroken_since),
             record => window.add(lsn, record, bytes.len(), &mut partitions)?,

@@ -357,6 +357,7 @@ impl Node {
             hears: false,
             unix_ms: self.cx.clock.unix_ms,
             edition: self.cx.catalog.edition,
+            enrolment: self.cx.peers.roster.latest(self.cx.me.node).number,
             roster: self.cx.peers.roster.checksum(),
             load: self.upkeep.load(&self.cx),
         }

@@ -12,6 +12,10 @@ use crate::{Catalog, Failure, Frame, Lane, Operation};
 impl Node {
     pub(super) fn receive(&mut self, frame: Frame, route: Route) {
         let Frame { header, mut parcels } = frame;
+        let enrolled = self.cx.peers.compare_rosters(&header, &parcels, self.cx.now());
+        if !enrolled.is_empty() {
+            self.cx.journal.push(&LogRecord::Enrolled(enrolled));
+        }
         let arrival = self.cx.peers.handle_header(&header, route, self.cx.clock);
         // Before anything in the frame is counted: a vote must not be relied on unwitnessed.
         if self.cx.witnessed.see(&header) {
@@ -86,12 +90,8 @@ impl Node {
                 cx.peers.send(from.node, Lane::Bulk, Parcel::Catalog(catalog));
             }
             Parcel::Catalog(catalog) => cx.adopt_catalog(*catalog),
-            Parcel::Roster(told) => {
-                let news = cx.peers.roster.merge(told);
-                if !news.is_empty() {
-                    cx.journal.push(&LogRecord::Enrolled(news));
-                }
-            }
+            // It was taken in before the header.
+            Parcel::Roster(_) => {}
             // It may speak for partitions that have been replaced.
             _ if cx.catalog.has_fenced_since(header.edition, from.node) => {}
             // Served twice, a request could be refused once and applied once.

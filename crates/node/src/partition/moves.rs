@@ -58,6 +58,25 @@ impl Plan {
         self.askers.push(job);
         self.asked_for = Some(site);
     }
+
+    /// Whether every data member that is up must be warm, and not only a quorum.
+    fn waits_for_all(&self, current: &Configuration, cx: &Context) -> bool {
+        let waited = cx.now() - self.since;
+        if self.heir != cx.me.node {
+            // If nobody waits for a move, it should not leave the partition a copy short.
+            let has_time = cx.phase != Phase::Leaving && waited < (self.deadline - self.since) / 2;
+            return self.is_background && has_time;
+        }
+        // A repair exists for its new members. But an empty member is better than a disk that is
+        // gone: it votes, and holds whatever is written from now on.
+        let gives_up_nothing = || {
+            let is_gone = |member: &&Member| cx.peers.reach(**member) == Reach::Gone;
+            let mut kept = current.data_members().iter().filter(|member| !is_gone(member));
+            current.members().iter().any(|member| is_gone(&member))
+                && kept.all(|member| self.configuration.holds_data(*member))
+        };
+        waited < WAIT_FOR_ALL || !gives_up_nothing()
+    }
 }
 
 impl Partition {
@@ -75,16 +94,16 @@ impl Partition {
     }
 
     pub(crate) fn start_plan(&mut self, heir: NodeId, reason: Reason, cx: &mut Context) {
-        match self.must_mend_first(reason, cx) {
+        match self.must_mend_first(cx) {
             true => self.start(cx.me.node, Reason::Repaired, None, cx),
             false => self.start(heir, reason, None, cx),
         }
     }
 
     /// A move depends on more nodes than a repair does, and may wait long for them. Meanwhile the
-    /// next disk could go.
-    fn must_mend_first(&self, reason: Reason, cx: &Context) -> bool {
-        reason != Reason::Drained && self.can_mend(cx)
+    /// next disk could go. But a node that is stopping has no time for both.
+    fn must_mend_first(&self, cx: &Context) -> bool {
+        cx.phase != Phase::Leaving && self.can_mend(cx)
     }
 
     fn can_mend(&self, cx: &Context) -> bool {
@@ -177,11 +196,12 @@ impl Partition {
         }
     }
 
-    /// Those who asked for it go on to the heir, or start again.
+    /// Those who asked for it go on to the heir, or start again, ahead of any who came later.
     pub(super) fn end_plan(&mut self, cx: &mut Context) -> Option<Box<Plan>> {
-        let mut plan = self.term.as_mut()?.plan.take()?;
+        let term = self.term.as_mut()?;
+        let mut plan = term.plan.take()?;
         cx.background_plans -= u32::from(plan.is_background);
-        cx.jobs.unrouted.extend(plan.askers.drain(..));
+        term.controls.splice(..0, plan.askers.drain(..));
         Some(plan)
     }
 
@@ -195,18 +215,9 @@ impl Partition {
         }
         let is_warm = |member| leader.holds(member, plan.target) && cx.peers.is_up(member);
         // An intent blocks elections if its nodes vanish, so each must have answered or be known
-        // as a silent minority. A repair exists for its new members, so it waits for them all.
+        // as a silent minority.
         let current = leader.configuration();
-        // But not for long if it gives up only disks that are gone. An empty member is better than
-        // those: it votes, and holds whatever is written from now on.
-        let gives_up_nothing = || {
-            let is_gone = |member: &&Member| cx.peers.reach(**member) == Reach::Gone;
-            let mut kept = current.data_members().iter().filter(|member| !is_gone(member));
-            current.members().iter().any(|member| is_gone(&member))
-                && kept.all(|member| plan.configuration.holds_data(*member))
-        };
-        let waits_for_all = plan.heir == cx.me.node
-            && !(cx.now() - plan.since >= WAIT_FOR_ALL && gives_up_nothing());
+        let waits_for_all = plan.waits_for_all(current, cx);
         let is_decided = |member: &Member| {
             let must_be_warm = waits_for_all && plan.configuration.holds_data(*member);
             // One that has answered with another disk is mended when the plan is next looked at.
@@ -250,7 +261,7 @@ impl Partition {
             }
             return;
         }
-        if heir != cx.me.node && self.must_mend_first(reason, cx) {
+        if heir != cx.me.node && self.must_mend_first(cx) {
             self.end_plan(cx);
             return self.start_plan(heir, reason, cx);
         }

@@ -101,7 +101,8 @@ impl Peers {
         let home = topology.node(self.me.node).expect("a node is in its own topology").zone;
         for node in topology.nodes().filter(|node| node.id != self.me.node) {
             self.table.resize_with(self.table.len().max(node.id.index() + 1), || None);
-            let peer = self.table[node.id.index()].get_or_insert_with(|| Peer::new(node.id).into());
+            let member = self.roster.latest(node.id).member;
+            let peer = self.table[node.id.index()].get_or_insert_with(|| Peer::new(member).into());
             peer.round_trip = topology.round_trip(home, node.zone);
             (peer.zone, peer.near) = (node.zone, node.zone == home);
             peer.removed = node.state == NodeState::Removed;
@@ -115,8 +116,9 @@ impl Peers {
             None if member.node == self.me.node => Reach::Gone,
             None => Reach::Down,
             Some(peer) if peer.removed => Reach::Gone,
+            Some(peer) if peer.member != member && self.roster.has_replaced(member) => Reach::Gone,
             // Only if it is being heard: otherwise `member` may well be the newer of the two disks.
-            Some(peer) if peer.verdict == Verdict::Up && peer.member != member => Reach::Gone,
+            Some(peer) if peer.member != member && peer.verdict == Verdict::Up => Reach::Gone,
             Some(peer) if peer.verdict == Verdict::Down => Reach::Down,
             Some(_) => Reach::Up,
         }
@@ -172,6 +174,11 @@ impl Peers {
     /// Whether it came back from being down less than `span` ago.
     pub(crate) fn just_returned(&self, node: NodeId, span: Duration, now: Instant) -> bool {
         self.get(node).is_some_and(|peer| peer.returned && now - peer.verdict_since < span)
+    }
+
+    /// The node with the disk that the roster gives it.
+    pub(crate) fn member(&self, node: NodeId) -> Member {
+        self.get(node).map_or_else(|| self.roster.latest(node).member, |peer| peer.member)
     }
 
     /// Its boot count, if it has been heard from.
@@ -255,7 +262,7 @@ impl Peers {
     pub(crate) fn handle_header(&mut self, header: &Header, route: Route, now: Now) -> Arrival {
         let node = header.from.node;
         let Some(Some(peer)) = self.table.get_mut(node.index()) else { return Arrival::Ignored };
-        let standing = |peer: &Peer| (peer.verdict, peer.member, peer.boot, peer.in_doubt);
+        let standing = |peer: &Peer| (peer.verdict, peer.boot, peer.in_doubt);
         let (before, asked, was_deaf) = (standing(peer), peer.asked, peer.deaf_to_it());
         let arrival = peer.hear(header, route, now.instant);
         if arrival == Arrival::Ignored {
@@ -270,7 +277,6 @@ impl Peers {
             self.keep_in_touch(node);
             self.queue_beat(node);
         }
-        self.compare_rosters(node, now.instant);
         arrival
     }
 

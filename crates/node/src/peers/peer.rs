@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use edgeward_paxos::Member;
-use edgeward_topology::{NodeId, ZoneId};
+use edgeward_topology::ZoneId;
 
 use super::{Arrival, Route, Slack, clock_base_ms};
 use crate::frame::{Header, Health, Lane, Load, Pace, Parcel};
@@ -34,6 +34,7 @@ pub(super) enum Verdict {
 }
 
 pub(super) struct Peer {
+    /// With the disk that the roster gives it. Frames from any other are ignored.
     pub(super) member: Member,
     pub(super) boot: u32,
     pub(super) health: Health,
@@ -45,8 +46,9 @@ pub(super) struct Peer {
     /// Whether it is in this node's zone.
     pub(super) near: bool,
     pub(super) removed: bool,
-    /// The checksum of its roster, and when it may next be sent ours.
+    /// The checksum of its roster, and of the last that we took in whole.
     pub(super) roster: u32,
+    pub(super) roster_known: u32,
     pub(super) tell_roster_at: Instant,
 
     pub(super) verdict: Verdict,
@@ -94,9 +96,9 @@ pub(super) struct Peer {
 }
 
 impl Peer {
-    pub(super) fn new(node: NodeId) -> Self {
+    pub(super) fn new(member: Member) -> Self {
         Self {
-            member: Member::founding(node),
+            member,
             boot: 0,
             health: Health::Well,
             in_doubt: false,
@@ -107,6 +109,7 @@ impl Peer {
             near: false,
             removed: false,
             roster: 0,
+            roster_known: 0,
             tell_roster_at: Instant(0),
             verdict: Verdict::Unknown,
             verdict_since: Instant(0),
@@ -205,18 +208,25 @@ impl Peer {
         self.in_touch
     }
 
+    /// What was heard from the old disk says nothing of the new one.
+    pub(super) fn change_disk(&mut self, member: Member) {
+        if std::mem::replace(&mut self.member, member) != member {
+            self.remember_life();
+            (self.heard_at, self.in_doubt) = (None, false);
+        }
+    }
+
     pub(super) fn hear(&mut self, header: &Header, route: Route, now: Instant) -> Arrival {
-        if self.removed {
+        if self.removed || header.from != self.member {
             return Arrival::Ignored;
         }
-        if !self.was_heard() || (header.from, header.life) != (self.member, self.life) {
+        if !self.was_heard() || header.life != self.life {
             // A higher boot count proves a restart. Otherwise there is no telling a late frame from
             // a new process, so the one that is speaking keeps the name until it falls silent.
-            let restarted = header.from == self.member && header.position.boot > self.boot;
+            let restarted = header.position.boot > self.boot;
             if !restarted && self.heard_at.is_some_and(|at| now - at < NEAR.1) {
                 return Arrival::Ignored;
             }
-            self.member = header.from;
             self.change_life(header.life);
             (self.boot, self.asked) = (header.position.boot, Pace::None);
         }
@@ -325,11 +335,15 @@ impl Peer {
 
     fn change_life(&mut self, life: u32) {
         let known = self.heard_before.extract_if(.., |(other, _)| *other == life).next();
+        self.remember_life();
+        (self.life, self.heard) = known.unwrap_or((life, (0, 0)));
+    }
+
+    fn remember_life(&mut self) {
         if self.was_heard() {
             self.heard_before.insert(0, (self.life, self.heard));
             self.heard_before.truncate(LIVES_KEPT);
         }
-        (self.life, self.heard) = known.unwrap_or((life, (0, 0)));
     }
 
     fn note_sequence(&mut self, sequence: u64) -> Arrival {

@@ -1,11 +1,11 @@
 //! Which disk each node has, as far as anybody has heard.
 //!
 //! A new group may have to name a node that is silent. If it named a disk that the node no longer
-//! has, the node would be no member when it came back, and the group short without anyone having
-//! failed. So every node keeps the roster on its disk, and peers whose rosters differ exchange them.
+//! has, the node would be no member when it came back, and the group would be short although
+//! nothing had failed. So every node saves a roster, and peers whose rosters differ exchange them.
 //!
 //! Only a node itself says which disk it has, and it outbids whatever it finds said of it. So a late
-//! frame from an old disk changes nothing, and no clock is needed. Votes never depend on it.
+//! frame from an old disk changes nothing, and no clock is needed.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -13,48 +13,34 @@ use std::time::Duration;
 use edgeward_paxos::{Configuration, Member};
 use edgeward_topology::NodeId;
 
-use super::{Peer, Peers};
+use super::peer::{Peer, Verdict};
+use super::{PeerChange, Peers};
 use crate::Instant;
-use crate::frame::{Enrolment, Lane, Parcel};
+use crate::frame::{Enrolment, Header, Lane, Parcel};
 use crate::time::ms;
 
 /// How often a peer whose roster differs is sent ours, besides a round trip.
 const TELL_EVERY: Duration = ms(100);
+/// For each node. An older one is known to be gone only while the node is heard.
+const DISKS_KEPT: usize = 4;
 
 /// Nodes that have only ever had their founding disks are left out, so it is usually short.
 pub(crate) struct Roster {
     me: Member,
-    latest: BTreeMap<NodeId, Enrolment>,
+    /// The latest first.
+    disks: BTreeMap<NodeId, Vec<Enrolment>>,
     checksum: u32,
 }
 
 impl Roster {
     pub(super) fn new(me: Member) -> Self {
-        let mut roster = Self { me, latest: BTreeMap::new(), checksum: 0 };
-        roster.merge(Vec::new());
+        let mut roster = Self { me, disks: BTreeMap::new(), checksum: 0 };
+        roster.merge(&[]);
         roster
     }
 
-    /// Takes in a peer's or the disk's enrolments, and returns those that are new here.
-    pub(crate) fn merge(&mut self, mut told: Vec<Enrolment>) -> Vec<Enrolment> {
-        told.retain(|it| *it > self.of(it.member.node));
-        self.latest.extend(told.iter().map(|it| (it.member.node, *it)));
-        let own = self.of(self.me.node);
-        if own.member != self.me {
-            let own = Enrolment { number: own.number.saturating_add(1), member: self.me };
-            self.latest.insert(self.me.node, own);
-            told.push(own);
-        }
-        if !told.is_empty() {
-            let bytes = postcard::to_stdvec(&self.latest).expect("writing to memory cannot fail");
-            let [a, b, c, d, ..] = *blake3::hash(&bytes).as_bytes();
-            self.checksum = u32::from_le_bytes([a, b, c, d]);
-        }
-        told
-    }
-
     pub(crate) fn all(&self) -> Vec<Enrolment> {
-        self.latest.values().copied().collect()
+        self.disks.values().flatten().copied().collect()
     }
 
     /// Every frame carries it. It is zero, and so one byte, until a disk is replaced.
@@ -62,45 +48,113 @@ impl Roster {
         self.checksum
     }
 
-    fn member(&self, node: NodeId) -> Member {
-        self.of(node).member
+    pub(crate) fn latest(&self, node: NodeId) -> Enrolment {
+        let founding = Enrolment { number: 0, member: Member::founding(node) };
+        self.disks.get(&node).map_or(founding, |disks| disks[0])
     }
 
-    fn of(&self, node: NodeId) -> Enrolment {
-        let founding = Enrolment { number: 0, member: Member::founding(node) };
-        self.latest.get(&node).copied().unwrap_or(founding)
+    /// Whether its node is known to have had another disk since. One that is not listed may be
+    /// newer than this roster.
+    pub(crate) fn has_replaced(&self, member: Member) -> bool {
+        self.disks.get(&member.node).is_some_and(|disks| {
+            let is_listed = disks.iter().any(|it| it.member == member);
+            disks[0].member != member && (is_listed || member == Member::founding(member.node))
+        })
+    }
+
+    /// Returns what was new.
+    fn merge(&mut self, told: &[Enrolment]) -> Vec<Enrolment> {
+        let mut news: Vec<_> = told.iter().copied().filter(|it| self.insert(*it)).collect();
+        let said = self.latest(self.me.node);
+        let own = Enrolment { number: said.number.saturating_add(1), member: self.me };
+        if said.member != self.me && self.insert(own) {
+            news.push(own);
+        }
+        if !news.is_empty() {
+            let bytes = postcard::to_stdvec(&self.disks).expect("writing to memory cannot fail");
+            let [a, b, c, d, ..] = *blake3::hash(&bytes).as_bytes();
+            self.checksum = u32::from_le_bytes([a, b, c, d]);
+        }
+        news
+    }
+
+    /// Returns whether it was new, and recent enough to keep.
+    fn insert(&mut self, new: Enrolment) -> bool {
+        if new.number == 0 {
+            return false;
+        }
+        let disks = self.disks.entry(new.member.node).or_default();
+        if disks.iter().any(|it| it.member == new.member && *it >= new) {
+            return false;
+        }
+        disks.retain(|it| it.member != new.member);
+        let place = disks.partition_point(|it| *it > new);
+        disks.insert(place, new);
+        disks.truncate(DISKS_KEPT);
+        place < DISKS_KEPT
     }
 }
 
 impl Peers {
-    /// The node with the disk that it speaks with, or else with the one that the roster gives.
-    pub(crate) fn member(&self, node: NodeId) -> Member {
-        let speaking = self.get(node).filter(|peer| peer.is_speaking());
-        speaking.map_or_else(|| self.roster.member(node), |peer| peer.member)
+    /// Takes in enrolments from a peer or from the disk, and returns those that were new.
+    pub(crate) fn enrol(&mut self, told: &[Enrolment]) -> Vec<Enrolment> {
+        let news = self.roster.merge(told);
+        for node in news.iter().map(|it| it.member.node) {
+            let Some(Some(peer)) = self.table.get_mut(node.index()) else { continue };
+            peer.change_disk(self.roster.latest(node).member);
+            if peer.verdict != Verdict::Unknown {
+                self.changes.push(PeerChange { node, up: peer.verdict == Verdict::Up });
+            }
+        }
+        news
     }
 
-    /// Whether `next` names the right disks for the members that `current` lacks. For one that is
-    /// silent the roster must do, once it is the same as that of the node's neighbours in the group.
-    pub(crate) fn knows_disks(&self, next: &Configuration, current: &[Member]) -> bool {
-        let speaking = |member: &Member| self.get(member.node).filter(|peer| peer.is_speaking());
-        let is_known = |member: &Member, group: &[Member]| {
-            let agrees = |peer: &Peer| peer.roster == self.roster.checksum;
-            *member == self.member(member.node)
-                && (*member == self.me
-                    || speaking(member).is_some()
-                    || group.iter().filter_map(speaking).all(agrees))
-        };
-        next.groups()
-            .all(|group| group.iter().all(|it| current.contains(it) || is_known(it, group)))
-    }
-
-    /// Sends the roster to a peer whose own differs. That peer sees the same, and does likewise.
-    pub(super) fn compare_rosters(&mut self, node: NodeId, now: Instant) {
-        let peer = self.table[node.index()].as_mut().expect("it has just been heard");
-        if peer.roster != self.roster.checksum && now >= peer.tell_roster_at {
+    /// Learns what a frame says of disks, and returns what was new. If the sender's roster still
+    /// differs it is sent ours, even if the frame is to be ignored: a new disk may have to outbid.
+    pub(crate) fn compare_rosters(
+        &mut self,
+        header: &Header,
+        parcels: &[Parcel],
+        now: Instant,
+    ) -> Vec<Enrolment> {
+        let node = header.from.node;
+        if self.get(node).is_none_or(|peer| peer.removed) {
+            return Vec::new();
+        }
+        let (mut news, mut was_told) = (Vec::new(), false);
+        if header.roster != self.roster.checksum {
+            news = self.enrol(&[Enrolment { number: header.enrolment, member: header.from }]);
+            for parcel in parcels {
+                let Parcel::Roster(told) = parcel else { continue };
+                news.extend(self.enrol(told));
+                was_told = true;
+            }
+        }
+        let peer = self.table[node.index()].as_mut().expect("checked above");
+        let is_same = header.roster == self.roster.checksum;
+        if is_same || was_told {
+            peer.roster_known = header.roster;
+        }
+        if !is_same && now >= peer.tell_roster_at {
             peer.tell_roster_at = now + TELL_EVERY + peer.round_trip + peer.slack(self.slack, now);
             self.send(node, Lane::Commit, Parcel::Roster(self.roster.all()));
         }
+        news
+    }
+
+    /// Whether `next` names the right disks for the members that `current` lacks. Their neighbours
+    /// know best, so no member of their groups may have news that is yet to arrive.
+    pub(crate) fn knows_disks(&self, next: &Configuration, current: &[Member]) -> bool {
+        let has_news = |peer: &Peer| {
+            peer.verdict == Verdict::Up
+                && ![self.roster.checksum, peer.roster_known].contains(&peer.roster)
+        };
+        next.groups().all(|group| {
+            let mut new = group.iter().filter(|member| !current.contains(member)).peekable();
+            new.peek().is_none()
+                || new.all(|member| *member == self.member(member.node))
+                    && !group.iter().filter_map(|member| self.get(member.node)).any(has_news)
+        })
     }
 }
 
@@ -117,15 +171,20 @@ mod tests {
     #[test]
     fn the_last_disk_wins_whatever_its_name_and_however_late_the_others_are_heard() {
         let mut neighbour = Roster::new(disk(0, 0));
-        let mut late = Vec::new();
-        for incarnation in [7, 9, 3, 0] {
+        let (mut late, mut before) = (Vec::new(), disk(1, 0));
+        for incarnation in [7, 9, 3, 0, 9, 8, 2, 1] {
             let mut own = Roster::new(disk(1, incarnation));
-            own.merge(neighbour.all());
-            neighbour.merge(own.all());
-            assert_eq!(neighbour.checksum(), own.checksum());
-            assert!(late.iter().all(|old| neighbour.merge(vec![*old]).is_empty()));
-            assert_eq!(neighbour.member(NodeId(1)), disk(1, incarnation));
+            neighbour.merge(&own.all());
             late.extend(own.all());
+            own.merge(&neighbour.all());
+            neighbour.merge(&own.all());
+            assert_eq!(neighbour.merge(&late), []);
+            assert_eq!(neighbour.checksum(), own.checksum());
+            assert_eq!(neighbour.latest(NodeId(1)).member, own.me);
+            assert!(neighbour.has_replaced(before) && !neighbour.has_replaced(own.me));
+            assert!(!neighbour.has_replaced(disk(1, 100)) && neighbour.all().len() <= DISKS_KEPT);
+            late.extend(own.all());
+            before = own.me;
         }
     }
 }

@@ -153,7 +153,7 @@ impl<'a> Placer<'a> {
         let mend = |group: &[Member]| {
             let mut kept: Vec<_> = group.iter().copied().filter(|it| !is_gone(*it)).collect();
             while kept.len() < group.len() {
-                let zone = self.cx.zone_of(group[0].node).filter(|zone| self.allows(*zone))?;
+                let zone = self.cx.zone_of(group[0].node)?;
                 let is_new = |it: &Member| kept.iter().all(|other| other.node != it.node);
                 let mut choices = self.group(zone, self.cx.me.node)?.into_iter().filter(is_new);
                 let choice = choices.find(|member| self.is_usable(member.node))?;
@@ -305,9 +305,9 @@ pub(crate) fn regroup(
     let can_commit =
         groups[..current.tolerance().data_groups()].iter().all(|group| is_alive(group));
     let renew = |member: &Member| {
-        let new = cx.peers.member(member.node);
-        let is_fit = cx.peers.is_confirmed(new) && cx.catalog.topology.is_active(new.node);
-        if is_fit { new } else { *member }
+        let is_active = || cx.catalog.topology.is_active(member.node);
+        let is_renewed = cx.peers.roster.has_replaced(*member) && is_active();
+        if is_renewed { cx.peers.member(member.node) } else { *member }
     };
     let groups = groups.into_iter().map(|group| group.iter().map(renew).collect());
     can_commit.then(|| Configuration::new(groups.collect()))

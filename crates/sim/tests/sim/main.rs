@@ -8,6 +8,7 @@ mod lost_zone;
 mod memory;
 mod mistakes;
 mod moves;
+mod old_news;
 mod placement;
 mod regressions;
 mod repair;

@@ -117,3 +117,68 @@ fn a_slow_move_does_not_hold_up_a_repair() -> Result<(), Violation> {
     cluster.move_to(0, far[0])?;
     cluster.finish()
 }
+
+#[test]
+fn the_later_move_wins_although_the_earlier_waited_for_a_repair() -> Result<(), Violation> {
+    let mut plan = Plan::calm([3, 3, 1], &[Tolerance::REGIONAL]);
+    plan.settings.follow = false;
+    let (mut cluster, [leader, later, _]) = led_by_one(plan)?;
+    let (earlier, wiped) = (NodeId(3), NodeId(5));
+    cluster.wipe(wiped);
+    cluster.wait_until(|it| {
+        let new = it.node(wiped).map(|node| node.status().member);
+        let new = new.filter(|new| *new != Member::founding(wiped));
+        let leader = it.replica(leader, 0).and_then(|it| it.leader());
+        leader.zip(new).is_some_and(|(leader, new)| leader.sends_to(new))
+    })?;
+    cluster.start_move(0, earlier);
+    cluster.wait_until(|it| {
+        it.replica(leader, 0).and_then(|it| it.leader()).is_some_and(|it| it.is_declaring())
+    })?;
+    cluster.wait(5)?;
+    cluster.start_move(0, later);
+    cluster.wait(5000)?;
+    assert_eq!(cluster.leader(0), Some(later));
+    cluster.finish()
+}
+
+/// The first node leads four partitions, whose copies take a quarter of a minute.
+fn with_slow_copies(shape: [usize; 3]) -> Result<Cluster, Violation> {
+    let mut plan = Plan::calm(shape, &[Tolerance::LOCAL; 4]);
+    plan.partitions.iter_mut().for_each(|partition| partition.is_large = true);
+    (plan.settings.copy_bytes_per_second, plan.settings.cache_bytes) = (300_000, 0);
+    plan.settings.follow = false;
+    let mut cluster = Cluster::start(plan)?;
+    for partition in 0..4 {
+        cluster.put(partition)?;
+        cluster.move_to(partition, NodeId(0))?;
+        cluster.fill(partition, cluster.site_of(NodeId(0)))?;
+    }
+    cluster.settle()?;
+    Ok(cluster)
+}
+
+#[test]
+fn a_slow_drain_does_not_hold_up_a_repair() -> Result<(), Violation> {
+    let mut cluster = with_slow_copies([1, 4, 1])?;
+    let followers = Vec::from_iter((cluster.members(0) - NodeId(0)).iter());
+    cluster.drain(NodeId(0))?;
+    cluster.wait(200)?;
+    cluster.wipe(followers[1]);
+    cluster.wait(5000)?;
+    cluster.wipe(followers[0]);
+    cluster.wait(60_000)?;
+    cluster.finish()
+}
+
+#[test]
+fn a_slow_departure_from_a_zone_does_not_hold_up_a_repair() -> Result<(), Violation> {
+    let mut cluster = with_slow_copies([2, 3, 1])?;
+    cluster.confine(&[ZoneId(1)])?;
+    cluster.wait(200)?;
+    cluster.wipe(NodeId(2));
+    cluster.wait(5000)?;
+    cluster.wipe(NodeId(1));
+    cluster.wait(60_000)?;
+    cluster.finish()
+}
