@@ -23,8 +23,8 @@ fn seeded(seed: u64, shape: [usize; 3], tolerance: Tolerance) -> Result<Cluster,
 }
 
 fn named(cluster: &Cluster, partition: usize) -> Vec<Member> {
-    let replica = cluster.replica(cluster.leader(partition).unwrap(), partition).unwrap();
-    replica.leader().unwrap().configuration().members().to_vec()
+    let replica = cluster.leader(partition).and_then(|leader| cluster.replica(leader, partition));
+    replica.and_then(|it| it.leader()).expect("it has a leader").configuration().members().to_vec()
 }
 
 #[test]
@@ -49,11 +49,11 @@ fn a_zone_that_speaks_but_cannot_hear_holds_up_no_creation() -> Result<(), Viola
 #[test]
 fn a_witness_that_is_known_to_be_gone_is_not_made_a_data_member() -> Result<(), Violation> {
     let mut cluster = start([3, 3, 1], Tolerance::REGIONAL)?;
-    let [heir, _, silent] = nodes(&cluster, 2)[..] else { panic!() };
+    let [heir, _, silent] = nodes(&cluster, 2)[..] else { panic!("three nodes") };
     cluster.inflict_for(Harm::Cut(cluster.all(), Way::Both).on(cluster.zone(ZoneId(2))), 11_000);
     cluster.wipe(silent);
     cluster.wait(10_000)?;
-    let new = cluster.node(silent).unwrap().status().member;
+    let new = cluster.node(silent).expect("it runs").status().member;
     cluster.inflict(Harm::Kill.on(silent));
     cluster.wait(60_000)?;
     cluster.move_to(0, heir)?;
