@@ -113,6 +113,17 @@ impl Cluster {
         self.move_to(partition, self.topology.site(site).nodes[0])
     }
 
+    /// Gives each of those keys a value of this size, one write at a time.
+    pub fn enlarge(&mut self, partition: usize, value_bytes: usize) -> Result<(), Violation> {
+        (0..KEYS).try_for_each(|number| {
+            let write = |cluster: &mut Self| {
+                let actions = vec![cluster.draw_value(key(number), value_bytes)];
+                cluster.identify(&writes::unconditional(actions))
+            };
+            self.insist(Some(partition), write).map(drop)
+        })
+    }
+
     pub(crate) fn meter_answer(&mut self, call: usize, leader: Option<NodeId>) {
         let call = &self.clients.calls[call];
         let served = Served {
@@ -147,7 +158,8 @@ impl Cluster {
     }
 
     fn draw_value(&mut self, key: bytes::Bytes, length: usize) -> Action {
-        let value = format!("{:.<length$x}", self.dice.any());
+        let mut value = format!("{:x}", self.dice.any()).into_bytes();
+        value.resize(length, b'.');
         Action::Put { key, value: value.into(), ttl_ms: None }
     }
 }

@@ -115,3 +115,32 @@ fn a_candidates_fetch_goes_before_other_copies() -> Result<(), Violation> {
     assert!(has_fetched, "no candidate had to fetch");
     Ok(())
 }
+
+/// The fetch alone would take 24 s, which is more than a partition may refuse for.
+#[test]
+fn a_member_that_has_the_data_does_not_wait_out_a_long_fetch() -> Result<(), Violation> {
+    let mut has_fetched = false;
+    // One of the two followers ranks first, and stands although it has missed everything.
+    for absent in [NODES[1], NODES[2]] {
+        let mut cluster = three_nodes(1, 1 << 20)?;
+        cluster.put(0)?;
+        cluster.move_to(0, NODES[0])?;
+        cluster.settle()?;
+        cluster.inflict(Harm::PowerCut.on(absent));
+        cluster.enlarge(0, 500_000)?;
+        cluster.wait(1000)?;
+        cluster.heal();
+        cluster.inflict(Harm::Cut(absent.into(), Way::Out).on(NODES[0]));
+        cluster.wait(300)?;
+        cluster.inflict(Harm::PowerCut.on(NODES[0]));
+        let before = copied(&cluster);
+        cluster.put(0)?;
+        let cost = copied(&cluster) - before;
+        assert!(cost < 4 << 20, "{cost} bytes were copied before a write could commit");
+        has_fetched |= cost > SIZE;
+        cluster.heal();
+        cluster.finish()?;
+    }
+    assert!(has_fetched, "no candidate had to fetch");
+    Ok(())
+}

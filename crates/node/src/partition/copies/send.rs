@@ -120,6 +120,13 @@ impl Partition {
         self.wake(now + GIVE_UP_AFTER, cx);
     }
 
+    /// Whether `member` is a candidate that waits for a copy from this node.
+    pub(in crate::partition) fn is_sending_fetch_to(&self, member: Member) -> bool {
+        let promised = self.replica.acceptor().promised();
+        let mut outgoing = self.copies.iter().flat_map(|copies| &copies.outgoing);
+        outgoing.any(|it| it.to == member && it.is_fetch(promised))
+    }
+
     pub(in crate::partition) fn make_urgent_offers(&mut self, cx: &mut Context) {
         if self.copies.is_some() {
             self.make_offers(|outgoing| outgoing.is_urgent, cx);

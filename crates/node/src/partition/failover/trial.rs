@@ -20,6 +20,8 @@ use crate::{Instant, Phase};
 const RANK_STEP: Duration = ms(120);
 /// How long a move may take before a bystander asks what became of it.
 const INQUIRE_AFTER: Duration = ms(2000);
+/// How long a candidate may fetch a copy before the member that sends it would rather lead itself.
+const FETCH_WITHIN: Duration = ms(2000);
 const LONGEST_BACKOFF: Duration = ms(8000);
 
 pub(super) struct Trial {
@@ -193,11 +195,13 @@ impl Partition {
     }
 
     fn handle_vote(&mut self, from: Member, vote: &Vote, cx: &mut Context) {
+        let is_source = self.is_sending_fetch_to(from);
         let Some(vigil) = &mut self.vigil else { return };
         let Some(trial) = vigil.trial.as_mut().filter(|it| it.number == vote.trial) else { return };
         vigil.rival = vigil.rival.max(vote.promised);
-        // Outbid, it would have to start again, and rivals would share one sender's bandwidth.
-        if vote.is_fetching {
+        // Outbid, it would have to start again, and rivals would share one sender's bandwidth. But
+        // the sender needs no copy in order to lead, and commits do not wait for those that it owes.
+        if vote.is_fetching && !(is_source && cx.now() - vigil.since > FETCH_WITHIN) {
             trial.objections.push(from);
         } else {
             trial.voters.push(from);
