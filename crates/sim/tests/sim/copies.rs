@@ -144,3 +144,29 @@ fn a_member_that_has_the_data_does_not_wait_out_a_long_fetch() -> Result<(), Vio
     assert!(has_fetched, "no candidate had to fetch");
     Ok(())
 }
+
+#[test]
+fn a_member_is_filled_before_the_nodes_that_a_move_warms() -> Result<(), Violation> {
+    let mut plan = Plan::calm([2, 3, 1], &[Tolerance::LOCAL]);
+    (plan.settings.copy_bytes_per_second, plan.settings.follow) = (1 << 20, false);
+    plan.settings.cache_bytes = 0;
+    let mut cluster = Cluster::start(plan)?;
+    cluster.put(0)?;
+    cluster.move_to(0, NODES[0])?;
+    cluster.settle()?;
+    cluster.inflict(Harm::PowerCut.on(NODES[2]));
+    cluster.enlarge(0, 60_000)?;
+    cluster.wait(1000)?;
+    let before = copied(&cluster);
+    cluster.heal();
+    cluster.start_move(0, NodeId(3));
+    let has_moved = |cluster: &Cluster| cluster.leader(0) == Some(NodeId(3));
+    cluster.wait_until(|cluster| {
+        let member = cluster.replica(NODES[2], 0);
+        has_moved(cluster) || member.is_some_and(|it| it.acceptor().log().commit().0 > 50)
+    })?;
+    let cost = copied(&cluster) - before;
+    assert!(cost < 2 * 3_000_000, "{cost} bytes were copied before a member of 3 MB was whole");
+    cluster.wait_until(has_moved)?;
+    cluster.finish()
+}

@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use edgeward_paxos::{Ballot, Copy, Member, PartitionId};
+use edgeward_paxos::{Ballot, Copy, Member, PartitionId, Replica};
 use edgeward_store::PageId;
 
 use super::{GIVE_UP_AFTER, RETRY_AFTER, WINDOW_PAGES, read_page};
@@ -20,6 +20,8 @@ const INLINE_PAGES: usize = 16;
 const PIECE_BYTES: usize = 256 << 10;
 /// What a copy is charged besides its bytes, for the work at both ends.
 const OVERHEAD_BYTES: usize = 8 << 10;
+/// Half of the time after which a receiver that gets nothing gives up.
+const LONGEST_YIELD: Duration = GIVE_UP_AFTER.saturating_mul(2);
 
 pub(super) struct Outgoing {
     to: Member,
@@ -34,16 +36,24 @@ pub(super) struct Outgoing {
     /// The pages that may still be on their way, and when each left.
     in_flight: VecDeque<(Instant, PageId)>,
     active_at: Instant,
+    /// When it began, or was last sent a piece.
+    served_at: Instant,
 }
 
 impl Partition {
-    /// Its turn in the node's queue of copies. Its receivers take turns too.
+    /// Its turn in the node's queue of copies. Its receivers take turns too, but members go first:
+    /// the partition is exposed until they are whole. The others get enough not to give up.
     pub(crate) fn send_copies(&mut self, line: Urgency, cx: &mut Context) {
         let Some(copies) = &mut self.copies else { return };
         copies.in_copying.leave(line);
-        if let Some(at) = copies.outgoing.iter().position(|it| !it.wanted.is_empty()) {
+        let is_waiting = |it: &Outgoing| !it.wanted.is_empty();
+        let goes_first = |it: &Outgoing| {
+            is_waiting(it) && (it.fills(&self.replica) || cx.now() - it.served_at > LONGEST_YIELD)
+        };
+        let first = copies.outgoing.iter().position(goes_first);
+        if let Some(at) = first.or_else(|| copies.outgoing.iter().position(is_waiting)) {
             copies.outgoing.rotate_left(at + 1);
-            let has_more = copies.outgoing.iter().rev().skip(1).any(|it| !it.wanted.is_empty());
+            let has_more = copies.outgoing.iter().rev().skip(1).any(is_waiting);
             let outgoing = copies.outgoing.last_mut().expect("just found");
             outgoing.send_piece(self.replica.id(), cx);
             if has_more || !outgoing.wanted.is_empty() {
@@ -111,6 +121,7 @@ impl Partition {
             asked_us: 0,
             in_flight: VecDeque::new(),
             active_at: now,
+            served_at: now,
         });
         if is_urgent {
             self.flush_soon(cx);
@@ -207,9 +218,7 @@ impl Partition {
     }
 
     fn queue_for_copying(&mut self, cx: &mut Context) {
-        let is_member = |it: &Outgoing| {
-            self.replica.leader().is_some_and(|leader| leader.configuration().holds_data(it.to))
-        };
+        let is_member = |it: &Outgoing| it.fills(&self.replica);
         let fills = self.copies.as_ref().is_some_and(|it| it.outgoing.iter().any(is_member));
         let line = self.urgency(cx).max(if fills { Urgency::Unfilled } else { Urgency::Routine });
         let places = &mut self.copies.get_or_insert_default().in_copying;
@@ -233,6 +242,11 @@ impl Outgoing {
         self.pages.is_none() || !self.wanted.is_empty() || now - self.active_at < GIVE_UP_AFTER
     }
 
+    /// Whether it goes to a member, and not to a node that is being warmed or to a candidate.
+    fn fills(&self, replica: &Replica) -> bool {
+        replica.leader().is_some_and(|leader| leader.configuration().holds_data(self.to))
+    }
+
     /// Whether it goes to the candidate that this node has promised to, which cannot lead without it.
     fn is_fetch(&self, promised: Ballot) -> bool {
         self.ballot == promised && promised.candidate == self.to && promised.hop == 0
@@ -248,7 +262,7 @@ impl Outgoing {
             bytes += page.len();
             pages.push(page);
         }
-        self.active_at = cx.now();
+        (self.active_at, self.served_at) = (cx.now(), cx.now());
         charge(bytes, cx);
         let parcel = Parcel::CopyStep(id, Box::new(CopyStep::Pages(pages)));
         cx.peers.send(self.to.node, Lane::Bulk, parcel);
