@@ -46,6 +46,7 @@ why we chose as we did, what failed, and what we guessed wrong.
 - [Replies that nobody reads](unread-replies.md): why they close a connection, and refuse nobody.
 - [Unanswered requests](unanswered-requests.md): a deadline that was measured from the wrong place.
 - [Cold reads](cold-reads.md): a partition waits for the disk, and its node does not.
+- [A replay that fits in memory](replay-memory.md): the log itself was most of what a restart needed.
 - [Memory at rest](idle-memory.md): what an idle replica costs.
 - [Threads and wake-ups](threads-and-wake-ups.md): one thread, a log thread, and a short nap.
 - [TCP or QUIC](tcp-or-quic.md): which keeps writes quick when packets are lost.
@@ -70,7 +71,7 @@ why we chose as we did, what failed, and what we guessed wrong.
 
 - [Checking the protocol](checking-paxos.md): what models, walks and planted mistakes found.
 - [What the simulator found](what-the-simulator-found.md): the bugs around the protocol.
-- [Copies on a slow budget](slow-copies.md): three kinds of waste behind two slow seeds.
+- [Copies on a slow budget](slow-copies.md): three kinds of waste, and two waits for the wrong copy.
 - [An hour of chaos](an-hour-of-chaos.md): what filled the disks, and how slow repair lost data.
 - [Starved nodes](starved-nodes.md): timeouts that follow delays, a replay that outlasted a life, and a folder that waited for ever.
 - [Hearsay about a leader that had finished](stale-hearsay.md): a partition with a quorum and no leader.

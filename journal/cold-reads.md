@@ -51,10 +51,10 @@ The cores were shared and overloaded throughout, so each pair ran at the same mo
 - **A frozen node had been its own brake.** Saves read the disk too, and a node that no longer waits outruns them. With reads
   slowed, `big-data` grew to 420 MB, and in `memory-limit` two nodes ran out of memory. They ran out again at their restart.
   So cold partitions are now refused while the cache is 96 MiB over its size. `memory-limit` then lived through the slow reads, at 384 MB and 651 writes
-  a second; with no delay it took 207 MB and failed nothing. No test guards this yet, and a replay still evicts nothing.
+  a second; with no delay it took 207 MB and failed nothing. The tests, and the restart, [came later](replay-memory.md).
 - An idle partition that was not in memory never expired its keys: its head was forgotten before its timer fired. A second reader found that.
 - One seed of the first 200 did not commit within 20 s. A candidate fetched a large state for 9 s at 1 MB/s, and then owed five copies of it. The old
-  code paused for 13 s on that seed. It is what [slow copies](slow-copies.md#what-is-left) left open, and later changes only moved the schedule.
+  code paused for 13 s on that seed. Later changes only moved the schedule, until we [went back for the cause](slow-copies.md#waiting-for-the-wrong-copy).
 
 While a read on the spot waits, the node sends no beats, and its streams answer only `timed_out`. `edgeward_blocking_reads_total` counts
 those reads. Copies are the next thing to fetch.

@@ -36,6 +36,29 @@ Each change also has a story in `copies.rs` that fails without it:
 | a member that missed one write to 1.1 MB | 1,123,380 | 110,000 |
 | copied before a candidate that fetches 1.1 MB can lead | 3,269,377 | 1,650,000, and it takes 1,103,291 |
 
+## Waiting for the wrong copy
+
+[A later seed](cold-reads.md#what-went-wrong) did not commit within 20 s, and then passed when the schedule moved. Nobody had kept its number,
+and the first 200 seeds pass on the commit that followed. So we looked for its relatives: of seeds 10,000 to 110,000, the 8,162 that have a large
+partition at 1 MB/s, ranked by their longest wait for a request that must succeed.
+
+Three of the worst four had one cause. A member that had missed nearly everything ranked first, stood, and had to fetch. Rivals defer to
+a candidate that fetches, and so did the very member that was sending it the copy. The pause grew with the partition: a story with 25 MB
+missed the 20 s limit. Now the sender stands itself once a fetch has taken 2 s. It needs no copy, and commits do not wait for those that it owes.
+Ranking by how much a member holds would save those 2 s too, but all must agree on the ranks, and nobody knows what the others hold.
+
+With that change, seed 36570 no longer settled in time: one leader sent 13 copies, and an empty member took equal turns with six nodes that
+a move was warming. Members now go first. That moved the seed's schedule, so we switched it on only after the healing: the seed
+passes, and is whole at 62 s, where it had still not been at 98 s. In a story, a member of 3 MB is whole after 3.3 MB have been copied, not 11.4.
+
+| longest wait, in seconds | before | after both |
+|---|---|---|
+| seeds 81750, 30995, 71016 | 10.9, 7.6, 6.4 | 4.2, 1.9, 1.4 |
+| how many of the 8,162 wait over 5 s | 11 | 4 |
+| the worst that is left, 23768 | 9.6 | 9.6 |
+
+The last is a small partition whose leader is slow to send lost slots again. It involves no copy, and we did not trace it further.
+
 ## What is left
 
 The first seed still takes 88 s after its healing, because one leader sends eight copies of about 12 MB,
