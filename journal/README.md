@@ -17,6 +17,8 @@ why we chose as we did, what failed, and what we guessed wrong.
 - [Election storms](election-storms.md): two feedback loops, and how 22,000 elections came to take under a second.
 - [The slow moves](slow-moves.md): a fresh hint that was taken for a stale one, and two needless syncs.
 - [Routing](routing.md): the node that was asked stays in charge of a request.
+- [A roster of disks](roster.md): how a new group names the disk of a node that is silent.
+- [Mending first](mending-first.md): moves wait for a lost disk to be replaced, and elections replace it on their way.
 - [Placement](placement.md): when a partition follows its players, and when it must not.
 - [Gateways](gateways.md): keeping a large cluster from connecting every node to every other.
 - [A directory that grows with the cluster](directory-size.md): and news that travels only so far.

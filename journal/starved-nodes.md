@@ -95,14 +95,7 @@ and a silent member is accepted as a minority. Seconds later n5's disk was wiped
 
 So one lost disk and one restart left a partition with no quorum for good. Only n8 had its data. Starving is not needed for that, and only made the silence more likely.
 
-A move that a client asks for, or that follows its players, now waits until each new data member has been seen with the disk that the move names. `sim/tests/sim/repair.rs`
-has the story. Our first fix asked only whether the node had been heard from, and the story still failed: a node that is checking its disk is heard, but does not yet count as replaced.
-
-- **The price:** a leader that has never heard from a silent node cannot move a partition into a zone that needs that node for a full group. The move gives up
-  after 20 s, and the partition starts no repair meanwhile.
-- **It is not the whole fix.** A leader may remember a disk that was replaced since, while nobody watched. Creations, drains and repairs may still guess.
-  The new zone's own nodes know best, and should name the members.
-- `chaos` on one core has not been run again with it.
+Our first fix (`230f5af`) made a move wait until it had seen the disks that it named. That covered only one case, and a [roster of disks](roster.md) has replaced it.
 
 ## Half a core still loses partitions
 
@@ -132,7 +125,7 @@ We looked at those 13. Their group lost one disk, and a second 65 s later, befor
 The third member still had the data, but one of three is no quorum. That is two failures where the keyspace allows one, and the partitions refused as they should.
 For any pace of lost disks there is a machine too slow to keep up. What is left to an operator is the alert on replicas that are short, more CPU, or f_d = 2.
 
-The logs show two things that make repair slower than it need be. We have changed neither. Some of the losses above may also have been the fourth fault.
+The logs show two things that make repair slower than it need be. We have [since changed both](mending-first.md). Some of the losses above may also have been the fourth fault.
 
 - **A `local` partition may be moved to another zone while it has a lost disk.** If its leader then fails, an election needs both zones, and one of them has no node to spare.
   Several of the partitions that waited longest were in that state. It should be repaired first.

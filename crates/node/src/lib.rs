@@ -11,7 +11,7 @@
 //! - `placement` says where a partition should be;
 //! - `context` is what all partitions share, and owns the next two;
 //! - `disk` turns changes into log records and saves;
-//! - `peers` knows who is alive, and batches what is said to each;
+//! - `peers` knows who is alive and with which disk, and batches what is said to each;
 //! - `frame` is what nodes send each other.
 //!
 //! The single files beside `frame` hold plain data that any of these may use.
