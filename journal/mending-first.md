@@ -19,7 +19,7 @@ We counted the replicas that still named a lost disk 30 s after it went, over th
 | and moves wait for the repair (`3428aff`) | 16 | 1,481 | 639 | 1: 143 partitions |
 | and elections and rescues name the node's new disk (`23fdc22`) | 1.5 | 951 | 724 | 0 |
 
-We had expected most from the second row. **It was better on 9 seeds and worse on 4, which proves nothing.** We kept it for its stories: without it, a slow move
+We had expected most from the second row. **It was better on 10 seeds and worse on 4, which proves nothing.** We kept it for its stories: without it, a slow move
 keeps a healthy machine from repairing at all. The third row was better than the first on 11 seeds and worse on 3. One failure in 16 against none is no evidence by itself.
 
 Both failures were of seed 7005. In one, a zone's second disk went 55 s after its first, and both other members had been restarted twice meanwhile. Each election

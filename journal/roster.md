@@ -36,8 +36,8 @@ Someone who had not written it then broke it, and the stories are now `sim/tests
 Three of those had one cause: there were two sources for one fact. Since `5f8a564` there is one. A frame from any disk but the roster's is ignored. The roster keeps each node's last four disks, so *replaced* is
 something that it knows, and not just a difference that may mean that it is behind. And a leader waits only for neighbours that are up and have news.
 
-The simulator now fails any run in which a move or an election takes in a disk that was replaced over ten seconds before. Two of the first 3,000 seeds fail that on the old code.
-**They had been there all along:** a partition is lost only if a second disk goes in a narrow window, and we had checked for the loss and not for its cause.
+The simulator now fails any run in which a move or an election takes in a disk that was replaced over ten seconds before. Seeds 1736 and 2125 fail that on the old code.
+**The seeds had been doing it all along:** a partition is lost only if a second disk goes in a narrow window, and we had checked for the loss and not for its cause.
 
 ## What is left
 
