@@ -69,6 +69,7 @@ func (d *Director) restartInUse(id int) (back bool) {
 	}()
 	time.Sleep(200 * time.Millisecond)
 	d.Cluster.Stop(syscall.SIGTERM, id)
+	d.say("it has exited")
 	d.linger()
 	back = d.startAndAwait(id)
 	time.Sleep(500 * time.Millisecond)
