@@ -43,4 +43,4 @@ version of that story passed without the rule: a replay evicts only a state that
 
 They stay, since they keep a node from running out in the first place. To test them the simulator got saves that stall while the log
 works, and their sizes became one setting. The stories showed that both refusals, at 96 and at 192 MiB, also turned the directory away: one
-node's slow disk then stopped the creation of partitions on nodes that were well. System partitions are now exempt.
+node's slow disk then held up the creation of partitions on nodes that were well. System partitions are now exempt.
