@@ -164,12 +164,12 @@ of the finding**, with all of them restored already, so only the regression test
 
 ## The fourth audit
 
-A fifth person listed the promises once more, and added five scenes. What is still untried is in [the guarantees](../docs/guarantees.md#the-audit).
+A fifth person listed the promises once more, and added six scenes. What is still untried is in [the guarantees](../docs/guarantees.md#the-audit).
 
 ### Groups that name a disk that is gone
 
 [That bug](starved-nodes.md#4-a-move-can-name-a-disk-that-is-long-gone) took twenty minutes of `chaos` on one core to show, in under a third of the runs. No audit had seen it,
-because each scene begins with a whole cluster and this takes four faults in a row. Three scenes now replace a node's disk, wait for the repair, stop the node, and bring
+because each scene begins with a whole cluster and this takes four faults in a row. Four scenes now replace a node's disk, wait for the repair, stop the node, and bring
 partitions into its zone. They differ in why the sender does not know the new disk. Then the node returns, and a neighbour loses its disk.
 
 We first thought that the node must be left to catch up, which would also give a repair the time to hide the bug. It need not be. Whatever was committed while it was away is on
@@ -180,9 +180,13 @@ the node serves, with writes slowed by 60 ms so that no repair slips in. In the 
 |---|---|---|
 | `disk-forgotten` | has restarted since the node stopped | 16 of 32 moves and pins were refused for a whole minute, and 29 partitions could never be read again |
 | `disk-unseen` | was cut off while the disk was replaced | 33 could never be read again, in both zones |
+| `disk-missed` | was frozen meanwhile | 32 of its 48 took no write for a minute, and we stopped the run |
 | `drained-in` | was added since, and is drained | all 24 that were drained could never be read again |
 
 As a control we left the first disk alone. `disk-unseen` and `drained-in` then passed on the same code, on 9 nodes and on 19, so they ask for nothing that a sound group cannot give.
+
+The first fix (`1740cdf`) passed three of the scenes, but `disk-missed` failed on two seeds of three: 14 and 16 partitions took no write. A node that thaws
+has frames from the old disk still to read. With `5f8a564` all four passed on those three seeds, and ten more scenes on a fourth.
 
 ### A check that could not fail
 
@@ -190,11 +194,18 @@ As a control we left the first disk alone. `disk-unseen` and `drained-in` then p
 a patient request waits the election out. So it now compares ballots too, since a handoff leaves the round alone. With SIGTERM 65 of 65 partitions
 were handed off, and with SIGKILL 5 of 73. It asks for a majority, because a busy machine can cause an election at any time.
 
+Then it failed when it should not have. With 19 nodes on six cores, 2 requests of 34,210 were told, retryably, that there was no leader. Both concerned another zone than
+the restart's, where the machine had just stalled a node for some 200 ms. That is a second fault, so the check had a hidden demand for speed. It now excuses that one answer, and only
+while a log shows one node of a zone not hearing another, neither being the one that restarts. That was 0.8% of that run. So without an SDK's retries, **a request can still fail during a rolling restart on a busy machine**.
+
+Twice in 36 restarts of that size, the cluster took some 20 s to count as whole again, and not the usual few. We did not find out why.
+
 ### The zone that returns early
 
 The stricter rule above is now in, with one exception that makes it sound. A request that was sent before the other zones had the fence may have waited in a frozen node all along. So the scene notes
 when they all have it. No request that begins after that may bring an old answer out of the returned zone through another, and a write that is acknowledged that way may not be lost.
 And once a node of the zone has answered from the new partition, it has plainly reached another zone, and may never answer from the old one again.
+In 35 lost zones on `95c6c90`, 17 of them back early, it found nothing.
 
 ### One false alarm
 
