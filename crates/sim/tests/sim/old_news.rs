@@ -143,3 +143,48 @@ fn a_late_frame_does_not_make_a_repair_swap_a_good_disk_for_a_lost_one() -> Resu
     }
     Ok(())
 }
+
+/// A peer that speaks to a deaf node has just sent it a roster in vain, and waits before the next.
+/// So the first frames that the node hears again show that there is news, but not what it is.
+#[test]
+fn a_creator_that_was_deaf_waits_for_its_neighbours_news() -> Result<(), Violation> {
+    let (creator, silent) = (NodeId(3), NodeId(5));
+    for offset in (0..140).step_by(7) {
+        let mut cluster = start([2, 3, 1], Tolerance::LOCAL)?;
+        cluster.inflict_for(Harm::Cut(cluster.all(), Way::In).on(creator), 6000 + offset);
+        cluster.wipe(silent);
+        cluster.wait(4000)?;
+        let new = cluster.node(silent).expect("it runs").status().member;
+        cluster.inflict(Harm::Kill.on(silent));
+        cluster.wait(2000 + offset)?;
+        // It refuses until it hears its neighbour, and must be asked again right then.
+        for _ in 0..100 {
+            if cluster.leader(1).is_some() {
+                break;
+            }
+            let put = cluster.draw_put(1);
+            cluster.start_asking(creator, 1, put);
+            cluster.wait(10)?;
+        }
+        assert!(named(&cluster, 1).contains(&new), "{offset}: {:?}", named(&cluster, 1));
+    }
+    Ok(())
+}
+
+/// The leader dies before it hears of the new disk, so no repair can have taken that in.
+#[test]
+fn an_election_takes_in_the_new_disk_of_a_silent_member() -> Result<(), Violation> {
+    let mut cluster = start([3, 3, 1], Tolerance::REGIONAL)?;
+    let (leader, silent) = (NodeId(0), NodeId(4));
+    cluster.inflict(Harm::Kill.on(leader));
+    cluster.inflict_for(Harm::Pause.on(cluster.all() - leader - silent), 1000);
+    cluster.wipe(silent);
+    cluster.wait(900)?;
+    let new = cluster.node(silent).expect("it runs").status().member;
+    cluster.inflict(Harm::Kill.on(silent));
+    // This looks at the very first configuration, before the winner can mend it.
+    cluster.await_leader(0, cluster.all() - leader)?;
+    assert!(named(&cluster, 0).contains(&new), "{:?}", named(&cluster, 0));
+    cluster.heal();
+    cluster.finish()
+}
