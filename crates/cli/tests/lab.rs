@@ -93,6 +93,19 @@ fn a_zone_that_comes_back_is_not_taken_for_a_repair() {
     assert_eq!(passed_figures(folder.path(), 150)["repair_s"], 1e99);
 }
 
+/// An outage at the very start leaves no time to locate anything.
+#[test]
+fn partitions_that_were_not_located_are_timed_all_the_same() {
+    let _turn = MACHINE.lock().unwrap_or_else(PoisonError::into_inner);
+    let folder = tempfile::tempdir().unwrap();
+    let outage = "--set faults=[{kind='node-outage',from=0.0,until=0.5}] --set warm_up_s=0";
+    let flags = format!("{SMALL} {outage} --duration 4s --seed 1 --out .");
+    expect_success(start(folder.path(), "run", "node-loss", &flags));
+    let figures = passed_figures(folder.path(), 150);
+    assert!(figures["unlocated_partitions"].as_u64() > Some(0), "{figures}");
+    assert!(figures["recovery_p99_ms"].as_f64() > Some(0.0), "{figures}");
+}
+
 #[test]
 fn three_machines_kill_every_node_and_merge_their_reports() {
     let _turn = MACHINE.lock().unwrap_or_else(PoisonError::into_inner);

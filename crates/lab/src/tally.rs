@@ -33,6 +33,8 @@ pub(crate) enum Measure {
     Watch,
     /// By the outage's place in the plan.
     Recovery(u8),
+    /// Partitions that may or may not have been stopped, since they were not located in time.
+    UnlocatedRecovery(u8),
     DarkRecovery(u8),
     Repair(u8),
     Bystander(u8),
@@ -70,6 +72,8 @@ pub(crate) enum Count {
     FailedMoves,
     /// Failed requests to partitions that are being flooded, which count as nothing else.
     ShedRequests,
+    /// Requests to those partitions that the lab gave up unsent, and so nobody refused.
+    UnsentRequests,
     /// Seen to the end by their callers, or left to others.
     Transfers,
     AbandonedTransfers,

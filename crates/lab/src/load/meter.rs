@@ -27,6 +27,16 @@ impl Driver {
         }
     }
 
+    /// Counts a request that the lab could not send. In a flood, a failure would pass for a refusal.
+    pub(super) fn meter_unsent(&self, sent: &Sent) {
+        self.meter_lateness(sent);
+        if self.floods(sent.number) {
+            self.desk.tally.borrow_mut().count(Count::UnsentRequests, second(sent.due_us), 1);
+        } else {
+            self.meter(sent, false);
+        }
+    }
+
     /// Counts a request that has just been answered, or has failed.
     pub(super) fn meter(&self, sent: &Sent, answered: bool) {
         let (plan, now_us) = (&self.plan, self.now_us());

@@ -208,8 +208,7 @@ impl Agenda {
         let is_write = rng.random_bool(1.0 / (1.0 + load.reads_per_write));
         let sent = Sent { number, due_us, is_write, is_visit };
         if self.tasks.len() >= TASKS_MAX || now_us - due_us > micros(load.deadline_s) {
-            self.driver.meter_lateness(&sent);
-            return self.driver.meter(&sent, false);
+            return self.driver.meter_unsent(&sent);
         }
         let driver = Rc::clone(&self.driver);
         if is_write {

@@ -34,6 +34,8 @@ enum Hit {
     Weakens,
     /// It loses its leader, or a zone that its commits need.
     Stops,
+    /// It was not located in time, so it may do either, or neither.
+    Unknown,
 }
 
 pub(super) async fn probe(driver: Rc<Driver>, index: usize) -> Result<()> {
@@ -49,8 +51,13 @@ pub(super) async fn probe(driver: Rc<Driver>, index: usize) -> Result<()> {
 
     clock.wait(&mut alarm, outage.during.start + GRACE_US).await;
     let mut tasks = JoinSet::new();
-    for &(number, _) in hits.iter().filter(|(_, hit)| *hit == Hit::Stops) {
-        tasks.spawn_local(recover(Rc::clone(&driver), index, number, false));
+    for &(number, hit) in &hits {
+        let measure = match hit {
+            Hit::Weakens => continue,
+            Hit::Stops => Measure::Recovery(index as u8),
+            Hit::Unknown => Measure::UnlocatedRecovery(index as u8),
+        };
+        tasks.spawn_local(recover(Rc::clone(&driver), index, number, measure, outage.during.start));
     }
     if matches!(outage.scope, Scope::Zone(_)) {
         let numbers = hits.into_iter().map(|(number, _)| number).collect();
@@ -60,7 +67,8 @@ pub(super) async fn probe(driver: Rc<Driver>, index: usize) -> Result<()> {
             let partition = plan.partition(number);
             let home = partition.home_at(outage.during.start);
             if partition.class == Class::Local && driver.serves(number, home) {
-                tasks.spawn_local(recover(Rc::clone(&driver), index, number, true));
+                let (measure, since_us) = (Measure::DarkRecovery(index as u8), outage.during.end);
+                tasks.spawn_local(recover(Rc::clone(&driver), index, number, measure, since_us));
             }
         }
     }
@@ -88,7 +96,7 @@ async fn survey(driver: &Driver, outage: &Outage) -> Vec<(u32, Hit)> {
         if unsure && outage.darkens(partition.home_at(at_us), &plan.topology) {
             return Some((number, Hit::Stops));
         }
-        Some((number, hit(driver, outage, &location?)?))
+        Some((number, location.map_or(Some(Hit::Unknown), |it| hit(driver, outage, &it))?))
     };
     let looks = stream::iter(plan.numbers().filter(may_be_hit)).map(look);
     looks.buffer_unordered(LOCATES_AT_ONCE).filter_map(ready).collect().await
@@ -105,8 +113,8 @@ fn hit(driver: &Driver, outage: &Outage, location: &Location) -> Option<Hit> {
     all.flat_map(|group| &group.nodes).any(lost).then_some(Hit::Weakens)
 }
 
-/// A partition that was dark with its zone is timed from the zone's return.
-async fn recover(driver: Rc<Driver>, index: usize, number: u32, was_dark: bool) {
+/// Times a partition from the fault, or from its zone's return if it was dark with it.
+async fn recover(driver: Rc<Driver>, index: usize, number: u32, measure: Measure, since_us: u64) {
     let outage = &driver.plan.outages[index];
     let acknowledged = loop {
         let response =
@@ -116,11 +124,6 @@ async fn recover(driver: Rc<Driver>, index: usize, number: u32, was_dark: bool) 
         if !slipped_through || driver.now_us() >= outage.during.end {
             break response.is_some();
         }
-    };
-    let (measure, since_us) = if was_dark {
-        (Measure::DarkRecovery(index as u8), outage.during.end)
-    } else {
-        (Measure::Recovery(index as u8), outage.during.start)
     };
     let duration = acknowledged.then(|| driver.now_us() - since_us);
     driver.desk.tally.borrow_mut().time(measure, duration);

@@ -115,8 +115,10 @@ impl Figures {
         self.add("reads_per_s", tally.mean(Count::Reads, steady.clone()));
         self.add("moves_per_min", 60.0 * tally.mean(Count::Moves, steady.clone()));
         self.add("failed_requests", tally.sum(Count::FailedRequests, measured.clone()));
-        let shed_per_s = tally.mean(Count::ShedRequests, steady.clone());
-        self.add("shed_per_s", summary.scenario.load.flood.map(|_| shed_per_s));
+        if summary.scenario.load.flood.is_some() {
+            self.add("shed_per_s", tally.mean(Count::ShedRequests, steady.clone()));
+            self.add("unsent_per_s", tally.mean(Count::UnsentRequests, steady.clone()));
+        }
         self.add("failed_moves", tally.sum(Count::FailedMoves, measured));
         let elections = tally.sum(Count::Elections, 0..steady.end);
         self.add("elections", tally.has(Count::Elections).then_some(elections));
@@ -132,10 +134,16 @@ impl Figures {
             let size = |measure| tally.durations.get(&measure).map(|it| it.len() as f64);
             let time =
                 |measure, quantile, unit| tally.quantile(measure, quantile).map(|it| it / unit);
+            // Pooled, the unlocated that were never stopped would flatter the figure.
+            let recovery = |quantile| {
+                let both = [Measure::Recovery(index), Measure::UnlocatedRecovery(index)];
+                both.into_iter().filter_map(|it| time(it, quantile, MS)).reduce(f64::max)
+            };
             add("affected_partitions", size(Measure::Recovery(index)));
-            add("recovery_p50_ms", time(Measure::Recovery(index), 0.5, MS));
-            add("recovery_p99_ms", time(Measure::Recovery(index), 0.99, MS));
-            add("recovery_max_ms", time(Measure::Recovery(index), 1.0, MS));
+            add("unlocated_partitions", size(Measure::UnlocatedRecovery(index)));
+            add("recovery_p50_ms", recovery(0.5));
+            add("recovery_p99_ms", recovery(0.99));
+            add("recovery_max_ms", recovery(1.0));
             add("dark_partitions", size(Measure::DarkRecovery(index)));
             add("dark_recovery_p99_ms", time(Measure::DarkRecovery(index), 0.99, MS));
             add("bystander_p99_ms", time(Measure::Bystander(index), 0.99, MS));
