@@ -39,5 +39,7 @@ and runs of 6 s, the two builds in turn. These are microseconds of the nodes' CP
 
 - Someone who spreads 256 MiB over a thousand connections can make an honest client's burst the largest. That client
   loses its connection, and sends its calls again.
+- It needs no attacker, either. One write of 950 KB to a key that 400 connections watched, all reading at once, closed 69 of them.
+  With 250 it closed none. A large reply gives its room in the pool back when it is put in a batch, so the pool refused nobody first.
 - A queued reply counts as its encoded size and its place in the queue. One of many tiny items takes more than that.
 - A stream's message that has not arrived whole, of up to 8 MiB, still counts against nothing.
