@@ -64,7 +64,7 @@ pub(crate) struct Header {
     pub(crate) unix_ms: u64,
     pub(crate) edition: u64,
     /// The number under which its disk is enrolled, and the checksum of its roster.
-    pub(crate) enrolment: u32,
+    pub(crate) enrolment: u64,
     pub(crate) roster: u32,
     pub(crate) load: Load,
 }
@@ -72,7 +72,7 @@ pub(crate) struct Header {
 /// A node's word on which disk it has. The greater of two is the later.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Enrolment {
-    pub(crate) number: u32,
+    pub(crate) number: u64,
     pub(crate) member: Member,
 }
 

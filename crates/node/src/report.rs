@@ -29,6 +29,8 @@ pub enum Event {
     CreationCancelled { partition: PartitionId },
     /// A peer that this node depends on went silent, or came back.
     PeerChanged { peer: NodeId, up: bool },
+    /// While this node served, its peers took another disk for its own.
+    Contested,
     /// Replicas of a partition that this node leads differ at one slot. Those that a majority
     /// contradicts are told to distrust their disks; with no majority, there are none.
     Diverged { partition: PartitionId, outvoted: Vec<NodeId> },

@@ -109,7 +109,10 @@ impl Metrics {
             }
             Event::PeerChanged { up, .. } => _ = self.peers_lost.inc_by(u64::from(!up)),
             Event::Diverged { .. } => _ = self.divergences.inc(),
-            Event::Arrived { .. } | Event::CreationCancelled { .. } | Event::CatalogChanged => {}
+            Event::Arrived { .. }
+            | Event::CreationCancelled { .. }
+            | Event::CatalogChanged
+            | Event::Contested => {}
         }
     }
 

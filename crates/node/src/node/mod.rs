@@ -77,7 +77,10 @@ impl Node {
         let life = cx.rng.random();
         let (router, upkeep) = (Router::new(life), Upkeep::new(now.instant));
         let (backlog, waiting) = (Backlog::default(), Waiting::default());
-        Ok(Self { cx, partitions, router, upkeep, backlog, waiting, boot_check, life })
+        let own = cx.peers.enrol_self(now);
+        let mut node = Self { cx, partitions, router, upkeep, backlog, waiting, boot_check, life };
+        node.save_enrolments(own);
+        Ok(node)
     }
 
     /// Takes a frame from a peer.

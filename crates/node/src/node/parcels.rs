@@ -5,17 +5,17 @@ use edgeward_paxos::{Message, PartitionId};
 use super::{MAX_ENGINE_BACKLOG, MAX_LOG_BACKLOG, Node};
 use crate::context::Asker;
 use crate::disk::LogRecord;
-use crate::frame::{CopyStep, Forward, Header, Health, Outcome, Parcel, Poll, Reply, Scrub, Vote};
+use crate::frame::{
+    CopyStep, Enrolment, Forward, Header, Health, Outcome, Parcel, Poll, Reply, Scrub, Vote,
+};
 use crate::peers::{Arrival, Route};
-use crate::{Catalog, Failure, Frame, Lane, Operation};
+use crate::{Catalog, Event, Failure, Frame, Lane, Operation, Phase};
 
 impl Node {
     pub(super) fn receive(&mut self, frame: Frame, route: Route) {
         let Frame { header, mut parcels } = frame;
-        let enrolled = self.cx.peers.compare_rosters(&header, &parcels, self.cx.now());
-        if !enrolled.is_empty() {
-            self.cx.journal.push(&LogRecord::Enrolled(enrolled));
-        }
+        let enrolled = self.cx.peers.compare_rosters(&header, &parcels, self.cx.clock);
+        self.save_enrolments(enrolled);
         let arrival = self.cx.peers.handle_header(&header, route, self.cx.clock);
         // Before anything in the frame is counted: a vote must not be relied on unwitnessed.
         if self.cx.witnessed.see(&header) {
@@ -39,6 +39,15 @@ impl Node {
                 node.handle_parcel(&header, arrival, parcel);
             }
         });
+    }
+
+    pub(super) fn save_enrolments(&mut self, news: Vec<Enrolment>) {
+        if self.cx.phase == Phase::Serving && news.iter().any(|it| it.member == self.cx.me) {
+            self.cx.report(Event::Contested);
+        }
+        if !news.is_empty() {
+            self.cx.journal.push(&LogRecord::Enrolled(news));
+        }
     }
 
     /// Passes parcels to `take` in order, having asked for their partitions' memory a little before.

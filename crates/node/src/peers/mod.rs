@@ -31,6 +31,9 @@ const RELAX_EVERY: Duration = Duration::from_millis(500);
 /// The agreed time leaps further ahead than this only once the peers have said so again.
 const LEAP_MS: i64 = 1000;
 
+/// A clock that reads more is taken to read this, which leaves room to add to it.
+const LATEST_MS: u64 = 1 << 48;
+
 /// How a frame came.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Route {
@@ -82,7 +85,7 @@ impl Peers {
         let (table, in_touch, queued, changes, ways, frames) = Default::default();
         Self {
             me,
-            roster: Roster::new(me),
+            roster: Roster::default(),
             table,
             in_touch,
             queued,
@@ -389,5 +392,5 @@ impl Peers {
 }
 
 fn clock_base_ms(now: Now) -> i64 {
-    now.unix_ms.min(1 << 48) as i64 - (now.instant.0 / 1000) as i64
+    now.unix_ms.min(LATEST_MS) as i64 - (now.instant.0 / 1000) as i64
 }

@@ -5,7 +5,7 @@
 //! nothing had failed. So every node saves a roster, and peers whose rosters differ exchange them.
 //!
 //! Only a node itself says which disk it has, and it outbids whatever it finds said of it. So a late
-//! frame from an old disk changes nothing, and no clock is needed.
+//! frame from an old disk changes nothing, and a wrong clock costs only a round trip.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -14,8 +14,8 @@ use edgeward_paxos::{Configuration, Member};
 use edgeward_topology::NodeId;
 
 use super::peer::{Peer, Verdict};
-use super::{PeerChange, Peers};
-use crate::Instant;
+use super::{LATEST_MS, PeerChange, Peers};
+use crate::Now;
 use crate::frame::{Enrolment, Header, Lane, Parcel};
 use crate::time::ms;
 
@@ -25,20 +25,14 @@ const TELL_EVERY: Duration = ms(100);
 const DISKS_KEPT: usize = 4;
 
 /// Nodes that have only ever had their founding disks are left out, so it is usually short.
+#[derive(Default)]
 pub(crate) struct Roster {
-    me: Member,
     /// The latest first.
     disks: BTreeMap<NodeId, Vec<Enrolment>>,
     checksum: u32,
 }
 
 impl Roster {
-    pub(super) fn new(me: Member) -> Self {
-        let mut roster = Self { me, disks: BTreeMap::new(), checksum: 0 };
-        roster.merge(&[]);
-        roster
-    }
-
     pub(crate) fn all(&self) -> Vec<Enrolment> {
         self.disks.values().flatten().copied().collect()
     }
@@ -64,18 +58,21 @@ impl Roster {
 
     /// Returns what was new.
     fn merge(&mut self, told: &[Enrolment]) -> Vec<Enrolment> {
-        let mut news: Vec<_> = told.iter().copied().filter(|it| self.insert(*it)).collect();
-        let said = self.latest(self.me.node);
-        let own = Enrolment { number: said.number.saturating_add(1), member: self.me };
-        if said.member != self.me && self.insert(own) {
-            news.push(own);
-        }
+        let news: Vec<_> = told.iter().copied().filter(|it| self.insert(*it)).collect();
         if !news.is_empty() {
             let bytes = postcard::to_stdvec(&self.disks).expect("writing to memory cannot fail");
             let [a, b, c, d, ..] = *blake3::hash(&bytes).as_bytes();
             self.checksum = u32::from_le_bytes([a, b, c, d]);
         }
         news
+    }
+
+    /// Makes `me` its node's latest disk, if it is not. The time puts it after earlier disks that
+    /// nobody in reach has heard of.
+    fn outbid(&mut self, me: Member, unix_ms: u64) -> Vec<Enrolment> {
+        let said = self.latest(me.node);
+        let number = said.number.saturating_add(1).max(unix_ms.min(LATEST_MS));
+        if said.member == me { Vec::new() } else { self.merge(&[Enrolment { number, member: me }]) }
     }
 
     /// Returns whether it was new, and recent enough to keep.
@@ -109,15 +106,20 @@ impl Peers {
         news
     }
 
+    /// Returns this node's enrolment, if it needed a new one.
+    pub(crate) fn enrol_self(&mut self, now: Now) -> Vec<Enrolment> {
+        self.roster.outbid(self.me, now.unix_ms)
+    }
+
     /// Learns what a frame says of disks, and returns what was new. If the sender's roster still
     /// differs it is sent ours, even if the frame is to be ignored: a new disk may have to outbid.
     pub(crate) fn compare_rosters(
         &mut self,
         header: &Header,
         parcels: &[Parcel],
-        now: Instant,
+        clock: Now,
     ) -> Vec<Enrolment> {
-        let node = header.from.node;
+        let (node, now) = (header.from.node, clock.instant);
         if self.get(node).is_none_or(|peer| peer.removed) {
             return Vec::new();
         }
@@ -127,6 +129,7 @@ impl Peers {
             for parcel in parcels {
                 let Parcel::Roster(told) = parcel else { continue };
                 news.extend(self.enrol(told));
+                news.extend(self.enrol_self(clock));
                 was_told = true;
             }
         }
@@ -164,27 +167,28 @@ mod tests {
 
     use super::*;
 
-    fn disk(node: u16, incarnation: u32) -> Member {
-        Member { node: NodeId(node), incarnation: Incarnation(incarnation) }
+    fn disk(incarnation: u32) -> Member {
+        Member { node: NodeId(1), incarnation: Incarnation(incarnation) }
     }
 
     #[test]
-    fn the_last_disk_wins_whatever_its_name_and_however_late_the_others_are_heard() {
-        let mut neighbour = Roster::new(disk(0, 0));
-        let (mut late, mut before) = (Vec::new(), disk(1, 0));
-        for incarnation in [7, 9, 3, 0, 9, 8, 2, 1] {
-            let mut own = Roster::new(disk(1, incarnation));
+    fn the_last_disk_wins_whatever_its_name_and_clock_and_however_late_the_others_are_heard() {
+        let mut neighbour = Roster::default();
+        let (mut late, mut before) = (Vec::new(), disk(0));
+        let clocks = [5, 5, 1, u64::MAX, 0, 9, 9, 2];
+        for (me, unix_ms) in [7, 9, 3, 0, 9, 8, 2, 1].map(disk).into_iter().zip(clocks) {
+            let mut own = Roster::default();
+            late.extend(own.outbid(me, unix_ms));
             neighbour.merge(&own.all());
-            late.extend(own.all());
             own.merge(&neighbour.all());
+            late.extend(own.outbid(me, unix_ms));
             neighbour.merge(&own.all());
             assert_eq!(neighbour.merge(&late), []);
             assert_eq!(neighbour.checksum(), own.checksum());
-            assert_eq!(neighbour.latest(NodeId(1)).member, own.me);
-            assert!(neighbour.has_replaced(before) && !neighbour.has_replaced(own.me));
-            assert!(!neighbour.has_replaced(disk(1, 100)) && neighbour.all().len() <= DISKS_KEPT);
-            late.extend(own.all());
-            before = own.me;
+            assert_eq!(neighbour.latest(me.node).member, me);
+            assert!(neighbour.has_replaced(before) && !neighbour.has_replaced(me));
+            assert!(!neighbour.has_replaced(disk(100)) && neighbour.all().len() <= DISKS_KEPT);
+            before = me;
         }
     }
 }

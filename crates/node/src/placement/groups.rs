@@ -153,10 +153,13 @@ impl<'a> Placer<'a> {
         let mend = |group: &[Member]| {
             let mut kept: Vec<_> = group.iter().copied().filter(|it| !is_gone(*it)).collect();
             while kept.len() < group.len() {
-                let zone = self.cx.zone_of(group[0].node)?;
-                let is_new = |it: &Member| kept.iter().all(|other| other.node != it.node);
-                let mut choices = self.group(zone, self.cx.me.node)?.into_iter().filter(is_new);
-                let choice = choices.find(|member| self.is_usable(member.node))?;
+                let best = self.group(self.cx.zone_of(group[0].node)?, self.cx.me.node);
+                let usable = best.into_iter().flatten().filter(|it| self.is_usable(it.node));
+                // A zone that is being drained may have no better group, and needs one until it is left.
+                let renewed = group.iter().map(|it| self.cx.peers.member(it.node));
+                let choice = usable
+                    .chain(renewed.filter(|it| self.cx.peers.is_confirmed(*it)))
+                    .find(|it| kept.iter().all(|other| other.node != it.node))?;
                 kept.push(choice);
             }
             Some(kept)

@@ -341,6 +341,9 @@ fn log_event(event: &Event) {
     match event {
         Event::PeerChanged { peer, up: true } => tracing::info!(%peer, "a peer is back"),
         Event::PeerChanged { peer, up: false } => tracing::warn!(%peer, "a peer went silent"),
+        Event::Contested => tracing::warn!(
+            "peers took another disk for this node's: if this repeats, a second process is running with its number"
+        ),
         Event::CatalogChanged => tracing::info!("the catalog changed"),
         Event::CreationCancelled { partition } => {
             tracing::info!(%partition, "an unfinished creation was taken back");

@@ -188,3 +188,25 @@ fn an_election_takes_in_the_new_disk_of_a_silent_member() -> Result<(), Violatio
     cluster.heal();
     cluster.finish()
 }
+
+#[test]
+fn a_disk_that_only_a_paused_node_heard_does_not_outrank_a_later_one() -> Result<(), Violation> {
+    for seed in 0..20 {
+        let mut cluster = seeded(seed, [3, 3, 1], Tolerance::LOCAL)?;
+        let (paused, twice) = (NodeId(6), NodeId(7));
+        cluster.inflict_for(Harm::Pause.on(paused), 30_000);
+        cluster.inflict_for(Harm::Cut(cluster.all() - paused, Way::Both).on(twice), 1000);
+        cluster.wipe(twice);
+        cluster.wait(900)?;
+        cluster.wipe(twice);
+        cluster.wait(25_000)?;
+        cluster.inflict(Harm::Kill.on(twice));
+        cluster.wait(10_000)?;
+        cluster.move_to(0, paused)?;
+        cluster.wait(2000)?;
+        cluster.wipe(paused);
+        cluster.heal();
+        cluster.finish()?;
+    }
+    Ok(())
+}

@@ -182,3 +182,19 @@ fn a_slow_departure_from_a_zone_does_not_hold_up_a_repair() -> Result<(), Violat
     cluster.wait(60_000)?;
     cluster.finish()
 }
+
+#[test]
+fn a_zone_with_too_few_nodes_left_in_service_is_repaired_until_it_is_left() -> Result<(), Violation>
+{
+    for drained in [&[1][..], &[0, 1, 2]] {
+        let mut cluster = with_slow_copies([2, 3, 1])?;
+        drained.iter().try_for_each(|node| cluster.drain(NodeId(*node)))?;
+        cluster.wait(200)?;
+        cluster.wipe(NodeId(2));
+        cluster.wait(5000)?;
+        cluster.wipe(NodeId(1));
+        cluster.wait(60_000)?;
+        cluster.finish()?;
+    }
+    Ok(())
+}
