@@ -102,7 +102,10 @@ impl Copied {
 /// do not serve, so no majority of a group ever gives up together.
 fn needs_me(configuration: &Configuration, cx: &Context) -> bool {
     let serves = |member| member != cx.me && cx.peers.is_confirmed(member);
-    let may_serve = |member| cx.peers.reach(member) != Reach::Gone;
+    // A node that is down may have been started on the wrong folder, and come back on the right one.
+    let may_serve = |member: Member| {
+        cx.peers.reach(member) != Reach::Gone || cx.peers.down_for(member.node, cx.now()).is_some()
+    };
     let mut mine = configuration.groups().filter(|group| group.contains(&cx.me));
     mine.any(|group| !is_majority(group, serves) && is_majority(group, may_serve))
 }

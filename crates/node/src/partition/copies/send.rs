@@ -203,7 +203,9 @@ impl Partition {
                 (Some(pages.iter().copied().collect()), cx.now());
             self.replica.send_copy(outgoing.to, outgoing.ballot, head.clone(), &mut cx.outbox);
             if !outgoing.is_urgent {
-                let bytes = OVERHEAD_BYTES + size.min(PIECE_BYTES);
+                // Pages that do not go with the offer are charged for when they are sent.
+                let inline = if pages.len() <= INLINE_PAGES { size.min(PIECE_BYTES) } else { 0 };
+                let bytes = OVERHEAD_BYTES + inline;
                 cx.copies.book(cx.now(), time_to_send(bytes, cx));
             }
         }
