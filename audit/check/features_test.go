@@ -124,29 +124,18 @@ func TestZonesThatReturnEarly(t *testing.T) {
 type calm struct {
 	request, located *pb.Reply
 	ballot           *pb.Ballot
-	silences         []record.Silence
 }
 
 func TestRestartsAndPlacement(t *testing.T) {
 	newCalm := func() *calm {
-		return &calm{written(1), &pb.Reply{Response: &pb.Reply_Location{Location: &pb.Location{Zone: "europe"}}}, &pb.Ballot{Round: 1, Hop: 1}, nil}
+		return &calm{written(1), &pb.Reply{Response: &pb.Reply_Location{Location: &pb.Location{Zone: "europe"}}}, &pb.Ballot{Round: 1, Hop: 1}}
 	}
 	judge := func(v *Verdict, c *calm) {
 		HandedOff(v, []Succession{{&pb.Ballot{Round: 1}, c.ballot}})
-		Undisturbed(v, 1, []*record.Attempt{{Start: 10, End: 20, Reply: c.request}}, c.silences)
+		Undisturbed(v, 1, []*record.Attempt{{Reply: c.request}})
 		Done(v, Placement, LedIn(&record.Attempt{Reply: c.located}, "europe"))
 	}
-	leaderless := func(fate pb.Fate, peer int, start time.Duration) func(*calm) {
-		return func(c *calm) {
-			c.request = &pb.Reply{Response: &pb.Reply_Error{Error: &pb.Error{Reason: pb.Reason_REASON_UNAVAILABLE, Fate: fate}}}
-			c.silences = []record.Silence{{Span: record.Span{Start: start, End: start + 5}, Peer: peer}}
-		}
-	}
 	plant(t, newCalm, judge, []spoiled[calm]{
-		{"a request finds no leader while another node is stalled", sound, leaderless(pb.Fate_FATE_RETRY, 2, 12)},
-		{"that stall was over", Rolling, leaderless(pb.Fate_FATE_RETRY, 2, 0)},
-		{"the restart is the only silence", Rolling, leaderless(pb.Fate_FATE_RETRY, 1, 12)},
-		{"its outcome is unknown", Rolling, leaderless(pb.Fate_FATE_UNKNOWN, 2, 12)},
 		{"a flood crowds a request out", sound, func(c *calm) {
 			c.request = &pb.Reply{Response: &pb.Reply_Error{Error: &pb.Error{Reason: pb.Reason_REASON_OVERLOADED}}}
 		}},

@@ -96,21 +96,12 @@ func LedIn(attempt *record.Attempt, zone string) error {
 	return nil
 }
 
-// Undisturbed requires success of every request that other nodes were sent while one restarted. Overload
-// is excused, which the floods are there to cause. So is a retryable lack of a leader while the machine had
-// stalled some other node, since that is a second fault. It returns how many were excused for that.
-func Undisturbed(verdict *Verdict, restarted int, attempts []*record.Attempt, silences []record.Silence) (excused int) {
-	for _, a := range attempts {
-		stalled := a.Failed(pb.Reason_REASON_UNAVAILABLE) && a.Reply.GetError().Fate == pb.Fate_FATE_RETRY &&
-			slices.ContainsFunc(silences, func(s record.Silence) bool {
-				return s.Listener != restarted && s.Peer != restarted && s.Start < a.End && a.Start < s.End
-			})
-		if stalled {
-			excused++
-		}
-		verdict.Require(Rolling, a.Succeeded() || a.Failed(pb.Reason_REASON_OVERLOADED) || stalled, "%v, while n%d restarted", a, restarted)
+// Undisturbed requires success of every request that other nodes were sent while one restarted. Only
+// overload is excused, which the floods are there to cause.
+func Undisturbed(verdict *Verdict, restarted int, attempts []*record.Attempt) {
+	for _, attempt := range attempts {
+		verdict.Require(Rolling, attempt.Succeeded() || attempt.Failed(pb.Reason_REASON_OVERLOADED), "%v, while n%d restarted", attempt, restarted)
 	}
-	return excused
 }
 
 // Succession is a partition's ballot before its leader was told to stop, and some time after.

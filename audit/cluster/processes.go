@@ -2,7 +2,6 @@ package cluster
 
 import (
 	"encoding/json"
-	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -14,8 +13,6 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
-
-	"edgeward.dev/audit/record"
 )
 
 // Rules is the file of docs/fault-injection.md.
@@ -194,32 +191,6 @@ func (p *Processes) Panics() []string {
 // Divergences finds what scrubbing reports when replicas disagree, which clients would see only if
 // the wrong one came to lead.
 func (p *Processes) Divergences() []string { return p.logged(`the replicas of a partition differ.*`) }
-
-var silenceLine = regexp.MustCompile(`(?m)^(\S+) +\w+ (starting node|a peer went silent peer|a peer is back peer)=n(\d+)`)
-
-// Silences finds those that have ended. Links inside a zone are never relayed, so no third node can cause one.
-func (p *Processes) Silences() (all []record.Silence) {
-	for _, node := range p.Nodes {
-		log, err := os.ReadFile(p.Data(node.ID) + ".log")
-		Must(err)
-		since := map[int]time.Duration{}
-		for _, line := range silenceLine.FindAllStringSubmatch(string(log), -1) {
-			wall, timeErr := time.Parse(time.RFC3339Nano, line[1])
-			peer, peerErr := strconv.Atoi(line[3])
-			Must(errors.Join(timeErr, peerErr))
-			switch start, silent := since[peer]; {
-			case line[2] == "starting node":
-				clear(since)
-			case line[2] == "a peer went silent peer":
-				since[peer] = record.At(wall)
-			case silent && slices.Contains(p.Zones[node.Zone], peer):
-				all = append(all, record.Silence{Span: record.Span{Start: start, End: record.At(wall)}, Listener: node.ID, Peer: peer})
-				delete(since, peer)
-			}
-		}
-	}
-	return all
-}
 
 func (p *Processes) logged(pattern string) (all []string) {
 	for id := range p.running {

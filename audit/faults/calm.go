@@ -30,12 +30,8 @@ func (d *Director) rolling() {
 	for _, id := range ids {
 		d.say("node %d", id)
 		led := d.ledBy(id)
-		attempts := d.restartInUse(id)
-		if !d.mend() {
+		if !d.restartInUse(id) || !d.mend() {
 			return
-		}
-		if excused := check.Undisturbed(d.Verdict, id, attempts, d.Cluster.Silences()); excused > 0 {
-			d.say("%d of %d requests found no leader while another node was stalled", excused, len(attempts))
 		}
 		for p, before := range led {
 			terms = append(terms, check.Succession{Before: before, After: d.locate(p, id).Reply.GetLocation().GetBallot()})
@@ -60,18 +56,14 @@ func (d *Director) ledBy(id int) map[*load.Partition]*pb.Ballot {
 }
 
 // restartInUse keeps clients on all other nodes meanwhile, who try nothing twice.
-func (d *Director) restartInUse(id int) (attempts []*record.Attempt) {
+func (d *Director) restartInUse(id int) (back bool) {
 	var over atomic.Bool
-	var mutex sync.Mutex
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
 		load.Each(d.Load.Partitions, func(p *load.Partition) {
 			if p.Kind <= load.Pinned {
-				made := d.Load.Steadily(p, d.others(id), over.Load)
-				mutex.Lock()
-				defer mutex.Unlock()
-				attempts = append(attempts, made...)
+				check.Undisturbed(d.Verdict, id, d.Load.Steadily(p, d.others(id), over.Load))
 			}
 		})
 	}()
@@ -79,11 +71,11 @@ func (d *Director) restartInUse(id int) (attempts []*record.Attempt) {
 	d.Cluster.Stop(syscall.SIGTERM, id)
 	d.say("it has exited")
 	d.linger()
-	d.startAndAwait(id)
+	back = d.startAndAwait(id)
 	time.Sleep(500 * time.Millisecond)
 	over.Store(true)
 	<-done
-	return attempts
+	return back
 }
 
 // commute has the users of some new partitions go to another zone, and then to a third. Nobody asks

@@ -31,9 +31,6 @@ func Now() time.Duration { return time.Since(origin) }
 // UnixMs turns a time on the record's clock into milliseconds since 1970.
 func UnixMs(at time.Duration) uint64 { return uint64(origin.Add(at).UnixMilli()) }
 
-// At is the reverse, for a time in a log.
-func At(wall time.Time) time.Duration { return wall.Sub(origin) }
-
 // Span is a stretch of time.
 type Span struct{ Start, End time.Duration }
 
@@ -148,10 +145,4 @@ func (p *Partition) Dump(out io.Writer) {
 type Pause struct {
 	Node       int
 	Start, End time.Duration
-}
-
-// Silence is a time during which one node heard nothing from another of its zone, by its own log.
-type Silence struct {
-	Span
-	Listener, Peer int
 }
