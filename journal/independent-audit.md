@@ -194,9 +194,10 @@ has frames from the old disk still to read. With `5f8a564` all four passed on th
 a patient request waits the election out. So it now compares ballots too, since a handoff leaves the round alone. With SIGTERM 65 of 65 partitions
 were handed off, and with SIGKILL 5 of 73. It asks for a majority, because a busy machine can cause an election at any time.
 
-Then it failed when it should not have. With 19 nodes on six cores, 2 requests of 34,210 were told, retryably, that there was no leader. Both concerned another zone than
-the restart's, where the machine had just stalled a node for some 200 ms. That is a second fault, so the check had a hidden demand for speed. It now excuses that one answer, and only
-while a log shows one node of a zone not hearing another, neither being the one that restarts. That was 0.8% of that run. So without an SDK's retries, **a request can still fail during a rolling restart on a busy machine**.
+Then it failed. With 19 nodes on six cores (seed 64), 2 requests of 34,210 were told, retryably, that too few members could be reached. Both concerned another zone than
+the restart's, where the machine had just stalled a node for some 200 ms. We first excused that answer during such a stall (`bebfaa8`). A reviewer found that the excuse also covered
+stalls that the restart itself might cause, so the check is back as it was, and the system changed instead: a leader that has just lost its quorum to *silence* now holds requests for 400 ms
+before it refuses them. The price is that a request passed on by another node may be tried again meanwhile, and then fail with an unknown outcome where it used to be plainly refused.
 
 Twice in 36 restarts of that size, the cluster took some 20 s to count as whole again, and not the usual few. We did not find out why.
 

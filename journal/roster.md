@@ -18,7 +18,7 @@ One more lost disk before the repair then left the partition with no quorum for 
 | **Every node saves a roster, and peers exchange it** | Chosen: `node/src/peers/roster.rs`. |
 
 Only a node says which disk it has. It does so under a number, and if it finds a higher one against another disk of its own, it outbids that.
-So no clock is needed. Each frame carries that number and a checksum of the sender's roster, and a peer whose checksum differs is sent the whole.
+The number is at least the time, but a wrong clock costs only that round trip. Each frame carries that number and a checksum of the sender's roster, and a peer whose checksum differs is sent the whole.
 Founding disks are not listed, so until a disk is replaced this costs two bytes a frame.
 
 Votes do not depend on it. A wrong roster can make a group name a wrong disk, or make a node's frames be ignored until it has outbid.
@@ -39,8 +39,20 @@ something that it knows, and not just a difference that may mean that it is behi
 The simulator now fails any run in which a move or an election takes in a disk that was replaced over ten seconds before. Seeds 1736 and 2125 fail that on the old code.
 **The seeds had been doing it all along:** a partition is lost only if a second disk goes in a narrow window, and we had checked for the loss and not for its cause.
 
+## A second review
+
+- **Every new disk first bid 1**, and its random name broke the tie. A disk that only a paused node had heard then beat its successor in 10 of 20 schedules. Hence the time.
+- **A copied folder gave itself up** because both its neighbours had once been started on empty folders, although they were down and might come back on the right ones. It now waits for them.
+- A zone with fewer than three nodes left in service was never mended. It now is, on the nodes that are being drained.
+
+About 1,000 random runs that swapped disks to and fro under load found nothing more.
+
 ## What is left
 
 A disk that is replaced while its node can reach nobody is unknown until the node is heard. That is a lost disk like any other, and counts against f_d until the repair.
 
-If two live processes claim one node's number, each outbids the other for as long as both run.
+**So is a disk whose node is started on an empty folder by mistake, however briefly.** Its groups replace it even if that node has been stopped again, and the real disk is
+no member when it returns. We could ask that the new disk has served first, but it does within milliseconds.
+
+If two live processes claim one node's number with different disks, each outbids the other for as long as both run, about seven times a second. Writes go on, but that node's
+partitions are repaired over and over, and stay short of a replica. Both log a warning. It heals when one is stopped.

@@ -59,6 +59,9 @@ passes, and is whole at 62 s, where it had still not been at 98 s. In a story, a
 
 The last is a small partition whose leader is slow to send lost slots again. It involves no copy, and we did not trace it further.
 
+Putting members first then made a story of [mending](mending-first.md) miss its limit: a departure took 168 to 188 s, not 140. The trace showed each offer of a large state being
+charged for 256 KiB of pages that did not go with it, and a move that times out offers again. Offers are now charged for what they carry.
+
 ## What is left
 
 The first seed still takes 88 s after its healing, because one leader sends eight copies of about 12 MB,

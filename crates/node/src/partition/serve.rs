@@ -1,18 +1,24 @@
 //! A leader's main job: writes and reads.
 
+use std::time::Duration;
+
 use edgeward_paxos::{Slot, Value};
 use edgeward_store::{Clock, Command, Rejection, Stage, Written};
 
 use super::Partition;
 use super::generation::being_restored;
 use crate::catalog::DEFAULT_RESULT_TTL_MS;
-use crate::context::{Context, JobKey};
+use crate::context::{Context, JobKey, Place};
+use crate::time::ms;
 use crate::{Answer, Failure, Instant, Operation};
 
 /// One partition may not take more than its share of a node's jobs.
 const MAX_QUEUED: usize = 16_384;
 /// A write is compared with this many of the oldest in flight, which are the ones that get repeated.
 const REPEAT_SEARCH: usize = 32;
+/// A leader that has just lost its quorum holds requests this long. On a busy machine, the members
+/// have often only been slow.
+const FALSE_ALARM: Duration = ms(400);
 
 impl Partition {
     /// Takes a job for a partition that this node leads.
@@ -22,9 +28,8 @@ impl Partition {
         }
         let has_room = self.leader().has_room();
         let term = self.term();
-        // Refused before it is proposed, a write is known not to have been applied.
         if term.stuck_since != Instant::NEVER {
-            return cx.fail(key, self.unavailable(cx));
+            return self.put_off_or_refuse(key, cx);
         }
         let (agreed_ms, is_restoring) = (cx.agreed_ms(), term.tenure.stage == Stage::Restoring);
         if !has_room || term.reads.len() + term.controls.len() > MAX_QUEUED || self.is_too_cold(cx)
@@ -64,6 +69,22 @@ impl Partition {
             }
         }
         self.flush_soon(cx);
+    }
+
+    /// For a leader that has no quorum. Unless it is proposed, a write is known not to have applied.
+    fn put_off_or_refuse(&mut self, key: JobKey, cx: &mut Context) {
+        let now = cx.now();
+        let may_be_false_alarm = now - self.term().stuck_since < FALSE_ALARM
+            && self
+                .leader()
+                .configuration()
+                .members()
+                .iter()
+                .any(|it| cx.peers.is_suspect(it.node));
+        match cx.jobs.get_mut(key).filter(|_| may_be_false_alarm) {
+            Some(job) => job.place = Place::Resting { until: now },
+            None => cx.fail(key, self.unavailable(cx)),
+        }
     }
 
     /// The job is answered once a quorum has confirmed, after the next flush, that this node leads.

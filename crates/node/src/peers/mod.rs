@@ -156,6 +156,11 @@ impl Peers {
         self.get(node).is_some_and(|peer| peer.was_just_heard(now, self.slack))
     }
 
+    /// Whether it is down by our verdict, and not by its own word.
+    pub(crate) fn is_suspect(&self, node: NodeId) -> bool {
+        self.get(node).is_some_and(|it| it.verdict == Verdict::Down && it.health != Health::Unwell)
+    }
+
     /// Whether it has been neither heard from nor given up on.
     pub(crate) fn is_undecided(&self, node: NodeId) -> bool {
         self.get(node).is_some_and(|peer| peer.verdict == Verdict::Unknown && !peer.removed)

@@ -200,6 +200,24 @@ fn copies_in_doubt_are_kept_while_a_quorum_needs_them() -> Result<(), Violation>
     Ok(())
 }
 
+/// They may have been started without their folders by mistake.
+#[test]
+fn a_copy_in_doubt_is_kept_while_neighbours_with_new_disks_are_down() -> Result<(), Violation> {
+    let mut cluster = Cluster::start(Plan::calm([3, 3, 1], &[Tolerance::LOCAL]))?;
+    let (moved, others) = (NodeId(0), [NodeId(1), NodeId(2)]);
+    cluster.put(0)?;
+    cluster.move_to(0, moved)?;
+    cluster.settle()?;
+    cluster.inflict_for(Harm::Kill.on(moved), 5000);
+    cluster.move_folder(moved);
+    others.into_iter().for_each(|node| cluster.wipe(node));
+    cluster.wait(3000)?;
+    others.into_iter().for_each(|node| _ = cluster.inflict(Harm::Kill.on(node)));
+    cluster.wait(40_000)?;
+    assert!(is_in_doubt(&cluster, moved));
+    Ok(())
+}
+
 #[test]
 fn the_folders_of_nodes_that_stopped_cleanly_can_be_moved() -> Result<(), Violation> {
     let mut cluster = Cluster::start(Plan::calm([3, 3, 1], &[Tolerance::REGIONAL]))?;

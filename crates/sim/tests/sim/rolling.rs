@@ -43,3 +43,19 @@ fn restart_every_node(seed: u64) -> Result<(), Violation> {
 fn a_rolling_restart_fails_no_request() -> Result<(), Violation> {
     (0..8).chain([125]).try_for_each(restart_every_node)
 }
+
+#[test]
+fn a_member_that_stalls_while_another_restarts_fails_no_request() -> Result<(), Violation> {
+    let mut cluster = Cluster::start(Plan::calm([1, 3, 1], &[Tolerance::LOCAL]))?;
+    cluster.put(0)?;
+    cluster.settle()?;
+    let leader = cluster.leader(0).expect("it has settled");
+    let followers = Vec::from_iter((cluster.all() - leader).iter());
+    cluster.inflict(Harm::Leave.on(followers[0]));
+    cluster.wait(2000)?;
+    cluster.inflict_for(Harm::Pause.on(followers[1]), 350);
+    cluster.wait(200)?;
+    cluster.try_put(leader, 0)?.expect("the stall ends in time");
+    cluster.heal();
+    cluster.finish()
+}
