@@ -212,7 +212,7 @@ fn a_copy_in_doubt_is_kept_while_neighbours_with_new_disks_are_down() -> Result<
     cluster.move_folder(moved);
     others.into_iter().for_each(|node| cluster.wipe(node));
     cluster.wait(3000)?;
-    others.into_iter().for_each(|node| _ = cluster.inflict(Harm::Kill.on(node)));
+    others.into_iter().for_each(|node| cluster.inflict(Harm::Kill.on(node)));
     cluster.wait(40_000)?;
     assert!(is_in_doubt(&cluster, moved));
     Ok(())
