@@ -131,7 +131,7 @@ minutes now ends in five. It still failed on `ba94ff9`, but with a verdict: two 
 ## The check repeated
 
 A fourth person, who wrote neither the system nor the audit, ran all of it again on `140d367`: 16 runs, with fresh seeds and those that had failed,
-on one machine and on nine with power cuts. None broke a promise. [The guarantees](../docs/guarantees.md#results) have the figures.
+on one machine and on nine with power cuts. None broke a promise. The figures are in the guarantees as they stood at `5f6c1c7`.
 
 | finding | what became of it | held by | on `140d367` |
 |---|---|---|---|
@@ -213,3 +213,23 @@ In 35 lost zones on `95c6c90`, 17 of them back early, it found nothing.
 
 One run failed because a request with a bad token got no HTTP answer at all. It was sent 30 s after the intruder had opened its connections, which is when a node closes one that has shown
 no valid token. The intruder now opens fresh ones for each method, and still requires a refusal of every request.
+
+## The check repeated again
+
+A sixth person, who wrote neither the system nor the audit, ran all of it on `5f6c1c7`: 18 runs, each once, two of them on three machines with power cuts.
+**None broke a promise**, and each of the ten old seeds that we repeated passed. [The guarantees](../docs/guarantees.md#results) have the figures, and three more claims that the audit does not try.
+
+One thing is unexplained. After one of 41 rolling restarts (seed 64), the cluster was whole, but the scene took 19 s to go on, and not the usual 3. All that it does
+then is to locate 20 partitions through the restarted node. No row limits that time, and a run that passes keeps no logs.
+
+We also read the last changes, and found nothing that could lose data, give a wrong answer or drop a request. These remarks are from reading alone.
+
+- **Requests held through a false alarm** (`2f21d68`) are routed again at each tick and keep their deadlines. But they are held before the partition's own limits
+  are checked. For those 400 ms, a flood of one stuck partition can fill the node's 100,000 jobs or 256 MiB, and its other partitions then refuse, retryably.
+- **The scenes around an absent node** lose only one disk between two repairs, so what they demand is promised, with one exception. The zone whose disk goes
+  just before its node returns is briefly beyond f_d, and must serve afterwards. That follows from the table of faults (only a majority gone for good needs a backup), and not
+  from promise 1. It errs on the strict side.
+- **The lab's `bd7d131` is stricter about recovery, but not only stricter about floods.** It times partitions that it used to skip, and `shed_per_s` can only fall.
+  But a request that the lab was too late to send used to count in `refusal_p99_ms`, and could fail that target. It is now in `unsent_per_s`, which has
+  none. That is the truer account, but the two figures must be read together.
+- **The rolling restart's check** is exactly as it was before `bebfaa8`.
