@@ -32,3 +32,15 @@ that followed had kept the lost disk. In the other, the first disk was a copy in
 - **A drain used to hand over as soon as a quorum had the data**, so the partition had two copies for a while, for no good reason. A move that nobody waits for now waits for all its copies, for up to half of its time.
 
 The price is that a move of a partition with a lost disk takes one more handoff, and up to a second more if the partition is large.
+
+## Afterwards
+
+With the reviews' changes (`57172b1`, with extra logging), no run lost a partition or broke a check:
+
+| `chaos` | runs | seeds |
+|---|---|---|
+| half a core, 600 s | 18 | 7005 three times, and 15 fresh ones |
+| one core, 1,200 s | 9 | 576050248 six times, and 3 fresh ones |
+
+On `140d367`, four of ten runs of the first kind had failed, and four of fourteen of the second. Those were on another machine, so only the table above compares like with like.
+For any pace of lost disks there is still a machine too slow to keep up.

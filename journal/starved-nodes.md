@@ -99,6 +99,8 @@ Our first fix (`230f5af`) made a move wait until it had seen the disks that it n
 
 ## Half a core still loses partitions
 
+(This was so until [mending went first](mending-first.md#afterwards).)
+
 We then gave half of that core to a busy loop. Each node has a fortieth of a core, and the cluster completes under 1% of its writes. The nodes stay
 calm and go on repairing, but the last partitions of a lost disk take longer than the minute after which the lab destroys the next.
 We counted the replicas that still named a lost disk half a minute after it went, summed over the disks of a run.
