@@ -95,4 +95,17 @@ core with a busy loop at the lowest priority. For the second we [stalled every d
 The first row's changes were made together, so we cannot say which mattered most. We had expected the second to end once nodes no longer froze, and it
 stayed at 4,894: they now all stepped aside, and the SDK would not talk to any. Our first cure for that made things worse, since a stalled node refuses
 as overloaded, and calls that could have outwaited the stall failed at once. The short `chaos` passed three starved runs both before and after, so
-for that we have only the likeness of the symptom. The 240 nodes were not run again.
+for that we have only the likeness of the symptom.
+
+## The third time
+
+When machines could be had, the [240 nodes](../docs/scale.md#the-run-that-failed) ran again, on `5f6c1c7`. **58 requests went unanswered, where it had been 4,708. This is not fixed.**
+
+- All 58 were made on two of the five machines that ran three sites, and 46 on one of them. Nearly all fell in the 18 s between the killing of a node in each other zone and the zone's loss.
+- That machine's own load was 0.3 to 1.4 s late at p99. The SDK failed these calls 5.0 to 5.9 s after they began, with a deadline of 5, so it was being held up itself.
+- A call makes about three attempts in that time, on two sites or more, and keeps any error that comes late. So for seconds no node's word reached these clients.
+
+Our guess is that the *clients'* machine, or its one tunnel to the others, stood still. If so, no quorum was within their reach, and the check should see that. It is only a guess, so the check is as it was.
+
+To find out, we had the SDK note each attempt, its own pauses, and any answer that came after it had given up. That build then passed twice: with 120 nodes on 13 machines, and with all 240 on 28 others.
+So we learned nothing. Next, that trace should go into the lab's violation itself, and one machine of a small run should be starved on purpose, its network included.
