@@ -198,6 +198,7 @@ Then it failed. With 19 nodes on six cores (seed 64), 2 requests of 34,210 were 
 the restart's, where the machine had just stalled a node for some 200 ms. We first excused that answer during such a stall (`bebfaa8`). A reviewer found that the excuse also covered
 stalls that the restart itself might cause, so the check is back as it was, and the system changed instead: a leader that has just lost its quorum to *silence* now holds requests for 400 ms
 before it refuses them. The price is that a request passed on by another node may be tried again meanwhile, and then fail with an unknown outcome where it used to be plainly refused.
+A flood of that one partition can also fill the node's room for jobs during those 400 ms, so that others are refused, retryably.
 On that change (`2f21d68`) the same seed failed none of 33,700 requests, though one run shows little of something so rare.
 
 Twice in 36 restarts of that size, the cluster took some 20 s to count as whole again, and not the usual few. We did not find out why.

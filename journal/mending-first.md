@@ -42,5 +42,5 @@ With the reviews' changes (`57172b1`, with extra logging), no run lost a partiti
 | half a core, 600 s | 18 | 7005 three times, and 15 fresh ones |
 | one core, 1,200 s | 9 | 576050248 six times, and 3 fresh ones |
 
-On `140d367`, four of ten runs of the first kind had failed, and four of fourteen of the second. Those were on another machine, so only the table above compares like with like.
+On `140d367`, four of ten runs of the first kind had failed, and four of fourteen of the second. Those were on another machine, so only the first table compares like with like.
 For any pace of lost disks there is still a machine too slow to keep up.
