@@ -25,7 +25,7 @@ Votes do not depend on it. A wrong roster can make a group name a wrong disk, or
 
 ## Our first version was wrong in four ways
 
-In `2e22946` the roster spoke only for silent nodes, and a frame that had just arrived outweighed it. It passed our five stories and 3,000 seeds.
+In `2e22946` the roster spoke only for silent nodes, and a frame that had just arrived outweighed it. It passed our five stories and 1,500 seeds.
 Someone who had not written it then broke it, and the stories are now `sim/tests/sim/old_news.rs` and `repair.rs`.
 
 - **A paused node wakes to old frames.** The first made the dead disk seem alive, and a creation or a move named it. The audit did the same to real processes with `SIGSTOP`.
@@ -55,4 +55,4 @@ A disk that is replaced while its node can reach nobody is unknown until the nod
 no member when it returns. We could ask that the new disk has served first, but it does within milliseconds.
 
 If two live processes claim one node's number with different disks, each outbids the other for as long as both run, about seven times a second. Writes go on, but that node's
-partitions are repaired over and over, and stay short of a replica. Both log a warning. It heals when one is stopped.
+partitions are repaired over and over, and stay short of a replica. Each should log a warning, which no test holds. It heals when one is stopped.
