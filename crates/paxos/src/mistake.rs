@@ -28,11 +28,16 @@ pub enum Mistake {
     CopyKeepingOldBallot,
     /// Votes leave before their sync.
     VotingBeforeSync,
+    /// A read joins a round of confirmation that was sent before the read arrived.
+    JoiningSentRound,
+    /// A router tells a request that its partition is absent, although the request arrived after the
+    /// directory was asked. The `node` crate makes this one.
+    JoiningSentLookup,
 }
 
 impl Mistake {
-    /// Every one of them.
-    pub const ALL: [Self; 12] = [
+    /// Those that a replica makes, which this crate's tests must catch.
+    pub const OF_REPLICAS: [Self; 13] = [
         Self::NotExpanding,
         Self::CollectingAtFirstAccept,
         Self::HandingOffUndeclared,
@@ -45,5 +50,6 @@ impl Mistake {
         Self::CopyingDespitePromise,
         Self::CopyKeepingOldBallot,
         Self::VotingBeforeSync,
+        Self::JoiningSentRound,
     ];
 }

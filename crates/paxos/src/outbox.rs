@@ -117,6 +117,19 @@ impl Outbox {
         self.mistake = Some(mistake);
     }
 
+    /// Whether this mistake was planted.
+    #[cfg(feature = "mistakes")]
+    pub fn makes(&self, mistake: Mistake) -> bool {
+        self.mistake == Some(mistake)
+    }
+
+    /// Whether this mistake was planted, which it cannot be in this build.
+    #[cfg(not(feature = "mistakes"))]
+    #[inline]
+    pub fn makes(&self, _: Mistake) -> bool {
+        false
+    }
+
     /// The next record to append to the log.
     pub fn poll_record(&mut self) -> Option<(PartitionId, Record)> {
         self.records.pop_front()
@@ -203,13 +216,7 @@ impl Port<'_> {
         self.notify(Notice::Probe(probe));
     }
 
-    #[cfg(feature = "mistakes")]
     pub(crate) fn makes(&self, mistake: Mistake) -> bool {
-        self.outbox.mistake == Some(mistake)
-    }
-
-    #[cfg(not(feature = "mistakes"))]
-    pub(crate) fn makes(&self, _: Mistake) -> bool {
-        false
+        self.outbox.makes(mistake)
     }
 }

@@ -197,8 +197,8 @@ impl Replica {
     }
 
     /// Starts a read, which may be answered once [`Leader::may_read`]. Panics unless it leads.
-    pub fn begin_read(&mut self) -> ReadRound {
-        self.leading().0.begin_read()
+    pub fn begin_read(&mut self, outbox: &Outbox) -> ReadRound {
+        self.leading().0.begin_read(outbox)
     }
 
     /// Sends the proposals and the round of confirmation gathered since the last flush.

@@ -158,7 +158,7 @@ impl Partition {
             self.term().controls.insert(0, key);
         } else if is_pin {
             // A pin lasts, so a deposed leader must not vouch for it: a later one may have changed it.
-            self.begin_read(key);
+            self.begin_read(key, cx);
             self.flush_soon(cx);
         } else if let Some(location) = self.location(cx) {
             cx.answer(key, Ok(Answer::Located(location)));

@@ -90,7 +90,7 @@ impl Partition {
         }
         // The followers of a quiet partition have not heard of its last commit. This tells them,
         // and costs no write.
-        self.replica.begin_read();
+        self.replica.begin_read(&cx.outbox);
         self.flush_soon(cx);
         Some((stretch, sum, members))
     }

@@ -334,7 +334,7 @@ impl Partition {
     /// write of every quiet partition in memory, where no eviction reaches it.
     pub(super) fn announce_commit(&mut self, cx: &mut Context) {
         if self.term.as_mut().is_some_and(|term| std::mem::take(&mut term.has_news)) {
-            self.replica.begin_read();
+            self.replica.begin_read(&cx.outbox);
             self.flush_soon(cx);
         }
     }

@@ -80,7 +80,8 @@ fn every_planted_mistake_breaks_a_safety_property() {
         println!("{mistake:?}: {found:?}");
         found.is_some()
     };
-    let missed: Vec<_> = Mistake::ALL.into_iter().filter(|mistake| !catch(*mistake)).collect();
+    let missed: Vec<_> =
+        Mistake::OF_REPLICAS.into_iter().filter(|mistake| !catch(*mistake)).collect();
     assert_eq!(missed, []);
 }
 

@@ -1,6 +1,6 @@
 //! The checks can fail: they catch mistakes that are planted in every node.
 //!
-//! The others of [`Mistake::ALL`] need races that a node's trial vote makes too rare for these
+//! The others of [`Mistake::OF_REPLICAS`] need races that a node's trial vote makes too rare for these
 //! runs. The tests of `paxos`, which has no trial vote, catch all of them.
 
 use edgeward_node::Operation;

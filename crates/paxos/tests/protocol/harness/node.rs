@@ -158,7 +158,7 @@ impl Node {
             }
             (Action::Read, Some(ballot)) => {
                 let must_see = ledger.committed(ballot.generation).count();
-                self.reads.push(Read { ballot, round: replica.begin_read(), must_see });
+                self.reads.push(Read { ballot, round: replica.begin_read(outbox), must_see });
                 replica.flush(outbox);
             }
             (Action::Warm(members), Some(_)) => replica.warm(&members, outbox),
