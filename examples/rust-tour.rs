@@ -23,7 +23,7 @@ async fn main() -> Outcome {
         .if_integer("gold", Compare::GreaterOrEqual, 30)
         .add("gold", -30)
         .put("item/lantern", "lit");
-    if ada.transact(buy).await?.failed_condition.is_none() {
+    if ada.transact(buy).await?.applied {
         println!("bought a lantern");
     }
     for item in ada.scan("item/").await?.items {

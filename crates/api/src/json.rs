@@ -1,8 +1,9 @@
 //! The JSON form of every message, for HTTP and for the command line's `--json`.
 //!
 //! It is meant to be typed and read, so it differs from protobuf's own mapping. Bytes are plain
-//! text, or `{"base64": "..."}` if they are not UTF-8. Integers are numbers. Fields keep their
-//! names, and an enum's values are lower case without their prefix: `"not_equal"`.
+//! text, or `{"base64": "..."}` if they are not UTF-8. Integers are numbers, or decimal strings
+//! if a double cannot hold them. Fields keep their names, and an enum's values are lower case
+//! without their prefix: `"not_equal"`.
 
 use std::sync::LazyLock;
 
@@ -16,6 +17,10 @@ use prost_reflect::{
 use serde_json::{Map, Value as Json, json};
 
 use crate::{DESCRIPTORS, Error, Reason};
+
+/// JavaScript and `jq` read every number as a double, which rounds larger integers without an error.
+/// Those are therefore written as strings, as RFC 7493 (I-JSON) recommends.
+const MAX_SAFE_INTEGER: u64 = (1 << 53) - 1;
 
 static POOL: LazyLock<DescriptorPool> =
     LazyLock::new(|| DescriptorPool::decode(DESCRIPTORS).expect("the build checked them"));
@@ -70,8 +75,10 @@ fn write_value(kind: &Kind, value: &Value) -> Json {
     match value {
         Value::Bool(value) => json!(value),
         Value::I32(value) => json!(value),
+        Value::I64(value) if value.unsigned_abs() > MAX_SAFE_INTEGER => value.to_string().into(),
         Value::I64(value) => json!(value),
         Value::U32(value) => json!(value),
+        Value::U64(value) if *value > MAX_SAFE_INTEGER => value.to_string().into(),
         Value::U64(value) => json!(value),
         Value::F32(value) => json!(value),
         Value::F64(value) => json!(value),
@@ -183,6 +190,7 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
+    use crate::action::Add;
     use crate::{CallBatch, Item, TransactRequest};
 
     #[test]
@@ -193,6 +201,16 @@ mod tests {
             "actions": [{ "add": { "key": "gold", "delta": -5 } }],
         });
         assert_eq!(to_json(&from_json::<TransactRequest>(&typed).unwrap()), typed);
+    }
+
+    #[test]
+    fn an_integer_is_a_string_only_if_a_double_could_round_it() {
+        let version = |version| to_json(&Item { version, ..Default::default() })["version"].take();
+        assert_eq!(version((1 << 53) - 1), json!(9_007_199_254_740_991_u64));
+        assert_eq!(version(1 << 53), json!("9007199254740992"));
+        let delta = |delta| to_json(&Add { delta, ..Default::default() })["delta"].take();
+        assert_eq!(delta(1 - (1 << 53)), json!(-9_007_199_254_740_991_i64));
+        assert_eq!(delta(i64::MIN), json!("-9223372036854775808"));
     }
 
     #[test]

@@ -30,16 +30,17 @@ impl RequestId {
 
     /// Reads any of the three forms that the `.proto` describes.
     pub fn parse(bytes: &[u8]) -> Result<Self, Error> {
-        // This form goes first because it can be 16 bytes long. As a UUID it would be from a
-        // year after 3600.
-        if let Some((time, [b'-', text @ ..])) = bytes.split_at_checked(13)
-            && time.iter().all(u8::is_ascii_digit)
-        {
-            let unix_ms = time.iter().fold(0, |sum, digit| sum * 10 + u64::from(digit - b'0'));
-            return Ok(Self::at(unix_ms, xxhash_rust::xxh3::xxh3_128(text)));
+        // The form with a dash can be 16 bytes long too. As a UUID it would be from a year after 3600.
+        match bytes.try_into() {
+            Ok(raw) => Ok(Self::parse_dated(bytes).unwrap_or(Self(u128::from_be_bytes(raw)))),
+            Err(_) => Self::parse_text(bytes),
         }
-        if let Ok(raw) = bytes.try_into() {
-            return Ok(Self(u128::from_be_bytes(raw)));
+    }
+
+    /// Reads the two forms that are text, and so never mistakes 16 letters for a UUID's bytes.
+    pub fn parse_text(bytes: &[u8]) -> Result<Self, Error> {
+        if let Some(id) = Self::parse_dated(bytes) {
+            return Ok(id);
         }
         match Uuid::try_parse_ascii(bytes) {
             Ok(uuid) if uuid.get_version_num() == 7 => Ok(Self(uuid.as_u128())),
@@ -49,6 +50,15 @@ impl RequestId {
                  a dash and any text, as in 1798773589000-order-42",
             )),
         }
+    }
+
+    /// Reads milliseconds since 1970, a dash and any text.
+    fn parse_dated(bytes: &[u8]) -> Option<Self> {
+        let (time, [b'-', text @ ..]) = bytes.split_at_checked(13)? else { return None };
+        time.iter().all(u8::is_ascii_digit).then(|| {
+            let unix_ms = time.iter().fold(0, |sum, digit| sum * 10 + u64::from(digit - b'0'));
+            Self::at(unix_ms, xxhash_rust::xxh3::xxh3_128(text))
+        })
     }
 
     /// The 16-byte form.

@@ -8,7 +8,8 @@ use edgeward_api::{Action, Compare, Condition, action};
 
 /// If every condition holds, the actions happen in order, all or none.
 ///
-/// A condition that fails is not an error: the response's `failed_condition` gives its index.
+/// A condition that fails is not an error: the response's `applied` is false, and its
+/// `failed_condition` gives the index.
 #[derive(Clone, Debug, Default, PartialEq)]
 #[must_use]
 pub struct Transaction {

@@ -1618,7 +1618,10 @@ type WriteResponse struct {
 	// The partition's version just after the write.
 	Version uint64  `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	Leader  *uint32 `protobuf:"varint,2,opt,name=leader,proto3,oneof" json:"leader,omitempty"`
-	// The index of the first condition that did not hold. If there is one, nothing was changed.
+	// False if a condition did not hold, in which case nothing was changed. A retry with the same
+	// request ID gets the first attempt's answer.
+	Applied bool `protobuf:"varint,5,opt,name=applied,proto3" json:"applied,omitempty"`
+	// Unless `applied`: the index of the first condition that did not hold, counting from zero.
 	FailedCondition *uint32 `protobuf:"varint,3,opt,name=failed_condition,json=failedCondition,proto3,oneof" json:"failed_condition,omitempty"`
 	// One for each action, or none if a condition failed. Put and Delete are one action each.
 	Results       []*ActionResult `protobuf:"bytes,4,rep,name=results,proto3" json:"results,omitempty"`
@@ -1668,6 +1671,13 @@ func (x *WriteResponse) GetLeader() uint32 {
 		return *x.Leader
 	}
 	return 0
+}
+
+func (x *WriteResponse) GetApplied() bool {
+	if x != nil {
+		return x.Applied
+	}
+	return false
 }
 
 func (x *WriteResponse) GetFailedCondition() uint32 {
@@ -3938,10 +3948,11 @@ const file_edgeward_v1_edgeward_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x03 \x01(\fR\trequestId\x12\x1a\n" +
 	"\x06ttl_ms\x18\x04 \x01(\x04H\x00R\x05ttlMs\x88\x01\x01B\t\n" +
-	"\a_ttl_ms\"\xcb\x01\n" +
+	"\a_ttl_ms\"\xe5\x01\n" +
 	"\rWriteResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1b\n" +
-	"\x06leader\x18\x02 \x01(\rH\x00R\x06leader\x88\x01\x01\x12.\n" +
+	"\x06leader\x18\x02 \x01(\rH\x00R\x06leader\x88\x01\x01\x12\x18\n" +
+	"\aapplied\x18\x05 \x01(\bR\aapplied\x12.\n" +
 	"\x10failed_condition\x18\x03 \x01(\rH\x01R\x0ffailedCondition\x88\x01\x01\x123\n" +
 	"\aresults\x18\x04 \x03(\v2\x19.edgeward.v1.ActionResultR\aresultsB\t\n" +
 	"\a_leaderB\x13\n" +

@@ -82,7 +82,7 @@ type DataClient interface {
 	// Removes one key.
 	Delete(ctx context.Context, in *DeleteRequest, opts ...grpc.CallOption) (*WriteResponse, error)
 	// If every condition holds, does the actions, all or none. A condition that fails is not an
-	// error: see `WriteResponse.failed_condition`.
+	// error: see `WriteResponse.applied`.
 	Transact(ctx context.Context, in *TransactRequest, opts ...grpc.CallOption) (*WriteResponse, error)
 	// Removes every key of a partition. Its name can be used again, and its version goes on rising.
 	DeletePartition(ctx context.Context, in *DeletePartitionRequest, opts ...grpc.CallOption) (*WriteResponse, error)
@@ -284,7 +284,7 @@ type DataServer interface {
 	// Removes one key.
 	Delete(context.Context, *DeleteRequest) (*WriteResponse, error)
 	// If every condition holds, does the actions, all or none. A condition that fails is not an
-	// error: see `WriteResponse.failed_condition`.
+	// error: see `WriteResponse.applied`.
 	Transact(context.Context, *TransactRequest) (*WriteResponse, error)
 	// Removes every key of a partition. Its name can be used again, and its version goes on rising.
 	DeletePartition(context.Context, *DeletePartitionRequest) (*WriteResponse, error)

@@ -132,7 +132,8 @@ fn written(written: store::Written, leader: Option<u32>) -> api::WriteResponse {
     };
     let store::Written { version, failed_condition, results } = written;
     let results = results.into_iter().map(result).collect();
-    api::WriteResponse { version: version.0, leader, failed_condition, results }
+    let applied = failed_condition.is_none();
+    api::WriteResponse { version: version.0, leader, applied, failed_condition, results }
 }
 
 fn found(found: Found, leader: Option<u32>) -> Reply {

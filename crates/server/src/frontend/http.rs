@@ -11,16 +11,18 @@ use std::time::Duration;
 use axum::Router;
 use axum::body::Body;
 use axum::extract::{Request, State};
-use axum::http::{Method, StatusCode, header};
+use axum::http::{HeaderMap, Method, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{any, get};
 use bytes::Bytes;
 use edgeward_api::{
-    Error, MAX_REQUEST_BYTES, MAX_REQUEST_ENTRIES, MAX_RESPONSE_BYTES, Reason, json,
+    Error, GetResponse, MAX_REQUEST_BYTES, MAX_REQUEST_ENTRIES, MAX_RESPONSE_BYTES, Reason,
+    ScanResponse, WriteResponse, json,
 };
 use futures_util::{StreamExt, stream};
 use heck::ToKebabCase;
 use percent_encoding::percent_decode_str;
+use prost::Message;
 use prost_reflect::{DynamicMessage, MessageDescriptor, MethodDescriptor};
 use serde_json::{Map, Value as Json, json};
 use tonic::codec::{Codec, DecodeBuf, Decoder};
@@ -28,10 +30,14 @@ use tonic::{Status, Streaming};
 use tonic_prost::ProstEncoder;
 
 use super::caller::Caller;
+use super::http_headers::{self, Preconditions};
 use super::refusal::{error_json, failure, json_response, no_such_route, too_large};
 
 /// The methods that change nothing, and so take GET as well as POST, begin with one of these.
 const QUESTIONS: [&str; 6] = ["Get", "List", "Locate", "Outcome", "Scan", "Watch"];
+
+/// The fields of a put or delete that belong to the whole call when it becomes a transaction.
+const TRANSACTION_FIELDS: [&str; 4] = ["keyspace", "partition", "request_id", "timeout_ms"];
 
 type Fields = Map<String, Json>;
 
@@ -66,6 +72,7 @@ async fn by_method(State(grpc): State<Router>, request: Request) -> Response {
     };
     let serve = async {
         let (mut call, body) = Call::read(request).await?;
+        Preconditions::read(&call.headers, !is_question(&method))?.require_none()?;
         call.fields.extend(parse(&body)?);
         let mut messages = call.make(grpc, &method).await?;
         // An error that comes before the first message can still have its status code.
@@ -93,27 +100,67 @@ async fn by_key(State(grpc): State<Router>, request: Request) -> Response {
     };
     let serve = async {
         let (mut call, body) = Call::read(request).await?;
-        let is_raw = name == "get" && call.fields.remove("raw").is_some();
         call.fields.extend(named);
-        if name == "put" {
-            call.fields.insert("value".into(), json::write_bytes(&body));
+        match name {
+            "scan" => scan_keys(call, grpc).await,
+            "get" => get_key(call, grpc).await,
+            "put" => {
+                call.fields.insert("value".into(), json::write_bytes(&body));
+                write_key(call, grpc, name).await
+            }
+            _ => write_key(call, grpc, name).await,
         }
-        let method = method_named(name).expect("the API has these four");
-        let message = first(&mut call.make(grpc, &method).await?).await?;
-        let got =
-            message.transcode_to::<edgeward_api::GetResponse>().ok().filter(|_| name == "get");
-        Ok(match got.map(|got| got.item) {
-            Some(Some(item)) if is_raw => item.value.into_response(),
-            Some(None) => json_response(StatusCode::NOT_FOUND, &json::write_message(&message)),
-            _ => json_response(StatusCode::OK, &json::write_message(&message)),
-        })
     };
     serve.await.unwrap_or_else(|error| failure(&error))
+}
+
+async fn scan_keys(call: Call, grpc: Router) -> Result<Response, Error> {
+    Preconditions::read(&call.headers, false)?.require_none()?;
+    let page: ScanResponse = call.make_unary(grpc, "scan").await?;
+    Ok(json_response(StatusCode::OK, &json::to_json(&page)))
+}
+
+async fn get_key(mut call: Call, grpc: Router) -> Result<Response, Error> {
+    let preconditions = Preconditions::read(&call.headers, false)?;
+    let is_raw = call.fields.remove("raw").is_some();
+    let got: GetResponse = call.make_unary(grpc, "get").await?;
+    let Some(item) = &got.item else {
+        return Ok(json_response(StatusCode::NOT_FOUND, &json::to_json(&got)));
+    };
+    let response = if !preconditions.allow_reading(item.version) {
+        json_response(StatusCode::PRECONDITION_FAILED, &json::to_json(&got))
+    } else if is_raw {
+        item.value.clone().into_response()
+    } else {
+        json_response(StatusCode::OK, &json::to_json(&got))
+    };
+    Ok((http_headers::etag(item.version), response).into_response())
+}
+
+/// `action` is `put` or `delete`, which names both a method and a transaction's action.
+async fn write_key(mut call: Call, grpc: Router, action: &str) -> Result<Response, Error> {
+    let conditions = Preconditions::read(&call.headers, true)?.conditions(&call.fields["key"]);
+    let method = if conditions.is_empty() {
+        action
+    } else {
+        let is_shared = |name: &str| TRANSACTION_FIELDS.contains(&name);
+        let (shared, own): (Fields, Fields) =
+            call.fields.into_iter().partition(|(name, _)| is_shared(name));
+        call.fields = shared;
+        call.fields.insert("conditions".into(), conditions.into());
+        call.fields.insert("actions".into(), json!([{ action: own }]));
+        "transact"
+    };
+    let written: WriteResponse = call.make_unary(grpc, method).await?;
+    let status = if written.applied { StatusCode::OK } else { StatusCode::PRECONDITION_FAILED };
+    let etag = (written.applied && action == "put").then(|| http_headers::etag(written.version));
+    Ok((etag, json_response(status, &json::to_json(&written))).into_response())
 }
 
 /// A gRPC call in the making.
 struct Call {
     caller: Arc<Caller>,
+    headers: HeaderMap,
     fields: Fields,
 }
 
@@ -134,7 +181,13 @@ impl Call {
             });
             known.unwrap_or_else(|| Error::new(Reason::Malformed, "the body was cut short"))
         })?;
-        Ok((Self { caller, fields }, body))
+        Ok((Self { caller, headers: head.headers, fields }, body))
+    }
+
+    async fn make_unary<T: Message + Default>(self, grpc: Router, name: &str) -> Result<T, Error> {
+        let method = method_named(name).expect("the caller names one of the API's methods");
+        let message = first(&mut self.make(grpc, &method).await?).await?;
+        Ok(message.transcode_to().expect("the caller names the method's response type"))
     }
 
     async fn make(
@@ -143,7 +196,10 @@ impl Call {
         method: &MethodDescriptor,
     ) -> Result<Streaming<DynamicMessage>, Error> {
         let timeout = self.fields.remove("timeout_ms");
-        let message = json::read_message(&method.input(), &self.fields.into())?;
+        let mut message = json::read_message(&method.input(), &self.fields.into())?;
+        if !is_question(method) {
+            http_headers::apply_idempotency_key(&self.headers, &mut message)?;
+        }
         let mut request = tonic::Request::new(message);
         request.extensions_mut().insert(self.caller);
         if let Some(timeout) = timeout {

@@ -14,6 +14,7 @@ mod data;
 mod gate;
 mod health;
 mod http;
+mod http_headers;
 mod other_nodes;
 mod overview;
 mod quota;

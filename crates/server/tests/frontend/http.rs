@@ -38,7 +38,7 @@ async fn a_repeated_transaction_applies_once() {
         "conditions": [{ "key": "gold", "compare": "less", "integer": 1 }],
         "actions": [{ "add": { "key": "gold", "delta": 5 } }],
     });
-    let written = json!({ "version": 1, "leader": 0, "results": [{ "sum": 5 }] });
+    let written = json!({ "version": 1, "leader": 0, "applied": true, "results": [{ "sum": 5 }] });
     for _ in 0..2 {
         assert_eq!(
             server.http("POST", "/v1/transact", body.to_string()).await,
@@ -47,6 +47,130 @@ async fn a_repeated_transaction_applies_once() {
     }
     let path = format!("/v1/outcome?keyspace=local&partition=p&request_id={id}");
     assert_eq!(server.http("GET", &path, "").await.1["written"], written);
+}
+
+const KEY: &str = "/v1/kv/local/p/k";
+
+fn add(delta: impl Into<serde_json::Value>) -> String {
+    let actions = json!([{ "add": { "key": "k", "delta": delta.into() } }]);
+    json!({ "keyspace": "local", "partition": "p", "actions": actions }).to_string()
+}
+
+#[tokio::test]
+async fn every_write_says_whether_it_was_applied() {
+    let server = Server::start().await;
+    for (verb, path) in [
+        ("PUT", KEY),
+        ("DELETE", KEY),
+        ("POST", "/v1/put?keyspace=local&partition=p&key=k"),
+        ("POST", "/v1/delete?keyspace=local&partition=p&key=k"),
+        ("POST", "/v1/expire-partition?keyspace=local&partition=p"),
+        ("POST", "/v1/delete-partition?keyspace=local&partition=p"),
+    ] {
+        assert_eq!(server.http(verb, path, "").await.1["applied"], true, "{verb} {path}");
+    }
+
+    let id = RequestId::generate().to_string();
+    let purchase = json!({
+        "keyspace": "local", "partition": "p", "request_id": id,
+        "conditions": [{ "key": "gold", "compare": "greater_or_equal", "integer": 60 }],
+        "actions": [{ "add": { "key": "gold", "delta": -60 } }],
+    });
+    let (_, refused) = server.http("POST", "/v1/transact", purchase.to_string()).await;
+    assert_eq!((&refused["applied"], &refused["failed_condition"]), (&json!(false), &json!(0)));
+    let path = format!("/v1/outcome?keyspace=local&partition=p&request_id={id}");
+    assert_eq!(server.http("GET", &path, "").await.1["written"], refused);
+}
+
+#[tokio::test]
+async fn a_retry_with_the_same_idempotency_key_pays_once() {
+    let server = Server::start().await;
+    let dated = format!("{}-order-42", RequestId::generate().0 >> 80);
+    for (key, sum) in [(dated, 5), (RequestId::generate().to_string(), 10)] {
+        for spelling in [&key, &key, &format!("\"{key}\"")] {
+            let headers = [("idempotency-key", spelling.as_str())];
+            let (_, paid, _) = server.http_with("POST", "/v1/transact", &headers, add(5)).await;
+            assert_eq!(paid["results"], json!([{ "sum": sum }]), "{spelling}");
+        }
+        let headers = [("idempotency-key", key.as_str())];
+        let (_, other, _) = server.http_with("POST", "/v1/transact", &headers, add(6)).await;
+        assert_eq!(other["error"]["reason"], "request_id_reused");
+    }
+
+    // The retry of a conditional write gets the first answer, although its condition fails by now.
+    let key = RequestId::generate().to_string();
+    let headers = [("idempotency-key", key.as_str()), ("if-match", "\"2\"")];
+    let first = server.http_with("PUT", KEY, &headers, "v").await;
+    assert_eq!((first.0, &first.1["version"]), (200, &json!(3)));
+    assert_eq!(server.http_with("PUT", KEY, &headers, "v").await, first);
+}
+
+#[tokio::test]
+async fn preconditions_guard_a_key() {
+    let server = Server::start().await;
+    for (verb, header, status, etag) in [
+        ("PUT", ("if-match", "*"), 412, ""),
+        ("PUT", ("if-none-match", "*"), 200, "\"1\""),
+        ("PUT", ("if-none-match", "*"), 412, ""),
+        ("PUT", ("if-match", "\"1\""), 200, "\"2\""),
+        ("PUT", ("if-match", "\"1\""), 412, ""),
+        ("PUT", ("if-none-match", "\"2\""), 412, ""),
+        ("DELETE", ("if-match", "\"1\""), 412, ""),
+        ("GET", ("if-match", "\"1\""), 412, "\"2\""),
+        ("GET", ("if-match", "\"2\""), 200, "\"2\""),
+        ("GET", ("if-none-match", "W/\"2\""), 200, "\"2\""),
+        ("PUT", ("if-match", "*"), 200, "\"3\""),
+        ("DELETE", ("if-match", "3"), 200, ""),
+        ("GET", ("if-match", "*"), 404, ""),
+    ] {
+        let got = server.http_with(verb, KEY, &[header], "v").await;
+        assert_eq!((got.0, got.2.as_str()), (status, etag), "{verb} {header:?}: {}", got.1);
+        assert!(verb == "GET" || got.1["applied"] == (status == 200), "{}", got.1);
+    }
+
+    let path = format!("{KEY}?ttl_ms=600000&timeout_ms=60000");
+    server.http_with("PUT", &path, &[("if-none-match", "*")], "lease").await;
+    let item = server.http("GET", KEY, "").await.1["item"].take();
+    assert!(item["value"] == "lease" && item["expires_at_ms"].is_u64(), "{item}");
+}
+
+#[tokio::test]
+async fn a_header_that_cannot_be_honoured_is_refused_and_nothing_is_written() {
+    let server = Server::start().await;
+    let (id, other) = (RequestId::generate().to_string(), RequestId::generate().to_string());
+    let (key, with_id) = ("idempotency-key", format!("{KEY}?request_id={other}"));
+    let put = "/v1/put?keyspace=local&partition=p&key=k";
+    for (verb, path, headers, why) in [
+        ("PUT", KEY, &[(key, "f47ac10b-58cc-4372-a567-0e02b2c3d479")][..], "must carry its time"),
+        ("PUT", KEY, &[(key, "sixteen-letters!")], "must carry its time"),
+        ("PUT", KEY, &[(key, "")], "must carry its time"),
+        ("PUT", KEY, &[(key, &id), (key, &other)], "only once"),
+        ("PUT", &with_id, &[(key, &id)], "differs from request_id"),
+        ("POST", "/v1/create-token?subject=s", &[(key, &id)], "takes no request ID"),
+        ("PUT", KEY, &[("if-match", "W/\"1\"")], "weak tags"),
+        ("PUT", KEY, &[("if-match", "\"1\", \"2\"")], "lists"),
+        ("PUT", KEY, &[("if-none-match", "")], "one version"),
+        ("PUT", KEY, &[("if-unmodified-since", "Fri, 01 Jan 2027 00:00:00 GMT")], "use If-Match"),
+        ("POST", put, &[("if-match", "\"1\"")], "apply only to"),
+        ("POST", put, &[("if-none-match", "*")], "apply only to"),
+        ("GET", "/v1/kv/local/p", &[("if-match", "\"1\"")], "apply only to"),
+    ] {
+        let (status, body, _) = server.http_with(verb, path, headers, "").await;
+        assert_eq!((status, &body["error"]["fate"]), (400, &json!("refused")), "{headers:?}");
+        assert!(body["error"]["message"].as_str().unwrap().contains(why), "{body}");
+    }
+    assert_eq!(server.http("GET", KEY, "").await.1["version"], 0);
+}
+
+#[tokio::test]
+async fn an_integer_that_a_double_cannot_hold_survives() {
+    let server = Server::start().await;
+    let sum =
+        async |body| server.http("POST", "/v1/transact", body).await.1["results"][0]["sum"].take();
+    assert_eq!(sum(add((1_i64 << 53) + 1)).await, "9007199254740993");
+    assert_eq!(sum(add("-9007199254740993")).await, 0);
+    assert_eq!(sum(add("-9007199254740993")).await, "-9007199254740993");
+    assert_eq!(server.http("GET", KEY, "").await.1["item"]["value"], "-9007199254740993");
 }
 
 #[tokio::test]

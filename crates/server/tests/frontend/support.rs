@@ -105,6 +105,24 @@ impl Server {
             .unwrap()
     }
 
+    /// As [`Self::http`], with more headers. It also returns the `ETag`, or an empty string.
+    pub(crate) async fn http_with(
+        &self,
+        verb: &str,
+        path: &str,
+        headers: &[(&str, &str)],
+        body: impl Into<Bytes>,
+    ) -> (u16, serde_json::Value, String) {
+        let request = hyper::Request::builder().method(verb).uri(format!("http://node{path}"));
+        let request = request.header("authorization", format!("Bearer {}", self.token));
+        let request = headers.iter().fold(request, |it, (name, value)| it.header(*name, *value));
+        let request = request.body(Full::new(body.into())).unwrap();
+        let (head, body) = self.connect().await.send_request(request).await.unwrap().into_parts();
+        let etag = head.headers.get("etag").map_or("", |etag| etag.to_str().unwrap());
+        let body = body.collect().await.unwrap().to_bytes();
+        (head.status.as_u16(), serde_json::from_slice(&body).unwrap(), etag.to_owned())
+    }
+
     /// The status code and the body, with the admin's token.
     pub(crate) async fn http(
         &self,
