@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use edgeward_api::{Access, Reason, RevokeTokenRequest, json};
+use edgeward_api::{Access, Fate, Reason, RevokeTokenRequest, json};
 use edgeward_server::frontend::TokenKey;
 use heck::ToKebabCase;
 use prost::Message;
@@ -112,6 +112,20 @@ async fn an_open_stream_checks_every_call() {
     assert_eq!(local.get("k").await.unwrap_err().reason(), Reason::TokenRevoked);
     client.set_token(&server.token).unwrap();
     regional.put("k", "v").await.unwrap();
+}
+
+/// A read is checked again when it is answered, so only a write shows whether it was let in.
+#[tokio::test]
+async fn a_revoked_token_cannot_write_on_its_open_stream() {
+    let (server, writer) = (Server::start().await, token(Access::Write, &["local"], 0));
+    let partition = server.client_with(&writer.secret).await.partition("local", "p");
+    partition.put("k", "before").await.unwrap();
+
+    revoke(&server, writer.id).await;
+    let error = partition.put("k", "after").await.unwrap_err();
+    assert_eq!((error.reason(), error.fate()), (Reason::TokenRevoked, Fate::Refused));
+    let stored = server.client().await.partition("local", "p").get("k").await.unwrap();
+    assert_eq!((stored.version, stored.item.unwrap().value), (1, "before".into()));
 }
 
 #[tokio::test]
