@@ -78,6 +78,7 @@ const (
 	ErrPartitionFull       = Reason(pb.Reason_REASON_PARTITION_FULL)
 	ErrNotAnInteger        = Reason(pb.Reason_REASON_NOT_AN_INTEGER)
 	ErrOverflow            = Reason(pb.Reason_REASON_OVERFLOW)
+	ErrResultsFull         = Reason(pb.Reason_REASON_RESULTS_FULL)
 	ErrBadRequestID        = Reason(pb.Reason_REASON_BAD_REQUEST_ID)
 	ErrRequestIDReused     = Reason(pb.Reason_REASON_REQUEST_ID_REUSED)
 	ErrRequestIDFromFuture = Reason(pb.Reason_REASON_REQUEST_ID_FROM_FUTURE)

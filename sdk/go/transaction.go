@@ -96,7 +96,8 @@ func Add(key string, delta int64) Action {
 	return Action{&pb.Action{Kind: &pb.Action_Add_{Add: add}}}
 }
 
-// Get reads a key.
+// Get reads a key. The value is stored with the transaction's result, and a partition that holds too
+// many such values refuses with [ErrResultsFull]. Read large values with [Partition.Get].
 func Get(key string) Action {
 	return Action{&pb.Action{Kind: &pb.Action_Get_{Get: &pb.Action_Get{Key: []byte(key)}}}}
 }

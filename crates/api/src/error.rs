@@ -46,6 +46,7 @@ impl Reason {
             | Self::CatalogFull
             | Self::UnsafeChange
             | Self::PartitionFull
+            | Self::ResultsFull
             | Self::NotAnInteger => Code::FailedPrecondition,
             Self::NoSuchRoute => Code::Unimplemented,
             Self::Overtaken => Code::Aborted,

@@ -77,7 +77,9 @@ impl Transaction {
         self.action(action::Kind::Add(action::Add { key: key.into(), delta }))
     }
 
-    /// Reads a key.
+    /// Reads a key. The value is stored with the transaction's result, and a partition that holds
+    /// too many such values refuses with [`crate::Reason::ResultsFull`]. Read large values with
+    /// [`crate::Partition::get`].
     pub fn get(self, key: impl Into<Bytes>) -> Self {
         self.action(action::Kind::Get(action::Get { key: key.into() }))
     }

@@ -15,7 +15,7 @@ use crate::charter::Charter;
 use crate::{Catalog, Reason, Request, Response};
 
 /// Raised whenever a frame's encoding changes.
-pub const WIRE_VERSION: u16 = 5;
+pub const WIRE_VERSION: u16 = 6;
 
 /// No frame is larger. Most are cut at a megabyte, but one message is never split.
 pub const MAX_FRAME_BYTES: usize = 64 << 20;

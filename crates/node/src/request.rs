@@ -161,6 +161,8 @@ pub struct Location {
     pub version: Version,
     /// The size of its keys and values.
     pub bytes: u64,
+    /// About how much its remembered results take besides.
+    pub result_bytes: u64,
     /// Who leads it.
     pub leader: NodeId,
     /// Oldest first. The last is the leader's own, or a handoff that it has declared.

@@ -39,6 +39,17 @@ impl Body {
         is_restore(&self.0)
     }
 
+    /// The keys of its gets, in order.
+    pub fn keys_read(&self) -> Vec<&[u8]> {
+        let is_plain = self.0.starts_with(&PLAIN_PUT) || self.is_restore();
+        let Some(Ok(WriteView::Transaction { actions, .. })) = (!is_plain).then(|| whole(&self.0))
+        else {
+            return Vec::new();
+        };
+        let key = |action| if let ActionView::Get { key } = action { Some(key) } else { None };
+        actions.into_iter().filter_map(key).collect()
+    }
+
     /// Asks the processor for its bytes.
     pub fn prefetch(&self) {
         edgeward_prefetch::slice(&self.0);

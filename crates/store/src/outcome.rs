@@ -33,6 +33,16 @@ impl Written {
     pub(crate) fn put(version: Version) -> Self {
         Self { version, failed_condition: None, results: vec![ActionResult::Put] }
     }
+
+    /// The bytes of the keys and values that its gets returned.
+    #[inline]
+    pub fn read_bytes(&self) -> usize {
+        let size = |result: &ActionResult| match result {
+            ActionResult::Got(Some(item)) => item.key.len() + item.value.len(),
+            _ => 0,
+        };
+        self.results.iter().map(size).sum()
+    }
 }
 
 /// What one action of a transaction gave.
@@ -129,6 +139,11 @@ pub enum Rejection {
     Closed,
     #[error(transparent)]
     NotRestored(Obstacle),
+    #[error(
+        "what transactions read is stored with their results, and the partition's {limit} bytes \
+         for that are used up: read large values with a plain get, or try later with a new request ID"
+    )]
+    ResultsFull { limit: u64 },
 }
 
 /// Why a part of a restore changed nothing.

@@ -9,6 +9,8 @@ const MAX_RECEIPTS: usize = 1536;
 const MAX_DETAIL_BYTES: usize = 32 << 10;
 /// The bytes of an ID that follow its time.
 const RANDOM_BYTES: usize = 10;
+/// About what a receipt takes in a page, besides its detail.
+const ENCODED_RECEIPT_BYTES: usize = 21;
 
 /// A write's result, as a retry must get it again.
 pub(crate) type Outcome = Result<Written, Rejection>;
@@ -58,6 +60,17 @@ impl Run {
                 .map_err(|_| Damage(format!("the result of {id:?} cannot be decoded")))?,
         };
         Ok(Some((receipt.fingerprint, outcome)))
+    }
+
+    /// The size of the outcome recorded for `id`. It is zero for a lone put, and if there is none.
+    pub(crate) fn detail_size(&self, id: RequestId) -> usize {
+        let receipt = self.receipts.get(self.position(id)).filter(|found| found.id == id);
+        receipt.and_then(|receipt| self.detail(receipt)).map_or(0, <[u8]>::len)
+    }
+
+    /// About the size of its page.
+    pub(crate) fn encoded_size(&self) -> usize {
+        self.receipts.len() * ENCODED_RECEIPT_BYTES + self.details.len()
     }
 
     /// The caller has checked that `id` is new.

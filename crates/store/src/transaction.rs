@@ -8,7 +8,7 @@ use bytes::Bytes;
 use crate::body::{ActionView, TestView};
 use crate::keys::{Keys, weight};
 use crate::leaf::Value;
-use crate::limits::{MAX_PARTITION_BYTES, MAX_TRANSACTION_READ_BYTES};
+use crate::limits::{MAX_PARTITION_BYTES, MAX_REMEMBERED_READ_BYTES, MAX_TRANSACTION_READ_BYTES};
 use crate::paged::Pager;
 use crate::{ActionResult, Damage, Item, Rejection, Version};
 
@@ -31,6 +31,8 @@ pub(crate) struct Plan<'a> {
     /// The change in the partition's weight.
     growth: i64,
     read_bytes: usize,
+    /// The most that the budget for results lets it read.
+    read_room: usize,
 }
 
 /// The index of the first condition that does not hold.
@@ -71,10 +73,11 @@ impl<'a> Plan<'a> {
         actions: &[ActionView<'a>],
         version: Version,
         now_ms: u64,
+        read_room: usize,
         keys: &mut Keys,
         pager: &mut Pager,
     ) -> Result<Result<Self, Rejection>, Damage> {
-        let mut plan = Self::default();
+        let mut plan = Self { read_room, ..Self::default() };
         plan.results.reserve_exact(actions.len());
         for (index, action) in (0..).zip(actions) {
             let result = match *action {
@@ -163,6 +166,16 @@ impl<'a> Plan<'a> {
         keys: &mut Keys,
         pager: &mut Pager,
     ) -> Result<Result<ActionResult, Rejection>, Damage> {
+        // The size is checked first, so that a refusal does not load a large value.
+        let size = self.current(key, keys, pager)?.map_or(0, |(value, _)| key.len() + value.size());
+        self.read_bytes += size;
+        if self.read_bytes > MAX_TRANSACTION_READ_BYTES {
+            let (size, limit) = (self.read_bytes as u64, MAX_TRANSACTION_READ_BYTES as u64);
+            return Ok(Err(Rejection::TransactionTooLarge { size, limit }));
+        }
+        if self.read_bytes > self.read_room {
+            return Ok(Err(Rejection::ResultsFull { limit: MAX_REMEMBERED_READ_BYTES }));
+        }
         let item = match self.staged(key) {
             Some(effect) => effect.value.as_deref().map(|value| Item {
                 key: Bytes::copy_from_slice(key),
@@ -172,11 +185,6 @@ impl<'a> Plan<'a> {
             }),
             None => keys.get(key, pager)?,
         };
-        self.read_bytes += item.as_ref().map_or(0, |item| item.key.len() + item.value.len());
-        if self.read_bytes > MAX_TRANSACTION_READ_BYTES {
-            let (size, limit) = (self.read_bytes as u64, MAX_TRANSACTION_READ_BYTES as u64);
-            return Ok(Err(Rejection::TransactionTooLarge { size, limit }));
-        }
         Ok(Ok(ActionResult::Got(item)))
     }
 }

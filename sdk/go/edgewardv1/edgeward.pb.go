@@ -230,6 +230,10 @@ const (
 	Reason_REASON_NOT_AN_INTEGER Reason = 39
 	// OUT_OF_RANGE. An add would overflow 64 bits.
 	Reason_REASON_OVERFLOW Reason = 40
+	// FAILED_PRECONDITION. What transactions read is stored with their results, and the partition has
+	// no room for more until older results expire. Read large values with a plain get. The refusal is
+	// the result of this request ID, so a later attempt needs a new ID.
+	Reason_REASON_RESULTS_FULL Reason = 41
 	// INVALID_ARGUMENT. It has none of the three forms.
 	Reason_REASON_BAD_REQUEST_ID Reason = 50
 	// ALREADY_EXISTS. It was used for a different write.
@@ -279,6 +283,7 @@ var (
 		38: "REASON_PARTITION_FULL",
 		39: "REASON_NOT_AN_INTEGER",
 		40: "REASON_OVERFLOW",
+		41: "REASON_RESULTS_FULL",
 		50: "REASON_BAD_REQUEST_ID",
 		51: "REASON_REQUEST_ID_REUSED",
 		52: "REASON_REQUEST_ID_FROM_FUTURE",
@@ -320,6 +325,7 @@ var (
 		"REASON_PARTITION_FULL":         38,
 		"REASON_NOT_AN_INTEGER":         39,
 		"REASON_OVERFLOW":               40,
+		"REASON_RESULTS_FULL":           41,
 		"REASON_BAD_REQUEST_ID":         50,
 		"REASON_REQUEST_ID_REUSED":      51,
 		"REASON_REQUEST_ID_FROM_FUTURE": 52,
@@ -2430,7 +2436,9 @@ type Location struct {
 	// The site that it is pinned to.
 	Pinned *string `protobuf:"bytes,10,opt,name=pinned,proto3,oneof" json:"pinned,omitempty"`
 	// The last few changes of leader, oldest first.
-	Moves         []*MoveRecord `protobuf:"bytes,11,rep,name=moves,proto3" json:"moves,omitempty"`
+	Moves []*MoveRecord `protobuf:"bytes,11,rep,name=moves,proto3" json:"moves,omitempty"`
+	// About how much the remembered results of requests take. A move copies these as well as `bytes`.
+	ResultBytes   uint64 `protobuf:"varint,12,opt,name=result_bytes,json=resultBytes,proto3" json:"result_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2540,6 +2548,13 @@ func (x *Location) GetMoves() []*MoveRecord {
 		return x.Moves
 	}
 	return nil
+}
+
+func (x *Location) GetResultBytes() uint64 {
+	if x != nil {
+		return x.ResultBytes
+	}
+	return 0
 }
 
 // Names one term of leadership. Ordered by its fields, in order.
@@ -4018,7 +4033,7 @@ const file_edgeward_v1_edgeward_proto_rawDesc = "" +
 	"\bkeyspace\x18\x01 \x01(\tR\bkeyspace\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\fR\tpartition\x12\x17\n" +
 	"\x04site\x18\x03 \x01(\tH\x00R\x04site\x88\x01\x01B\a\n" +
-	"\x05_site\"\xf3\x02\n" +
+	"\x05_site\"\x96\x03\n" +
 	"\bLocation\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\rR\x06leader\x12\x12\n" +
@@ -4031,7 +4046,8 @@ const file_edgeward_v1_edgeward_proto_rawDesc = "" +
 	"\x05whole\x18\t \x01(\bR\x05whole\x12\x1b\n" +
 	"\x06pinned\x18\n" +
 	" \x01(\tH\x00R\x06pinned\x88\x01\x01\x12-\n" +
-	"\x05moves\x18\v \x03(\v2\x17.edgeward.v1.MoveRecordR\x05movesB\t\n" +
+	"\x05moves\x18\v \x03(\v2\x17.edgeward.v1.MoveRecordR\x05moves\x12!\n" +
+	"\fresult_bytes\x18\f \x01(\x04R\vresultBytesB\t\n" +
 	"\a_pinned\"n\n" +
 	"\x06Ballot\x12\x1e\n" +
 	"\n" +
@@ -4125,7 +4141,7 @@ const file_edgeward_v1_edgeward_proto_rawDesc = "" +
 	"\fFATE_UNKNOWN\x10\x00\x12\x0e\n" +
 	"\n" +
 	"FATE_RETRY\x10\x01\x12\x10\n" +
-	"\fFATE_REFUSED\x10\x02*\xfa\a\n" +
+	"\fFATE_REFUSED\x10\x02*\x93\b\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11REASON_OVERLOADED\x10\x01\x12\x16\n" +
@@ -4161,7 +4177,8 @@ const file_edgeward_v1_edgeward_proto_rawDesc = "" +
 	"\x18REASON_REQUEST_TOO_LARGE\x10%\x12\x19\n" +
 	"\x15REASON_PARTITION_FULL\x10&\x12\x19\n" +
 	"\x15REASON_NOT_AN_INTEGER\x10'\x12\x13\n" +
-	"\x0fREASON_OVERFLOW\x10(\x12\x19\n" +
+	"\x0fREASON_OVERFLOW\x10(\x12\x17\n" +
+	"\x13REASON_RESULTS_FULL\x10)\x12\x19\n" +
 	"\x15REASON_BAD_REQUEST_ID\x102\x12\x1c\n" +
 	"\x18REASON_REQUEST_ID_REUSED\x103\x12!\n" +
 	"\x1dREASON_REQUEST_ID_FROM_FUTURE\x104\x12\x1d\n" +

@@ -132,3 +132,22 @@ async fn revoke_while_watching(cluster: &TestCluster, writer: &Partition) -> boo
     // Had it been sent again, it might have been refused on its way in.
     resent() == resent_before && spy.stats().overloads == 0
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn transactions_that_read_too_much_are_refused_and_other_writes_go_on() {
+    let cluster = TestCluster::running(1, &[]);
+    let partition = cluster.client().await.partition("local", "reader");
+    partition.put("k", vec![7; 1 << 20]).await.unwrap();
+    let count_and_read = || partition.transact(Transaction::new().add("n", 1).get("k"));
+    for _ in 0..64 {
+        count_and_read().await.unwrap();
+    }
+    let refusal = count_and_read().await.unwrap_err();
+    assert_eq!((refusal.reason(), refusal.fate()), (Reason::ResultsFull, Fate::Refused));
+
+    cluster.kill(leader(&partition).await).unwrap();
+    assert_eq!(count_and_read().await.unwrap_err().reason(), Reason::ResultsFull);
+    partition.transact(Transaction::new().add("n", 1).get("n")).await.unwrap();
+    assert_eq!(partition.get("n").await.unwrap().item.unwrap().value, "65");
+    assert_eq!(partition.locate().await.unwrap().result_bytes >> 20, 64);
+}

@@ -91,6 +91,8 @@ pub(crate) struct Context {
     pub(crate) storm: Storm,
     pub(crate) copies: Pacer,
     pub(crate) large_answers: Pacer,
+    /// What leaders have reserved for the results of writes that are proposed and not yet applied.
+    pub(crate) reserved_result_bytes: usize,
     /// How many partitions are led here.
     pub(crate) terms: u32,
     /// How many of them are on a move or repair that nobody is waiting for.
@@ -160,6 +162,7 @@ impl Context {
             storm: Storm::default(),
             copies: Pacer::new(*COPY_BURST.start()),
             large_answers: Pacer::new(ms(50)),
+            reserved_result_bytes: 0,
             terms: 0,
             background_plans: 0,
             cached_bytes: 0,

@@ -80,12 +80,13 @@ impl Partition {
 
     pub(super) fn location(&mut self, cx: &mut Context) -> Option<Box<Location>> {
         let Note { pinned, moves, .. } = self.note(cx)?;
-        let (version, bytes) =
-            self.with_state(cx, |state, _| Ok((state.version(), state.size())))?;
+        let (version, bytes, result_bytes) = self
+            .with_state(cx, |state, _| Ok((state.version(), state.size(), state.result_bytes())))?;
         let name = |zone| cx.catalog.topology.zone(zone).name.clone();
         Some(Box::new(Location {
             version,
             bytes,
+            result_bytes,
             leader: cx.me.node,
             live_intents: self.live_intents(),
             ballot: self.leader().ballot(),

@@ -11,6 +11,7 @@ mod failover;
 mod generation;
 mod large_answers;
 mod moves;
+mod pending_results;
 mod prefetch;
 mod registration;
 mod review;

@@ -123,7 +123,7 @@ impl Partition {
         let Some(team) = self.configure(cx.me.node, Some(Tidying::Team), cx) else { return };
         if !team.members().iter().all(|member| current.members().contains(member))
             && self
-                .with_state(cx, |state, _| Ok(state.size()))
+                .with_state(cx, |state, _| Ok(state.snapshot_bytes()))
                 .is_some_and(|it| it <= MAX_TEAM_COPY_BYTES)
         {
             self.start(cx.me.node, Reason::Balanced, Some(Tidying::Team), cx);
@@ -150,7 +150,8 @@ impl Partition {
 
     fn start(&mut self, heir: NodeId, reason: Reason, tidying: Option<Tidying>, cx: &mut Context) {
         let Some(configuration) = self.configure(heir, tidying, cx) else { return };
-        let megabytes = self.with_state(cx, |state, _| Ok(state.size() >> 20)).unwrap_or(0);
+        let megabytes =
+            self.with_state(cx, |state, _| Ok(state.snapshot_bytes() >> 20)).unwrap_or(0);
         let deadline = cx.now() + WARM_WITHIN + Duration::from_secs(megabytes);
         self.set_plan(heir, reason, configuration, deadline, cx);
         self.term().plan.as_mut().expect("just set").tidying = tidying;

@@ -9,6 +9,7 @@ use thin_vec::ThinVec;
 
 use super::generation::Tenure;
 use super::moves::Plan;
+use super::pending_results::PendingResults;
 use super::{Partition, Purpose};
 use crate::context::{Chore, Context, JobKey, Places};
 use crate::frame::{Baton, Pace, Parcel};
@@ -27,6 +28,7 @@ pub(super) struct Term {
     pub(super) since: Instant,
     ballot_since: Instant,
     pub(super) writes: VecDeque<(Slot, JobKey)>,
+    pub(super) pending_results: PendingResults,
     pub(super) reads: VecDeque<(ReadRound, JobKey)>,
     /// Moves, pins and the like, which take their turn.
     pub(super) controls: ThinVec<JobKey>,
@@ -70,6 +72,7 @@ impl Term {
             since: now,
             ballot_since: now,
             writes: VecDeque::new(),
+            pending_results: PendingResults::default(),
             reads: VecDeque::new(),
             controls: ThinVec::new(),
             watchers: ThinVec::new(),
@@ -189,6 +192,7 @@ impl Partition {
         let Some(term) = self.term.take() else { return };
         self.bid_farewell(&term.tenure, cx);
         cx.terms -= 1;
+        cx.reserved_result_bytes -= term.pending_results.reserved();
         cx.census_is_stale = true;
         cx.jobs.unrouted.extend(term.writes.iter().map(|(_, job)| job));
         cx.jobs.unrouted.extend(term.reads.iter().map(|(_, job)| job));

@@ -62,6 +62,7 @@ impl Partition {
         };
         self.term().tenure.stage = stage;
         let expiry = if is_deleted && expiry.is_none() { self.note_deleted(cx) } else { expiry };
+        let expiry = expiry.into_iter().chain(self.large_results_expiry_ms(cx)).min();
         self.term().expiry_ms = expiry.unwrap_or(u64::MAX);
         if let Some(expiry_ms) = expiry {
             // Looked at again within a minute, in case the clocks are set meanwhile.

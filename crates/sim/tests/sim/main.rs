@@ -12,6 +12,7 @@ mod old_news;
 mod placement;
 mod regressions;
 mod repair;
+mod results;
 mod retirement;
 mod review;
 mod rolling;

@@ -114,6 +114,15 @@ impl Keys {
         record.map(|record| item(&record, &self.large, pager)).transpose()
     }
 
+    /// The size of a key's value, or of all values if its leaf is not in memory.
+    pub(crate) fn value_size_bound(&self, key: &[u8]) -> usize {
+        let leaf = &self.branches[self.locate(key)].leaf;
+        match leaf.is_loaded() {
+            true => leaf.cached().get(key).map_or(0, |record| record.value.size()),
+            false => self.size() as usize,
+        }
+    }
+
     pub(crate) fn scan(
         &mut self,
         start: &[u8],

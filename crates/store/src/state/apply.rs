@@ -105,6 +105,7 @@ impl Contents {
     fn advance(&mut self, clock: Clock, pager: &mut Pager) -> Result<(), Damage> {
         let now_ms = self.clock.now_ms.max(clock.now_ms).min(NEVER - 1);
         self.clock = Clock { now_ms, horizon_ms: self.clock.horizon_ms.max(clock.horizon_ms) };
+        self.read_budget.forget_before(self.clock.horizon_ms);
         if let Some(history) = self.history.take_if(|history| history.until_ms <= now_ms) {
             history.discard(pager.ledger);
         }
@@ -180,6 +181,9 @@ impl Contents {
             _ => return Ok(Err(Rejection::RequestIdFromFuture)),
         };
         self.results.insert(id, fingerprint, &outcome, pager)?;
+        if let Ok(written) = &outcome {
+            self.read_budget.charge(id, written, self.clock.horizon_ms);
+        }
         Ok(outcome)
     }
 
@@ -226,7 +230,8 @@ impl Contents {
             }));
         }
         let (version, now_ms) = (self.next_version(), self.clock.now_ms);
-        let plan = match Plan::make(actions, version, now_ms, &mut self.keys, pager)? {
+        let read_room = self.read_budget.room(self.clock.horizon_ms);
+        let plan = match Plan::make(actions, version, now_ms, read_room, &mut self.keys, pager)? {
             Ok(plan) => plan,
             Err(rejection) => return Ok(Err(rejection)),
         };

@@ -8,11 +8,12 @@ use crate::codec::{Cursor, Encode};
 use crate::history::History;
 use crate::keys::Keys;
 use crate::paged::{Ledger, Sealer};
+use crate::read_budget::ReadBudget;
 use crate::results::Results;
 use crate::{Clock, Damage, Sealed, Version};
 
 /// Covers the pages that a head names as well.
-const FORMAT: u8 = 1;
+const FORMAT: u8 = 2;
 
 impl State {
     /// Writes out what has changed since the last seal or open. From then on, `Pages` must serve
@@ -65,6 +66,7 @@ impl Contents {
         head.number(self.progress.mark);
         head.number(self.progress.parts.into());
         head.string(&self.note);
+        self.read_budget.seal(head);
         self.keys.seal(sealer);
         self.results.seal(self.clock.horizon_ms, sealer);
         sealer.head.push(self.history.is_some().into());
@@ -84,6 +86,7 @@ impl Contents {
                 .get(usize::from(head.byte()?))?,
             progress: Progress { mark: head.number()?, parts: head.number()?.try_into().ok()? },
             note: Bytes::copy_from_slice(head.string()?),
+            read_budget: ReadBudget::open(head)?,
             keys: Keys::open(head, ledger)?,
             results: Results::open(head, ledger)?,
             history: match head.byte()? {

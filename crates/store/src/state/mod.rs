@@ -12,9 +12,14 @@ pub use self::stages::{Export, Stage};
 use crate::body::NEVER;
 use crate::history::History;
 use crate::keys::Keys;
+use crate::limits::MAX_TRANSACTION_READ_BYTES;
 use crate::paged::{Ledger, Pager};
+use crate::read_budget::ReadBudget;
 use crate::results::Results;
-use crate::{Changes, Clock, Damage, Finding, Found, PageId, Pages, Read, Rejection, Version};
+use crate::{
+    Body, Changes, Clock, Damage, Finding, Found, PageId, Pages, Read, Rejection, RequestId,
+    Version,
+};
 
 /// A partition, as of some slot of its log.
 ///
@@ -39,6 +44,7 @@ struct Contents {
     progress: Progress,
     keys: Keys,
     results: Results,
+    read_budget: ReadBudget,
     /// Only while somebody is watching.
     history: Option<Box<History>>,
     note: Bytes,
@@ -58,6 +64,7 @@ impl State {
             progress: Progress::default(),
             keys: Keys::default(),
             results: Results::default(),
+            read_budget: ReadBudget::default(),
             history: None,
             note: Bytes::new(),
         };
@@ -149,12 +156,43 @@ impl State {
         self.contents.keys.size()
     }
 
+    /// About how many bytes its remembered results take in pages. Replicas may differ a little.
+    pub fn result_bytes(&self) -> u64 {
+        self.contents.results.bytes(self.contents.clock.horizon_ms)
+    }
+
+    /// About how much another node must be sent to hold it: keys, values and remembered results.
+    pub fn snapshot_bytes(&self) -> u64 {
+        self.size() + self.result_bytes()
+    }
+
+    /// An upper bound on what the gets of a write will return, or did return if it is a retry. It
+    /// allows for earlier writes of up to `pending_bytes` each that are yet to be applied, and loads
+    /// no page.
+    pub fn read_bound(&self, id: RequestId, body: &Body, pending_bytes: usize) -> usize {
+        let Contents { keys, results, .. } = &self.contents;
+        let gets = body.keys_read();
+        if gets.is_empty() {
+            return 0;
+        }
+        let unapplied = pending_bytes.max(body.size());
+        let size = |key: &&[u8]| key.len() + keys.value_size_bound(key).max(unapplied);
+        let first_time: usize = gets.iter().map(size).sum();
+        first_time.max(results.size_bound(id)).min(MAX_TRANSACTION_READ_BYTES)
+    }
+
+    /// When the newest ID with a large result was issued, if such results add up to enough that an
+    /// idle partition should move its horizon past them and free their space.
+    pub fn large_results_issued_ms(&self) -> Option<u64> {
+        self.contents.read_budget.newest_ms_if_large(self.contents.clock.horizon_ms)
+    }
+
     /// About how many bytes of memory it takes, itself included.
     pub fn memory(&self) -> usize {
-        let Contents { keys, results, history, note, .. } = &self.contents;
+        let Contents { keys, results, read_budget, history, note, .. } = &self.contents;
         let history = history.as_ref().map_or(0, |history| history.memory());
         let retired = self.ledger.retired.capacity() * size_of::<PageId>();
-        let lists = keys.memory() + results.memory() + history + retired;
+        let lists = keys.memory() + results.memory() + read_budget.memory() + history + retired;
         size_of::<Self>() + lists + note.len() + self.ledger.memory
     }
 

@@ -5,6 +5,7 @@ mod limits;
 mod model;
 mod pages;
 mod random;
+mod read_budget;
 mod replica;
 mod rules;
 mod stages;

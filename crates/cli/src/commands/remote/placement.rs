@@ -85,6 +85,7 @@ fn describe(location: &Location, topology: &Topology) -> Result<String> {
         writeln!(text, "pinned to\t{site}")?;
     }
     writeln!(text, "contents\t{} bytes, at version {}", location.bytes, location.version)?;
+    writeln!(text, "results\t{} bytes, remembered for retries", location.result_bytes)?;
     let health =
         if location.whole { "all up, and up to date" } else { "some are down, or catching up" };
     writeln!(text, "replicas\t{health}")?;

@@ -215,7 +215,7 @@ impl Partition {
     fn sealed_state(&mut self, cx: &mut Context) -> Option<(Bytes, Vec<PageId>, usize)> {
         self.save(cx);
         self.with_state(cx, |state, _| {
-            Ok((state.seal().head, state.page_ids(), state.size() as usize))
+            Ok((state.seal().head, state.page_ids(), state.snapshot_bytes() as usize))
         })
     }
 

@@ -1,0 +1,87 @@
+//! The budget for what transactions have read.
+//!
+//! A retry must get the first result, so the values that a transaction read are stored with its
+//! request ID. They are the only part of a result that can be far larger than its request. Replicas
+//! drop old results at different times, so the budget does not measure what a replica stores. It is
+//! replicated state that only `apply` changes, and every replica refuses the same transactions.
+
+use crate::codec::{Cursor, Encode};
+use crate::limits::{FREE_READ_BYTES, MAX_REMEMBERED_READ_BYTES};
+use crate::{RequestId, Written};
+
+/// Charges are added together until they reach this size, which bounds their number.
+const BATCH_BYTES: u64 = MAX_REMEMBERED_READ_BYTES / 64;
+
+/// Consecutive charges. They are refunded together, once the horizon has passed all their IDs.
+struct Batch {
+    newest_ms: u64,
+    bytes: u64,
+}
+
+/// Invariant: the batches add up to at most [`MAX_REMEMBERED_READ_BYTES`].
+#[derive(Default)]
+pub(crate) struct ReadBudget {
+    batches: Vec<Batch>,
+}
+
+impl ReadBudget {
+    /// The most keys and values that the next transaction's gets may return.
+    pub(crate) fn room(&self, horizon_ms: u64) -> usize {
+        (MAX_REMEMBERED_READ_BYTES - self.used(horizon_ms)) as usize + FREE_READ_BYTES
+    }
+
+    /// Charges for a result that is being remembered. The caller has checked that it fits.
+    #[inline]
+    pub(crate) fn charge(&mut self, id: RequestId, written: &Written, horizon_ms: u64) {
+        let bytes = written.read_bytes().saturating_sub(FREE_READ_BYTES) as u64;
+        if bytes == 0 {
+            return;
+        }
+        match self.batches.last_mut().filter(|last| last.bytes < BATCH_BYTES) {
+            Some(last) => {
+                last.newest_ms = last.newest_ms.max(id.issued_ms());
+                last.bytes += bytes;
+            }
+            None => self.batches.push(Batch { newest_ms: id.issued_ms(), bytes }),
+        }
+        assert!(self.used(horizon_ms) <= MAX_REMEMBERED_READ_BYTES, "a result overran the budget");
+    }
+
+    /// Drops the batches that the horizon has passed.
+    #[inline]
+    pub(crate) fn forget_before(&mut self, horizon_ms: u64) {
+        if self.batches.iter().any(|batch| batch.newest_ms < horizon_ms) {
+            self.batches.retain(|batch| batch.newest_ms >= horizon_ms);
+            self.batches.shrink_to_fit();
+        }
+    }
+
+    /// When the newest charged ID was issued, if at least one batch's worth is charged.
+    pub(crate) fn newest_ms_if_large(&self, horizon_ms: u64) -> Option<u64> {
+        let times = self.batches.iter().map(|batch| batch.newest_ms);
+        if self.used(horizon_ms) >= BATCH_BYTES { times.max() } else { None }
+    }
+
+    fn used(&self, horizon_ms: u64) -> u64 {
+        let live = self.batches.iter().filter(|batch| batch.newest_ms >= horizon_ms);
+        live.map(|batch| batch.bytes).sum()
+    }
+
+    pub(crate) fn memory(&self) -> usize {
+        self.batches.capacity() * size_of::<Batch>()
+    }
+
+    pub(crate) fn seal(&self, head: &mut Vec<u8>) {
+        head.number(self.batches.len() as u64);
+        for batch in &self.batches {
+            head.number(batch.newest_ms);
+            head.number(batch.bytes);
+        }
+    }
+
+    pub(crate) fn open(head: &mut Cursor) -> Option<Self> {
+        let batch =
+            |head: &mut Cursor| Some(Batch { newest_ms: head.number()?, bytes: head.number()? });
+        Some(Self { batches: head.list(batch)? })
+    }
+}
