@@ -184,10 +184,15 @@ impl Cluster {
     /// Fetches overtake each other, and some bring what the engine held a while ago.
     pub(crate) fn fetch(&mut self, id: NodeId, life: u32) -> Result<(), Violation> {
         let (choice, reads_early) = (self.dice.any() as usize, self.dice.percent(50));
+        let is_stalled = self.faults.has(id, Harm::StalledFetches);
         let Some(process) = self.disk_turn(id, life, Event::Fetch(id, life)) else { return Ok(()) };
         let Process { fetching, fetched, .. } = process;
-        if reads_early {
+        if reads_early || is_stalled {
             fetched.extend(fetching.drain(..).map(Fetch::run));
+        }
+        if is_stalled {
+            self.agenda.after(MS, Event::Fetch(id, life));
+            return Ok(());
         }
         let done = match choice % (fetching.len() + fetched.len()) {
             at if at < fetching.len() => fetching.swap_remove(at).run(),
@@ -396,6 +401,7 @@ impl Cluster {
         let is_stalled = |harm| {
             harm == Harm::StalledDisk
                 || harm == Harm::StalledSaves && matches!(again, Event::Save(..))
+                || harm == Harm::StalledLog && matches!(again, Event::Append(..))
         };
         if self.faults.any(id, is_stalled) {
             self.agenda.after(STALL_STEP, again);

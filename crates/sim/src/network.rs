@@ -40,6 +40,10 @@ impl Cluster {
             Some(Blow::Repeat(ms)) => {
                 self.agenda.after(delay + ms * MS, Event::Arrive(packet.clone()));
             }
+            Some(Blow::Hold) => {
+                self.nemesis.held.push(packet);
+                return Ok(());
+            }
             Some(Blow::Delay(ms)) => delay += ms * MS,
             _ => {}
         }

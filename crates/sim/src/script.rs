@@ -2,6 +2,7 @@
 
 use edgeward_node::{Answer, Catalog, Failure, Fate, Keyspace, Operation};
 use edgeward_paxos::Replica;
+use edgeward_storage::Summary;
 use edgeward_store::{Finding, Found, Read, Write};
 use edgeward_topology::{NodeId, NodeState, Tolerance, Topology, ZoneId};
 
@@ -70,6 +71,29 @@ impl Cluster {
     pub fn holders(&self, partition: usize) -> Nodes {
         let replicas = self.replicas(self.addresses[partition].id(), self.all());
         replicas.filter(|(_, it)| !it.acceptor().log().is_empty()).map(|it| it.0.node).collect()
+    }
+
+    /// What a node's disk holds at this moment, which may be less than the node has in memory.
+    pub fn disk(&self, node: NodeId) -> Summary {
+        self.machines[node.index()].drive.inspect().expect("the disk is undamaged")
+    }
+
+    /// Waits until a checkpoint covers every record that the node's log now has.
+    pub fn await_checkpoint(&mut self, node: NodeId) -> Result<(), Violation> {
+        let (last, limit) = (self.disk(node).last, self.agenda.now() + SETTLE_WITHIN);
+        // Reading a whole disk is too slow to be done after every event.
+        while self.disk(node).checkpoint < last {
+            if self.agenda.now() > limit {
+                return Err(Violation::Stuck(format!("{node} made no checkpoint")));
+            }
+            self.wait(20)?;
+        }
+        Ok(())
+    }
+
+    /// Whether every request that clients have made has ended.
+    pub fn are_clients_idle(&self) -> bool {
+        self.clients.is_idle()
     }
 
     /// Asks one node, once.

@@ -4,6 +4,7 @@ use edgeward_node::{Frame, Lane};
 use edgeward_paxos::Message;
 use edgeward_topology::NodeId;
 
+use crate::agenda::Event;
 use crate::transcript::say;
 use crate::{Cluster, Harm, Rare};
 
@@ -41,6 +42,8 @@ pub enum Blow {
     Lose,
     /// The frame is late by this many milliseconds.
     Delay(u64),
+    /// The frame waits for [`Cluster::release_frames`].
+    Hold,
     /// The frame comes again, this many milliseconds later.
     Repeat(u64),
     /// One end is harmed for this many milliseconds.
@@ -102,6 +105,13 @@ impl Cluster {
     /// Whether some ambush is still waiting for its step.
     pub fn is_ambush_waiting(&self) -> bool {
         !self.nemesis.ambushes.is_empty()
+    }
+
+    /// Delivers the frames that [`Blow::Hold`] has kept back, even across a cut.
+    pub fn release_frames(&mut self) {
+        for packet in std::mem::take(&mut self.nemesis.held) {
+            self.agenda.after(0, Event::Arrive(packet));
+        }
     }
 
     /// The blow that this frame sets off, if any.

@@ -47,6 +47,10 @@ pub enum Harm {
     StalledDisk,
     /// The log and fetches work, but no save finishes.
     StalledSaves,
+    /// Saves and fetches work, but no append to the log finishes.
+    StalledLog,
+    /// Fetches read the engine at once, but their results do not reach the node.
+    StalledFetches,
     /// The disk is nearly full, and the node is told.
     LowDisk,
     /// The disk is full.

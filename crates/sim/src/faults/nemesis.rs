@@ -7,7 +7,7 @@ use edgeward_storage::simulated::Restore;
 use edgeward_topology::{NodeId, Tolerance, ZoneId};
 
 use super::amnesia::{Backup, Suspect};
-use crate::agenda::{Event, MS, Micros};
+use crate::agenda::{Event, MS, Micros, Packet};
 use crate::dice::Dice;
 use crate::{Ambush, Blow, Cluster, End, Fault, Harm, Nodes, Step, Way};
 
@@ -58,6 +58,8 @@ pub(crate) struct Nemesis {
     /// Nodes that may die at any write.
     pub(super) doomed: Nodes,
     pub(super) ambushes: Vec<Ambush>,
+    /// Frames that an ambush keeps back.
+    pub(crate) held: Vec<Packet>,
     pub(super) sprung: Vec<(Fault, u64)>,
     pub(super) backup: Option<Backup>,
     pub(super) suspect: Option<Suspect>,
@@ -75,6 +77,7 @@ impl Nemesis {
             tainted: Nodes::default(),
             doomed: Nodes::default(),
             ambushes: Vec::new(),
+            held: Vec::new(),
             sprung: Vec::new(),
             backup: None,
             suspect: None,

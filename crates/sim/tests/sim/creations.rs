@@ -1,7 +1,7 @@
 //! Creations that are abandoned half way, and the race between confirming one and taking it back.
 
 use edgeward_node::Operation;
-use edgeward_sim::{Cluster, Harm, Plan, Rare, Violation};
+use edgeward_sim::{Ambush, Blow, Cluster, Harm, Nodes, Plan, Rare, Step, Violation, Way};
 use edgeward_store::Read;
 use edgeward_topology::{NodeId, Tolerance, ZoneId};
 
@@ -138,4 +138,57 @@ fn a_creation_that_has_lost_a_group_is_repaired_before_it_answers() -> Result<()
         cluster.finish()?;
     }
     Ok(())
+}
+
+/// A member that finds no quorum asks the directory what has become of its partition. If it is
+/// elected before the answer comes, it hears of its own first floor, which may still be taken back.
+#[test]
+fn a_leader_does_not_take_its_first_floor_for_a_confirmation() -> Result<(), Violation> {
+    let mut plan = Plan::calm([5, 3, 1], &[Tolerance::LOCAL]);
+    plan.settings.follow = false;
+    let mut cluster = Cluster::start(plan)?;
+    cluster.settle()?;
+    // The directory's leaders publish their floors soon after they are elected.
+    cluster.wait(10_000)?;
+    let directory = system_holders(&cluster);
+    let mut zones = (0..5).map(|zone| cluster.zone(ZoneId(zone)));
+    let zone = zones.find(|zone| (*zone & directory).is_empty()).expect("they need four at most");
+    let creator = zone.iter().next().expect("a zone has nodes");
+    let outsider = directory.iter().next().expect("the directory is somewhere");
+    let totals = |cluster: &Cluster, node| cluster.node(node).expect("it runs").status().totals;
+
+    let put = cluster.draw_put(0);
+    cluster.start_asking(creator, 0, put);
+    cluster.wait_until(|cluster| cluster.replica(creator, 0).is_some())?;
+    cluster.inflict(Harm::PowerCut.on(zone - creator));
+    // Once the client has had its refusal, the creator has only that question to send.
+    cluster.wait_until(Cluster::are_clients_idle)?;
+    let asked = totals(&cluster, creator).directory_requests;
+    cluster.lay(Ambush { step: Step::Forward, blow: Blow::Hold });
+    cluster.wait_until(|cluster| !cluster.is_ambush_waiting())?;
+    cluster.heal();
+    cluster.await_leader(0, creator.into())?;
+    assert_eq!(totals(&cluster, creator).directory_requests, asked + 1, "it sent something else");
+
+    // The answer can come in, but the leader's confirmation cannot get out.
+    cluster.inflict(Harm::Cut(cluster.all(), Way::Out).on(zone));
+    let reads =
+        |cluster: &Cluster| directory.iter().map(|it| totals(cluster, it).reads).sum::<u64>();
+    let before = reads(&cluster);
+    cluster.release_frames();
+    cluster.wait_until(|cluster| reads(cluster) > before)?;
+    let serves = cluster.try_put(creator, 0)?.is_ok();
+    cluster.wait(OVERDUE_MS)?;
+    cluster.try_put(outsider, 0)?.expect("the creation was never confirmed");
+    assert!(cluster.tally().get(Rare::CreationCancelled) > 0);
+    assert!(!serves, "a creation acknowledged a write, and was then taken back");
+    cluster.heal();
+    cluster.finish()
+}
+
+/// The data members of the root and the directory, while no other partition exists.
+fn system_holders(cluster: &Cluster) -> Nodes {
+    let nodes = cluster.all().iter().filter_map(|node| cluster.node(node));
+    let leaders = nodes.flat_map(|node| node.replicas()).filter_map(|replica| replica.leader());
+    leaders.flat_map(|it| it.configuration().data_members()).map(|member| member.node).collect()
 }

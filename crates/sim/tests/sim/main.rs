@@ -17,6 +17,7 @@ mod retirement;
 mod review;
 mod rolling;
 mod roster;
+mod saving;
 mod seeds;
 mod starvation;
 mod storms;
