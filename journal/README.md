@@ -36,6 +36,7 @@ why we chose as we did, what failed, and what we guessed wrong.
 - [Direct or buffered writes](log-direct-io.md): what one append to the log costs.
 - [Torn or damaged](torn-or-damaged.md): telling a power cut from rot in the last batch.
 - [An engine without a journal](engine-without-journal.md): why the state engine has no log of its own.
+- [Testing that syncs happen](testing-syncs.md): a power cut on a loop device, and the order of system calls.
 - [Scrubbing](scrubbing.md): finding damage that nobody reads.
 
 ## Speed and cost

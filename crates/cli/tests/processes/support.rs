@@ -1,6 +1,7 @@
 //! Small clusters, and patience.
 
 use std::ops::Deref;
+use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use edgeward_client::Client;
@@ -22,8 +23,16 @@ pub(crate) struct TestCluster {
 
 impl TestCluster {
     pub(crate) fn create(file: TopologyFile, node_args: &[&str]) -> Self {
-        let folder = TempDir::new().unwrap();
-        let mut spec = Spec::new(BINARY, folder.path(), Topology::new(file).unwrap());
+        Self::create_in(TempDir::new().unwrap(), BINARY, file, node_args)
+    }
+
+    pub(crate) fn create_in(
+        folder: TempDir,
+        binary: impl Into<PathBuf>,
+        file: TopologyFile,
+        node_args: &[&str],
+    ) -> Self {
+        let mut spec = Spec::new(binary, folder.path(), Topology::new(file).unwrap());
         spec.rules = Some(Rules::harmless());
         spec.node_args = node_args.iter().map(|arg| (*arg).to_owned()).collect();
         Self { cluster: Cluster::create(spec).unwrap(), _folder: folder }
