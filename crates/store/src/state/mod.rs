@@ -167,17 +167,23 @@ impl State {
     }
 
     /// An upper bound on what the gets of a write will return, or did return if it is a retry. It
-    /// allows for earlier writes of up to `pending_bytes` each that are yet to be applied, and loads
-    /// no page.
-    pub fn read_bound(&self, id: RequestId, body: &Body, pending_bytes: usize) -> usize {
-        let Contents { keys, results, .. } = &self.contents;
+    /// allows for earlier writes of up to `pending_bytes` each that are yet to be applied, and for
+    /// the budget that the write's own `horizon_ms` will refund. It loads no page.
+    pub fn read_bound(
+        &self,
+        id: RequestId,
+        body: &Body,
+        pending_bytes: usize,
+        horizon_ms: u64,
+    ) -> usize {
+        let Contents { keys, results, read_budget, .. } = &self.contents;
         let gets = body.keys_read();
         if gets.is_empty() {
             return 0;
         }
         let unapplied = pending_bytes.max(body.size());
         let size = |key: &&[u8]| key.len() + keys.value_size_bound(key).max(unapplied);
-        let first_time: usize = gets.iter().map(size).sum();
+        let first_time = gets.iter().map(size).sum::<usize>().min(read_budget.room(horizon_ms));
         first_time.max(results.size_bound(id)).min(MAX_TRANSACTION_READ_BYTES)
     }
 

@@ -97,16 +97,26 @@ fn the_bound_on_a_result_allows_for_pending_writes_cold_pages_and_retries() {
     let mut replica = with_large_value();
     replica.act([put("padding", vec![0; 3000])]);
     let (id, body) = (replica.next_id(), Body::encode(&count_and_read()).unwrap());
-    assert_eq!(replica.state.read_bound(id, &body, 0), VALUE_BYTES + 1);
-    assert_eq!(replica.state.read_bound(id, &body, 600_000), 600_001);
+    assert_eq!(replica.state.read_bound(id, &body, 0, 0), VALUE_BYTES + 1);
+    assert_eq!(replica.state.read_bound(id, &body, 600_000, 0), 600_001);
     let no_gets = Body::encode(&actions_only([add("n", 1)])).unwrap();
-    assert_eq!(replica.state.read_bound(id, &no_gets, 600_000), 0);
+    assert_eq!(replica.state.read_bound(id, &no_gets, 600_000, 0), 0);
     replica.reopen();
-    assert!(replica.state.read_bound(id, &body, 0) > VALUE_BYTES);
+    assert!(replica.state.read_bound(id, &body, 0, 0) > VALUE_BYTES);
 
     replica.send(id, body.clone()).unwrap();
     replica.act([delete("k")]);
-    assert!(replica.state.read_bound(id, &body, 0) > VALUE_BYTES);
+    assert!(replica.state.read_bound(id, &body, 0, 0) > VALUE_BYTES);
     replica.reopen();
-    assert!(replica.state.read_bound(id, &body, 0) > VALUE_BYTES);
+    assert!(replica.state.read_bound(id, &body, 0, 0) > VALUE_BYTES);
+}
+
+/// Otherwise a leader would answer "overloaded" to transactions that it could cheaply refuse for good.
+#[test]
+fn the_bound_is_small_while_the_budget_is_used_up() {
+    let mut replica = with_large_value();
+    fill(&mut replica);
+    let (id, body) = (replica.next_id(), Body::encode(&count_and_read()).unwrap());
+    assert_eq!(replica.state.read_bound(id, &body, 0, START_MS), FREE_READ_BYTES);
+    assert_eq!(replica.state.read_bound(id, &body, 0, START_MS + 1), VALUE_BYTES + 1);
 }
