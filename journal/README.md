@@ -38,6 +38,7 @@ why we chose as we did, what failed, and what we guessed wrong.
 - [An engine without a journal](engine-without-journal.md): why the state engine has no log of its own.
 - [Testing that syncs happen](testing-syncs.md): a power cut on a loop device, and the order of system calls.
 - [Scrubbing](scrubbing.md): finding damage that nobody reads.
+- [A checkpoint that waited for evictions](stalled-checkpoints.md): a seed that left pages behind, and a log that was not cut.
 
 ## Speed and cost
 

@@ -141,6 +141,10 @@ pub struct Totals {
     pub beats: u64,
     /// Bytes of state copied to other nodes.
     pub copied_bytes: u64,
+    /// Bytes handed to the state engine, by checkpoints, evictions and copies.
+    pub saved_bytes: u64,
+    /// Checkpoints finished, each of which lets the log be cut.
+    pub checkpoints: u64,
     /// Bytes of state read back to look for damage.
     pub scrubbed_bytes: u64,
     /// Times that the scrubber has reached the last of its replicas.

@@ -226,6 +226,8 @@ fn register_status(registry: &mut Registry, status: &Status) {
         ("overloads", "Requests that the node refused as overload", totals.overloads),
         ("frames", "Frames sent", totals.frames),
         ("beats", "Frames sent only to show life", totals.beats),
+        ("saved_bytes", "Handed to the state engine", totals.saved_bytes),
+        ("checkpoints", "Checkpoints finished; each cuts the log", totals.checkpoints),
         ("scrubbed_bytes", "State read back to look for damage", totals.scrubbed_bytes),
         ("scrub_passes", "Times the scrubber reached its last replica", totals.scrub_passes),
         ("comparisons", "Checksums that every replica gave", totals.comparisons),

@@ -257,6 +257,7 @@ impl Node {
         let mut census = self.upkeep.census().clone();
         (census.leading, census.cached_bytes) = (self.cx.terms.into(), self.cx.cached_bytes as u64);
         let (fetches, blocking_reads) = self.cx.engine.reads();
+        let saved_bytes = self.cx.engine.bytes_written();
         Status {
             member: self.cx.me,
             phase: self.cx.phase.clone(),
@@ -265,7 +266,7 @@ impl Node {
             lacks_catalog: self.boot_check.lacks_catalog(),
             peers: self.cx.peers.watched().collect(),
             census,
-            totals: Totals { fetches, blocking_reads, ..self.cx.totals.clone() },
+            totals: Totals { saved_bytes, fetches, blocking_reads, ..self.cx.totals.clone() },
         }
     }
 
