@@ -22,13 +22,17 @@ pub(crate) struct Charter<'a> {
     pub(crate) horizon_ms: u64,
     /// The zone with which the generation before was lost. This one then begins with a restore.
     pub(crate) lost_with: Option<&'a str>,
+    /// If the name was watched while it was absent, the generation keeps its changes from the start,
+    /// until this time at least. Otherwise this is zero.
+    pub(crate) keep_changes_until_ms: u64,
 }
 
 impl<'a> Charter<'a> {
     /// For a name that has never been used.
     pub(crate) fn new(address: &'a Address) -> Self {
         let (keyspace, name) = (address.keyspace(), address.name());
-        Self { keyspace, name, version: Version(0), horizon_ms: 0, lost_with: None }
+        let (version, horizon_ms, keep_changes_until_ms) = (Version(0), 0, 0);
+        Self { keyspace, name, version, horizon_ms, lost_with: None, keep_changes_until_ms }
     }
 
     /// Frames are checked for this when they are decoded, so a floor always has one.
@@ -51,7 +55,8 @@ impl<'a> Charter<'a> {
     pub(crate) fn first_state(&self) -> State {
         match self.lost_with {
             Some(_) => State::awaiting_restore(self.version, self.horizon_ms),
-            None => State::new(self.version, self.horizon_ms),
+            None => State::new(self.version, self.horizon_ms)
+                .keeping_changes(self.keep_changes_until_ms),
         }
     }
 }

@@ -180,7 +180,7 @@ impl Cluster {
 
     /// Tries at the survivors until it succeeds, and keeps no history. `None` means that an earlier
     /// attempt has finished the restore.
-    fn ask_system(
+    pub fn ask_system(
         &mut self,
         address: &Address,
         operation: impl Fn(&mut Self) -> Operation,

@@ -56,6 +56,35 @@ async fn writes_and_a_watch_outlive_a_pause_a_move_and_a_kill() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_reader_that_watches_absent_names_creates_none_and_misses_no_first_write() {
+    let cluster = TestCluster::running(1, &[]);
+    let (writer, reader) = (cluster.client().await, cluster.client().await);
+    let token = cluster.run("token create reader --access read");
+    reader.set_token(token["secret"].as_str().unwrap()).unwrap();
+    let partitions: Vec<_> =
+        (0..100).map(|it| reader.partition("local", format!("m{it}"))).collect();
+    let mut watches: Vec<_> = partitions.iter().map(|partition| partition.watch("")).collect();
+    for opened in patiently(join_all(watches.iter_mut().map(|watch| watch.next()))).await {
+        assert_eq!(opened.unwrap().through, 0);
+    }
+    for partition in &partitions {
+        assert_eq!(partition.locate().await.unwrap_err().reason(), Reason::NoSuchPartition);
+    }
+
+    for value in ["first", "second"] {
+        writer.partition("local", "m0").put("key", value).await.unwrap();
+    }
+    let mut versions = Vec::new();
+    while versions.len() < 2 {
+        let changes = patiently(watches[0].next()).await.unwrap().changes;
+        versions.extend(changes.iter().map(|change| change.version));
+    }
+    assert_eq!(versions, [1, 2]);
+    // A backup lists the directory, which now holds watch markers besides its entries.
+    cluster.run("backup create local --to $OUT/backup");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_flood_is_refused_retryably_and_nothing_refused_is_applied() {
     let cluster = TestCluster::running(1, &[]);
     let partition = cluster.client().await.partition("local", "flooded");

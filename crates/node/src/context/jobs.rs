@@ -1,6 +1,7 @@
 //! The requests that this node owes an answer to.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use edgeward_paxos::{Ballot, PartitionId};
 use edgeward_topology::NodeId;
@@ -65,6 +66,8 @@ pub(crate) enum Errand {
     Vouch(u64),
     /// Reads the catalog, which lacks something that a request names.
     Recheck,
+    /// Writes the marker which says that somebody watches an absent name.
+    MarkWatched,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -90,6 +93,20 @@ pub(crate) struct Jobs {
 }
 
 impl Job {
+    pub(crate) fn timeout(&self) -> Duration {
+        timeout(&self.request)
+    }
+
+    pub(crate) fn arrived_at(&self) -> Instant {
+        Instant(self.deadline.0 - self.timeout().as_micros() as u64)
+    }
+
+    /// Has the router treat it as a new request at `until`.
+    pub(crate) fn start_over_at(&mut self, until: Instant) {
+        (self.place, self.heard_of) = (Place::Resting { until }, Ballot::default());
+        (self.misses, self.searches, self.has_waited) = (0, 0, false);
+    }
+
     pub(crate) fn may_forward(&self) -> bool {
         !matches!(self.asker, Asker::Peer { relay: false, .. })
     }
@@ -108,7 +125,7 @@ impl Jobs {
         self.bytes += request.size();
         self.table.insert(Job {
             asker,
-            deadline: now + ms(request.timeout_ms.min(MAX_TIMEOUT_MS).into()),
+            deadline: now + timeout(&request),
             request,
             place: Place::Held,
             doubts: 0,
@@ -147,4 +164,8 @@ impl Jobs {
     pub(crate) fn select(&self, test: impl Fn(&Job) -> bool) -> Vec<JobKey> {
         self.table.iter().filter(|(_, job)| test(job)).map(|(key, _)| key).collect()
     }
+}
+
+fn timeout(request: &Request) -> Duration {
+    ms(request.timeout_ms.min(MAX_TIMEOUT_MS).into())
 }

@@ -34,7 +34,7 @@ use copies::Copies;
 use failover::Vigil;
 pub(crate) use table::Partitions;
 use term::Term;
-pub(crate) use watch::WATCH_WAIT;
+pub(crate) use watch::{KEEP_CHANGES_MS, WATCH_WAIT};
 
 use crate::charter::Charter;
 use crate::context::{Context, Index};

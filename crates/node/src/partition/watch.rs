@@ -15,7 +15,7 @@ use crate::{Answer, Failure, Instant, Operation};
 /// How long a watcher waits for a change before it is answered with none.
 pub(crate) const WATCH_WAIT: Duration = ms(5000);
 /// Changes are kept this long after a watcher was last seen, and at least half of it.
-const KEEP_CHANGES_MS: u64 = 120_000;
+pub(crate) const KEEP_CHANGES_MS: u64 = 120_000;
 /// Counted apart from other requests: watchers wait by design, and must not keep writes out.
 const MAX_WATCHERS: usize = 16_384;
 

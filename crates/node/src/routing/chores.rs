@@ -24,7 +24,7 @@ pub(super) fn do_chore(chore: Chore, partition: &mut Partition, cx: &mut Context
             let ballot = floor.ballot;
             if let Some(charter) = partition.next_charter(cx) {
                 let entry = vacancy::after(ballot, &charter);
-                directory::begin(Errand::Vacate, &address, &entry, cx);
+                directory::begin(Errand::Vacate, &address, &entry, None, cx);
             }
         }
     }

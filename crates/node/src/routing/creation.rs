@@ -4,8 +4,10 @@ use edgeward_paxos::Floor;
 use edgeward_topology::NodeId;
 
 use super::directory::{self, Entry};
+use crate::charter::Charter;
 use crate::context::{Asker, Context, JobKey};
 use crate::frame::Pace;
+use crate::partition::KEEP_CHANGES_MS;
 use crate::placement::{Placer, too_few_nodes};
 use crate::{Failure, Operation};
 
@@ -20,6 +22,7 @@ pub(super) enum Creation {
 pub(super) fn plan_creation(
     key: JobKey,
     vacancy: Option<&Floor>,
+    is_watched: bool,
     cx: &mut Context,
 ) -> Result<Creation, Failure> {
     let job = cx.jobs.get(key).expect("the caller has just seen it");
@@ -37,10 +40,12 @@ pub(super) fn plan_creation(
         return Ok(Creation::At(leader));
     }
     let configuration = placer.configure(leader).ok_or_else(too_few_nodes)?;
-    let floor = match vacancy {
+    let mut floor = match vacancy {
         Some(vacancy) => directory::next_floor(vacancy, configuration.clone()),
         None => directory::first_floor(address, configuration.clone()),
     };
+    let keep_changes_until_ms = if is_watched { cx.agreed_ms() + KEEP_CHANGES_MS } else { 0 };
+    floor.charter = Charter { keep_changes_until_ms, ..Charter::of(&floor) }.encode();
     // If it named disks that are gone, nobody could be elected, and the name would have to wait.
     let mut undecided = configuration.members().to_vec();
     undecided.retain(|member| cx.peers.is_undecided(member.node));

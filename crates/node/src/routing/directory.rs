@@ -17,6 +17,9 @@ use crate::context::{Asker, Context, Errand};
 use crate::frame::Hint;
 use crate::{Address, Operation, Request, SYSTEM_KEYSPACE};
 
+pub(super) const UNREACHABLE: &str = "the directory cannot be reached";
+/// The place of the test for a watch marker among the conditions of [`begin`].
+pub(super) const UNWATCHED_CONDITION: u32 = 1;
 const ERRAND_TIMEOUT_MS: u32 = 3000;
 /// An entry starts with its ballot in big-endian, so that a condition can compare two.
 const BALLOT_BYTES: usize = 18;
@@ -60,13 +63,22 @@ pub(super) fn look_up(errand: Errand, address: &Address, cx: &mut Context) {
     send(errand, address, Operation::Read(Read::Get { key }), cx);
 }
 
-/// Puts the first floor of a generation, unless that generation has begun already.
-pub(super) fn begin(errand: Errand, address: &Address, entry: &Entry, cx: &mut Context) {
+/// Puts the first floor of a generation, unless that generation has begun already, or the
+/// further condition fails.
+pub(super) fn begin(
+    errand: Errand,
+    address: &Address,
+    entry: &Entry,
+    unwatched: Option<Condition>,
+    cx: &mut Context,
+) {
     let test = match entry.floor.ballot.generation {
         0 => Test::Absent,
         _ => Test::Value(Compare::Less, sortable(entry.floor.ballot).into()),
     };
-    write(errand, address, put_if(address, Some(test), entry), cx);
+    let is_free = Condition { key: key(address.id()), test };
+    let conditions = [is_free].into_iter().chain(unwatched).collect();
+    write(errand, address, put(address, conditions, entry), cx);
 }
 
 pub(super) fn publish(address: &Address, entry: &Entry, cx: &mut Context) {
@@ -82,8 +94,12 @@ pub(super) fn home(address: &Address, topology: &Topology) -> Option<Address> {
     if **address.keyspace() == *SYSTEM_KEYSPACE {
         return Some(Address::root()).filter(|root| root != address);
     }
-    let partitions = u64::from(topology.file().directory_partitions);
-    Some(Address::directory((address.id().1 % partitions) as u16))
+    Some(Address::directory(home_number(address.id(), topology)))
+}
+
+/// The number of the directory partition that holds the entry of a client's partition.
+pub(super) fn home_number(id: PartitionId, topology: &Topology) -> u16 {
+    (id.1 % u64::from(topology.file().directory_partitions)) as u16
 }
 
 /// The first floors of the root and the directory, which every node works out alike: those whose
@@ -148,9 +164,12 @@ pub(super) fn key(id: PartitionId) -> Bytes {
 }
 
 pub(super) fn put_if(address: &Address, test: Option<Test>, entry: &Entry) -> Body {
-    let key = key(address.id());
-    let conditions = test.map(|test| Condition { key: key.clone(), test }).into_iter().collect();
-    let actions = vec![Action::Put { key, value: entry.encode(), ttl_ms: None }];
+    let condition = test.map(|test| Condition { key: key(address.id()), test });
+    put(address, condition.into_iter().collect(), entry)
+}
+
+fn put(address: &Address, conditions: Vec<Condition>, entry: &Entry) -> Body {
+    let actions = vec![Action::Put { key: key(address.id()), value: entry.encode(), ttl_ms: None }];
     let write = Write::Transaction(Transaction { conditions, actions });
     Body::encode(&write).expect("an entry is within the limits")
 }

@@ -5,6 +5,7 @@
 //! searches: first its own zone's registrars, then the directory, which may be far away.
 
 mod abandoned;
+mod absent_watches;
 mod chores;
 mod creation;
 mod directory;
@@ -20,6 +21,7 @@ use edgeward_paxos::{Floor, PartitionId};
 use edgeward_topology::NodeId;
 use slotmap::{Key, KeyData};
 
+use absent_watches::AbsentWatches;
 pub(crate) use directory::founding_floors;
 use hints::Hints;
 use recheck::Recheck;
@@ -46,6 +48,7 @@ pub(crate) struct Router {
     hint_checks: Pacer,
     searches: BTreeMap<PartitionId, Search>,
     recheck: Recheck,
+    absent_watches: AbsentWatches,
 }
 
 impl Router {
@@ -57,6 +60,7 @@ impl Router {
             hint_checks,
             searches: BTreeMap::new(),
             recheck: Recheck::default(),
+            absent_watches: AbsentWatches::default(),
         }
     }
 

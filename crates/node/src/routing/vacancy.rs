@@ -6,8 +6,10 @@
 //! creates the generation after it, wherever the writer is.
 
 use bytes::Bytes;
-use edgeward_paxos::{Ballot, Configuration, Floor, Member};
-use edgeward_store::{Body, Compare, Finding, Found, Item, Read, Rejection, Test, Version};
+use edgeward_paxos::{Ballot, Configuration, Floor, Member, PartitionId};
+use edgeward_store::{
+    Body, Changes, Compare, Finding, Found, Item, Read, Rejection, Test, Version,
+};
 use edgeward_topology::Topology;
 
 use super::directory::{self, Entry};
@@ -36,7 +38,12 @@ impl Listing {
         Some((directory::home(address, topology)?, directory::key(address.id())))
     }
 
-    /// Reads one key of a directory partition.
+    /// Whether this key of a directory partition is an entry. The others are watch markers.
+    pub fn is_entry(item: &Item) -> bool {
+        item.key.len() == size_of::<PartitionId>()
+    }
+
+    /// Reads one entry of a directory partition.
     pub fn decode(item: &Item) -> Option<Self> {
         let Entry { floor, .. } = Entry::decode(&item.value)?;
         let members = floor.configuration.members().iter().copied();
@@ -95,8 +102,13 @@ pub(super) fn answer(
             let why = format!("it was lost with zone {zone}, and has yet to be restored");
             return Some(Err(Failure::Unavailable(why)));
         }
-        Operation::Write { .. } | Operation::Changes { .. } | Operation::Create { .. } => {
-            return None;
+        Operation::Write { .. } | Operation::Create { .. } => return None,
+        Operation::Changes { after, .. } if *after < version => {
+            return Some(Err(Failure::Rejected(Rejection::ChangesGone { oldest: version })));
+        }
+        Operation::Changes { after, .. } => {
+            let through = if *after == Operation::FROM_NOW { version } else { *after };
+            return Some(Ok(Answer::Changes(Changes { changes: Vec::new(), through })));
         }
         Operation::Locate
         | Operation::Move { .. }

@@ -1,5 +1,6 @@
 //! The simulator's tests, in one binary so that they are linked once.
 
+mod absent_watches;
 mod checkpoints;
 mod cold;
 mod copies;

@@ -94,7 +94,7 @@ impl Contents {
         self.digest = xxh3_64(words.map(u64::to_le_bytes).as_flattened());
     }
 
-    fn keep_changes(&mut self, until_ms: u64) {
+    pub(super) fn keep_changes(&mut self, until_ms: u64) {
         if until_ms > self.clock.now_ms {
             let history = self.history.get_or_insert_with(|| Box::new(History::new(self.version)));
             history.until_ms = history.until_ms.max(until_ms);

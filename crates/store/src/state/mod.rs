@@ -71,6 +71,12 @@ impl State {
         Self { contents, ledger: Ledger::default(), torn: false }
     }
 
+    /// The same state, as if [`crate::Command::KeepChanges`] had been applied to it.
+    pub fn keeping_changes(mut self, until_ms: u64) -> Self {
+        self.contents.keep_changes(until_ms);
+        self
+    }
+
     fn parts<'a>(
         &'a mut self,
         pages: &'a mut dyn Pages,

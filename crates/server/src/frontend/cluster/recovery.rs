@@ -57,7 +57,7 @@ impl Recovery {
             unreachable!("a scan gives items");
         };
         let mut entries = Vec::new();
-        for item in &items {
+        for item in items.iter().filter(|item| Listing::is_entry(item)) {
             let listing = decode(item)?;
             let is_retired = listing.members.is_empty() && listing.lost_with.is_none();
             if **listing.address.keyspace() == *keyspace && !is_retired {

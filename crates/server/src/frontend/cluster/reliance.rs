@@ -144,7 +144,7 @@ impl Survey<'_> {
             else {
                 unreachable!("a scan gives items");
             };
-            for item in &items {
+            for item in items.iter().filter(|item| Listing::is_entry(item)) {
                 let Listing { address, members, .. } = recovery::decode(item)?;
                 let concerns =
                     |Member { node, incarnation: Incarnation(it) }| self.concerns(node, it);

@@ -1,0 +1,141 @@
+//! Watches on a name that has no partition.
+
+use edgeward_node::{Address, Answer, Failure, Operation};
+use edgeward_sim::{Cluster, Harm, Plan, Violation};
+use edgeward_store::{Changes, Rejection, Version};
+use edgeward_topology::{NodeId, Tolerance};
+
+const WATCHER: NodeId = NodeId(8);
+
+fn three_zones(partitions: usize) -> Result<Cluster, Violation> {
+    let mut plan = Plan::calm([3, 3, 1], &vec![Tolerance::LOCAL; partitions]);
+    plan.result_ttl_ms = 1500;
+    let mut cluster = Cluster::start(plan)?;
+    cluster.settle().map(|()| cluster)
+}
+
+fn watch(after: Version) -> Operation {
+    Operation::Changes { after, prefix: Default::default() }
+}
+
+fn step(cluster: &mut Cluster, partition: usize, after: Version) -> Result<Changes, Violation> {
+    match cluster.ask(WATCHER, partition, watch(after))? {
+        Ok(Answer::Changes(changes)) => Ok(changes),
+        other => panic!("a watch after {after:?} gave {other:?}"),
+    }
+}
+
+/// Makes three writes, and checks that a watch which had reached `after` is given each of them.
+fn write_and_follow(cluster: &mut Cluster, after: Version) -> Result<(), Violation> {
+    (0..3).try_for_each(|_| cluster.put(0))?;
+    let versions: Vec<_> = step(cluster, 0, after)?.changes.iter().map(|it| it.version.0).collect();
+    assert_eq!(versions, [after.0 + 1, after.0 + 2, after.0 + 3]);
+    Ok(())
+}
+
+fn records(cluster: &Cluster) -> usize {
+    cluster.all().iter().filter_map(|it| cluster.node(it)).map(|it| it.replicas().count()).sum()
+}
+
+fn directory_bytes(cluster: &mut Cluster) -> Result<u64, Violation> {
+    let mut bytes = 0;
+    for number in
+        0..cluster.node(WATCHER).expect("it runs").catalog().topology.file().directory_partitions
+    {
+        match cluster.ask_system(&Address::directory(number), |_| Operation::Locate)? {
+            Some(Answer::Located(location)) => bytes += location.bytes,
+            other => panic!("the directory gave {other:?}"),
+        }
+    }
+    Ok(bytes)
+}
+
+#[test]
+fn watching_absent_names_leaves_nothing_behind() -> Result<(), Violation> {
+    let mut cluster = three_zones(40)?;
+    let before = records(&cluster);
+    for partition in 0..40 {
+        let through = step(&mut cluster, partition, Operation::FROM_NOW)?.through;
+        assert_eq!(through, Version(0));
+    }
+    assert_eq!(step(&mut cluster, 0, Version(0))?.changes, []);
+    assert_eq!(records(&cluster), before);
+    assert!(directory_bytes(&mut cluster)? > 0);
+    cluster.wait(125_000)?;
+    assert_eq!(directory_bytes(&mut cluster)?, 0);
+    cluster.finish()
+}
+
+#[test]
+fn a_watch_is_given_the_first_writes_although_every_node_has_restarted() -> Result<(), Violation> {
+    let mut cluster = three_zones(1)?;
+    let after = step(&mut cluster, 0, Operation::FROM_NOW)?.through;
+    cluster.inflict_for(Harm::PowerCut.on(cluster.all()), 500);
+    cluster.wait(5000)?;
+    write_and_follow(&mut cluster, after)?;
+    cluster.finish()
+}
+
+#[test]
+fn a_watch_that_outlasts_its_first_marker_misses_nothing() -> Result<(), Violation> {
+    let mut cluster = three_zones(1)?;
+    let after = step(&mut cluster, 0, Operation::FROM_NOW)?.through;
+    for _ in 0..10 {
+        cluster.wait(20_000)?;
+        assert_eq!(step(&mut cluster, 0, after)?.through, after);
+    }
+    write_and_follow(&mut cluster, after)?;
+    cluster.finish()
+}
+
+/// The creation begins before the watch, after it, or between its lookup and its marker.
+#[test]
+fn a_watch_that_races_a_creation_misses_nothing() -> Result<(), Violation> {
+    for lead_ms in (0..400).step_by(10) {
+        let mut cluster = three_zones(1)?;
+        let put = cluster.draw_put(0);
+        cluster.inflict_for(Harm::Pause.on(NodeId(0)), lead_ms);
+        cluster.start_asking(NodeId(0), 0, put);
+        let after = step(&mut cluster, 0, Operation::FROM_NOW)?.through;
+        cluster.wait(1000)?;
+        cluster.put(0)?;
+        assert_eq!(step(&mut cluster, 0, after)?.changes[0].version.0, after.0 + 1);
+        cluster.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_waiting_step_ends_with_the_write_that_creates_the_partition() -> Result<(), Violation> {
+    let mut cluster = three_zones(1)?;
+    let after = step(&mut cluster, 0, Operation::FROM_NOW)?.through;
+    let put = cluster.draw_put(0);
+    cluster.inflict_for(Harm::Pause.on(NodeId(0)), 200);
+    cluster.start_asking(NodeId(0), 0, put);
+    assert_eq!(step(&mut cluster, 0, after)?.changes.len(), 1);
+    cluster.finish()
+}
+
+#[test]
+fn a_watch_on_a_retired_name_goes_on_from_its_last_version() -> Result<(), Violation> {
+    let mut cluster = three_zones(1)?;
+    cluster.put(0)?;
+    cluster.delete(0)?;
+    cluster.wait(5000)?;
+    let after = step(&mut cluster, 0, Operation::FROM_NOW)?.through;
+    assert_eq!(step(&mut cluster, 0, after)?.through, Version(2));
+    let gone = Failure::Rejected(Rejection::ChangesGone { oldest: after });
+    assert_eq!(cluster.ask(WATCHER, 0, watch(Version(1)))?, Err(gone));
+    assert!(cluster.holders(0).is_empty());
+    write_and_follow(&mut cluster, after)?;
+    cluster.finish()
+}
+
+#[test]
+fn a_partition_that_nobody_watched_keeps_no_changes() -> Result<(), Violation> {
+    let mut cluster = three_zones(1)?;
+    cluster.put(0)?;
+    let gone = Failure::Rejected(Rejection::ChangesGone { oldest: Version(1) });
+    assert_eq!(cluster.ask(WATCHER, 0, watch(Version(0)))?, Err(gone));
+    cluster.finish()
+}
