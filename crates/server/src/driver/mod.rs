@@ -218,8 +218,7 @@ impl Driver {
     async fn sit_out_window(&mut self) {
         while let Some(end_us) = self.window.end_us(now_us()) {
             let until_us = end_us.min(self.next_release_us().unwrap_or(u64::MAX));
-            self.window.plan_nap(until_us);
-            std::future::poll_fn(|cx| self.alarm.poll_until(cx, until_us)).await;
+            self.window.nap_until(&mut self.alarm, until_us).await;
             self.release_frames(now_us());
         }
     }

@@ -3,12 +3,13 @@
 //! Merely putting the flush off would save little, since each packet would still wake the thread.
 //! So the whole thread sleeps, deaf to its sockets, once it has nothing left to do.
 
+use std::future::poll_fn;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use edgeward_link::{TICK_US, now_us};
+use edgeward_link::{Alarm, TICK_US, now_us};
 
 pub(crate) struct Window {
     length_us: u64,
@@ -62,14 +63,23 @@ impl Window {
         (self.mean_gap_us < 2 * self.length_us).then(end_us).filter(|end_us| now_us < *end_us)
     }
 
-    /// Makes the thread sleep until then, as soon as it has nothing left to do.
-    pub(super) fn plan_nap(&self, until_us: u64) {
+    /// Makes the thread sleep until then, as soon as it has nothing left to do. The sockets have
+    /// been polled when this returns.
+    pub(super) async fn nap_until(&self, alarm: &mut Alarm, until_us: u64) {
         self.nap_until_us.store(until_us, Relaxed);
+        poll_fn(|cx| alarm.poll_until(cx, until_us)).await;
+        // If another thread woke this task during the nap, tokio has skipped its poll of the
+        // sockets, and their input would wait through a second nap. A yield forces that poll.
+        tokio::task::yield_now().await;
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::io::Write;
+    use std::sync::OnceLock;
+    use std::task::Waker;
+
     use super::*;
 
     fn wait_after_turns(length_us: u64, gap_us: u64) -> Option<u64> {
@@ -83,5 +93,39 @@ mod tests {
         assert_eq!(wait_after_turns(500, 100), Some(500));
         assert_eq!(wait_after_turns(500, 5000), None);
         assert_eq!(wait_after_turns(0, 1), None);
+    }
+
+    #[test]
+    fn input_from_during_a_nap_is_seen_after_it_even_if_the_disk_woke_the_task() {
+        let window = Window::new(Duration::from_millis(1));
+        let (far, near) = std::os::unix::net::UnixStream::pair().unwrap();
+        let task = Arc::new(OnceLock::<Waker>::new());
+        let (nap, until_us, napper) = (window.nap(), window.nap_until_us.clone(), task.clone());
+        let eventful_nap = move || {
+            if until_us.load(Relaxed) > 0 {
+                (&far).write_all(b"request").unwrap();
+                let waker = napper.get().unwrap().clone();
+                std::thread::spawn(|| waker.wake()).join().unwrap();
+            }
+            nap();
+        };
+        let mut runtime = tokio::runtime::Builder::new_multi_thread();
+        let runtime = runtime.worker_threads(1).enable_all().on_thread_park(eventful_nap).build();
+        let runtime = runtime.unwrap();
+        let driver = runtime.spawn(async move {
+            near.set_nonblocking(true).unwrap();
+            let socket = tokio::net::UnixStream::from_std(near).unwrap();
+            task.set(poll_fn(|cx| cx.waker().clone().into()).await).unwrap();
+            let mut alarm = Alarm::new().unwrap();
+            // On a busy host a nap may be over before it begins, and then nothing was sent.
+            loop {
+                window.nap_until(&mut alarm, now_us() + 1000).await;
+                if window.nap_until_us.load(Relaxed) == 0 {
+                    // This reads only if the runtime has seen that the socket is ready.
+                    return socket.try_read(&mut [0; 16]).is_ok();
+                }
+            }
+        });
+        assert!(runtime.block_on(driver).unwrap());
     }
 }
