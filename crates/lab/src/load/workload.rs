@@ -76,7 +76,8 @@ pub(super) fn write(plan: &Plan, number: u32, rng: &mut SmallRng) -> Draft {
     match rng.random_range(0..100) {
         0..50 => put_to(popular_key(plan, number, rng), game_value(rng)),
         50..75 => transfer(rng),
-        75..90 => Draft::single(Action::Add(rng.random_range(COUNTERS), rng.random_range(1..100))),
+        75..85 => Draft::single(count(rng)),
+        85..90 => count_and_read(popular_key(plan, number, rng), rng),
         _ => Draft::single(Action::Delete(popular_key(plan, number, rng))),
     }
 }
@@ -122,6 +123,16 @@ fn transfer(rng: &mut SmallRng) -> Draft {
     let enough = Condition { key: from, test: Test::Integer(Compare::GreaterOrEqual, count) };
     let actions = [Action::Add(from, -count), Action::Add(to, count)];
     Draft { conditions: vec![enough], actions: actions.map(|add| (add, Bytes::new())).into() }
+}
+
+fn count(rng: &mut SmallRng) -> Action {
+    Action::Add(rng.random_range(COUNTERS), rng.random_range(1..100))
+}
+
+/// Every replica must remember the value that this reads, as part of its result.
+fn count_and_read(key: Key, rng: &mut SmallRng) -> Draft {
+    let actions = [count(rng), Action::Get(key)].map(|action| (action, Bytes::new()));
+    Draft { conditions: Vec::new(), actions: actions.into() }
 }
 
 fn put(key: Key, value: Bytes) -> (Action, Bytes) {
