@@ -46,4 +46,4 @@ open is a leader whose clock is over a day slow, on a partition that has seen no
 
 A partition that goes quiet keeps its last 2 minutes of results on disk until its next command and
 seal. Results do not count toward a partition's size limit, and a transaction's result includes what
-it read, up to 1 MiB.
+it read, up to 1 MiB. That turned out to be a fault, which [a budget](result-budget.md) has since mended.
