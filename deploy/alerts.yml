@@ -51,6 +51,27 @@ groups:
         annotations:
           summary: "The disk of {{ $labels.instance }} finishes no writes"
           description: "Check the device. Replace it with an empty one if need be."
+      - alert: EdgewardClockWrong
+        expr: abs(edgeward_clock_error_milliseconds) > 2000
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "The clock of {{ $labels.instance }} differs from the time that most zones agree on"
+          description: "Mend its time service. The cluster ignores the clock unless most zones go wrong too."
+      - alert: EdgewardTimeNotAgreed
+        expr: edgeward_agreed_time_seconds == 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has not learned the time from most zones since it started"
+          description: "Nothing expires in the partitions that it leads. Check the links between zones, and their clocks."
+      - alert: EdgewardAgreedTimeWrong
+        expr: abs((edgeward_agreed_time_seconds > 0) - timestamp(edgeward_agreed_time_seconds)) > 30
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "The agreed time at {{ $labels.instance }} differs from the monitoring server's"
+          description: "Either that server's clock is wrong, or those of most zones are, and keys and tokens expire at the wrong time. Mend the clocks; nothing needs a restart."
       - alert: EdgewardDiskSetAside
         expr: edgeward_disks_set_aside_total > 0
         for: 0m

@@ -30,6 +30,7 @@ why we chose as we did, what failed, and what we guessed wrong.
 - [Pages and hashing](pages-and-hashing.md): a head, and pages named by their hash.
 - [Request results](request-results.md): remembering millions of writes, so that none applies twice.
 - [A budget for results](result-budget.md): bounding what transactions read, which every replica must remember.
+- [The agreed time](agreed-time.md): why one zone's wrong clocks change nothing, and what a partition must remember forgetting.
 - [Changes and expiry](changes-and-expiry.md): watches and lifetimes that cost nothing until they are used.
 - [Watching a name that has no partition](absent-watches.md): leaving nothing behind, and missing no first write.
 

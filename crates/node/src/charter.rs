@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use edgeward_paxos::{Blob, Configuration, Floor};
-use edgeward_store::{State, Version};
+use edgeward_store::{Retention, State, Version};
 use edgeward_topology::NodeId;
 use serde::{Deserialize, Serialize};
 
@@ -18,8 +18,8 @@ pub(crate) struct Charter<'a> {
     pub(crate) name: &'a [u8],
     /// Versions carry on from the generation before.
     pub(crate) version: Version,
-    /// Request IDs from before this may have been applied by an earlier generation.
-    pub(crate) horizon_ms: u64,
+    /// The request IDs that an earlier generation may have applied.
+    pub(crate) retention: Retention,
     /// The zone with which the generation before was lost. This one then begins with a restore.
     pub(crate) lost_with: Option<&'a str>,
     /// If the name was watched while it was absent, the generation keeps its changes from the start,
@@ -31,8 +31,8 @@ impl<'a> Charter<'a> {
     /// For a name that has never been used.
     pub(crate) fn new(address: &'a Address) -> Self {
         let (keyspace, name) = (address.keyspace(), address.name());
-        let (version, horizon_ms, keep_changes_until_ms) = (Version(0), 0, 0);
-        Self { keyspace, name, version, horizon_ms, lost_with: None, keep_changes_until_ms }
+        let (version, retention, keep_changes_until_ms) = (Version(0), Retention::default(), 0);
+        Self { keyspace, name, version, retention, lost_with: None, keep_changes_until_ms }
     }
 
     /// Frames are checked for this when they are decoded, so a floor always has one.
@@ -54,8 +54,8 @@ impl<'a> Charter<'a> {
 
     pub(crate) fn first_state(&self) -> State {
         match self.lost_with {
-            Some(_) => State::awaiting_restore(self.version, self.horizon_ms),
-            None => State::new(self.version, self.horizon_ms)
+            Some(_) => State::awaiting_restore(self.version, self.retention.clone()),
+            None => State::new(self.version, self.retention.clone())
                 .keeping_changes(self.keep_changes_until_ms),
         }
     }

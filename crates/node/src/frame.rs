@@ -11,6 +11,7 @@ use edgeward_store::PageId;
 use edgeward_topology::NodeId;
 use serde::{Deserialize, Serialize};
 
+use crate::agreed_time::TimeReply;
 use crate::charter::Charter;
 use crate::{Catalog, Reason, Request, Response};
 
@@ -61,7 +62,6 @@ pub(crate) struct Header {
     pub(crate) deaf: bool,
     /// Set if it has heard from the receiver in the last few seconds.
     pub(crate) hears: bool,
-    pub(crate) unix_ms: u64,
     pub(crate) edition: u64,
     /// The number under which its disk is enrolled, and the checksum of its roster.
     pub(crate) enrolment: u64,
@@ -153,6 +153,13 @@ pub(crate) enum Parcel {
     Scrub(PartitionId, Box<Scrub>),
     /// To a peer whose roster differs.
     Roster(Vec<Enrolment>),
+    /// Asks for the receiver's time. It carries the sender's monotonic clock, in microseconds.
+    TimeRequest(u64),
+    /// The answer, for the process with this `life`.
+    TimeReply {
+        life: u32,
+        reply: Box<TimeReply>,
+    },
 }
 
 /// A trial vote, which changes nothing on disk.
@@ -290,9 +297,11 @@ impl Frame {
         self.header.from.node
     }
 
-    /// Whether it carries nothing but the news that its sender is alive.
+    /// Whether it carries nothing but the news that its sender is alive, and the time.
     pub fn is_beat(&self) -> bool {
-        self.parcels.is_empty()
+        self.parcels
+            .iter()
+            .all(|it| matches!(it, Parcel::TimeRequest(_) | Parcel::TimeReply { .. }))
     }
 
     /// The protocol's messages in it, for traces.

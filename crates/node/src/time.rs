@@ -3,6 +3,9 @@
 use std::ops::{Add, Sub};
 use std::time::Duration;
 
+/// A wall clock that reads more is taken to read this, which leaves room to add to it.
+pub(crate) const LATEST_MS: u64 = 1 << 48;
+
 /// A reading of a clock that never goes back, in microseconds since the process started.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Instant(pub u64);
@@ -12,7 +15,7 @@ pub struct Instant(pub u64);
 pub struct Now {
     /// For timeouts.
     pub instant: Instant,
-    /// Milliseconds since 1970, for expiry. It may be wrong, and may jump.
+    /// Milliseconds since 1970: this node's vote on the agreed time. It may be wrong, and may jump.
     pub unix_ms: u64,
 }
 

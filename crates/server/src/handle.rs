@@ -56,13 +56,18 @@ pub(crate) struct Credit {
     pub(crate) bytes: OwnedSemaphorePermit,
 }
 
+const NOT_AGREED: i64 = i64::MIN;
+
 pub(crate) struct Shared {
     pub(crate) me: NodeId,
     pub(crate) catalog: watch::Sender<Arc<Catalog>>,
     pub(crate) status: watch::Sender<Option<Arc<Status>>>,
     pub(crate) stopping: watch::Sender<bool>,
     pub(crate) ready: AtomicBool,
+    /// The error that fault injection adds to the wall clock.
     pub(crate) clock_offset_ms: AtomicI64,
+    /// Added to the monotonic clock, this gives the agreed time. It is [`NOT_AGREED`] at first.
+    agreed_offset_ms: AtomicI64,
     pub(crate) metrics: Metrics,
     pub(crate) activity: Activity,
     weight: AtomicUsize,
@@ -78,6 +83,7 @@ impl NodeHandle {
             stopping: watch::Sender::new(false),
             ready: AtomicBool::new(false),
             clock_offset_ms: AtomicI64::new(0),
+            agreed_offset_ms: AtomicI64::new(NOT_AGREED),
             metrics: Metrics::default(),
             activity: Activity::default(),
             weight: AtomicUsize::new(0),
@@ -144,9 +150,14 @@ impl NodeHandle {
         self.shared.ready.load(Relaxed)
     }
 
-    /// The wall clock as the node sees it, in milliseconds since 1970.
+    /// The agreed time in milliseconds since 1970, or this machine's until there is one.
     pub fn unix_ms(&self) -> u64 {
         self.shared.unix_ms()
+    }
+
+    /// Whether [`Self::unix_ms`] is the time that most zones agree on.
+    pub(crate) fn has_agreed_time(&self) -> bool {
+        self.shared.agreed_offset_ms.load(Relaxed) != NOT_AGREED
     }
 
     /// Resolves once the node has left, and connections should finish what they owe and close.
@@ -184,6 +195,15 @@ impl NodePort {
             self.shared.activity.note_totals(&status.totals, edgeward_link::now_us());
         }
         self.shared.status.send_replace(status.map(Arc::new));
+    }
+
+    /// Tells the handle's holders the agreed time, as of `now_us` on the monotonic clock.
+    pub fn publish_time(&self, agreed_ms: u64, now_us: u64) {
+        let offset_ms = agreed_ms as i64 - (now_us / 1000) as i64;
+        // Every request reads it, so a store that changes nothing would still cost them a miss.
+        if self.shared.agreed_offset_ms.load(Relaxed) != offset_ms {
+            self.shared.agreed_offset_ms.store(offset_ms, Relaxed);
+        }
     }
 
     /// Counts an event for the handle's holders.
@@ -226,7 +246,16 @@ impl Shared {
         }
     }
 
-    pub(crate) fn unix_ms(&self) -> u64 {
+    fn unix_ms(&self) -> u64 {
+        self.agreed_ms().unwrap_or_else(|| self.wall_ms())
+    }
+
+    fn agreed_ms(&self) -> Option<u64> {
+        let offset_ms = Some(self.agreed_offset_ms.load(Relaxed)).filter(|it| *it != NOT_AGREED)?;
+        Some((edgeward_link::now_us() / 1000).saturating_add_signed(offset_ms))
+    }
+
+    pub(crate) fn wall_ms(&self) -> u64 {
         let real = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
         (real.as_millis() as u64).saturating_add_signed(self.clock_offset_ms.load(Relaxed))
     }

@@ -74,6 +74,8 @@ pub(crate) struct Metrics {
     pub(crate) disk_free_bytes: Gauge,
     pub(crate) disk_low: Gauge,
     pub(crate) certificate_expiry: Gauge,
+    agreed_time: Gauge,
+    clock_error: Gauge,
     collect: Seconds,
     zones: Zones,
     moves: Labelled,
@@ -89,6 +91,11 @@ pub(crate) struct Metrics {
 }
 
 impl Metrics {
+    pub(crate) fn note_time(&self, agreed_ms: Option<u64>, wall_ms: u64) {
+        self.agreed_time.set(agreed_ms.map_or(0, |it| it as i64 / 1000));
+        self.clock_error.set(agreed_ms.map_or(0, |it| wall_ms as i64 - it as i64));
+    }
+
     pub(crate) fn count(&self, event: &Event) {
         match *event {
             Event::Elected { first: true, .. } => _ = self.first_elections.inc(),
@@ -188,6 +195,12 @@ impl Metrics {
             ("disk_free_bytes", "Room left on the data folder's disk", &self.disk_free_bytes),
             ("disk_low", "Whether that is too little", &self.disk_low),
             ("certificate_expiry_seconds", "As a Unix time", &self.certificate_expiry),
+            (
+                "agreed_time_seconds",
+                "As a Unix time, or 0 if zones have not agreed",
+                &self.agreed_time,
+            ),
+            ("clock_error_milliseconds", "This machine's clock less that time", &self.clock_error),
         ];
         for (name, help, gauge) in gauges {
             registry.register(name, help, gauge.clone());

@@ -77,7 +77,8 @@ impl Bench {
         let random = SmallRng::seed_from_u64(1);
         let mut bench = Self { scenario, random, partitions: Vec::new(), writes: 0 };
         for _ in 0..scenario.partitions {
-            let (mut state, mut pages) = (State::new(Version(0), 0), MemoryPages::default());
+            let (mut state, mut pages) =
+                (State::new(Version(0), Retention::default()), MemoryPages::default());
             for key in 0..scenario.keys {
                 state.apply(&bench.command(key, put), &mut pages)?;
             }
@@ -98,7 +99,7 @@ impl Bench {
         let id = RequestId::new(issued_ms, self.random.random());
         let write = write(format!("item/{key:08}").into(), vec![self.random.random(); 200].into());
         let body = Body::encode(&Write::Transaction(write)).expect("it is within the limits");
-        Command::Write { id, body, clock: Clock { now_ms, horizon_ms: now_ms - 120_000 } }.encode()
+        Command::Write { id, body, clock: Clock::agreed(now_ms, 120_000) }.encode()
     }
 
     fn apply_batch(&mut self) -> Result<Duration, Damage> {

@@ -6,14 +6,16 @@ use serde::{Deserialize, Serialize};
 use crate::codec::Cursor;
 use crate::{Body, RequestId};
 
-/// The time, as the leader stamped it on a command. A state keeps the highest it has seen of each
-/// field, and knows no other clock.
+/// The time, as the leader stamped it on a command. A state knows no other clock. The time goes
+/// back when wrong clocks are corrected, but what has expired or been forgotten stays so.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Clock {
     /// In milliseconds since 1970.
     pub now_ms: u64,
-    /// Requests issued before this are never applied, so their results can be forgotten.
+    /// The results of requests that were issued before this are forgotten.
     pub horizon_ms: u64,
+    /// Whether the cluster agrees on `now_ms`. Nothing expires by a time that is only a guess.
+    pub is_agreed: bool,
 }
 
 /// One step of a partition's state.
@@ -29,7 +31,7 @@ pub enum Command {
     /// Somebody is watching: keep changes until the state's clock reaches this time.
     KeepChanges { until_ms: u64 },
     /// A tick, after which the partition is [`crate::Stage::Retired`] if it is deleted, unwatched,
-    /// and has no result at or after the horizon.
+    /// and has forgotten all of its results.
     Retire(Clock),
 }
 
@@ -58,10 +60,10 @@ impl Command {
     }
 
     /// The encoding of a [`Command::Write`] in two pieces, for a caller that keeps the body.
-    pub fn encode_write(id: RequestId, body: &Body, clock: Clock) -> ([u8; 33], &[u8]) {
-        let mut head = [WRITE; 33];
-        head[1..17].copy_from_slice(&clock.encode());
-        head[17..].copy_from_slice(&id.0.to_le_bytes());
+    pub fn encode_write(id: RequestId, body: &Body, clock: Clock) -> ([u8; 34], &[u8]) {
+        let mut head = [WRITE; 34];
+        head[1..18].copy_from_slice(&clock.encode());
+        head[18..].copy_from_slice(&id.0.to_le_bytes());
         (head, &body.0)
     }
 
@@ -80,12 +82,34 @@ impl Command {
 }
 
 impl Clock {
-    fn encode(self) -> [u8; 16] {
-        (u128::from(self.horizon_ms) << 64 | u128::from(self.now_ms)).to_le_bytes()
+    /// The agreed time, in a keyspace that keeps results for `result_ttl_ms`.
+    pub fn agreed(now_ms: u64, result_ttl_ms: u64) -> Self {
+        Self { now_ms, horizon_ms: now_ms.saturating_sub(result_ttl_ms), is_agreed: true }
+    }
+
+    /// The stamp for the write `id`, from a leader whose time is `now_ms`.
+    ///
+    /// The ID shows what the client's clock reads. A result is forgotten only if it is old by both
+    /// clocks, so that leaders who are ahead do not forget what clients may still retry. A leader
+    /// that has no agreed time takes the later of the two, so that a time to live errs on the long
+    /// side and a right ID is not refused as from the future.
+    #[inline]
+    pub fn for_write(id: RequestId, now_ms: u64, is_agreed: bool, result_ttl_ms: u64) -> Self {
+        let horizon_ms = now_ms.min(id.issued_ms()).saturating_sub(result_ttl_ms);
+        let now_ms = if is_agreed { now_ms } else { now_ms.max(id.issued_ms()) };
+        Self { now_ms, horizon_ms, is_agreed }
+    }
+
+    fn encode(self) -> [u8; 17] {
+        let mut bytes = [self.is_agreed.into(); 17];
+        bytes[..8].copy_from_slice(&self.now_ms.to_le_bytes());
+        bytes[8..16].copy_from_slice(&self.horizon_ms.to_le_bytes());
+        bytes
     }
 
     fn decode(cursor: &mut Cursor) -> Option<Self> {
-        Some(Self { now_ms: cursor.u64()?, horizon_ms: cursor.u64()? })
+        let (now_ms, horizon_ms) = (cursor.u64()?, cursor.u64()?);
+        Some(Self { now_ms, horizon_ms, is_agreed: cursor.byte().filter(|it| *it <= 1)? == 1 })
     }
 }
 

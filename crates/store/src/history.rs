@@ -144,7 +144,8 @@ impl History {
         self.size += size - stretch.size;
         (stretch.last, stretch.last_at_ms, stretch.size) = (version, now_ms, size);
         while let Some(old) = self.stretches.pop_front_if(|old| {
-            self.size > MAX_HISTORY_BYTES || now_ms - old.last_at_ms > MAX_HISTORY_AGE_MS
+            self.size > MAX_HISTORY_BYTES
+                || now_ms.saturating_sub(old.last_at_ms) > MAX_HISTORY_AGE_MS
         }) {
             self.oldest = old.last;
             self.size -= old.size;

@@ -26,13 +26,18 @@ pub(crate) struct ReadBudget {
 
 impl ReadBudget {
     /// The most keys and values that the next transaction's gets may return.
-    pub(crate) fn room(&self, horizon_ms: u64) -> usize {
+    pub(crate) fn room(&self) -> usize {
+        self.room_after(0)
+    }
+
+    /// What [`Self::room`] will be after [`Self::forget_before`].
+    pub(crate) fn room_after(&self, horizon_ms: u64) -> usize {
         (MAX_REMEMBERED_READ_BYTES - self.used(horizon_ms)) as usize + FREE_READ_BYTES
     }
 
     /// Charges for a result that is being remembered. The caller has checked that it fits.
     #[inline]
-    pub(crate) fn charge(&mut self, id: RequestId, written: &Written, horizon_ms: u64) {
+    pub(crate) fn charge(&mut self, id: RequestId, written: &Written) {
         let bytes = written.read_bytes().saturating_sub(FREE_READ_BYTES) as u64;
         if bytes == 0 {
             return;
@@ -44,7 +49,7 @@ impl ReadBudget {
             }
             None => self.batches.push(Batch { newest_ms: id.issued_ms(), bytes }),
         }
-        assert!(self.used(horizon_ms) <= MAX_REMEMBERED_READ_BYTES, "a result overran the budget");
+        assert!(self.used(0) <= MAX_REMEMBERED_READ_BYTES, "a result overran the budget");
     }
 
     /// Drops the batches that the horizon has passed.
@@ -57,9 +62,9 @@ impl ReadBudget {
     }
 
     /// When the newest charged ID was issued, if at least one batch's worth is charged.
-    pub(crate) fn newest_ms_if_large(&self, horizon_ms: u64) -> Option<u64> {
+    pub(crate) fn newest_ms_if_large(&self) -> Option<u64> {
         let times = self.batches.iter().map(|batch| batch.newest_ms);
-        if self.used(horizon_ms) >= BATCH_BYTES { times.max() } else { None }
+        if self.used(0) >= BATCH_BYTES { times.max() } else { None }
     }
 
     fn used(&self, horizon_ms: u64) -> u64 {

@@ -3,6 +3,7 @@
 #![allow(clippy::unwrap_used, reason = "helpers of tests are tests too")]
 
 mod clients;
+mod clocks;
 mod cold;
 mod demo;
 mod deploy;

@@ -33,6 +33,7 @@ use storm::Storm;
 use urgency::Lines;
 pub(crate) use urgency::{Places, Urgency};
 
+use crate::agreed_time::AgreedTime;
 use crate::disk::{Engine, Journal, LogRecord};
 use crate::frame::{Hint, Lane, Outcome, Parcel, Position, Reply, Stretch};
 use crate::peers::{Peers, Witnessed};
@@ -62,6 +63,7 @@ pub(crate) struct Context {
     /// The newest edition that a peer has.
     pub(crate) edition_heard: Option<u64>,
 
+    pub(crate) time: AgreedTime,
     pub(crate) peers: Peers,
     pub(crate) lag: Lag,
     pub(crate) witnessed: Witnessed,
@@ -142,7 +144,8 @@ impl Context {
             rng: SmallRng::seed_from_u64(seed),
             catalog: catalog.clone(),
             edition_heard: None,
-            peers: Peers::new(me, clock),
+            time: AgreedTime::new(me.node, clock),
+            peers: Peers::new(me, clock.instant),
             lag: Lag::default(),
             witnessed: Witnessed::default(),
             outbox: Outbox::new(me),
@@ -182,9 +185,9 @@ impl Context {
         self.clock.instant
     }
 
-    /// Milliseconds since 1970, as most of the peers have it.
+    /// Milliseconds since 1970, as most zones have it, or by this node's clock until they answer.
     pub(crate) fn agreed_ms(&self) -> u64 {
-        self.peers.agreed_ms(self.now())
+        self.time.now_ms(self.now())
     }
 
     /// Changed state leaves memory only as fast as the engine takes it, which writes can outrun.

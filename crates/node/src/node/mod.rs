@@ -166,6 +166,7 @@ impl Node {
         let is_checked = self.boot_check.is_done(&self.cx) && self.cx.is_admitted();
         if self.cx.phase == Phase::Checking
             && is_checked
+            && !self.cx.time.is_worth_waiting_for(now.instant)
             && !self.boot_check.awaits_catalog(&self.cx)
         {
             self.cx.phase = Phase::Serving;
@@ -250,6 +251,11 @@ impl Node {
     /// The newest catalog that it knows.
     pub fn catalog(&self) -> &Arc<Catalog> {
         &self.cx.catalog
+    }
+
+    /// The time that most zones agree on, in milliseconds since 1970, once they have answered.
+    pub fn agreed_ms(&self, now: Instant) -> Option<u64> {
+        self.cx.time.is_agreed().then(|| self.cx.time.now_ms(now))
     }
 
     /// Its view of itself.
@@ -359,7 +365,6 @@ impl Node {
             slack_ms: 0,
             deaf: false,
             hears: false,
-            unix_ms: self.cx.clock.unix_ms,
             edition: self.cx.catalog.edition,
             enrolment: self.cx.peers.roster.latest(self.cx.me.node).number,
             roster: self.cx.peers.roster.checksum(),

@@ -78,6 +78,8 @@ impl Partition {
             if expiry_ms != u64::MAX {
                 self.wake(cx.now() + ms((expiry_ms - now_ms).min(60_000)), cx);
             }
+        } else if !cx.time.is_agreed() {
+            self.wake(cx.now() + ms(1000), cx);
         } else if self.may_command() {
             match self.has_state_ready(cx) {
                 true => self.expire_or_retire(now_ms, cx),

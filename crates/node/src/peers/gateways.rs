@@ -50,6 +50,19 @@ impl Peers {
         }
     }
 
+    /// The nodes whose clocks speak for each zone: all of this node's own, and a few of any other.
+    /// Those few are the candidates for its gateway, so most need no new connection.
+    pub(crate) fn timekeepers(&self, topology: &Topology) -> Vec<Vec<NodeId>> {
+        let me = self.me.node;
+        let home = topology.zone(topology.node(me).expect("a node is in its own topology").zone);
+        let place = home.nodes.iter().position(|node| *node == me).unwrap_or(0);
+        let choose = |zone: &Zone| match zone.id == home.id {
+            true => zone.nodes.clone(),
+            false => candidates(zone, place).collect(),
+        };
+        topology.zones().iter().filter(|zone| !zone.nodes.is_empty()).map(choose).collect()
+    }
+
     /// Takes a relayed frame for a node of another zone one step on, as an exit.
     pub(crate) fn pass_out(&mut self, to: NodeId, lane: Lane, parcel: Parcel) {
         self.send(self.way_to(to).map_or(to, |way| way.gateway), lane, parcel);
@@ -72,10 +85,8 @@ impl Peers {
         pace: Pace,
         now: Instant,
     ) -> Option<NodeId> {
-        // Far apart in the list, so that they are on different sites.
-        let stride = (zone.nodes.len() / GATEWAY_CANDIDATES).max(1);
         let mut gateway = None;
-        for node in from_place(&zone.nodes, place, stride).take(GATEWAY_CANDIDATES) {
+        for node in candidates(zone, place) {
             if pace != Pace::None {
                 self.watch(node, pace, now);
             }
@@ -94,6 +105,12 @@ impl Peers {
             |peer: &Peer| peer.health == Health::Unwell && !peer.deaf_to_it() && !peer.removed;
         self.is_node_up(node) || self.get(node).is_some_and(is_only_unwell)
     }
+}
+
+/// Nodes that are far apart in the zone's list, so that they are on different sites.
+fn candidates(zone: &Zone, place: usize) -> impl Iterator<Item = NodeId> {
+    let stride = (zone.nodes.len() / GATEWAY_CANDIDATES).max(1);
+    from_place(&zone.nodes, place, stride).take(GATEWAY_CANDIDATES)
 }
 
 fn from_place(nodes: &[NodeId], place: usize, stride: usize) -> impl Iterator<Item = NodeId> {

@@ -5,10 +5,10 @@ use std::time::Duration;
 use edgeward_paxos::Member;
 use edgeward_topology::ZoneId;
 
-use super::{Arrival, Route, Slack, clock_base_ms};
+use super::{Arrival, Route, Slack};
+use crate::Instant;
 use crate::frame::{Header, Health, Lane, Load, Pace, Parcel};
 use crate::time::ms;
-use crate::{Instant, Now};
 
 /// How often a beat is sent on an idle link, and how long a silence means death. A little under a
 /// whole number of ticks, so that a tick that comes early does not skip a beat.
@@ -40,7 +40,6 @@ pub(super) struct Peer {
     pub(super) health: Health,
     pub(super) in_doubt: bool,
     pub(super) load: Load,
-    pub(super) clock_base_ms: i64,
     pub(super) round_trip: Duration,
     pub(super) zone: ZoneId,
     /// Whether it is in this node's zone.
@@ -103,7 +102,6 @@ impl Peer {
             health: Health::Well,
             in_doubt: false,
             load: Load::default(),
-            clock_base_ms: 0,
             round_trip: Duration::ZERO,
             zone: ZoneId::default(),
             near: false,
@@ -143,15 +141,6 @@ impl Peer {
 
     pub(super) fn was_heard(&self) -> bool {
         self.heard_at.is_some()
-    }
-
-    pub(super) fn was_heard_after(&self, time: Instant) -> bool {
-        self.heard_at > Some(time)
-    }
-
-    /// Whether it is watched and its frames arrive, whatever they say of its health.
-    pub(super) fn is_speaking(&self) -> bool {
-        self.verdict != Verdict::Unknown && !self.silent
     }
 
     /// Its own slack or this node's, since what starves one often starves the other.
@@ -239,7 +228,6 @@ impl Peer {
         if is_newest {
             (self.boot, self.health, self.load) =
                 (header.position.boot, header.health, header.load);
-            self.clock_base_ms = clock_base_ms(Now { instant: now, unix_ms: header.unix_ms });
             (self.asked, self.silent, self.roster) = (header.wants, false, header.roster);
             (self.slack_received, self.in_doubt) = (ms(header.slack_ms.into()), header.in_doubt);
             // A link that works only one way is of no use. A peer that does not watch us cannot

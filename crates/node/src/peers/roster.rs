@@ -14,9 +14,10 @@ use edgeward_paxos::{Configuration, Member};
 use edgeward_topology::NodeId;
 
 use super::peer::{Peer, Verdict};
-use super::{LATEST_MS, PeerChange, Peers};
+use super::{PeerChange, Peers};
 use crate::Now;
 use crate::frame::{Enrolment, Header, Lane, Parcel};
+use crate::time::LATEST_MS;
 use crate::time::ms;
 
 /// How often a peer whose roster differs is sent ours, besides a round trip.

@@ -8,7 +8,7 @@
 use bytes::Bytes;
 use edgeward_paxos::{Ballot, Configuration, Floor, Member, PartitionId};
 use edgeward_store::{
-    Body, Changes, Compare, Finding, Found, Item, Read, Rejection, Test, Version,
+    Body, Changes, Compare, Finding, Found, Item, Read, Rejection, Retention, Test, Version,
 };
 use edgeward_topology::Topology;
 
@@ -65,8 +65,8 @@ impl Listing {
         // second, though, so none has outrun the count of microseconds, even if it began there.
         let version = Version(unix_ms.saturating_mul(1000).max(self.first_version.0 + 1));
         let lost_with = Some(zone);
-        let charter =
-            Charter { version, horizon_ms: unix_ms, lost_with, ..Charter::new(&self.address) };
+        let retention = Retention::refusing_before(unix_ms);
+        let charter = Charter { version, retention, lost_with, ..Charter::new(&self.address) };
         let test = Test::Version(Compare::Equal, self.entry_version);
         directory::put_if(&self.address, Some(test), &after(self.floor, &charter))
     }
@@ -90,10 +90,9 @@ pub(super) fn answer(
 ) -> Option<Result<Answer, Failure>> {
     let charter = vacancy.map(Charter::of);
     let version = charter.as_ref().map_or(Version(0), |charter| charter.version);
-    let horizon_ms = charter.as_ref().map_or(0, |charter| charter.horizon_ms);
     let finding = match operation {
         Operation::Write { id, .. } | Operation::Read(Read::Outcome(id))
-            if id.issued_ms() < horizon_ms =>
+            if charter.as_ref().is_some_and(|charter| charter.retention.has_forgotten(*id)) =>
         {
             return Some(Err(Failure::Rejected(Rejection::RequestIdExpired)));
         }

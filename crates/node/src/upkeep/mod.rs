@@ -235,6 +235,9 @@ impl Upkeep {
     fn tick(&mut self, partitions: &mut Partitions, router: &mut Router, cx: &mut Context) {
         let now = cx.now();
         cx.peers.tick(cx.clock, now >= self.judge_from);
+        for node in cx.time.poll(cx.clock, || cx.peers.timekeepers(&cx.catalog.topology)) {
+            cx.send(node, Parcel::TimeRequest(now.0));
+        }
         cx.lag.forget_lost(now);
         router.tick(now + TICK, cx);
         if now >= self.second_at {

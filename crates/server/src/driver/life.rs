@@ -166,6 +166,9 @@ impl Life {
 
         self.check_room(driver);
         self.node.flush(now);
+        if let Some(agreed_ms) = self.node.agreed_ms(now.instant) {
+            driver.port.publish_time(agreed_ms, now.instant.0);
+        }
         self.flushed_at_us = now.instant.0;
         let end_us = now_us();
         self.hand_out(driver, end_us);
@@ -277,6 +280,10 @@ impl Life {
             }
         }
         metrics.disk_low.set(self.disk_is_low.into());
+        metrics.note_time(
+            self.node.agreed_ms(edgeward_node::Instant(now_us)),
+            driver.port.shared.wall_ms(),
+        );
         let status = self.node.status();
         if let Some(why) = &status.doubt
             && !std::mem::replace(&mut self.has_reported_doubt, true)

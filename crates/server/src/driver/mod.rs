@@ -239,7 +239,7 @@ impl Driver {
 }
 
 fn now(shared: &Shared) -> Now {
-    Now { instant: Instant(now_us()), unix_ms: shared.unix_ms() }
+    Now { instant: Instant(now_us()), unix_ms: shared.wall_ms() }
 }
 
 /// Opens the disk, or makes an empty one with a new incarnation, and replays it.

@@ -66,7 +66,16 @@ impl Caller {
 
     /// Streams and watches outlive the gate's check, so they repeat it.
     pub(super) fn check_token(&self, catalog: &Catalog) -> Result<(), Error> {
-        self.grant.check(self.handle.unix_ms(), catalog, &self.revocation)
+        // Read first, so that a time which is agreed in between is not mistaken for the one used.
+        let is_agreed = self.handle.has_agreed_time();
+        match self.grant.check(self.handle.unix_ms(), catalog, &self.revocation) {
+            // That error is final, which one machine's clock is not enough for.
+            Err(error) if error.reason() == Reason::TokenExpired && !is_agreed => Err(Error::new(
+                Reason::NotServing,
+                "the token has expired by this node's clock, which other zones have yet to confirm",
+            )),
+            checked => checked,
+        }
     }
 
     /// Checks for admin access, and logs the attempt either way.

@@ -22,7 +22,7 @@ use tokio_rustls::TlsConnector;
 use tonic::transport::{Channel, Endpoint};
 
 use crate::NodeHandle;
-use crate::frontend::TokenKey;
+use crate::frontend::{Grant, TokenKey};
 use crate::tls::{Tls, server_name};
 
 /// A connection that has not been used for this long is closed, within as long again.
@@ -96,7 +96,8 @@ impl OtherNodes {
             keyspaces: Vec::new(),
             ttl_ms: TOKEN_TTL_MS,
         };
-        format!("Bearer {}", self.key.issue(request).expect("the request is valid").secret)
+        let grant = Grant::new(request, self.handle.unix_ms()).expect("the request is valid");
+        format!("Bearer {}", self.key.sign(&grant).secret)
     }
 
     async fn channel(&self, node: NodeId) -> Result<Channel, tower::BoxError> {

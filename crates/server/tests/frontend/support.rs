@@ -13,7 +13,9 @@ use edgeward_node::{
 };
 use edgeward_server::frontend::{Frontend, TokenKey};
 use edgeward_server::{NodeHandle, NodePort, ReplySink};
-use edgeward_store::{Changes, Clock, Command, Finding, MemoryPages, Read, State, Version};
+use edgeward_store::{
+    Changes, Clock, Command, Finding, MemoryPages, Read, Retention, State, Version,
+};
 use edgeward_topology::{NodeId, Topology, TopologyFile};
 use http_body_util::{BodyExt, Full};
 use hyper::body::Incoming;
@@ -48,6 +50,7 @@ impl Server {
             census: Default::default(),
             totals: Default::default(),
         }));
+        port.publish_time(handle.unix_ms(), edgeward_link::now_us());
         let (frontend, stalled) = (Frontend::new(handle.clone(), KEY), watch::Sender::new(false));
         let node = StandIn { handle, port, states: BTreeMap::new(), waiting: Vec::new() };
         tokio::spawn(node.run(stalled.subscribe()));
@@ -192,12 +195,14 @@ impl StandIn {
     }
 
     fn answer(&mut self, request: &Request) -> Option<Result<Answer, Failure>> {
-        let state =
-            self.states.entry(request.address.id()).or_insert_with(|| State::new(Version(0), 0));
+        let state = self
+            .states
+            .entry(request.address.id())
+            .or_insert_with(|| State::new(Version(0), Retention::default()));
         let pages = &mut MemoryPages::default();
         let answer = match request.operation.clone() {
             Operation::Write { id, body } => {
-                let clock = Clock { now_ms: self.handle.unix_ms(), horizon_ms: 0 };
+                let clock = Clock::agreed(self.handle.unix_ms(), u64::MAX);
                 let written = state.apply(&Command::Write { id, body, clock }.encode(), pages);
                 let catalog = state.read(&Read::Get { key: CATALOG_KEY.into() }, pages);
                 if let Finding::Item(Some(item)) = catalog.unwrap().unwrap().finding

@@ -152,7 +152,8 @@ impl Cluster {
         self.identify(&writes::unconditional(actions))
     }
 
-    pub(crate) fn identify(&mut self, write: &Write) -> Operation {
+    /// Gives a write a new request ID, from a client whose clock is right.
+    pub fn identify(&mut self, write: &Write) -> Operation {
         self.clients.workload.serial += 1;
         let (now_ms, serial) = (self.unix_ms(), self.clients.workload.serial);
         let body = Body::encode(write).expect("the write is within the limits");

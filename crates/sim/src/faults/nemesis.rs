@@ -110,7 +110,7 @@ impl Cluster {
             Kind::Cut => self.draw_cut().on(self.draw_around(node)),
             Kind::BadLink => self.draw_bad_link().on(self.draw_around(node)),
             Kind::BadDisk => self.draw_bad_disk().on(node),
-            Kind::ClockJump => self.draw_clock_jump().on(node),
+            Kind::ClockJump => self.draw_clock_jump(node),
             Kind::Ambush => return self.draw_ambush(),
             kind => return self.tamper(kind, node),
         };
@@ -232,11 +232,21 @@ impl Cluster {
         self.dice.pick(&[Harm::SlowDisk, Harm::StalledDisk, Harm::LowDisk, Harm::FullDisk])
     }
 
-    /// Only one clock at a time may be far ahead, and only where others can outvote it.
-    fn draw_clock_jump(&mut self) -> Harm {
+    /// Clocks are far wrong only where others can outvote them: one node's at a time, or a whole
+    /// zone's if there are three zones or more.
+    fn draw_clock_jump(&mut self, node: NodeId) -> Fault {
+        const WEEK_MS: u64 = 7 * 86_400_000;
         let is_alone = self.all().iter().all(|node| self.faults.clock_error_ms(node) == 0);
-        let furthest = if is_alone && self.plan.tolerance().f_d > 0 { 100_000_000 } else { 5000 };
-        Harm::ClockJump(self.dice.scale(100..=furthest) as i64 * self.dice.pick(&[1, -1]))
+        let (nodes, furthest) =
+            if is_alone && self.topology.zones().len() >= 3 && self.dice.percent(50) {
+                (self.zone(self.zone_of(node)), 2 * WEEK_MS)
+            } else {
+                (
+                    node.into(),
+                    if is_alone && self.plan.tolerance().f_d > 0 { 100_000_000 } else { 5000 },
+                )
+            };
+        Harm::ClockJump(self.dice.scale(100..=furthest) as i64 * self.dice.pick(&[1, -1])).on(nodes)
     }
 
     fn draw_lasting_harm(&mut self) -> Harm {

@@ -2,6 +2,7 @@
 
 mod absent_watches;
 mod checkpoints;
+mod clocks;
 mod cold;
 mod copies;
 mod creations;

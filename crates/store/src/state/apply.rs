@@ -43,6 +43,7 @@ impl State {
     #[inline]
     pub fn prefetch(&self) {
         self.contents.results.prefetch();
+        self.contents.retention.prefetch();
         self.contents.keys.prefetch_index();
     }
 
@@ -64,7 +65,7 @@ impl Contents {
         }
         match CommandView::parse(command) {
             None => return Ok(Some(Err(Rejection::Malformed))),
-            // Whichever leader hands the name on must find the same version and horizon.
+            // Whichever leader hands the name on must find the same version and retention.
             Some(view) if self.stage == Stage::Retired => {
                 let is_write = matches!(view, CommandView::Write { .. });
                 return Ok(is_write.then_some(Err(Rejection::Closed)));
@@ -73,7 +74,7 @@ impl Contents {
                 self.advance(clock, pager)?;
                 // The body is most of the command, and is hashed only once.
                 let fingerprint = xxh3_64(body);
-                let outcome = self.write_once(id, body, fingerprint, pager)?;
+                let outcome = self.write_once(id, body, fingerprint, clock.horizon_ms, pager)?;
                 self.fold(fingerprint ^ xxh3_64(&command[..command.len() - body.len()]));
                 return Ok(Some(outcome));
             }
@@ -95,17 +96,21 @@ impl Contents {
     }
 
     pub(super) fn keep_changes(&mut self, until_ms: u64) {
-        if until_ms > self.clock.now_ms {
+        if until_ms > self.now_ms {
             let history = self.history.get_or_insert_with(|| Box::new(History::new(self.version)));
             history.until_ms = history.until_ms.max(until_ms);
         }
     }
 
-    /// Moves the clock on, and takes one step of expiry if anything is due.
+    /// Sets the clock, forgets old results, and takes one step of expiry if anything is due.
     fn advance(&mut self, clock: Clock, pager: &mut Pager) -> Result<(), Damage> {
-        let now_ms = self.clock.now_ms.max(clock.now_ms).min(NEVER - 1);
-        self.clock = Clock { now_ms, horizon_ms: self.clock.horizon_ms.max(clock.horizon_ms) };
-        self.read_budget.forget_before(self.clock.horizon_ms);
+        let now_ms = clock.now_ms.min(NEVER - 1);
+        (self.now_ms, self.latest_ms) = (now_ms, self.latest_ms.max(now_ms));
+        self.retention.forget_before(clock.horizon_ms);
+        self.read_budget.forget_before(clock.horizon_ms);
+        if !clock.is_agreed {
+            return Ok(());
+        }
         if let Some(history) = self.history.take_if(|history| history.until_ms <= now_ms) {
             history.discard(pager.ledger);
         }
@@ -120,7 +125,7 @@ impl Contents {
 
     #[cold]
     fn expire_keys(&mut self, pager: &mut Pager) -> Result<(), Damage> {
-        let due = self.keys.due(self.clock.now_ms, MAX_EXPIRED_PER_STEP, pager)?;
+        let due = self.keys.due(self.now_ms, MAX_EXPIRED_PER_STEP, pager)?;
         for key in &due {
             self.keys.remove(key, pager)?;
         }
@@ -149,7 +154,7 @@ impl Contents {
         let Some(history) = &mut self.history else { return Ok(()) };
         let mut edits = Edits::default();
         describe(&mut edits);
-        history.record(self.version, &edits, self.clock.now_ms, pager)
+        history.record(self.version, &edits, self.now_ms, pager)
     }
 
     fn write_once(
@@ -157,11 +162,12 @@ impl Contents {
         id: RequestId,
         body: &[u8],
         fingerprint: u64,
+        horizon_ms: u64,
         pager: &mut Pager,
     ) -> Result<Outcome, Damage> {
-        // The horizon comes first, even if the result happens to be still here: another replica
-        // may have dropped it already.
-        if id.issued_ms() < self.clock.horizon_ms {
+        // A forgotten ID is refused even if its result happens to be still here, because another
+        // replica may have dropped it already.
+        if self.retention.has_forgotten(id) {
             return Ok(Err(Rejection::RequestIdExpired));
         }
         if let Some((first, outcome)) = self.results.get(id, pager)? {
@@ -175,14 +181,19 @@ impl Contents {
         if self.stage != Stage::Open && !is_restore(body) {
             return Ok(Err(Rejection::Closed));
         }
-        let outcome = match id.issued_ms().saturating_sub(self.clock.now_ms) {
+        // The latest time counts, so that a leader whose clock is behind refuses no more than others.
+        let outcome = match id.issued_ms().saturating_sub(self.latest_ms) {
             0..=MAX_ID_LEAD_MS => self.write(body, pager)?,
             lead_ms if lead_ms <= MAX_RECORDED_LEAD_MS => Err(Rejection::RequestIdFromFuture),
             _ => return Ok(Err(Rejection::RequestIdFromFuture)),
         };
-        self.results.insert(id, fingerprint, &outcome, pager)?;
+        // A restore may just have forgotten the ID of its own request.
+        if !self.retention.has_forgotten(id) {
+            self.results.insert(id, fingerprint, &outcome, pager)?;
+            self.retention.record(id, horizon_ms);
+        }
         if let Ok(written) = &outcome {
-            self.read_budget.charge(id, written, self.clock.horizon_ms);
+            self.read_budget.charge(id, written);
         }
         Ok(outcome)
     }
@@ -197,8 +208,7 @@ impl Contents {
             Ok(WriteView::Restore(part)) => return self.restore(&part, pager),
             Ok(WriteView::DeletePartition) => self.delete_partition(false, pager)?,
             Ok(WriteView::ExpirePartition(ttl_ms)) => {
-                self.expires_at_ms =
-                    ttl_ms.map_or(NEVER, |ttl| deadline_ms(self.clock.now_ms, ttl));
+                self.expires_at_ms = ttl_ms.map_or(NEVER, |ttl| deadline_ms(self.now_ms, ttl));
             }
         }
         Ok(Ok(Written { version: self.version, failed_condition: None, results: Vec::new() }))
@@ -209,7 +219,7 @@ impl Contents {
         if weight(put.key, put.value.len()) > self.keys.room() {
             return self.transact(&[], &[ActionView::Put(put)], pager);
         }
-        let (version, expires_at_ms) = (self.next_version(), put.expires_at_ms(self.clock.now_ms));
+        let (version, expires_at_ms) = (self.next_version(), put.expires_at_ms(self.now_ms));
         self.keys.put(put.key, Entry { value: put.value, version, expires_at_ms }, pager)?;
         self.finish_change(pager, |edits| edits.put(put.key, put.value, expires_at_ms))?;
         Ok(Ok(Written::put(version)))
@@ -229,8 +239,8 @@ impl Contents {
                 results: Vec::new(),
             }));
         }
-        let (version, now_ms) = (self.next_version(), self.clock.now_ms);
-        let read_room = self.read_budget.room(self.clock.horizon_ms);
+        let (version, now_ms) = (self.next_version(), self.now_ms);
+        let read_room = self.read_budget.room();
         let plan = match Plan::make(actions, version, now_ms, read_room, &mut self.keys, pager)? {
             Ok(plan) => plan,
             Err(rejection) => return Ok(Err(rejection)),

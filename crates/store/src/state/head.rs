@@ -10,7 +10,7 @@ use crate::keys::Keys;
 use crate::paged::{Ledger, Sealer};
 use crate::read_budget::ReadBudget;
 use crate::results::Results;
-use crate::{Clock, Damage, Sealed, Version};
+use crate::{Damage, Retention, Sealed, Version};
 
 /// Covers the pages that a head names as well.
 const FORMAT: u8 = 2;
@@ -57,8 +57,9 @@ impl Contents {
     fn seal(&mut self, sealer: &mut Sealer) {
         let head = &mut sealer.head;
         head.number(self.version.0);
-        head.number(self.clock.now_ms);
-        head.number(self.clock.horizon_ms);
+        head.number(self.now_ms);
+        head.number(self.latest_ms - self.now_ms);
+        self.retention.seal(head);
         head.extend_from_slice(&self.digest.to_le_bytes());
         head.number(self.expires_at_ms.wrapping_add(1)); // "Never" takes one byte.
         head.push(self.deleted.into());
@@ -68,7 +69,7 @@ impl Contents {
         head.string(&self.note);
         self.read_budget.seal(head);
         self.keys.seal(sealer);
-        self.results.seal(self.clock.horizon_ms, sealer);
+        self.results.seal(self.retention.kept_from_ms(), sealer);
         sealer.head.push(self.history.is_some().into());
         if let Some(history) = &mut self.history {
             history.seal(sealer);
@@ -76,9 +77,12 @@ impl Contents {
     }
 
     fn open(head: &mut Cursor, ledger: &mut Ledger) -> Option<Self> {
+        let (version, now_ms) = (Version(head.number()?), head.number()?);
         Some(Self {
-            version: Version(head.number()?),
-            clock: Clock { now_ms: head.number()?, horizon_ms: head.number()? },
+            version,
+            now_ms,
+            latest_ms: now_ms.checked_add(head.number()?)?,
+            retention: Retention::open(head)?,
             digest: head.u64()?,
             expires_at_ms: head.number()?.wrapping_sub(1),
             deleted: head.byte()? != 0,

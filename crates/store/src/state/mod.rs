@@ -17,7 +17,7 @@ use crate::paged::{Ledger, Pager};
 use crate::read_budget::ReadBudget;
 use crate::results::Results;
 use crate::{
-    Body, Changes, Clock, Damage, Finding, Found, PageId, Pages, Read, Rejection, RequestId,
+    Body, Changes, Damage, Finding, Found, PageId, Pages, Read, Rejection, RequestId, Retention,
     Version,
 };
 
@@ -35,7 +35,10 @@ pub struct State {
 /// What all replicas agree on.
 struct Contents {
     version: Version,
-    clock: Clock,
+    /// The time of the last command that carried one, and the latest time of any command.
+    now_ms: u64,
+    latest_ms: u64,
+    retention: Retention,
     digest: u64,
     /// When the whole partition expires.
     expires_at_ms: u64,
@@ -51,12 +54,15 @@ struct Contents {
 }
 
 impl State {
-    /// A partition with no keys, whose versions go on from `version` and which refuses request IDs
-    /// from before `horizon_ms`.
-    pub fn new(version: Version, horizon_ms: u64) -> Self {
+    /// A partition with no keys, whose versions go on from `version` and which refuses the request IDs
+    /// that `retention` has forgotten.
+    pub fn new(version: Version, retention: Retention) -> Self {
+        assert_eq!(retention.kept_until_ms(), None, "a new state has no results");
         let contents = Contents {
             version,
-            clock: Clock { now_ms: 0, horizon_ms },
+            now_ms: 0,
+            latest_ms: 0,
+            retention,
             digest: 0,
             expires_at_ms: NEVER,
             deleted: false,
@@ -105,7 +111,7 @@ impl State {
             Read::Scan { start, end, limit } => {
                 contents.keys.scan(start, end.as_deref(), warm::scan_limit(*limit), &mut pager)?
             }
-            Read::Outcome(id) if id.issued_ms() < contents.clock.horizon_ms => {
+            Read::Outcome(id) if contents.retention.has_forgotten(*id) => {
                 return Ok(Err(Rejection::RequestIdExpired));
             }
             Read::Outcome(id) => {
@@ -164,7 +170,7 @@ impl State {
 
     /// About how many bytes its remembered results take in pages. Replicas may differ a little.
     pub fn result_bytes(&self) -> u64 {
-        self.contents.results.bytes(self.contents.clock.horizon_ms)
+        self.contents.results.bytes(self.contents.retention.kept_from_ms())
     }
 
     /// About how much another node must be sent to hold it: keys, values and remembered results.
@@ -189,22 +195,24 @@ impl State {
         }
         let unapplied = pending_bytes.max(body.size());
         let size = |key: &&[u8]| key.len() + keys.value_size_bound(key).max(unapplied);
-        let first_time = gets.iter().map(size).sum::<usize>().min(read_budget.room(horizon_ms));
+        let first_time =
+            gets.iter().map(size).sum::<usize>().min(read_budget.room_after(horizon_ms));
         first_time.max(results.size_bound(id)).min(MAX_TRANSACTION_READ_BYTES)
     }
 
     /// When the newest ID with a large result was issued, if such results add up to enough that an
     /// idle partition should move its horizon past them and free their space.
     pub fn large_results_issued_ms(&self) -> Option<u64> {
-        self.contents.read_budget.newest_ms_if_large(self.contents.clock.horizon_ms)
+        self.contents.read_budget.newest_ms_if_large()
     }
 
     /// About how many bytes of memory it takes, itself included.
     pub fn memory(&self) -> usize {
-        let Contents { keys, results, read_budget, history, note, .. } = &self.contents;
+        let Contents { keys, results, retention, read_budget, history, note, .. } = &self.contents;
+        let results = results.memory() + retention.memory() + read_budget.memory();
         let history = history.as_ref().map_or(0, |history| history.memory());
         let retired = self.ledger.retired.capacity() * size_of::<PageId>();
-        let lists = keys.memory() + results.memory() + read_budget.memory() + history + retired;
+        let lists = keys.memory() + results + history + retired;
         size_of::<Self>() + lists + note.len() + self.ledger.memory
     }
 
@@ -229,14 +237,14 @@ impl State {
         self.contents.history.as_ref().map_or(0, |history| history.until_ms)
     }
 
-    /// The latest time that any command has carried.
+    /// The time of the last command that carried one.
     pub fn now_ms(&self) -> u64 {
-        self.contents.clock.now_ms
+        self.contents.now_ms
     }
 
-    /// Requests issued before this are never applied.
-    pub fn horizon_ms(&self) -> u64 {
-        self.contents.clock.horizon_ms
+    /// Which request IDs it has forgotten.
+    pub fn retention(&self) -> &Retention {
+        &self.contents.retention
     }
 
     /// Whether the last change deleted the partition, or expired it.

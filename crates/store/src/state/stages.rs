@@ -10,7 +10,8 @@ use crate::limits::{MAX_ID_LEAD_MS, MAX_PARTITION_BYTES, MAX_SCAN_ITEMS};
 use crate::paged::Pager;
 use crate::result_run::Outcome;
 use crate::{
-    Damage, Finding, Item, Obstacle, Pages, Rejection, Replaces, Restore, Summary, Version, Written,
+    Damage, Finding, Item, Obstacle, Pages, Rejection, Replaces, Restore, Retention, Summary,
+    Version, Written,
 };
 
 /// Whether a partition takes requests.
@@ -48,8 +49,8 @@ pub(super) struct Progress {
 
 impl State {
     /// Like [`State::new`], for a partition whose keys were lost and must first be restored.
-    pub fn awaiting_restore(version: Version, horizon_ms: u64) -> Self {
-        let mut state = Self::new(version, horizon_ms);
+    pub fn awaiting_restore(version: Version, retention: Retention) -> Self {
+        let mut state = Self::new(version, retention);
         state.contents.stage = Stage::Restoring;
         state
     }
@@ -62,7 +63,8 @@ impl State {
     /// When [`crate::Command::Retire`] will succeed, if results are kept for `result_ttl_ms` and
     /// nothing else happens first.
     pub fn retirement_ms(&self, result_ttl_ms: u64) -> Option<u64> {
-        let results_ms = || self.contents.results.newest_ms().saturating_add(result_ttl_ms + 1);
+        let kept_until_ms = || self.contents.retention.kept_until_ms();
+        let results_ms = || kept_until_ms().map_or(0, |ms| ms.saturating_add(result_ttl_ms));
         self.contents.is_deleted_and_still().then(|| results_ms().max(self.changes_kept_until_ms()))
     }
 
@@ -88,11 +90,11 @@ impl State {
 }
 
 impl Contents {
-    /// Retires the partition if its version and its horizon are all that is left of it.
+    /// Retires the partition if its version and its retention are all that is left of it.
     pub(super) fn retire_if_spent(&mut self) {
         if self.is_deleted_and_still()
             && self.history.is_none()
-            && self.results.newest_ms() < self.clock.horizon_ms
+            && self.retention.kept_until_ms().is_none()
         {
             self.stage = Stage::Retired;
         }
@@ -139,7 +141,7 @@ impl Contents {
         // Every key gets this version. Keeping their old ones would make those go back.
         self.version = Version(self.version.max(part.source.version).0 + 1);
         // What the requests so far did is being undone, so their results would mislead.
-        self.clock.horizon_ms = self.clock.horizon_ms.max(self.clock.now_ms);
+        self.retention.refuse_before(self.now_ms);
         (self.stage, self.deleted, self.expires_at_ms) = (Stage::Restoring, false, NEVER);
         self.progress = Progress { mark: part.mark, parts: 0 };
     }
@@ -158,24 +160,24 @@ impl Contents {
             self.stage = Stage::Open;
             self.expires_at_ms = part.source.expires_at_ms.unwrap_or(NEVER);
             // The keys may show a write whose ID is from a clock that was ahead.
-            let horizon_ms = part.source.horizon_ms.min(self.latest_id_ms());
-            self.clock.horizon_ms = self.clock.horizon_ms.max(horizon_ms);
+            self.retention.refuse_before(part.source.horizon_ms.min(too_new_ms(self.now_ms)));
         }
         Ok(())
     }
 
     /// A horizon that refuses every request that has been applied.
     fn horizon_past_results(&self) -> u64 {
-        self.clock.horizon_ms.max((self.results.newest_ms() + 1).min(self.latest_id_ms()))
-    }
-
-    /// No ID from this time on has been applied yet.
-    fn latest_id_ms(&self) -> u64 {
-        self.clock.now_ms.saturating_add(MAX_ID_LEAD_MS + 1)
+        let kept_until_ms = self.retention.kept_until_ms().unwrap_or(0);
+        self.retention.forgotten_until_ms().max(kept_until_ms.min(too_new_ms(self.latest_ms)))
     }
 
     /// Deleted, with no restore or expiry under way: only a new write could change it.
     fn is_deleted_and_still(&self) -> bool {
         self.deleted && self.stage == Stage::Open && self.expires_at_ms == NEVER
     }
+}
+
+/// The earliest issue time of an ID that is refused as from the future at `now_ms`.
+fn too_new_ms(now_ms: u64) -> u64 {
+    now_ms.saturating_add(MAX_ID_LEAD_MS + 1)
 }

@@ -31,12 +31,12 @@ impl State {
         let (contents, mut pager) = self.parts(pages)?;
         match CommandView::parse(command) {
             Some(CommandView::Write { id, body, clock }) => {
-                contents.keys.warm_due(clock.now_ms.max(contents.clock.now_ms), &mut pager)?;
+                contents.keys.warm_due(clock.now_ms, &mut pager)?;
                 contents.results.warm(id, &mut pager)?;
                 contents.warm_for_write(body, &mut pager)
             }
             Some(CommandView::Tick(clock) | CommandView::Retire(clock)) => {
-                contents.keys.warm_due(clock.now_ms.max(contents.clock.now_ms), &mut pager)
+                contents.keys.warm_due(clock.now_ms, &mut pager)
             }
             Some(CommandView::Annotate(_) | CommandView::KeepChanges { .. }) | None => Ok(()),
         }

@@ -13,6 +13,8 @@ use crate::replica::Outcome;
 pub(crate) struct Model {
     pub(crate) version: Version,
     pub(crate) clock: Clock,
+    latest_ms: u64,
+    pub(crate) retention: Retention,
     pub(crate) keys: BTreeMap<Bytes, Item>,
     pub(crate) deleted: bool,
     pub(crate) note: Bytes,
@@ -62,7 +64,7 @@ impl Model {
                 }
                 Finding::Items { items, next: rest.next().map(|item| item.key.clone()) }
             }
-            Read::Outcome(id) if id.issued_ms() < self.clock.horizon_ms => {
+            Read::Outcome(id) if self.retention.has_forgotten(*id) => {
                 return Err(Rejection::RequestIdExpired);
             }
             Read::Outcome(id) => Finding::Outcome(self.results.get(id).map(|kept| kept.1.clone())),
@@ -71,8 +73,11 @@ impl Model {
     }
 
     fn tick(&mut self, clock: Clock) {
-        self.clock.now_ms = self.clock.now_ms.max(clock.now_ms);
-        self.clock.horizon_ms = self.clock.horizon_ms.max(clock.horizon_ms);
+        (self.clock, self.latest_ms) = (clock, self.latest_ms.max(clock.now_ms));
+        self.retention.forget_before(clock.horizon_ms);
+        if !clock.is_agreed {
+            return;
+        }
         let now_ms = self.clock.now_ms;
         self.watched = self.watched.filter(|&(_, until_ms)| until_ms > now_ms);
         let is_due = |at_ms: Option<u64>| at_ms.is_some_and(|at_ms| at_ms <= now_ms);
@@ -100,17 +105,18 @@ impl Model {
     }
 
     fn write_once(&mut self, id: RequestId, body: &Body) -> Outcome {
-        if id.issued_ms() < self.clock.horizon_ms {
+        if self.retention.has_forgotten(id) {
             return Err(Rejection::RequestIdExpired);
         }
         if let Some((first, outcome)) = self.results.get(&id) {
             return if first == body { outcome.clone() } else { Err(Rejection::RequestIdReused) };
         }
-        let outcome = if id.issued_ms() > self.clock.now_ms + MAX_ID_LEAD_MS {
+        let outcome = if id.issued_ms() > self.latest_ms + MAX_ID_LEAD_MS {
             Err(Rejection::RequestIdFromFuture)
         } else {
             self.write(body.decode().expect("the body is valid"))
         };
+        self.retention.record(id, self.clock.horizon_ms);
         self.results.insert(id, (body.clone(), outcome.clone()));
         outcome
     }

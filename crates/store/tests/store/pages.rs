@@ -26,7 +26,8 @@ fn a_tiny_partition_is_all_head() {
     let sealed = replica.seal();
     assert_eq!(sealed.added, []);
     assert!(sealed.head.len() < 400, "{}", sealed.head.len());
-    assert!(State::open(&sealed.head).unwrap().memory() < 800);
+    let memory = State::open(&sealed.head).unwrap().memory();
+    assert!(memory < 850, "{memory}");
 }
 
 #[test]

@@ -52,7 +52,8 @@ impl Workload {
         }
         // A new leader's clock may be behind the last one's.
         let now_ms = self.now_ms - self.random.random_range(0..50);
-        let clock = Clock { now_ms, horizon_ms: now_ms - RETENTION_MS };
+        let clock =
+            Clock { is_agreed: !now_ms.is_multiple_of(20), ..Clock::agreed(now_ms, RETENTION_MS) };
         let (id, body) = match self.random.random_range(0..100) {
             0..3 => return Command::Tick(clock),
             3 => return Command::Annotate(self.value()),
@@ -156,7 +157,7 @@ fn check_summary(state: &State, model: &Model) {
     let size = model.keys.values().map(|item| (item.key.len() + item.value.len()) as u64).sum();
     assert_eq!((state.version(), state.size()), (model.version, size));
     assert_eq!((state.is_deleted(), state.note()), (model.deleted, &model.note));
-    assert_eq!((state.now_ms(), state.horizon_ms()), (model.clock.now_ms, model.clock.horizon_ms));
+    assert_eq!((state.now_ms(), state.retention()), (model.clock.now_ms, &model.retention));
     assert_eq!(state.next_expiry_ms(), model.next_expiry_ms());
     assert_eq!(state.changes_kept_until_ms(), model.watched.map_or(0, |(_, until_ms)| until_ms));
 }
@@ -224,7 +225,9 @@ fn check_nothing_is_left(replica: &mut Replica, now_ms: u64) {
     replica.tick(2 * RETENTION_MS);
     replica.seal();
     assert_eq!(replica.state.page_ids(), []);
-    assert_eq!(replica.state.memory(), size_of::<State>());
+    let successor = State::new(Version(0), replica.state.retention().clone());
+    assert_eq!(replica.state.memory(), successor.memory());
+    assert!(successor.memory() <= size_of::<State>() + 96);
 }
 
 proptest! {

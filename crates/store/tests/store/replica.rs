@@ -34,12 +34,12 @@ pub(crate) struct Replica {
 
 impl Replica {
     pub(crate) fn new() -> Self {
-        let state = State::new(Version(0), 0);
+        let state = State::new(Version(0), Retention::default());
         Self { state, pages: CountedPages::default(), now_ms: START_MS, issued: 0 }
     }
 
     pub(crate) fn clock(&self) -> Clock {
-        Clock { now_ms: self.now_ms, horizon_ms: self.now_ms - RETENTION_MS }
+        Clock::agreed(self.now_ms, RETENTION_MS)
     }
 
     pub(crate) fn apply(&mut self, command: &Command) -> Option<Outcome> {

@@ -51,9 +51,34 @@ fn a_result_outlives_its_partition_but_not_the_horizon() {
 }
 
 #[test]
+fn a_week_of_wrong_time_leaves_only_forgotten_ids_refused() {
+    const WEEK_MS: u64 = 7 * 86_400_000;
+    let mut replica = Replica::new();
+    let write = actions_only([add("gold", 5)]);
+    let mut ids = Vec::new();
+    for now_ms in [START_MS, START_MS + WEEK_MS] {
+        replica.now_ms = now_ms;
+        ids.push(replica.next_id());
+        replica.write_as(ids[ids.len() - 1], &write).unwrap();
+    }
+    replica.tick(2 * RETENTION_MS);
+    replica.reopen();
+
+    replica.now_ms = START_MS + 1000;
+    let id = replica.next_id();
+    let first = replica.write_as(id, &write);
+    assert_eq!(first.as_ref().unwrap().version, Version(3));
+    replica.reopen();
+    assert_eq!(replica.write_as(id, &write), first);
+    for id in ids {
+        assert_eq!(replica.write_as(id, &write), Err(Rejection::RequestIdExpired));
+    }
+}
+
+#[test]
 fn a_successor_goes_on_from_its_version_and_horizon() {
     let mut replica = Replica::new();
-    replica.state = State::new(Version(41), START_MS);
+    replica.state = State::new(Version(41), Retention::refusing_before(START_MS));
     let (old, write) = (RequestId::new(START_MS - 1, 0), actions_only([put("a", "1")]));
     assert_eq!(replica.write_as(old, &write), Err(Rejection::RequestIdExpired));
     assert_eq!(replica.write(&write).unwrap().version, Version(42));

@@ -90,10 +90,10 @@ fn only_a_deleted_unwatched_partition_with_no_results_retires() {
     assert_eq!(retire(&mut replica, 1), Stage::Open);
     assert_eq!(retire(&mut replica, 5), Stage::Retired);
 
-    let last = (replica.state.version(), replica.state.horizon_ms());
+    let last = (replica.state.version(), replica.state.retention().clone());
     replica.tick(1000);
     assert_eq!(replica.write(&actions_only([put("a", "2")])), Err(Rejection::Closed));
     assert_eq!(replica.write(&part(1, 0, true, Replaces::Anything)), Err(Rejection::Closed));
     assert_eq!(replica.read(&scan_all()), Err(Rejection::Closed));
-    assert_eq!((replica.state.version(), replica.state.horizon_ms()), last);
+    assert_eq!((replica.state.version(), replica.state.retention().clone()), last);
 }

@@ -45,7 +45,7 @@ fn warming_changes_no_result_and_foresees_every_read_and_nearly_every_command() 
     let mut pages = Distant::default();
     for seed in 0..20 {
         let mut workload = Workload::new(seed);
-        let [mut cold, mut twin] = [(); 2].map(|()| State::new(Version(0), 0));
+        let [mut cold, mut twin] = [(); 2].map(|()| State::new(Version(0), Retention::default()));
         for step in 0..1000 {
             if step % 7 == 0 {
                 let sealed = cold.seal();

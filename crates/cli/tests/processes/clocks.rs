@@ -1,0 +1,107 @@
+//! Nodes' wall clocks go wrong, while the clients' stay right.
+
+use std::time::Duration;
+
+use edgeward_client::Client;
+use edgeward_client::api::{Access, CreateTokenRequest, Reason};
+use edgeward_link::{End, NodeFaults, Rules};
+use edgeward_topology::NodeId;
+
+use crate::load::Load;
+use crate::support::{PATIENCE, TestCluster};
+
+const HOUR_MS: i64 = 3_600_000;
+const WEEK_MS: i64 = 168 * HOUR_MS;
+/// The zone of the load's client.
+const ZONE: [NodeId; 3] = [NodeId(0), NodeId(1), NodeId(2)];
+
+fn wrong_by(clock_offset_ms: i64, nodes: &[NodeId]) -> Rules {
+    let faults = NodeFaults { clock_offset_ms, ..NodeFaults::default() };
+    Rules { nodes: nodes.iter().map(|node| (*node, faults)).collect(), ..Rules::harmless() }
+}
+
+fn until_off_by(cluster: &TestCluster, nodes: &[NodeId], error_ms: i64) {
+    let is_close = |error: f64| (error as i64).abs_diff(error_ms) < 10_000;
+    nodes.iter().for_each(|node| cluster.until_metric(*node, "clock_error_milliseconds", is_close));
+}
+
+fn until_agreed(cluster: &TestCluster, error_ms: i64) {
+    let now_ms = || std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as i64;
+    let is_close = |seconds: f64| (seconds as i64 * 1000).abs_diff(now_ms() + error_ms) < 10_000;
+    for node in cluster.nodes() {
+        cluster.until_metric(*node, "agreed_time_seconds", is_close);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn a_wrong_zone_fails_no_write_and_expires_no_key() {
+    let cluster = TestCluster::running(3, &[]);
+    let client = cluster.client().await;
+    let (load, leases) = (Load::start(&client, "local"), client.partition("local", "leases"));
+    let hour = Duration::from_secs(3600);
+    leases.put_for("before", "", hour).await.unwrap();
+    load.advance(5);
+    for error_ms in [WEEK_MS, -WEEK_MS] {
+        let mut rules = wrong_by(error_ms, &ZONE);
+        cluster.set_rules(&rules).unwrap();
+        until_off_by(&cluster, &ZONE, error_ms);
+        load.advance(20);
+
+        ZONE.iter().for_each(|node| cluster.kill(*node).unwrap());
+        cluster.start_and_wait();
+        until_off_by(&cluster, &ZONE, error_ms);
+        leases.put_for(format!("during {error_ms}"), "", hour).await.unwrap();
+        load.advance(20);
+
+        let (inside, outside) = cluster.nodes().split_at(ZONE.len());
+        let ends = |nodes: &[NodeId]| nodes.iter().copied().map(End::Node).collect();
+        rules.cut_between(ends(inside), ends(outside));
+        cluster.set_rules(&rules).unwrap();
+        cluster.until_metric(ZONE[0], "peers_down", |down| down > 0.0);
+        load.advance(20);
+    }
+    cluster.set_rules(&Rules::harmless()).unwrap();
+    until_off_by(&cluster, &ZONE, 0);
+    leases.put("after", "").await.unwrap();
+    assert_eq!(leases.scan("").await.unwrap().items.len(), 4, "a key expired early");
+    load.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn writes_go_on_after_all_clocks_were_a_week_ahead() {
+    let cluster = TestCluster::running(1, &[]);
+    let client = cluster.client().await;
+    let load = Load::start(&client, "local");
+    load.advance(5);
+    for error_ms in [WEEK_MS, 0] {
+        cluster.set_rules(&wrong_by(error_ms, &ZONE)).unwrap();
+        until_agreed(&cluster, error_ms);
+        load.advance(20);
+        client.partition("local", format!("new {error_ms}")).put("k", "v").await.unwrap();
+    }
+    load.finish().await;
+}
+
+#[tokio::test]
+async fn tokens_expire_by_the_agreed_time() {
+    let cluster = TestCluster::running(1, &[]);
+    let mut admin = cluster.client().await.cluster(None).await.unwrap();
+    let mut token = async |ttl_ms| {
+        let (subject, access) = ("player".into(), Access::Write.into());
+        let request = CreateTokenRequest { subject, access, keyspaces: Vec::new(), ttl_ms };
+        admin.create_token(request).await.unwrap().into_inner().secret
+    };
+    let (good, expired) = (token(HOUR_MS as u64).await, token(1).await);
+    let put = async |token: &str| {
+        let address = &cluster.topology().node(ZONE[0]).unwrap().client_address;
+        let builder = Client::builder([address]).site("z0-s0").token(token).timeout(PATIENCE);
+        let client = builder.ca_pem(std::fs::read(cluster.ca_path()).unwrap()).connect().await?;
+        client.partition("local", "player").put("k", "v").await
+    };
+    for error_ms in [2 * HOUR_MS, -HOUR_MS] {
+        cluster.set_rules(&wrong_by(error_ms, &ZONE[..1])).unwrap();
+        until_off_by(&cluster, &ZONE[..1], error_ms);
+        put(&good).await.unwrap();
+        assert_eq!(put(&expired).await.unwrap_err().reason(), Reason::TokenExpired);
+    }
+}

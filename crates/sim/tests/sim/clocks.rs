@@ -1,0 +1,167 @@
+//! Whole zones' clocks go wrong, while the clients' stay right.
+
+use edgeward_node::{Answer, Failure, Operation, Phase};
+use edgeward_sim::{Cluster, Harm, Nodes, Plan, Violation};
+use edgeward_store::{Action, Finding, Found, Read, Rejection, Transaction, Write};
+use edgeward_topology::{NodeId, Tolerance, ZoneId};
+
+const WEEK_MS: i64 = 7 * 86_400_000;
+/// The leader of both partitions at first, in the zone whose clocks go wrong.
+const HOME: NodeId = NodeId(0);
+const LOCAL: usize = 0;
+const REGIONAL: usize = 1;
+const TTL_MS: u64 = 60_000;
+
+fn start(plan: Plan) -> Result<(Cluster, Nodes), Violation> {
+    let mut cluster = Cluster::start(plan)?;
+    for partition in [LOCAL, REGIONAL] {
+        cluster.put(partition)?;
+        cluster.move_to(partition, HOME)?;
+    }
+    cluster.settle()?;
+    let zone = cluster.zone(ZoneId(0));
+    Ok((cluster, zone))
+}
+
+/// With nine nodes in a zone, most of the peers that a node hears share its error.
+fn plan(zones: usize) -> Plan {
+    Plan::calm([zones, 9, 1], &[Tolerance::LOCAL, Tolerance::REGIONAL])
+}
+
+fn put_expiring(cluster: &mut Cluster, key: &'static str) -> Operation {
+    let put = Action::Put { key: key.into(), value: "1".into(), ttl_ms: Some(TTL_MS) };
+    cluster.identify(&Write::Transaction(Transaction { conditions: vec![], actions: vec![put] }))
+}
+
+fn has(cluster: &mut Cluster, key: &'static str) -> Result<bool, Violation> {
+    match cluster.ask(HOME, LOCAL, Operation::Read(Read::Get { key: key.into() }))? {
+        Ok(Answer::Found(Found { finding: Finding::Item(item), .. })) => Ok(item.is_some()),
+        other => panic!("{other:?}"),
+    }
+}
+
+/// Writes for five seconds, and demands that every single attempt succeeds.
+fn check_writes(cluster: &mut Cluster, partitions: &[usize]) -> Result<(), Violation> {
+    for partition in partitions.iter().cycle().take(20) {
+        let answer = cluster.try_put(HOME, *partition)?;
+        assert!(answer.is_ok(), "{answer:?}");
+        cluster.wait(250)?;
+    }
+    Ok(())
+}
+
+fn restart(cluster: &mut Cluster, nodes: Nodes) -> Result<(), Violation> {
+    cluster.inflict_for(Harm::Kill.on(nodes), 100);
+    let serves = |it: &Cluster, id| it.node(id).is_some_and(|node| *node.phase() == Phase::Serving);
+    cluster.wait_until(|cluster| nodes.iter().all(|id| serves(cluster, id)))?;
+    cluster.wait(3000)
+}
+
+/// Sets one zone wrong by a week each way, and lets `disturb` happen to it meanwhile. That returns
+/// the partitions that the zone can still write to.
+fn check_wrong_zone(
+    disturb: impl Fn(&mut Cluster, Nodes) -> Result<&'static [usize], Violation>,
+) -> Result<(), Violation> {
+    for error_ms in [WEEK_MS, -WEEK_MS] {
+        let (mut cluster, zone) = start(plan(3))?;
+        let before = put_expiring(&mut cluster, "k98");
+        let first = cluster.ask(HOME, LOCAL, before.clone())?;
+        cluster.inflict(Harm::ClockJump(error_ms).on(zone));
+        let writable = disturb(&mut cluster, zone)?;
+        check_writes(&mut cluster, writable)?;
+        let during = put_expiring(&mut cluster, "k99");
+        assert!(cluster.ask(HOME, LOCAL, during)?.is_ok());
+        assert_eq!(cluster.ask(HOME, LOCAL, before)?, first, "a retry gets the first result");
+
+        cluster.heal();
+        cluster.wait(10_000)?;
+        check_writes(&mut cluster, &[LOCAL, REGIONAL])?;
+        assert!(has(&mut cluster, "k98")? && has(&mut cluster, "k99")?, "a key expired early");
+        cluster.wait(2 * TTL_MS)?;
+        assert!(!has(&mut cluster, "k98")?, "a key outlived its time");
+        cluster.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_wrong_zone_fails_no_write_and_expires_no_key() -> Result<(), Violation> {
+    check_wrong_zone(|_, _| Ok(&[LOCAL, REGIONAL]))
+}
+
+#[test]
+fn nor_does_one_that_restarts() -> Result<(), Violation> {
+    check_wrong_zone(|cluster, zone| restart(cluster, zone).map(|()| &[LOCAL, REGIONAL][..]))
+}
+
+#[test]
+fn nor_does_one_that_is_cut_off() -> Result<(), Violation> {
+    check_wrong_zone(|cluster, zone| {
+        cluster.isolate(zone);
+        cluster.wait(5000).map(|()| &[LOCAL][..])
+    })
+}
+
+#[test]
+fn nor_does_one_that_restarts_while_it_is_cut_off() -> Result<(), Violation> {
+    check_wrong_zone(|cluster, zone| {
+        cluster.isolate(zone);
+        restart(cluster, zone).map(|()| &[LOCAL][..])
+    })
+}
+
+/// A node here has connections to fewer than half of the zones, and asks the rest through relays.
+#[test]
+fn a_zone_that_restarts_learns_the_time_through_gateways() -> Result<(), Violation> {
+    let mut plan = plan(7);
+    plan.settings.mesh_limit = 0;
+    let (mut cluster, zone) = start(plan)?;
+    // The two nearest zones are wrong too, so the four far ones must all be heard.
+    let wrong = zone | cluster.zone(ZoneId(1)) | cluster.zone(ZoneId(2));
+    cluster.inflict(Harm::ClockJump(WEEK_MS).on(wrong));
+    restart(&mut cluster, wrong)?;
+    let put = put_expiring(&mut cluster, "k99");
+    assert!(cluster.ask(HOME, LOCAL, put)?.is_ok());
+    cluster.wait(TTL_MS - 1000)?;
+    assert!(has(&mut cluster, "k99")?);
+    cluster.wait(2000)?;
+    assert!(!has(&mut cluster, "k99")?);
+    cluster.heal();
+    cluster.finish()
+}
+
+#[test]
+fn writes_resume_after_all_clocks_were_wrong() -> Result<(), Violation> {
+    for error_ms in [WEEK_MS, -WEEK_MS] {
+        let mut plan = plan(3);
+        plan.result_ttl_ms = 5000;
+        let (mut cluster, _) = start(plan)?;
+        let old = cluster.draw_put(LOCAL);
+        assert!(cluster.ask(HOME, LOCAL, old.clone())?.is_ok());
+        cluster.wait(6000)?;
+        cluster.put(LOCAL)?;
+
+        // Moves write to the directory, with IDs that carry the wrong time and are then forgotten.
+        cluster.inflict(Harm::ClockJump(error_ms).on(cluster.all()));
+        for node in [NodeId(1), NodeId(2), HOME] {
+            cluster.wait(70_000)?;
+            _ = cluster.try_put(HOME, LOCAL)?;
+            cluster.start_move(LOCAL, node);
+        }
+        cluster.wait(3000)?;
+        cluster.heal();
+        cluster.wait(3000)?;
+
+        check_writes(&mut cluster, &[LOCAL, REGIONAL])?;
+        let refusal = Err(Failure::Rejected(Rejection::RequestIdExpired));
+        assert_eq!(cluster.ask(HOME, LOCAL, old)?, refusal);
+        let put = put_expiring(&mut cluster, "k99");
+        assert!(cluster.ask(HOME, LOCAL, put)?.is_ok());
+        cluster.wait(TTL_MS + 1000)?;
+        assert!(!has(&mut cluster, "k99")?, "a time to live counts from the corrected time");
+        // It settles only once the directory has taken the news.
+        cluster.move_to(LOCAL, NodeId(9))?;
+        cluster.finish()?;
+    }
+    Ok(())
+}

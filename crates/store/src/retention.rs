@@ -1,0 +1,238 @@
+//! Which request IDs a partition has forgotten the results of, and therefore must refuse.
+//!
+//! One high-water mark would do if clocks were always right. But a mark that was set while the
+//! clocks ran a week ahead would refuse every new ID for a week. So a partition keeps a few ranges
+//! of the issue times that it has really seen, and forgets only inside them.
+
+use serde::{Deserialize, Serialize};
+
+use crate::RequestId;
+use crate::codec::{Cursor, Encode};
+
+/// A further range makes two neighbours merge.
+const MAX_RANGES: usize = 4;
+/// An ID that is issued this soon after the end of a range extends that range.
+const MAX_PAUSE_MS: u64 = 10_000;
+
+/// The issue times of all IDs whose results were recorded, and which of those are forgotten.
+///
+/// It is replicated state, which only commands change. Invariants: the ranges are disjoint and
+/// ascending, and an ID that is forgotten stays forgotten.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Retention {
+    ranges: Box<[Range]>,
+}
+
+/// IDs in `start_ms..kept_ms` are forgotten, and results in `kept_ms..end_ms` are kept.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Range {
+    start_ms: u64,
+    kept_ms: u64,
+    end_ms: u64,
+}
+
+impl Retention {
+    /// For a partition whose past is unknown: any ID from before `horizon_ms` may have been applied.
+    pub fn refusing_before(horizon_ms: u64) -> Self {
+        let mut retention = Self::default();
+        retention.refuse_before(horizon_ms);
+        retention
+    }
+
+    /// Whether `id` may have had a result that is no longer kept.
+    #[inline]
+    pub fn has_forgotten(&self, id: RequestId) -> bool {
+        self.ranges.iter().any(|range| (range.start_ms..range.kept_ms).contains(&id.issued_ms()))
+    }
+
+    /// Notes that a result is now kept for `id`, which must not be forgotten.
+    #[inline]
+    pub fn record(&mut self, id: RequestId, horizon_ms: u64) {
+        let issued_ms = id.issued_ms();
+        let next = self.ranges.partition_point(|range| range.start_ms <= issued_ms);
+        match self.ranges[..next].last_mut() {
+            Some(range) if issued_ms < range.end_ms.saturating_add(MAX_PAUSE_MS) => {
+                assert!(issued_ms >= range.kept_ms, "a forgotten ID must be refused");
+                range.end_ms = range.end_ms.max(issued_ms + 1);
+            }
+            _ => {
+                let range =
+                    Range { start_ms: issued_ms, kept_ms: issued_ms, end_ms: issued_ms + 1 };
+                self.insert(next, range, horizon_ms);
+            }
+        }
+    }
+
+    /// Forgets the results of the IDs that were issued before `horizon_ms`.
+    #[inline]
+    pub fn forget_before(&mut self, horizon_ms: u64) {
+        for range in &mut self.ranges {
+            range.kept_ms = range.kept_ms.max(horizon_ms.min(range.end_ms));
+        }
+    }
+
+    /// Refuses every ID from before `horizon_ms`, including those that this partition never saw.
+    pub(crate) fn refuse_before(&mut self, horizon_ms: u64) {
+        if horizon_ms == 0 {
+            return;
+        }
+        let mut first = Range { start_ms: 0, kept_ms: horizon_ms, end_ms: horizon_ms };
+        let merged = self.ranges.partition_point(|range| range.start_ms < horizon_ms);
+        for range in &self.ranges[..merged] {
+            first.kept_ms = first.kept_ms.max(range.kept_ms);
+            first.end_ms = first.end_ms.max(range.end_ms);
+        }
+        self.ranges = self.ranges[merged..].into();
+        self.insert(0, first, horizon_ms);
+    }
+
+    /// No result that is kept has an ID from before this time, so older ones may be dropped.
+    pub(crate) fn kept_from_ms(&self) -> u64 {
+        self.kept().next().map_or(u64::MAX, |range| range.kept_ms)
+    }
+
+    /// The horizon that would forget every result, or `None` if none is kept.
+    pub(crate) fn kept_until_ms(&self) -> Option<u64> {
+        self.kept().last().map(|range| range.end_ms)
+    }
+
+    /// No ID from this time on is forgotten.
+    pub(crate) fn forgotten_until_ms(&self) -> u64 {
+        let latest = self.ranges.iter().rfind(|range| range.has_forgotten_any());
+        latest.map_or(0, |range| range.kept_ms)
+    }
+
+    pub(crate) fn memory(&self) -> usize {
+        size_of_val(&*self.ranges)
+    }
+
+    #[inline]
+    pub(crate) fn prefetch(&self) {
+        edgeward_prefetch::tail(&self.ranges);
+    }
+
+    pub(crate) fn seal(&self, head: &mut Vec<u8>) {
+        head.number(self.ranges.len() as u64);
+        for range in &self.ranges {
+            head.number(range.start_ms);
+            head.number(range.kept_ms - range.start_ms);
+            head.number(range.end_ms - range.kept_ms);
+        }
+    }
+
+    pub(crate) fn open(head: &mut Cursor) -> Option<Self> {
+        let ranges: Vec<_> = head.list(|head| {
+            let start_ms = head.number()?;
+            let kept_ms = start_ms.checked_add(head.number()?)?;
+            Some(Range { start_ms, kept_ms, end_ms: kept_ms.checked_add(head.number()?)? })
+        })?;
+        Some(Self { ranges: ranges.into() })
+    }
+
+    fn kept(&self) -> impl Iterator<Item = &Range> {
+        self.ranges.iter().filter(|range| range.kept_ms < range.end_ms)
+    }
+
+    #[cold]
+    fn insert(&mut self, at: usize, range: Range, horizon_ms: u64) {
+        self.ranges = [&self.ranges[..at], &[range], &self.ranges[at..]].concat().into();
+        if self.ranges.len() <= MAX_RANGES {
+            return;
+        }
+        // The gap to close is the one that new IDs are least likely to fall in. Closing it should
+        // forget no time that the horizon has yet to reach. Among such gaps, the narrowest for its
+        // distance from the newest ID goes, which spares one that a recent jump of the clocks left.
+        let newest_ms = self.ranges[MAX_RANGES].end_ms;
+        let cost = |at: &usize| {
+            let (lower, upper) = (self.ranges[*at], self.ranges[*at + 1]);
+            let width = u128::from(upper.start_ms - lower.end_ms) << 32;
+            let is_premature = upper.has_forgotten_any() && upper.kept_ms > horizon_ms;
+            (is_premature, width / u128::from(newest_ms - lower.end_ms))
+        };
+        let at = (0..MAX_RANGES).min_by_key(cost).expect("there are gaps");
+        let (mut lower, upper) = (self.ranges[at], self.ranges[at + 1]);
+        lower.end_ms = upper.end_ms;
+        if upper.has_forgotten_any() {
+            lower.kept_ms = upper.kept_ms;
+        }
+        self.ranges = [&self.ranges[..at], &[lower], &self.ranges[at + 2..]].concat().into();
+    }
+}
+
+impl Range {
+    fn has_forgotten_any(&self) -> bool {
+        self.start_ms < self.kept_ms
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::SmallRng;
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+
+    const NOW_MS: u64 = 1_800_000_000_000;
+    const TTL_MS: u64 = 120_000;
+    const WEEK_MS: u64 = 7 * 86_400_000;
+
+    fn id(issued_ms: u64) -> RequestId {
+        RequestId::new(issued_ms, 0)
+    }
+
+    /// Does what a write does when its client and its leader both read `now_ms`.
+    fn write(retention: &mut Retention, now_ms: u64) -> bool {
+        retention.forget_before(now_ms - TTL_MS);
+        let is_applied = !retention.has_forgotten(id(now_ms));
+        if is_applied {
+            retention.record(id(now_ms), now_ms - TTL_MS);
+        }
+        is_applied
+    }
+
+    #[test]
+    fn a_horizon_in_the_future_refuses_only_what_was_recorded() {
+        let mut retention = Retention::default();
+        assert!(write(&mut retention, NOW_MS));
+        retention.forget_before(NOW_MS + WEEK_MS);
+        assert!(retention.has_forgotten(id(NOW_MS)));
+        assert!(write(&mut retention, NOW_MS + 1));
+    }
+
+    #[test]
+    fn ids_from_a_wrong_week_leave_room_for_the_present() {
+        let mut retention = Retention::default();
+        // Long absences first, and then rare writes, so that there are far more gaps than ranges.
+        let sessions = (1..20).rev().map(|months| NOW_MS - months * months * 4 * WEEK_MS);
+        let minutes = |from_ms| (0..100).map(move |minute| from_ms + minute * 60_000);
+        let times = sessions.chain(minutes(NOW_MS)).chain(minutes(NOW_MS + WEEK_MS));
+        for now_ms in times.chain(minutes(NOW_MS + 200 * 60_000)) {
+            assert!(write(&mut retention, now_ms), "{now_ms} in {retention:?}");
+        }
+        assert!(retention.has_forgotten(id(NOW_MS + WEEK_MS)));
+    }
+
+    #[test]
+    fn a_recorded_id_is_kept_or_refused_for_good_whatever_the_clocks_do() {
+        for seed in 0..200 {
+            let (mut random, mut retention) = (SmallRng::seed_from_u64(seed), Retention::default());
+            let (mut kept, mut forgotten) = (Vec::new(), Vec::new());
+            for _ in 0..100 {
+                let reach_ms = 1 << random.random_range(8..32);
+                let now_ms = NOW_MS - reach_ms + random.random_range(0..2 * reach_ms);
+                if random.random_ratio(1, 50) {
+                    retention.refuse_before(now_ms);
+                } else if write(&mut retention, now_ms) {
+                    kept.push(now_ms);
+                }
+                forgotten.extend(kept.extract_if(.., |ms| retention.has_forgotten(id(*ms))));
+                let span = retention.kept_from_ms()..retention.kept_until_ms().unwrap_or(0);
+                assert!(kept.iter().all(|ms| span.contains(ms)));
+                assert!(forgotten.iter().all(|ms| retention.has_forgotten(id(*ms))));
+                assert!(forgotten.iter().all(|ms| *ms < retention.forgotten_until_ms()));
+                assert!(retention.ranges.len() <= MAX_RANGES);
+                assert!(retention.ranges.is_sorted_by(|a, b| a.end_ms <= b.start_ms));
+            }
+        }
+    }
+}
