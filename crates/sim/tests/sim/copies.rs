@@ -68,6 +68,8 @@ fn a_member_that_fell_behind_is_sent_only_the_pages_that_changed() -> Result<(),
     let mut cluster = three_nodes(1, SLOW)?;
     fill(&mut cluster, 0, NODES[0])?;
     cluster.wait(1000)?;
+    // Until a checkpoint, the power cut may or may not take the pages that are to be reused.
+    cluster.await_checkpoint(NODES[2])?;
     cluster.inflict(Harm::PowerCut.on(NODES[2]));
     cluster.put(0)?;
     cluster.wait(1000)?;
