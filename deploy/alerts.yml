@@ -114,6 +114,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} keeps refusing a peer"
           description: "Its log names the peer and the reason: a certificate, a cluster or a format."
+      - alert: EdgewardConnectionFlood
+        expr: rate(edgeward_unauthenticated_evictions_total[5m]) > 1
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} is flooded with connections that do not authenticate"
+          description: "Its log names the addresses. Block them at the firewall."
       - alert: EdgewardCertificateExpiring
         expr: (edgeward_certificate_expiry_seconds > 0) - time() < 14 * 86400
         for: 1h

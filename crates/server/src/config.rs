@@ -30,7 +30,7 @@ pub struct Config {
     pub io_threads: usize,
     /// How long a busy node gathers input between turns. Zero acts on each input at once.
     pub flush_window: Duration,
-    /// The most client connections.
+    /// The most connections of clients that have shown a token.
     pub max_connections: u32,
     /// With less room than this on its disk, the node steps aside.
     pub min_free_bytes: u64,

@@ -7,9 +7,16 @@ use std::time::Duration;
 
 use edgeward_link::now_us;
 use prometheus_client::metrics::gauge::Gauge;
+use socket2::SockRef;
 use tokio::net::{TcpListener, TcpStream};
 
 use crate::ServerError;
+
+/// The kernel drops connections beyond this many that wait to be accepted, and their clients try
+/// again only after a second. The default of 128 is too few for a fleet that dials at once.
+const BACKLOG: i32 = 4096;
+/// An average, which spares the listeners a counter.
+const ACCEPTS_PER_TURN: u32 = 16;
 
 /// Listens at `address`, or on its port at `host` if that is given.
 pub(crate) async fn bind(address: &str, host: Option<IpAddr>) -> Result<TcpListener, ServerError> {
@@ -18,12 +25,20 @@ pub(crate) async fn bind(address: &str, host: Option<IpAddr>) -> Result<TcpListe
         Some(address) => TcpListener::bind(address).await,
         None => TcpListener::bind(address).await,
     };
-    bound.map_err(|cause| ServerError::Listen { address: address.to_owned(), cause })
+    let lengthen = |listener| SockRef::from(&listener).listen(BACKLOG).map(|()| listener);
+    bound
+        .and_then(lengthen)
+        .map_err(|cause| ServerError::Listen { address: address.to_owned(), cause })
 }
 
 /// Waits for a connection, through any shortage of descriptors or memory.
 pub(crate) async fn accept(listener: &TcpListener) -> (TcpStream, SocketAddr) {
     static WARNINGS: Throttle = Throttle::new();
+    // During a flood there is always another connection. Without a pause, new ones would push
+    // others out of the unauthenticated pool before those had been given the thread.
+    if rand::random_ratio(1, ACCEPTS_PER_TURN) {
+        tokio::task::yield_now().await;
+    }
     loop {
         match listener.accept().await {
             Ok(accepted) => return accepted,

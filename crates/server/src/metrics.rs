@@ -68,9 +68,11 @@ pub(crate) struct Metrics {
     pub(crate) dropped_frames: Counter,
     pub(crate) refused_peers: Counter,
     pub(crate) refused_clients: Counter,
+    pub(crate) unauthenticated_evictions: Counter,
     pub(crate) disks_set_aside: Counter,
     pub(crate) peer_connections: Gauge,
     pub(crate) client_connections: Gauge,
+    pub(crate) unauthenticated_connections: Gauge,
     pub(crate) disk_free_bytes: Gauge,
     pub(crate) disk_low: Gauge,
     pub(crate) certificate_expiry: Gauge,
@@ -184,6 +186,11 @@ impl Metrics {
             ("dropped_frames", "Frames that their link had no room for", &self.dropped_frames),
             ("refused_peers", "Peer connections refused or cut off", &self.refused_peers),
             ("refused_clients", "Client connections refused", &self.refused_clients),
+            (
+                "unauthenticated_evictions",
+                "Connections closed because their pool was full",
+                &self.unauthenticated_evictions,
+            ),
             ("disks_set_aside", "Disks found old or damaged", &self.disks_set_aside),
         ];
         for (name, help, counter) in counters {
@@ -191,7 +198,12 @@ impl Metrics {
         }
         let gauges = [
             ("peer_connections", "Open connections with peers", &self.peer_connections),
-            ("client_connections", "Open connections with clients", &self.client_connections),
+            ("client_connections", "Authenticated clients' connections", &self.client_connections),
+            (
+                "unauthenticated_connections",
+                "Open connections that have not authenticated",
+                &self.unauthenticated_connections,
+            ),
             ("disk_free_bytes", "Room left on the data folder's disk", &self.disk_free_bytes),
             ("disk_low", "Whether that is too little", &self.disk_low),
             ("certificate_expiry_seconds", "As a Unix time", &self.certificate_expiry),

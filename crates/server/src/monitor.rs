@@ -6,8 +6,30 @@ use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
 use axum::routing::get;
 use edgeward_node::Phase;
+use hyper::server::conn::http1;
+use hyper_util::rt::TokioIo;
+use hyper_util::service::TowerToHyperService;
+use tokio::net::TcpListener;
 
 use crate::NodeHandle;
+use crate::listener::accept;
+use crate::unauthenticated::Pool;
+
+/// Serves the routes in plain HTTP for ever. No connection here authenticates, so each carries one
+/// request, and a scraper never reuses one that is about to be closed.
+pub(crate) async fn listen(handle: NodeHandle, listener: TcpListener) {
+    let (pool, routes) = (Pool::new(&handle), routes(handle));
+    loop {
+        let (stream, remote) = accept(&listener).await;
+        let (stream, service) = (TokioIo::new(stream), TowerToHyperService::new(routes.clone()));
+        let serving = http1::Builder::new().keep_alive(false).serve_connection(stream, service);
+        pool.spawn(remote, async move |_| {
+            serving
+                .await
+                .unwrap_or_else(|error| tracing::debug!(%remote, %error, "lost a scraper"));
+        });
+    }
+}
 
 /// `/metrics`, `/livez` and `/readyz`.
 pub fn routes(handle: NodeHandle) -> Router {

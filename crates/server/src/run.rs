@@ -17,6 +17,7 @@ use crate::peers::Peers;
 use crate::reload::{Reloader, read_rules};
 use crate::tasks::rethrow;
 use crate::tls::Tls;
+use crate::unauthenticated::Pool;
 use crate::{Config, NodeHandle, SecretsError, ServerError, monitor};
 
 /// Runs a node until SIGTERM or SIGINT, and then leaves in good order.
@@ -97,18 +98,18 @@ async fn listen(
     let entry = config.topology.node(handle.me()).expect("the caller checked");
     let mut services = JoinSet::new();
     let listener = bind(&entry.peer_address, config.listen_host).await?;
-    services.spawn_on(peers.listen(listener), connections);
+    services.spawn_on(peers.listen(listener, Pool::new(handle)), connections);
 
     let token_key = config.secrets.token_key().map_err(SecretsError::File)?;
-    let frontend = Frontend::with_tls(handle.clone(), token_key, tls.clone());
-    let most_connections = config.max_connections;
-    let clients = Clients { handle: handle.clone(), frontend, tls, most_connections };
+    let frontend =
+        Frontend::with_tls(handle.clone(), token_key, config.max_connections, tls.clone());
+    let clients = Clients { handle: handle.clone(), frontend, tls };
     let listener = bind(&entry.client_address, config.listen_host).await?;
     services.spawn_on(clients.listen(listener), connections);
 
     if let Some(address) = &config.metrics_address {
-        let server = axum::serve(bind(address, None).await?, monitor::routes(handle.clone()));
-        services.spawn_on(async { server.await.expect("axum retries every error") }, connections);
+        let listener = bind(address, None).await?;
+        services.spawn_on(monitor::listen(handle.clone(), listener), connections);
     }
     Ok(services)
 }

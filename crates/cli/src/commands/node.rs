@@ -95,7 +95,7 @@ struct Tuning {
     /// Step aside while the disk has less room than this
     #[arg(long, env = "EDGEWARD_MIN_FREE_MB", value_name = "MIB", default_value_t = 256)]
     min_free_mb: u32,
-    /// The most client connections
+    /// The most connections of clients that have shown a token
     #[arg(long, env = "EDGEWARD_MAX_CONNECTIONS", value_name = "COUNT", default_value_t = 10_000)]
     max_connections: u32,
 }

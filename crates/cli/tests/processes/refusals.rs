@@ -132,18 +132,22 @@ async fn certificates_are_renewed_without_a_restart_and_a_bad_one_is_ignored() {
 fn a_connection_beyond_the_limit_is_told_so() {
     let cluster = TestCluster::running(1, &["--plaintext", "--max-connections", "1"]);
     let address = &cluster.topology().node(FIRST).unwrap().client_address;
-    let ask = || {
+    let token = format!("Authorization: Bearer {}\r\n", cluster.token().unwrap());
+    let ask = |path: &str, token: &str| {
         let (mut stream, mut answer) = (TcpStream::connect(address).unwrap(), String::new());
-        stream.write_all(b"GET /livez HTTP/1.0\r\n\r\n").unwrap();
+        stream.write_all(format!("GET {path} HTTP/1.0\r\n{token}\r\n").as_bytes()).unwrap();
         stream.read_to_string(&mut answer).unwrap();
         answer
     };
-    let first = TcpStream::connect(address).unwrap();
-    let refusal = ask();
+    let mut first = TcpStream::connect(address).unwrap();
+    first.write_all(format!("GET /v1 HTTP/1.1\r\n{token}\r\n").as_bytes()).unwrap();
+    cluster.until_metric(FIRST, "client_connections", |open| open == 1.0);
+    let refusal = ask("/v1", &token);
     assert!(refusal.contains("too_many_connections"), "{refusal}");
+    assert!(ask("/livez", "").contains("alive"));
     drop(first);
     cluster.until_metric(FIRST, "client_connections", |open| open == 0.0);
-    assert!(ask().contains("alive"));
+    assert!(ask("/v1", &token).contains("/v1/transact"));
 }
 
 /// Without TLS, bytes reach the frame decoder itself.

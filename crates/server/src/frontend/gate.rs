@@ -9,7 +9,7 @@ use axum::response::Response;
 use edgeward_api::{Error, Reason, SITE_HEADER};
 
 use super::caller::Caller;
-use super::connection::Connection;
+use super::connection::{Connection, ConnectionLimit};
 use super::refusal::refuse;
 use super::{TokenKey, body_quota, stream};
 use crate::NodeHandle;
@@ -18,6 +18,7 @@ use crate::NodeHandle;
 pub(super) struct Gate {
     pub(super) handle: NodeHandle,
     pub(super) key: TokenKey,
+    pub(super) limit: ConnectionLimit,
 }
 
 /// Refuses a request without a good token before any of its body is read.
@@ -49,6 +50,6 @@ fn identify(gate: Gate, request: &mut Request) -> Result<Caller, Error> {
     })?;
     let grant = gate.key.verify(token.trim())?;
     let caller = Caller::new(gate.handle, connection, grant, text(SITE_HEADER).as_deref())?;
-    caller.connection.note_token();
+    caller.connection.authenticate(&gate.limit)?;
     Ok(caller)
 }

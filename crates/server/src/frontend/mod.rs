@@ -23,8 +23,7 @@ mod requests;
 mod stream;
 mod token;
 
-use std::convert::Infallible;
-use std::net::SocketAddr;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -32,7 +31,7 @@ use axum::Router;
 use edgeward_api::cluster_server::ClusterServer;
 use edgeward_api::console_server::ConsoleServer;
 use edgeward_api::data_server::DataServer;
-use edgeward_api::{DESCRIPTORS, Error, MAX_REQUEST_BYTES, Reason};
+use edgeward_api::{DESCRIPTORS, MAX_REQUEST_BYTES};
 use hyper::body::Incoming;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::server::conn::auto;
@@ -42,19 +41,19 @@ use tonic_health::pb::health_server::HealthServer;
 use tower::ServiceExt;
 
 use self::backlog::{Backlog, Backlogs};
-use self::connection::Connection;
+use self::connection::{Connection, ConnectionLimit};
 use self::gate::Gate;
 use self::other_nodes::OtherNodes;
 use self::quota::{Pools, Quota};
 pub use self::token::{Grant, TokenKey};
 use crate::tls::Tls;
+use crate::unauthenticated::Permit;
 use crate::{NodeHandle, console, monitor};
 
-/// A connection that shows no valid token for this long gives its place up.
-const STRANGER_TIME: Duration = Duration::from_secs(30);
-/// How long a connection that is being closed has to finish what it owes.
+/// How long a connection has to finish what it owes, once the node is stopping.
 const CLOSING_TIME: Duration = Duration::from_secs(5);
-const REFUSING_TIME: Duration = Duration::from_secs(1);
+/// A health check holds only a service's name, and anybody may send one.
+const MAX_HEALTH_CHECK_BYTES: usize = 1024;
 const MAX_STREAMS: u32 = 1024;
 /// What a client may send that the node has not looked at. Nothing can overtake it, so it is small.
 const STREAM_WINDOW_BYTES: u32 = 1 << 20;
@@ -72,12 +71,17 @@ pub struct Frontend {
 
 impl Frontend {
     /// Lets in the holders of tokens that were signed with `token_key`. For a cluster without TLS.
-    pub fn new(handle: NodeHandle, token_key: [u8; 32]) -> Self {
-        Self::with_tls(handle, token_key, None)
+    pub fn new(handle: NodeHandle, token_key: [u8; 32], max_connections: u32) -> Self {
+        Self::with_tls(handle, token_key, max_connections, None)
     }
 
     /// `tls` is for the questions that it puts to other nodes.
-    pub(crate) fn with_tls(handle: NodeHandle, token_key: [u8; 32], tls: Option<Tls>) -> Self {
+    pub(crate) fn with_tls(
+        handle: NodeHandle,
+        token_key: [u8; 32],
+        max_connections: u32,
+        tls: Option<Tls>,
+    ) -> Self {
         let key = TokenKey::new(token_key);
         let others = Arc::new(OtherNodes::new(handle.clone(), key.clone(), tls));
         let overview = overview::Service::new(handle.clone(), others.clone());
@@ -95,26 +99,31 @@ impl Frontend {
             .into_axum_router()
             .layer(axum::middleware::map_response(refusal::explain_status));
         let guarded = http::routes(grpc.clone()).merge(grpc).fallback(refusal::no_such_route);
-        let gate = Gate { handle: handle.clone(), key };
+        let limit = ConnectionLimit::new(handle.clone(), max_connections);
+        let gate = Gate { handle: handle.clone(), key, limit };
         let guarded = guarded.layer(axum::middleware::from_fn_with_state(gate, gate::admit));
         // Load balancers and monitoring have no token, and these tell them nothing about the data.
-        let health = HealthServer::new(health::Service(handle.clone()));
+        let health = HealthServer::new(health::Service(handle.clone()))
+            .max_decoding_message_size(MAX_HEALTH_CHECK_BYTES);
         let open = monitor::routes(handle.clone()).route_service(health::PATHS, health);
         let guarded = guarded.layer(axum::middleware::from_fn(console::allow_other_nodes_pages));
         let router = open.merge(console::pages()).merge(guarded);
         Self { handle, router, pools: Arc::default(), backlogs: Arc::default() }
     }
 
-    /// Serves one connection, in HTTP/2 or HTTP/1.1, until it ends or the node stops.
+    /// Serves one connection, in HTTP/2 or HTTP/1.1, until it ends or the node stops. Its first
+    /// request with a valid token releases the `permit`.
     pub async fn serve(
         self,
         stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
-        remote: SocketAddr,
+        permit: Permit,
     ) {
         let (quota, backlog) = (Quota::new(self.pools), Backlog::new(&self.backlogs));
-        let connection = Arc::new(Connection::new(remote, quota, backlog));
+        let connection = Arc::new(Connection::new(permit.clone(), quota, backlog));
+        let (connection, remote) =
+            (scopeguard::guard(connection, |it| it.close()), permit.remote());
         let service = hyper::service::service_fn(|mut request: hyper::Request<Incoming>| {
-            request.extensions_mut().insert(connection.clone());
+            request.extensions_mut().insert(Arc::clone(&connection));
             self.router.clone().oneshot(request)
         });
         let mut builder = auto::Builder::new(TokioExecutor::new());
@@ -126,39 +135,31 @@ impl Frontend {
             .initial_stream_window_size(STREAM_WINDOW_BYTES)
             .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
             .max_frame_size(MAX_FRAME_BYTES);
-        let mut serving = std::pin::pin!(builder.serve_connection(TokioIo::new(stream), service));
-        let unwelcome = async {
-            tokio::time::sleep(STRANGER_TIME).await;
-            if connection.has_shown_token() {
-                std::future::pending::<()>().await;
+        let serving = async {
+            let mut serving = pin!(builder.serve_connection(TokioIo::new(stream), service));
+            tokio::select! {
+                biased;
+                ended = &mut serving => return ended,
+                () = self.handle.stopping() => {}
+                () = permit.overdue() => {}
             }
+            serving.as_mut().graceful_shutdown();
+            serving.await
+        };
+        let stopped = async {
+            self.handle.stopping().await;
+            tokio::time::sleep(CLOSING_TIME).await;
         };
         tokio::select! {
             biased;
             // Not gracefully, which would wait for the client to read.
             () = connection.backlog.evicted() => {
-                return tracing::warn!(%remote, "closed the connection with the most unread replies");
+                tracing::warn!(%remote, "closed the connection with the most unread replies");
             }
-            ended = &mut serving => {
-                return ended.unwrap_or_else(|error| tracing::debug!(%remote, %error, "lost a client"));
+            ended = serving => {
+                ended.unwrap_or_else(|error| tracing::debug!(%remote, %error, "lost a client"));
             }
-            () = self.handle.stopping() => {}
-            () = unwelcome => {}
+            () = stopped => {}
         }
-        serving.as_mut().graceful_shutdown();
-        let _ = tokio::time::timeout(CLOSING_TIME, serving).await;
-    }
-
-    /// Tells a client that there is no room for its connection, whatever it asks, and closes it.
-    pub async fn refuse(self, stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static) {
-        let service = hyper::service::service_fn(async |request: hyper::Request<Incoming>| {
-            let message = "this node has all the connections that it takes: try another";
-            let error = Error::new(Reason::TooManyConnections, message);
-            Ok::<_, Infallible>(refusal::refuse(request.headers(), error))
-        });
-        let mut builder = auto::Builder::new(TokioExecutor::new());
-        builder.http1().keep_alive(false);
-        let serving = builder.serve_connection(TokioIo::new(stream), service);
-        let _ = tokio::time::timeout(REFUSING_TIME, serving).await;
     }
 }

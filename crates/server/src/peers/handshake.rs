@@ -69,29 +69,27 @@ pub(super) async fn introduce<F>(
     Ok(Box::new(securing.await?))
 }
 
+/// The pool of unauthenticated connections bounds how long this takes.
 pub(super) async fn answer<F>(
     network: &Network<F>,
     tcp: TcpStream,
 ) -> Result<(NodeId, Lane, Stream), PeerError> {
-    within(HANDSHAKE_TIMEOUT, async {
-        let mut tcp = BufReader::with_capacity(READ_BYTES, tcp);
-        let theirs = read_hello(&mut tcp).await;
-        // Even a peer that will be refused hears who we are, so that its log can say why.
-        let (peer, lane) = theirs.as_ref().map_or((NodeId(0), Lane::Commit), |h| (h.from, h.lane));
-        let ours = hello(network, peer, lane);
-        let said = tcp.write_all(&ours.encode()).await;
-        ours.check(&theirs?)?;
-        said?;
-        tune(network, tcp.get_ref(), peer, lane)?;
-        let Some(tls) = &network.tls else { return Ok((peer, lane, Box::new(tcp) as Stream)) };
-        let stream = TlsAcceptor::from(tls.current().accepting_peers.clone()).accept(tcp).await?;
-        let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
-        if !certificate.is_some_and(|certificate| names_node(certificate, ours.cluster, peer)) {
-            return Err(PeerError::Impostor(peer));
-        }
-        Ok((peer, lane, Box::new(stream) as Stream))
-    })
-    .await
+    let mut tcp = BufReader::with_capacity(READ_BYTES, tcp);
+    let theirs = read_hello(&mut tcp).await;
+    // Even a peer that will be refused hears who we are, so that its log can say why.
+    let (peer, lane) = theirs.as_ref().map_or((NodeId(0), Lane::Commit), |h| (h.from, h.lane));
+    let ours = hello(network, peer, lane);
+    let said = tcp.write_all(&ours.encode()).await;
+    ours.check(&theirs?)?;
+    said?;
+    tune(network, tcp.get_ref(), peer, lane)?;
+    let Some(tls) = &network.tls else { return Ok((peer, lane, Box::new(tcp) as Stream)) };
+    let stream = TlsAcceptor::from(tls.current().accepting_peers.clone()).accept(tcp).await?;
+    let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
+    if !certificate.is_some_and(|certificate| names_node(certificate, ours.cluster, peer)) {
+        return Err(PeerError::Impostor(peer));
+    }
+    Ok((peer, lane, Box::new(stream) as Stream))
 }
 
 pub(super) fn hello<F>(network: &Network<F>, to: NodeId, lane: Lane) -> Hello {

@@ -28,11 +28,10 @@ use self::link::LinkHandle;
 use crate::NodeHandle;
 use crate::listener::{Throttle, accept};
 use crate::tls::Tls;
+use crate::unauthenticated::Pool;
 
 /// How much may wait for the node before connections stop reading.
 const INBOX_BYTES: usize = 64 << 20;
-/// Bounds what strangers can hold open.
-const MOST_HANDSHAKES: usize = 2048;
 
 /// Frames that one read brought from one peer.
 pub(crate) struct Arrival<F> {
@@ -96,19 +95,18 @@ impl<F: Wire> Peers<F> {
         Self { arrivals, network: Arc::new(network), queues: Vec::new() }
     }
 
-    /// Accepts peers' connections for ever.
-    pub(crate) fn listen(&self, listener: TcpListener) -> impl Future<Output = ()> + use<F> {
-        let (network, handshakes) =
-            (self.network.clone(), Arc::new(Semaphore::new(MOST_HANDSHAKES)));
+    /// Accepts peers' connections for ever. Each is in `pool` until its handshake has ended.
+    pub(crate) fn listen(
+        &self,
+        listener: TcpListener,
+        pool: Pool,
+    ) -> impl Future<Output = ()> + use<F> {
+        let network = self.network.clone();
         async move {
             loop {
-                let place = handshakes.clone().acquire_owned().await;
                 let (stream, remote) = accept(&listener).await;
                 let network = network.clone();
-                tokio::spawn(async move {
-                    network.admit(stream, remote).await;
-                    drop(place);
-                });
+                pool.spawn(remote, async move |_| network.admit(stream, remote).await);
             }
         }
     }

@@ -11,6 +11,7 @@ use tokio::time::{sleep, timeout};
 use super::handshake::{Stream, dial, hello, introduce};
 use super::*;
 use crate::Secrets;
+use crate::unauthenticated::Limits;
 
 const PATIENCE: Duration = Duration::from_secs(60);
 
@@ -67,10 +68,15 @@ impl World {
     }
 
     fn listening(&self, node: u16) -> Peers<Note> {
+        self.listening_with(node, Limits::default())
+    }
+
+    fn listening_with(&self, node: u16, limits: Limits) -> Peers<Note> {
         let (peers, listener) = (self.deaf(node), self.listeners[usize::from(node)].try_clone());
         let listener = listener.unwrap();
         listener.set_nonblocking(true).unwrap();
-        tokio::spawn(peers.listen(TcpListener::from_std(listener).unwrap()));
+        let pool = Pool::with_limits(&peers.network.handle, limits);
+        tokio::spawn(peers.listen(TcpListener::from_std(listener).unwrap(), pool));
         peers
     }
 
@@ -168,6 +174,27 @@ async fn a_peer_that_comes_back_replaces_the_connection_that_it_never_closed() {
     let mut reborn = world.deaf(1);
     reach(&mut reborn, &mut survivor).await;
     reach(&mut survivor, &mut reborn).await;
+}
+
+/// No deadline passes here, so only eviction can make room. All connections come from one address.
+#[tokio::test]
+async fn peers_dial_at_once_through_a_pool_that_idle_connections_have_filled() {
+    let (world, never) = (World::new(), 100 * PATIENCE);
+    let limits = Limits { capacity: 32, per_address: 4, burst_time: never, deadline: never };
+    let (mut target, mut dialler) = (world.listening_with(0, limits), world.deaf(1));
+    let (handle, mut idle) = (target.network.handle.clone(), Vec::new());
+    for _ in 0..64 {
+        idle.push(world.socket_to(0).await);
+    }
+    until(|| handle.metrics().unauthenticated_evictions.get() == 32).await;
+    assert_eq!(timeout(PATIENCE, idle[0].read(&mut [0])).await.unwrap().unwrap(), 0);
+
+    let fleet = world.deaf(2);
+    let dials = (0..limits.capacity).map(|_| dial_first(&fleet));
+    futures_util::future::try_join_all(dials).await.unwrap();
+    reach(&mut dialler, &mut target).await;
+    reach(&mut target, &mut dialler).await;
+    assert_eq!(handle.metrics().refused_peers.get(), 0);
 }
 
 #[tokio::test]

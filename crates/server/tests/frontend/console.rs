@@ -9,6 +9,7 @@ use edgeward_api::{Access, Overview, json};
 use edgeward_node::{Address, Catalog, Census, Event, Member, Phase, Reason, Status};
 use edgeward_server::NodeHandle;
 use edgeward_server::frontend::Frontend;
+use edgeward_server::unauthenticated::Pool;
 use edgeward_topology::{NodeId, Topology, TopologyFile};
 use futures_util::future::join_all;
 use http_body_util::BodyExt;
@@ -37,7 +38,7 @@ impl Fleet {
         let accepted: Arc<Vec<_>> =
             Arc::new(listeners.iter().map(|_| AtomicUsize::new(0)).collect());
         for (listener, node) in listeners.into_iter().zip((0..).map(NodeId)) {
-            let (frontend, accepted) = (frontend(node, catalog.clone()), accepted.clone());
+            let ((frontend, pool), accepted) = (frontend(node, catalog.clone()), accepted.clone());
             let is_silent = is_silent(node.0);
             tokio::spawn(async move {
                 if is_silent {
@@ -46,7 +47,7 @@ impl Fleet {
                 while let Ok((stream, remote)) = listener.accept().await {
                     accepted[node.index()].fetch_add(1, Relaxed);
                     stream.set_nodelay(true).unwrap();
-                    tokio::spawn(frontend.clone().serve(stream, remote));
+                    pool.spawn(remote, |permit| frontend.clone().serve(stream, permit));
                 }
             });
         }
@@ -81,7 +82,7 @@ fn ids(overview: &Overview) -> BTreeSet<u32> {
     overview.nodes.iter().flat_map(|nodes| &nodes.id).copied().collect()
 }
 
-fn frontend(node: NodeId, catalog: Arc<Catalog>) -> Frontend {
+fn frontend(node: NodeId, catalog: Arc<Catalog>) -> (Frontend, Pool) {
     let (handle, port) = NodeHandle::new(node, catalog);
     let keyspace = ["local", "regional"][node.index() % 2];
     let address = Address::new(keyspace.into(), format!("p{}", node.0).into());
@@ -97,7 +98,7 @@ fn frontend(node: NodeId, catalog: Arc<Catalog>) -> Frontend {
         totals: Default::default(),
     }));
     port.publish_event(&Event::Arrived { address, from: NodeId(0), reason: Reason::Followed });
-    Frontend::new(handle, KEY)
+    (Frontend::new(handle.clone(), KEY, 10_000), Pool::new(&handle))
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -12,6 +12,7 @@ use edgeward_node::{
     Response, Status,
 };
 use edgeward_server::frontend::{Frontend, TokenKey};
+use edgeward_server::unauthenticated::Pool;
 use edgeward_server::{NodeHandle, NodePort, ReplySink};
 use edgeward_store::{
     Changes, Clock, Command, Finding, MemoryPages, Read, Retention, State, Version,
@@ -51,13 +52,15 @@ impl Server {
             totals: Default::default(),
         }));
         port.publish_time(handle.unix_ms(), edgeward_link::now_us());
-        let (frontend, stalled) = (Frontend::new(handle.clone(), KEY), watch::Sender::new(false));
+        let (frontend, stalled) =
+            (Frontend::new(handle.clone(), KEY, 10_000), watch::Sender::new(false));
+        let pool = Pool::new(&handle);
         let node = StandIn { handle, port, states: BTreeMap::new(), waiting: Vec::new() };
         tokio::spawn(node.run(stalled.subscribe()));
         tokio::spawn(async move {
             while let Ok((stream, remote)) = listener.accept().await {
                 stream.set_nodelay(true).unwrap();
-                tokio::spawn(frontend.clone().serve(stream, remote));
+                pool.spawn(remote, |permit| frontend.clone().serve(stream, permit));
             }
         });
         Self { address, token: TokenKey::new(KEY).admin_token(), stalled }

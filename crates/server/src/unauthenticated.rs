@@ -1,0 +1,293 @@
+//! Bounds the connections that have not yet shown a token or a node's certificate.
+//!
+//! Each port has a [`Pool`] of them, apart from the connections that have. A full pool closes an
+//! old connection to make room, and never refuses or delays a new one. Holding connections open
+//! therefore locks nobody out, not even a client that shares the attacker's address.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::net::{IpAddr, Ipv6Addr, SocketAddr};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::gauge::Gauge;
+use rustix::process::{Resource, getrlimit};
+use tokio::sync::oneshot;
+use tokio::time::{Instant, sleep, sleep_until};
+
+use crate::NodeHandle;
+use crate::listener::{Counted, Throttle};
+
+/// Enough for both lanes of a thousand peers to dial at once.
+const CAPACITY: u64 = 2048;
+/// How long an overdue connection has to finish a response, such as a scrape, before it is cut.
+const CLOSING_TIME: Duration = Duration::from_secs(1);
+
+/// How many unauthenticated connections one port keeps, and for how long.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Limits {
+    pub(crate) capacity: usize,
+    /// An address may have more than this only for `burst_time`, and only while the pool has room.
+    /// A strict limit would fail honest clients that connect at once from behind one NAT.
+    pub(crate) per_address: usize,
+    pub(crate) burst_time: Duration,
+    pub(crate) deadline: Duration,
+}
+
+impl Default for Limits {
+    /// The pools of all three ports together leave most file descriptors to the rest of the node.
+    fn default() -> Self {
+        let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+        let capacity = (descriptors / 8).clamp(8, CAPACITY) as usize;
+        // The SDKs give a dial 5 s, so a burst of them is never cut short.
+        let (burst_time, deadline) = (Duration::from_secs(5), Duration::from_secs(10));
+        Self { capacity, per_address: capacity / 8, burst_time, deadline }
+    }
+}
+
+/// The unauthenticated connections of one port.
+#[derive(Clone)]
+pub struct Pool {
+    limits: Limits,
+    members: Arc<Mutex<Members>>,
+    connections: Gauge,
+    evictions: Counter,
+}
+
+/// One connection's membership of a [`Pool`].
+#[derive(Clone)]
+pub struct Permit {
+    pool: Pool,
+    remote: SocketAddr,
+    id: u64,
+    accepted: Instant,
+}
+
+/// Invariant: no address has an empty map, and `len` is the sum of the maps' lengths.
+#[derive(Default)]
+struct Members {
+    /// IDs rise, so the first connection of each address is its oldest.
+    by_address: BTreeMap<IpAddr, BTreeMap<u64, Member>>,
+    len: usize,
+    next_id: u64,
+}
+
+struct Member {
+    evict: oneshot::Sender<()>,
+    _counted: Counted,
+}
+
+impl Pool {
+    /// An empty pool, which reports to the node's metrics.
+    pub fn new(handle: &NodeHandle) -> Self {
+        Self::with_limits(handle, Limits::default())
+    }
+
+    pub(crate) fn with_limits(handle: &NodeHandle, limits: Limits) -> Self {
+        assert!((1..=limits.capacity).contains(&limits.per_address));
+        let connections = handle.metrics().unauthenticated_connections.clone();
+        let evictions = handle.metrics().unauthenticated_evictions.clone();
+        Self { limits, members: Arc::default(), connections, evictions }
+    }
+
+    /// Serves a connection that has just been accepted, in a task of its own. The future must own
+    /// the socket: until its permit is released, the pool may drop it to close the connection.
+    pub fn spawn<F>(&self, remote: SocketAddr, serve: impl FnOnce(Permit) -> F)
+    where
+        F: Future<Output = ()> + Send + 'static,
+    {
+        let (evict, evicted) = oneshot::channel();
+        let id = self.insert(remote, evict);
+        let permit = Permit { pool: self.clone(), remote, id, accepted: Instant::now() };
+        let mut serving = Box::pin(serve(permit.clone()));
+        let permit = scopeguard::guard(permit, |permit| permit.release());
+        tokio::spawn(async move {
+            let expired = async {
+                permit.overdue().await;
+                sleep(CLOSING_TIME).await;
+                permit.wait_forever_unless_held().await;
+            };
+            let is_released = tokio::select! {
+                biased;
+                // Releasing the permit drops the sender.
+                evicted = evicted => evicted.is_err(),
+                () = &mut serving => return,
+                () = expired => false,
+            };
+            if is_released {
+                serving.await;
+            }
+        });
+    }
+
+    fn insert(&self, remote: SocketAddr, evict: oneshot::Sender<()>) -> u64 {
+        static WARNINGS: Throttle = Throttle::new();
+        let mut members = self.members();
+        if members.len == self.limits.capacity {
+            let (address, id) = members.victim(self.limits.per_address);
+            // The send fails only if the connection's task has just ended.
+            members.remove(address, id).expect("the victim is a member").evict.send(()).ok();
+            self.evictions.inc();
+            if WARNINGS.allows() {
+                tracing::warn!(%address, "too many unauthenticated connections: closing the oldest");
+            }
+        }
+        members.insert(address(remote), Member { evict, _counted: Counted::new(&self.connections) })
+    }
+
+    fn members(&self) -> MutexGuard<'_, Members> {
+        self.members.lock().expect("no holder panics")
+    }
+}
+
+impl Permit {
+    pub(crate) fn remote(&self) -> SocketAddr {
+        self.remote
+    }
+
+    /// Takes the connection out of the pool, once it has authenticated. No deadline applies then.
+    pub(crate) fn release(&self) {
+        self.pool.members().remove(address(self.remote), self.id);
+    }
+
+    /// Completes when the connection should close in good order, because it is about to be cut.
+    /// It never completes once the permit has been released.
+    pub(crate) async fn overdue(&self) {
+        let Limits { per_address, burst_time, deadline, .. } = self.pool.limits;
+        sleep_until(self.accepted + burst_time).await;
+        if self.pool.members().count_older(address(self.remote), self.id) < per_address {
+            sleep_until(self.accepted + deadline).await;
+        }
+        self.wait_forever_unless_held().await;
+    }
+
+    async fn wait_forever_unless_held(&self) {
+        if !self.pool.members().contains(address(self.remote), self.id) {
+            std::future::pending::<()>().await;
+        }
+    }
+}
+
+impl Members {
+    fn insert(&mut self, address: IpAddr, member: Member) -> u64 {
+        (self.len, self.next_id) = (self.len + 1, self.next_id + 1);
+        self.by_address.entry(address).or_default().insert(self.next_id, member);
+        self.next_id
+    }
+
+    fn remove(&mut self, address: IpAddr, id: u64) -> Option<Member> {
+        let of_address = self.by_address.get_mut(&address)?;
+        let member = of_address.remove(&id)?;
+        if of_address.is_empty() {
+            self.by_address.remove(&address);
+        }
+        self.len -= 1;
+        Some(member)
+    }
+
+    fn contains(&self, address: IpAddr, id: u64) -> bool {
+        self.by_address.get(&address).is_some_and(|of_address| of_address.contains_key(&id))
+    }
+
+    fn count_older(&self, address: IpAddr, id: u64) -> usize {
+        self.by_address.get(&address).map_or(0, |of_address| of_address.range(..id).count())
+    }
+
+    /// The oldest connection of the address that is furthest over its limit, or else the oldest of
+    /// all. Counts under the limit must not matter: an attacker with one connection from each of
+    /// many addresses would turn the pool against any address that has two.
+    fn victim(&self, per_address: usize) -> (IpAddr, u64) {
+        let candidates = self.by_address.iter().map(|(address, of_address)| {
+            let (oldest, _) = of_address.first_key_value().expect("no address has an empty map");
+            (of_address.len().saturating_sub(per_address), Reverse(*oldest), *address)
+        });
+        let (_, Reverse(id), address) = candidates.max().expect("a full pool has members");
+        (address, id)
+    }
+}
+
+/// One IPv6 host usually has a whole /64, so that counts as one address.
+fn address(remote: SocketAddr) -> IpAddr {
+    match remote.ip().to_canonical() {
+        IpAddr::V6(ip) => Ipv6Addr::from_bits(ip.to_bits() >> 64 << 64).into(),
+        ip @ IpAddr::V4(_) => ip,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use edgeward_node::Catalog;
+    use edgeward_topology::{NodeId, Topology, TopologyFile};
+
+    use super::*;
+
+    /// A connection that sends nothing. Its task holds the other reference to `socket`.
+    struct Idle {
+        permit: Permit,
+        socket: Arc<()>,
+    }
+
+    fn pool() -> Pool {
+        let file = TopologyFile::grid([1, 1, 3], |_, _| 0, |_| Default::default());
+        let catalog = Arc::new(Catalog::founding(Topology::new(file).unwrap()));
+        let limits = Limits { capacity: 6, per_address: 2, ..Limits::default() };
+        Pool::with_limits(&NodeHandle::new(NodeId(0), catalog).0, limits)
+    }
+
+    fn connect(pool: &Pool, ip: &str) -> Idle {
+        let (socket, mut permit) = (Arc::new(()), None);
+        pool.spawn(SocketAddr::new(ip.parse().unwrap(), 1), |given| {
+            permit = Some(given);
+            let socket = socket.clone();
+            async move {
+                let _socket = socket;
+                std::future::pending::<()>().await;
+            }
+        });
+        Idle { permit: permit.unwrap(), socket }
+    }
+
+    /// The indexes of the connections that are still open after `millis` more.
+    async fn open_after(millis: u64, connections: &[Idle]) -> Vec<usize> {
+        sleep(Duration::from_millis(millis)).await;
+        (0..connections.len()).filter(|n| Arc::strong_count(&connections[*n].socket) > 1).collect()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_address_exceeds_its_limit_briefly_and_only_a_released_permit_outlasts_the_deadline()
+    {
+        let pool = pool();
+        let ips = ["10.0.0.1", "10.0.0.1", "10.0.0.1", "10.0.0.1", "10.0.0.1", "10.0.0.2"];
+        let connections = ips.map(|ip| connect(&pool, ip));
+        assert_eq!(open_after(5900, &connections).await, [0, 1, 2, 3, 4, 5]);
+        connections[4].permit.release();
+        assert_eq!(open_after(200, &connections).await, [0, 1, 4, 5]);
+        assert_eq!(open_after(4800, &connections).await, [0, 1, 4, 5]);
+        assert_eq!(open_after(200, &connections).await, [4]);
+        assert_eq!(open_after(3_600_000, &connections).await, [4]);
+        assert!(pool.connections.get() == 0 && pool.members().by_address.is_empty());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_flood_from_one_host_evicts_only_its_own_oldest() {
+        let floods: [fn(u32) -> String; 2] = [|_| "10.0.0.9".into(), |n| format!("fd00::{n}")];
+        for flood in floods {
+            let pool = pool();
+            let honest =
+                ["::ffff:10.0.0.1", "::ffff:10.0.0.1", "::ffff:10.0.0.2"].map(String::from);
+            let ips = honest.into_iter().chain((3..100).map(flood));
+            let connections: Vec<_> = ips.map(|ip| connect(&pool, &ip)).collect();
+            assert_eq!(open_after(1, &connections).await, [0, 1, 2, 97, 98, 99]);
+            assert_eq!((pool.connections.get(), pool.evictions.get()), (6, 94));
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_flood_from_many_hosts_evicts_the_oldest_of_all() {
+        let pool = pool();
+        let ips = [1, 2, 3, 4, 5, 6, 99, 99, 7, 8, 9].map(|host| format!("10.0.0.{host}"));
+        let connections = ips.map(|ip| connect(&pool, &ip));
+        assert_eq!(open_after(1, &connections).await, [5, 6, 7, 8, 9, 10]);
+    }
+}
