@@ -62,6 +62,7 @@ why we chose as we did, what failed, and what we guessed wrong.
 ## Clients
 
 - [JSON and tokens](json-and-tokens.md): an HTTP API drawn from the `.proto`, and tokens that any node can check.
+- [Connections that have not authenticated](unauthenticated-connections.md): a pool that closes its oldest, so that idle sockets lock nobody out.
 - [Leaving a silent node](leaving-a-silent-node.md): how a client tells a dead node from a slow call.
 - [Transfer tickets](transfer-tickets.md): moving an item between partitions exactly once.
 - [Retries and transfers in two SDKs](sdk-retries-and-transfers.md): testing that a library neither doubles nor loses a write.

@@ -17,6 +17,7 @@ We planted each bug again, and saw its test fail. The numbers are the reviewer's
 | 13 | A copy logs the pages that it reuses from the receiver's own state. Otherwise a crash leaves a state that names pages which are nowhere on the disk. | The story about reuse cut the power after the engine had saved those pages. | `saving::a_copy_survives_a_power_cut_although_it_reused_unsaved_pages`: a page is missing, and a good disk is set aside. |
 | 14 | A write discards the result of a fetch of the same key that is under way. Otherwise the node reads an old head. | The unit test made that call itself, and a second guard hides the worst effect ([below](#number-14-is-one-of-two-guards)). | `saving::a_head_that_is_saved_while_a_fetch_reads_the_old_one_is_not_lost`: the scrubber checks the old head's pages. |
 | 23 | Only a leader's floor in the directory [confirms a creation](confirmed-creations.md). Otherwise a leader acknowledges writes to a partition that can still be taken back. | A leader hears of its first floor only if it asked the directory while it had no quorum, and is elected before the answer comes. Its own confirmation must then be lost as well. | `creations::a_leader_does_not_take_its_first_floor_for_a_confirmation`: a write is acknowledged, and the name then starts empty elsewhere. |
+| 24 | A stream checks its token again for each batch. Otherwise a revoked token goes on writing for as long as its stream stays open. | The test tried only a read, which is checked a second time when it is answered. | `access::a_revoked_token_cannot_write_on_its_open_stream`, in `crates/server/tests/frontend`: the write is applied. |
 
 The tests named `saving::` and `creations::` are stories in `crates/sim/tests/sim`.
 
