@@ -16,6 +16,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} runs but does not serve"
           description: "Its /readyz says why."
+      - alert: EdgewardClusterUnfounded
+        expr: max(edgeward_unfounded) == 1
+        for: 0m
+        labels: { severity: critical }
+        annotations:
+          summary: "The cluster was never founded, and can take no write"
+          description: "If it is new, stop every node, empty its data folder, run `edgeward disk found` for it, and start it again. If it has held data, start the nodes on their old disks."
       - alert: EdgewardPartitionsLeaderless
         expr: edgeward_partitions_leaderless > 0
         for: 2m

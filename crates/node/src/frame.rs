@@ -54,6 +54,8 @@ pub(crate) struct Header {
     pub(crate) health: Health,
     /// Set if its disk will not vote again unless an operator adopts it.
     pub(crate) in_doubt: bool,
+    /// Set if it knows that some partition of this cluster has had a leader.
+    pub(crate) is_founded: bool,
     /// How often it wants to hear from the receiver.
     pub(crate) wants: Pace,
     /// How much longer than usual it would wait for that.

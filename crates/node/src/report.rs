@@ -10,6 +10,9 @@ use edgeward_topology::NodeId;
 
 use crate::{Address, Reason};
 
+/// How long a partition that has lost no member may take to finish a move or a creation, before the
+/// census counts it as leaderless or short. A busy cluster always has some such partitions.
+pub(crate) const SETTLING_GRACE: Duration = Duration::from_secs(5);
 const BUSIEST_KEPT: usize = 12;
 
 /// Something that happened, and that is rare enough to be told one by one.
@@ -68,6 +71,8 @@ pub struct Status {
     pub disk_stalled: bool,
     /// Whether it turns clients away because it has yet to get the newest catalog since it started.
     pub lacks_catalog: bool,
+    /// Whether the cluster can never take a write, because it was started without founding disks.
+    pub is_unfounded: bool,
     /// The peers that it keeps in touch with, and whether each is up.
     pub peers: Vec<(NodeId, bool)>,
     /// What it holds.
@@ -89,9 +94,10 @@ pub struct Census {
     pub witnessing: u64,
     /// Partitions that have left only a tombstone.
     pub tombstones: u64,
-    /// Replicas whose leader is down or unknown.
+    /// Replicas whose leader is down, or is still unknown a few seconds after a move or a creation.
     pub leaderless: u64,
-    /// Partitions that it leads with a member down, or not yet filled.
+    /// Partitions that it leads with a member down, or not yet filled. After a move or a creation
+    /// that lost no member, the new members have a few seconds to fill before the partition counts.
     pub short_of_replicas: u64,
     /// Replicas that have a member which is down or gone.
     pub exposed: u64,

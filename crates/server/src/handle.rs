@@ -187,7 +187,10 @@ impl NodePort {
     /// Shows the node's status to the handle's holders.
     pub fn publish_status(&self, status: Option<Status>) {
         let ready = |it: &Status| {
-            it.phase == edgeward_node::Phase::Serving && !it.disk_stalled && !it.lacks_catalog
+            it.phase == edgeward_node::Phase::Serving
+                && !it.disk_stalled
+                && !it.lacks_catalog
+                && !it.is_unfounded
         };
         let has_room = self.shared.metrics.disk_low.get() == 0;
         self.shared.ready.store(has_room && status.as_ref().is_some_and(ready), Relaxed);

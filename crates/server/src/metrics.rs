@@ -226,6 +226,7 @@ fn register_status(registry: &mut Registry, status: &Status) {
     let gauges = [
         ("checking", "Whether it is vetting its disk", (status.phase == Phase::Checking).into()),
         ("disk_stalled", "Whether writes have stopped finishing", status.disk_stalled.into()),
+        ("unfounded", "Whether the cluster lacks founding disks", status.is_unfounded.into()),
         ("peers", "Peers kept in touch with", peers.len() as u64),
         ("peers_down", "Those of them that are silent", down as u64),
         ("partitions_leading", "Partitions led here", census.leading),

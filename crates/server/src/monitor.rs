@@ -52,6 +52,9 @@ async fn readiness(State(handle): State<NodeHandle>) -> (StatusCode, &'static st
         None => "opening the disk\n",
         Some(status) => match status.phase {
             Phase::Serving if status.disk_stalled => "the disk has stalled\n",
+            Phase::Serving if status.is_unfounded => {
+                "the cluster was never founded: its nodes were started without `edgeward disk found`\n"
+            }
             Phase::Serving if status.lacks_catalog => "waiting for the newest catalog\n",
             Phase::Serving => return (StatusCode::OK, "ready\n"),
             Phase::Checking if status.doubt.is_some() => "the disk is a copy, and may be old\n",

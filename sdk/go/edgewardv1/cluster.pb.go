@@ -90,6 +90,8 @@ const (
 	NodeStatus_PHASE_UNTRUSTED NodeStatus_Phase = 5
 	// Opening its disk, or waiting for room on it.
 	NodeStatus_PHASE_OPENING NodeStatus_Phase = 6
+	// Running in a cluster that can take no write, because it was started without founding disks.
+	NodeStatus_PHASE_UNFOUNDED NodeStatus_Phase = 7
 )
 
 // Enum value maps for NodeStatus_Phase.
@@ -102,6 +104,7 @@ var (
 		4: "PHASE_LEFT",
 		5: "PHASE_UNTRUSTED",
 		6: "PHASE_OPENING",
+		7: "PHASE_UNFOUNDED",
 	}
 	NodeStatus_Phase_value = map[string]int32{
 		"PHASE_UNSPECIFIED": 0,
@@ -111,6 +114,7 @@ var (
 		"PHASE_LEFT":        4,
 		"PHASE_UNTRUSTED":   5,
 		"PHASE_OPENING":     6,
+		"PHASE_UNFOUNDED":   7,
 	}
 )
 
@@ -849,9 +853,11 @@ type NodeStatus struct {
 	Totals      *Totals            `protobuf:"bytes,10,opt,name=totals,proto3" json:"totals,omitempty"`
 	Events      *EventCounts       `protobuf:"bytes,11,opt,name=events,proto3" json:"events,omitempty"`
 	// Of its copy of the topology and keyspaces.
-	Edition       uint64 `protobuf:"varint,12,opt,name=edition,proto3" json:"edition,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Edition uint64 `protobuf:"varint,12,opt,name=edition,proto3" json:"edition,omitempty"`
+	// How many partitions the root and the directory have together. Each needs a leader.
+	SystemPartitions uint32 `protobuf:"varint,13,opt,name=system_partitions,json=systemPartitions,proto3" json:"system_partitions,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -968,6 +974,13 @@ func (x *NodeStatus) GetEdition() uint64 {
 	return 0
 }
 
+func (x *NodeStatus) GetSystemPartitions() uint32 {
+	if x != nil {
+		return x.SystemPartitions
+	}
+	return 0
+}
+
 // What a node holds. A second or so old.
 type Census struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -979,9 +992,10 @@ type Census struct {
 	Witnessing uint64 `protobuf:"varint,3,opt,name=witnessing,proto3" json:"witnessing,omitempty"`
 	// Partitions that have left only a tombstone.
 	Tombstones uint64 `protobuf:"varint,4,opt,name=tombstones,proto3" json:"tombstones,omitempty"`
-	// Replicas whose leader is down or unknown.
+	// Replicas whose leader is down, or is still unknown five seconds after a move or a creation.
 	Leaderless uint64 `protobuf:"varint,5,opt,name=leaderless,proto3" json:"leaderless,omitempty"`
-	// Partitions that it leads with a member down, or not yet filled.
+	// Partitions that it leads with a member down, or not yet filled. After a move or a creation that
+	// lost no member, the new members have five seconds to fill before the partition counts.
 	ShortOfReplicas uint64 `protobuf:"varint,6,opt,name=short_of_replicas,json=shortOfReplicas,proto3" json:"short_of_replicas,omitempty"`
 	// The live intents of the partitions that it leads, summed.
 	LiveIntents uint64 `protobuf:"varint,7,opt,name=live_intents,json=liveIntents,proto3" json:"live_intents,omitempty"`
@@ -992,7 +1006,9 @@ type Census struct {
 	// The edition of the topology by which `stranded` was counted.
 	Edition uint64 `protobuf:"varint,10,opt,name=edition,proto3" json:"edition,omitempty"`
 	// The members that are draining or gone, and that partitions whose data it holds still have.
-	Stranded      []*Stranded `protobuf:"bytes,11,rep,name=stranded,proto3" json:"stranded,omitempty"`
+	Stranded []*Stranded `protobuf:"bytes,11,rep,name=stranded,proto3" json:"stranded,omitempty"`
+	// Those of the partitions that it leads which are the root or part of the directory.
+	LeadingSystem uint64 `protobuf:"varint,12,opt,name=leading_system,json=leadingSystem,proto3" json:"leading_system,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1102,6 +1118,13 @@ func (x *Census) GetStranded() []*Stranded {
 		return x.Stranded
 	}
 	return nil
+}
+
+func (x *Census) GetLeadingSystem() uint64 {
+	if x != nil {
+		return x.LeadingSystem
+	}
+	return 0
 }
 
 // One disk of one node, and how many partitions have yet to replace it.
@@ -2941,7 +2964,7 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\x12RevokeTokenRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\"\x15\n" +
 	"\x13RevokeTokenResponse\"\x12\n" +
-	"\x10GetStatusRequest\"\xfe\x04\n" +
+	"\x10GetStatusRequest\"\xc0\x05\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12 \n" +
@@ -2956,10 +2979,11 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\x06totals\x18\n" +
 	" \x01(\v2\x13.edgeward.v1.TotalsR\x06totals\x120\n" +
 	"\x06events\x18\v \x01(\v2\x18.edgeward.v1.EventCountsR\x06events\x12\x18\n" +
-	"\aedition\x18\f \x01(\x04R\aedition\x1a*\n" +
+	"\aedition\x18\f \x01(\x04R\aedition\x12+\n" +
+	"\x11system_partitions\x18\r \x01(\rR\x10systemPartitions\x1a*\n" +
 	"\x04Peer\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x0e\n" +
-	"\x02up\x18\x02 \x01(\bR\x02up\"\x90\x01\n" +
+	"\x02up\x18\x02 \x01(\bR\x02up\"\xa5\x01\n" +
 	"\x05Phase\x12\x15\n" +
 	"\x11PHASE_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0ePHASE_CHECKING\x10\x01\x12\x11\n" +
@@ -2968,7 +2992,8 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"PHASE_LEFT\x10\x04\x12\x13\n" +
 	"\x0fPHASE_UNTRUSTED\x10\x05\x12\x11\n" +
-	"\rPHASE_OPENING\x10\x06\"\x87\x03\n" +
+	"\rPHASE_OPENING\x10\x06\x12\x13\n" +
+	"\x0fPHASE_UNFOUNDED\x10\a\"\xae\x03\n" +
 	"\x06Census\x12\x18\n" +
 	"\aleading\x18\x01 \x01(\x04R\aleading\x12\x1a\n" +
 	"\breplicas\x18\x02 \x01(\x04R\breplicas\x12\x1e\n" +
@@ -2987,7 +3012,8 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\fcached_bytes\x18\t \x01(\x04R\vcachedBytes\x12\x18\n" +
 	"\aedition\x18\n" +
 	" \x01(\x04R\aedition\x121\n" +
-	"\bstranded\x18\v \x03(\v2\x15.edgeward.v1.StrandedR\bstranded\"`\n" +
+	"\bstranded\x18\v \x03(\v2\x15.edgeward.v1.StrandedR\bstranded\x12%\n" +
+	"\x0eleading_system\x18\f \x01(\x04R\rleadingSystem\"`\n" +
 	"\bStranded\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\rR\vincarnation\x12\x1e\n" +

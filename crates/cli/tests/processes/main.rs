@@ -8,6 +8,7 @@ mod cold;
 mod demo;
 mod deploy;
 mod faults;
+mod health;
 mod idle_connections;
 mod load;
 mod membership;

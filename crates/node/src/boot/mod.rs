@@ -2,8 +2,10 @@
 
 mod check;
 mod copied;
+mod founding;
 mod replay;
 
 pub(crate) use check::BootCheck;
 pub(crate) use copied::Copied;
+pub(crate) use founding::Founding;
 pub(crate) use replay::recover;

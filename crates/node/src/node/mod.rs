@@ -15,7 +15,7 @@ use rand::Rng;
 use backlog::Backlog;
 use waiting::Waiting;
 
-use crate::boot::{BootCheck, Copied, recover};
+use crate::boot::{BootCheck, Copied, Founding, recover};
 use crate::context::{Asker, Context};
 use crate::frame::{Header, Pace, Parcel};
 use crate::partition::{Partition, Partitions};
@@ -44,6 +44,7 @@ pub struct Node {
     backlog: Backlog,
     waiting: Waiting,
     boot_check: BootCheck,
+    founding: Founding,
     life: u32,
 }
 
@@ -74,11 +75,13 @@ impl Node {
         let found = cx.journal.position();
         let copied = (!files_are_original).then(|| Copied::new(stopped_cleanly, &cx));
         let boot_check = BootCheck::new(found, copied, witnesses, now.instant);
+        let founding = Founding::from_disk(&cx.catalog, partitions.iter().map(Partition::replica));
         let life = cx.rng.random();
         let (router, upkeep) = (Router::new(life), Upkeep::new(now.instant));
         let (backlog, waiting) = (Backlog::default(), Waiting::default());
         let own = cx.peers.enrol_self(now);
-        let mut node = Self { cx, partitions, router, upkeep, backlog, waiting, boot_check, life };
+        let mut node =
+            Self { cx, partitions, router, upkeep, backlog, waiting, boot_check, founding, life };
         node.save_enrolments(own);
         Ok(node)
     }
@@ -178,6 +181,9 @@ impl Node {
         self.start_trials();
         while !self.cx.is_untrusted() && self.do_queued_work() {}
         self.cx.engine.close(self.cx.journal.last(), None);
+        if self.cx.terms > 0 {
+            self.founding = Founding::Proven;
+        }
         let header = self.header();
         self.cx.peers.seal_frames(header, now.instant, &mut self.cx.totals);
     }
@@ -270,6 +276,7 @@ impl Node {
             doubt: self.boot_check.doubt(),
             disk_stalled: self.upkeep.disk_is_stalled(),
             lacks_catalog: self.boot_check.lacks_catalog(),
+            is_unfounded: self.founding.has_failed(&self.cx.catalog, &self.cx.peers),
             peers: self.cx.peers.watched().collect(),
             census,
             totals: Totals { saved_bytes, fetches, blocking_reads, ..self.cx.totals.clone() },
@@ -361,6 +368,7 @@ impl Node {
             sequence: 0,
             health: self.upkeep.health(),
             in_doubt: self.boot_check.is_in_doubt(),
+            is_founded: self.founding == Founding::Proven,
             wants: Pace::None,
             slack_ms: 0,
             deaf: false,

@@ -14,6 +14,7 @@ use super::{Partition, Purpose};
 use crate::context::{Chore, Context, JobKey, Places};
 use crate::frame::{Baton, Pace, Parcel};
 use crate::placement::Demand;
+use crate::report::SETTLING_GRACE;
 use crate::time::ms;
 use crate::{Census, Event, Instant, Reason, SYSTEM_KEYSPACE};
 
@@ -27,6 +28,8 @@ const PUBLISH_AGAIN_AFTER: Duration = ms(5000);
 pub(super) struct Term {
     pub(super) since: Instant,
     ballot_since: Instant,
+    /// When members that are up must hold what this ballot inherited, or be reported as missing.
+    filled_by: Instant,
     pub(super) writes: VecDeque<(Slot, JobKey)>,
     pub(super) pending_results: PendingResults,
     pub(super) reads: VecDeque<(ReadRound, JobKey)>,
@@ -71,6 +74,7 @@ impl Term {
         Self {
             since: now,
             ballot_since: now,
+            filled_by: now,
             writes: VecDeque::new(),
             pending_results: PendingResults::default(),
             reads: VecDeque::new(),
@@ -132,7 +136,10 @@ impl Partition {
         }
         let led = Some((ballot.generation, self.leader().configuration().clone()));
         let has_past = self.leader().inherited() > Slot(0);
+        let is_intact =
+            self.intents().live().flat_map(|it| it.members()).all(|it| cx.peers.is_up(*it));
         let term = self.term.as_mut().expect("just made");
+        term.filled_by = if is_intact { now + SETTLING_GRACE } else { now };
         term.tenure.led = led;
         term.tenure.is_confirmed |= has_past || term.is_system;
         // Rounds of confirmation are numbered afresh in each ballot.
@@ -304,7 +311,13 @@ impl Partition {
         let intents = self.intents().live().count() as u64;
         census.live_intents += intents;
         census.live_intents_max = census.live_intents_max.max(intents);
-        census.short_of_replicas += u64::from(!self.is_whole(cx));
+        if !self.is_whole(cx) {
+            let are_up =
+                self.leader().configuration().members().iter().all(|it| cx.peers.is_up(*it));
+            census.short_of_replicas += u64::from(!are_up || cx.now() >= self.term().filled_by);
+            // No event says that a member has been filled, or that its time is up.
+            cx.census_is_stale |= are_up;
+        }
         if self.term().is_system {
             census.leading_system += 1;
             // Its entry may be an old one that arrived late, and name nodes that are being removed.

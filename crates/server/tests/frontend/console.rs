@@ -92,6 +92,7 @@ fn frontend(node: NodeId, catalog: Arc<Catalog>) -> (Frontend, Pool) {
         phase: Phase::Serving,
         disk_stalled: false,
         lacks_catalog: false,
+        is_unfounded: false,
         doubt: None,
         peers: Vec::new(),
         census: Census { leading: 1, busiest, ..Census::default() },

@@ -46,6 +46,7 @@ impl Server {
             phase: Phase::Serving,
             disk_stalled: false,
             lacks_catalog: false,
+            is_unfounded: false,
             doubt: None,
             peers: Vec::new(),
             census: Default::default(),

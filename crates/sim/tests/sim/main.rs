@@ -7,6 +7,7 @@ mod cold;
 mod copies;
 mod creations;
 mod followers;
+mod health;
 mod lost_zone;
 mod memory;
 mod mistakes;

@@ -89,6 +89,10 @@ impl Report<'_> {
         self.status.as_ref().is_ok_and(|it| it.phase() == Phase::Serving && !it.disk_stalled)
     }
 
+    fn is_unfounded(&self) -> bool {
+        self.status.as_ref().is_ok_and(|it| it.phase() == Phase::Unfounded)
+    }
+
     fn census(&self) -> Census {
         self.status.as_ref().ok().and_then(|status| status.census.clone()).unwrap_or_default()
     }
@@ -124,6 +128,11 @@ impl Report<'_> {
             }
             Phase::Checking => {
                 "asking peers whether the disk is current. Start those that are down."
+            }
+            Phase::Unfounded => {
+                "the cluster was never founded, so it can take no write. If it is new, stop every \
+                 node, empty its data folder, run `edgeward disk found` for it, and start it again. \
+                 If the cluster has held data, start the nodes on their old disks instead."
             }
             Phase::Leaving | Phase::Left => "stopping, as asked.",
             Phase::Untrusted => {
@@ -174,7 +183,7 @@ fn problems(reports: &[Report]) -> Vec<String> {
     let mut problems = Vec::new();
     for zone in reports.chunk_by(|a, b| a.zone == b.zone) {
         let (name, serving) = (zone[0].zone, zone.iter().filter(|it| it.is_serving()).count());
-        if 2 * serving <= zone.len() {
+        if 2 * serving <= zone.len() && !zone.iter().any(Report::is_unfounded) {
             problems.push(format!(
                 "Zone {name} has {serving} of {} nodes serving. Its `local` partitions that lack a \
                  majority refuse requests until their nodes are back: keep those disks.",
@@ -197,6 +206,7 @@ fn problems(reports: &[Report]) -> Vec<String> {
         }
     }
     problems.extend(troubles.iter().map(|(trouble, nodes)| format!("{}: {trouble}", names(nodes))));
+    problems.extend(unled_system_partitions(reports));
     if let count @ 1.. = sum(reports, |census| census.leaderless) {
         problems
             .push(format!("{count} replicas have no leader. They elect one once a quorum is up."));
@@ -208,6 +218,19 @@ fn problems(reports: &[Report]) -> Vec<String> {
         ));
     }
     problems
+}
+
+/// A partition that has no replica at all is in no node's count of troubles, so this counts leaders.
+fn unled_system_partitions(reports: &[Report]) -> Option<String> {
+    let all_serve = reports.iter().all(Report::is_serving);
+    let expected = reports.first()?.status.as_ref().ok()?.system_partitions;
+    let count = u64::from(expected).saturating_sub(sum(reports, |census| census.leading_system));
+    (all_serve && count > 0).then(|| {
+        format!(
+            "{count} of the cluster's own {expected} partitions have no leader. If that lasts in a \
+             new cluster, some nodes were started without `edgeward disk found`: found it again."
+        )
+    })
 }
 
 pub(super) fn names(nodes: &[u32]) -> String {

@@ -16,6 +16,7 @@ use super::{Partition, boot_of};
 use crate::context::{Asker, Context, Job, JobKey, Need};
 use crate::frame::{Baton, Claim, Pace, Parcel, Poll};
 use crate::placement::{successors, unavailable};
+use crate::report::SETTLING_GRACE;
 use crate::time::ms;
 use crate::{Census, Failure, Instant};
 
@@ -144,7 +145,11 @@ impl Partition {
     pub(super) fn survey_leader(&mut self, census: &mut Census, cx: &mut Context) {
         self.watch_leader(cx);
         let trouble = self.trouble(cx);
-        census.leaderless += u64::from(matches!(trouble, Trouble::Leaderless | Trouble::Standing));
+        if matches!(trouble, Trouble::Leaderless | Trouble::Standing) {
+            census.leaderless += u64::from(!self.is_between_leaders(cx));
+            // No event says that the grace has ended, or that a leader has made itself known.
+            cx.census_is_stale |= self.has_reachable_quorums(cx);
+        }
         if self.vigil.as_ref().is_some_and(|it| it.is_cut_off) && self.has_reachable_quorums(cx) {
             // The members are back, and all of them start again from their ranks.
             let (now, vigil) = (cx.now(), self.vigil(cx));
@@ -237,6 +242,16 @@ impl Partition {
                 baton: None,
             })
         })
+    }
+
+    /// Whether this replica lacks a leader only because a handoff or a creation is under way.
+    fn is_between_leaders(&self, cx: &Context) -> bool {
+        let is_fresh = |vigil: &Vigil| {
+            vigil.failures == 0 && !vigil.was_outbid && cx.now() - vigil.since < SETTLING_GRACE
+        };
+        self.claim.is_none_or(|claim| cx.peers.is_up(claim.member))
+            && self.has_reachable_quorums(cx)
+            && self.vigil.as_deref().is_none_or(is_fresh)
     }
 
     fn trouble(&self, cx: &Context) -> Trouble {

@@ -28,6 +28,7 @@ pub(super) fn status(handle: &NodeHandle) -> api::NodeStatus {
     };
     let (phase, phase_detail) = match &status.phase {
         Phase::Checking => (Shown::Checking, status.doubt.clone().unwrap_or_default()),
+        Phase::Serving if status.is_unfounded => (Shown::Unfounded, String::new()),
         Phase::Serving => (Shown::Serving, String::new()),
         Phase::Leaving => (Shown::Leaving, String::new()),
         Phase::Left => (Shown::Left, String::new()),
@@ -38,6 +39,7 @@ pub(super) fn status(handle: &NodeHandle) -> api::NodeStatus {
         phase: phase.into(),
         phase_detail,
         disk_stalled: status.disk_stalled,
+        system_partitions: u32::from(catalog.topology.file().directory_partitions) + 1,
         peers: status.peers.iter().map(|&(node, up)| Peer { node: number(node), up }).collect(),
         census: Some(census(&status.census)),
         totals: Some(totals(&status.totals)),
@@ -53,7 +55,7 @@ fn census(census: &Census) -> api::Census {
     });
     mirror!(census => Census {
         leading, replicas, witnessing, tombstones, leaderless, short_of_replicas, live_intents,
-        live_intents_max, cached_bytes, edition; stranded: stranded.collect()
+        live_intents_max, cached_bytes, edition, leading_system; stranded: stranded.collect()
     })
 }
 

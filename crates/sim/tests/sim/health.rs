@@ -1,0 +1,117 @@
+//! What nodes report about the cluster's health, which `edgeward status --check` adds up.
+
+use edgeward_node::Status;
+use edgeward_sim::{Cluster, Harm, Plan, Violation};
+use edgeward_topology::{NodeId, Tolerance};
+
+fn statuses(cluster: &Cluster) -> impl Iterator<Item = Status> {
+    cluster.all().iter().filter_map(|node| cluster.node(node)).map(|node| node.status())
+}
+
+fn troubles(cluster: &Cluster) -> u64 {
+    statuses(cluster).map(|it| it.census.leaderless + it.census.short_of_replicas).sum()
+}
+
+/// Three nodes, and a partition of about 1 MB that takes seconds to copy.
+fn with_a_large_partition(copy_bytes_per_second: u64) -> Result<Cluster, Violation> {
+    let mut plan = Plan::calm([1, 3, 1], &[Tolerance::LOCAL]);
+    plan.partitions[0].is_large = true;
+    (plan.settings.copy_bytes_per_second, plan.settings.follow) = (copy_bytes_per_second, false);
+    plan.settings.cache_bytes = 0;
+    let mut cluster = Cluster::start(plan)?;
+    cluster.put(0)?;
+    cluster.move_to(0, NodeId(0))?;
+    cluster.fill(0, cluster.site_of(NodeId(0)))?;
+    cluster.settle()?;
+    cluster.wait(1000).map(|()| cluster)
+}
+
+#[test]
+fn moves_and_creations_are_no_trouble() -> Result<(), Violation> {
+    let tolerances = [Tolerance::LOCAL, Tolerance::REGIONAL].repeat(20);
+    let mut plan = Plan::calm([3, 4, 1], &tolerances);
+    plan.settings.follow = false;
+    let mut cluster = Cluster::start(plan)?;
+    cluster.settle()?;
+    cluster.wait(1000)?;
+    for step in 0..1000 {
+        let (partition, node) = (step % tolerances.len(), NodeId((step * 7 % 12) as u16));
+        if step < tolerances.len() {
+            let put = cluster.draw_put(partition);
+            cluster.start_asking(node, partition, put);
+        } else {
+            cluster.start_move(partition, node);
+        }
+        cluster.wait(15)?;
+        assert_eq!(troubles(&cluster), 0, "at step {step}");
+    }
+    cluster.finish()
+}
+
+#[test]
+fn a_lost_replica_is_trouble_until_its_replacement_is_filled() -> Result<(), Violation> {
+    let mut cluster = with_a_large_partition(300_000)?;
+    let lost = NodeId(2);
+    cluster.wipe(lost);
+    cluster.wait(500)?;
+    let mut checks = 0;
+    while cluster.replica(lost, 0).is_none_or(|it| it.acceptor().log().commit().0 == 0) {
+        assert!(troubles(&cluster) > 0, "at check {checks}");
+        cluster.wait(50)?;
+        checks += 1;
+    }
+    assert!(checks > 40, "the replica was filled too soon to tell");
+    cluster.settle()?;
+    cluster.wait(1000)?;
+    assert_eq!(troubles(&cluster), 0);
+    cluster.finish()
+}
+
+#[test]
+fn a_member_that_a_move_leaves_behind_for_long_is_trouble() -> Result<(), Violation> {
+    let mut cluster = with_a_large_partition(150_000)?;
+    cluster.inflict(Harm::PowerCut.on(NodeId(2)));
+    cluster.enlarge(0, 100_000)?;
+    cluster.wait(1000)?;
+    cluster.heal();
+    cluster.wait(500)?;
+    cluster.move_to(0, NodeId(1))?;
+    cluster.wait(1000)?;
+    assert_eq!(troubles(&cluster), 0);
+    cluster.wait(5000)?;
+    assert_eq!(troubles(&cluster), 1);
+    cluster.settle()?;
+    cluster.wait(1000)?;
+    assert_eq!(troubles(&cluster), 0);
+    cluster.finish()
+}
+
+#[test]
+fn a_cluster_without_founding_disks_says_so() -> Result<(), Violation> {
+    let mut cluster = Cluster::start(Plan::calm([3, 4, 1], &[Tolerance::LOCAL]))?;
+    cluster.all().iter().for_each(|node| cluster.wipe(node));
+    cluster.wait(10_000)?;
+    assert_eq!(statuses(&cluster).filter(|status| status.is_unfounded).count(), 12);
+    Ok(())
+}
+
+#[test]
+fn a_cluster_that_has_replaced_every_founding_disk_is_founded() -> Result<(), Violation> {
+    let mut cluster = Cluster::start(Plan::calm([1, 3, 1], &[Tolerance::LOCAL]))?;
+    let watch = |cluster: &mut Cluster| {
+        (0..300).try_for_each(|_| {
+            let is_serving = |status: &Status| status.phase == edgeward_node::Phase::Serving;
+            assert!(!statuses(cluster).any(|status| is_serving(&status) && status.is_unfounded));
+            cluster.wait(10)
+        })
+    };
+    for node in cluster.all().iter() {
+        cluster.settle()?;
+        cluster.wipe(node);
+        watch(&mut cluster)?;
+    }
+    cluster.settle()?;
+    cluster.inflict_for(Harm::PowerCut.on(cluster.all()), 100);
+    watch(&mut cluster)?;
+    cluster.finish()
+}
