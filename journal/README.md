@@ -74,6 +74,7 @@ why we chose as we did, what failed, and what we guessed wrong.
 - [Safe removal](safe-removal.md): when a node may be removed, or an old disk deleted.
 - [A rolling restart that failed requests](rolling-restart.md): and why the busy machine was not to blame.
 - [The console](console.md): a live map that the nodes do not feel.
+- [A health check that was wrong both ways](health-checks.md): a cluster that was never founded, and moves that looked like lost replicas.
 
 ## Checking and measuring
 
