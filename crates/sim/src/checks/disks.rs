@@ -42,3 +42,64 @@ impl Disks {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use edgeward_topology::{NodeId, Tolerance};
+
+    use super::*;
+    use crate::{Cluster, Harm, Plan};
+
+    /// A cluster of three nodes that has committed a write, with its leader and a follower.
+    fn settled() -> Result<(Cluster, NodeId, NodeId), Violation> {
+        let mut cluster = Cluster::start(Plan::calm([1, 3, 1], &[Tolerance::LOCAL]))?;
+        cluster.put(0)?;
+        cluster.settle()?;
+        let leader = cluster.leader(0).expect("it has settled");
+        let follower = (cluster.all() - leader).iter().next().expect("there are two");
+        Ok((cluster, leader, follower))
+    }
+
+    fn assert_misjudged(result: &Result<(), Violation>, words: &str) {
+        let is_expected =
+            matches!(result, Err(Violation::DiskMisjudged(why)) if why.contains(words));
+        assert!(is_expected, "{result:?}");
+    }
+
+    /// The system does not promise to find a rollback whose only witness is down.
+    #[test]
+    fn an_old_disk_that_serves_is_reported() {
+        let roll_back = |keeps_witness: bool| {
+            let (mut cluster, leader, follower) = settled()?;
+            let third = cluster.all() - leader - follower;
+            cluster.wait(1000)?;
+            cluster.inflict_for(Harm::Kill.on(third), 1000);
+            cluster.back_up(follower);
+            assert!(cluster.try_put(leader, 0)?.is_ok());
+            if !keeps_witness {
+                cluster.inflict(Harm::Kill.on(leader));
+            }
+            cluster.put_back(Restore::BlockRollback);
+            cluster.wait(5000)
+        };
+        assert_eq!(roll_back(true), Ok(()));
+        assert_misjudged(&roll_back(false), "serves after a BlockRollback");
+    }
+
+    /// Damage of which the check was not told looks to it like a good disk that is thrown away.
+    #[test]
+    fn a_good_disk_that_is_set_aside_is_reported() {
+        let damage = |tells_check: bool| {
+            let (mut cluster, _, follower) = settled()?;
+            cluster.crash(follower, false);
+            let machine = &cluster.machines[follower.index()];
+            machine.drive.mutilate_log();
+            if tells_check {
+                cluster.checks.disks.damaged(machine.member);
+            }
+            cluster.wait(5000)
+        };
+        assert_eq!(damage(true), Ok(()));
+        assert_misjudged(&damage(false), "was good");
+    }
+}

@@ -91,3 +91,97 @@ impl Cluster {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+    use crate::{Ambush, Blow, Harm, Plan, Step, Violation};
+
+    fn settled(plan: Plan) -> (Cluster, NodeId) {
+        let mut cluster = Cluster::start(plan).unwrap();
+        cluster.put(0).unwrap();
+        cluster.settle().unwrap();
+        let leader = cluster.leader(0).expect("it has settled");
+        (cluster, leader)
+    }
+
+    fn local(shape: [usize; 3]) -> Plan {
+        Plan::calm(shape, &[Tolerance::LOCAL])
+    }
+
+    /// It is as if the nodes never sent this message. No node is struck, so none is excused.
+    fn always_lose(cluster: &mut Cluster, step: Step) {
+        (0..20_000).for_each(|_| cluster.lay(Ambush { step, blow: Blow::Lose }));
+    }
+
+    fn assert_stuck(result: &Result<(), Violation>, words: &str) {
+        let is_expected = matches!(result, Err(Violation::Stuck(why)) if why.contains(words));
+        assert!(is_expected, "{result:?}");
+    }
+
+    /// For a state that soon passes: the check must name it while it lasts, and not afterwards.
+    fn await_complaint(cluster: &mut Cluster, words: &str) {
+        cluster.wait_until(|it| it.unsettled().is_some_and(|why| why.contains(words))).unwrap();
+        cluster.settle().unwrap();
+    }
+
+    #[test]
+    fn a_partition_that_elects_nobody_is_reported() {
+        let (mut cluster, leader) = settled(local([1, 3, 1]));
+        always_lose(&mut cluster, Step::Prepare);
+        cluster.inflict(Harm::Kill.on(leader));
+        assert_stuck(&cluster.put(0), "still fails");
+        assert_stuck(&cluster.settle(), "is led by []");
+    }
+
+    #[test]
+    fn an_intent_that_is_never_collected_is_reported() {
+        let (mut cluster, leader) = settled(local([1, 3, 1]));
+        always_lose(&mut cluster, Step::Collect);
+        let heir = (cluster.all() - leader).iter().next().expect("there are two");
+        cluster.move_to(0, heir).unwrap();
+        assert_stuck(&cluster.settle(), "has not collected");
+    }
+
+    #[test]
+    fn a_member_that_is_never_replaced_is_reported() {
+        let mut plan = local([1, 4, 1]);
+        plan.settings.repair_after = Duration::from_secs(3600);
+        let (mut cluster, leader) = settled(plan);
+        // The running nodes keep the long wait, and the check expects none.
+        cluster.plan.settings.repair_after = Duration::ZERO;
+        let follower = (cluster.members(0) - leader).iter().next().expect("there are two");
+        cluster.inflict(Harm::Kill.on(follower));
+        assert_stuck(&cluster.settle(), "still counts on");
+    }
+
+    #[test]
+    fn a_node_that_never_serves_is_reported() {
+        let mut plan = local([1, 3, 1]);
+        plan.settings.strict = true;
+        let (mut cluster, leader) = settled(plan);
+        let follower = (cluster.all() - leader).iter().next().expect("there are two");
+        // A strict node waits for every witness.
+        cluster.inflict(Harm::Kill.on(leader));
+        cluster.crash(follower, false);
+        assert_stuck(&cluster.settle(), "is not serving");
+    }
+
+    #[test]
+    fn a_replica_that_a_move_has_yet_to_drop_is_reported() {
+        let (mut cluster, leader) = settled(local([2, 3, 1]));
+        let far = cluster.all() - cluster.zone(cluster.zone_of(leader));
+        cluster.start_move(0, far.iter().next().expect("there is another zone"));
+        await_complaint(&mut cluster, "has left a replica");
+    }
+
+    #[test]
+    fn a_member_that_has_yet_to_get_a_write_is_reported() {
+        let (mut cluster, leader) = settled(local([1, 3, 1]));
+        let put = cluster.draw_put(0);
+        cluster.start_asking(leader, 0, put);
+        await_complaint(&mut cluster, "is not whole");
+    }
+}
