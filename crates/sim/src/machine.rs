@@ -63,7 +63,22 @@ pub(crate) enum Input {
     Fetched(Fetched),
 }
 
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Source {
+    Peer(NodeId),
+    Clients,
+    Disk,
+}
+
 impl Input {
+    fn source(&self) -> Source {
+        match self {
+            Self::Frame(frame) => Source::Peer(frame.from()),
+            Self::Request(..) => Source::Clients,
+            Self::Synced(_) | Self::Saved(_) | Self::Fetched(_) => Source::Disk,
+        }
+    }
+
     pub(crate) fn give(self, node: &mut Node, now: Now) {
         match self {
             Self::Frame(frame) => node.handle_frame(now, frame),
@@ -130,6 +145,22 @@ impl Cluster {
         let delay = self.dice.within(0..=self.plan.flush_window);
         self.flush_within(id, delay);
         Ok(())
+    }
+
+    /// Wakes a paused process. Each source keeps its order, but a server reads its sockets in any
+    /// order, so a client's request may be taken before a frame that came long before it.
+    pub(crate) fn resume(&mut self, id: NodeId) {
+        let Some(process) = &mut self.machines[id.index()].process else { return };
+        if self.dice.per_mille(self.plan.weather.reordered_pauses) {
+            let mut turns = BTreeMap::new();
+            if self.dice.percent(65) {
+                turns.insert(Source::Clients, 0);
+            }
+            let turn =
+                |input: &Input| *turns.entry(input.source()).or_insert_with(|| self.dice.any());
+            process.inbox.sort_by_cached_key(turn);
+        }
+        self.flush_within(id, 0);
     }
 
     pub(crate) fn flush_within(&mut self, id: NodeId, delay: Micros) {

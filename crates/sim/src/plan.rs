@@ -57,6 +57,8 @@ pub(crate) struct Weather {
     pub(crate) late: u64,
     /// Those that go through their encoding.
     pub(crate) encoded: u64,
+    /// Pauses after which the process does not take its input in the order of arrival.
+    pub(crate) reordered_pauses: u64,
 }
 
 impl Plan {
@@ -103,6 +105,7 @@ impl Plan {
                 doubled: dice.pick(&[0, 5, 50]),
                 late: dice.pick(&[0, 5, 50]),
                 encoded: dice.pick(&[20, 20, 20, 1000]),
+                reordered_pauses: 800,
             },
             sync_time: dice.pick(&[200, 2 * MS, 20 * MS]),
             flush_window: dice.pick(&[0, 0, 300, 3 * MS]),

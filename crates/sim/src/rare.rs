@@ -61,6 +61,7 @@ rare! {
     AmbushedCollection: "a fault struck during a collection",
     AmbushedElection: "a fault struck during an election",
     AmbushedForward: "a fault struck as a request was passed on",
+    AmbushedRead: "a fault struck as a leader confirmed a read",
     CreationCancelled: "a creation that was never confirmed was taken back",
     UsedAgain: "a retired partition's name was used again",
     ProposedTwice: "one request was committed in two slots",

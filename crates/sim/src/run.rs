@@ -7,7 +7,7 @@ use edgeward_topology::Tolerance;
 use crate::agenda::MS;
 use crate::plan::Weather;
 use crate::transcript::say;
-use crate::{Cluster, Nodes, Plan, Rare, Sink, Tally, Violation};
+use crate::{Cluster, Nodes, Plan, Rare, Sink, Step, Tally, Violation};
 
 /// What came of one run.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -105,8 +105,17 @@ impl Cluster {
     /// Some seconds of load and faults. Afterwards the network still loses a little.
     fn suffer(&mut self) -> Result<(), Violation> {
         let (calm, stormy) = (self.dice.pick(&[0, 500, 1500]), self.dice.within(3000..=9000));
+        // While partitions are yet to be created, the first forward is a lookup in the directory.
+        if self.dice.percent(50) {
+            self.pause_sender_of(Step::Forward);
+        }
         self.start_load();
         self.wait(calm)?;
+        // Later, other faults often leave no quorum that could replace a paused leader.
+        if calm > 0 && self.dice.percent(75) {
+            self.pause_sender_of(Step::Confirm);
+            self.wait(1000)?;
+        }
         self.start_faults();
         self.wait(stormy)?;
         say!(self, "HEALING");

@@ -17,7 +17,7 @@ use crate::agenda::{Event, MS, Micros};
 use crate::dice::Dice;
 use crate::machine::Input;
 use crate::transcript::say;
-use crate::{Cluster, Plan, Rare, Violation};
+use crate::{Cluster, Harm, Plan, Rare, Violation};
 
 pub(crate) struct Clients {
     workload: Workload,
@@ -189,6 +189,9 @@ impl Cluster {
             result => {
                 self.meter_answer(number, leader);
                 self.continue_watch(number, &result, leader);
+                if let Ok(Answer::Written(_)) = result {
+                    self.read_after_write(number);
+                }
                 if matches!(result, Err(Failure::Overtaken(_))) {
                     self.tally.note(Rare::Overtaken);
                 }
@@ -212,11 +215,14 @@ impl Cluster {
     /// As the SDK does, except that some go anywhere: any node must take any request.
     fn choose_node(&mut self, number: usize) -> NodeId {
         let Call { via, partition, site, .. } = self.clients.calls[number];
-        match via {
-            Some(node) => node,
-            None if self.dice.percent(15) => NodeId(self.dice.index(self.machines.len()) as u16),
-            None => self.usual_node(partition, site),
+        if let Some(node) = via {
+            return node;
         }
+        let usual = (!self.dice.percent(15)).then(|| self.usual_node(partition, site));
+        // If all calls waited for a paused node, nothing would change behind its back.
+        usual
+            .filter(|node| !self.faults.has(*node, Harm::Pause) || self.dice.percent(50))
+            .unwrap_or_else(|| NodeId(self.dice.index(self.machines.len()) as u16))
     }
 
     /// The cached leader if that is in the client's zone, or else a node at the client's site.

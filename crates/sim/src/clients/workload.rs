@@ -13,7 +13,7 @@ use super::Call;
 use crate::agenda::{Event, MS, Micros};
 use crate::dice::Dice;
 use crate::keys::{key, key_prefix};
-use crate::{Cluster, Plan, writes};
+use crate::{Cluster, Harm, Plan, writes};
 
 /// Keys below this hold text, and the few after it hold counters.
 const TEXT_KEYS: u64 = 14;
@@ -143,6 +143,24 @@ impl Cluster {
             let call = Call::new(Some(partition), Operation::Changes { after, prefix }, site);
             let delay = self.dice.scale(MS..=200 * MS);
             self.begin_call(Call { tries_left: u32::MAX, ..call }, delay);
+        }
+    }
+
+    /// Follows an acknowledged write with a read at a node that may not have heard of it.
+    pub(super) fn read_after_write(&mut self, write: usize) {
+        let Call { partition, site, .. } = self.clients.calls[write];
+        if !self.clients.workload.is_active || partition.is_none() {
+            return;
+        }
+        let is_out_of_touch = |harm| matches!(harm, Harm::Pause | Harm::Cut(..) | Harm::Lag(_));
+        let nodes = self.faults.struck().iter().filter(|it| self.faults.any(*it, is_out_of_touch));
+        if let Some(node) = self.dice.pick_from(nodes)
+            && self.dice.percent(50)
+        {
+            let key = key(self.dice.within(0..=TEXT_KEYS + COUNTERS - 1));
+            let call = Call::new(partition, Operation::Read(Read::Get { key }), site);
+            // A moment later, or the history would take it to overlap the write.
+            self.begin_call(Call { via: Some(node), ..call }, 1);
         }
     }
 

@@ -1,4 +1,4 @@
-//! Faults that wait for one step of a move or an election. Left to chance, few would hit one.
+//! Faults that wait for one step of a move, an election or a read. Left to chance, few would hit one.
 
 use edgeward_node::{Frame, Lane};
 use edgeward_paxos::Message;
@@ -33,6 +33,8 @@ pub enum Step {
     Prepare,
     Promise,
     Forward,
+    /// A leader's question whether it still leads, on which reads wait.
+    Confirm,
 }
 
 /// What an ambush does.
@@ -80,6 +82,7 @@ impl Step {
             Message::Collected { .. } => Self::Collected,
             Message::Prepare { .. } => Self::Prepare,
             Message::Promise(_) => Self::Promise,
+            Message::Confirm { .. } => Self::Confirm,
             _ => return None,
         })
     }
@@ -92,6 +95,7 @@ impl Step {
             Self::Collect | Self::Collected => Rare::AmbushedCollection,
             Self::Prepare | Self::Promise => Rare::AmbushedElection,
             Self::Forward => Rare::AmbushedForward,
+            Self::Confirm => Rare::AmbushedRead,
         }
     }
 }

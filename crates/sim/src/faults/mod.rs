@@ -179,7 +179,7 @@ impl Cluster {
             self.machines[node.index()].drive.set_full(self.faults.has(node, Harm::FullDisk));
             if harm == Harm::Pause && !self.faults.has(node, Harm::Pause) {
                 self.checks.answers.excuse(node, self.agenda.now());
-                self.flush_within(node, 0);
+                self.resume(node);
             }
             // An operator does not wait for ever for a node that cannot hand off.
             if harm == Harm::Leave {

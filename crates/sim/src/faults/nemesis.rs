@@ -117,6 +117,13 @@ impl Cluster {
         self.inflict_if_fair(fault, milliseconds);
     }
 
+    /// Pauses the next node that asks this question, for about as long as the others need to go on
+    /// without it. The answer waits for the node, and is out of date when the node reads it.
+    pub(crate) fn pause_sender_of(&mut self, question: Step) {
+        let blow = Blow::Strike(End::Sender, Harm::Pause, self.dice.within(300..=1500));
+        self.lay_in_place_of_oldest(Ambush { step: question, blow });
+    }
+
     /// Strikes for good as many nodes and zones as the partitions must survive, or fewer. Returns
     /// the tolerance that is used up to the last node.
     pub(crate) fn inflict_lasting_faults(&mut self, to_the_limit: bool) -> Option<Tolerance> {
@@ -265,9 +272,16 @@ impl Cluster {
         let late = self.dice.scale(10..=3000);
         let blows = [(strike, 6), (Blow::Lose, 1), (Blow::Delay(late), 1), (Blow::Repeat(late), 1)];
         let blow = self.dice.weighted(&blows);
+        self.lay_in_place_of_oldest(Ambush { step, blow });
+        if self.dice.percent(50) {
+            self.pause_sender_of(Step::Confirm);
+        }
+    }
+
+    fn lay_in_place_of_oldest(&mut self, ambush: Ambush) {
         if self.nemesis.ambushes.len() == MAX_AMBUSHES {
             self.nemesis.ambushes.remove(0);
         }
-        self.lay(Ambush { step, blow });
+        self.lay(ambush);
     }
 }

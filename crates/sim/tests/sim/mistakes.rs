@@ -19,6 +19,29 @@ fn is_caught(mistake: Mistake, is_expected: fn(&Violation) -> bool) {
     assert!(violations.any(|violation| is_expected(&violation)), "{mistake:?} went unnoticed");
 }
 
+/// Seeds change their meaning with the code, so a mistake that one seed in hundreds finds would go
+/// unnoticed now and then. One in ten or more finds these, which no block of 100 should miss.
+fn is_caught_in_every_hundred_seeds(mistake: Mistake) {
+    for first in [0, 100, 200] {
+        let is_stale = |seed| {
+            let mut plan = Plan::draw(seed);
+            plan.mistake = Some(mistake);
+            matches!(run(plan, None).violation, Some(Violation::WrongAnswer(_)))
+        };
+        assert!((first..first + 100).any(is_stale), "100 seeds from {first} missed {mistake:?}");
+    }
+}
+
+#[test]
+fn joining_a_round_that_was_already_sent() {
+    is_caught_in_every_hundred_seeds(Mistake::JoiningSentRound);
+}
+
+#[test]
+fn joining_a_lookup_that_was_already_sent() {
+    is_caught_in_every_hundred_seeds(Mistake::JoiningSentLookup);
+}
+
 #[test]
 fn voting_before_the_sync() {
     is_caught(Mistake::VotingBeforeSync, |it| matches!(it, Violation::NotDurable(_)));
