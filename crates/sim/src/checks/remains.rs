@@ -9,30 +9,96 @@ use crate::{Cluster, Violation};
 
 /// Long enough for a copy that was cut short to be given up, and for a checkpoint after that.
 const QUIET_MS: u64 = 40_000;
+/// A node saves the drop of a replica once its log has been still for 5 s, so not at once.
+const RECENT_MS: u64 = 10_000;
 
 impl Cluster {
     /// Lets a settled cluster rest, and then looks on each disk for state that nothing needs.
     pub fn check_remains(&mut self) -> Result<(), Violation> {
-        self.wait(QUIET_MS)?;
-        self.well().iter().try_for_each(|node| self.check_disk(node))
+        self.wait(QUIET_MS - RECENT_MS)?;
+        let held = self.held();
+        self.wait(RECENT_MS)?;
+        // The balancer may have moved a partition a moment ago. Only what that move left gets a
+        // rest of its own, after which nothing is excused.
+        let mut remains = self.remains();
+        if !remains.is_empty() && remains.iter().all(|it| held.contains(it)) {
+            self.wait(QUIET_MS)?;
+            remains = self.remains();
+        } else {
+            remains.retain(|it| !held.contains(it));
+        }
+        remains.first().map_or(Ok(()), |(node, partition)| {
+            Err(Violation::Stuck(format!("{partition} has left pages on the disk of {node}")))
+        })
     }
 
-    fn check_disk(&self, id: NodeId) -> Result<(), Violation> {
+    /// The replicas that hold data.
+    fn held(&self) -> Vec<(NodeId, PartitionId)> {
+        let nodes = self.all().iter().filter_map(|id| Some((id, self.node(id)?)));
+        let replicas = nodes.flat_map(|(id, node)| node.replicas().map(move |it| (id, it)));
+        let holding = replicas.filter(|(_, replica)| !replica.acceptor().log().is_empty());
+        holding.map(|(id, replica)| (id, replica.id())).collect()
+    }
+
+    /// The replicas that hold no data, and yet have pages on disk.
+    fn remains(&self) -> Vec<(NodeId, PartitionId)> {
+        self.well().iter().flat_map(|node| self.remains_on(node)).collect()
+    }
+
+    fn remains_on(&self, id: NodeId) -> Vec<(NodeId, PartitionId)> {
         let copy = Drive::new(0);
         copy.restore(&self.machines[id.index()].drive.snapshot(), Restore::BlockRollback);
         // A disk that a fault has damaged may not open.
         let (Some(node), Ok(disk)) =
             (self.node(id), copy.open(self.topology.cluster_id(), id.0, 1))
         else {
-            return Ok(());
+            return Vec::new();
         };
         let has_state = |partition: &PartitionId| {
             let keys = disk.recovered.reader.keys(Table::Pages, &partition.to_bytes());
             keys.is_ok_and(|keys| !keys.is_empty())
         };
         let empty = node.replicas().filter(|replica| replica.acceptor().log().is_empty());
-        empty.map(|replica| replica.id()).find(has_state).map_or(Ok(()), |partition| {
-            Err(Violation::Stuck(format!("{partition} has left pages on the disk of {id}")))
-        })
+        empty.map(|replica| replica.id()).filter(has_state).map(|it| (id, it)).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use edgeward_node::Operation;
+    use edgeward_topology::Tolerance;
+
+    use super::*;
+    use crate::agenda::MS;
+    use crate::clients::Call;
+    use crate::{Harm, Plan};
+
+    /// A cluster whose partition is on disk, and moves to the other zone after this long.
+    fn moving_after(milliseconds: u64) -> Result<Cluster, Violation> {
+        let mut cluster = Cluster::start(Plan::calm([2, 3, 1], &[Tolerance::LOCAL]))?;
+        cluster.put(0)?;
+        cluster.check_remains()?;
+        let far = (cluster.all() - cluster.members(0)).iter().next().expect("there are six");
+        let site = cluster.site_of(far);
+        let operation = Operation::Move { site: cluster.topology.site(site).name.clone() };
+        cluster.begin_call(Call::new(Some(0), operation, site), milliseconds * MS);
+        Ok(cluster)
+    }
+
+    #[test]
+    fn pages_that_stay_are_reported() {
+        let mut cluster = moving_after(0).unwrap();
+        cluster.inflict_for(Harm::StalledSaves.on(cluster.members(0)), QUIET_MS);
+        let result = cluster.check_remains();
+        assert!(matches!(&result, Err(Violation::Stuck(why)) if why.contains("left pages")));
+    }
+
+    #[test]
+    fn a_move_at_the_end_of_the_rest_gets_a_rest_of_its_own() -> Result<(), Violation> {
+        let mut cluster = moving_after(QUIET_MS - 2000)?;
+        let began = cluster.agenda.now();
+        cluster.check_remains()?;
+        assert_eq!(cluster.agenda.now() - began, 2 * QUIET_MS * MS);
+        Ok(())
     }
 }
