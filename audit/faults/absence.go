@@ -136,11 +136,11 @@ func (d *Director) startAndAwait(ids ...int) bool {
 // repaired stands in for mend, since the strangers leave partitions short. No node that can be reached
 // may count on a past disk of the absent.
 func (a *absence) repaired() error {
-	time.Sleep(2500 * time.Millisecond) // A census is a second old.
+	time.Sleep(2500 * time.Millisecond) // The stats are a second old.
 	for _, id := range a.others(a.strangers...) {
-		census := a.status(id).GetCensus()
-		if census == nil || slices.ContainsFunc(census.Stranded, func(s *pb.Stranded) bool { return slices.Contains(a.absent, int(s.Node)) }) {
-			return fmt.Errorf("n%d has %v, during %s", id, census, a.scene)
+		stats := a.status(id).GetStats()
+		if stats == nil || slices.ContainsFunc(stats.Stranded, func(s *pb.Stranded) bool { return slices.Contains(a.absent, int(s.Node)) }) {
+			return fmt.Errorf("n%d has %v, during %s", id, stats, a.scene)
 		}
 	}
 	return nil

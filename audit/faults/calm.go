@@ -102,7 +102,7 @@ func (d *Director) commute() {
 }
 
 // draw writes through one node until the partition is led in its zone. A node that an earlier scene
-// strained draws nothing for up to a minute, so Patience is granted twice.
+// overloaded draws nothing for up to a minute, so Patience is granted twice.
 func (d *Director) draw(p *load.Partition, to cluster.Node) error {
 	try := func() error {
 		d.Load.Probe(p, []int{to.ID}, (*record.Attempt).Succeeded)

@@ -98,17 +98,17 @@ func (d *Director) mend() bool {
 // some partition short at most instants, so each node is given a while.
 func (d *Director) problem() string {
 	problems := make([]string, len(d.Load.Nodes))
-	for _, settle := range []time.Duration{0, 1200 * time.Millisecond} { // A census is a second old.
+	for _, settle := range []time.Duration{0, 1200 * time.Millisecond} { // The stats are a second old.
 		time.Sleep(settle)
 		load.Each(d.Load.Nodes, func(node *client.Node) {
 			for range 40 {
 				status := d.status(node.ID)
-				census := status.GetCensus()
-				if status.GetPhase() == pb.NodeStatus_PHASE_SERVING && (settle == 0 || census.GetShortOfReplicas()+census.GetLeaderless() == 0) {
+				stats := status.GetStats()
+				if status.GetPhase() == pb.NodeStatus_PHASE_SERVING && (settle == 0 || stats.GetShortOfReplicas()+stats.GetLeaderless() == 0) {
 					problems[node.ID] = ""
 					return
 				}
-				problems[node.ID] = fmt.Sprintf("n%d is %v with %v. ", node.ID, status.GetPhase(), census)
+				problems[node.ID] = fmt.Sprintf("n%d is %v with %v. ", node.ID, status.GetPhase(), stats)
 				time.Sleep(100 * time.Millisecond)
 			}
 		})

@@ -141,9 +141,9 @@ func (r *recovery) fenced() bool {
 func (r *recovery) watchFence() (<-chan time.Duration, func()) {
 	ctx, stop := context.WithCancel(context.Background())
 	at := make(chan time.Duration, 1)
-	editions := func() (all []uint64) {
+	catalogVersions := func() (all []uint64) {
 		for _, id := range r.others(r.Nodes...) {
-			all = append(all, r.status(id).GetEdition())
+			all = append(all, r.status(id).GetCatalogVersion())
 		}
 		return all
 	}
@@ -151,9 +151,9 @@ func (r *recovery) watchFence() (<-chan time.Duration, func()) {
 		defer close(at)
 		for newest := uint64(0); ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
 			if newest == 0 && r.fenced() {
-				newest = slices.Max(editions())
+				newest = slices.Max(catalogVersions())
 			}
-			if newest != 0 && slices.Min(editions()) >= newest {
+			if newest != 0 && slices.Min(catalogVersions()) >= newest {
 				at <- record.Now()
 				return
 			}

@@ -185,7 +185,7 @@ func TestCallsAreLimitedAndEndWithTheClient(t *testing.T) {
 }
 
 func TestOnlyAnUnansweredPingCountsAgainstANode(t *testing.T) {
-	p, start := pulse{roundTrip: 2 * time.Millisecond}, time.Unix(0, 0)
+	p, start := keepalive{roundTrip: 2 * time.Millisecond}, time.Unix(0, 0)
 	p.handleHeard(start, false, stakeCalls)
 	for range 100 {
 		if !p.check(p.due) || p.suspicion != sound {

@@ -17,6 +17,6 @@
 // the error's [Fate] covers all of its attempts. Do not wrap writes in a retry loop of your own: a
 // second call is a second write, unless it is given the first one's ID with [WithRequestID].
 //
-// Inside, a call (call.go) asks the router (router.go) for a stream (stream.go), whose pulse
-// (pulse.go) says when its node has gone silent. The other files are the public face.
+// Inside, a call (call.go) asks the router (router.go) for a stream (stream.go), whose keepalive
+// (keepalive.go) says when its node has gone silent. The other files are the public face.
 package edgeward

@@ -84,7 +84,7 @@ func (l *link) carry(ctx context.Context, r *router, token *string) (opened bool
 	l.failed.Store(false)
 	r.tasks.Go(func() { s.write(rpc) })
 	for ; err == nil; batch, err = rpc.Recv() {
-		r.handleEdition(batch.Edition, l.address)
+		r.handleCatalogVersion(batch.CatalogVersion, l.address)
 		if s.handleBatch(batch) {
 			r.changeWeather(nil, token)
 		}

@@ -38,8 +38,8 @@ type router struct {
 
 	topology atomic.Pointer[pb.Topology]
 	routes   atomic.Pointer[routes]
-	// The newest edition of the topology that a node has spoken of.
-	newest  atomic.Pointer[edition]
+	// The newest catalog version that a node has spoken of.
+	newest  atomic.Pointer[catalogVersion]
 	weather atomic.Pointer[weather]
 }
 
@@ -51,7 +51,7 @@ type routes struct {
 	of    *pb.Topology
 }
 
-type edition struct {
+type catalogVersion struct {
 	number  uint64
 	address string
 }
@@ -86,7 +86,7 @@ func startRouter(ctx context.Context, d *dialer, seeds []string, site string) (*
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	r.topology.Store(topology)
 	r.routes.Store(first)
-	r.newest.Store(&edition{number: topology.Edition})
+	r.newest.Store(&catalogVersion{number: topology.CatalogVersion})
 	r.weather.Store(&weather{changed: make(chan struct{})})
 	r.tasks.Go(r.keepLinks)
 	r.tasks.Go(func() { r.followTopology(seeds) })
@@ -137,9 +137,9 @@ func (r *router) changeWeather(trouble *Error, token *string) {
 	close(r.weather.Swap(&weather{trouble, token, make(chan struct{})}).changed)
 }
 
-func (r *router) handleEdition(number uint64, address string) {
+func (r *router) handleCatalogVersion(number uint64, address string) {
 	if known := r.newest.Load(); number > known.number {
-		r.newest.CompareAndSwap(known, &edition{number, address})
+		r.newest.CompareAndSwap(known, &catalogVersion{number, address})
 	}
 }
 
@@ -148,7 +148,7 @@ func (r *router) handleEdition(number uint64, address string) {
 func (r *router) keepLinks() {
 	reach, since := homeTiers, time.Now()
 	for {
-		routes := r.followEdition()
+		routes := r.followCatalogVersion()
 		reach = min(reach, len(routes.tiers))
 		last, nearest := routes.tiers[reach-1], routes.nearestUsable()
 		switch {
@@ -168,9 +168,9 @@ func (r *router) keepLinks() {
 	}
 }
 
-// followEdition makes new routes if the topology has changed. If it has lost this client's site,
+// followCatalogVersion makes new routes if the topology has changed. If it has lost this client's site,
 // the old routes are better than none.
-func (r *router) followEdition() *routes {
+func (r *router) followCatalogVersion() *routes {
 	old, topology := r.routes.Load(), r.topology.Load()
 	if old.of == topology {
 		return old
@@ -209,13 +209,13 @@ func (r *router) followTopology(seeds []string) {
 		if r.routes.Load().nearestUsable() >= 0 {
 			checksAdrift = 0
 		}
-		known, sources := r.topology.Load().Edition, seeds
+		known, sources := r.topology.Load().CatalogVersion, seeds
 		if newest := r.newest.Load(); newest.number > known {
 			sources = append([]string{newest.address}, seeds...)
 		} else if checksAdrift%checksPerSearch != checksPerSearch-1 {
 			continue
 		}
-		if topology, _ := r.dialer.topology(r.ctx, sources); topology.GetEdition() > known {
+		if topology, _ := r.dialer.topology(r.ctx, sources); topology.GetCatalogVersion() > known {
 			r.topology.Store(topology)
 		}
 	}

@@ -71,16 +71,16 @@ type stream struct {
 	outboxBytes int
 	owesPing    bool
 	// The node has asked to be avoided.
-	avoid bool
-	pulse pulse
-	timer *time.Timer
+	avoid     bool
+	keepalive keepalive
+	timer     *time.Timer
 }
 
 func newStream(node uint32, site string, roundTrip time.Duration, hangUp context.CancelFunc) *stream {
 	s := &stream{node: node, site: site, hangUp: hangUp, wake: make(chan struct{}, 1)}
-	s.attempts, s.pulse = map[uint64]*attempt{}, pulse{roundTrip: roundTrip}
+	s.attempts, s.keepalive = map[uint64]*attempt{}, keepalive{roundTrip: roundTrip}
 	s.health.Store(int32(unusable))
-	s.timer = time.AfterFunc(quietWhenIdle, s.checkPulse)
+	s.timer = time.AfterFunc(quietWhenIdle, s.checkKeepalive)
 	return s
 }
 
@@ -109,16 +109,16 @@ func (s *stream) send(c *call) (*attempt, *Error) {
 	if a.isWatch {
 		s.watches++
 	}
-	if s.pulse.suspicion == stalled {
+	if s.keepalive.suspicion == stalled {
 		a.hint()
 	}
-	now, due := time.Now(), s.pulse.due
+	now, due := time.Now(), s.keepalive.due
 	left := c.deadline.Sub(now)
-	timeout := min(max(left-s.pulse.roundTrip-max(verdictSlack, left/10), left*3/4), c.attemptLimit())
-	s.pulse.handleSent(now, s.queue(a.tag, timeout, c.request), s.stake())
-	a.overdue = now.Add(timeout + s.pulse.roundTrip + time.Duration(s.outboxBytes)*timePerByte + overdueAfter)
-	if s.pulse.due != due {
-		s.timer.Reset(s.pulse.due.Sub(now))
+	timeout := min(max(left-s.keepalive.roundTrip-max(verdictSlack, left/10), left*3/4), c.attemptLimit())
+	s.keepalive.handleSent(now, s.queue(a.tag, timeout, c.request), s.stake())
+	a.overdue = now.Add(timeout + s.keepalive.roundTrip + time.Duration(s.outboxBytes)*timePerByte + overdueAfter)
+	if s.keepalive.due != due {
+		s.timer.Reset(s.keepalive.due.Sub(now))
 	}
 	return a, nil
 }
@@ -203,8 +203,8 @@ func (s *stream) handleBatch(batch *pb.ReplyBatch) (revived bool) {
 	}
 	now, wasUsable := time.Now(), s.is(slow)
 	s.avoid = batch.Avoid
-	s.pulse.handleHeard(now, batch.Pong, s.stake())
-	s.timer.Reset(s.pulse.due.Sub(now))
+	s.keepalive.handleHeard(now, batch.Pong, s.stake())
+	s.timer.Reset(s.keepalive.due.Sub(now))
 	s.publishHealth()
 	return s.is(slow) && !wasUsable
 }
@@ -213,22 +213,22 @@ func (s *stream) handleBatch(batch *pb.ReplyBatch) (revived bool) {
 func (s *stream) handleEnd(why *Error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.pulse.suspicion = dead
+	s.keepalive.suspicion = dead
 	s.timer.Stop()
 	s.publishHealth()
 	s.loseAll(why)
 }
 
-func (s *stream) checkPulse() {
+func (s *stream) checkKeepalive() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	now := time.Now()
-	if s.pulse.check(now) {
+	if s.keepalive.check(now) {
 		s.owesPing = true
 		s.wakeWriter()
 	}
 	s.publishHealth()
-	switch s.pulse.suspicion {
+	switch s.keepalive.suspicion {
 	case stalled:
 		for _, a := range s.attempts {
 			a.hint()
@@ -239,7 +239,7 @@ func (s *stream) checkPulse() {
 		s.hangUp()
 		return
 	}
-	s.timer.Reset(s.pulse.due.Sub(now))
+	s.timer.Reset(s.keepalive.due.Sub(now))
 }
 
 func (s *stream) loseAll(why *Error) {
@@ -251,9 +251,9 @@ func (s *stream) loseAll(why *Error) {
 
 func (s *stream) publishHealth() {
 	switch {
-	case s.avoid || s.pulse.suspicion >= silent:
+	case s.avoid || s.keepalive.suspicion >= silent:
 		s.health.Store(int32(unusable))
-	case s.pulse.suspicion == stalled:
+	case s.keepalive.suspicion == stalled:
 		s.health.Store(int32(slow))
 	default:
 		s.health.Store(int32(healthy))

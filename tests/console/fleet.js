@@ -28,7 +28,7 @@ function topology(hasPositions, address) {
       nodes: range(4).map((node) => ({ id: 40 * zone + 4 * site + node, client_address: address })),
     })),
   }));
-  return { cluster: "fleet", edition: 1, zones, node: 0 };
+  return { cluster: "fleet", catalog_version: 1, zones, node: 0 };
 }
 
 /** Nairobi, one site in Frankfurt and one node in Dallas do not answer. */
@@ -37,8 +37,8 @@ function overview(round) {
   const isUp = (id) => Math.floor(id / 40) !== 15 && Math.floor(id / 4) !== 112 && id !== 85;
   const node = (id) => {
     const writes_per_s = Math.round(2800 * noise(id >> 2) ** 2 * (0.9 + 0.2 * noise(id + round)));
-    const census = { leading: 416, replicas: 1560, leaderless: 0, short_of_replicas: 0 };
-    return { id, ready: true, writes_per_s, reads_per_s: writes_per_s, ...census };
+    const stats = { leading: 416, replicas: 1560, leaderless: 0, short_of_replicas: 0 };
+    return { id, ready: true, writes_per_s, reads_per_s: writes_per_s, ...stats };
   };
   const name = (index) => ({
     keyspace: index % 4 ? "local" : "regional",
@@ -51,7 +51,7 @@ function overview(round) {
   };
   const peak = (at) => range(64).map((bucket) => Math.round(9000 / (1 + (bucket - at) ** 4)));
   return {
-    ...{ node: 0, edition: 1, unix_ms, moves_per_min: 30_000 },
+    ...{ node: 0, catalog_version: 1, unix_ms, moves_per_min: 30_000 },
     nodes: columns(range(960).filter(isUp).map(node)),
     near_writes: peak(20),
     far_writes: peak(36),

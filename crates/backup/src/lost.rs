@@ -197,14 +197,15 @@ impl Recovery<'_> {
         lost: Vec<Loss>,
         saved: &BTreeMap<Bytes, Saved>,
     ) -> Result<Vec<Bytes>> {
-        let edition = self.fence(admin, false).await?;
+        let catalog_version = self.fence(admin, false).await?;
         let f_d = tolerance(admin, self.keyspace).await?;
         let mut entries: Vec<_> = lost.into_iter().map(|loss| loss.entry).collect();
         let mut written_off = Vec::new();
         // Only an entry that changes keeps this going, and a zone that is gone sends few more.
         while !entries.is_empty() {
             // Judged again, now that nothing more can move out of the zone.
-            let lost = judge(admin, self.keyspace, self.zone, entries, (f_d, edition)).await?;
+            let lost =
+                judge(admin, self.keyspace, self.zone, entries, (f_d, catalog_version)).await?;
             check_salvaged(&lost, saved)?;
             let calls = stream::iter(lost).map(|loss| self.write_off_one(admin, loss));
             let results: Vec<_> = calls.buffered(admin.pace.parallel).try_collect().await?;
@@ -239,6 +240,6 @@ impl Recovery<'_> {
         let (keyspace, zone) = (self.keyspace.into(), self.zone.into());
         let request = FenceZoneRequest { keyspace, zone, settled };
         let fenced = admin.call(async |mut it| it.fence_zone(request.clone()).await).await;
-        Ok(fenced.map_err(|error| anyhow!("cannot fence the zone: {error}"))?.edition)
+        Ok(fenced.map_err(|error| anyhow!("cannot fence the zone: {error}"))?.catalog_version)
     }
 }

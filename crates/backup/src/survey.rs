@@ -122,20 +122,22 @@ pub(crate) async fn tolerance(admin: &Admin, name: &str) -> Result<u32> {
     Ok(keyspace.f_d)
 }
 
-/// Keeps the entries whose partitions are lost. A node counts as silent until it has the `edition`.
+/// Keeps the entries whose partitions are lost. A node counts as silent until it has that
+/// `catalog_version`.
 pub(crate) async fn judge(
     admin: &Admin,
     keyspace: &str,
     zone: &str,
     entries: Vec<Entry>,
-    (f_d, edition): (u32, u64),
+    (f_d, catalog_version): (u32, u64),
 ) -> Result<Vec<Loss>> {
     let names: Vec<_> = entries.iter().map(|entry| entry.partition.clone()).collect();
     let topology = admin.client.topology();
     let others = topology.zones.iter().filter(|it| it.name != zone && !names.is_empty());
     let asked = others.flat_map(|zone| nodes(zone).into_iter().map(move |node| (zone, node)));
-    let ask =
-        async |(zone, node)| (zone, node, inspect(admin, node, keyspace, &names, edition).await);
+    let ask = async |(zone, node)| {
+        (zone, node, inspect(admin, node, keyspace, &names, catalog_version).await)
+    };
     let mut answers = stream::iter(asked).map(&ask).buffer_unordered(NODES_AT_ONCE);
     let (mut evidence, mut silent) = (BTreeMap::new(), BTreeMap::<&str, Vec<String>>::new());
     while let Some((zone, node, pages)) = answers.next().await {
@@ -190,7 +192,7 @@ async fn inspect(
     node: u32,
     keyspace: &str,
     names: &[Bytes],
-    edition: u64,
+    catalog_version: u64,
 ) -> Option<Vec<InspectPartitionsResponse>> {
     let mut cluster = admin.client.cluster(Some(node)).await.ok()?;
     let (mut pages, deadline) = (Vec::new(), Instant::now() + admin.client.timeout());
@@ -198,7 +200,9 @@ async fn inspect(
         let request =
             InspectPartitionsRequest { keyspace: keyspace.into(), partitions: names.to_vec() };
         match timeout(ATTEMPT, cluster.inspect_partitions(request)).await.ok()? {
-            Ok(page) if page.get_ref().edition >= edition => pages.push(page.into_inner()),
+            Ok(page) if page.get_ref().catalog_version >= catalog_version => {
+                pages.push(page.into_inner());
+            }
             _ if Instant::now() < deadline => sleep(Duration::from_millis(200)).await,
             _ => return None,
         }

@@ -89,8 +89,9 @@ async fn follow_topology(shared: Arc<Shared>, seeds: Vec<(Option<u32>, String)>)
     let mut checks_adrift = 0;
     loop {
         tokio::time::sleep(TOPOLOGY_CHECK).await;
-        let known = shared.topology.borrow().edition;
-        let ((newest, holder), nearest) = shared.with(|it| (it.newest_edition(), it.nearest()));
+        let known = shared.topology.borrow().catalog_version;
+        let ((newest, holder), nearest) =
+            shared.with(|it| (it.newest_catalog_version(), it.nearest()));
         checks_adrift = if nearest.is_some() { 0 } else { checks_adrift + 1 };
         if newest <= known && checks_adrift % CHECKS_PER_SEARCH != CHECKS_PER_SEARCH - 1 {
             continue;
@@ -99,7 +100,7 @@ async fn follow_topology(shared: Arc<Shared>, seeds: Vec<(Option<u32>, String)>)
         let near = near.filter_map(|node| Some((Some(node), shared.address(node)?)));
         let sources: Vec<_> = near.chain(seeds.iter().cloned()).collect();
         match shared.dialer.topology(&sources).await {
-            Ok(topology) if topology.edition > known => {
+            Ok(topology) if topology.catalog_version > known => {
                 let set =
                     shared.with(|it| it.set_topology(Instant::now(), &topology, &shared.site));
                 if let Err(error) = set {

@@ -165,7 +165,7 @@ pub(crate) enum FaultKind {
     KillAll,
     /// Every node in turn is stopped gently and started again.
     RollingRestart,
-    /// Again and again, a node is killed, and then a neighbour that is standing in its place.
+    /// Again and again, a node is killed, and then a neighbour that is campaigning to replace it.
     KillCandidates,
     /// Every kind of fault, at random and overlapping.
     Chaos,

@@ -91,9 +91,9 @@ pub(crate) enum Count {
     Syncs,
     Forwards,
     Frames,
-    Beats,
+    Heartbeats,
     DirectoryRequests,
-    CopiedBytes,
+    SnapshotBytes,
     /// This and the rest are levels, summed over the nodes.
     RssBytes,
     DiskBytes,

@@ -12,7 +12,7 @@ pub const SYSTEM_KEYSPACE: &str = "_system";
 
 /// The root partition's key that holds the [`Catalog`].
 ///
-/// To change the catalog, read this key (absent means [`Catalog::founding`]), raise `edition` by
+/// To change the catalog, read this key (absent means [`Catalog::founding`]), raise `version` by
 /// one, and write it back on condition that the key's version is unchanged. It then spreads to
 /// every node by itself.
 pub const CATALOG_KEY: &[u8] = b"catalog";
@@ -23,7 +23,7 @@ pub(crate) const DEFAULT_RESULT_TTL_MS: u64 = 120_000;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Catalog {
     /// Counts changes, so that nodes can tell whose copy is newer.
-    pub edition: u64,
+    pub version: u64,
     /// Zones, sites and nodes.
     pub topology: Topology,
     /// By name.
@@ -41,8 +41,8 @@ pub struct Fence {
     pub zone: String,
     /// The keyspace's name.
     pub keyspace: String,
-    /// The catalog's edition when this last changed.
-    pub edition: u64,
+    /// The catalog's version when this last changed.
+    pub catalog_version: u64,
     /// Whether the directory shows every partition that is written off. Until then the zone serves
     /// none of the keyspace, and afterwards those that the directory still names.
     pub is_settled: bool,
@@ -84,25 +84,27 @@ impl Catalog {
             ("local".to_owned(), Keyspace::new(Tolerance::LOCAL)),
             ("regional".to_owned(), Keyspace::new(Tolerance::REGIONAL)),
         ]);
-        Self { edition: 0, topology, keyspaces, extras: BTreeMap::new(), fences: Vec::new() }
+        Self { version: 0, topology, keyspaces, extras: BTreeMap::new(), fences: Vec::new() }
     }
 
-    /// Puts up a fence, or renews it, as part of the next edition.
+    /// Puts up a fence, or renews it, as part of the next version.
     pub fn fence(&mut self, zone: &str, keyspace: &str, is_settled: bool) {
         self.fences.retain(|fence| fence.zone != zone || fence.keyspace != keyspace);
         let (zone, keyspace) = (zone.to_owned(), keyspace.to_owned());
-        self.fences.push(Fence { zone, keyspace, edition: self.edition + 1, is_settled });
+        self.fences.push(Fence { zone, keyspace, catalog_version: self.version + 1, is_settled });
     }
 
-    /// The edition of the keyspace's latest fence, or zero.
+    /// The catalog version of the keyspace's latest fence, or zero.
     pub(crate) fn latest_fence(&self, keyspace: &str) -> u64 {
         let fences = self.fences.iter().filter(|fence| fence.keyspace == keyspace);
-        fences.map(|fence| fence.edition).max().unwrap_or(0)
+        fences.map(|fence| fence.catalog_version).max().unwrap_or(0)
     }
 
-    /// Whether a node whose catalog has this edition has yet to learn that it is fenced.
-    pub(crate) fn has_fenced_since(&self, edition: u64, node: NodeId) -> bool {
-        self.fences.iter().any(|it| it.edition > edition && it.encloses(node, &self.topology))
+    /// Whether a node whose catalog has this version has yet to learn that it is fenced.
+    pub(crate) fn has_fenced_since(&self, catalog_version: u64, node: NodeId) -> bool {
+        self.fences
+            .iter()
+            .any(|it| it.catalog_version > catalog_version && it.encloses(node, &self.topology))
     }
 
     /// The keyspace of that name, the system's included.

@@ -4,7 +4,7 @@ use std::fmt;
 
 use bytes::Bytes;
 use edgeward_paxos::{
-    Ballot, Configuration, Copy, Floor, Intents, Member, Message, PartitionId, Slot,
+    Ballot, Configuration, Floor, Intents, Member, Message, PartitionId, Slot, Snapshot,
 };
 use edgeward_storage::Lsn;
 use edgeward_store::PageId;
@@ -12,7 +12,7 @@ use edgeward_topology::NodeId;
 use serde::{Deserialize, Serialize};
 
 use crate::agreed_time::TimeReply;
-use crate::charter::Charter;
+use crate::descriptor::Descriptor;
 use crate::{Catalog, Reason, Request, Response};
 
 /// Raised whenever a frame's encoding changes.
@@ -21,12 +21,12 @@ pub const WIRE_VERSION: u16 = 6;
 /// No frame is larger. Most are cut at a megabyte, but one message is never split.
 pub const MAX_FRAME_BYTES: usize = 64 << 20;
 
-/// Which connection a frame should take, so that commits never queue behind a copy.
+/// Which connection a frame should take, so that commits never queue behind a snapshot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Lane {
     /// Small and urgent.
     Commit,
-    /// Copies.
+    /// Snapshots.
     Bulk,
 }
 
@@ -34,7 +34,7 @@ pub enum Lane {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Frame {
     pub(crate) header: Header,
-    pub(crate) parcels: Vec<Parcel>,
+    pub(crate) messages: Vec<PeerMessage>,
 }
 
 /// Why bytes are not a frame.
@@ -42,14 +42,14 @@ pub struct Frame {
 #[error("malformed frame: {0}")]
 pub struct FrameError(String);
 
-/// What every frame says about its sender. A frame with nothing else is a beat.
+/// What every frame says about its sender. A frame with nothing else is a heartbeat.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Header {
     pub(crate) from: Member,
     /// Drawn at random when the process starts.
-    pub(crate) life: u32,
+    pub(crate) run_id: u32,
     pub(crate) position: Position,
-    /// Counts this life's frames to this peer in the commit lane. Zero in the bulk lane.
+    /// Counts this run's frames to this peer in the commit lane. Zero in the bulk lane.
     pub(crate) sequence: u64,
     pub(crate) health: Health,
     /// Set if its disk will not vote again unless an operator adopts it.
@@ -59,21 +59,21 @@ pub(crate) struct Header {
     /// How often it wants to hear from the receiver.
     pub(crate) wants: Pace,
     /// How much longer than usual it would wait for that.
-    pub(crate) slack_ms: u16,
+    pub(crate) margin_ms: u16,
     /// Set if it has been waiting to hear from the receiver in vain.
     pub(crate) deaf: bool,
     /// Set if it has heard from the receiver in the last few seconds.
     pub(crate) hears: bool,
-    pub(crate) edition: u64,
-    /// The number under which its disk is enrolled, and the checksum of its roster.
-    pub(crate) enrolment: u64,
-    pub(crate) roster: u32,
+    pub(crate) catalog_version: u64,
+    /// The number of its own incarnation record, and the checksum of all the records that it has.
+    pub(crate) incarnation_number: u64,
+    pub(crate) incarnations_checksum: u32,
     pub(crate) load: Load,
 }
 
 /// A node's word on which disk it has. The greater of two is the later.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Enrolment {
+pub(crate) struct IncarnationRecord {
     pub(crate) number: u64,
     pub(crate) member: Member,
 }
@@ -113,12 +113,12 @@ pub(crate) struct Load {
 
 /// One thing inside a frame.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum Parcel {
+pub(crate) enum PeerMessage {
     Paxos(PartitionId, Message),
-    Failover(PartitionId, Box<Poll>),
-    CopyStep(PartitionId, Box<CopyStep>),
-    /// Travels beside a handoff, with what the heir would like to know but can do without.
-    Baton(PartitionId, Box<Baton>),
+    Failover(PartitionId, Box<PreVote>),
+    SnapshotStep(PartitionId, Box<SnapshotStep>),
+    /// Travels beside a handoff, with what the transferee would like to know but can do without.
+    TransferReason(PartitionId, Box<TransferReason>),
     Forward(Box<Forward>),
     Reply(Box<Reply>),
     /// Where is this partition?
@@ -131,11 +131,11 @@ pub(crate) enum Parcel {
     Ended(PartitionId, Box<Floor>),
     /// The answer to `Ended`.
     Noted(PartitionId),
-    /// How far had my disk come before this life?
+    /// How far had my disk come before this run?
     WitnessWanted,
-    /// The answer, for the asker's life.
+    /// The answer, for the asker's run ID.
     Witness {
-        life: u32,
+        run_id: u32,
         position: Position,
         /// The witness has forgotten nothing that it saw in this boot of its own, or since.
         unbroken_since: u32,
@@ -153,60 +153,60 @@ pub(crate) enum Parcel {
     CatalogWanted,
     Catalog(Box<Catalog>),
     Scrub(PartitionId, Box<Scrub>),
-    /// To a peer whose roster differs.
-    Roster(Vec<Enrolment>),
+    /// To a peer whose incarnation records differ.
+    Incarnations(Vec<IncarnationRecord>),
     /// Asks for the receiver's time. It carries the sender's monotonic clock, in microseconds.
     TimeRequest(u64),
-    /// The answer, for the process with this `life`.
+    /// The answer, for the process with this `run_id`.
     TimeReply {
-        life: u32,
+        run_id: u32,
         reply: Box<TimeReply>,
     },
 }
 
-/// A trial vote, which changes nothing on disk.
+/// A pre-vote, which changes nothing on disk.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum Poll {
+pub(crate) enum PreVote {
     /// I do not lead this partition, and know of nobody alive who does. Do you?
     Question {
-        trial: u32,
+        number: u32,
         promised: Ballot,
         intents: Intents,
     },
     /// With no intents if the voter has no record.
-    Answer(Vote),
+    Answer(PreVoteReply),
     /// Do you still lead this ballot? Answered only if not.
     Check(Ballot),
     Ended(Ballot),
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Vote {
-    pub(crate) trial: u32,
+pub(crate) struct PreVoteReply {
+    pub(crate) number: u32,
     pub(crate) promised: Ballot,
     pub(crate) intents: Option<Intents>,
     /// A leader that the voter is, or has just heard from.
-    pub(crate) leader: Option<Claim>,
+    pub(crate) leader: Option<KnownLeader>,
     /// From a leader: whether it is keeping the asker up to date.
     pub(crate) is_following: bool,
-    /// From a candidate: whether the copy that it needs is arriving.
+    /// From a candidate: whether the snapshot that it needs is arriving.
     pub(crate) is_fetching: bool,
 }
 
 /// That a member leads a ballot, for as long as it is in this boot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Claim {
+pub(crate) struct KnownLeader {
     pub(crate) member: Member,
     pub(crate) boot: u32,
     pub(crate) ballot: Ballot,
 }
 
-/// The steps of a copy. The receiver pulls what it lacks, so a copy can resume.
+/// The steps of a snapshot. The receiver pulls what it lacks, so a snapshot can resume.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum CopyStep {
+pub(crate) enum SnapshotStep {
     /// The head, with all the pages if they are few.
     Offer {
-        copy: Box<Copy>,
+        snapshot: Box<Snapshot>,
         pages: Vec<Bytes>,
     },
     Want {
@@ -218,7 +218,7 @@ pub(crate) enum CopyStep {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Baton {
+pub(crate) struct TransferReason {
     pub(crate) reason: Reason,
 }
 
@@ -250,26 +250,26 @@ pub(crate) struct Stretch {
 /// A request on its way to a leader.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Forward {
-    pub(crate) job: u64,
+    pub(crate) request_key: u64,
     pub(crate) request: Request,
-    /// The receiver's life, if the sender has heard from it. Another life cannot tell a repeat.
-    pub(crate) life: Option<u32>,
+    /// The receiver's run ID, if the sender has heard from it. Another run cannot tell a repeat.
+    pub(crate) run_id: Option<u32>,
     /// The ballot of the hint that was followed. A receiver that is behind it waits a little.
     pub(crate) ballot: Ballot,
     /// Whether the receiver should pass it on, because the sender cannot reach the leader.
     pub(crate) relay: bool,
     /// A first floor, of which the members may not have heard.
     pub(crate) floor: Option<Box<Floor>>,
-    /// The edition of the keyspace's latest fence. A receiver that has yet to learn of it might
-    /// answer from a generation that has been replaced.
+    /// The catalog version of the keyspace's latest fence. A receiver that has yet to learn of it
+    /// might answer from a generation that has been replaced.
     pub(crate) fence: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Reply {
-    /// The asker's life, since job numbers start again in each.
-    pub(crate) life: u32,
-    pub(crate) job: u64,
+    /// The asker's run ID, since request keys start again in each run.
+    pub(crate) run_id: u32,
+    pub(crate) request_key: u64,
     pub(crate) outcome: Outcome,
 }
 
@@ -300,43 +300,43 @@ impl Frame {
     }
 
     /// Whether it carries nothing but the news that its sender is alive, and the time.
-    pub fn is_beat(&self) -> bool {
-        self.parcels
+    pub fn is_heartbeat(&self) -> bool {
+        self.messages
             .iter()
-            .all(|it| matches!(it, Parcel::TimeRequest(_) | Parcel::TimeReply { .. }))
+            .all(|it| matches!(it, PeerMessage::TimeRequest(_) | PeerMessage::TimeReply { .. }))
     }
 
     /// The protocol's messages in it, for traces.
-    pub fn messages(&self) -> impl Iterator<Item = (PartitionId, &Message)> {
-        self.parcels.iter().filter_map(|parcel| match parcel {
-            Parcel::Paxos(partition, message) => Some((*partition, message)),
+    pub fn paxos_messages(&self) -> impl Iterator<Item = (PartitionId, &Message)> {
+        self.messages.iter().filter_map(|message| match message {
+            PeerMessage::Paxos(partition, message) => Some((*partition, message)),
             _ => None,
         })
     }
 
-    /// Whether it starts a copy, for traces.
+    /// Whether it starts a snapshot, for traces.
     pub fn has_offer(&self) -> bool {
-        self.copy_steps().any(|step| matches!(step, CopyStep::Offer { .. }))
+        self.snapshot_steps().any(|step| matches!(step, SnapshotStep::Offer { .. }))
     }
 
-    /// Whether it carries on a copy that did not fit in its offer, for traces.
+    /// Whether it carries on a snapshot that did not fit in its offer, for traces.
     pub fn has_chunk(&self) -> bool {
-        self.copy_steps().any(|step| matches!(step, CopyStep::Pages(_)))
+        self.snapshot_steps().any(|step| matches!(step, SnapshotStep::Pages(_)))
     }
 
-    /// Whether it asks for a copy's pages, for traces.
+    /// Whether it asks for a snapshot's pages, for traces.
     pub fn has_want(&self) -> bool {
-        self.copy_steps().any(|step| matches!(step, CopyStep::Want { .. }))
+        self.snapshot_steps().any(|step| matches!(step, SnapshotStep::Want { .. }))
     }
 
     /// Whether it passes on a request, for traces.
     pub fn has_forward(&self) -> bool {
-        self.parcels.iter().any(|parcel| matches!(parcel, Parcel::Forward(_)))
+        self.messages.iter().any(|message| matches!(message, PeerMessage::Forward(_)))
     }
 
     /// Each thing in it, in words.
     pub fn parts(&self) -> impl Iterator<Item = impl fmt::Display> {
-        self.parcels.iter()
+        self.messages.iter()
     }
 
     /// Appends the encoding to `out`.
@@ -351,38 +351,38 @@ impl Frame {
         if !rest.is_empty() {
             return Err(FrameError(format!("{} bytes after its end", rest.len())));
         }
-        let mut floors = frame.parcels.iter().filter_map(Parcel::floor);
-        if floors.any(|floor| Charter::decode(&floor.charter).is_none()) {
-            return Err(FrameError("a floor with no charter".into()));
+        let mut floors = frame.messages.iter().filter_map(PeerMessage::floor);
+        if floors.any(|floor| Descriptor::decode(&floor.descriptor).is_none()) {
+            return Err(FrameError("a floor with no descriptor".into()));
         }
         Ok(frame)
     }
 
-    fn copy_steps(&self) -> impl Iterator<Item = &CopyStep> {
-        self.parcels.iter().filter_map(|parcel| match parcel {
-            Parcel::CopyStep(_, step) => Some(&**step),
+    fn snapshot_steps(&self) -> impl Iterator<Item = &SnapshotStep> {
+        self.messages.iter().filter_map(|message| match message {
+            PeerMessage::SnapshotStep(_, step) => Some(&**step),
             _ => None,
         })
     }
 }
 
-impl fmt::Display for Parcel {
+impl fmt::Display for PeerMessage {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Paxos(partition, message) => write!(f, "{partition} {message:?}"),
-            Self::Failover(partition, poll) => write!(f, "{partition} {poll:?}"),
-            Self::CopyStep(partition, step) => write!(f, "{partition} {step:?}"),
+            Self::Failover(partition, pre_vote) => write!(f, "{partition} {pre_vote:?}"),
+            Self::SnapshotStep(partition, step) => write!(f, "{partition} {step:?}"),
             Self::Forward(forward) => {
-                let Forward { job, request, ballot, relay, .. } = &**forward;
+                let Forward { request_key, request, ballot, relay, .. } = &**forward;
                 let (verb, id) = (if *relay { "Relay" } else { "Forward" }, request.address.id());
-                write!(f, "{id} {verb} job {job} at {ballot}: {:?}", request.operation)
+                write!(f, "{id} {verb} request {request_key} at {ballot}: {:?}", request.operation)
             }
             other => write!(f, "{other:?}"),
         }
     }
 }
 
-impl Parcel {
+impl PeerMessage {
     /// Whether it may wait a few milliseconds for company on a long link.
     pub(crate) fn can_wait(&self) -> bool {
         matches!(self, Self::Paxos(_, Message::Confirm { .. } | Message::Confirmed { .. }))
@@ -393,10 +393,10 @@ impl Parcel {
         let sum = |pages: &[Bytes]| pages.iter().map(Bytes::len).sum::<usize>();
         match self {
             Self::Paxos(_, message) => message.size(),
-            Self::CopyStep(_, step) => match &**step {
-                CopyStep::Offer { copy, pages } => copy.image.len() + sum(pages),
-                CopyStep::Want { pages, .. } => 20 * pages.len(),
-                CopyStep::Pages(pages) => sum(pages),
+            Self::SnapshotStep(_, step) => match &**step {
+                SnapshotStep::Offer { snapshot, pages } => snapshot.image.len() + sum(pages),
+                SnapshotStep::Want { pages, .. } => 20 * pages.len(),
+                SnapshotStep::Pages(pages) => sum(pages),
             },
             Self::Relay { frame, .. } => frame.len(),
             Self::Forward(forward) => forward.request.size(),
@@ -413,14 +413,14 @@ impl Parcel {
             Self::Paxos(_, Message::Promise(promise)) => Some(promise.intents.floor()),
             Self::Paxos(_, Message::Refused { floor, .. }) => Some(floor),
             Self::Paxos(_, message) => message.floor(),
-            Self::Failover(_, poll) => match &**poll {
-                Poll::Question { intents, .. } => Some(intents.floor()),
-                Poll::Answer(vote) => vote.intents.as_ref().map(Intents::floor),
-                Poll::Check(_) | Poll::Ended(_) => None,
+            Self::Failover(_, pre_vote) => match &**pre_vote {
+                PreVote::Question { intents, .. } => Some(intents.floor()),
+                PreVote::Answer(reply) => reply.intents.as_ref().map(Intents::floor),
+                PreVote::Check(_) | PreVote::Ended(_) => None,
             },
-            Self::CopyStep(_, step) => match &**step {
-                CopyStep::Offer { copy, .. } => Some(copy.intents.floor()),
-                CopyStep::Want { .. } | CopyStep::Pages(_) => None,
+            Self::SnapshotStep(_, step) => match &**step {
+                SnapshotStep::Offer { snapshot, .. } => Some(snapshot.intents.floor()),
+                SnapshotStep::Want { .. } | SnapshotStep::Pages(_) => None,
             },
             Self::Forward(forward) => forward.floor.as_deref(),
             Self::Ended(_, floor) => Some(floor),

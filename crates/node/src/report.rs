@@ -11,7 +11,7 @@ use edgeward_topology::NodeId;
 use crate::{Address, Reason};
 
 /// How long a partition that has lost no member may take to finish a move or a creation, before the
-/// census counts it as leaderless or short. A busy cluster always has some such partitions.
+/// stats count it as leaderless or short. A busy cluster always has some such partitions.
 pub(crate) const SETTLING_GRACE: Duration = Duration::from_secs(5);
 const BUSIEST_KEPT: usize = 12;
 
@@ -37,7 +37,7 @@ pub enum Event {
     /// Replicas of a partition that this node leads differ at one slot. Those that a majority
     /// contradicts are told to distrust their disks; with no majority, there are none.
     Diverged { partition: PartitionId, outvoted: Vec<NodeId> },
-    /// [`crate::Catalog`] has a new edition.
+    /// [`crate::Catalog`] has a new version.
     CatalogChanged,
 }
 
@@ -76,14 +76,14 @@ pub struct Status {
     /// The peers that it keeps in touch with, and whether each is up.
     pub peers: Vec<(NodeId, bool)>,
     /// What it holds.
-    pub census: Census,
+    pub stats: Stats,
     /// What it has done since it started.
     pub totals: Totals,
 }
 
 /// What a node holds. Counted in the background, so a second or so old.
 #[derive(Clone, Debug, Default)]
-pub struct Census {
+pub struct Stats {
     /// Partitions that it leads.
     pub leading: u64,
     /// Those of them that are the root or part of the directory.
@@ -103,8 +103,8 @@ pub struct Census {
     pub exposed: u64,
     /// The members that are draining or gone, and how many of its replicas still have each.
     pub stranded: BTreeMap<Member, u64>,
-    /// The catalog's edition when the count began.
-    pub edition: u64,
+    /// The catalog's version when the count began.
+    pub catalog_version: u64,
     /// The live intents of the partitions that it leads, summed.
     pub live_intents: u64,
     /// The most live intents that one of those has.
@@ -116,7 +116,7 @@ pub struct Census {
     pub busiest: Vec<(Address, f32)>,
 }
 
-impl Census {
+impl Stats {
     pub(crate) fn note_rate(&mut self, rate: f32, address: impl FnOnce() -> Address) {
         let rank = self.busiest.partition_point(|(_, other)| *other >= rate);
         if rate >= 0.1 && rank < BUSIEST_KEPT {
@@ -144,10 +144,10 @@ pub struct Totals {
     /// Frames sent.
     pub frames: u64,
     /// Those of them that were sent only to show that this node is alive.
-    pub beats: u64,
-    /// Bytes of state copied to other nodes.
-    pub copied_bytes: u64,
-    /// Bytes handed to the state engine, by checkpoints, evictions and copies.
+    pub heartbeats: u64,
+    /// Bytes of snapshots sent to other nodes.
+    pub snapshot_bytes: u64,
+    /// Bytes handed to the state engine, by checkpoints, evictions and snapshots.
     pub saved_bytes: u64,
     /// Checkpoints finished, each of which lets the log be cut.
     pub checkpoints: u64,
@@ -158,7 +158,7 @@ pub struct Totals {
     /// Stretches of keys for which every data member gave its checksum.
     pub comparisons: u64,
     /// Reads of the state engine for which only one partition waited.
-    pub fetches: u64,
+    pub page_reads: u64,
     /// Those for which the whole node waited, or its start.
     pub blocking_reads: u64,
 }

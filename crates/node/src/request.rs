@@ -146,7 +146,8 @@ pub struct Exported {
 /// One node's record of a partition.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Inspection {
-    /// Oldest first, so the first is the floor. Empty if the name is vacant.
+    /// Oldest first, so the first is the floor. Empty if the directory has a tombstone
+    /// for the name.
     pub live_intents: Vec<IntentView>,
     /// Whether the node leads it.
     pub is_leading: bool,

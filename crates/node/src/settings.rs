@@ -24,10 +24,11 @@ pub struct Settings {
     pub follow: bool,
     /// How long a member may be silent before it is replaced.
     pub repair_after: Duration,
-    /// How long a partition must stay where it was moved before it is given to its leader's team.
-    pub team_after: Duration,
-    /// How fast state is copied to other nodes, beyond small copies for planned moves.
-    pub copy_bytes_per_second: u64,
+    /// How long a partition must stay where it was moved before it is given to its
+    /// leader's copyset.
+    pub copyset_after: Duration,
+    /// How fast snapshots are sent to other nodes, beyond small ones for planned moves.
+    pub snapshot_bytes_per_second: u64,
     /// How fast stored state is read back and compared with other replicas'. Zero for never.
     pub scrub_bytes_per_second: u64,
     /// The least time from the start of one such pass over all replicas to the start of the next.
@@ -53,8 +54,8 @@ impl Settings {
             collect: true,
             follow: true,
             repair_after: Duration::from_secs(20),
-            team_after: Duration::from_secs(30),
-            copy_bytes_per_second: 24 << 20,
+            copyset_after: Duration::from_secs(30),
+            snapshot_bytes_per_second: 24 << 20,
             scrub_bytes_per_second: 1 << 20,
             scrub_every: Duration::from_secs(3600),
             full_rate: 100_000,

@@ -4,12 +4,12 @@ use serde::{Deserialize, Serialize};
 
 use crate::outbox::Port;
 use crate::{
-    Accept, Ballot, Chosen, Copy, Floor, Intents, Log, Member, Message, Mistake, Notice, Probe,
-    Promise, ReadRound, Record, Slot, Values,
+    Accept, Ballot, Chosen, Floor, Intents, Log, Member, Message, Mistake, Notice, Probe, Promise,
+    ReadRound, Record, Slot, Snapshot, Values,
 };
 
 /// A member with a hole stops taking later slots at this size, which keeps its memory and its
-/// promises bounded. Commits that need it then wait for its copy.
+/// promises bounded. Commits that need it then wait for its snapshot.
 const MAX_BYTES_ABOVE_HOLE: usize = 24 << 20;
 
 /// What a node remembers about one partition. With an empty log it is a witness or a tombstone.
@@ -126,7 +126,7 @@ impl Acceptor {
         self.log.learn(known);
         let chosen = self.log.chosen();
         port.write(Record::Accepted { ballot, first: first.plus(held), values, chosen });
-        Message::Accepted { ballot, first, end, whole: self.log.whole() }
+        Message::Accepted { ballot, first, end, matched: self.log.matched() }
     }
 
     pub(crate) fn handle_accept(&mut self, from: Member, accept: Accept, port: &mut Port<'_>) {
@@ -139,7 +139,7 @@ impl Acceptor {
             self.log.learn(introduction.chosen);
             port.notify(Notice::Following { leader: from, ballot });
         }
-        if ballot == self.log.stamp() && first > self.log.whole().next() {
+        if ballot == self.log.stamp() && first > self.log.matched().next() {
             if self.log.bytes() > MAX_BYTES_ABOVE_HOLE {
                 return;
             }
@@ -182,22 +182,27 @@ impl Acceptor {
 
     pub(crate) fn handle_fetch(&self, from: Member, ballot: Ballot, port: &mut Port<'_>) {
         if !self.refuses(from, ballot, port) {
-            port.notify(Notice::CopyWanted { to: from, ballot });
+            port.notify(Notice::SnapshotWanted { to: from, ballot });
         }
     }
 
-    /// Returns whether the copy was accepted.
-    pub(crate) fn handle_copy(&mut self, from: Member, copy: Copy, port: &mut Port<'_>) -> bool {
-        let Copy { ballot, intents, chosen, image } = copy;
-        // A copy is true whatever its ballot, yet taking it would be wrong: this acceptor has told
-        // a higher candidate that it holds nothing, and the sender would count it towards the
+    /// Returns whether the snapshot was accepted.
+    pub(crate) fn handle_snapshot(
+        &mut self,
+        from: Member,
+        snapshot: Snapshot,
+        port: &mut Port<'_>,
+    ) -> bool {
+        let Snapshot { ballot, intents, chosen, image } = snapshot;
+        // A snapshot is true whatever its ballot, yet taking it would be wrong: this acceptor has
+        // told a higher candidate that it holds nothing, and the sender would count it towards the
         // floor, so that the old members drop what that candidate is about to ask them for.
-        if !port.makes(Mistake::CopyingDespitePromise) && self.refuses(from, ballot, port) {
-            port.probe(Probe::RefusedCopy);
+        if !port.makes(Mistake::SnapshotDespitePromise) && self.refuses(from, ballot, port) {
+            port.probe(Probe::RefusedSnapshot);
             return false;
         }
         self.learn(&intents, port);
-        let stamp = if port.makes(Mistake::CopyKeepingOldBallot) { chosen.by } else { ballot };
+        let stamp = if port.makes(Mistake::SnapshotKeepingOldBallot) { chosen.by } else { ballot };
         let end = chosen.through.next();
         let record = if chosen.through > self.log.commit() {
             Record::Installed { ballot: stamp, chosen, image }
@@ -206,7 +211,7 @@ impl Acceptor {
             Record::Accepted { ballot: stamp, first: end, values, chosen }
         };
         self.change(record, port);
-        port.send(from, Message::Accepted { ballot, first: end, end, whole: self.log.whole() });
+        port.send(from, Message::Accepted { ballot, first: end, end, matched: self.log.matched() });
         true
     }
 

@@ -25,7 +25,8 @@ impl PartitionId {
     }
 }
 
-/// One life of a node's disk. A disk that may have forgotten something gets a new one.
+/// Names one of the disks that a node has had. A disk that may have forgotten something
+/// gets a new one.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]
@@ -52,7 +53,7 @@ impl Member {
     }
 }
 
-/// One term of one leader with one configuration. The fields are compared in order.
+/// The leadership of one node with one configuration. The fields are compared in order.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Ballot {
     /// Raised only by the directory, when a name starts again with none of its past. Coming
@@ -60,7 +61,7 @@ pub struct Ballot {
     pub generation: u32,
     /// Raised by an election. Nobody leads round zero.
     pub round: u32,
-    /// Who stood in that election.
+    /// Who campaigned in that election.
     pub candidate: Member,
     /// Raised by a handoff.
     pub hop: u32,

@@ -7,11 +7,11 @@ use crate::intents::members_of;
 use crate::leader::Inheritance;
 use crate::outbox::Port;
 use crate::{
-    Acceptor, Ballot, Chosen, Configuration, Copy, Entry, Member, Message, Mistake, Origin, Probe,
-    Promise, Slot, Value,
+    Acceptor, Ballot, Chosen, Configuration, Entry, Member, Message, Mistake, Origin, Probe,
+    Promise, Slot, Snapshot, Value,
 };
 
-/// A replica that is standing. Its floor and intents are its own acceptor's.
+/// A replica that is campaigning. Its floor and intents are its own acceptor's.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Candidate {
     pub(crate) ballot: Ballot,
@@ -43,7 +43,7 @@ impl Candidate {
         port: &mut Port<'_>,
     ) -> Self {
         // Promising first means that no Prepare leaves before this ballot is on disk, so a restart
-        // cannot lead to standing with it twice.
+        // cannot lead to campaigning with it twice.
         let me = port.me();
         let intents = acceptor.intents().clone().with(ballot, configuration.clone());
         acceptor.handle_prepare(me, (ballot, &intents, acceptor.log().last()), port);
@@ -78,7 +78,7 @@ impl Candidate {
         }
         if from != port.me() && promise.chosen.through > self.longest.0.through {
             self.longest = (promise.chosen, from);
-            // A copy that is already on its way may now be too short.
+            // A snapshot that is already on its way may now be too short.
             self.fetching = false;
         }
         promise.entries.into_iter().for_each(|entry| self.report(entry, promise.chosen));
@@ -102,11 +102,11 @@ impl Candidate {
         acceptor.log().commit() < self.claimed
     }
 
-    /// Whether a copy shows that the voter with the longest prefix has lost some of it, to a floor
-    /// or a restart. It must then give up, since fetching again would bring the same.
-    pub(crate) fn is_let_down(&self, from: Member, copy: &Copy) -> bool {
-        (copy.ballot, from) == (self.ballot, self.longest.1)
-            && copy.chosen.through < self.longest.0.through
+    /// Whether a snapshot shows that the voter with the longest prefix has lost some of it, to a
+    /// floor or a restart. It must then give up, since fetching again would bring the same.
+    pub(crate) fn is_let_down(&self, from: Member, snapshot: &Snapshot) -> bool {
+        (snapshot.ballot, from) == (self.ballot, self.longest.1)
+            && snapshot.chosen.through < self.longest.0.through
     }
 
     /// What to lead with, once there is a quorum in every live intent and nothing is missing.
@@ -118,7 +118,8 @@ impl Candidate {
         if !self.has_quorums(acceptor, port) {
             return None;
         }
-        // Read now, not from its own promise: a copy may have come since, or a floor dropped it all.
+        // Read now, not from its own promise: a snapshot may have come since, or a
+        // floor dropped it all.
         let log = acceptor.log();
         let first = log.commit().next();
         log.from(first).for_each(|entry| self.report(entry.clone(), log.chosen()));
@@ -169,7 +170,7 @@ impl Candidate {
         }
     }
 
-    /// The value for each slot from `first` on, or `None` if a committed one is only in a copy.
+    /// The value for each slot from `first` on, or `None` if a committed one is only in a snapshot.
     fn values_to_adopt(&self, first: Slot, port: &mut Port<'_>) -> Option<Vec<Value>> {
         let chosen = self.longest.0;
         let last = self.reports.last_key_value().map_or(Slot(0), |(slot, _)| *slot);

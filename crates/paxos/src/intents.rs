@@ -31,7 +31,7 @@ pub struct Floor {
     /// the list reaches every later leader.
     pub leftovers: ThinVec<Member>,
     /// What the partition is, so that a new member knows. The protocol never looks inside.
-    pub charter: Blob,
+    pub descriptor: Blob,
 }
 
 /// A floor, which is itself a live intent, and the live intents above it.

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Ballot, Slot, Value};
 
 /// Applied entries are kept for members that lag, up to these limits. A dead member claims this in
-/// every partition at once, so the owner calls `shrink` wherever a copy would be cheap.
+/// every partition at once, so the owner calls `shrink` wherever a snapshot would be cheap.
 const RETAINED_SLOTS: usize = 4096;
 const RETAINED_BYTES: usize = 4 << 20;
 
@@ -42,10 +42,11 @@ pub struct Log {
     entries: VecDeque<Entry>,
     chosen: Chosen,
     applied: Slot,
-    /// The highest ballot that has sent slots or a copy. All that is here counts as accepted in it.
+    /// The highest ballot that has sent slots or a snapshot. All that is here counts as
+    /// accepted in it.
     stamp: Ballot,
     /// Every slot up to here is committed, or accepted in `stamp`.
-    whole: Slot,
+    matched: Slot,
     bytes: usize,
 }
 
@@ -65,14 +66,14 @@ impl Log {
         self.applied
     }
 
-    /// The highest ballot that has sent slots or a copy.
+    /// The highest ballot that has sent slots or a snapshot.
     pub fn stamp(&self) -> Ballot {
         self.stamp
     }
 
     /// The end of the stretch from the first slot that is committed or accepted in the stamp.
-    pub fn whole(&self) -> Slot {
-        self.whole
+    pub fn matched(&self) -> Slot {
+        self.matched
     }
 
     /// The highest slot held.
@@ -130,16 +131,16 @@ impl Log {
                 Err(at) => self.entries.insert(at, entry),
             }
         }
-        self.extend_whole();
+        self.extend_matched();
     }
 
-    /// Replaces everything up to `chosen.through` with a copy that the owner holds.
+    /// Replaces everything up to `chosen.through` with a snapshot that the owner holds.
     pub(crate) fn install(&mut self, ballot: Ballot, chosen: Chosen) {
         self.restamp(ballot);
         self.forget_through(chosen.through);
         self.chosen = chosen;
         self.applied = chosen.through;
-        self.extend_whole();
+        self.extend_matched();
     }
 
     /// Extends the committed prefix as far as `chosen` vouches for the entries that are here.
@@ -157,7 +158,7 @@ impl Log {
     pub(crate) fn set_chosen(&mut self, chosen: Chosen) {
         if chosen.through > self.commit() {
             self.chosen = chosen;
-            self.extend_whole();
+            self.extend_matched();
         }
     }
 
@@ -201,14 +202,14 @@ impl Log {
     fn restamp(&mut self, ballot: Ballot) {
         if ballot != self.stamp {
             self.stamp = ballot;
-            self.whole = self.commit();
+            self.matched = self.commit();
         }
     }
 
-    fn extend_whole(&mut self) {
-        self.whole = self.whole.max(self.commit());
-        while self.get(self.whole.next()).is_some_and(|entry| entry.ballot == self.stamp) {
-            self.whole = self.whole.next();
+    fn extend_matched(&mut self) {
+        self.matched = self.matched.max(self.commit());
+        while self.get(self.matched.next()).is_some_and(|entry| entry.ballot == self.stamp) {
+            self.matched = self.matched.next();
         }
     }
 

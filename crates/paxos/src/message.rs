@@ -15,8 +15,9 @@ pub type Values = SmallVec<[Value; 1]>;
 pub enum Message {
     /// Leader to data member: accept these slots.
     Accept(Accept),
-    /// The slots from `first` to just before `end` are synced, and so is everything up to `whole`.
-    Accepted { ballot: Ballot, first: Slot, end: Slot, whole: Slot },
+    /// The slots from `first` to just before `end` are synced, and so is everything up
+    /// to `matched`.
+    Accepted { ballot: Ballot, first: Slot, end: Slot, matched: Slot },
     /// Leader to data member: have you promised anything higher? Also brings the commit point.
     Confirm { ballot: Ballot, round: ReadRound, commit: Slot },
     /// Nothing higher was promised when that round arrived.
@@ -25,15 +26,15 @@ pub enum Message {
     Prepare { ballot: Ballot, intents: Box<Intents>, commit: Slot },
     /// The answer to `Prepare`.
     Promise(Box<Promise>),
-    /// Candidate to a member that has more committed slots: send me a copy.
+    /// Candidate to a member that has more committed slots: send me a snapshot.
     Fetch { ballot: Ballot },
     /// A committed prefix, as state.
-    Copy(Box<Copy>),
+    Snapshot(Box<Snapshot>),
     /// Leader to member: `intents` includes the one for `hop`, to which I may hand off.
     Declare { ballot: Ballot, hop: Ballot, intents: Box<Intents> },
     /// The intent for `hop` is synced.
     Declared { hop: Ballot },
-    /// Leader to heir: I have stopped, and you lead.
+    /// Leader to transferee: I have stopped, and you lead.
     Handoff(Box<Handoff>),
     /// Leader to present and past members: this is the floor.
     Collect(Box<Floor>),
@@ -85,7 +86,7 @@ pub struct Promise {
 /// The state after a committed prefix. It is accepted like a slot: refused after a higher
 /// promise, and stamped with `ballot`.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Copy {
+pub struct Snapshot {
     /// That of the leader who sends it, or of the candidate who asked for it.
     pub ballot: Ballot,
     /// The sender's floor and live intents.
@@ -101,15 +102,15 @@ pub struct Copy {
 pub struct Handoff {
     /// The old leader's ballot.
     pub from: Ballot,
-    /// The heir's.
+    /// The transferee's.
     pub ballot: Ballot,
-    /// The heir's configuration, as declared.
+    /// The transferee's configuration, as declared.
     pub configuration: Configuration,
-    /// The old leader's floor and live intents, the heir's included.
+    /// The old leader's floor and live intents, the transferee's included.
     pub intents: Intents,
     /// What the old leader knew to be committed.
     pub chosen: Chosen,
-    /// The slot of the first value. The heir holds those before it.
+    /// The slot of the first value. The transferee holds those before it.
     pub first: Slot,
     /// The rest of the log.
     pub values: Vec<Value>,
@@ -121,7 +122,7 @@ impl Message {
         match self {
             Self::Accept(accept) => Some(accept.introduction.as_ref()?.intents.floor()),
             Self::Prepare { intents, .. } | Self::Declare { intents, .. } => Some(intents.floor()),
-            Self::Copy(copy) => Some(copy.intents.floor()),
+            Self::Snapshot(snapshot) => Some(snapshot.intents.floor()),
             Self::Handoff(handoff) => Some(handoff.intents.floor()),
             Self::Collect(floor) => Some(floor),
             Self::Accepted { .. }
@@ -143,7 +144,7 @@ impl Message {
         let values = match self {
             Self::Accept(accept) => sum(accept.values.iter()),
             Self::Promise(promise) => sum(promise.entries.iter().map(|entry| &entry.value)),
-            Self::Copy(copy) => copy.image.len(),
+            Self::Snapshot(snapshot) => snapshot.image.len(),
             Self::Handoff(handoff) => sum(handoff.values.iter()),
             _ => 0,
         };

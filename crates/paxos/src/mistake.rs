@@ -22,10 +22,10 @@ pub enum Mistake {
     ReadingUnconfirmed,
     /// Intents with one configuration merge into their highest ballot.
     MergingIntoHighestBallot,
-    /// An acceptor takes a copy despite a higher promise.
-    CopyingDespitePromise,
-    /// A copy keeps the ballot that committed it.
-    CopyKeepingOldBallot,
+    /// An acceptor takes a snapshot despite a higher promise.
+    SnapshotDespitePromise,
+    /// A snapshot keeps the ballot that committed it.
+    SnapshotKeepingOldBallot,
     /// Votes leave before their sync.
     VotingBeforeSync,
     /// A read joins a round of confirmation that was sent before the read arrived.
@@ -47,8 +47,8 @@ impl Mistake {
         Self::ElectingOnOneGroup,
         Self::ReadingUnconfirmed,
         Self::MergingIntoHighestBallot,
-        Self::CopyingDespitePromise,
-        Self::CopyKeepingOldBallot,
+        Self::SnapshotDespitePromise,
+        Self::SnapshotKeepingOldBallot,
         Self::VotingBeforeSync,
         Self::JoiningSentRound,
     ];

@@ -25,16 +25,16 @@ pub struct Envelope {
 pub enum Notice {
     /// The replica has begun to lead.
     Leading(Origin),
-    /// The replica was leading or standing, and has met a higher ballot or can no longer win.
+    /// The replica was leading or campaigning, and has met a higher ballot or can no longer win.
     Outbid,
     /// The replica has stopped leading, and sent the handoff.
-    HandedOff { heir: Member, ballot: Ballot },
+    HandedOff { transferee: Member, ballot: Ballot },
     /// The replica has taken part in `ballot`, which `leader` leads.
     Following { leader: Member, ballot: Ballot },
     /// The leader's floor is synced on an election quorum.
     Collected,
-    /// `to` needs the state: pass it to [`crate::Replica::send_copy`].
-    CopyWanted { to: Member, ballot: Ballot },
+    /// `to` needs the state: pass it to [`crate::Replica::send_snapshot`].
+    SnapshotWanted { to: Member, ballot: Ballot },
     /// The state must be replaced by this image.
     Installed(Bytes),
     /// The state must be thrown away.
@@ -50,7 +50,7 @@ pub enum Origin {
     /// It `asked` some members, and won with the promises of `voters`.
     Elected { asked: u32, voters: Vec<Member> },
     /// It took up a handoff, possibly from itself.
-    Heir { from: Member },
+    Transferee { from: Member },
 }
 
 /// Rare states that a good test run reaches.
@@ -60,8 +60,8 @@ pub enum Probe {
     Expanded,
     /// A candidate won with quorums in three or more intents.
     WonAcrossThreeIntents,
-    /// A candidate installed a copy during its election.
-    CopyDuringElection,
+    /// A candidate installed a snapshot during its election.
+    SnapshotDuringElection,
     /// A new leader filled a gap in the log.
     FilledGap,
     /// A leader declared a hop while another was open.
@@ -72,8 +72,8 @@ pub enum Probe {
     AcceptedAboveHole,
     /// A past member kept its data, because that was newer than the floor.
     KeptNewerData,
-    /// A copy was refused for a higher promise.
-    RefusedCopy,
+    /// A snapshot was refused for a higher promise.
+    RefusedSnapshot,
     /// A declaration was refused for a higher promise.
     RefusedDeclaration,
 }

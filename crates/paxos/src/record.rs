@@ -16,7 +16,7 @@ pub enum Record {
     Promised(Ballot),
     /// A floor or intents were learned. A partition's first record is always one of these.
     Learned(Box<Intents>),
-    /// A copy was accepted.
+    /// A snapshot was accepted.
     Installed { ballot: Ballot, chosen: Chosen, image: Bytes },
     /// All slots were dropped.
     Dropped,

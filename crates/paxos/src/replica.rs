@@ -7,8 +7,8 @@ use crate::candidate::Candidate;
 use crate::leader::{Inheritance, inherit};
 use crate::outbox::Port;
 use crate::{
-    Acceptor, Ballot, Configuration, Copy, Floor, Handoff, Intents, Leader, Member, Message,
-    Mistake, Notice, Origin, Outbox, PartitionId, Probe, Reach, ReadRound, Record, Slot, Value,
+    Acceptor, Ballot, Configuration, Floor, Handoff, Intents, Leader, Member, Message, Mistake,
+    Notice, Origin, Outbox, PartitionId, Probe, Reach, ReadRound, Record, Slot, Snapshot, Value,
 };
 
 /// After any call that takes the outbox, the owner drains its notices, and only then takes
@@ -25,7 +25,7 @@ enum Role {
     Follower,
     Candidate(Box<Candidate>),
     Leader(Box<Leader>),
-    /// It has handed off, and keeps the message until it sees that the heir has taken it up.
+    /// It has handed off, and keeps the message until it sees that the transferee has taken it up.
     HandedOff(Box<(Member, Handoff)>),
 }
 
@@ -68,17 +68,17 @@ impl Replica {
         &self.acceptor
     }
 
-    /// The term, if it leads.
+    /// The leader's state, if it leads.
     pub fn leader(&self) -> Option<&Leader> {
         if let Role::Leader(leader) = &self.role { Some(leader) } else { None }
     }
 
-    /// Whether it is standing.
+    /// Whether it is campaigning.
     pub fn is_candidate(&self) -> bool {
         matches!(self.role, Role::Candidate(_))
     }
 
-    /// Whether it has handed off, and not yet seen the heir lead.
+    /// Whether it has handed off, and not yet seen the transferee lead.
     pub fn has_handed_off(&self) -> bool {
         matches!(self.role, Role::HandedOff(_))
     }
@@ -104,7 +104,8 @@ impl Replica {
         acceptor
     }
 
-    /// Forgets applied slots, so that a member that lacks them needs a copy, and frees spare room.
+    /// Forgets applied slots, so that a member that lacks them needs a snapshot, and
+    /// frees spare room.
     pub fn shrink(&mut self) {
         self.acceptor.log.shrink();
         if let Role::Leader(leader) = &mut self.role {
@@ -127,8 +128,8 @@ impl Replica {
         let acceptor = &mut self.acceptor;
         match (message, &mut self.role) {
             (Message::Accept(accept), _) => acceptor.handle_accept(from, accept, port),
-            (Message::Accepted { ballot, first, end, whole }, Role::Leader(leader)) => {
-                leader.handle_accepted(from, (ballot, first, end, whole), acceptor, port);
+            (Message::Accepted { ballot, first, end, matched }, Role::Leader(leader)) => {
+                leader.handle_accepted(from, (ballot, first, end, matched), acceptor, port);
             }
             (Message::Confirm { ballot, round, commit }, _) => {
                 acceptor.handle_confirm(from, (ballot, round, commit), port);
@@ -143,13 +144,15 @@ impl Replica {
                 candidate.handle_promise(from, *promise, acceptor, port);
             }
             (Message::Fetch { ballot }, _) => acceptor.handle_fetch(from, ballot, port),
-            (Message::Copy(copy), _) => self.handle_copy(from, *copy, port),
+            (Message::Snapshot(snapshot), _) => self.handle_snapshot(from, *snapshot, port),
             (Message::Declare { ballot, hop, intents }, _) => {
                 acceptor.handle_declare(from, (ballot, hop, &intents), port);
             }
             (Message::Declared { hop }, Role::Leader(leader)) => {
-                if let Some((heir, handoff)) = leader.handle_declared(from, hop, acceptor, port) {
-                    self.hand_off(heir, handoff, port);
+                if let Some((transferee, handoff)) =
+                    leader.handle_declared(from, hop, acceptor, port)
+                {
+                    self.hand_off(transferee, handoff, port);
                 }
             }
             (Message::Handoff(handoff), _) => self.handle_handoff(from, *handoff, port),
@@ -167,15 +170,15 @@ impl Replica {
         self.settle_role(port);
     }
 
-    /// Takes a floor and intents that were found some other way, as by a trial vote.
+    /// Takes a floor and intents that were found some other way, as by a pre-vote.
     pub fn learn(&mut self, intents: &Intents, outbox: &mut Outbox) {
         let port = &mut outbox.port(self.id);
         self.acceptor.learn(intents, port);
         self.settle_role(port);
     }
 
-    /// Stands for election, above `rival` and every ballot that it knows of itself.
-    pub fn stand(&mut self, rival: Ballot, configuration: Configuration, outbox: &mut Outbox) {
+    /// Campaigns above `rival` and every ballot that it knows of itself.
+    pub fn campaign(&mut self, rival: Ballot, configuration: Configuration, outbox: &mut Outbox) {
         let port = &mut outbox.port(self.id);
         assert!(configuration.holds_data(port.me()), "a candidate must hold data");
         let own = self.acceptor.promised().max(self.acceptor.intents().newest().0);
@@ -186,7 +189,7 @@ impl Replica {
         self.role = Role::Candidate(Box::new(candidate));
     }
 
-    /// Stops leading, standing or resending a handoff. That is always safe.
+    /// Stops leading, campaigning or resending a handoff. That is always safe.
     pub fn resign(&mut self) {
         self.role = Role::Follower;
     }
@@ -209,21 +212,26 @@ impl Replica {
     }
 
     /// Keeps exactly these non-members up to date, ahead of a handoff. Panics unless it leads.
-    pub fn warm(&mut self, members: &[Member], outbox: &mut Outbox) {
+    pub fn catch_up_learners(&mut self, members: &[Member], outbox: &mut Outbox) {
         let port = &mut outbox.port(self.id);
         let (leader, acceptor) = self.leading();
-        leader.warm(members, acceptor, port);
+        leader.catch_up_learners(members, acceptor, port);
     }
 
-    /// Declares the next hop, abandoning any open one, and hands off as soon as it has the
-    /// quorums. An heir other than itself must be warm. Panics unless it leads.
-    pub fn declare(&mut self, heir: Member, configuration: Configuration, outbox: &mut Outbox) {
+    /// Declares the next hop, abandoning any open one, and hands off as soon as it has the quorums.
+    /// A transferee other than itself must be caught up. Panics unless it leads.
+    pub fn declare(
+        &mut self,
+        transferee: Member,
+        configuration: Configuration,
+        outbox: &mut Outbox,
+    ) {
         let port = &mut outbox.port(self.id);
         let (leader, acceptor) = self.leading();
-        leader.declare(heir, configuration, acceptor, port);
+        leader.declare(transferee, configuration, acceptor, port);
     }
 
-    /// Leaves the old intents live for this term. Panics unless it leads.
+    /// Leaves the old intents live for this ballot. Panics unless it leads.
     pub fn stop_collecting(&mut self) {
         self.leading().0.stop_collecting();
     }
@@ -246,20 +254,22 @@ impl Replica {
         }
     }
 
-    /// Sends `image`, the state after every committed slot, in answer to [`Notice::CopyWanted`].
-    pub fn send_copy(&self, to: Member, ballot: Ballot, image: Bytes, outbox: &mut Outbox) {
+    /// Sends `image`, the state after every committed slot, in answer to
+    /// [`Notice::SnapshotWanted`].
+    pub fn send_snapshot(&self, to: Member, ballot: Ballot, image: Bytes, outbox: &mut Outbox) {
         let log = self.acceptor.log();
-        assert_eq!(log.applied(), log.commit(), "a copy is made with everything applied");
+        assert_eq!(log.applied(), log.commit(), "a snapshot is made with everything applied");
         // With a higher promise, the state or the floor may be from that ballot's future.
         if self.acceptor.promised() == ballot {
             let (intents, chosen) = (self.acceptor.intents().clone(), log.chosen());
-            let copy = Box::new(Copy { ballot, intents, chosen, image });
-            outbox.port(self.id).send(to, Message::Copy(copy));
+            let snapshot = Box::new(Snapshot { ballot, intents, chosen, image });
+            outbox.port(self.id).send(to, Message::Snapshot(snapshot));
         }
     }
 
-    /// Drops the data of a warming that came to nothing. It does so only if no live intent makes
-    /// it a data member, for then no vote of its has been counted: each ballot brings its intent.
+    /// Drops the data of a learner that never became a member. It does so only if no live intent
+    /// makes it a data member, for then no vote of its has been counted: each ballot brings its
+    /// intent.
     pub fn discard(&mut self, outbox: &mut Outbox) {
         let port = &mut outbox.port(self.id);
         let is_needed = self.acceptor.intents().live().any(|live| live.holds_data(port.me()));
@@ -273,33 +283,35 @@ impl Replica {
         (leader, &mut self.acceptor)
     }
 
-    fn handle_copy(&mut self, from: Member, copy: Copy, port: &mut Port<'_>) {
-        let ballot = copy.ballot;
-        // A copy that it fetched as a candidate, arriving late, must not move a leader's prefix.
+    fn handle_snapshot(&mut self, from: Member, snapshot: Snapshot, port: &mut Port<'_>) {
+        let ballot = snapshot.ballot;
+        // A snapshot that it fetched as a candidate, arriving late, must not move a
+        // leader's prefix.
         if self.leader().is_some_and(|leader| leader.ballot() == ballot) {
             return;
         }
-        if matches!(&self.role, Role::Candidate(candidate) if candidate.is_let_down(from, &copy)) {
+        if matches!(&self.role, Role::Candidate(candidate) if candidate.is_let_down(from, &snapshot))
+        {
             self.role = Role::Follower;
             port.notify(Notice::Outbid);
         }
         let is_fetched = ballot.candidate == port.me() && ballot.hop == 0;
-        if self.acceptor.handle_copy(from, copy, port) {
+        if self.acceptor.handle_snapshot(from, snapshot, port) {
             port.notify(match is_fetched {
-                true => Notice::Probe(Probe::CopyDuringElection),
+                true => Notice::Probe(Probe::SnapshotDuringElection),
                 false => Notice::Following { leader: from, ballot },
             });
         }
     }
 
-    fn hand_off(&mut self, heir: Member, handoff: Handoff, port: &mut Port<'_>) {
-        if heir == port.me() {
-            return self.handle_handoff(heir, handoff, port);
+    fn hand_off(&mut self, transferee: Member, handoff: Handoff, port: &mut Port<'_>) {
+        if transferee == port.me() {
+            return self.handle_handoff(transferee, handoff, port);
         }
-        self.leading().0.send_hop(heir, Message::Handoff(Box::new(handoff.clone())), port);
+        self.leading().0.send_hop(transferee, Message::Handoff(Box::new(handoff.clone())), port);
         if !port.makes(Mistake::ProposingAfterHandoff) {
-            port.notify(Notice::HandedOff { heir, ballot: handoff.ballot });
-            self.role = Role::HandedOff(Box::new((heir, handoff)));
+            port.notify(Notice::HandedOff { transferee, ballot: handoff.ballot });
+            self.role = Role::HandedOff(Box::new((transferee, handoff)));
         }
     }
 
@@ -318,7 +330,7 @@ impl Replica {
             if from != port.me() {
                 self.yield_to(inheritance.ballot, port);
             }
-            self.lead(inheritance, Origin::Heir { from }, port);
+            self.lead(inheritance, Origin::Transferee { from }, port);
         }
     }
 

@@ -16,9 +16,9 @@ export class Cluster {
   overview = null;
   #seenMoves = new Set();
 
-  setTopology({ cluster, edition, zones: listed }) {
+  setTopology({ cluster, catalog_version, zones: listed }) {
     const zones = withNodes(listed);
-    Object.assign(this, { name: cluster, edition, zones });
+    Object.assign(this, { name: cluster, catalog_version, zones });
     for (const zone of zones) {
       for (const site of zone.sites) {
         site.zone = zone;

@@ -22,7 +22,7 @@ let partition = null;
 
 async function refreshOverview() {
   const overview = await api.ask("/v1/get-overview");
-  if (!cluster.zones || overview.edition > cluster.edition) {
+  if (!cluster.zones || overview.catalog_version > cluster.catalog_version) {
     cluster.setTopology(await api.ask("/v1/get-topology"));
     api.learnAddresses(cluster.zones);
     map.arrange();

@@ -176,10 +176,10 @@ impl NodeHandle {
 }
 
 impl NodePort {
-    /// Shows a catalog to the handle's holders, if its edition is new to them.
+    /// Shows a catalog to the handle's holders, if its version is new to them.
     pub fn publish_catalog(&self, catalog: &Arc<Catalog>) {
         // A node that starts again on an empty disk must not bring revoked tokens back to life.
-        if self.shared.catalog.borrow().edition < catalog.edition {
+        if self.shared.catalog.borrow().version < catalog.version {
             self.shared.catalog.send_replace(catalog.clone());
         }
     }

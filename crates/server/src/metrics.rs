@@ -221,7 +221,7 @@ impl Metrics {
 }
 
 fn register_status(registry: &mut Registry, status: &Status) {
-    let Status { census, totals, peers, .. } = status;
+    let Status { stats, totals, peers, .. } = status;
     let down = peers.iter().filter(|(_, up)| !up).count();
     let gauges = [
         ("checking", "Whether it is vetting its disk", (status.phase == Phase::Checking).into()),
@@ -229,16 +229,16 @@ fn register_status(registry: &mut Registry, status: &Status) {
         ("unfounded", "Whether the cluster lacks founding disks", status.is_unfounded.into()),
         ("peers", "Peers kept in touch with", peers.len() as u64),
         ("peers_down", "Those of them that are silent", down as u64),
-        ("partitions_leading", "Partitions led here", census.leading),
-        ("partitions_held", "Partitions whose data is here", census.replicas),
-        ("partitions_witnessed", "Partitions only witnessed here", census.witnessing),
-        ("partitions_leaderless", "Replicas with no live leader", census.leaderless),
-        ("partitions_short_of_replicas", "Led here, a member missing", census.short_of_replicas),
-        ("partitions_exposed", "Held here, a member missing; pauses scrubbing", census.exposed),
-        ("tombstones", "Partitions that have left", census.tombstones),
-        ("live_intents", "Summed over the partitions led here", census.live_intents),
-        ("live_intents_max", "The most that one of those has", census.live_intents_max),
-        ("cached_bytes", "Memory used by cached state", census.cached_bytes),
+        ("partitions_leading", "Partitions led here", stats.leading),
+        ("partitions_held", "Partitions whose data is here", stats.replicas),
+        ("partitions_witnessed", "Partitions only witnessed here", stats.witnessing),
+        ("partitions_leaderless", "Replicas with no live leader", stats.leaderless),
+        ("partitions_short_of_replicas", "Led here, a member missing", stats.short_of_replicas),
+        ("partitions_exposed", "Held here, a member missing; pauses scrubbing", stats.exposed),
+        ("tombstones", "Partitions that have left", stats.tombstones),
+        ("live_intents", "Summed over the partitions led here", stats.live_intents),
+        ("live_intents_max", "The most that one of those has", stats.live_intents_max),
+        ("cached_bytes", "Memory used by cached state", stats.cached_bytes),
     ];
     for (name, help, value) in gauges {
         registry.register(name, help, ConstGauge::new(value as i64));
@@ -251,15 +251,15 @@ fn register_status(registry: &mut Registry, status: &Status) {
         ("directory_requests", "Questions and hints for the directory", totals.directory_requests),
         ("overloads", "Requests that the node refused as overload", totals.overloads),
         ("frames", "Frames sent", totals.frames),
-        ("beats", "Frames sent only to show life", totals.beats),
+        ("heartbeats", "Frames sent only to show that this node is alive", totals.heartbeats),
         ("saved_bytes", "Handed to the state engine", totals.saved_bytes),
         ("checkpoints", "Checkpoints finished; each cuts the log", totals.checkpoints),
         ("scrubbed_bytes", "State read back to look for damage", totals.scrubbed_bytes),
         ("scrub_passes", "Times the scrubber reached its last replica", totals.scrub_passes),
         ("comparisons", "Checksums that every replica gave", totals.comparisons),
-        ("fetches", "Reads of the disk that one partition waited for", totals.fetches),
+        ("page_reads", "Reads of the disk that one partition waited for", totals.page_reads),
         ("blocking_reads", "Reads of the disk that the node waited for", totals.blocking_reads),
-        ("copied_bytes", "State copied to other nodes", totals.copied_bytes),
+        ("snapshot_bytes", "Snapshots sent to other nodes", totals.snapshot_bytes),
     ];
     for (name, help, value) in counters {
         registry.register(name, help, ConstCounter::new(value));

@@ -21,8 +21,8 @@ pub(crate) enum Event {
     /// The disk gets to the batch, or to the oldest save, of the process with this number.
     Append(NodeId, u32),
     Save(NodeId, u32),
-    /// It gets to one of its fetches.
-    Fetch(NodeId, u32),
+    /// It gets to one of its page reads.
+    PageRead(NodeId, u32),
     NextFault,
     FaultEnds(u32),
     NextCall,

@@ -136,9 +136,9 @@ impl Cluster {
             Event::Boot(node) => self.boot(node),
             Event::Flush(node) => self.flush_if_due(node),
             Event::Arrive(packet) => self.arrive(packet),
-            Event::Append(node, life) => self.append(node, life),
-            Event::Save(node, life) => self.save(node, life),
-            Event::Fetch(node, life) => self.fetch(node, life),
+            Event::Append(node, run_id) => self.append(node, run_id),
+            Event::Save(node, run_id) => self.save(node, run_id),
+            Event::PageRead(node, run_id) => self.read_page(node, run_id),
             Event::NextFault => {
                 self.next_fault();
                 Ok(())

@@ -1,8 +1,8 @@
 //! Whole clusters of real nodes, on a simulated network, disk and clock, from one seed.
 //!
-//! A [`Plan`] says what a [`Cluster`] is like. [`run()`] draws one from a seed, and takes it through
-//! load, faults and recovery; [`campaign()`] does that for many seeds. A test can instead drive a
-//! cluster step by step. Either way, everything in `checks` is checked all along.
+//! A [`Plan`] says what a [`Cluster`] is like. [`run()`] draws one from a seed, and takes it
+//! through load, faults and recovery; [`run_seeds()`] does that for many seeds. A test can instead
+//! drive a cluster step by step. Either way, everything in `checks` is checked all along.
 //!
 //! ```
 //! use edgeward_sim::{Cluster, Harm, Plan};
@@ -18,7 +18,6 @@
 //! ```
 
 mod agenda;
-mod campaign;
 mod checks;
 mod clients;
 mod cluster;
@@ -34,11 +33,11 @@ mod plan;
 mod rare;
 mod run;
 mod script;
+mod seeds;
 mod traffic;
 mod transcript;
 mod writes;
 
-pub use campaign::{Summary, campaign};
 pub use checks::Violation;
 pub use cluster::Cluster;
 pub use faults::{Ambush, Blow, End, Fault, Harm, Step, Way};
@@ -48,5 +47,6 @@ pub use nodes::Nodes;
 pub use plan::{PartitionPlan, Plan};
 pub use rare::{Rare, Tally};
 pub use run::{Report, run};
+pub use seeds::{Summary, run_seeds};
 pub use traffic::{Meter, Move, Players, Served, Volume};
 pub use transcript::Sink;

@@ -87,7 +87,7 @@ impl Cluster {
         (0..PARTITIONS).try_for_each(|partition| self.put(partition))?;
 
         self.heal();
-        self.await_edition(inside, self.edition(outside))?;
+        self.await_catalog_version(inside, self.catalog_version(outside))?;
         self.wait(2000)?;
         self.stop_load();
         if is_removed {
@@ -155,14 +155,14 @@ impl Cluster {
         let mut catalogs = outside.iter().filter_map(|node| Some(self.node(node)?.catalog()));
         let mut catalog = Catalog::clone(catalogs.next().expect("the survivors run"));
         catalog.fence(&self.topology.zone(GONE).name, "local", is_settled);
-        catalog.edition += 1;
+        catalog.version += 1;
         let mut file = catalog.topology.file().clone();
         let nodes = file.zones[GONE.index()].sites.iter_mut().flat_map(|site| &mut site.nodes);
         nodes.filter(|_| remove).for_each(|node| node.state = NodeState::Removed);
         catalog.topology = Topology::new(file).expect("removed nodes keep their entries");
         let write = writes::put_catalog(&catalog);
         self.ask_system(&Address::root(), |cluster| cluster.identify(&write))?;
-        self.await_edition(outside, catalog.edition)
+        self.await_catalog_version(outside, catalog.version)
     }
 
     fn listing(&mut self, partition: usize) -> Result<Listing, Violation> {
@@ -205,13 +205,22 @@ impl Cluster {
         self.all() - self.zone(GONE)
     }
 
-    fn edition(&self, nodes: Nodes) -> u64 {
-        let edition = |node: NodeId| self.node(node).map_or(0, |node| node.catalog().edition);
-        nodes.iter().map(edition).min().unwrap_or(0)
+    fn catalog_version(&self, nodes: Nodes) -> u64 {
+        let catalog_version =
+            |node: NodeId| self.node(node).map_or(0, |node| node.catalog().version);
+        nodes.iter().map(catalog_version).min().unwrap_or(0)
     }
 
-    fn await_edition(&mut self, nodes: Nodes, edition: u64) -> Result<(), Violation> {
+    fn await_catalog_version(
+        &mut self,
+        nodes: Nodes,
+        catalog_version: u64,
+    ) -> Result<(), Violation> {
         let complaint = format!("the fence did not reach all of {nodes:?}");
-        self.demand(10 * SECOND, |cluster| cluster.edition(nodes) >= edition, &complaint)
+        self.demand(
+            10 * SECOND,
+            |cluster| cluster.catalog_version(nodes) >= catalog_version,
+            &complaint,
+        )
     }
 }

@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use edgeward_node::{
-    Fetch, Fetched, Frame, Incarnation, Instant, Member, Node, Now, Phase, Request, Settings,
-    Ticket, Trace,
+    Frame, Incarnation, Instant, Member, Node, Now, PageRead, PageReadResult, Phase, Request,
+    Settings, Ticket, Trace,
 };
 use edgeward_paxos::Record;
 use edgeward_storage::simulated::Drive;
@@ -29,7 +29,7 @@ pub(crate) struct Machine {
     /// Who it was when it last ran.
     pub(crate) member: Member,
     /// Counts its processes.
-    lives: u32,
+    runs: u32,
     skew_ms: u64,
     /// The last record of an append during which its process died.
     interrupted: Option<Lsn>,
@@ -48,9 +48,9 @@ pub(crate) struct Process {
     flushes: (Micros, u32),
     appending: Option<Batch>,
     saving: VecDeque<Save>,
-    fetching: Vec<Fetch>,
+    reading: Vec<PageRead>,
     /// Those that have read the engine, and are yet to come back.
-    fetched: Vec<Fetched>,
+    finished: Vec<PageReadResult>,
     /// What came while it was paused.
     inbox: Vec<Input>,
 }
@@ -60,7 +60,7 @@ pub(crate) enum Input {
     Request(Ticket, Request),
     Synced(Lsn),
     Saved(u64),
-    Fetched(Fetched),
+    PageReadResult(PageReadResult),
 }
 
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
@@ -75,7 +75,7 @@ impl Input {
         match self {
             Self::Frame(frame) => Source::Peer(frame.from()),
             Self::Request(..) => Source::Clients,
-            Self::Synced(_) | Self::Saved(_) | Self::Fetched(_) => Source::Disk,
+            Self::Synced(_) | Self::Saved(_) | Self::PageReadResult(_) => Source::Disk,
         }
     }
 
@@ -85,7 +85,7 @@ impl Input {
             Self::Request(ticket, request) => node.handle_request(now, ticket, request),
             Self::Synced(last) => node.handle_synced(now, last),
             Self::Saved(number) => node.handle_saved(now, number),
-            Self::Fetched(fetched) => node.handle_fetched(now, fetched),
+            Self::PageReadResult(finished) => node.handle_page_read(now, finished),
         }
     }
 }
@@ -95,7 +95,7 @@ impl Machine {
         let drive = Drive::new(dice.any());
         drive.found(topology.cluster_id(), node.0).expect("the drive is new");
         let (member, skew_ms) = (Member::founding(node), dice.within(0..=plan.skew_ms));
-        Self { drive, process: None, member, lives: 0, skew_ms, interrupted: None }
+        Self { drive, process: None, member, runs: 0, skew_ms, interrupted: None }
     }
 }
 
@@ -182,8 +182,8 @@ impl Cluster {
         if self.faults.has(id, Harm::Pause) { Ok(()) } else { self.flush(id) }
     }
 
-    pub(crate) fn append(&mut self, id: NodeId, life: u32) -> Result<(), Violation> {
-        let Some(process) = self.disk_turn(id, life, Event::Append(id, life)) else {
+    pub(crate) fn append(&mut self, id: NodeId, run_id: u32) -> Result<(), Violation> {
+        let Some(process) = self.disk_turn(id, run_id, Event::Append(id, run_id)) else {
             return Ok(());
         };
         let batch = process.appending.take().expect("an append is under way");
@@ -196,8 +196,10 @@ impl Cluster {
         }
     }
 
-    pub(crate) fn save(&mut self, id: NodeId, life: u32) -> Result<(), Violation> {
-        let Some(process) = self.disk_turn(id, life, Event::Save(id, life)) else { return Ok(()) };
+    pub(crate) fn save(&mut self, id: NodeId, run_id: u32) -> Result<(), Violation> {
+        let Some(process) = self.disk_turn(id, run_id, Event::Save(id, run_id)) else {
+            return Ok(());
+        };
         let save = process.saving.pop_front().expect("a save is under way");
         let (number, has_more) = (save.id, !process.saving.is_empty());
         let checkpoint = process.saver.save(save);
@@ -207,29 +209,31 @@ impl Cluster {
             Err(error) => return self.handle_disk_error(id, &error),
         }
         if has_more {
-            self.use_disk(id, Event::Save(id, life));
+            self.use_disk(id, Event::Save(id, run_id));
         }
         self.input(id, Input::Saved(number))
     }
 
-    /// Fetches overtake each other, and some bring what the engine held a while ago.
-    pub(crate) fn fetch(&mut self, id: NodeId, life: u32) -> Result<(), Violation> {
+    /// Page reads overtake each other, and some bring what the engine held a while ago.
+    pub(crate) fn read_page(&mut self, id: NodeId, run_id: u32) -> Result<(), Violation> {
         let (choice, reads_early) = (self.dice.any() as usize, self.dice.percent(50));
-        let is_stalled = self.faults.has(id, Harm::StalledFetches);
-        let Some(process) = self.disk_turn(id, life, Event::Fetch(id, life)) else { return Ok(()) };
-        let Process { fetching, fetched, .. } = process;
+        let is_stalled = self.faults.has(id, Harm::StalledPageReads);
+        let Some(process) = self.disk_turn(id, run_id, Event::PageRead(id, run_id)) else {
+            return Ok(());
+        };
+        let Process { reading, finished, .. } = process;
         if reads_early || is_stalled {
-            fetched.extend(fetching.drain(..).map(Fetch::run));
+            finished.extend(reading.drain(..).map(PageRead::run));
         }
         if is_stalled {
-            self.agenda.after(MS, Event::Fetch(id, life));
+            self.agenda.after(MS, Event::PageRead(id, run_id));
             return Ok(());
         }
-        let done = match choice % (fetching.len() + fetched.len()) {
-            at if at < fetching.len() => fetching.swap_remove(at).run(),
-            at => fetched.swap_remove(at - fetching.len()),
+        let done = match choice % (reading.len() + finished.len()) {
+            at if at < reading.len() => reading.swap_remove(at).run(),
+            at => finished.swap_remove(at - reading.len()),
         };
-        self.input(id, Input::Fetched(done))
+        self.input(id, Input::PageReadResult(done))
     }
 
     fn start_process(&mut self, id: NodeId, disk: Disk) -> Result<(), Violation> {
@@ -241,7 +245,7 @@ impl Cluster {
             let is_kept = recovered.last >= last;
             self.tally.note(if is_kept { Rare::UnheardAppend } else { Rare::TornAppend });
         }
-        (machine.member, machine.lives) = (member, machine.lives + 1);
+        (machine.member, machine.runs) = (member, machine.runs + 1);
         self.checks.durability.reopened(member, recovered.last)?;
         let (settings, started) =
             (Settings { me: id, ..self.plan.settings.clone() }, self.agenda.now());
@@ -262,8 +266,8 @@ impl Cluster {
             flushes: (started, 0),
             appending: None,
             saving: VecDeque::new(),
-            fetching: Vec::new(),
-            fetched: Vec::new(),
+            reading: Vec::new(),
+            finished: Vec::new(),
             inbox: Vec::new(),
         });
         #[cfg(feature = "mistakes")]
@@ -340,7 +344,7 @@ impl Cluster {
     }
 
     fn drain_disk_work(&mut self, id: NodeId) {
-        let life = self.machines[id.index()].lives;
+        let run_id = self.machines[id.index()].runs;
         let process = self.running(id);
         let was_idle = process.saving.is_empty();
         process.saving.extend(std::iter::from_fn(|| process.node.poll_save()));
@@ -349,14 +353,14 @@ impl Cluster {
             && let Some(batch) = process.node.poll_batch()
         {
             process.appending = Some(batch);
-            self.use_disk(id, Event::Append(id, life));
+            self.use_disk(id, Event::Append(id, run_id));
         }
         if starts_saving {
-            self.use_disk(id, Event::Save(id, life));
+            self.use_disk(id, Event::Save(id, run_id));
         }
-        while let Some(fetch) = self.running(id).node.poll_fetch() {
-            self.running(id).fetching.push(fetch);
-            self.use_disk(id, Event::Fetch(id, life));
+        while let Some(read) = self.running(id).node.poll_page_read() {
+            self.running(id).reading.push(read);
+            self.use_disk(id, Event::PageRead(id, run_id));
         }
     }
 
@@ -424,9 +428,10 @@ impl Cluster {
         self.agenda.after(self.dice.within(slowest / 8..=slowest), done);
     }
 
-    /// The process whose write or fetch may now happen. If its disk is stalled, `again` is put off.
-    fn disk_turn(&mut self, id: NodeId, life: u32, again: Event) -> Option<&mut Process> {
-        if self.machines[id.index()].lives != life || self.node(id).is_none() {
+    /// The process whose write or page read may now happen. If its disk is stalled,
+    /// `again` is put off.
+    fn disk_turn(&mut self, id: NodeId, run_id: u32, again: Event) -> Option<&mut Process> {
+        if self.machines[id.index()].runs != run_id || self.node(id).is_none() {
             return None;
         }
         let is_stalled = |harm| {

@@ -29,7 +29,7 @@ impl Cluster {
             return Ok(());
         }
         if frame.has_chunk() {
-            self.tally.note(Rare::ChunkedCopy);
+            self.tally.note(Rare::ChunkedSnapshot);
         }
         let frame = if self.dice.per_mille(weather.encoded) { self.recode(&frame)? } else { frame };
         let member = self.machines[from.index()].member;

@@ -42,7 +42,7 @@ pub struct Plan {
 pub struct PartitionPlan {
     /// That of its keyspace.
     pub tolerance: Tolerance,
-    /// Whether its values are large, so that its copies come in chunks.
+    /// Whether its values are large, so that its snapshots come in chunks.
     pub is_large: bool,
     /// Whether keys expire in it. The history checks are less exact where they do.
     pub expires: bool,
@@ -179,8 +179,8 @@ fn draw_settings(dice: &mut Dice) -> Settings {
         follow: dice.percent(80),
         repair_after: Duration::from_millis(dice.pick(&[300, 1000, 1000, 3000, 20_000])),
         // Soon, so that faults meet it.
-        team_after: Duration::from_millis(500),
-        copy_bytes_per_second: dice.pick(&[1 << 20, usual.copy_bytes_per_second]),
+        copyset_after: Duration::from_millis(500),
+        snapshot_bytes_per_second: dice.pick(&[1 << 20, usual.snapshot_bytes_per_second]),
         full_rate: dice.pick(&[30, usual.full_rate, usual.full_rate]),
         mesh_limit: dice.pick(&[0, usual.mesh_limit, usual.mesh_limit]),
         scrub_bytes_per_second: 64 << 20,

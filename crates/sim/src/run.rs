@@ -57,17 +57,17 @@ impl Cluster {
         }
         if self.dice.percent(5) {
             self.nemesis.is_reckless = true;
-            self.suffer()?;
+            self.run_with_faults()?;
             self.wait(3000)?;
             return self.judge(false);
         }
         // A second round lets disks be lost that the first one's repairs relied on.
         if self.dice.percent(25) {
-            self.suffer()?;
+            self.run_with_faults()?;
             self.recover()?;
             self.nemesis.lost = Nodes::default();
         }
-        self.suffer()?;
+        self.run_with_faults()?;
         let used_up = match self.dice.index(4) {
             0 => self.inflict_lasting_faults(true),
             1 => self.inflict_lasting_faults(false),
@@ -103,7 +103,7 @@ impl Cluster {
     }
 
     /// Some seconds of load and faults. Afterwards the network still loses a little.
-    fn suffer(&mut self) -> Result<(), Violation> {
+    fn run_with_faults(&mut self) -> Result<(), Violation> {
         let (calm, stormy) = (self.dice.pick(&[0, 500, 1500]), self.dice.within(3000..=9000));
         // While partitions are yet to be created, the first forward is a lookup in the directory.
         if self.dice.percent(50) {

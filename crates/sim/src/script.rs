@@ -219,7 +219,7 @@ impl Cluster {
         }
         self.publish(catalog)?;
         let has_it =
-            |cluster: &Self, id| cluster.node(id).is_some_and(|it| it.catalog().edition == 1);
+            |cluster: &Self, id| cluster.node(id).is_some_and(|it| it.catalog().version == 1);
         let all_have_it = |cluster: &Self| cluster.all().iter().all(|node| has_it(cluster, node));
         self.demand(COMMIT_WITHIN, all_have_it, "the catalog did not reach every node")?;
         // The directory must grow to match before it can be asked to survive as much.
@@ -266,9 +266,9 @@ impl Cluster {
         self.checks.history.finish(was_read_back)
     }
 
-    /// Writes the next edition of the catalog.
+    /// Writes the next version of the catalog.
     fn publish(&mut self, catalog: Catalog) -> Result<(), Violation> {
-        let catalog = Catalog { edition: self.catalog.edition + 1, ..catalog };
+        let catalog = Catalog { version: self.catalog.version + 1, ..catalog };
         self.insist(None, |cluster| cluster.identify(&writes::put_catalog(&catalog)))?;
         self.catalog = catalog;
         Ok(())
@@ -316,7 +316,7 @@ impl Cluster {
 
     fn leading(&self, partition: usize) -> Option<(NodeId, &Replica)> {
         let replicas = self.replicas(self.addresses[partition].id(), self.all());
-        let terms = replicas.filter_map(|(by, it)| Some((it.leader()?.ballot(), by.node, it)));
-        terms.max_by_key(|term| term.0).map(|(_, node, replica)| (node, replica))
+        let leaders = replicas.filter_map(|(by, it)| Some((it.leader()?.ballot(), by.node, it)));
+        leaders.max_by_key(|leader| leader.0).map(|(_, node, replica)| (node, replica))
     }
 }

@@ -63,7 +63,7 @@ pub struct Move {
     pub after_ms: u64,
 }
 
-/// Frames other than beats, which are sent whatever the players do.
+/// Frames other than heartbeats, which are sent whatever the players do.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Volume {
     /// How many.
@@ -145,7 +145,7 @@ impl Cluster {
 
     pub(crate) fn meter_frame(&mut self, from: NodeId, to: NodeId, frame: &Frame) {
         let is_near = self.zone_of(from) == self.zone_of(to);
-        let Some(meter) = self.meter.as_mut().filter(|_| !frame.is_beat()) else { return };
+        let Some(meter) = self.meter.as_mut().filter(|_| !frame.is_heartbeat()) else { return };
         let volume = if is_near { &mut meter.near } else { &mut meter.far };
         let mut bytes = Vec::new();
         frame.encode(&mut bytes);

@@ -32,7 +32,7 @@ impl Transcript {
         }
     }
 
-    /// A line for each thing in the frame, so none for a beat.
+    /// A line for each thing in the frame, so none for a heartbeat.
     pub(crate) fn frame(&mut self, now: Micros, way: fmt::Arguments<'_>, frame: &Frame) {
         if self.sink.is_some() {
             frame.parts().for_each(|part| self.say(now, format_args!("{way} {part}")));

@@ -117,12 +117,12 @@ impl History {
     }
 
     /// Whether the latest changes are in memory.
-    pub(crate) fn is_warm(&self) -> bool {
+    pub(crate) fn is_resident(&self) -> bool {
         self.stretches.back().is_none_or(|stretch| stretch.chunk.is_loaded())
     }
 
-    pub(crate) fn warm(&mut self, pager: &mut Pager) -> Result<(), Damage> {
-        self.stretches.back_mut().map_or(Ok(()), |stretch| stretch.chunk.warm(pager).map(drop))
+    pub(crate) fn preload(&mut self, pager: &mut Pager) -> Result<(), Damage> {
+        self.stretches.back_mut().map_or(Ok(()), |stretch| stretch.chunk.preload(pager).map(drop))
     }
 
     pub(crate) fn record(

@@ -39,7 +39,7 @@ impl LargeValues {
     }
 
     /// It is not kept, so this only has it brought to hand.
-    pub(crate) fn warm(&self, id: PageId, pager: &mut Pager) {
+    pub(crate) fn preload(&self, id: PageId, pager: &mut Pager) {
         if self.pages.get(&id).is_some_and(Option::is_none) {
             pager.pages.is_at_hand(id);
         }

@@ -132,7 +132,7 @@ impl<T: Content> Paged<T> {
     }
 
     /// Loads it, if that takes no waiting.
-    pub(crate) fn warm(&mut self, pager: &mut Pager) -> Result<Option<&mut T>, Damage> {
+    pub(crate) fn preload(&mut self, pager: &mut Pager) -> Result<Option<&mut T>, Damage> {
         (self.is_loaded() || pager.pages.is_at_hand(self.id)).then(|| self.load(pager)).transpose()
     }
 

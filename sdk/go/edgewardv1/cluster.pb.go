@@ -350,8 +350,8 @@ type Topology struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Cluster string                 `protobuf:"bytes,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	// Rises with every change to the topology, the keyspaces or the revoked tokens.
-	Edition uint64           `protobuf:"varint,2,opt,name=edition,proto3" json:"edition,omitempty"`
-	Zones   []*Topology_Zone `protobuf:"bytes,3,rep,name=zones,proto3" json:"zones,omitempty"`
+	CatalogVersion uint64           `protobuf:"varint,2,opt,name=catalog_version,json=catalogVersion,proto3" json:"catalog_version,omitempty"`
+	Zones          []*Topology_Zone `protobuf:"bytes,3,rep,name=zones,proto3" json:"zones,omitempty"`
 	// The node that answered.
 	Node          uint32 `protobuf:"varint,4,opt,name=node,proto3" json:"node,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -395,9 +395,9 @@ func (x *Topology) GetCluster() string {
 	return ""
 }
 
-func (x *Topology) GetEdition() uint64 {
+func (x *Topology) GetCatalogVersion() uint64 {
 	if x != nil {
-		return x.Edition
+		return x.CatalogVersion
 	}
 	return 0
 }
@@ -849,11 +849,11 @@ type NodeStatus struct {
 	// Whether its disk has stopped finishing writes.
 	DiskStalled bool               `protobuf:"varint,7,opt,name=disk_stalled,json=diskStalled,proto3" json:"disk_stalled,omitempty"`
 	Peers       []*NodeStatus_Peer `protobuf:"bytes,8,rep,name=peers,proto3" json:"peers,omitempty"`
-	Census      *Census            `protobuf:"bytes,9,opt,name=census,proto3" json:"census,omitempty"`
+	Stats       *Stats             `protobuf:"bytes,9,opt,name=stats,proto3" json:"stats,omitempty"`
 	Totals      *Totals            `protobuf:"bytes,10,opt,name=totals,proto3" json:"totals,omitempty"`
 	Events      *EventCounts       `protobuf:"bytes,11,opt,name=events,proto3" json:"events,omitempty"`
 	// Of its copy of the topology and keyspaces.
-	Edition uint64 `protobuf:"varint,12,opt,name=edition,proto3" json:"edition,omitempty"`
+	CatalogVersion uint64 `protobuf:"varint,12,opt,name=catalog_version,json=catalogVersion,proto3" json:"catalog_version,omitempty"`
 	// How many partitions the root and the directory have together. Each needs a leader.
 	SystemPartitions uint32 `protobuf:"varint,13,opt,name=system_partitions,json=systemPartitions,proto3" json:"system_partitions,omitempty"`
 	unknownFields    protoimpl.UnknownFields
@@ -946,9 +946,9 @@ func (x *NodeStatus) GetPeers() []*NodeStatus_Peer {
 	return nil
 }
 
-func (x *NodeStatus) GetCensus() *Census {
+func (x *NodeStatus) GetStats() *Stats {
 	if x != nil {
-		return x.Census
+		return x.Stats
 	}
 	return nil
 }
@@ -967,9 +967,9 @@ func (x *NodeStatus) GetEvents() *EventCounts {
 	return nil
 }
 
-func (x *NodeStatus) GetEdition() uint64 {
+func (x *NodeStatus) GetCatalogVersion() uint64 {
 	if x != nil {
-		return x.Edition
+		return x.CatalogVersion
 	}
 	return 0
 }
@@ -982,7 +982,7 @@ func (x *NodeStatus) GetSystemPartitions() uint32 {
 }
 
 // What a node holds. A second or so old.
-type Census struct {
+type Stats struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Partitions that it leads.
 	Leading uint64 `protobuf:"varint,1,opt,name=leading,proto3" json:"leading,omitempty"`
@@ -1003,8 +1003,8 @@ type Census struct {
 	LiveIntentsMax uint64 `protobuf:"varint,8,opt,name=live_intents_max,json=liveIntentsMax,proto3" json:"live_intents_max,omitempty"`
 	// Memory used by cached state.
 	CachedBytes uint64 `protobuf:"varint,9,opt,name=cached_bytes,json=cachedBytes,proto3" json:"cached_bytes,omitempty"`
-	// The edition of the topology by which `stranded` was counted.
-	Edition uint64 `protobuf:"varint,10,opt,name=edition,proto3" json:"edition,omitempty"`
+	// The catalog version by which `stranded` was counted.
+	CatalogVersion uint64 `protobuf:"varint,10,opt,name=catalog_version,json=catalogVersion,proto3" json:"catalog_version,omitempty"`
 	// The members that are draining or gone, and that partitions whose data it holds still have.
 	Stranded []*Stranded `protobuf:"bytes,11,rep,name=stranded,proto3" json:"stranded,omitempty"`
 	// Those of the partitions that it leads which are the root or part of the directory.
@@ -1013,20 +1013,20 @@ type Census struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Census) Reset() {
-	*x = Census{}
+func (x *Stats) Reset() {
+	*x = Stats{}
 	mi := &file_edgeward_v1_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Census) String() string {
+func (x *Stats) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Census) ProtoMessage() {}
+func (*Stats) ProtoMessage() {}
 
-func (x *Census) ProtoReflect() protoreflect.Message {
+func (x *Stats) ProtoReflect() protoreflect.Message {
 	mi := &file_edgeward_v1_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1038,89 +1038,89 @@ func (x *Census) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Census.ProtoReflect.Descriptor instead.
-func (*Census) Descriptor() ([]byte, []int) {
+// Deprecated: Use Stats.ProtoReflect.Descriptor instead.
+func (*Stats) Descriptor() ([]byte, []int) {
 	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{11}
 }
 
-func (x *Census) GetLeading() uint64 {
+func (x *Stats) GetLeading() uint64 {
 	if x != nil {
 		return x.Leading
 	}
 	return 0
 }
 
-func (x *Census) GetReplicas() uint64 {
+func (x *Stats) GetReplicas() uint64 {
 	if x != nil {
 		return x.Replicas
 	}
 	return 0
 }
 
-func (x *Census) GetWitnessing() uint64 {
+func (x *Stats) GetWitnessing() uint64 {
 	if x != nil {
 		return x.Witnessing
 	}
 	return 0
 }
 
-func (x *Census) GetTombstones() uint64 {
+func (x *Stats) GetTombstones() uint64 {
 	if x != nil {
 		return x.Tombstones
 	}
 	return 0
 }
 
-func (x *Census) GetLeaderless() uint64 {
+func (x *Stats) GetLeaderless() uint64 {
 	if x != nil {
 		return x.Leaderless
 	}
 	return 0
 }
 
-func (x *Census) GetShortOfReplicas() uint64 {
+func (x *Stats) GetShortOfReplicas() uint64 {
 	if x != nil {
 		return x.ShortOfReplicas
 	}
 	return 0
 }
 
-func (x *Census) GetLiveIntents() uint64 {
+func (x *Stats) GetLiveIntents() uint64 {
 	if x != nil {
 		return x.LiveIntents
 	}
 	return 0
 }
 
-func (x *Census) GetLiveIntentsMax() uint64 {
+func (x *Stats) GetLiveIntentsMax() uint64 {
 	if x != nil {
 		return x.LiveIntentsMax
 	}
 	return 0
 }
 
-func (x *Census) GetCachedBytes() uint64 {
+func (x *Stats) GetCachedBytes() uint64 {
 	if x != nil {
 		return x.CachedBytes
 	}
 	return 0
 }
 
-func (x *Census) GetEdition() uint64 {
+func (x *Stats) GetCatalogVersion() uint64 {
 	if x != nil {
-		return x.Edition
+		return x.CatalogVersion
 	}
 	return 0
 }
 
-func (x *Census) GetStranded() []*Stranded {
+func (x *Stats) GetStranded() []*Stranded {
 	if x != nil {
 		return x.Stranded
 	}
 	return nil
 }
 
-func (x *Census) GetLeadingSystem() uint64 {
+func (x *Stats) GetLeadingSystem() uint64 {
 	if x != nil {
 		return x.LeadingSystem
 	}
@@ -1206,9 +1206,9 @@ type Totals struct {
 	// Frames sent to other nodes.
 	Frames uint64 `protobuf:"varint,7,opt,name=frames,proto3" json:"frames,omitempty"`
 	// Those of them that were sent only to show that this node is alive.
-	Beats uint64 `protobuf:"varint,8,opt,name=beats,proto3" json:"beats,omitempty"`
-	// Bytes of state copied to other nodes.
-	CopiedBytes   uint64 `protobuf:"varint,9,opt,name=copied_bytes,json=copiedBytes,proto3" json:"copied_bytes,omitempty"`
+	Heartbeats uint64 `protobuf:"varint,8,opt,name=heartbeats,proto3" json:"heartbeats,omitempty"`
+	// Bytes of snapshots sent to other nodes.
+	SnapshotBytes uint64 `protobuf:"varint,9,opt,name=snapshot_bytes,json=snapshotBytes,proto3" json:"snapshot_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1292,16 +1292,16 @@ func (x *Totals) GetFrames() uint64 {
 	return 0
 }
 
-func (x *Totals) GetBeats() uint64 {
+func (x *Totals) GetHeartbeats() uint64 {
 	if x != nil {
-		return x.Beats
+		return x.Heartbeats
 	}
 	return 0
 }
 
-func (x *Totals) GetCopiedBytes() uint64 {
+func (x *Totals) GetSnapshotBytes() uint64 {
 	if x != nil {
-		return x.CopiedBytes
+		return x.SnapshotBytes
 	}
 	return 0
 }
@@ -1458,9 +1458,9 @@ type TopologyFile struct {
 	// Every node that the cluster has ever had. Their states are ignored when it is applied.
 	Toml string `protobuf:"bytes,1,opt,name=toml,proto3" json:"toml,omitempty"`
 	// Ignored when it is applied.
-	Edition       uint64 `protobuf:"varint,2,opt,name=edition,proto3" json:"edition,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CatalogVersion uint64 `protobuf:"varint,2,opt,name=catalog_version,json=catalogVersion,proto3" json:"catalog_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *TopologyFile) Reset() {
@@ -1500,9 +1500,9 @@ func (x *TopologyFile) GetToml() string {
 	return ""
 }
 
-func (x *TopologyFile) GetEdition() uint64 {
+func (x *TopologyFile) GetCatalogVersion() uint64 {
 	if x != nil {
-		return x.Edition
+		return x.CatalogVersion
 	}
 	return 0
 }
@@ -2243,7 +2243,7 @@ type InspectPartitionsResponse struct {
 	// Only for the partitions that it knows.
 	Records []*InspectPartitionsResponse_Record `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
 	// Of its copy of the topology and keyspaces, before it looked.
-	Edition uint64 `protobuf:"varint,2,opt,name=edition,proto3" json:"edition,omitempty"`
+	CatalogVersion uint64 `protobuf:"varint,2,opt,name=catalog_version,json=catalogVersion,proto3" json:"catalog_version,omitempty"`
 	// The zone of each node that the records name, removed nodes included.
 	Zones         map[uint32]string `protobuf:"bytes,3,rep,name=zones,proto3" json:"zones,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
@@ -2287,9 +2287,9 @@ func (x *InspectPartitionsResponse) GetRecords() []*InspectPartitionsResponse_Re
 	return nil
 }
 
-func (x *InspectPartitionsResponse) GetEdition() uint64 {
+func (x *InspectPartitionsResponse) GetCatalogVersion() uint64 {
 	if x != nil {
-		return x.Edition
+		return x.CatalogVersion
 	}
 	return 0
 }
@@ -2367,10 +2367,10 @@ func (x *FenceZoneRequest) GetSettled() bool {
 // The fence is saved, and spreading.
 type FenceZoneResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The first edition that has it.
-	Edition       uint64 `protobuf:"varint,1,opt,name=edition,proto3" json:"edition,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The first catalog version that has it.
+	CatalogVersion uint64 `protobuf:"varint,1,opt,name=catalog_version,json=catalogVersion,proto3" json:"catalog_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *FenceZoneResponse) Reset() {
@@ -2403,9 +2403,9 @@ func (*FenceZoneResponse) Descriptor() ([]byte, []int) {
 	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{30}
 }
 
-func (x *FenceZoneResponse) GetEdition() uint64 {
+func (x *FenceZoneResponse) GetCatalogVersion() uint64 {
 	if x != nil {
-		return x.Edition
+		return x.CatalogVersion
 	}
 	return 0
 }
@@ -2853,7 +2853,8 @@ func (x *ListPartitionsResponse_Entry) GetFloor() *Ballot {
 type InspectPartitionsResponse_Record struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Partition []byte                 `protobuf:"bytes,1,opt,name=partition,proto3" json:"partition,omitempty"`
-	// Oldest first, so the first is the floor. Empty if it knows that the name is vacant.
+	// Oldest first, so the first is the floor. Empty if it knows of a directory
+	// tombstone for the name.
 	LiveIntents []*Intent `protobuf:"bytes,2,rep,name=live_intents,json=liveIntents,proto3" json:"live_intents,omitempty"`
 	Leading     bool      `protobuf:"varint,3,opt,name=leading,proto3" json:"leading,omitempty"`
 	// The version of its copy, if it has one.
@@ -2925,10 +2926,10 @@ var File_edgeward_v1_cluster_proto protoreflect.FileDescriptor
 const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"\x19edgeward/v1/cluster.proto\x12\vedgeward.v1\x1a\x1aedgeward/v1/edgeward.proto\"\x14\n" +
-	"\x12GetTopologyRequest\"\xbe\x03\n" +
+	"\x12GetTopologyRequest\"\xcd\x03\n" +
 	"\bTopology\x12\x18\n" +
-	"\acluster\x18\x01 \x01(\tR\acluster\x12\x18\n" +
-	"\aedition\x18\x02 \x01(\x04R\aedition\x120\n" +
+	"\acluster\x18\x01 \x01(\tR\acluster\x12'\n" +
+	"\x0fcatalog_version\x18\x02 \x01(\x04R\x0ecatalogVersion\x120\n" +
 	"\x05zones\x18\x03 \x03(\v2\x1a.edgeward.v1.Topology.ZoneR\x05zones\x12\x12\n" +
 	"\x04node\x18\x04 \x01(\rR\x04node\x1a\x8e\x01\n" +
 	"\x04Zone\x12\x12\n" +
@@ -2964,7 +2965,7 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\x12RevokeTokenRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\"\x15\n" +
 	"\x13RevokeTokenResponse\"\x12\n" +
-	"\x10GetStatusRequest\"\xc0\x05\n" +
+	"\x10GetStatusRequest\"\xcc\x05\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12 \n" +
@@ -2974,12 +2975,12 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\x05phase\x18\x05 \x01(\x0e2\x1d.edgeward.v1.NodeStatus.PhaseR\x05phase\x12!\n" +
 	"\fphase_detail\x18\x06 \x01(\tR\vphaseDetail\x12!\n" +
 	"\fdisk_stalled\x18\a \x01(\bR\vdiskStalled\x122\n" +
-	"\x05peers\x18\b \x03(\v2\x1c.edgeward.v1.NodeStatus.PeerR\x05peers\x12+\n" +
-	"\x06census\x18\t \x01(\v2\x13.edgeward.v1.CensusR\x06census\x12+\n" +
+	"\x05peers\x18\b \x03(\v2\x1c.edgeward.v1.NodeStatus.PeerR\x05peers\x12(\n" +
+	"\x05stats\x18\t \x01(\v2\x12.edgeward.v1.StatsR\x05stats\x12+\n" +
 	"\x06totals\x18\n" +
 	" \x01(\v2\x13.edgeward.v1.TotalsR\x06totals\x120\n" +
-	"\x06events\x18\v \x01(\v2\x18.edgeward.v1.EventCountsR\x06events\x12\x18\n" +
-	"\aedition\x18\f \x01(\x04R\aedition\x12+\n" +
+	"\x06events\x18\v \x01(\v2\x18.edgeward.v1.EventCountsR\x06events\x12'\n" +
+	"\x0fcatalog_version\x18\f \x01(\x04R\x0ecatalogVersion\x12+\n" +
 	"\x11system_partitions\x18\r \x01(\rR\x10systemPartitions\x1a*\n" +
 	"\x04Peer\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x0e\n" +
@@ -2993,8 +2994,8 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"PHASE_LEFT\x10\x04\x12\x13\n" +
 	"\x0fPHASE_UNTRUSTED\x10\x05\x12\x11\n" +
 	"\rPHASE_OPENING\x10\x06\x12\x13\n" +
-	"\x0fPHASE_UNFOUNDED\x10\a\"\xae\x03\n" +
-	"\x06Census\x12\x18\n" +
+	"\x0fPHASE_UNFOUNDED\x10\a\"\xbc\x03\n" +
+	"\x05Stats\x12\x18\n" +
 	"\aleading\x18\x01 \x01(\x04R\aleading\x12\x1a\n" +
 	"\breplicas\x18\x02 \x01(\x04R\breplicas\x12\x1e\n" +
 	"\n" +
@@ -3009,9 +3010,9 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\x11short_of_replicas\x18\x06 \x01(\x04R\x0fshortOfReplicas\x12!\n" +
 	"\flive_intents\x18\a \x01(\x04R\vliveIntents\x12(\n" +
 	"\x10live_intents_max\x18\b \x01(\x04R\x0eliveIntentsMax\x12!\n" +
-	"\fcached_bytes\x18\t \x01(\x04R\vcachedBytes\x12\x18\n" +
-	"\aedition\x18\n" +
-	" \x01(\x04R\aedition\x121\n" +
+	"\fcached_bytes\x18\t \x01(\x04R\vcachedBytes\x12'\n" +
+	"\x0fcatalog_version\x18\n" +
+	" \x01(\x04R\x0ecatalogVersion\x121\n" +
 	"\bstranded\x18\v \x03(\v2\x15.edgeward.v1.StrandedR\bstranded\x12%\n" +
 	"\x0eleading_system\x18\f \x01(\x04R\rleadingSystem\"`\n" +
 	"\bStranded\x12\x12\n" +
@@ -3019,7 +3020,7 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\vincarnation\x18\x02 \x01(\rR\vincarnation\x12\x1e\n" +
 	"\n" +
 	"partitions\x18\x03 \x01(\x04R\n" +
-	"partitions\"\x8e\x02\n" +
+	"partitions\"\x9c\x02\n" +
 	"\x06Totals\x12\x16\n" +
 	"\x06writes\x18\x01 \x01(\x04R\x06writes\x12\x14\n" +
 	"\x05reads\x18\x02 \x01(\x04R\x05reads\x12\x1a\n" +
@@ -3027,9 +3028,11 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\tredirects\x18\x04 \x01(\x04R\tredirects\x12-\n" +
 	"\x12directory_requests\x18\x05 \x01(\x04R\x11directoryRequests\x12\x1c\n" +
 	"\toverloads\x18\x06 \x01(\x04R\toverloads\x12\x16\n" +
-	"\x06frames\x18\a \x01(\x04R\x06frames\x12\x14\n" +
-	"\x05beats\x18\b \x01(\x04R\x05beats\x12!\n" +
-	"\fcopied_bytes\x18\t \x01(\x04R\vcopiedBytes\"\xb5\x02\n" +
+	"\x06frames\x18\a \x01(\x04R\x06frames\x12\x1e\n" +
+	"\n" +
+	"heartbeats\x18\b \x01(\x04R\n" +
+	"heartbeats\x12%\n" +
+	"\x0esnapshot_bytes\x18\t \x01(\x04R\rsnapshotBytes\"\xb5\x02\n" +
 	"\vEventCounts\x12\x1c\n" +
 	"\telections\x18\x01 \x01(\x04R\telections\x12'\n" +
 	"\x0ffirst_elections\x18\x02 \x01(\x04R\x0efirstElections\x12+\n" +
@@ -3040,10 +3043,10 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"peers_lost\x18\a \x01(\x04R\tpeersLost\x12,\n" +
 	"\x12election_zones_max\x18\b \x01(\x04R\x10electionZonesMax\"\x18\n" +
-	"\x16GetTopologyFileRequest\"<\n" +
+	"\x16GetTopologyFileRequest\"K\n" +
 	"\fTopologyFile\x12\x12\n" +
-	"\x04toml\x18\x01 \x01(\tR\x04toml\x12\x18\n" +
-	"\aedition\x18\x02 \x01(\x04R\aedition\"\xc2\x01\n" +
+	"\x04toml\x18\x01 \x01(\tR\x04toml\x12'\n" +
+	"\x0fcatalog_version\x18\x02 \x01(\x04R\x0ecatalogVersion\"\xc2\x01\n" +
 	"\x13SetNodeStateRequest\x12\x14\n" +
 	"\x05nodes\x18\x01 \x03(\rR\x05nodes\x12<\n" +
 	"\x05state\x18\x02 \x01(\x0e2&.edgeward.v1.SetNodeStateRequest.StateR\x05state\"W\n" +
@@ -3125,10 +3128,10 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\bkeyspace\x18\x01 \x01(\tR\bkeyspace\x12\x1e\n" +
 	"\n" +
 	"partitions\x18\x02 \x03(\fR\n" +
-	"partitions\"\x9e\x03\n" +
+	"partitions\"\xad\x03\n" +
 	"\x19InspectPartitionsResponse\x12G\n" +
-	"\arecords\x18\x01 \x03(\v2-.edgeward.v1.InspectPartitionsResponse.RecordR\arecords\x12\x18\n" +
-	"\aedition\x18\x02 \x01(\x04R\aedition\x12G\n" +
+	"\arecords\x18\x01 \x03(\v2-.edgeward.v1.InspectPartitionsResponse.RecordR\arecords\x12'\n" +
+	"\x0fcatalog_version\x18\x02 \x01(\x04R\x0ecatalogVersion\x12G\n" +
 	"\x05zones\x18\x03 \x03(\v21.edgeward.v1.InspectPartitionsResponse.ZonesEntryR\x05zones\x1a\x9a\x01\n" +
 	"\x06Record\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\fR\tpartition\x126\n" +
@@ -3143,9 +3146,9 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\x10FenceZoneRequest\x12\x1a\n" +
 	"\bkeyspace\x18\x01 \x01(\tR\bkeyspace\x12\x12\n" +
 	"\x04zone\x18\x02 \x01(\tR\x04zone\x12\x18\n" +
-	"\asettled\x18\x03 \x01(\bR\asettled\"-\n" +
-	"\x11FenceZoneResponse\x12\x18\n" +
-	"\aedition\x18\x01 \x01(\x04R\aedition\"\x8d\x01\n" +
+	"\asettled\x18\x03 \x01(\bR\asettled\"<\n" +
+	"\x11FenceZoneResponse\x12'\n" +
+	"\x0fcatalog_version\x18\x01 \x01(\x04R\x0ecatalogVersion\"\x8d\x01\n" +
 	"\x18WriteOffPartitionRequest\x12\x1a\n" +
 	"\bkeyspace\x18\x01 \x01(\tR\bkeyspace\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\fR\tpartition\x12\x12\n" +
@@ -3208,7 +3211,7 @@ var file_edgeward_v1_cluster_proto_goTypes = []any{
 	(*RevokeTokenResponse)(nil),              // 13: edgeward.v1.RevokeTokenResponse
 	(*GetStatusRequest)(nil),                 // 14: edgeward.v1.GetStatusRequest
 	(*NodeStatus)(nil),                       // 15: edgeward.v1.NodeStatus
-	(*Census)(nil),                           // 16: edgeward.v1.Census
+	(*Stats)(nil),                            // 16: edgeward.v1.Stats
 	(*Stranded)(nil),                         // 17: edgeward.v1.Stranded
 	(*Totals)(nil),                           // 18: edgeward.v1.Totals
 	(*EventCounts)(nil),                      // 19: edgeward.v1.EventCounts
@@ -3247,10 +3250,10 @@ var file_edgeward_v1_cluster_proto_depIdxs = []int32{
 	0,  // 2: edgeward.v1.CreateTokenRequest.access:type_name -> edgeward.v1.Access
 	1,  // 3: edgeward.v1.NodeStatus.phase:type_name -> edgeward.v1.NodeStatus.Phase
 	41, // 4: edgeward.v1.NodeStatus.peers:type_name -> edgeward.v1.NodeStatus.Peer
-	16, // 5: edgeward.v1.NodeStatus.census:type_name -> edgeward.v1.Census
+	16, // 5: edgeward.v1.NodeStatus.stats:type_name -> edgeward.v1.Stats
 	18, // 6: edgeward.v1.NodeStatus.totals:type_name -> edgeward.v1.Totals
 	19, // 7: edgeward.v1.NodeStatus.events:type_name -> edgeward.v1.EventCounts
-	17, // 8: edgeward.v1.Census.stranded:type_name -> edgeward.v1.Stranded
+	17, // 8: edgeward.v1.Stats.stranded:type_name -> edgeward.v1.Stranded
 	2,  // 9: edgeward.v1.SetNodeStateRequest.state:type_name -> edgeward.v1.SetNodeStateRequest.State
 	42, // 10: edgeward.v1.ListPartitionsResponse.entries:type_name -> edgeward.v1.ListPartitionsResponse.Entry
 	27, // 11: edgeward.v1.ExportPartitionResponse.summary:type_name -> edgeward.v1.PartitionSummary

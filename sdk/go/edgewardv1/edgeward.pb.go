@@ -2557,7 +2557,7 @@ func (x *Location) GetResultBytes() uint64 {
 	return 0
 }
 
-// Names one term of leadership. Ordered by its fields, in order.
+// Names one leader with one configuration. Ordered by its fields, in order.
 type Ballot struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Generation    uint32                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
@@ -3094,8 +3094,8 @@ func (*Call_Pin) isCall_Request() {}
 type ReplyBatch struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Replies []*Reply               `protobuf:"bytes,1,rep,name=replies,proto3" json:"replies,omitempty"`
-	// When this passes `Topology.edition`, it is time to get the topology again.
-	Edition uint64 `protobuf:"varint,2,opt,name=edition,proto3" json:"edition,omitempty"`
+	// When this passes `Topology.catalog_version`, it is time to get the topology again.
+	CatalogVersion uint64 `protobuf:"varint,2,opt,name=catalog_version,json=catalogVersion,proto3" json:"catalog_version,omitempty"`
 	// The node is starting, stopping or unwell: send new calls elsewhere until a batch says otherwise.
 	Avoid bool `protobuf:"varint,3,opt,name=avoid,proto3" json:"avoid,omitempty"`
 	// Answers every `ping` so far.
@@ -3141,9 +3141,9 @@ func (x *ReplyBatch) GetReplies() []*Reply {
 	return nil
 }
 
-func (x *ReplyBatch) GetEdition() uint64 {
+func (x *ReplyBatch) GetCatalogVersion() uint64 {
 	if x != nil {
-		return x.Edition
+		return x.CatalogVersion
 	}
 	return 0
 }
@@ -4098,11 +4098,11 @@ const file_edgeward_v1_edgeward_proto_rawDesc = "" +
 	"\x06locate\x18\r \x01(\v2\x1a.edgeward.v1.LocateRequestH\x00R\x06locate\x12.\n" +
 	"\x04move\x18\x0e \x01(\v2\x18.edgeward.v1.MoveRequestH\x00R\x04move\x12+\n" +
 	"\x03pin\x18\x0f \x01(\v2\x17.edgeward.v1.PinRequestH\x00R\x03pinB\t\n" +
-	"\arequest\"~\n" +
+	"\arequest\"\x8d\x01\n" +
 	"\n" +
 	"ReplyBatch\x12,\n" +
-	"\areplies\x18\x01 \x03(\v2\x12.edgeward.v1.ReplyR\areplies\x12\x18\n" +
-	"\aedition\x18\x02 \x01(\x04R\aedition\x12\x14\n" +
+	"\areplies\x18\x01 \x03(\v2\x12.edgeward.v1.ReplyR\areplies\x12'\n" +
+	"\x0fcatalog_version\x18\x02 \x01(\x04R\x0ecatalogVersion\x12\x14\n" +
 	"\x05avoid\x18\x03 \x01(\bR\x05avoid\x12\x12\n" +
 	"\x04pong\x18\x04 \x01(\bR\x04pong\"\x87\x03\n" +
 	"\x05Reply\x12\x10\n" +

@@ -72,10 +72,10 @@ struct Tuning {
     /// How long a member may be silent before it is replaced
     #[arg(long, env = "EDGEWARD_REPAIR_AFTER_S", value_name = "SECONDS")]
     repair_after_s: Option<u32>,
-    /// How fast state is copied to other nodes for repair
-    #[arg(long, env = "EDGEWARD_COPY_MB_PER_S", value_name = "MIB")]
+    /// How fast snapshots are sent to other nodes for repair
+    #[arg(long, env = "EDGEWARD_SNAPSHOT_MB_PER_S", value_name = "MIB")]
     #[arg(value_parser = clap::value_parser!(u32).range(1..))]
-    copy_mb_per_s: Option<u32>,
+    snapshot_mb_per_s: Option<u32>,
     /// How fast stored state is read back and compared with other replicas'. 0 turns that off
     #[arg(long, env = "EDGEWARD_SCRUB_KB_PER_S", value_name = "KIB")]
     scrub_kb_per_s: Option<u32>,
@@ -148,13 +148,13 @@ impl Tuning {
     fn settings(&self, me: NodeId) -> Settings {
         let usual = Settings::new(me);
         let seconds = |seconds: u32| Duration::from_secs(seconds.into());
-        let copy_rate = self.copy_mb_per_s.map(|mebibytes| bytes(mebibytes) as u64);
+        let snapshot_rate = self.snapshot_mb_per_s.map(|mebibytes| bytes(mebibytes) as u64);
         let scrub_rate = self.scrub_kb_per_s.map(|kibibytes| u64::from(kibibytes) << 10);
         Settings {
             cache_bytes: self.cache_mb.map_or(usual.cache_bytes, bytes),
             checkpoint_bytes: self.checkpoint_mb.map_or(usual.checkpoint_bytes, bytes),
             repair_after: self.repair_after_s.map_or(usual.repair_after, seconds),
-            copy_bytes_per_second: copy_rate.unwrap_or(usual.copy_bytes_per_second),
+            snapshot_bytes_per_second: snapshot_rate.unwrap_or(usual.snapshot_bytes_per_second),
             scrub_bytes_per_second: scrub_rate.unwrap_or(usual.scrub_bytes_per_second),
             scrub_every: self.scrub_every_s.map_or(usual.scrub_every, seconds),
             full_rate: self.full_rate.unwrap_or(usual.full_rate),

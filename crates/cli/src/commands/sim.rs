@@ -5,7 +5,7 @@ use std::num::NonZero;
 
 use anyhow::{bail, ensure};
 use edgeward_node::Settings;
-use edgeward_sim::{Fleet, Plan, campaign};
+use edgeward_sim::{Fleet, Plan, run_seeds};
 use edgeward_topology::NodeId;
 
 #[derive(clap::Args)]
@@ -63,7 +63,7 @@ pub(crate) fn run(args: &Args) -> anyhow::Result<()> {
         return run_fleet(zones, args, threads.get());
     }
     let end = args.from.saturating_add(args.seeds.unwrap_or_default());
-    let summary = campaign(args.from..end, threads.get());
+    let summary = run_seeds(args.from..end, threads.get());
     println!("{summary}");
     if let Some(seed) = summary.violations.keys().next() {
         bail!("promises were broken: see how with `edgeward sim --seed {seed}`");

@@ -8,9 +8,9 @@ use prost::Message;
 use rand::Rng;
 
 use super::budget::Budget;
+use super::keepalive::{Stake, Suspicion, time_to_send};
 use super::links::{Link, State};
 use super::pending::{Kind, Tag};
-use super::pulse::{Stake, Suspicion, time_to_send};
 use super::{Dispatcher, release};
 
 const BACKOFF_MIN: Duration = Duration::from_millis(4);
@@ -54,11 +54,11 @@ impl Dispatcher {
         let now_us = self.age_us(now);
         let call = &mut self.calls[index];
         let link = self.links.get(node).expect("it has just been chosen");
-        let State::Open(pulse) = &mut link.state else {
+        let State::Open(keepalive) = &mut link.state else {
             unreachable!("only open links are chosen")
         };
         call.parked = false;
-        call.prepare(now, index, pulse.round_trip());
+        call.prepare(now, index, keepalive.round_trip());
         let size = call.call.encoded_len();
         let refusal = if let Some(error) = call.check_size(size) {
             error
@@ -66,10 +66,10 @@ impl Dispatcher {
             Error::new(Reason::Overloaded, "this client is sending faster than its node reads")
         } else {
             link.outbox.push_call(call.hash, &call.call, size, now_us);
-            let transit = pulse.round_trip() + time_to_send(link.outbox.bytes() as u64);
+            let transit = keepalive.round_trip() + time_to_send(link.outbox.bytes() as u64);
             call.handle_sent(now, node, transit);
             let is_watch = call.kind == Kind::Watch;
-            pulse.handle_sent(now, size, if is_watch { Stake::Watches } else { Stake::Calls });
+            keepalive.handle_sent(now, size, if is_watch { Stake::Watches } else { Stake::Calls });
             *if is_watch { &mut link.watches } else { &mut link.calls } += 1;
             let due = call.due();
             return self.sweep_by(due);

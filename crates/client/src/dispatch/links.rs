@@ -7,8 +7,8 @@ use edgeward_api::{Error, Reason, Topology, topology};
 use rand::Rng;
 use rand::seq::IteratorRandom;
 
+use super::keepalive::{Keepalive, Stake, Suspicion};
 use super::outbox::Outbox;
-use super::pulse::{Pulse, Stake, Suspicion};
 
 /// The client's site, and the rest of its zone. Streams to these are always kept warm.
 const HOME_TIERS: usize = 2;
@@ -39,7 +39,7 @@ pub(crate) enum Order {
 pub(super) enum State {
     Closed { until: Instant },
     Opening { since: Instant },
-    Open(Pulse),
+    Open(Keepalive),
 }
 
 pub(super) struct Link {
@@ -77,7 +77,7 @@ pub(super) struct Links {
 impl Link {
     pub(super) fn suspicion(&self) -> Suspicion {
         match &self.state {
-            State::Open(pulse) => pulse.suspicion(),
+            State::Open(keepalive) => keepalive.suspicion(),
             State::Closed { .. } | State::Opening { .. } => Suspicion::Dead,
         }
     }
@@ -197,7 +197,7 @@ impl Links {
         if let State::Opening { since } = link.state {
             // The client may be further from its site than the topology supposes.
             let guess = round_trip.max((now - since) / (2 * HANDSHAKE_ROUND_TRIPS));
-            (link.state, link.failures) = (State::Open(Pulse::new(now, guess)), 0);
+            (link.state, link.failures) = (State::Open(Keepalive::new(now, guess)), 0);
         }
     }
 

@@ -3,11 +3,11 @@
 
 mod attempts;
 mod budget;
+mod keepalive;
 mod leaders;
 mod links;
 mod outbox;
 mod pending;
-mod pulse;
 #[cfg(test)]
 mod tests;
 mod throttle;
@@ -22,13 +22,13 @@ use edgeward_api::{Error, Fate, Reason, ReplyBatch, Topology, reply};
 use slab::Slab;
 
 use self::budget::{Budget, SharedBudget};
+use self::keepalive::Suspicion;
 use self::leaders::Leaders;
 pub(crate) use self::links::{LinkId, Order};
 use self::links::{Links, State};
 pub(crate) use self::outbox::FRAME_HEADER_BYTES;
 pub(crate) use self::pending::{Done, Pending};
 use self::pending::{Kind, MAX_PENDING};
-use self::pulse::Suspicion;
 use self::throttle::Throttled;
 
 /// Ticks are frequent while calls are under way, so that no call needs a timer of its own.
@@ -77,8 +77,8 @@ pub(crate) struct Dispatcher {
     throttled: Throttled,
     /// Why the last connection failed, for calls that never hear from a node.
     trouble: Error,
-    /// The newest edition of the topology that a node has spoken of, and that node.
-    newest_edition: (u64, u32),
+    /// The newest catalog version that a node has spoken of, and that node.
+    newest_catalog_version: (u64, u32),
     born: Instant,
     busy_until: Instant,
     next_sweep: Option<Instant>,
@@ -109,7 +109,7 @@ impl Dispatcher {
             overload_retries: SharedBudget::full(),
             throttled: Throttled::default(),
             trouble: Error::new(Reason::Unreachable, "no node is serving"),
-            newest_edition: (topology.edition, topology.node),
+            newest_catalog_version: (topology.catalog_version, topology.node),
             born: now,
             busy_until: now + IDLE_TICK,
             next_sweep: None,
@@ -154,15 +154,15 @@ impl Dispatcher {
         if let Some(batch) = batch {
             link.avoid = batch.avoid;
             self.links.handle_opened(now, id.node);
-            if batch.edition > self.newest_edition.0 {
-                self.newest_edition = (batch.edition, id.node);
+            if batch.catalog_version > self.newest_catalog_version.0 {
+                self.newest_catalog_version = (batch.catalog_version, id.node);
             }
             batch.replies.into_iter().for_each(|reply| self.handle_reply(now, id.node, reply));
         }
         let link = self.links.get(id.node).expect("replies remove no link");
         let stake = link.stake();
-        if let State::Open(pulse) = &mut link.state {
-            pulse.handle_heard(now, pong, stake);
+        if let State::Open(keepalive) = &mut link.state {
+            keepalive.handle_heard(now, pong, stake);
         }
         if link.is_usable() && !was_usable {
             for index in self.indexes(|call| call.parked) {
@@ -220,7 +220,7 @@ impl Dispatcher {
             self.sweep(now);
         }
         for node in self.links.in_reach().collect::<Vec<_>>() {
-            self.check_pulse(now, node, absence);
+            self.check_keepalive(now, node, absence);
         }
         self.links.maintain(now, absence);
         while let Some(&Reverse((_, index, serial))) =
@@ -252,8 +252,8 @@ impl Dispatcher {
         std::mem::take(&mut self.finished)
     }
 
-    pub(crate) fn newest_edition(&self) -> (u64, u32) {
-        self.newest_edition
+    pub(crate) fn newest_catalog_version(&self) -> (u64, u32) {
+        self.newest_catalog_version
     }
 
     /// The nearest node that is serving.
@@ -273,17 +273,17 @@ impl Dispatcher {
         (now - self.born).as_micros() as u64
     }
 
-    fn check_pulse(&mut self, now: Instant, node: u32, absence: Duration) {
+    fn check_keepalive(&mut self, now: Instant, node: u32, absence: Duration) {
         let Some(link) = self.links.get(node) else { return };
         if link.calls > 0 {
             self.busy_until = now + IDLE_TICK;
         }
-        let State::Open(pulse) = &mut link.state else { return };
-        if pulse.poll_ping(now) {
+        let State::Open(keepalive) = &mut link.state else { return };
+        if keepalive.poll_ping(now) {
             self.stats.pings += 1;
             return link.outbox.push_ping();
         }
-        match pulse.poll_suspicion(now, absence) {
+        match keepalive.poll_suspicion(now, absence) {
             None | Some(Suspicion::None) => {}
             Some(Suspicion::Stalled) => {
                 for index in self.indexes(|call| call.is_at(node)) {

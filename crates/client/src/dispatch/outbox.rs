@@ -7,7 +7,7 @@ use std::task::{Context, Poll, Waker};
 
 use bytes::{BufMut, Bytes, BytesMut};
 use edgeward_api::{Call, CallBatch};
-use edgeward_turns::Turns;
+use edgeward_fair_queue::FairQueue;
 use prost::Message;
 
 /// What gRPC puts before each message: a compression flag, and a length.
@@ -33,7 +33,7 @@ pub(super) struct Outbox {
     /// Where the unfinished batch's header is.
     open: Option<usize>,
     /// Encoded calls.
-    waiting: Turns<Vec<u8>>,
+    waiting: FairQueue<Vec<u8>>,
     waiting_bytes: usize,
     writer: Option<Waker>,
 }

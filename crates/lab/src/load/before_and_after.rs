@@ -129,16 +129,16 @@ pub(crate) async fn inspect_settled(driver: Rc<Driver>) -> Result<()> {
     .await
 }
 
-/// Does a chore for the partitions whose players this driver has at `at_us`, the biggest first.
+/// Does a task for the partitions whose players this driver has at `at_us`, the biggest first.
 async fn for_each_partition<F: Future<Output = Result<()>>>(
     driver: &Driver,
     at_us: u64,
     at_once: usize,
-    chore: impl Fn(u32) -> F,
+    task: impl Fn(u32) -> F,
 ) -> Result<()> {
     let plan = &driver.plan;
     let is_ours = |&number: &u32| driver.serves(number, plan.partition(number).home_at(at_us));
     let mut numbers: Vec<_> = plan.numbers().filter(is_ours).collect();
     numbers.sort_by_key(|&number| plan.partition(number).fill_bytes.is_none());
-    stream::iter(numbers).map(Ok).try_for_each_concurrent(at_once, chore).await
+    stream::iter(numbers).map(Ok).try_for_each_concurrent(at_once, task).await
 }

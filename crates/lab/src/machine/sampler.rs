@@ -28,9 +28,9 @@ const COUNTERS: [(Count, &str); 14] = [
     (Count::Syncs, "edgeward_sync_seconds_count"),
     (Count::Forwards, "edgeward_forwards_total"),
     (Count::Frames, "edgeward_frames_total"),
-    (Count::Beats, "edgeward_beats_total"),
+    (Count::Heartbeats, "edgeward_heartbeats_total"),
     (Count::DirectoryRequests, "edgeward_directory_requests_total"),
-    (Count::CopiedBytes, "edgeward_copied_bytes_total"),
+    (Count::SnapshotBytes, "edgeward_snapshot_bytes_total"),
 ];
 
 const LEVELS: [(Count, &str); 5] = [

@@ -130,7 +130,7 @@ fn rolling_restart(topology: &Topology, during: &Range<u64>) -> Vec<Episode> {
     (0..).zip(topology.nodes().map(|node| node.id)).map(episode).collect()
 }
 
-/// The second node dies about when it has noticed the first one's death and stands for its
+/// The second node dies about when it has noticed the first one's death and campaigns for its
 /// partitions. Those of a `regional` partition last a long round trip, so many are cut short.
 fn kill_candidate(topology: &Topology, at_us: u64, end_us: u64, rng: &mut StdRng) -> Vec<Episode> {
     let zone = topology.zones().choose(rng).expect("there are zones");

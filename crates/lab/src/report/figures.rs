@@ -192,7 +192,7 @@ impl Figures {
         self.add("frames_per_write", ratio(mean(Count::Frames), writes));
         let per_node = |count| mean(count) / summary.nodes as f64;
         self.add("connections_per_node", per_node(Count::Connections));
-        self.add("beats_per_s_per_node", per_node(Count::Beats));
+        self.add("heartbeats_per_s_per_node", per_node(Count::Heartbeats));
         self.add("directory_requests_per_s_per_node", per_node(Count::DirectoryRequests));
         let requests = writes + mean(Count::Reads);
         self.add("forwarded_percent", ratio(100.0 * mean(Count::Forwards), requests));
@@ -202,7 +202,7 @@ impl Figures {
         self.add("repaired_per_min", 60.0 * mean(Count::Repaired));
         self.add("peers_lost_per_min", 60.0 * mean(Count::PeersLost));
         self.add("syncs_per_write", ratio(mean(Count::Syncs), writes));
-        self.add("copied_mb_per_s", mean(Count::CopiedBytes) / 1e6);
+        self.add("snapshot_mb_per_s", mean(Count::SnapshotBytes) / 1e6);
     }
 
     fn add_checks(&mut self, summary: &Summary) {

@@ -56,7 +56,7 @@ const COUNT_PLOTS: [CountPlot; 9] = [
     ("Cores in use", 1e-6, &[("servers", Count::ServerCpuUs), ("lab", Count::LabCpuUs)]),
     ("GB of memory", 1e-9, &[("all nodes", Count::RssBytes)]),
     ("GB of disk", 1e-9, &[("all nodes", Count::DiskBytes)]),
-    ("MB copied a second", 1e-6, &[("between nodes", Count::CopiedBytes)]),
+    ("MB of snapshots a second", 1e-6, &[("between nodes", Count::SnapshotBytes)]),
 ];
 
 pub(super) fn render(summary: &Summary, figures: &Figures) -> String {

@@ -13,7 +13,7 @@ use rand::seq::IndexedRandom;
 
 use crate::Instant;
 use crate::context::Context;
-use crate::frame::Parcel;
+use crate::frame::PeerMessage;
 use crate::partition::Partitions;
 use crate::time::ms;
 
@@ -22,7 +22,7 @@ const QUESTIONS_PER_REVIEW: usize = 1024;
 
 /// The extra check of a copied folder.
 pub(crate) struct Copied {
-    /// The boot in which the disk last saw each member. What this life sees does not count.
+    /// The boot in which the disk last saw each member. What this run sees does not count.
     known: BTreeMap<Member, u32>,
     /// Why it may be old. No answer can settle this.
     doubt: Option<String>,
@@ -88,7 +88,7 @@ impl Copied {
         for (id, intents) in needing.choose_multiple(&mut cx.rng, QUESTIONS_PER_REVIEW) {
             let members = intents.live().flat_map(Configuration::members);
             for node in BTreeSet::from_iter(members.map(|member| member.node)) {
-                cx.send(node, Parcel::IntentsWanted(*id));
+                cx.send(node, PeerMessage::IntentsWanted(*id));
             }
         }
     }

@@ -25,7 +25,7 @@ impl Founding {
         mut replicas: impl Iterator<Item = &'a Replica>,
     ) -> Self {
         let was_led = |replica: &Replica| replica.acceptor().intents().floor().ballot.round > 0;
-        if catalog.edition > 0 || replicas.any(was_led) { Self::Proven } else { Self::Unproven }
+        if catalog.version > 0 || replicas.any(was_led) { Self::Proven } else { Self::Unproven }
     }
 
     pub(crate) fn on_header(&mut self, header: &Header) {

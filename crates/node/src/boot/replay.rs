@@ -12,7 +12,7 @@ use edgeward_storage::{Error, Lsn, Records, Save, Table};
 use serde::de::DeserializeOwned;
 
 use crate::context::{Context, Index};
-use crate::disk::{Facts, Journal, Key, LogRecord, Row};
+use crate::disk::{Facts, Key, LogRecord, Row, WalBuffer};
 use crate::frame::Position;
 use crate::partition::{Partition, Partitions};
 use crate::{Catalog, Phase};
@@ -40,9 +40,10 @@ pub(crate) fn recover(
 ) -> Result<(Partitions, bool), Error> {
     let (table, key) = Key::Facts.encode();
     let facts = cx.engine.reader().get(table, &key)?.map(|bytes| decode::<Facts>(&bytes));
-    let Facts { mut boot, witnessed, mut catalog, roster } = facts.transpose()?.unwrap_or_default();
-    witnessed.into_iter().for_each(|sighting| cx.witnessed.restore(sighting));
-    cx.peers.enrol(&roster);
+    let Facts { mut boot, witnessed, mut catalog, incarnations } =
+        facts.transpose()?.unwrap_or_default();
+    witnessed.into_iter().for_each(|watermark| cx.witnessed.restore(watermark));
+    cx.peers.record_incarnations(&incarnations);
     let mut partitions = load_rows(cx)?;
     let (mut window, mut replayed_bytes, mut stopped) = (Window::default(), 0, (0, 0));
     for record in records.read() {
@@ -51,7 +52,7 @@ pub(crate) fn recover(
         match decode(&bytes)? {
             LogRecord::Boot(count) => boot = boot.max(count),
             LogRecord::Witnessed(all) => all.into_iter().for_each(|it| cx.witnessed.restore(it)),
-            LogRecord::Enrolled(news) => _ = cx.peers.enrol(&news),
+            LogRecord::Incarnations(news) => _ = cx.peers.record_incarnations(&news),
             LogRecord::Catalog(bytes) => catalog = bytes,
             LogRecord::Stopped { boot, unbroken_since } => stopped = (boot, unbroken_since),
             record => window.add(lsn, record, bytes.len(), &mut partitions)?,
@@ -63,11 +64,11 @@ pub(crate) fn recover(
     window.replay(&mut partitions, save, cx)?;
     let stopped_cleanly = stopped.0 == boot;
     cx.witnessed.unbroken_since = if stopped_cleanly { stopped.1 } else { boot + 1 };
-    // Edition zero is whatever the topology file says.
-    if let Some(catalog) = Catalog::decode(&catalog).filter(|catalog| catalog.edition > 0) {
+    // Catalog version zero is whatever the topology file says.
+    if let Some(catalog) = Catalog::decode(&catalog).filter(|catalog| catalog.version > 0) {
         cx.use_catalog(Arc::new(catalog));
     }
-    cx.journal = Journal::new(Position { boot, synced: last }, replayed_bytes);
+    cx.wal = WalBuffer::new(Position { boot, synced: last }, replayed_bytes);
     for index in partitions.indexes() {
         partitions[index].finish_replay(cx);
     }

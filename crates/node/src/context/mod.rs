@@ -1,12 +1,12 @@
 //! What a node's partitions share: its clock, its peers, its disk, and its queues of work.
 
-mod farewells;
+mod deletion_notices;
 mod index;
-mod jobs;
 mod lag;
 mod pacer;
+mod priority;
+mod requests;
 mod storm;
-mod urgency;
 
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
@@ -22,20 +22,20 @@ use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use rustc_hash::FxHashSet;
 
-use farewells::Farewells;
+use deletion_notices::DeletionNotices;
 pub(crate) use index::Index;
-use jobs::Jobs;
-pub(crate) use jobs::{Asker, Errand, Job, JobKey, Place};
 use lag::Lag;
 pub(crate) use pacer::Pacer;
+use priority::Lines;
+pub(crate) use priority::{Places, Priority};
+use requests::PendingRequests;
+pub(crate) use requests::{DirectoryRequest, PendingRequest, Place, ReplyTo, RequestKey};
 pub(crate) use storm::Need;
 use storm::Storm;
-use urgency::Lines;
-pub(crate) use urgency::{Places, Urgency};
 
 use crate::agreed_time::AgreedTime;
-use crate::disk::{Engine, Journal, LogRecord};
-use crate::frame::{Hint, Lane, Outcome, Parcel, Position, Reply, Stretch};
+use crate::disk::{Engine, LogRecord, WalBuffer};
+use crate::frame::{Hint, Lane, Outcome, PeerMessage, Position, Reply, Stretch};
 use crate::peers::{Peers, Witnessed};
 use crate::time::ms;
 use crate::{
@@ -46,10 +46,10 @@ use crate::{
 const MAX_EVENTS: usize = 1 << 18;
 
 const MAX_SHARED_CONFIGURATIONS: usize = 4096;
-/// Any more stay outside their teams, which costs only frames.
-const MAX_STRAYS: usize = 1 << 14;
-/// One turn may use the budget for copies that gathered since the last, within these bounds.
-pub(crate) const COPY_BURST: RangeInclusive<Duration> = ms(20)..=ms(250);
+/// Any more stay off their copysets, which costs only frames.
+const MAX_OFF_COPYSET: usize = 1 << 14;
+/// One turn may use the budget for snapshots that gathered since the last, within these bounds.
+pub(crate) const SNAPSHOT_BURST: RangeInclusive<Duration> = ms(20)..=ms(250);
 
 pub(crate) struct Context {
     pub(crate) settings: Settings,
@@ -60,51 +60,51 @@ pub(crate) struct Context {
     pub(crate) clock: Now,
     pub(crate) rng: SmallRng,
     pub(crate) catalog: Arc<Catalog>,
-    /// The newest edition that a peer has.
-    pub(crate) edition_heard: Option<u64>,
+    /// The newest catalog version that a peer has.
+    pub(crate) catalog_version_heard: Option<u64>,
 
     pub(crate) time: AgreedTime,
     pub(crate) peers: Peers,
     pub(crate) lag: Lag,
     pub(crate) witnessed: Witnessed,
     pub(crate) outbox: Outbox,
-    pub(crate) journal: Journal,
+    pub(crate) wal: WalBuffer,
     pub(crate) engine: Engine,
-    pub(crate) jobs: Jobs,
+    pub(crate) requests: PendingRequests,
 
     /// A partition is in each of these lists at most once, so the table's size bounds them.
     pub(crate) dirty: Vec<Index>,
     pub(crate) unflushed: Vec<Index>,
-    pub(crate) copying: Lines,
+    pub(crate) snapshot_queue: Lines,
     /// Those that a candidate is fetching.
     pub(crate) fetched: VecDeque<Index>,
     pub(crate) to_repair: Lines,
     /// The partitions that were moved here lately, and when.
-    pub(crate) strays: VecDeque<(Instant, Index)>,
+    pub(crate) off_copyset: VecDeque<(Instant, Index)>,
     /// Holds only partitions with something under way.
     pub(crate) timers: BinaryHeap<Reverse<(Instant, Index)>>,
     /// What partitions want the router to do.
-    pub(crate) chores: VecDeque<(Chore, Index)>,
-    pub(crate) farewells: Farewells,
+    pub(crate) directory_tasks: VecDeque<(DirectoryTask, Index)>,
+    pub(crate) deletion_notices: DeletionNotices,
 
     /// Leaders' requests for a checksum, each waiting for its slot to be applied.
     pub(crate) questions: Vec<(Index, NodeId, Stretch)>,
 
     pub(crate) storm: Storm,
-    pub(crate) copies: Pacer,
+    pub(crate) snapshot_pacer: Pacer,
     pub(crate) large_answers: Pacer,
     /// What leaders have reserved for the results of writes that are proposed and not yet applied.
     pub(crate) reserved_result_bytes: usize,
     /// How many partitions are led here.
-    pub(crate) terms: u32,
+    pub(crate) partitions_led: u32,
     /// How many of them are on a move or repair that nobody is waiting for.
-    pub(crate) background_plans: u32,
+    pub(crate) background_reconfigurations: u32,
     pub(crate) cached_bytes: usize,
-    /// Whether a copy has left pages that the next round of saving would delete.
+    /// Whether a snapshot has left pages that the next round of saving would delete.
     pub(crate) has_spare_pages: bool,
     configurations: FxHashSet<Configuration>,
     /// Whether some partition has changed its role since the last sweep began.
-    pub(crate) census_is_stale: bool,
+    pub(crate) stats_are_stale: bool,
     /// Whether the catalog has changed since the node last acted on that.
     pub(crate) catalog_is_new: bool,
 
@@ -114,14 +114,14 @@ pub(crate) struct Context {
 }
 
 #[derive(Clone, Copy, Debug)]
-pub(crate) enum Chore {
+pub(crate) enum DirectoryTask {
     /// Tell the directory where the partition is.
     Publish,
     /// Ask the directory, because the members that it knows of do not answer.
     Inquire,
     /// Tell the directory that the partition has retired.
-    Vacate,
-    /// Ask the directory whether the generation stands, after the fence of this edition.
+    PutTombstone,
+    /// Ask the directory whether the generation stands, after the fence of this catalog version.
     Vouch(u64),
 }
 
@@ -143,35 +143,35 @@ impl Context {
             clock,
             rng: SmallRng::seed_from_u64(seed),
             catalog: catalog.clone(),
-            edition_heard: None,
+            catalog_version_heard: None,
             time: AgreedTime::new(me.node, clock),
             peers: Peers::new(me, clock.instant),
             lag: Lag::default(),
             witnessed: Witnessed::default(),
             outbox: Outbox::new(me),
-            journal: Journal::new(Position::default(), 0),
+            wal: WalBuffer::new(Position::default(), 0),
             engine: Engine::new(reader),
-            jobs: Jobs::default(),
+            requests: PendingRequests::default(),
             dirty: Vec::new(),
             unflushed: Vec::new(),
-            copying: Lines::default(),
+            snapshot_queue: Lines::default(),
             fetched: VecDeque::new(),
             to_repair: Lines::default(),
-            strays: VecDeque::new(),
+            off_copyset: VecDeque::new(),
             timers: BinaryHeap::new(),
-            chores: VecDeque::new(),
-            farewells: Farewells::default(),
+            directory_tasks: VecDeque::new(),
+            deletion_notices: DeletionNotices::default(),
             questions: Vec::new(),
             storm: Storm::default(),
-            copies: Pacer::new(*COPY_BURST.start()),
+            snapshot_pacer: Pacer::new(*SNAPSHOT_BURST.start()),
             large_answers: Pacer::new(ms(50)),
             reserved_result_bytes: 0,
-            terms: 0,
-            background_plans: 0,
+            partitions_led: 0,
+            background_reconfigurations: 0,
             cached_bytes: 0,
             has_spare_pages: false,
             configurations: FxHashSet::default(),
-            census_is_stale: true,
+            stats_are_stale: true,
             catalog_is_new: false,
             totals: Totals::default(),
             events: VecDeque::new(),
@@ -209,15 +209,15 @@ impl Context {
     /// Gives back the room that a busy time left in the queues.
     pub(crate) fn shrink(&mut self) {
         self.outbox.shrink();
-        self.jobs.shrink();
+        self.requests.shrink();
         self.timers.shrink_to_fit();
         self.dirty.shrink_to_fit();
         self.events.shrink_to_fit();
     }
 
-    pub(crate) fn note_stray(&mut self, index: Index) {
-        if self.strays.len() < MAX_STRAYS {
-            self.strays.push_back((self.now(), index));
+    pub(crate) fn note_off_copyset(&mut self, index: Index) {
+        if self.off_copyset.len() < MAX_OFF_COPYSET {
+            self.off_copyset.push_back((self.now(), index));
         }
     }
 
@@ -231,7 +231,7 @@ impl Context {
         {
             self.lag.time(to.node, partition, accept.first, self.now());
         }
-        self.send(to.node, Parcel::Paxos(partition, message));
+        self.send(to.node, PeerMessage::Paxos(partition, message));
     }
 
     pub(crate) fn is_in_storm(&self) -> bool {
@@ -239,13 +239,13 @@ impl Context {
     }
 
     /// A node that is short of CPU puts off whatever would only improve a placement.
-    pub(crate) fn is_strained(&self) -> bool {
-        self.peers.is_strained(self.me.node, self.now())
+    pub(crate) fn is_overloaded(&self) -> bool {
+        self.peers.is_overloaded(self.me.node, self.now())
     }
 
     /// What to add to a wait for these members.
-    pub(crate) fn slack(&self, members: &[Member]) -> Duration {
-        self.peers.slack(members.iter().map(|member| member.node), self.now())
+    pub(crate) fn timeout_margin(&self, members: &[Member]) -> Duration {
+        self.peers.timeout_margin(members.iter().map(|member| member.node), self.now())
     }
 
     pub(crate) fn zone_of(&self, node: NodeId) -> Option<ZoneId> {
@@ -264,7 +264,7 @@ impl Context {
     /// A node that was added knows that the cluster has it only once it is sent the catalog.
     pub(crate) fn is_admitted(&self) -> bool {
         let me = self.catalog.topology.node(self.me.node);
-        self.catalog.edition > 0 || me.is_some_and(|me| !me.added)
+        self.catalog.version > 0 || me.is_some_and(|me| !me.added)
     }
 
     /// Whether a zone seems to have gone as a whole, so that its unwatched nodes are suspect too.
@@ -273,8 +273,8 @@ impl Context {
             && self.peers.are_dark(&self.catalog.topology.zone(zone).nodes, self.now())
     }
 
-    pub(crate) fn send(&mut self, to: NodeId, parcel: Parcel) {
-        self.peers.send(to, Lane::Commit, parcel);
+    pub(crate) fn send(&mut self, to: NodeId, message: PeerMessage) {
+        self.peers.send(to, Lane::Commit, message);
     }
 
     pub(crate) fn report(&mut self, event: Event) {
@@ -308,13 +308,13 @@ impl Context {
     /// Whether a peer has a newer catalog, or the disk is a replacement and no peer has spoken yet.
     pub(crate) fn catalog_may_be_old(&self) -> bool {
         let is_replacement = self.me != Member::founding(self.me.node);
-        self.edition_heard.map_or(is_replacement, |heard| heard > self.catalog.edition)
+        self.catalog_version_heard.map_or(is_replacement, |heard| heard > self.catalog.version)
     }
 
     /// Takes up a catalog if it is newer, and remembers it.
     pub(crate) fn adopt_catalog(&mut self, catalog: Catalog) {
-        if catalog.edition > self.catalog.edition && catalog.topology.node(self.me.node).is_some() {
-            self.journal.push(&LogRecord::Catalog(catalog.encode()));
+        if catalog.version > self.catalog.version && catalog.topology.node(self.me.node).is_some() {
+            self.wal.push(&LogRecord::Catalog(catalog.encode()));
             self.use_catalog(Arc::new(catalog));
             self.report(Event::CatalogChanged);
         }
@@ -327,47 +327,56 @@ impl Context {
         (self.catalog, self.catalog_is_new) = (catalog, true);
     }
 
-    /// Ends a job, with this node as the partition's leader.
-    pub(crate) fn answer(&mut self, key: JobKey, result: Result<Answer, Failure>) {
+    /// Ends a request, with this node as the partition's leader.
+    pub(crate) fn answer(&mut self, key: RequestKey, result: Result<Answer, Failure>) {
         self.finish(key, Response { leader: Some(self.me.node), result });
     }
 
-    pub(crate) fn fail(&mut self, key: JobKey, failure: Failure) {
+    pub(crate) fn fail(&mut self, key: RequestKey, failure: Failure) {
         self.finish(key, Response { leader: None, result: Err(failure) });
     }
 
-    pub(crate) fn finish(&mut self, key: JobKey, mut response: Response) {
-        let Some(job) = self.jobs.remove(key) else { return };
+    pub(crate) fn finish(&mut self, key: RequestKey, mut response: Response) {
+        let Some(pending) = self.requests.remove(key) else { return };
         if let Err(failure) = &mut response.result {
             // Only the partition's own verdict holds for every attempt. Any other failure says
             // nothing about an attempt that is still out there.
             let is_verdict = matches!(failure, Failure::Rejected(_));
-            if job.is_write() && job.doubts > 0 && !is_verdict && failure.fate() != Fate::Unknown {
+            if pending.is_write()
+                && pending.doubts > 0
+                && !is_verdict
+                && failure.fate() != Fate::Unknown
+            {
                 *failure = Failure::TimedOut;
             }
             self.totals.overloads += u64::from(*failure == Failure::Overloaded);
         }
-        self.respond(job.asker, response);
+        self.respond(pending.reply_to, response);
     }
 
-    pub(crate) fn respond(&mut self, asker: Asker, response: Response) {
-        match asker {
-            Asker::Client(ticket) => self.jobs.responses.push_back((ticket, response)),
-            Asker::Errand(errand, id) => self.jobs.errands_done.push_back((errand, id, response)),
-            Asker::Peer { node, life, job, .. } => {
+    pub(crate) fn respond(&mut self, reply_to: ReplyTo, response: Response) {
+        match reply_to {
+            ReplyTo::Client(ticket) => self.requests.responses.push_back((ticket, response)),
+            ReplyTo::Router(kind, id) => {
+                self.requests.directory_replies.push_back((kind, id, response));
+            }
+            ReplyTo::Peer { node, run_id, request_key, .. } => {
                 let outcome = Outcome::Done(response);
-                self.send(node, Parcel::Reply(Box::new(Reply { life, job, outcome })));
+                self.send(
+                    node,
+                    PeerMessage::Reply(Box::new(Reply { run_id, request_key, outcome })),
+                );
             }
         }
     }
 
     /// Hands a peer's request back to it.
-    pub(crate) fn redirect(&mut self, key: JobKey, hint: Option<Hint>) {
-        let Some(done) = self.jobs.remove(key) else { return };
-        let Asker::Peer { node, life, job, .. } = done.asker else {
+    pub(crate) fn redirect(&mut self, key: RequestKey, hint: Option<Hint>) {
+        let Some(done) = self.requests.remove(key) else { return };
+        let ReplyTo::Peer { node, run_id, request_key, .. } = done.reply_to else {
             unreachable!("only peers are redirected");
         };
         let outcome = Outcome::Redirect { hint, proposed: done.doubts > 0 };
-        self.send(node, Parcel::Reply(Box::new(Reply { life, job, outcome })));
+        self.send(node, PeerMessage::Reply(Box::new(Reply { run_id, request_key, outcome })));
     }
 }

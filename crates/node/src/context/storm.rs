@@ -19,39 +19,39 @@ const TAIL: Duration = ms(100);
 const MOST_OVERRUN: u32 = 40;
 /// One storm can follow another without end, so none puts off a resend or an election for longer.
 const LONGEST_HOLD: Duration = ms(4000);
-/// How long a trial that was won speaks for the other partitions with its leader and members.
-const PRECEDENT_HOLDS: Duration = ms(500);
+/// How long a pre-vote that was won speaks for the other partitions with its leader and members.
+const COHORT_PRE_VOTE_HOLDS: Duration = ms(500);
 const INQUIRY_SPACING: Duration = ms(5);
-const MAX_PRECEDENTS: usize = 64;
+const MAX_COHORT_PRE_VOTES: usize = 64;
 
 /// While a storm lasts, an answer that is late is only queued. So nothing is resent, no second
-/// successor stands, and whatever no request waits for is put off.
+/// successor campaigns, and whatever no request waits for is put off.
 #[derive(Default)]
 pub(crate) struct Storm {
     until: Instant,
     limit: Instant,
     /// Whether the last turn left some of the storm's work undone.
     is_behind: bool,
-    precedents: Vec<Precedent>,
-    /// The partitions that wait to begin a trial, by [`Need`].
+    cohort_pre_votes: Vec<CohortPreVote>,
+    /// The partitions that wait to begin a pre-vote, by [`Need`].
     lines: [VecDeque<Index>; 3],
     /// When the next may begin that has only [`Need::News`].
     inquire_at: Instant,
 }
 
-/// What a trial is for, the least pressing first.
+/// What a pre-vote is for, the least pressing first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Need {
     /// To learn what became of a move or an election. After a storm thousands are unfinished only
-    /// because their copies take turns.
+    /// because their snapshots take turns.
     News,
     Leader,
     /// A request waits for that leader.
     LeaderNow,
 }
 
-/// A jury's verdict that a leader is gone.
-struct Precedent {
+/// A local pre-vote quorum's agreement that a leader is gone.
+struct CohortPreVote {
     leader: Member,
     configuration: Configuration,
     until: Instant,
@@ -85,7 +85,7 @@ impl Storm {
         }
     }
 
-    /// Keeps it going too while another node is still standing for its share.
+    /// Keeps it going too while another node is still campaigning for its share.
     pub(crate) fn note_candidate(&mut self, now: Instant) {
         if now < self.until {
             self.extend(now);
@@ -117,18 +117,25 @@ impl Storm {
         self.lines[Need::Leader as usize..].iter().any(|line| !line.is_empty())
     }
 
-    pub(crate) fn set_precedent(&mut self, leader: Member, of: &Configuration, now: Instant) {
-        self.precedents.retain(|precedent| now < precedent.until);
-        if self.precedents.len() < MAX_PRECEDENTS && !self.has_precedent(leader, of, now) {
-            let (configuration, until) = (of.clone(), now + PRECEDENT_HOLDS);
-            self.precedents.push(Precedent { leader, configuration, until });
+    pub(crate) fn set_cohort_pre_vote(&mut self, leader: Member, of: &Configuration, now: Instant) {
+        self.cohort_pre_votes.retain(|cohort_pre_vote| now < cohort_pre_vote.until);
+        if self.cohort_pre_votes.len() < MAX_COHORT_PRE_VOTES
+            && !self.has_cohort_pre_vote(leader, of, now)
+        {
+            let (configuration, until) = (of.clone(), now + COHORT_PRE_VOTE_HOLDS);
+            self.cohort_pre_votes.push(CohortPreVote { leader, configuration, until });
         }
     }
 
-    /// Whether the same jury has just agreed that this leader is gone.
-    pub(crate) fn has_precedent(&self, leader: Member, of: &Configuration, now: Instant) -> bool {
-        let applies = |it: &Precedent| it.leader == leader && it.configuration == *of;
-        self.precedents.iter().any(|it| now < it.until && applies(it))
+    /// Whether the same local pre-vote quorum has just agreed that this leader is gone.
+    pub(crate) fn has_cohort_pre_vote(
+        &self,
+        leader: Member,
+        of: &Configuration,
+        now: Instant,
+    ) -> bool {
+        let applies = |it: &CohortPreVote| it.leader == leader && it.configuration == *of;
+        self.cohort_pre_votes.iter().any(|it| now < it.until && applies(it))
     }
 
     fn extend(&mut self, now: Instant) {

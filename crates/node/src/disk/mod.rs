@@ -5,9 +5,9 @@
 //! rows and replays the later records. Once every partition has been saved, the log is cut.
 
 mod engine;
-mod fetches;
-mod journal;
 mod key;
+mod page_reads;
+mod wal_buffer;
 
 use bytes::Bytes;
 use edgeward_paxos::{Acceptor, PartitionId, Record};
@@ -16,30 +16,31 @@ use edgeward_store::PageId;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use engine::Engine;
-pub use fetches::{Fetch, Fetched};
-pub(crate) use journal::Journal;
 pub(crate) use key::Key;
+pub use page_reads::{PageRead, PageReadResult};
+pub(crate) use wal_buffer::WalBuffer;
 
-use crate::frame::{Claim, Enrolment};
-use crate::peers::Sighting;
+use crate::frame::{IncarnationRecord, KnownLeader};
+use crate::peers::PeerWatermark;
 
 /// One record of the log.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum LogRecord {
     Paxos(PartitionId, Record),
-    /// Part of a copy that is arriving.
+    /// Part of a snapshot that is arriving.
     Page(PartitionId, Bytes),
     /// Who leads, so that a restart need not ask about every partition.
-    Following(PartitionId, Claim),
+    Following(PartitionId, KnownLeader),
     Boot(u32),
-    Witnessed(Vec<Sighting>),
+    Witnessed(Vec<PeerWatermark>),
     Catalog(Bytes),
-    /// The node casts and counts no more votes in this boot, and all its sightings are logged.
+    /// The node casts and counts no more votes in this boot, and all its peer
+    /// watermarks are logged.
     Stopped {
         boot: u32,
         unbroken_since: u32,
     },
-    Enrolled(Vec<Enrolment>),
+    Incarnations(Vec<IncarnationRecord>),
 }
 
 /// A saved partition, without its state. All rows are read at a start, so they are kept small.
@@ -47,7 +48,7 @@ pub(crate) enum LogRecord {
 pub(crate) struct Row {
     pub(crate) through: Lsn,
     pub(crate) acceptor: Acceptor,
-    pub(crate) leader: Option<Claim>,
+    pub(crate) leader: Option<KnownLeader>,
     /// Pages in the engine that may not be the state's.
     pub(crate) spare: Vec<PageId>,
 }
@@ -56,9 +57,9 @@ pub(crate) struct Row {
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Facts {
     pub(crate) boot: u32,
-    pub(crate) witnessed: Vec<Sighting>,
+    pub(crate) witnessed: Vec<PeerWatermark>,
     pub(crate) catalog: Bytes,
-    pub(crate) roster: Vec<Enrolment>,
+    pub(crate) incarnations: Vec<IncarnationRecord>,
 }
 
 pub(crate) fn encode(value: &impl Serialize) -> Bytes {

@@ -1,7 +1,7 @@
 //! The node's inputs and outputs, and the order in which a flush does its work.
 
 mod backlog;
-mod parcels;
+mod peer_messages;
 mod waiting;
 
 use std::collections::BTreeSet;
@@ -16,15 +16,15 @@ use backlog::Backlog;
 use waiting::Waiting;
 
 use crate::boot::{BootCheck, Copied, Founding, recover};
-use crate::context::{Asker, Context};
-use crate::frame::{Header, Pace, Parcel};
+use crate::context::{Context, ReplyTo};
+use crate::frame::{Header, Pace, PeerMessage};
 use crate::partition::{Partition, Partitions};
 use crate::peers::Route;
 use crate::routing::{Router, founding_floors};
 use crate::upkeep::Upkeep;
 use crate::{
-    Catalog, Event, Failure, Fetch, Fetched, Frame, Instant, Lane, Now, Phase, Request, Response,
-    SYSTEM_KEYSPACE, Settings, Status, Ticket, Totals, Trace,
+    Catalog, Event, Failure, Frame, Instant, Lane, Now, PageRead, PageReadResult, Phase, Request,
+    Response, SYSTEM_KEYSPACE, Settings, Status, Ticket, Totals, Trace,
 };
 
 /// Requests are refused while this much waits for the log, or for the state engine.
@@ -45,7 +45,7 @@ pub struct Node {
     waiting: Waiting,
     boot_check: BootCheck,
     founding: Founding,
-    life: u32,
+    run_id: u32,
 }
 
 impl Node {
@@ -72,17 +72,17 @@ impl Node {
         }
         // Even an empty log is checked: a rollback can reach back to the day the disk was made.
         let witnesses = witnesses(&partitions, &cx);
-        let found = cx.journal.position();
+        let found = cx.wal.position();
         let copied = (!files_are_original).then(|| Copied::new(stopped_cleanly, &cx));
         let boot_check = BootCheck::new(found, copied, witnesses, now.instant);
         let founding = Founding::from_disk(&cx.catalog, partitions.iter().map(Partition::replica));
-        let life = cx.rng.random();
-        let (router, upkeep) = (Router::new(life), Upkeep::new(now.instant));
+        let run_id = cx.rng.random();
+        let (router, upkeep) = (Router::new(run_id), Upkeep::new(now.instant));
         let (backlog, waiting) = (Backlog::default(), Waiting::default());
-        let own = cx.peers.enrol_self(now);
+        let own = cx.peers.record_own_incarnation(now);
         let mut node =
-            Self { cx, partitions, router, upkeep, backlog, waiting, boot_check, founding, life };
-        node.save_enrolments(own);
+            Self { cx, partitions, router, upkeep, backlog, waiting, boot_check, founding, run_id };
+        node.save_incarnations(own);
         Ok(node)
     }
 
@@ -102,10 +102,10 @@ impl Node {
             .or_else(|| self.refusal(&request))
             .or_else(|| self.upkeep.must_put_repairs_first(&self.cx).then_some(Failure::Overloaded))
         {
-            Some(failure) => self.refuse(Asker::Client(ticket), failure),
+            Some(failure) => self.refuse(ReplyTo::Client(ticket), failure),
             None => {
-                let job = self.cx.jobs.insert(Asker::Client(ticket), request, now.instant);
-                self.router.route(job, &mut self.partitions, &mut self.cx);
+                let key = self.cx.requests.insert(ReplyTo::Client(ticket), request, now.instant);
+                self.router.route(key, &mut self.partitions, &mut self.cx);
             }
         }
     }
@@ -128,7 +128,7 @@ impl Node {
     /// Says that the batches up to `through` are on disk.
     pub fn handle_synced(&mut self, now: Now, through: Lsn) {
         self.cx.clock = now;
-        if let Some(write) = self.cx.journal.handle_synced(through) {
+        if let Some(write) = self.cx.wal.handle_synced(through) {
             self.cx.outbox.handle_synced(write);
         }
     }
@@ -139,10 +139,10 @@ impl Node {
         self.cx.engine.handle_saved(id);
     }
 
-    /// Takes the result of a [`Fetch`].
-    pub fn handle_fetched(&mut self, now: Now, fetched: Fetched) {
+    /// Takes the result of a [`PageRead`].
+    pub fn handle_page_read(&mut self, now: Now, finished: PageReadResult) {
         self.cx.clock = now;
-        self.cx.engine.fetches.handle_fetched(fetched, now.instant);
+        self.cx.engine.page_reads.handle_page_read(finished, now.instant);
     }
 
     /// While its disk is nearly full, the node steps aside as if it were dead.
@@ -178,10 +178,10 @@ impl Node {
         self.work_off_backlog();
         self.upkeep.run(&mut self.partitions, &mut self.router, &mut self.cx);
         self.resume_waiting();
-        self.start_trials();
+        self.start_pre_votes();
         while !self.cx.is_untrusted() && self.do_queued_work() {}
-        self.cx.engine.close(self.cx.journal.last(), None);
-        if self.cx.terms > 0 {
+        self.cx.engine.close(self.cx.wal.last(), None);
+        if self.cx.partitions_led > 0 {
             self.founding = Founding::Proven;
         }
         let header = self.header();
@@ -205,11 +205,11 @@ impl Node {
 
     /// The next answer to a client.
     pub fn poll_response(&mut self) -> Option<(Ticket, Response)> {
-        if self.cx.is_untrusted() && self.cx.jobs.responses.is_empty() {
-            let jobs = self.cx.jobs.select(|_| true);
-            jobs.into_iter().for_each(|job| self.cx.fail(job, Failure::NotServing));
+        if self.cx.is_untrusted() && self.cx.requests.responses.is_empty() {
+            let keys = self.cx.requests.select(|_| true);
+            keys.into_iter().for_each(|key| self.cx.fail(key, Failure::NotServing));
         }
-        self.cx.jobs.responses.pop_front()
+        self.cx.requests.responses.pop_front()
     }
 
     /// Everything to append to the log. Calling this only while the log is idle is group commit.
@@ -219,17 +219,17 @@ impl Node {
         if !self.boot_check.has_passed() && !self.cx.catalog.topology.is_removed(self.cx.me.node) {
             return None;
         }
-        self.cx.journal.take_batch(self.cx.outbox.polled(), self.cx.now())
+        self.cx.wal.take_batch(self.cx.outbox.polled(), self.cx.now())
     }
 
     /// The next save for the state engine. Saves must be made in order.
     pub fn poll_save(&mut self) -> Option<Save> {
-        self.cx.engine.poll_save(self.cx.journal.synced()).filter(|_| !self.cx.is_untrusted())
+        self.cx.engine.poll_save(self.cx.wal.synced()).filter(|_| !self.cx.is_untrusted())
     }
 
     /// The next read of the state engine, which a partition waits for. Each must be made.
-    pub fn poll_fetch(&mut self) -> Option<Fetch> {
-        self.cx.engine.poll_fetch(self.cx.now())
+    pub fn poll_page_read(&mut self) -> Option<PageRead> {
+        self.cx.engine.poll_page_read(self.cx.now())
     }
 
     /// The next thing worth logging or counting.
@@ -266,9 +266,10 @@ impl Node {
 
     /// Its view of itself.
     pub fn status(&self) -> Status {
-        let mut census = self.upkeep.census().clone();
-        (census.leading, census.cached_bytes) = (self.cx.terms.into(), self.cx.cached_bytes as u64);
-        let (fetches, blocking_reads) = self.cx.engine.reads();
+        let mut stats = self.upkeep.stats().clone();
+        (stats.leading, stats.cached_bytes) =
+            (self.cx.partitions_led.into(), self.cx.cached_bytes as u64);
+        let (page_reads, blocking_reads) = self.cx.engine.reads();
         let saved_bytes = self.cx.engine.bytes_written();
         Status {
             member: self.cx.me,
@@ -278,8 +279,8 @@ impl Node {
             lacks_catalog: self.boot_check.lacks_catalog(),
             is_unfounded: self.founding.has_failed(&self.cx.catalog, &self.cx.peers),
             peers: self.cx.peers.watched().collect(),
-            census,
-            totals: Totals { saved_bytes, fetches, blocking_reads, ..self.cx.totals.clone() },
+            stats,
+            totals: Totals { saved_bytes, page_reads, blocking_reads, ..self.cx.totals.clone() },
         }
     }
 
@@ -304,17 +305,17 @@ impl Node {
         if !self.upkeep.takes_requests(cx) {
             return Some(Failure::NotServing);
         }
-        let is_behind = cx.journal.backlog() > MAX_LOG_BACKLOG
-            || cx.engine.unsaved_bytes() > MAX_ENGINE_BACKLOG;
+        let is_behind =
+            cx.wal.backlog() > MAX_LOG_BACKLOG || cx.engine.unsaved_bytes() > MAX_ENGINE_BACKLOG;
         // The directory is small, and nodes that have memory to spare wait for it too.
         let is_overfull = cx.cache_excess() > cx.settings.cache_slack_bytes
             && **request.address.keyspace() != *SYSTEM_KEYSPACE;
-        (is_behind || is_overfull || !cx.jobs.has_room()).then_some(Failure::Overloaded)
+        (is_behind || is_overfull || !cx.requests.has_room()).then_some(Failure::Overloaded)
     }
 
-    fn refuse(&mut self, asker: Asker, failure: Failure) {
+    fn refuse(&mut self, reply_to: ReplyTo, failure: Failure) {
         self.cx.totals.overloads += u64::from(failure == Failure::Overloaded);
-        self.cx.respond(asker, Response { leader: None, result: Err(failure) });
+        self.cx.respond(reply_to, Response { leader: None, result: Err(failure) });
     }
 
     /// Empties each queue once, and says whether there was anything, since one may fill another.
@@ -327,19 +328,21 @@ impl Node {
         let mut own_votes = Vec::new();
         while let Some(Envelope { to, partition, message }) = self.cx.outbox.poll_send() {
             match message {
-                _ if to == self.cx.me => own_votes.push(Parcel::Paxos(partition, message)),
+                _ if to == self.cx.me => own_votes.push(PeerMessage::Paxos(partition, message)),
                 _ if self.cx.peers.reach(to) == Reach::Gone => {}
                 _ if self.is_needless(to, partition, &message) => {}
-                Message::Copy(copy) => {
-                    let partition = self.partitions.get_mut(partition).expect("it sent a copy");
-                    partition.offer(to, copy, &mut self.cx);
+                Message::Snapshot(snapshot) => {
+                    let partition = self.partitions.get_mut(partition).expect("it sent a snapshot");
+                    partition.offer(to, snapshot, &mut self.cx);
                 }
                 message => self.cx.send_message(to, partition, message),
             }
             worked = true;
         }
-        self.take_each(own_votes, |node, parcel| {
-            let Parcel::Paxos(id, message) = parcel else { unreachable!("it was put there above") };
+        self.take_each(own_votes, |node, message| {
+            let PeerMessage::Paxos(id, message) = message else {
+                unreachable!("it was put there above")
+            };
             node.handle_message(None, id, message);
         });
         worked
@@ -363,19 +366,19 @@ impl Node {
     fn header(&self) -> Header {
         Header {
             from: self.cx.me,
-            life: self.life,
-            position: self.cx.journal.position(),
+            run_id: self.run_id,
+            position: self.cx.wal.position(),
             sequence: 0,
             health: self.upkeep.health(),
             in_doubt: self.boot_check.is_in_doubt(),
             is_founded: self.founding == Founding::Proven,
             wants: Pace::None,
-            slack_ms: 0,
+            margin_ms: 0,
             deaf: false,
             hears: false,
-            edition: self.cx.catalog.edition,
-            enrolment: self.cx.peers.roster.latest(self.cx.me.node).number,
-            roster: self.cx.peers.roster.checksum(),
+            catalog_version: self.cx.catalog.version,
+            incarnation_number: self.cx.peers.incarnations.latest(self.cx.me.node).number,
+            incarnations_checksum: self.cx.peers.incarnations.checksum(),
             load: self.upkeep.load(&self.cx),
         }
     }

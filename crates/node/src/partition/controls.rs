@@ -1,7 +1,7 @@
 //! Requests about a partition rather than its keys: create, locate, move and pin.
 //!
 //! They take turns, in the order in which they reach the leader, so of two racing moves the later
-//! wins. A move is answered by the heir, once it has committed the record of its arrival.
+//! wins. A move is answered by the transferee, once it has committed the record of its arrival.
 
 use edgeward_paxos::{Ballot, Configuration, Slot};
 use edgeward_store::{Command, Rejection, Stage, State};
@@ -9,8 +9,8 @@ use edgeward_topology::{SiteId, ZoneId};
 use serde::{Deserialize, Serialize};
 
 use super::Partition;
-use crate::charter::is_vacant;
-use crate::context::{Context, JobKey};
+use crate::context::{Context, RequestKey};
+use crate::descriptor::is_directory_tombstone;
 use crate::disk::encode;
 use crate::{
     Answer, Exported, Failure, Inspection, IntentView, Location, MoveRecord, Operation, Reason,
@@ -31,20 +31,20 @@ impl Partition {
     pub(super) fn run_controls(&mut self, cx: &mut Context) {
         while self.is_leading() && self.may_command() && !self.leader().is_declaring() {
             // A new leader cannot put off its first look: it does not yet know what it may serve.
-            if self.term().is_informed && !self.has_state_ready(cx) {
+            if self.leading().is_informed && !self.has_state_ready(cx) {
                 return;
             }
             let Some(mut note) = self.note(cx) else { return };
             let pinned = note.pinned.as_ref().and_then(|it| cx.catalog.topology.site_named(it));
-            self.term().pinned = pinned.map(|site| site.id);
-            if !std::mem::replace(&mut self.term().is_informed, true) {
+            self.leading().pinned = pinned.map(|site| site.id);
+            if !std::mem::replace(&mut self.leading().is_informed, true) {
                 self.note_expiry(cx);
                 self.review_soon(cx);
             }
-            let vouched = note.vouched.max(self.term().tenure.vouched);
-            self.term().tenure.vouched = vouched;
+            let vouched = note.vouched.max(self.leading().generation.vouched);
+            self.leading().generation.vouched = vouched;
             if !cx.catalog.fences.is_empty() {
-                self.tend_tenure(cx);
+                self.on_generation_timer(cx);
             }
             if self.is_in_doubt(cx) {
                 return;
@@ -52,12 +52,12 @@ impl Partition {
             // A first slot tells later leaders that the creation was confirmed, even if they are
             // cut off from the directory and nobody has written yet.
             let is_blank =
-                self.replica.acceptor().log().last() == Slot(0) && !self.term().is_system;
+                self.replica.acceptor().log().last() == Slot(0) && !self.leading().is_system;
             if std::mem::replace(&mut note.vouched, vouched) < vouched || is_blank {
                 return self.command(&Command::Annotate(encode(&note)), cx);
             }
             if !self.may_put_off_arrival()
-                && let Some((from, reason)) = self.term().arrival.take()
+                && let Some((from, reason)) = self.leading().arrival.take()
             {
                 note.moves.push(MoveRecord {
                     unix_ms: cx.agreed_ms(),
@@ -68,10 +68,10 @@ impl Partition {
                 note.moves.drain(..note.moves.len().saturating_sub(MOVES_KEPT));
                 return self.command(&Command::Annotate(encode(&note)), cx);
             }
-            if self.term().controls.is_empty() {
+            if self.leading().controls.is_empty() {
                 return;
             }
-            let key = self.term().controls.remove(0);
+            let key = self.leading().controls.remove(0);
             if let Err(failure) = self.run_control(key, note, cx) {
                 cx.answer(key, Err(failure));
             }
@@ -109,8 +109,8 @@ impl Partition {
 
     pub(crate) fn inspect(&mut self, cx: &mut Context) -> Box<Inspection> {
         self.apply_committed(cx);
-        let is_vacant = is_vacant(&self.intents().floor().configuration);
-        let live_intents = if is_vacant { Vec::new() } else { self.live_intents() };
+        let is_directory_tombstone = is_directory_tombstone(&self.intents().floor().configuration);
+        let live_intents = if is_directory_tombstone { Vec::new() } else { self.live_intents() };
         let has_applied = self.replica.acceptor().log().applied() > Slot(0);
         let version = |state: &State| (state.stage() == Stage::Open).then(|| state.version());
         let copy = has_applied.then(|| self.with_state(cx, |state, _| Ok(version(state)))?);
@@ -132,13 +132,13 @@ impl Partition {
 
     fn run_control(
         &mut self,
-        key: JobKey,
+        key: RequestKey,
         mut note: Note,
         cx: &mut Context,
     ) -> Result<(), Failure> {
-        let Some(job) = cx.jobs.get(key) else { return Ok(()) };
-        let is_pin = matches!(job.request.operation, Operation::Pin { .. });
-        let (site, pin) = match job.request.operation.clone() {
+        let Some(pending) = cx.requests.get(key) else { return Ok(()) };
+        let is_pin = matches!(pending.request.operation, Operation::Pin { .. });
+        let (site, pin) = match pending.request.operation.clone() {
             Operation::Move { site } => match &note.pinned {
                 Some(pinned) if *pinned != site => return Err(Failure::Pinned(pinned.clone())),
                 _ => (Some(site), note.pinned.clone()),
@@ -151,12 +151,12 @@ impl Partition {
             if site != cx.site {
                 return self.move_as_asked(site, key, cx);
             }
-            self.overtake_plan(site, cx);
+            self.overtake_reconfiguration(site, cx);
         }
         if pin != note.pinned {
             note.pinned = pin;
             self.command(&Command::Annotate(encode(&note)), cx);
-            self.term().controls.insert(0, key);
+            self.leading().controls.insert(0, key);
         } else if is_pin {
             // A pin lasts, so a deposed leader must not vouch for it: a later one may have changed it.
             self.begin_read(key, cx);
@@ -170,16 +170,16 @@ impl Partition {
     fn move_as_asked(
         &mut self,
         site: SiteId,
-        key: JobKey,
+        key: RequestKey,
         cx: &mut Context,
     ) -> Result<(), Failure> {
-        self.overtake_plan(site, cx);
-        if self.term().plan.is_none() {
-            let heir = self.placer(cx)?.heir_at(site)?;
-            self.start_plan(heir, Reason::Asked, cx);
+        self.overtake_reconfiguration(site, cx);
+        if self.leading().reconfiguration.is_none() {
+            let transferee = self.placer(cx)?.transferee_at(site)?;
+            self.start_reconfiguration(transferee, Reason::Asked, cx);
         }
-        match &mut self.term().plan {
-            Some(plan) => plan.add_asker(key, site),
+        match &mut self.leading().reconfiguration {
+            Some(reconfiguration) => reconfiguration.add_waiter(key, site),
             None => return Err(crate::placement::too_few_nodes()),
         }
         Ok(())

@@ -22,12 +22,12 @@ impl Partition {
     /// Whether a read should be refused. The size of its answer cannot be known beforehand, so the
     /// partition's last one stands for it, and partitions with small answers are never refused.
     pub(super) fn must_refuse_read(&mut self, cx: &Context) -> bool {
-        self.term().gave_large_answer && cx.large_answers.next_turn() > cx.now()
+        self.leading().gave_large_answer && cx.large_answers.next_turn() > cx.now()
     }
 
     pub(super) fn note_answer(&mut self, answer: &Answer, cx: &mut Context) {
         let nanos = cost_nanos(answer);
-        self.term().gave_large_answer = nanos >= LARGE_NANOS;
+        self.leading().gave_large_answer = nanos >= LARGE_NANOS;
         if nanos >= LARGE_NANOS {
             cx.large_answers.book(cx.now(), Duration::from_nanos(nanos as u64));
         }

@@ -1,25 +1,25 @@
 //! One partition on one node: its replica, its state, and whatever it has under way.
 //!
 //! A settled partition is only a replica and a note of who leads it. The rest is boxed, and exists
-//! only while it is needed: a [`Term`] while leading, a [`Vigil`] while something is amiss, and
-//! [`Copies`] during a copy.
+//! only while it is needed: a [`Leading`] while leading, an [`Election`] while something is amiss,
+//! and [`Snapshots`] while it sends or receives a snapshot.
 
 mod content;
 mod controls;
-mod copies;
 mod failover;
 mod generation;
 mod large_answers;
+mod leading;
 mod moves;
 mod pending_results;
 mod prefetch;
 mod registration;
+mod residency;
 mod review;
 mod scrub;
 mod serve;
+mod snapshot;
 mod table;
-mod term;
-mod warmth;
 mod watch;
 
 use std::cmp::Reverse;
@@ -30,27 +30,27 @@ use edgeward_storage::Lsn;
 use edgeward_topology::NodeId;
 
 use content::Content;
-use copies::Copies;
-use failover::Vigil;
+use failover::Election;
+use leading::Leading;
+use snapshot::Snapshots;
 pub(crate) use table::Partitions;
-use term::Term;
 pub(crate) use watch::{KEEP_CHANGES_MS, WATCH_WAIT};
 
-use crate::charter::Charter;
 use crate::context::{Context, Index};
+use crate::descriptor::Descriptor;
 use crate::disk::LogRecord;
-use crate::frame::{Claim, Hint};
-use crate::{Census, Instant, Trace};
+use crate::frame::{Hint, KnownLeader};
+use crate::{Instant, Stats, Trace};
 
 pub(crate) struct Partition {
     index: Index,
     replica: Replica,
     content: Content,
     /// Who was last known to lead.
-    claim: Option<Claim>,
-    term: Option<Box<Term>>,
-    vigil: Option<Box<Vigil>>,
-    copies: Option<Box<Copies>>,
+    known_leader: Option<KnownLeader>,
+    leading: Option<Box<Leading>>,
+    election: Option<Box<Election>>,
+    snapshots: Option<Box<Snapshots>>,
     /// Its last record in the log.
     through: Lsn,
     /// When its timer fires. Entries in the heap for any other time are void.
@@ -82,10 +82,10 @@ impl Partition {
             index,
             replica,
             content: Content::default(),
-            claim: None,
-            term: None,
-            vigil: None,
-            copies: None,
+            known_leader: None,
+            leading: None,
+            election: None,
+            snapshots: None,
             through: Lsn(0),
             due: Instant::NEVER,
             is_unsaved: false,
@@ -99,12 +99,12 @@ impl Partition {
     }
 
     pub(crate) fn is_leading(&self) -> bool {
-        self.term.is_some()
+        self.leading.is_some()
     }
 
     /// Whether no election or handoff is due, under way, or still to be collected.
     pub(crate) fn is_settled(&self) -> bool {
-        self.vigil.is_none() && self.intents().above().is_empty()
+        self.election.is_none() && self.intents().above().is_empty()
     }
 
     /// Roughly what a timer or a sweep costs here, where a settled partition costs one.
@@ -113,7 +113,7 @@ impl Partition {
     }
 
     pub(crate) fn handle_message(&mut self, from: Member, message: Message, cx: &mut Context) {
-        // The stream of commits and reads changes nothing that a follower would have to mind.
+        // The stream of commits and reads changes nothing that a follower would have to act on.
         let is_routine = match &message {
             Message::Accept(accept) => accept.introduction.is_none(),
             Message::Accepted { .. } | Message::Confirm { .. } | Message::Confirmed { .. } => true,
@@ -132,26 +132,26 @@ impl Partition {
         // Applied first, what was put off leaves the log while it is still in the processor's cache.
         self.apply_committed(cx);
         self.replica.handle(from, message, &mut cx.outbox);
-        self.absorb(cx);
-        // Nor does a promise that leaves it standing, whose timer is set.
+        self.drain_outbox(cx);
+        // Nor does a promise that leaves it campaigning, whose timer is set.
         if !(is_routine || is_promise && self.replica.is_candidate()) {
-            self.mind(cx);
+            self.on_state_change(cx);
         }
     }
 
     pub(crate) fn learn(&mut self, intents: &Intents, cx: &mut Context) {
         self.apply_committed(cx);
         self.replica.learn(intents, &mut cx.outbox);
-        self.absorb(cx);
-        self.mind(cx);
+        self.drain_outbox(cx);
+        self.on_state_change(cx);
     }
 
     pub(crate) fn handle_timer(&mut self, at: Instant, cx: &mut Context) {
         if at == self.due {
             self.due = Instant::NEVER;
-            self.tend_copies(cx);
-            self.tend_term(cx);
-            self.mind(cx);
+            self.on_snapshot_timer(cx);
+            self.on_leader_timer(cx);
+            self.on_state_change(cx);
         }
     }
 
@@ -159,67 +159,67 @@ impl Partition {
     pub(crate) fn flush(&mut self, cx: &mut Context) {
         self.in_unflushed = false;
         self.replica.flush(&mut cx.outbox);
-        self.absorb(cx);
+        self.drain_outbox(cx);
         self.make_urgent_offers(cx);
         self.expect_answers(cx);
     }
 
     /// One visit of a sweep.
-    pub(crate) fn survey(&mut self, purpose: &Purpose, census: &mut Census, cx: &mut Context) {
+    pub(crate) fn survey(&mut self, purpose: &Purpose, stats: &mut Stats, cx: &mut Context) {
         let floor = &self.intents().floor().configuration;
         if self.holds_data(cx) {
-            census.replicas += 1;
-            self.survey_members(census, cx);
+            stats.replicas += 1;
+            self.survey_members(stats, cx);
         } else if floor.members().contains(&cx.me) {
-            census.witnessing += 1;
+            stats.witnessing += 1;
         } else {
-            census.tombstones += 1;
+            stats.tombstones += 1;
         }
         if self.is_leading() {
-            self.survey_term(purpose, census, cx);
+            self.survey_leading(purpose, stats, cx);
         } else {
-            self.survey_leader(census, cx);
+            self.survey_leader(stats, cx);
         }
         if purpose.to_check.contains(&self.index.0) {
-            self.check_claim(cx);
+            self.check_known_leader(cx);
         }
         if purpose.tidy || purpose.clear_out {
             self.tidy(purpose.clear_out, cx);
         }
     }
 
-    fn survey_members(&self, census: &mut Census, cx: &Context) {
+    fn survey_members(&self, stats: &mut Stats, cx: &Context) {
         let mut is_exposed = false;
         for member in self.intents().live().flat_map(|live| live.members()) {
             let reach = cx.peers.reach(*member);
             is_exposed |= reach != Reach::Up;
             if reach == Reach::Gone || !cx.catalog.topology.is_active(member.node) {
-                *census.stranded.entry(*member).or_default() += 1;
+                *stats.stranded.entry(*member).or_default() += 1;
             }
         }
-        census.exposed += u64::from(is_exposed);
+        stats.exposed += u64::from(is_exposed);
     }
 
     /// Where the partition is, as far as this node knows.
     pub(crate) fn hint(&self, cx: &Context) -> Hint {
         let (intents, promised) = (self.intents(), self.replica.acceptor().promised());
-        let claim = self.claim.filter(|claim| claim.ballot >= promised);
-        let ballot = claim.map_or(promised, |claim| claim.ballot);
+        let known = self.known_leader.filter(|known| known.ballot >= promised);
+        let ballot = known.map_or(promised, |known| known.ballot);
         let ours = intents.above().iter().find(|it| (it.lowest..=it.highest).contains(&ballot));
         let configuration = ours.map_or(&intents.floor().configuration, |it| &it.configuration);
         let is_told = intents.live().any(|live| live.members().contains(&cx.me));
-        let leader = claim.map(|claim| claim.member.node);
-        // A claim of its own is from a term that has ended, unless it still leads.
+        let leader = known.map(|known| known.member.node);
+        // If the known leader is this node, that is out of date unless it still leads.
         let leader = leader.filter(|node| *node != cx.me.node || self.is_leading());
         Hint { ballot, leader, configuration: configuration.clone(), fresh: is_told }
     }
 
     /// Acts on all that the replica has put out. Called after every call that gives it the outbox.
-    pub(crate) fn absorb(&mut self, cx: &mut Context) {
+    pub(crate) fn drain_outbox(&mut self, cx: &mut Context) {
         self.take_output(cx);
         self.apply_committed(cx);
         if self.is_leading() {
-            self.advance_term(cx);
+            self.advance_leading(cx);
         }
     }
 
@@ -231,8 +231,8 @@ impl Partition {
         self.replica.acceptor().intents()
     }
 
-    fn charter(&self) -> Charter<'_> {
-        Charter::of(self.intents().floor())
+    fn descriptor(&self) -> Descriptor<'_> {
+        Descriptor::of(self.intents().floor())
     }
 
     /// Whether some live intent makes this node a data member.
@@ -240,11 +240,11 @@ impl Partition {
         self.intents().live().any(|live| live.holds_data(cx.me))
     }
 
-    /// The first half of `absorb`, which is enough after a call that commits nothing.
+    /// The first half of `drain_outbox`, which is enough after a call that commits nothing.
     fn take_output(&mut self, cx: &mut Context) {
         while let Some((partition, record)) = cx.outbox.poll_record() {
             assert_eq!(partition, self.id(), "another replica's output was left in the outbox");
-            let lsn = Lsn(cx.journal.last().0 + 1);
+            let lsn = Lsn(cx.wal.last().0 + 1);
             cx.trace(|| Trace::Wrote { lsn, partition, record: record.clone() });
             self.log(&LogRecord::Paxos(partition, record), cx);
         }
@@ -254,7 +254,7 @@ impl Partition {
     }
 
     fn log(&mut self, record: &LogRecord, cx: &mut Context) {
-        self.through = cx.journal.push(record);
+        self.through = cx.wal.push(record);
         self.mark_unsaved(cx);
     }
 
@@ -265,37 +265,45 @@ impl Partition {
         }
     }
 
-    /// Handlers here must not call the replica with the outbox, or they would meet the notices
-    /// that are still to come. What follows from a notice is done by `advance_term` and `mind`.
+    /// Handlers here must not call the replica with the outbox, or they would meet the notices that
+    /// are still to come. What follows from a notice is done by `advance_leading` and
+    /// `on_state_change`.
     fn handle_notice(&mut self, notice: Notice, cx: &mut Context) {
-        cx.census_is_stale |= !matches!(notice, Notice::Probe(_) | Notice::CopyWanted { .. });
+        cx.stats_are_stale |= !matches!(notice, Notice::Probe(_) | Notice::SnapshotWanted { .. });
         match notice {
-            Notice::Leading(origin) => self.begin_term(&origin, cx),
+            Notice::Leading(origin) => self.begin_leading(&origin, cx),
             Notice::Outbid => {
-                self.end_term(cx);
+                self.end_leading(cx);
                 self.wake(cx.now(), cx);
             }
-            Notice::HandedOff { heir, ballot } => {
-                self.pass_baton(heir.node, cx);
-                self.end_term(cx);
-                self.set_claim(heir, ballot, cx);
-                self.tell_old_registrars(heir.node, cx);
+            Notice::HandedOff { transferee, ballot } => {
+                self.send_transfer_reason(transferee.node, cx);
+                self.end_leading(cx);
+                self.set_known_leader(transferee, ballot, cx);
+                self.tell_old_registrars(transferee.node, cx);
             }
-            Notice::Following { leader, ballot } => self.set_claim(leader, ballot, cx),
+            Notice::Following { leader, ballot } => self.set_known_leader(leader, ballot, cx),
             Notice::Collected => self.note_collected(cx),
-            Notice::CopyWanted { to, ballot } => self.want_copy(to, ballot, cx),
+            Notice::SnapshotWanted { to, ballot } => self.want_snapshot(to, ballot, cx),
             Notice::Installed(image) => self.replace_content(Some(&image), cx),
             Notice::Dropped => self.replace_content(None, cx),
             Notice::Probe(probe) => cx.trace(|| Trace::Probe(probe)),
         }
     }
 
-    fn set_claim(&mut self, member: Member, ballot: edgeward_paxos::Ballot, cx: &mut Context) {
+    fn set_known_leader(
+        &mut self,
+        member: Member,
+        ballot: edgeward_paxos::Ballot,
+        cx: &mut Context,
+    ) {
         let boot = boot_of(member.node, cx).unwrap_or_default();
-        let claim = Claim { member, boot, ballot };
-        if self.claim != Some(claim) && self.claim.is_none_or(|known| known.ballot <= ballot) {
-            self.claim = Some(claim);
-            self.log(&LogRecord::Following(self.id(), claim), cx);
+        let known = KnownLeader { member, boot, ballot };
+        if self.known_leader != Some(known)
+            && self.known_leader.is_none_or(|known| known.ballot <= ballot)
+        {
+            self.known_leader = Some(known);
+            self.log(&LogRecord::Following(self.id(), known), cx);
             self.watch_leader(cx);
         }
     }
@@ -316,5 +324,5 @@ impl Partition {
 }
 
 fn boot_of(node: NodeId, cx: &Context) -> Option<u32> {
-    if node == cx.me.node { Some(cx.journal.position().boot) } else { cx.peers.boot(node) }
+    if node == cx.me.node { Some(cx.wal.position().boot) } else { cx.peers.boot(node) }
 }

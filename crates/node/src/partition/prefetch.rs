@@ -11,9 +11,9 @@ impl Partition {
     #[inline]
     pub(crate) fn prefetch(&self, step: Step) {
         self.replica.prefetch(step);
-        match (step, &self.term) {
-            (Step::Parts, Some(term)) => prefetch::value(&**term),
-            (Step::Lists, Some(term)) => prefetch::queue(&term.writes),
+        match (step, &self.leading) {
+            (Step::Parts, Some(leading)) => prefetch::value(&**leading),
+            (Step::Lists, Some(leading)) => prefetch::queue(&leading.writes),
             _ => {}
         }
     }
@@ -29,7 +29,7 @@ impl Partition {
             }
         }
         let log = self.replica.acceptor().log();
-        let will_apply = log.whole() > log.applied() && !self.may_put_off();
+        let will_apply = log.matched() > log.applied() && !self.may_put_off();
         let Some(state) = self.cached_state().filter(|_| will_apply) else { return };
         let most = if self.is_leading() { 1 } else { MOST_PUT_OFF + 1 };
         let commands = || log.from(log.applied().next()).take(most).map(|entry| &entry.value);

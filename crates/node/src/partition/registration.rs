@@ -4,7 +4,7 @@ use edgeward_topology::NodeId;
 
 use super::Partition;
 use crate::context::Context;
-use crate::frame::Parcel;
+use crate::frame::PeerMessage;
 use crate::placement::registrars;
 
 /// Zones beyond these ask the directory, or each node's share of the news would grow with the cluster.
@@ -12,10 +12,10 @@ const ANNOUNCED_ZONES: usize = 24;
 
 impl Partition {
     /// Lets this zone's registrars pass askers on to the new zone, and forget the partition.
-    pub(super) fn tell_old_registrars(&mut self, heir: NodeId, cx: &mut Context) {
-        if cx.zone_of(heir) != Some(cx.zone) {
+    pub(super) fn tell_old_registrars(&mut self, transferee: NodeId, cx: &mut Context) {
+        if cx.zone_of(transferee) != Some(cx.zone) {
             for node in registrars(&cx.catalog.topology, cx.zone, self.id()) {
-                cx.send(node, Parcel::Register(self.id(), Box::new(self.hint(cx))));
+                cx.send(node, PeerMessage::Register(self.id(), Box::new(self.hint(cx))));
             }
         }
     }
@@ -27,7 +27,7 @@ impl Partition {
         for zone in catalog.topology.zone(cx.zone).neighbours.iter().take(ANNOUNCED_ZONES) {
             let [node, _] = registrars(&catalog.topology, *zone, self.id());
             if cx.peers.is_node_up(node) {
-                cx.send(node, Parcel::Register(self.id(), Box::new(hint.clone())));
+                cx.send(node, PeerMessage::Register(self.id(), Box::new(hint.clone())));
             }
         }
     }
@@ -37,7 +37,7 @@ impl Partition {
         for node in registrars(&cx.catalog.topology, cx.zone, self.id()) {
             // A member knows already.
             if is_due(node) && !members.contains(&cx.peers.member(node)) {
-                cx.send(node, Parcel::Register(self.id(), Box::new(self.hint(cx))));
+                cx.send(node, PeerMessage::Register(self.id(), Box::new(self.hint(cx))));
             }
         }
     }

@@ -9,7 +9,7 @@ use rand::Rng;
 use super::Partition;
 use crate::context::Context;
 use crate::disk::{Key, encode};
-use crate::frame::{Parcel, Scrub, Stretch};
+use crate::frame::{PeerMessage, Scrub, Stretch};
 
 /// What one replica makes of a stretch.
 pub(crate) struct Sum {
@@ -30,7 +30,7 @@ impl Partition {
     }
 
     /// Reads its stored row and head, and returns the pages to read and the bytes read. `None`
-    /// while they are being fetched.
+    /// while they are being read.
     pub(crate) fn scrub_head(&mut self, cx: &mut Context) -> Option<(Vec<PageId>, u64)> {
         if !self.has_head() {
             return Some(Default::default());
@@ -47,7 +47,7 @@ impl Partition {
         Some(cx.intact(read).unwrap_or_default())
     }
 
-    /// Returns the bytes that it read, or `None` while the page is being fetched.
+    /// Returns the bytes that it read, or `None` while the page is being read.
     pub(crate) fn scrub_page(&mut self, page: PageId, cx: &mut Context) -> Option<u64> {
         if !cx.engine.ask(Key::Page(self.id(), page)) {
             return None;
@@ -85,7 +85,7 @@ impl Partition {
         for member in &members {
             if *member != cx.me {
                 let question = Box::new(Scrub::Question(stretch.clone()));
-                cx.send(member.node, Parcel::Scrub(self.id(), question));
+                cx.send(member.node, PeerMessage::Scrub(self.id(), question));
             }
         }
         // The followers of a quiet partition have not heard of its last commit. This tells them,
@@ -123,7 +123,10 @@ impl Partition {
         if (generation, slot) == (self.intents().floor().ballot.generation, self.applied())
             && let Some(Sum { checksum, .. }) = self.sum(&start, cx)
         {
-            cx.send(asker, Parcel::Scrub(self.id(), Box::new(Scrub::Answer { number, checksum })));
+            cx.send(
+                asker,
+                PeerMessage::Scrub(self.id(), Box::new(Scrub::Answer { number, checksum })),
+            );
         }
         true
     }

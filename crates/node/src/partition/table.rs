@@ -81,7 +81,7 @@ impl Partitions {
         self.find(id).or_else(|| {
             let replica = Replica::new(id, floor?.clone(), &mut cx.outbox);
             let index = self.insert(id, |index| Partition::new(index, replica));
-            self[index].absorb(cx);
+            self[index].drain_outbox(cx);
             Some(index)
         })
     }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use edgeward_store::{Changes, Command, Stage, State};
 
 use super::Partition;
-use crate::context::{Context, JobKey};
+use crate::context::{Context, RequestKey};
 use crate::time::ms;
 use crate::{Answer, Failure, Instant, Operation};
 
@@ -20,14 +20,14 @@ pub(crate) const KEEP_CHANGES_MS: u64 = 120_000;
 const MAX_WATCHERS: usize = 16_384;
 
 impl Partition {
-    pub(super) fn add_watcher(&mut self, key: JobKey, cx: &mut Context) {
-        if self.term().watchers.len() >= MAX_WATCHERS {
+    pub(super) fn add_watcher(&mut self, key: RequestKey, cx: &mut Context) {
+        if self.leading().watchers.len() >= MAX_WATCHERS {
             return cx.answer(key, Err(Failure::Overloaded));
         }
-        let Some(job) = cx.jobs.get(key) else { return };
-        let until = cx.now() + WATCH_WAIT.min((job.deadline - cx.now()) * 3 / 4);
+        let Some(pending) = cx.requests.get(key) else { return };
+        let until = cx.now() + WATCH_WAIT.min((pending.deadline - cx.now()) * 3 / 4);
         if !self.answer_watcher(key, false, cx) {
-            self.term().watchers.push((until, key));
+            self.leading().watchers.push((until, key));
             self.wake(until, cx);
         }
         self.keep_changes(cx);
@@ -35,17 +35,17 @@ impl Partition {
 
     /// Called after slots were applied.
     pub(super) fn note_applied(&mut self, cx: &mut Context) {
-        let Some(term) = &mut self.term else { return };
-        term.note_progress();
-        term.has_news = true;
-        if !term.watchers.is_empty() {
+        let Some(leading) = &mut self.leading else { return };
+        leading.note_progress();
+        leading.has_news = true;
+        if !leading.watchers.is_empty() {
             self.attend_watchers(Instant(0), cx);
         }
         self.note_expiry(cx);
     }
 
-    pub(super) fn tend_watchers(&mut self, cx: &mut Context) {
-        let first = |partition: &mut Self| partition.term().watchers.iter().map(|it| it.0).min();
+    pub(super) fn on_watch_timer(&mut self, cx: &mut Context) {
+        let first = |partition: &mut Self| partition.leading().watchers.iter().map(|it| it.0).min();
         if first(self).is_some_and(|until| until <= cx.now()) {
             self.attend_watchers(cx.now(), cx);
         }
@@ -60,10 +60,10 @@ impl Partition {
         else {
             return;
         };
-        self.term().tenure.stage = stage;
+        self.leading().generation.stage = stage;
         let expiry = if is_deleted && expiry.is_none() { self.note_deleted(cx) } else { expiry };
         let expiry = expiry.into_iter().chain(self.large_results_expiry_ms(cx)).min();
-        self.term().expiry_ms = expiry.unwrap_or(u64::MAX);
+        self.leading().expiry_ms = expiry.unwrap_or(u64::MAX);
         if let Some(expiry_ms) = expiry {
             // Looked at again within a minute, in case the clocks are set meanwhile.
             let wait = ms(expiry_ms.saturating_sub(cx.agreed_ms()).min(60_000));
@@ -72,8 +72,8 @@ impl Partition {
     }
 
     /// Expiry goes through the log, so that replicas agree on it whatever their clocks say.
-    pub(super) fn tend_expiry(&mut self, cx: &mut Context) {
-        let (expiry_ms, now_ms) = (self.term().expiry_ms, cx.agreed_ms());
+    pub(super) fn on_expiry_timer(&mut self, cx: &mut Context) {
+        let (expiry_ms, now_ms) = (self.leading().expiry_ms, cx.agreed_ms());
         if expiry_ms > now_ms {
             if expiry_ms != u64::MAX {
                 self.wake(cx.now() + ms((expiry_ms - now_ms).min(60_000)), cx);
@@ -91,15 +91,15 @@ impl Partition {
 
     /// Answers those that have news, and those whose wait ended by `now`.
     pub(super) fn attend_watchers(&mut self, now: Instant, cx: &mut Context) {
-        let mut watchers = std::mem::take(&mut self.term().watchers);
+        let mut watchers = std::mem::take(&mut self.leading().watchers);
         watchers.retain(|(until, key)| !self.answer_watcher(*key, *until <= now, cx));
-        self.term().watchers = watchers;
+        self.leading().watchers = watchers;
         self.keep_changes(cx);
     }
 
-    /// Returns whether the job is done with.
-    fn answer_watcher(&mut self, key: JobKey, even_if_empty: bool, cx: &mut Context) -> bool {
-        let operation = cx.jobs.get(key).map(|job| job.request.operation.clone());
+    /// Returns whether the request is done with.
+    fn answer_watcher(&mut self, key: RequestKey, even_if_empty: bool, cx: &mut Context) -> bool {
+        let operation = cx.requests.get(key).map(|pending| pending.request.operation.clone());
         let Some(Operation::Changes { after, prefix }) = operation else { return true };
         if !self.leader().is_current() || !self.is_ready_for_watchers(cx) {
             return false;

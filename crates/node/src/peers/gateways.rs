@@ -10,7 +10,7 @@ use edgeward_topology::{NodeId, Topology, Zone};
 use super::Peers;
 use super::peer::Peer;
 use crate::Instant;
-use crate::frame::{Health, Lane, Pace, Parcel};
+use crate::frame::{Health, Lane, Pace, PeerMessage};
 
 /// A zone's loss sends its load to its neighbours all at once, which is too much for one exit.
 const NEAR_ZONES: usize = 2;
@@ -64,8 +64,8 @@ impl Peers {
     }
 
     /// Takes a relayed frame for a node of another zone one step on, as an exit.
-    pub(crate) fn pass_out(&mut self, to: NodeId, lane: Lane, parcel: Parcel) {
-        self.send(self.way_to(to).map_or(to, |way| way.gateway), lane, parcel);
+    pub(crate) fn pass_out(&mut self, to: NodeId, lane: Lane, message: PeerMessage) {
+        self.send(self.way_to(to).map_or(to, |way| way.gateway), lane, message);
     }
 
     /// Who is to relay frames for a node to which there is no connection.

@@ -9,7 +9,7 @@ use edgeward_topology::NodeId;
 
 use super::Peers;
 use super::peer::Peer;
-use crate::frame::{Frame, Header, Lane, Parcel};
+use crate::frame::{Frame, Header, Lane, PeerMessage};
 use crate::time::ms;
 use crate::{Instant, Totals};
 
@@ -40,7 +40,7 @@ impl Peers {
             if peer.queued && !must_wait {
                 seal(peer, header, now, |lane, frame| {
                     totals.frames += 1;
-                    totals.beats += u64::from(frame.is_beat());
+                    totals.heartbeats += u64::from(frame.is_heartbeat());
                     self.frames.push_back((node, lane, frame));
                 });
             }
@@ -67,18 +67,18 @@ impl Peers {
     fn relay(&mut self, to: NodeId, relay: NodeId, header: Header, now: Instant) {
         let peer = self.table[to.index()].as_mut().expect("queued");
         let must_knock = peer.deserves_connection(now) && now >= peer.knock_at;
-        let mut parcels = Vec::new();
+        let mut messages = Vec::new();
         seal(peer, header, now, |lane, frame| {
             let mut bytes = Vec::new();
             frame.encode(&mut bytes);
-            parcels.push((lane, Parcel::Relay { to, lane, frame: bytes.into() }));
+            messages.push((lane, PeerMessage::Relay { to, lane, frame: bytes.into() }));
         });
         if must_knock {
             peer.knock_at = now + KNOCK_EVERY;
             // At once: if it waited for its turn, it would be relayed like the rest.
             seal(peer, header, now, |lane, frame| self.frames.push_back((to, lane, frame)));
         }
-        parcels.into_iter().for_each(|(lane, parcel)| self.send(relay, lane, parcel));
+        messages.into_iter().for_each(|(lane, message)| self.send(relay, lane, message));
     }
 }
 
@@ -98,22 +98,22 @@ fn seal(peer: &mut Peer, header: Header, now: Instant, mut emit: impl FnMut(Lane
         // The next turn will most likely have about as many, unless it is a stranger.
         let queue = &mut peer.queues[lane as usize];
         let room = if peer.in_touch { queue.len().min(1024) } else { 0 };
-        let mut parcels = std::mem::replace(queue, Vec::with_capacity(room));
+        let mut messages = std::mem::replace(queue, Vec::with_capacity(room));
         let mut is_owed = lane == Lane::Commit;
-        while std::mem::take(&mut is_owed) || !parcels.is_empty() {
-            let rest = parcels.split_off(fitting(&parcels));
-            emit(lane, Frame { header: peer.address(header, lane, now), parcels });
-            parcels = rest;
+        while std::mem::take(&mut is_owed) || !messages.is_empty() {
+            let rest = messages.split_off(fitting(&messages));
+            emit(lane, Frame { header: peer.address(header, lane, now), messages });
+            messages = rest;
         }
     }
 }
 
-/// How many of the parcels go in the next frame.
-fn fitting(parcels: &[Parcel]) -> usize {
+/// How many of the messages go in the next frame.
+fn fitting(messages: &[PeerMessage]) -> usize {
     let mut bytes = 0;
-    let is_last = |parcel: &Parcel| {
-        bytes += parcel.size();
+    let is_last = |message: &PeerMessage| {
+        bytes += message.size();
         bytes >= FRAME_BYTES
     };
-    parcels.iter().position(is_last).map_or(parcels.len(), |last| last + 1)
+    messages.iter().position(is_last).map_or(messages.len(), |last| last + 1)
 }

@@ -5,13 +5,13 @@ use std::time::Duration;
 use edgeward_paxos::Member;
 use edgeward_topology::ZoneId;
 
-use super::{Arrival, Route, Slack};
+use super::{Arrival, Route, TimeoutMargin};
 use crate::Instant;
-use crate::frame::{Header, Health, Lane, Load, Pace, Parcel};
+use crate::frame::{Header, Health, Lane, Load, Pace, PeerMessage};
 use crate::time::ms;
 
-/// How often a beat is sent on an idle link, and how long a silence means death. A little under a
-/// whole number of ticks, so that a tick that comes early does not skip a beat.
+/// How often a heartbeat is sent on an idle link, and how long a silence means death. A little
+/// under a whole number of ticks, so that a tick that comes early does not skip a heartbeat.
 const NEAR: (Duration, Duration) = (ms(35), ms(125));
 const FAR: (Duration, Duration) = (ms(75), ms(260));
 const SLOW: (Duration, Duration) = (ms(990), ms(3500));
@@ -20,13 +20,13 @@ const CONNECTING: Duration = ms(500);
 /// A move between zones has its old and new members watch each other for a second or two. That is
 /// not worth connections, which would outlive it by minutes.
 const PASSING: Duration = ms(4000);
-/// Beats are spaced further by one part in this many of their receiver's slack. They are much of the
-/// work of a starved machine.
-const SLACK_PER_SPACING: u32 = 4;
-const LIVES_KEPT: usize = 8;
+/// Heartbeats are spaced further by one part in this many of their receiver's timeout margin. They
+/// are much of the work of a starved machine.
+const MARGIN_PER_SPACING: u32 = 4;
+const RUNS_KEPT: usize = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Verdict {
+pub(super) enum Liveness {
     /// Not watched, or not for long enough.
     Unknown,
     Up,
@@ -34,7 +34,7 @@ pub(super) enum Verdict {
 }
 
 pub(super) struct Peer {
-    /// With the disk that the roster gives it. Frames from any other are ignored.
+    /// With the disk that the incarnation records give it. Frames from any other are ignored.
     pub(super) member: Member,
     pub(super) boot: u32,
     pub(super) health: Health,
@@ -45,14 +45,14 @@ pub(super) struct Peer {
     /// Whether it is in this node's zone.
     pub(super) near: bool,
     pub(super) removed: bool,
-    /// The checksum of its roster, and of the last that we took in whole.
-    pub(super) roster: u32,
-    pub(super) roster_known: u32,
-    pub(super) tell_roster_at: Instant,
+    /// The checksum of its incarnation records, and of the last that we took in whole.
+    pub(super) incarnations_checksum: u32,
+    pub(super) incarnations_known: u32,
+    pub(super) tell_incarnations_at: Instant,
 
-    pub(super) verdict: Verdict,
-    pub(super) verdict_since: Instant,
-    /// Whether the verdict is up, and was down before.
+    pub(super) liveness: Liveness,
+    pub(super) liveness_since: Instant,
+    /// Whether it is up, and was down before.
     pub(super) returned: bool,
     /// Whether it is down after having been up, or for its silence.
     has_failed: bool,
@@ -63,10 +63,10 @@ pub(super) struct Peer {
     /// When a watch was last asked for.
     watched_at: Instant,
     silent: bool,
-    pub(super) slack: Slack,
-    /// The slack that we last told it of, and that it last told us of.
-    slack_given: Duration,
-    slack_received: Duration,
+    pub(super) margin: TimeoutMargin,
+    /// The timeout margin that we last told it of, and that it last told us of.
+    margin_given: Duration,
+    margin_received: Duration,
 
     /// How closely we watch it, and the most asked for in this sweep and the last.
     pub(super) wanted: Pace,
@@ -81,17 +81,17 @@ pub(super) struct Peer {
     /// Whether others' frames are queued for it, which must not be wrapped a second time.
     pub(super) carries_relays: bool,
 
-    pub(super) life: u32,
+    pub(super) run_id: u32,
     /// The highest sequence number heard, and a bit for each of the 64 up to it.
     heard: (u64, u64),
-    /// The same for its last few other lives, whose frames may still be on their way.
+    /// The same for its last few other runs, whose frames may still be on their way.
     heard_before: Vec<(u32, (u64, u64))>,
     sent: u64,
     pub(super) sent_at: Instant,
     pub(super) queued: bool,
     /// Whether all that is queued is in no hurry.
     pub(super) can_wait: bool,
-    pub(super) queues: [Vec<Parcel>; 2],
+    pub(super) queues: [Vec<PeerMessage>; 2],
 }
 
 impl Peer {
@@ -106,11 +106,11 @@ impl Peer {
             zone: ZoneId::default(),
             near: false,
             removed: false,
-            roster: 0,
-            roster_known: 0,
-            tell_roster_at: Instant(0),
-            verdict: Verdict::Unknown,
-            verdict_since: Instant(0),
+            incarnations_checksum: 0,
+            incarnations_known: 0,
+            tell_incarnations_at: Instant(0),
+            liveness: Liveness::Unknown,
+            liveness_since: Instant(0),
             returned: false,
             has_failed: false,
             heard_at: None,
@@ -118,9 +118,9 @@ impl Peer {
             watched_since: Instant(0),
             watched_at: Instant(0),
             silent: false,
-            slack: Slack::default(),
-            slack_given: Duration::ZERO,
-            slack_received: Duration::ZERO,
+            margin: TimeoutMargin::default(),
+            margin_given: Duration::ZERO,
+            margin_received: Duration::ZERO,
             wanted: Pace::None,
             wanted_lately: [Pace::None; 2],
             asked: Pace::None,
@@ -128,7 +128,7 @@ impl Peer {
             heard_directly_at: None,
             knock_at: Instant(0),
             carries_relays: false,
-            life: 0,
+            run_id: 0,
             heard: (0, 0),
             heard_before: Vec::new(),
             sent: 0,
@@ -143,14 +143,14 @@ impl Peer {
         self.heard_at.is_some()
     }
 
-    /// Its own slack or this node's, since what starves one often starves the other.
-    pub(super) fn slack(&self, own: Slack, now: Instant) -> Duration {
-        self.slack.max(own).left(now)
+    /// Its own timeout margin or this node's, since what starves one often starves the other.
+    pub(super) fn timeout_margin(&self, own: TimeoutMargin, now: Instant) -> Duration {
+        self.margin.max(own).left(now)
     }
 
-    pub(super) fn was_just_heard(&self, now: Instant, own: Slack) -> bool {
-        let timeout = self.timing(Pace::Fast).1 + self.slack(own, now);
-        self.verdict == Verdict::Up && self.heard_at.is_some_and(|at| now - at < timeout * 2 / 3)
+    pub(super) fn was_just_heard(&self, now: Instant, own: TimeoutMargin) -> bool {
+        let timeout = self.timing(Pace::Fast).1 + self.timeout_margin(own, now);
+        self.liveness == Liveness::Up && self.heard_at.is_some_and(|at| now - at < timeout * 2 / 3)
     }
 
     /// Whether it is watched for more than a passing reason, or may only have lost its gateway.
@@ -158,7 +158,7 @@ impl Peer {
         // A watch lingers on a quiet node, so its age counts only up to its last use.
         let used_at = if self.queues.iter().all(Vec::is_empty) { self.watched_at } else { now };
         self.wanted != Pace::None
-            && (used_at - self.watched_since >= PASSING || self.verdict == Verdict::Down)
+            && (used_at - self.watched_since >= PASSING || self.liveness == Liveness::Down)
     }
 
     pub(super) fn deaf_to_it(&self) -> bool {
@@ -171,8 +171,8 @@ impl Peer {
         if pace <= self.wanted {
             return false;
         }
-        let connecting = if self.verdict == Verdict::Up { Duration::ZERO } else { CONNECTING };
-        let trips = if self.verdict == Verdict::Up { 1 } else { 4 };
+        let connecting = if self.liveness == Liveness::Up { Duration::ZERO } else { CONNECTING };
+        let trips = if self.liveness == Liveness::Up { 1 } else { 4 };
         self.excused_until = now + connecting + self.round_trip * trips;
         if self.wanted == Pace::None {
             self.watched_since = now;
@@ -184,11 +184,11 @@ impl Peer {
     pub(super) fn relax(&mut self) {
         let [this_sweep, last_sweep] = self.wanted_lately;
         // Forgotten, a dead peer would count as up, and be chosen again and again.
-        let least = if self.verdict == Verdict::Down { Pace::Slow } else { Pace::None };
+        let least = if self.liveness == Liveness::Down { Pace::Slow } else { Pace::None };
         self.wanted = if self.removed { Pace::None } else { this_sweep.max(last_sweep).max(least) };
         self.wanted_lately = [Pace::None, this_sweep];
         if self.wanted == Pace::None {
-            (self.verdict, self.silent) = (Verdict::Unknown, false);
+            (self.liveness, self.silent) = (Liveness::Unknown, false);
         }
     }
 
@@ -200,7 +200,7 @@ impl Peer {
     /// What was heard from the old disk says nothing of the new one.
     pub(super) fn change_disk(&mut self, member: Member) {
         if std::mem::replace(&mut self.member, member) != member {
-            self.remember_life();
+            self.remember_run();
             (self.heard_at, self.in_doubt) = (None, false);
         }
     }
@@ -209,14 +209,14 @@ impl Peer {
         if self.removed || header.from != self.member {
             return Arrival::Ignored;
         }
-        if !self.was_heard() || header.life != self.life {
+        if !self.was_heard() || header.run_id != self.run_id {
             // A higher boot count proves a restart. Otherwise there is no telling a late frame from
             // a new process, so the one that is speaking keeps the name until it falls silent.
             let restarted = header.position.boot > self.boot;
             if !restarted && self.heard_at.is_some_and(|at| now - at < NEAR.1) {
                 return Arrival::Ignored;
             }
-            self.change_life(header.life);
+            self.change_run(header.run_id);
             (self.boot, self.asked) = (header.position.boot, Pace::None);
         }
         self.note_delay(header, now);
@@ -228,53 +228,54 @@ impl Peer {
         if is_newest {
             (self.boot, self.health, self.load) =
                 (header.position.boot, header.health, header.load);
-            (self.asked, self.silent, self.roster) = (header.wants, false, header.roster);
-            (self.slack_received, self.in_doubt) = (ms(header.slack_ms.into()), header.in_doubt);
+            (self.asked, self.silent, self.incarnations_checksum) =
+                (header.wants, false, header.incarnations_checksum);
+            (self.margin_received, self.in_doubt) = (ms(header.margin_ms.into()), header.in_doubt);
             // A link that works only one way is of no use. A peer that does not watch us cannot
             // know that it is deaf, but we can, once we have been calling to it for long enough.
-            let is_overdue = self.verdict == Verdict::Down || now - self.watched_since > SLOW.1;
+            let is_overdue = self.liveness == Liveness::Down || now - self.watched_since > SLOW.1;
             let is_deaf = header.deaf || is_overdue && !header.hears;
             let is_up = header.health != Health::Unwell && !is_deaf;
             if self.wanted != Pace::None {
-                self.pronounce(if is_up { Verdict::Up } else { Verdict::Down }, now);
+                self.pronounce(if is_up { Liveness::Up } else { Liveness::Down }, now);
             }
         }
         self.note_sequence(header.sequence)
     }
 
     /// Returns whether it has just been found to be down.
-    pub(super) fn judge(&mut self, now: Instant, own: Slack) -> bool {
-        let (last, slack) = (self.heard_at.unwrap_or_default(), self.slack(own, now));
-        if now - last > SLOW.1 + slack {
+    pub(super) fn judge(&mut self, now: Instant, own: TimeoutMargin) -> bool {
+        let (last, margin) = (self.heard_at.unwrap_or_default(), self.timeout_margin(own, now));
+        if now - last > SLOW.1 + margin {
             self.asked = Pace::None;
         }
         let silence = now - last.max(self.excused_until);
-        if self.wanted == Pace::None || silence <= self.timing(self.wanted).1 + slack {
+        if self.wanted == Pace::None || silence <= self.timing(self.wanted).1 + margin {
             return false;
         }
         (self.silent, self.has_failed) = (true, true);
-        self.pronounce(Verdict::Down, now)
+        self.pronounce(Liveness::Down, now)
     }
 
     /// When it will be found to be down, unless it is heard first.
-    pub(super) fn verdict_due(&self, now: Instant, own: Slack) -> Option<Instant> {
-        let last = self.heard_at.filter(|_| self.verdict == Verdict::Up)?.max(self.excused_until);
-        Some(last + self.timing(self.wanted).1 + self.slack(own, now) + ms(1))
+    pub(super) fn liveness_deadline(&self, now: Instant, own: TimeoutMargin) -> Option<Instant> {
+        let last = self.heard_at.filter(|_| self.liveness == Liveness::Up)?.max(self.excused_until);
+        Some(last + self.timing(self.wanted).1 + self.timeout_margin(own, now) + ms(1))
     }
 
-    pub(super) fn is_beat_due(&self, now: Instant) -> bool {
+    pub(super) fn is_heartbeat_due(&self, now: Instant) -> bool {
         // Asking to be told often takes only a rare reminder, unless there has been no answer.
-        let reminder = match (self.wanted, self.verdict) {
-            (Pace::Fast, Verdict::Unknown | Verdict::Down) => Pace::Fast,
+        let reminder = match (self.wanted, self.liveness) {
+            (Pace::Fast, Liveness::Unknown | Liveness::Down) => Pace::Fast,
             (wanted, _) => wanted.min(Pace::Slow),
         };
         let pace = self.asked.max(reminder);
-        pace != Pace::None && now - self.sent_at >= self.spacing(pace, self.slack_received)
+        pace != Pace::None && now - self.sent_at >= self.spacing(pace, self.margin_received)
     }
 
     /// Fills in the header's fields that are about this peer.
     pub(super) fn address(&mut self, header: Header, lane: Lane, now: Instant) -> Header {
-        self.slack_given = self.slack.left(now);
+        self.margin_given = self.margin.left(now);
         let sequence = match lane {
             Lane::Bulk => 0,
             Lane::Commit => {
@@ -282,24 +283,25 @@ impl Peer {
                 self.sent
             }
         };
-        let hears = self.heard_at.is_some_and(|at| now - at < SLOW.1 + self.slack_given);
-        let (wants, slack_ms) = (self.wanted, self.slack_given.as_millis() as u16);
-        Header { sequence, wants, slack_ms, deaf: self.silent, hears, ..header }
+        let hears = self.heard_at.is_some_and(|at| now - at < SLOW.1 + self.margin_given);
+        let (wants, margin_ms) = (self.wanted, self.margin_given.as_millis() as u16);
+        Header { sequence, wants, margin_ms, deaf: self.silent, hears, ..header }
     }
 
-    /// Real failures must add no slack. So a restart does not count, nor the part of a silence that
-    /// lost frames explain: behind a cut link a peer goes on sending at its usual pace.
+    /// Real failures must add no timeout margin. So a restart does not count, nor the part of a
+    /// silence that lost frames explain: behind a cut link a peer goes on sending at its usual
+    /// pace.
     fn note_delay(&mut self, header: &Header, now: Instant) {
         let is_next = self.heard.0 > 0 && header.sequence > self.heard.0;
         if let Some(last) = self.heard_at.filter(|_| is_next && self.wanted == Pace::Fast) {
             let missing = (header.sequence - self.heard.0 - 1).min(u16::MAX.into()) as u32;
-            let explained = self.spacing(Pace::Fast, self.slack_given) * (1 + 2 * missing);
-            self.slack.note_delay(now - (last.max(self.excused_until) + explained), now);
+            let explained = self.spacing(Pace::Fast, self.margin_given) * (1 + 2 * missing);
+            self.margin.note_delay(now - (last.max(self.excused_until) + explained), now);
         }
     }
 
-    fn spacing(&self, pace: Pace, slack: Duration) -> Duration {
-        self.timing(pace).0 + slack / SLACK_PER_SPACING
+    fn spacing(&self, pace: Pace, margin: Duration) -> Duration {
+        self.timing(pace).0 + margin / MARGIN_PER_SPACING
     }
 
     fn timing(&self, pace: Pace) -> (Duration, Duration) {
@@ -310,27 +312,27 @@ impl Peer {
         }
     }
 
-    fn pronounce(&mut self, verdict: Verdict, now: Instant) -> bool {
-        let is_news = verdict != self.verdict;
+    fn pronounce(&mut self, liveness: Liveness, now: Instant) -> bool {
+        let is_news = liveness != self.liveness;
         if is_news {
             // One that is first met while it starts has not failed, as far as we know.
-            self.returned = self.verdict == Verdict::Down && self.has_failed;
-            self.has_failed = self.verdict == Verdict::Up || self.silent;
-            (self.verdict, self.verdict_since) = (verdict, now);
+            self.returned = self.liveness == Liveness::Down && self.has_failed;
+            self.has_failed = self.liveness == Liveness::Up || self.silent;
+            (self.liveness, self.liveness_since) = (liveness, now);
         }
         is_news
     }
 
-    fn change_life(&mut self, life: u32) {
-        let known = self.heard_before.extract_if(.., |(other, _)| *other == life).next();
-        self.remember_life();
-        (self.life, self.heard) = known.unwrap_or((life, (0, 0)));
+    fn change_run(&mut self, run_id: u32) {
+        let known = self.heard_before.extract_if(.., |(other, _)| *other == run_id).next();
+        self.remember_run();
+        (self.run_id, self.heard) = known.unwrap_or((run_id, (0, 0)));
     }
 
-    fn remember_life(&mut self) {
+    fn remember_run(&mut self) {
         if self.was_heard() {
-            self.heard_before.insert(0, (self.life, self.heard));
-            self.heard_before.truncate(LIVES_KEPT);
+            self.heard_before.insert(0, (self.run_id, self.heard));
+            self.heard_before.truncate(RUNS_KEPT);
         }
     }
 

@@ -1,4 +1,4 @@
-//! Chooses configurations and heirs, keeping as many of the present members as it can.
+//! Chooses configurations and transferees, keeping as many of the present members as it can.
 
 use std::borrow::Cow;
 use std::time::Duration;
@@ -6,7 +6,7 @@ use std::time::Duration;
 use edgeward_paxos::{Configuration, Member, PartitionId, Reach, is_majority};
 use edgeward_topology::{NodeId, SiteId, Topology, ZoneId};
 
-use super::teams::preference;
+use super::copysets::preference;
 use crate::context::Context;
 use crate::time::ms;
 use crate::{Failure, Keyspace, Phase};
@@ -21,7 +21,7 @@ pub(crate) struct Placer<'a> {
     id: PartitionId,
     keyspace: Cow<'a, Keyspace>,
     current: Option<&'a Configuration>,
-    /// Whether the present members come before those of the heir's team.
+    /// Whether the present members come before those of the transferee's copyset.
     keeps_members: bool,
 }
 
@@ -38,12 +38,12 @@ impl<'a> Placer<'a> {
     }
 
     /// Makes it choose members as for a new partition, whatever must then be copied.
-    pub(crate) fn by_teams(self) -> Self {
+    pub(crate) fn by_copysets(self) -> Self {
         Self { keeps_members: false, ..self }
     }
 
     /// The node that should lead at `site`: a member if there is one, so that nothing is copied.
-    pub(crate) fn heir_at(&self, site: SiteId) -> Result<NodeId, Failure> {
+    pub(crate) fn transferee_at(&self, site: SiteId) -> Result<NodeId, Failure> {
         let site = self.topology.site(site);
         let tolerance = self.keyspace.tolerance;
         if !self.allows(site.zone) {
@@ -54,24 +54,25 @@ impl<'a> Placer<'a> {
         let holds = self.topology.check_holds(tolerance, |zone| self.keyspace.allows(zone));
         holds.map_err(|error| Failure::CannotPlace(error.to_string()))?;
         let usable = self.rotated(&site.nodes).filter(|node| self.is_usable(*node));
-        let heir = usable.min_by_key(|node| (is_full(*node, self.cx), !self.holds_data(*node)));
-        heir.filter(|_| !self.cx.is_dark(site.zone)).ok_or_else(|| {
+        let transferee =
+            usable.min_by_key(|node| (is_full(*node, self.cx), !self.holds_data(*node)));
+        transferee.filter(|_| !self.cx.is_dark(site.zone)).ok_or_else(|| {
             Failure::NotPlaced(format!("no node at {} is up and takes partitions", site.name))
         })
     }
 
     /// The node that should lead as near to `site` as the keyspace and the failures allow.
-    pub(crate) fn heir_near(&self, site: SiteId) -> Result<NodeId, Failure> {
+    pub(crate) fn transferee_near(&self, site: SiteId) -> Result<NodeId, Failure> {
         let home = self.topology.zone(self.topology.site(site).zone);
         let zones = [&home.id].into_iter().chain(&home.neighbours);
         let sites = zones.flat_map(|zone| self.rotated(&self.topology.zone(*zone).sites));
-        let mut best = self.heir_at(site);
+        let mut best = self.transferee_at(site);
         for site in sites {
             // The refusal is final only if it is for every site: one that is down may come back.
             match best {
                 Ok(_) => break,
-                Err(Failure::CannotPlace(_)) => best = self.heir_at(site),
-                Err(_) => best = self.heir_at(site).or(best),
+                Err(Failure::CannotPlace(_)) => best = self.transferee_at(site),
+                Err(_) => best = self.transferee_at(site).or(best),
             }
         }
         best
@@ -89,10 +90,10 @@ impl<'a> Placer<'a> {
         let members =
             successors(self.current?, self.id, Some(self.cx.me)).map(|member| member.node);
         let mut near = members.filter(|node| self.cx.zone_of(*node) == Some(self.cx.zone));
-        // A node that is only restarting stays a member, and has no time for a copy.
+        // A node that is only restarting stays a member, and has no time for a snapshot.
         let member = near.find(|node| self.holds_data(*node) && self.is_usable(*node));
         let member = member.filter(|_| self.cx.phase == Phase::Leaving);
-        member.or_else(|| self.heir_near(self.cx.site).ok())
+        member.or_else(|| self.transferee_near(self.cx.site).ok())
     }
 
     /// A quick test that is true whenever `configure` might find something better.
@@ -116,11 +117,13 @@ impl<'a> Placer<'a> {
             || current.groups().skip(1).zip(nearest).any(is_too_far)
     }
 
-    /// The best configuration for `heir` to lead: its own zone, and the nearest that are alive.
-    pub(crate) fn configure(&self, heir: NodeId) -> Option<Configuration> {
+    /// The best configuration for `transferee` to lead: its own zone, and the nearest
+    /// that are alive.
+    pub(crate) fn configure(&self, transferee: NodeId) -> Option<Configuration> {
         let tolerance = self.keyspace.tolerance;
-        let home = self.topology.zone(self.topology.node(heir)?.zone);
-        let mut groups = vec![self.group(home.id, heir).filter(|group| self.is_alive(group))?];
+        let home = self.topology.zone(self.topology.node(transferee)?.zone);
+        let mut groups =
+            vec![self.group(home.id, transferee).filter(|group| self.is_alive(group))?];
         let mut zones: Vec<_> =
             home.neighbours.iter().copied().filter(|it| self.allows(*it)).collect();
         // Between zones equally far, the order stays as it is, or they would swap for ever.
@@ -130,7 +133,7 @@ impl<'a> Placer<'a> {
             if groups.len() == tolerance.groups() {
                 break;
             }
-            let Some(group) = self.group(zone, heir) else { continue };
+            let Some(group) = self.group(zone, transferee) else { continue };
             let is_witness = groups.len() >= tolerance.data_groups();
             let is_only_away = is_witness && self.is_current(&group);
             let is_alive = self.is_alive(&group) && !self.cx.is_dark(zone);
@@ -167,14 +170,14 @@ impl<'a> Placer<'a> {
         current.groups().map(mend).collect::<Option<_>>().map(Configuration::new)
     }
 
-    fn group(&self, zone: ZoneId, heir: NodeId) -> Option<Vec<Member>> {
+    fn group(&self, zone: ZoneId, transferee: NodeId) -> Option<Vec<Member>> {
         let (peers, size) = (&self.cx.peers, self.keyspace.tolerance.group_size());
         let in_zone = |node| self.cx.zone_of(node) == Some(zone);
         let members = self.current.iter().flat_map(|current| current.members());
         let mut present: Vec<_> = members.copied().filter(|it| in_zone(it.node)).collect();
         present.sort_by_key(|member| (!peers.is_up(*member), *member != self.cx.me));
         let kept = || present.iter().copied().filter(|member| self.may_keep(*member));
-        let order = preference(self.topology, heir, zone, size);
+        let order = preference(self.topology, transferee, zone, size);
         let all = || order.iter().map(|node| peers.member(*node));
         let is_new_and_settled = |member: &Member| {
             self.is_usable(member.node)
@@ -186,7 +189,8 @@ impl<'a> Placer<'a> {
         let silent = present.iter().copied().filter(|member| peers.reach(*member) != Reach::Gone);
         let silent = silent.chain(all()).filter(|member| self.topology.is_active(member.node));
 
-        let mut group: Vec<_> = in_zone(heir).then(|| peers.member(heir)).into_iter().collect();
+        let mut group: Vec<_> =
+            in_zone(transferee).then(|| peers.member(transferee)).into_iter().collect();
         let first_choices = usable().map(|member| (member, true));
         let last_resorts = usable().chain(silent).map(|member| (member, false));
         for (member, needs_own_site) in first_choices.chain(last_resorts) {
@@ -206,7 +210,7 @@ impl<'a> Placer<'a> {
             && self.topology.zone_holds(zone, self.keyspace.tolerance)
     }
 
-    /// A short outage must not set off a copy.
+    /// A short outage must not set off a snapshot.
     fn may_keep(&self, member: Member) -> bool {
         self.topology.is_active(member.node) && !is_lost(member, self.cx)
     }
@@ -309,14 +313,14 @@ pub(crate) fn regroup(
         groups[..current.tolerance().data_groups()].iter().all(|group| is_alive(group));
     let renew = |member: &Member| {
         let is_active = || cx.catalog.topology.is_active(member.node);
-        let is_renewed = cx.peers.roster.has_replaced(*member) && is_active();
+        let is_renewed = cx.peers.incarnations.has_replaced(*member) && is_active();
         if is_renewed { cx.peers.member(member.node) } else { *member }
     };
     let groups = groups.into_iter().map(|group| group.iter().map(renew).collect());
     can_commit.then(|| Configuration::new(groups.collect()))
 }
 
-/// The data members in the order in which they stand. It differs between partitions, so that a
+/// The data members in the order in which they campaign. It differs between partitions, so that a
 /// dead node's load is shared, and the last leader comes last.
 pub(crate) fn successors(
     configuration: &Configuration,

@@ -3,7 +3,7 @@
 use edgeward_paxos::PartitionId;
 use edgeward_topology::{NodeId, Topology, ZoneId};
 
-use crate::charter::NOBODY;
+use crate::descriptor::NOBODY;
 
 /// The two nodes of a zone that know whether a partition is led there, on different sites if it
 /// has more than one.

@@ -4,18 +4,18 @@
 //! members have elected a leader, the leader **confirms** the creation by publishing a floor of its
 //! own, and until it knows that this was done it proposes nothing and answers nothing.
 //!
-//! So while the entry is still a first floor, its generation has no past, whatever has become of its
-//! disks. Anybody may then make the entry a vacancy. The directory's log puts that write and the
-//! confirmation in order, and the later of the two fails.
+//! So while the entry is still a first floor, its generation has no past, whatever has become of
+//! its disks. Anybody may then make the entry a directory tombstone. The directory's log puts that
+//! write and the confirmation in order, and the later of the two fails.
 
 use edgeward_paxos::{Ballot, PartitionId};
 use edgeward_store::{Compare, Test};
 
 use super::directory::{self, Entry};
-use super::vacancy;
+use super::directory_tombstone;
 use crate::Event;
-use crate::charter::{Charter, is_vacant};
-use crate::context::{Context, Errand};
+use crate::context::{Context, DirectoryRequest};
+use crate::descriptor::{Descriptor, is_directory_tombstone};
 use crate::partition::Partitions;
 
 /// A creation has this long to be confirmed. Taking it back sooner would be as safe, but on a slow
@@ -27,22 +27,22 @@ pub(super) fn is_overdue(entry: &Entry, cx: &Context) -> bool {
     entry.created_ms.is_some_and(|created| created.abs_diff(cx.agreed_ms()) > CONFIRM_WITHIN_MS)
 }
 
-/// Puts the vacancy that it returns, unless the creation has been confirmed meanwhile.
-pub(super) fn cancel(errand: Errand, entry: &Entry, cx: &mut Context) -> Entry {
-    let (ballot, charter) = (entry.floor.ballot, Charter::of(&entry.floor));
+/// Puts the directory tombstone that it returns, unless the creation has been confirmed meanwhile.
+pub(super) fn cancel(kind: DirectoryRequest, entry: &Entry, cx: &mut Context) -> Entry {
+    let (ballot, descriptor) = (entry.floor.ballot, Descriptor::of(&entry.floor));
     assert_eq!(ballot.round, 0, "only a first floor can be taken back");
-    let mut vacancy = vacancy::after(ballot, &charter);
-    vacancy.floor.leftovers = entry.floor.configuration.members().into();
+    let mut tombstone = directory_tombstone::after(ballot, &descriptor);
+    tombstone.floor.leftovers = entry.floor.configuration.members().into();
     let is_unconfirmed =
         Test::Value(Compare::Less, directory::sortable(Ballot { round: 1, ..ballot }).into());
-    let address = charter.address();
-    let body = directory::put_if(&address, Some(is_unconfirmed), &vacancy);
-    directory::write(errand, &address, body, cx);
-    vacancy
+    let address = descriptor.address();
+    let body = directory::put_if(&address, Some(is_unconfirmed), &tombstone);
+    directory::write(kind, &address, body, cx);
+    tombstone
 }
 
-/// If the entry is the vacancy of a cancelled creation, and that is news, tells its members. They
-/// may have no leader to do so, and a witness would never ask.
+/// If the entry is the directory tombstone of a cancelled creation, and that is news, tells its
+/// members. They may have no leader to do so, and a witness would never ask.
 pub(super) fn tell_members(
     id: PartitionId,
     Entry { floor, .. }: &Entry,
@@ -50,7 +50,9 @@ pub(super) fn tell_members(
     cx: &mut Context,
 ) {
     let known = partitions.get(id).map(|it| it.replica().acceptor().intents().floor().ballot);
-    if is_vacant(&floor.configuration) && !floor.leftovers.is_empty() && known < Some(floor.ballot)
+    if is_directory_tombstone(&floor.configuration)
+        && !floor.leftovers.is_empty()
+        && known < Some(floor.ballot)
     {
         cx.report(Event::CreationCancelled { partition: id });
         partitions.learn(id, floor, cx);

@@ -16,7 +16,7 @@ use edgeward_paxos::PartitionId;
 use edgeward_store::{Action, Body, Condition, Test, Transaction, Write};
 
 use super::directory;
-use crate::context::{Context, Errand, JobKey};
+use crate::context::{Context, DirectoryRequest, RequestKey};
 use crate::partition::{KEEP_CHANGES_MS, WATCH_WAIT};
 use crate::time::ms;
 use crate::{Answer, Failure, Instant, Operation, Response};
@@ -36,7 +36,7 @@ pub(super) struct AbsentWatches {
 
 enum Marker {
     /// The write is under way, and these watches wait for it.
-    Writing(Vec<JobKey>),
+    Writing(Vec<RequestKey>),
     Written {
         renew_at: Instant,
     },
@@ -53,23 +53,25 @@ impl AbsentWatches {
     /// when that lookup was sent, and `progress` is the answer if the name stays absent.
     pub(super) fn on_absent(
         &mut self,
-        key: JobKey,
+        key: RequestKey,
         was_marked: bool,
         progress: Answer,
         cx: &mut Context,
     ) {
         let now = cx.now();
-        let job = cx.jobs.get_mut(key).expect("the caller has just seen it");
+        let pending = cx.requests.get_mut(key).expect("the caller has just seen it");
         if !was_marked {
             return self.mark(key, cx);
         }
-        let is_first_step =
-            matches!(job.request.operation, Operation::Changes { after: Operation::FROM_NOW, .. });
-        let answer_at = job.arrived_at() + WATCH_WAIT.min(job.timeout() * 3 / 4);
+        let is_first_step = matches!(
+            pending.request.operation,
+            Operation::Changes { after: Operation::FROM_NOW, .. }
+        );
+        let answer_at = pending.arrived_at() + WATCH_WAIT.min(pending.timeout() * 3 / 4);
         if is_first_step || now >= answer_at {
             cx.finish(key, Response { leader: None, result: Ok(progress) });
         } else {
-            job.start_over_at(answer_at.min(now + LOOK_AGAIN_AFTER));
+            pending.start_over_at(answer_at.min(now + LOOK_AGAIN_AFTER));
         }
     }
 
@@ -91,9 +93,9 @@ impl AbsentWatches {
     }
 
     /// Has the watch look again once the marker is written, since a creation may come in between.
-    fn mark(&mut self, key: JobKey, cx: &mut Context) {
+    fn mark(&mut self, key: RequestKey, cx: &mut Context) {
         let address =
-            cx.jobs.get(key).expect("the caller has just seen it").request.address.clone();
+            cx.requests.get(key).expect("the caller has just seen it").request.address.clone();
         let id = address.id();
         if self.is_marked(id, cx) {
             return look_again(key, cx);
@@ -106,7 +108,7 @@ impl AbsentWatches {
         let actions = vec![Action::Put { key: marker_key(id), value: Bytes::new(), ttl_ms }];
         let write = Write::Transaction(Transaction { conditions: Vec::new(), actions });
         let body = Body::encode(&write).expect("a marker is within the limits");
-        directory::write(Errand::MarkWatched, &address, body, cx);
+        directory::write(DirectoryRequest::MarkWatched, &address, body, cx);
     }
 }
 
@@ -115,10 +117,10 @@ pub(super) fn is_unwatched(id: PartitionId) -> Condition {
     Condition { key: marker_key(id), test: Test::Absent }
 }
 
-fn look_again(key: JobKey, cx: &mut Context) {
+fn look_again(key: RequestKey, cx: &mut Context) {
     let now = cx.now();
-    if let Some(job) = cx.jobs.get_mut(key) {
-        job.start_over_at(now);
+    if let Some(pending) = cx.requests.get_mut(key) {
+        pending.start_over_at(now);
     }
 }
 

@@ -4,8 +4,8 @@ use edgeward_paxos::Floor;
 use edgeward_topology::NodeId;
 
 use super::directory::{self, Entry};
-use crate::charter::Charter;
-use crate::context::{Asker, Context, JobKey};
+use crate::context::{Context, ReplyTo, RequestKey};
+use crate::descriptor::Descriptor;
 use crate::frame::Pace;
 use crate::partition::KEEP_CHANGES_MS;
 use crate::placement::{Placer, too_few_nodes};
@@ -20,32 +20,32 @@ pub(super) enum Creation {
 }
 
 pub(super) fn plan_creation(
-    key: JobKey,
-    vacancy: Option<&Floor>,
+    key: RequestKey,
+    tombstone: Option<&Floor>,
     is_watched: bool,
     cx: &mut Context,
 ) -> Result<Creation, Failure> {
-    let job = cx.jobs.get(key).expect("the caller has just seen it");
-    let (address, topology) = (&job.request.address, &cx.catalog.topology);
+    let pending = cx.requests.get(key).expect("the caller has just seen it");
+    let (address, topology) = (&pending.request.address, &cx.catalog.topology);
     let placer = Placer::new(cx, address.id(), address.keyspace(), None)?;
-    let leader = match &job.request.operation {
+    let leader = match &pending.request.operation {
         Operation::Create { site } => {
             let found =
                 topology.site_named(site).ok_or_else(|| Failure::NoSuchSite(site.clone()))?;
-            placer.heir_at(found.id)?
+            placer.transferee_at(found.id)?
         }
-        _ => placer.heir_near(cx.site_of(job.request.origin).unwrap_or(cx.site))?,
+        _ => placer.transferee_near(cx.site_of(pending.request.origin).unwrap_or(cx.site))?,
     };
-    if cx.zone_of(leader) != Some(cx.zone) && !matches!(job.asker, Asker::Peer { .. }) {
+    if cx.zone_of(leader) != Some(cx.zone) && !matches!(pending.reply_to, ReplyTo::Peer { .. }) {
         return Ok(Creation::At(leader));
     }
     let configuration = placer.configure(leader).ok_or_else(too_few_nodes)?;
-    let mut floor = match vacancy {
-        Some(vacancy) => directory::next_floor(vacancy, configuration.clone()),
+    let mut floor = match tombstone {
+        Some(tombstone) => directory::next_floor(tombstone, configuration.clone()),
         None => directory::first_floor(address, configuration.clone()),
     };
     let keep_changes_until_ms = if is_watched { cx.agreed_ms() + KEEP_CHANGES_MS } else { 0 };
-    floor.charter = Charter { keep_changes_until_ms, ..Charter::of(&floor) }.encode();
+    floor.descriptor = Descriptor { keep_changes_until_ms, ..Descriptor::of(&floor) }.encode();
     // If it named disks that are gone, nobody could be elected, and the name would have to wait.
     let mut undecided = configuration.members().to_vec();
     undecided.retain(|member| cx.peers.is_undecided(member.node));

@@ -1,8 +1,8 @@
 //! The directory: ordinary partitions that map each partition's ID to a floor.
 //!
 //! It alone creates a partition: by a conditional put of its first floor, which the first leader
-//! confirms by publishing its own. After that it holds only hints, until a vacancy ends the
-//! generation. The root partition holds the hints for the directory's own partitions.
+//! confirms by publishing its own. After that it holds only hints, until a directory tombstone ends
+//! the generation. The root partition holds the hints for the directory's own partitions.
 
 use bytes::Bytes;
 use edgeward_paxos::{Ballot, Configuration, Floor, Member, PartitionId};
@@ -12,15 +12,15 @@ use rand::Rng;
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::best_tolerance;
-use crate::charter::Charter;
-use crate::context::{Asker, Context, Errand};
+use crate::context::{Context, DirectoryRequest, ReplyTo};
+use crate::descriptor::Descriptor;
 use crate::frame::Hint;
 use crate::{Address, Operation, Request, SYSTEM_KEYSPACE};
 
 pub(super) const UNREACHABLE: &str = "the directory cannot be reached";
 /// The place of the test for a watch marker among the conditions of [`begin`].
 pub(super) const UNWATCHED_CONDITION: u32 = 1;
-const ERRAND_TIMEOUT_MS: u32 = 3000;
+const DIRECTORY_TIMEOUT_MS: u32 = 3000;
 /// An entry starts with its ballot in big-endian, so that a condition can compare two.
 const BALLOT_BYTES: usize = 18;
 
@@ -37,7 +37,7 @@ pub(super) struct Entry {
 impl Entry {
     pub(super) fn decode(value: &[u8]) -> Option<Self> {
         let entry: Self = postcard::from_bytes(value.get(BALLOT_BYTES..)?).ok()?;
-        Charter::decode(&entry.floor.charter).is_some().then_some(entry)
+        Descriptor::decode(&entry.floor.descriptor).is_some().then_some(entry)
     }
 
     pub(super) fn hint(&self) -> Hint {
@@ -58,15 +58,15 @@ pub(super) fn sortable(Ballot { generation, round, candidate, hop }: Ballot) -> 
     bytes
 }
 
-pub(super) fn look_up(errand: Errand, address: &Address, cx: &mut Context) {
+pub(super) fn look_up(kind: DirectoryRequest, address: &Address, cx: &mut Context) {
     let key = key(address.id());
-    send(errand, address, Operation::Read(Read::Get { key }), cx);
+    send(kind, address, Operation::Read(Read::Get { key }), cx);
 }
 
 /// Puts the first floor of a generation, unless that generation has begun already, or the
 /// further condition fails.
 pub(super) fn begin(
-    errand: Errand,
+    kind: DirectoryRequest,
     address: &Address,
     entry: &Entry,
     unwatched: Option<Condition>,
@@ -78,7 +78,7 @@ pub(super) fn begin(
     };
     let is_free = Condition { key: key(address.id()), test };
     let conditions = [is_free].into_iter().chain(unwatched).collect();
-    write(errand, address, put(address, conditions, entry), cx);
+    write(kind, address, put(address, conditions, entry), cx);
 }
 
 pub(super) fn publish(address: &Address, entry: &Entry, cx: &mut Context) {
@@ -86,7 +86,7 @@ pub(super) fn publish(address: &Address, entry: &Entry, cx: &mut Context) {
     // overwrite a newer one, which costs a redirect until the next is published.
     let is_system = **address.keyspace() == *SYSTEM_KEYSPACE;
     let test = (!is_system).then(|| Test::Value(Compare::Less, entry.encode()));
-    write(Errand::Publish(entry.floor.ballot), address, put_if(address, test, entry), cx);
+    write(DirectoryRequest::Publish(entry.floor.ballot), address, put_if(address, test, entry), cx);
 }
 
 /// The partition that holds this one's entry. The root has none.
@@ -149,14 +149,14 @@ fn founders(topology: &Topology) -> Vec<Vec<Member>> {
 }
 
 pub(super) fn first_floor(address: &Address, configuration: Configuration) -> Floor {
-    let charter = Charter::new(address).encode();
-    Floor { ballot: Ballot::origin(0), configuration, leftovers: [].into(), charter }
+    let descriptor = Descriptor::new(address).encode();
+    Floor { ballot: Ballot::origin(0), configuration, leftovers: [].into(), descriptor }
 }
 
-/// The first floor of the generation that fills a vacancy.
-pub(super) fn next_floor(vacancy: &Floor, configuration: Configuration) -> Floor {
-    let ballot = Ballot::origin(vacancy.ballot.generation + 1);
-    Floor { ballot, configuration, leftovers: [].into(), charter: vacancy.charter.clone() }
+/// The first floor of the generation that follows a directory tombstone.
+pub(super) fn next_floor(tombstone: &Floor, configuration: Configuration) -> Floor {
+    let ballot = Ballot::origin(tombstone.ballot.generation + 1);
+    Floor { ballot, configuration, leftovers: [].into(), descriptor: tombstone.descriptor.clone() }
 }
 
 pub(super) fn key(id: PartitionId) -> Bytes {
@@ -174,15 +174,16 @@ fn put(address: &Address, conditions: Vec<Condition>, entry: &Entry) -> Body {
     Body::encode(&write).expect("an entry is within the limits")
 }
 
-pub(super) fn write(errand: Errand, about: &Address, body: Body, cx: &mut Context) {
+pub(super) fn write(kind: DirectoryRequest, about: &Address, body: Body, cx: &mut Context) {
     let id = RequestId::new(cx.agreed_ms(), cx.rng.random());
-    send(errand, about, Operation::Write { id, body }, cx);
+    send(kind, about, Operation::Write { id, body }, cx);
 }
 
-fn send(errand: Errand, about: &Address, operation: Operation, cx: &mut Context) {
+fn send(kind: DirectoryRequest, about: &Address, operation: Operation, cx: &mut Context) {
     let Some(address) = home(about, &cx.catalog.topology) else { return };
     cx.totals.directory_requests += 1;
-    let request = Request { address, origin: cx.me.node, timeout_ms: ERRAND_TIMEOUT_MS, operation };
-    let job = cx.jobs.insert(Asker::Errand(errand, about.id()), request, cx.now());
-    cx.jobs.unrouted.push_back(job);
+    let request =
+        Request { address, origin: cx.me.node, timeout_ms: DIRECTORY_TIMEOUT_MS, operation };
+    let key = cx.requests.insert(ReplyTo::Router(kind, about.id()), request, cx.now());
+    cx.requests.unrouted.push_back(key);
 }

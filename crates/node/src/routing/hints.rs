@@ -4,7 +4,7 @@ use edgeward_paxos::{Floor, PartitionId};
 use edgeward_topology::NodeId;
 use rustc_hash::FxHashMap;
 
-use crate::charter::is_vacant;
+use crate::descriptor::is_directory_tombstone;
 use crate::frame::Hint;
 
 /// The cache holds at most twice this.
@@ -88,7 +88,7 @@ impl Hints {
             return;
         }
         self.registered.remove(&id);
-        if is_vacant(&hint.configuration) {
+        if is_directory_tombstone(&hint.configuration) {
             return;
         }
         if self.registered.len() < if is_here { MAX_REGISTERED } else { MAX_WITH_OTHER_ZONES } {

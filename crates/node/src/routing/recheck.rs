@@ -6,17 +6,18 @@
 use bytes::Bytes;
 use edgeward_store::{Finding, Found, Read};
 
-use crate::context::{Asker, Context, Errand, JobKey};
+use crate::context::{Context, DirectoryRequest, ReplyTo, RequestKey};
 use crate::{Address, Answer, CATALOG_KEY, Catalog, Failure, Operation, Request, SYSTEM_KEYSPACE};
 
 const READ_WITHIN_MS: u32 = 2000;
 
-/// One read is under way at a time, however many requests wait. They are jobs, which bounds them.
+/// One read is under way at a time, however many requests wait. They are pending requests, which
+/// bounds them.
 #[derive(Default)]
 pub(super) struct Recheck {
     /// Those that were here when that read began. It may be too old for the later ones.
-    asking: Vec<JobKey>,
-    waiting: Vec<JobKey>,
+    asking: Vec<RequestKey>,
+    waiting: Vec<RequestKey>,
 }
 
 /// The site that the operation names, if any.
@@ -40,7 +41,7 @@ pub(super) fn unknown_name(request: &Request, catalog: &Catalog) -> Option<Failu
 }
 
 impl Recheck {
-    pub(super) fn hold(&mut self, key: JobKey, cx: &mut Context) {
+    pub(super) fn hold(&mut self, key: RequestKey, cx: &mut Context) {
         self.waiting.push(key);
         self.ask(cx);
     }
@@ -55,9 +56,9 @@ impl Recheck {
             _ => false,
         };
         for key in std::mem::take(&mut self.asking) {
-            let Some(job) = cx.jobs.get(key) else { continue };
-            match unknown_name(&job.request, &cx.catalog) {
-                None => cx.jobs.unrouted.push_back(key),
+            let Some(pending) = cx.requests.get(key) else { continue };
+            match unknown_name(&pending.request, &cx.catalog) {
+                None => cx.requests.unrouted.push_back(key),
                 Some(failure) if was_read => cx.fail(key, failure),
                 Some(failure) => {
                     let why = format!("{failure} in this node's catalog, which may be old");
@@ -74,10 +75,10 @@ impl Recheck {
         }
         self.asking = std::mem::take(&mut self.waiting);
         let (address, origin) = (Address::root(), cx.me.node);
-        let asker = Asker::Errand(Errand::Recheck, address.id());
+        let reply_to = ReplyTo::Router(DirectoryRequest::Recheck, address.id());
         let operation = Operation::Read(Read::Get { key: Bytes::from_static(CATALOG_KEY) });
         let request = Request { address, origin, timeout_ms: READ_WITHIN_MS, operation };
-        let job = cx.jobs.insert(asker, request, cx.now());
-        cx.jobs.unrouted.push_back(job);
+        let key = cx.requests.insert(reply_to, request, cx.now());
+        cx.requests.unrouted.push_back(key);
     }
 }

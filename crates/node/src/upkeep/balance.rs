@@ -27,7 +27,7 @@ pub(crate) struct Balancer {
 
 impl Balancer {
     pub(crate) fn load(&self, replicas: u32, cx: &Context) -> Load {
-        Load { partitions: cx.terms, replicas, requests_per_second: self.rate as u32 }
+        Load { partitions: cx.partitions_led, replicas, requests_per_second: self.rate as u32 }
     }
 
     pub(crate) fn measure(&mut self, cx: &Context) {
@@ -39,7 +39,8 @@ impl Balancer {
 
     /// Called once a second.
     pub(crate) fn shed(&mut self, partitions: &mut Partitions, cx: &mut Context) {
-        let Some((heir, mut rate_to_shed, mut count_to_shed)) = self.choose_heir(cx) else {
+        let Some((transferee, mut rate_to_shed, mut count_to_shed)) = self.choose_transferee(cx)
+        else {
             return;
         };
         for _ in 0..partitions.len().min(LOOKS_PER_SECOND) {
@@ -49,7 +50,7 @@ impl Balancer {
             self.hand = (self.hand + 1) % partitions.len() as u32;
             let partition = &mut partitions[Index(self.hand)];
             if let Some(rate) = partition.rate_if_movable(cx).filter(|rate| *rate <= rate_to_shed) {
-                partition.start_plan(heir, Reason::Balanced, cx);
+                partition.start_reconfiguration(transferee, Reason::Balanced, cx);
                 (rate_to_shed, count_to_shed) = (rate_to_shed - rate, count_to_shed - 1);
             }
         }
@@ -57,18 +58,19 @@ impl Balancer {
 
     /// Who to shed to, and at most how many requests a second and how many partitions. Each step
     /// closes only part of the gap, because loads are known late and others may be shedding too.
-    fn choose_heir(&self, cx: &Context) -> Option<(NodeId, f32, usize)> {
+    fn choose_transferee(&self, cx: &Context) -> Option<(NodeId, f32, usize)> {
         let topology = &cx.catalog.topology;
         let rate = |node: &NodeId| cx.peers.load(*node).requests_per_second;
-        let is_usable =
-            |node: &NodeId| may_be_given_more(*node, cx) && !cx.peers.is_strained(*node, cx.now());
+        let is_usable = |node: &NodeId| {
+            may_be_given_more(*node, cx) && !cx.peers.is_overloaded(*node, cx.now())
+        };
         let site = || topology.site(cx.site).nodes.iter().copied().filter(is_usable);
         let zone = || topology.zone(cx.zone).nodes.iter().copied().filter(is_usable);
         let is_site_full =
             self.rate > cx.settings.full_rate as f32 && site().all(|node| is_full(node, cx));
         let idlest = if is_site_full { zone().min_by_key(rate) } else { site().min_by_key(rate) }?;
         let gap = self.rate - rate(&idlest) as f32;
-        // A node with plenty of room gains nothing by shedding, and each move breaks up a team.
+        // A node with plenty of room gains nothing by shedding, and each move breaks up a copyset.
         let is_busy = self.rate > cx.settings.full_rate as f32 * BUSY_SHARE;
         if is_busy && gap > LEAST_RATE_GAP && self.rate > RATIO * rate(&idlest) as f32 {
             return Some((idlest, gap / 8.0, MOVES_PER_SECOND));
@@ -76,8 +78,9 @@ impl Balancer {
         // By count only toward a node that is no busier, or the two rules would undo each other.
         let count = |node: &NodeId| cx.peers.load(*node).partitions;
         let emptiest = site().filter(|node| rate(node) as f32 <= self.rate).min_by_key(count)?;
-        let gap = cx.terms.saturating_sub(count(&emptiest));
-        let is_crowded = gap > LEAST_COUNT_GAP && cx.terms as f32 > RATIO * count(&emptiest) as f32;
+        let gap = cx.partitions_led.saturating_sub(count(&emptiest));
+        let is_crowded =
+            gap > LEAST_COUNT_GAP && cx.partitions_led as f32 > RATIO * count(&emptiest) as f32;
         is_crowded.then_some((
             emptiest,
             LEAST_RATE_GAP / 8.0,

@@ -24,7 +24,7 @@ pub(crate) struct Idleness {
 
 impl Idleness {
     pub(crate) fn observe(&mut self, cx: &Context) {
-        let activity = (cx.journal.position().synced, cx.totals.reads);
+        let activity = (cx.wal.position().synced, cx.totals.reads);
         if activity != self.activity {
             *self = Self { activity, since: cx.now(), taken_at: None };
         }

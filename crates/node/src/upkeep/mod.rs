@@ -2,12 +2,12 @@
 
 mod balance;
 mod checkpoint;
-mod farewells;
+mod deletion_notices;
 mod idleness;
+mod off_copyset;
 mod repairs;
 mod scrub;
 mod spread;
-mod strays;
 mod sweep;
 
 use std::collections::binary_heap::PeekMut;
@@ -25,13 +25,13 @@ use scrub::Scrubber;
 use spread::Spreader;
 use sweep::Sweep;
 
-use crate::context::{Asker, COPY_BURST, Context, Index, Urgency};
+use crate::context::{Context, Index, Priority, ReplyTo, SNAPSHOT_BURST};
 use crate::disk::LogRecord;
-use crate::frame::{Health, Lane, Load, Parcel};
+use crate::frame::{Health, Lane, Load, PeerMessage};
 use crate::partition::Partitions;
 use crate::routing::Router;
 use crate::time::ms;
-use crate::{Census, Event, Failure, Instant, Operation, Phase};
+use crate::{Event, Failure, Instant, Operation, Phase, Stats};
 
 /// Timers are looked at this often, so that they never cost a wake-up of their own.
 const TICK: Duration = ms(20);
@@ -39,7 +39,7 @@ const TICK: Duration = ms(20);
 const STALL: Duration = ms(1000);
 /// After this long between flushes, silence from peers is more likely our own deafness.
 const PAUSE: Duration = ms(90);
-/// The slack of a node that gets only a few turns a second.
+/// The timeout margin of a node that gets only a few turns a second.
 const STARVED: Duration = ms(700);
 /// The timers of one flush, by their partitions' weight. They are taken in batches, to look ahead.
 const TIMER_WEIGHT_PER_FLUSH: usize = 256;
@@ -106,12 +106,12 @@ impl Upkeep {
         self.disk_is_stalled
     }
 
-    pub(crate) fn census(&self) -> &Census {
-        self.sweep.census()
+    pub(crate) fn stats(&self) -> &Stats {
+        self.sweep.stats()
     }
 
     pub(crate) fn load(&self, cx: &Context) -> Load {
-        self.balancer.load(self.census().replicas as u32, cx)
+        self.balancer.load(self.stats().replicas as u32, cx)
     }
 
     pub(crate) fn takes_requests(&self, cx: &Context) -> bool {
@@ -126,10 +126,11 @@ impl Upkeep {
     /// disk. It could serve few of them anyway, and the next lost disk would be one too many.
     pub(crate) fn must_put_repairs_first(&self, cx: &Context) -> bool {
         let is_gone = |member: &Member| cx.peers.reach(*member) == Reach::Gone;
-        // Slack outlasts the starving by up to a minute, so the last pause must be recent too.
+        // The timeout margin outlasts the starving by up to a minute, so the last pause
+        // must be recent too.
         cx.now() < self.judge_from + ms(1000)
-            && cx.slack(&[]) > STARVED
-            && self.census().stranded.keys().any(is_gone)
+            && cx.timeout_margin(&[]) > STARVED
+            && self.stats().stranded.keys().any(is_gone)
     }
 
     pub(crate) fn next_deadline(&self, cx: &Context) -> Instant {
@@ -138,12 +139,12 @@ impl Upkeep {
 
     pub(crate) fn leave(&mut self, cx: &mut Context) {
         match cx.phase {
-            Phase::Checking => (cx.phase, self.stopped) = (Phase::Left, Some(cx.journal.synced())),
+            Phase::Checking => (cx.phase, self.stopped) = (Phase::Left, Some(cx.wal.synced())),
             Phase::Serving => {
                 (cx.phase, self.led_at) = (Phase::Leaving, cx.now());
                 // If the folder is moved, it is judged by the boots in which it last saw its peers.
                 for node in cx.witnessed.nodes() {
-                    cx.peers.send(node, Lane::Commit, Parcel::WitnessWanted);
+                    cx.peers.send(node, Lane::Commit, PeerMessage::WitnessWanted);
                 }
             }
             Phase::Leaving | Phase::Left | Phase::Untrusted(_) => {}
@@ -156,22 +157,22 @@ impl Upkeep {
             return;
         }
         if !self.disk_is_low {
-            let (boot, unbroken_since) = (cx.journal.boot_pushed(), cx.witnessed.unbroken_since);
-            cx.journal.push(&LogRecord::Witnessed(cx.witnessed.take_unsaved()));
-            cx.journal.push(&LogRecord::Stopped { boot, unbroken_since });
+            let (boot, unbroken_since) = (cx.wal.boot_pushed(), cx.witnessed.unbroken_since);
+            cx.wal.push(&LogRecord::Witnessed(cx.witnessed.take_unsaved()));
+            cx.wal.push(&LogRecord::Stopped { boot, unbroken_since });
         }
-        self.stopped = Some(cx.journal.last());
+        self.stopped = Some(cx.wal.last());
         self.check_health(cx);
     }
 
     pub(crate) fn want_catalog(&mut self, from: NodeId, cx: &mut Context) {
         if cx.now() >= self.ask_for_catalog_at {
             self.ask_for_catalog_at = cx.now() + ms(200) + cx.peers.round_trip(from) * 2;
-            cx.send(from, Parcel::CatalogWanted);
+            cx.send(from, PeerMessage::CatalogWanted);
         }
     }
 
-    /// A fetch has come back for the partition at `index`.
+    /// A page read has come back for the partition at `index`.
     pub(crate) fn resume_scrubbing(
         &mut self,
         index: Index,
@@ -179,7 +180,7 @@ impl Upkeep {
         cx: &mut Context,
     ) {
         if self.health == Health::Well && self.scrubber.is_visiting(index) {
-            self.scrubber.step(partitions, self.sweep.census(), cx);
+            self.scrubber.step(partitions, self.sweep.stats(), cx);
         }
     }
 
@@ -205,8 +206,8 @@ impl Upkeep {
         if now >= self.tick_at {
             self.tick(partitions, router, cx);
             // A failover does not wait for the next tick.
-            let verdict_at = cx.peers.verdict_due(now).max(self.judge_from).max(now + ms(2));
-            self.tick_at = verdict_at.min(now + TICK);
+            let judge_at = cx.peers.liveness_deadline(now).max(self.judge_from).max(now + ms(2));
+            self.tick_at = judge_at.min(now + TICK);
         }
         for change in cx.peers.take_changes() {
             cx.report(Event::PeerChanged { peer: change.node, up: change.up });
@@ -219,10 +220,10 @@ impl Upkeep {
         if self.health != Health::Unwell {
             self.is_busy |= self.sweep.advance(partitions, cx);
             self.is_busy |= run_timers(partitions, cx);
-            cx.copies.set_burst(gap.clamp(*COPY_BURST.start(), *COPY_BURST.end()));
+            cx.snapshot_pacer.set_burst(gap.clamp(*SNAPSHOT_BURST.start(), *SNAPSHOT_BURST.end()));
             send_fetched(partitions, cx);
             self.repairs.start(partitions, cx);
-            send_copies(partitions, cx);
+            send_snapshots(partitions, cx);
         }
         // Also with a full disk, since cutting the log is what makes room. But the record of a
         // clean stop must stay in the log.
@@ -236,20 +237,20 @@ impl Upkeep {
         let now = cx.now();
         cx.peers.tick(cx.clock, now >= self.judge_from);
         for node in cx.time.poll(cx.clock, || cx.peers.timekeepers(&cx.catalog.topology)) {
-            cx.send(node, Parcel::TimeRequest(now.0));
+            cx.send(node, PeerMessage::TimeRequest(now.0));
         }
         cx.lag.forget_lost(now);
         router.tick(now + TICK, cx);
         if now >= self.second_at {
             self.second_at = now + ms(1000);
-            // An unwell node's log may stand still for hours, and its sightings can wait.
+            // An unwell node's log may stand still for hours, and its peer watermarks can wait.
             if self.health != Health::Unwell
-                && let sightings = cx.witnessed.take_unsaved()
-                && !sightings.is_empty()
+                && let watermarks = cx.witnessed.take_unsaved()
+                && !watermarks.is_empty()
             {
-                cx.journal.push(&LogRecord::Witnessed(sightings));
+                cx.wal.push(&LogRecord::Witnessed(watermarks));
             }
-            farewells::repeat(partitions, cx);
+            deletion_notices::repeat(partitions, cx);
             self.balancer.measure(cx);
             self.idleness.observe(cx);
             // Only what has been saved can leave memory. A few stragglers must not hold up the rest.
@@ -260,14 +261,14 @@ impl Upkeep {
             }
             if self.health == Health::Well {
                 self.balancer.shed(partitions, cx);
-                if !cx.is_strained() {
+                if !cx.is_overloaded() {
                     self.spreader.spread(partitions, cx);
-                    strays::gather(partitions, cx);
+                    off_copyset::gather(partitions, cx);
                 }
             }
         }
-        if self.health == Health::Well && !cx.is_strained() {
-            self.scrubber.step(partitions, self.sweep.census(), cx);
+        if self.health == Health::Well && !cx.is_overloaded() {
+            self.scrubber.step(partitions, self.sweep.stats(), cx);
         }
         if cx.phase == Phase::Leaving {
             self.finish_leaving(cx);
@@ -275,8 +276,9 @@ impl Upkeep {
     }
 
     fn check_health(&mut self, cx: &mut Context) {
-        let waited = cx.journal.waiting_for(cx.now()).max(cx.engine.fetches.waiting_for(cx.now()));
-        self.disk_is_stalled = waited > STALL + cx.slack(&[]) && cx.now() >= self.judge_from
+        let waited = cx.wal.waiting_for(cx.now()).max(cx.engine.page_reads.waiting_for(cx.now()));
+        self.disk_is_stalled = waited > STALL + cx.timeout_margin(&[])
+            && cx.now() >= self.judge_from
             || self.disk_is_stalled && waited > STALL;
         let health = match cx.phase {
             _ if self.disk_is_stalled || self.disk_is_low || self.stopped.is_some() => {
@@ -293,30 +295,31 @@ impl Upkeep {
         self.sweep.hurry();
         if health == Health::Unwell {
             // Clients do better to ask another node than to wait for this disk.
-            for job in cx.jobs.select(|_| true) {
-                cx.fail(job, Failure::NotServing);
+            for key in cx.requests.select(|_| true) {
+                cx.fail(key, Failure::NotServing);
             }
         }
     }
 
     fn finish_leaving(&mut self, cx: &mut Context) {
         if let Some(last) = self.stopped {
-            if cx.journal.synced() >= last || self.disk_is_stalled || self.disk_is_low {
+            if cx.wal.synced() >= last || self.disk_is_stalled || self.disk_is_low {
                 cx.phase = Phase::Left;
             }
             return;
         }
-        if cx.terms > 0 && self.health != Health::Unwell {
+        if cx.partitions_led > 0 && self.health != Health::Unwell {
             self.led_at = cx.now();
         }
         if cx.now() - self.led_at < LINGER {
             return;
         }
         let is_watch = |operation: &_| matches!(operation, Operation::Changes { .. });
-        for job in cx.jobs.select(|job| is_watch(&job.request.operation)) {
-            cx.fail(job, Failure::NotServing);
+        for key in cx.requests.select(|pending| is_watch(&pending.request.operation)) {
+            cx.fail(key, Failure::NotServing);
         }
-        if cx.jobs.select(|job| !matches!(job.asker, Asker::Errand(..))).is_empty() {
+        if cx.requests.select(|pending| !matches!(pending.reply_to, ReplyTo::Router(..))).is_empty()
+        {
             self.stop(cx);
         }
     }
@@ -358,19 +361,20 @@ fn run_timers(partitions: &mut Partitions, cx: &mut Context) -> bool {
     true
 }
 
-/// Clients wait for these, so they go before all other copies, and in a storm too.
+/// Clients wait for these, so they go before all other snapshots, and in a storm too.
 fn send_fetched(partitions: &mut Partitions, cx: &mut Context) {
-    while cx.copies.next_turn() <= cx.now()
+    while cx.snapshot_pacer.next_turn() <= cx.now()
         && let Some(index) = cx.fetched.pop_front()
     {
         partitions[index].send_fetched(cx);
     }
 }
 
-fn send_copies(partitions: &mut Partitions, cx: &mut Context) {
-    while cx.copies.next_turn() <= cx.now()
-        && let Some((line, index)) = cx.copying.next(Urgency::Routine, cx.is_in_storm(), cx.now())
+fn send_snapshots(partitions: &mut Partitions, cx: &mut Context) {
+    while cx.snapshot_pacer.next_turn() <= cx.now()
+        && let Some((line, index)) =
+            cx.snapshot_queue.next(Priority::Routine, cx.is_in_storm(), cx.now())
     {
-        partitions[index].send_copies(line, cx);
+        partitions[index].send_snapshots(line, cx);
     }
 }

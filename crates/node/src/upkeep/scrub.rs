@@ -12,10 +12,10 @@ use edgeward_store::PageId;
 use rand::Rng;
 
 use crate::context::{Context, Index};
-use crate::frame::{Parcel, Scrub, Stretch};
+use crate::frame::{PeerMessage, Scrub, Stretch};
 use crate::partition::Partitions;
 use crate::time::ms;
-use crate::{Census, Event, Instant};
+use crate::{Event, Instant, Stats};
 
 /// A step reads about this much, and is charged no less: a tiny partition costs a few cold reads
 /// and a round of frames all the same.
@@ -44,7 +44,7 @@ struct Visit {
     index: Index,
     /// `None` until the head has been read.
     pages: Option<Vec<PageId>>,
-    /// What this step has read, in bytes and in pages. It goes on as fetches come back.
+    /// What this step has read, in bytes and in pages. It goes on as page reads come back.
     step: (u64, usize),
     compare_from: Option<Bytes>,
 }
@@ -58,8 +58,8 @@ struct Comparison {
 }
 
 impl Scrubber {
-    /// Called every tick, and when a fetch comes back. It takes one step at most.
-    pub(crate) fn step(&mut self, partitions: &mut Partitions, census: &Census, cx: &mut Context) {
+    /// Called every tick, and when a page read comes back. It takes one step at most.
+    pub(crate) fn step(&mut self, partitions: &mut Partitions, stats: &Stats, cx: &mut Context) {
         let now = cx.now();
         let is_over = |it: &mut Comparison| it.answers.len() == it.members.len() || now >= it.until;
         if let Some(comparison) = self.comparison.take_if(is_over) {
@@ -68,7 +68,7 @@ impl Scrubber {
         // What it finds costs this node its whole disk. While a partition here is a member short,
         // that would be a second failure, and one whose time this node had chosen.
         let rate = cx.settings.scrub_bytes_per_second;
-        if rate == 0 || census.exposed > 0 || now < self.step_at || self.comparison.is_some() {
+        if rate == 0 || stats.exposed > 0 || now < self.step_at || self.comparison.is_some() {
             return;
         }
         let bytes = match self.visit.take().or_else(|| self.begin_visit(partitions, cx)) {
@@ -137,7 +137,7 @@ impl Scrubber {
         None
     }
 
-    /// Returns the bytes that the step read, or `None` if it waits for a fetch.
+    /// Returns the bytes that the step read, or `None` if it waits for a page read.
     fn go_on(
         &mut self,
         visit: &mut Visit,
@@ -195,7 +195,7 @@ impl Comparison {
                 give_in(partition, slot, cx);
             } else {
                 let scrub = Box::new(Scrub::Outvoted { member, slot });
-                cx.send(member.node, Parcel::Scrub(partition, scrub));
+                cx.send(member.node, PeerMessage::Scrub(partition, scrub));
             }
         }
     }

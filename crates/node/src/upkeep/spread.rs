@@ -1,7 +1,7 @@
 //! Gives a node that was added its share of its zone's replicas.
 //!
 //! Nothing else would: a leader keeps its members for as long as they work. Only added nodes are
-//! filled like this, because founding ones are in teams, which an even count would break up.
+//! filled like this, because founding ones are in copysets, which an even count would break up.
 
 use crate::context::{Context, Index};
 use crate::partition::Partitions;
@@ -22,7 +22,7 @@ impl Spreader {
     pub(crate) fn spread(&mut self, partitions: &mut Partitions, cx: &mut Context) {
         let Some((newcomer, gap)) = choose_newcomer(cx) else { return };
         let nodes = cx.catalog.topology.zone(cx.zone).nodes.len() as u32;
-        let most = SWAPS_PER_SECOND.saturating_sub(cx.background_plans);
+        let most = SWAPS_PER_SECOND.saturating_sub(cx.background_reconfigurations);
         let mut swaps = gap.div_ceil(4 * nodes).min(most);
         for _ in 0..partitions.len().min(LOOKS_PER_SECOND) {
             if swaps == 0 {

@@ -14,7 +14,7 @@ use crate::partition::{Partitions, Purpose};
 use crate::peers::PeerChange;
 use crate::placement::{SETTLE, partners};
 use crate::time::ms;
-use crate::{Census, Instant};
+use crate::{Instant, Stats};
 
 /// The weight of the partitions that one step visits.
 const URGENT_STEP: usize = 512;
@@ -38,18 +38,18 @@ pub(crate) struct Sweep {
     lazy_at: Instant,
     tidy_at: Instant,
     check_from: u32,
-    census: Census,
+    stats: Stats,
 }
 
 struct Pass {
     purpose: Purpose,
     at: usize,
-    census: Census,
+    stats: Stats,
 }
 
 impl Sweep {
-    pub(crate) fn census(&self) -> &Census {
-        &self.census
+    pub(crate) fn stats(&self) -> &Stats {
+        &self.stats
     }
 
     pub(crate) fn hurry(&mut self) -> &mut Purpose {
@@ -100,14 +100,14 @@ impl Sweep {
         let end = partitions.len();
         while left > 0 && pass.at < end {
             let partition = &mut partitions[Index(pass.at as u32)];
-            partition.survey(&pass.purpose, &mut pass.census, cx);
+            partition.survey(&pass.purpose, &mut pass.stats, cx);
             (left, pass.at) = (left.saturating_sub(partition.weight()), pass.at + 1);
         }
         if pass.at == end {
-            self.census = self.pass.take().expect("under way").census;
+            self.stats = self.pass.take().expect("under way").stats;
             // A follower's members change with no notice, and somebody waits for this count.
             let is_awaited = |member: &Member| !cx.catalog.topology.is_removed(member.node);
-            cx.census_is_stale |= self.census.stranded.keys().any(is_awaited);
+            cx.stats_are_stale |= self.stats.stranded.keys().any(is_awaited);
             watch_surroundings(cx);
             cx.peers.end_sweep(now);
             self.lazy_at = now + LAZY_GAP + LAZY_GAP_PER_PARTITION * end as u32;
@@ -120,7 +120,7 @@ impl Sweep {
         // With little cached and nothing new, only the watch on passing peers is left to relax.
         let has_work = cx.cached_bytes > WORTH_TIDYING_BYTES || partitions < 10_000;
         let tidy = now >= self.tidy_at && has_work;
-        if self.next.is_none() && !tidy && !(cx.census_is_stale && now >= self.lazy_at) {
+        if self.next.is_none() && !tidy && !(cx.stats_are_stale && now >= self.lazy_at) {
             return;
         }
         if tidy {
@@ -129,10 +129,10 @@ impl Sweep {
             self.check_from = start + CHECKS_PER_TIDY;
             self.next.get_or_insert_default().to_check = start..self.check_from;
         }
-        cx.census_is_stale = false;
+        cx.stats_are_stale = false;
         let purpose = Purpose { tidy, ..self.next.take().unwrap_or_default() };
-        let census = Census { edition: cx.catalog.edition, ..Census::default() };
-        self.pass = Some(Pass { purpose, at: 0, census });
+        let stats = Stats { catalog_version: cx.catalog.version, ..Stats::default() };
+        self.pass = Some(Pass { purpose, at: 0, stats });
     }
 }
 

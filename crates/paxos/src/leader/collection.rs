@@ -60,7 +60,7 @@ impl Leader {
         // One commit in this ballot would not do. Members accept above holes, so older slots may
         // still be only on the old configuration, which is about to drop them.
         if self.collection != Collection::Replicating
-            || !self.has_quorum(|follower| follower.joined && follower.whole >= self.inherited)
+            || !self.has_quorum(|follower| follower.joined && follower.matched >= self.inherited)
                 && !port.makes(Mistake::CollectingAtFirstAccept)
         {
             return;
@@ -74,9 +74,9 @@ impl Leader {
         }
         leftovers.retain(|member| !self.configuration.members().contains(member));
         leftovers.drain(..leftovers.len().saturating_sub(MAX_LEFTOVERS));
-        let (configuration, charter) =
-            (self.configuration.clone(), intents.floor().charter.clone());
-        let floor = Floor { ballot: self.ballot, configuration, leftovers, charter };
+        let (configuration, descriptor) =
+            (self.configuration.clone(), intents.floor().descriptor.clone());
+        let floor = Floor { ballot: self.ballot, configuration, leftovers, descriptor };
         acceptor.learn(&Intents::new(floor), port);
         self.collection = Collection::Raising(self.configuration.members().into());
         self.untold(acceptor).for_each(|member| send_floor(member, acceptor, port));

@@ -38,13 +38,14 @@ pub(crate) struct Inheritance {
     pub(crate) values: Vec<Value>,
 }
 
-/// The state of one term. It lives only in memory: a node that restarts leads nothing.
+/// The state of the leader of one ballot. It lives only in memory: a node that restarts
+/// leads nothing.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Leader {
     ballot: Ballot,
     configuration: Configuration,
-    /// The data members in the configuration's order, the leader among them, then any nodes that
-    /// are being warmed, whose answers count for nothing.
+    /// The data members in the configuration's order, the leader among them, then any learners,
+    /// whose answers count for nothing.
     followers: Box<[Follower]>,
     /// What was known to be committed at the start.
     chosen_at_start: Chosen,
@@ -71,9 +72,9 @@ struct Follower {
     member: Member,
     /// Whether it has answered, and so needs no introduction.
     joined: bool,
-    /// Whether `whole` has grown since the last resend.
+    /// Whether `matched` has grown since the last resend.
     progressed: bool,
-    whole: Slot,
+    matched: Slot,
     /// Just after the slots last sent to fill its hole.
     mending_until: Slot,
     confirmed: ReadRound,
@@ -81,8 +82,8 @@ struct Follower {
 
 impl Follower {
     fn new(member: Member) -> Self {
-        let (whole, mending_until, confirmed) = Default::default();
-        Self { member, joined: false, progressed: false, whole, mending_until, confirmed }
+        let (matched, mending_until, confirmed) = Default::default();
+        Self { member, joined: false, progressed: false, matched, mending_until, confirmed }
     }
 }
 
@@ -107,14 +108,14 @@ impl Leader {
         self.votes.len() + self.unsent.len() < WINDOW_SLOTS && self.window_bytes < WINDOW_BYTES
     }
 
-    /// Whether it sends its slots to `member`, as a data member or to warm it.
+    /// Whether it sends its slots to `member`, as a data member or as a learner.
     pub fn sends_to(&self, member: Member) -> bool {
         self.follower(member).is_some()
     }
 
     /// Whether `member` has answered, and holds every slot up to `slot`.
     pub fn holds(&self, member: Member, slot: Slot) -> bool {
-        self.follower(member).is_some_and(|follower| follower.joined && follower.whole >= slot)
+        self.follower(member).is_some_and(|follower| follower.joined && follower.matched >= slot)
     }
 
     /// The last slot that an earlier ballot may have committed.
@@ -124,7 +125,7 @@ impl Leader {
 
     /// Whether anything is still owed by a member that is up, so that `resend` has a purpose.
     pub fn is_waiting(&self, acceptor: &Acceptor, reach: &impl Fn(Member) -> Reach) -> bool {
-        let lags = |follower: &Follower| !follower.joined || follower.whole < self.last_sent();
+        let lags = |follower: &Follower| !follower.joined || follower.matched < self.last_sent();
         self.followers.iter().any(|follower| lags(follower) && reach(follower.member) == Reach::Up)
             || self.reads.is_waiting()
             || self.declaration.is_some()

@@ -13,7 +13,7 @@ impl Leader {
     pub(crate) fn handle_accepted(
         &mut self,
         from: Member,
-        (ballot, first, end, whole): (Ballot, Slot, Slot, Slot),
+        (ballot, first, end, matched): (Ballot, Slot, Slot, Slot),
         acceptor: &mut Acceptor,
         port: &mut Port<'_>,
     ) {
@@ -21,30 +21,32 @@ impl Leader {
         let Some(at) = at.filter(|_| ballot == self.ballot) else { return };
         let (last, is_voter) = (self.last_sent(), at < self.configuration.data_members().len());
         let follower = &mut self.followers[at];
-        let (was_joined, was_whole) = (follower.joined, follower.whole);
+        let (was_joined, was_matched) = (follower.joined, follower.matched);
         follower.joined = true;
-        // A voter never loses slots during a term, so a lower answer from one is merely late. A
-        // node that is being warmed may have discarded them.
-        follower.whole = if is_voter { was_whole.max(whole) } else { whole }.min(last);
-        let has_grown = follower.whole > was_whole;
+        // A voter never loses slots during a ballot, so a lower answer from one is merely late. A
+        // learner may have discarded them.
+        follower.matched = if is_voter { was_matched.max(matched) } else { matched }.min(last);
+        let has_grown = follower.matched > was_matched;
         follower.progressed |= has_grown;
-        // Links keep their order, so a vote above a hole means a loss. It is mended at once, but only
-        // once: if that is lost too, `resend` sees to it. After a copy or a filling, only this
-        // answer's own progress counts, or a filling that does not help would be sent without end.
-        let is_new_hole = follower.whole.next() < first && follower.mending_until <= follower.whole;
-        let may_have_hole = !was_joined && whole.next() < first
+        // Links keep their order, so a vote above a hole means a loss. It is mended at once, but
+        // only once: if that is lost too, `resend` sees to it. After a snapshot or a filling, only
+        // this answer's own progress counts, or a filling that does not help would be sent without
+        // end.
+        let is_new_hole =
+            follower.matched.next() < first && follower.mending_until <= follower.matched;
+        let may_have_hole = !was_joined && matched.next() < first
             || is_new_hole
             || has_grown && (first == end || end == follower.mending_until);
-        let whole = follower.whole;
+        let matched = follower.matched;
 
         if is_voter {
             self.count_votes(at, first, end);
-            self.count_votes(at, was_whole.next(), whole.next());
+            self.count_votes(at, was_matched.next(), matched.next());
             let is_quorum = |bits: &&u64| self.configuration.is_replication_quorum_of_bits(**bits);
             let through = self.commit.plus(self.votes.iter().take_while(is_quorum).count());
             self.commit_through(Chosen { through, by: ballot }, acceptor);
         }
-        let is_behind = whole.next() < first || whole < self.commit.max(self.overdue);
+        let is_behind = matched.next() < first || matched < self.commit.max(self.overdue);
         if may_have_hole && is_behind && from != port.me() {
             self.mend(at, acceptor, port);
         }
@@ -53,10 +55,15 @@ impl Leader {
     }
 
     /// Makes `members` the nodes that are sent everything although they do not vote.
-    pub(crate) fn warm(&mut self, members: &[Member], acceptor: &Acceptor, port: &mut Port<'_>) {
-        let (voting, warming) = self.followers.split_at(self.configuration.data_members().len());
-        let warming = warming.iter().filter(|follower| members.contains(&follower.member));
-        self.followers = voting.iter().chain(warming).cloned().collect();
+    pub(crate) fn catch_up_learners(
+        &mut self,
+        members: &[Member],
+        acceptor: &Acceptor,
+        port: &mut Port<'_>,
+    ) {
+        let (voting, learners) = self.followers.split_at(self.configuration.data_members().len());
+        let learners = learners.iter().filter(|follower| members.contains(&follower.member));
+        self.followers = voting.iter().chain(learners).cloned().collect();
         for member in members {
             if self.follower(*member).is_none() {
                 self.followers = [&self.followers[..], &[Follower::new(*member)]].concat().into();
@@ -100,7 +107,7 @@ impl Leader {
         for at in 0..self.followers.len() {
             let follower = &mut self.followers[at];
             let progressed = std::mem::take(&mut follower.progressed);
-            let is_late = !follower.joined || !progressed && follower.whole < self.overdue;
+            let is_late = !follower.joined || !progressed && follower.matched < self.overdue;
             if !is_late || follower.member == port.me() || reach(follower.member) != Reach::Up {
                 continue;
             }
@@ -113,15 +120,18 @@ impl Leader {
         self.overdue = self.last_sent();
     }
 
-    /// Sends a member what it lacks: as slots if they are still here, otherwise as a copy.
+    /// Sends a member what it lacks: as slots if they are still here, otherwise as a snapshot.
     fn mend(&mut self, at: usize, acceptor: &Acceptor, port: &mut Port<'_>) {
-        let first = self.followers[at].whole.next();
+        let first = self.followers[at].matched.next();
         if first > self.commit || acceptor.log.get(first).is_some() {
             self.followers[at].mending_until = self.send_from(at, first, acceptor, port);
         } else {
             self.followers[at].mending_until = first;
-            port.notify(Notice::CopyWanted { to: self.followers[at].member, ballot: self.ballot });
-            // Commits must not wait for the copy.
+            port.notify(Notice::SnapshotWanted {
+                to: self.followers[at].member,
+                ballot: self.ballot,
+            });
+            // Commits must not wait for the snapshot.
             self.send_unvoted(at, acceptor, port);
         }
     }
@@ -174,6 +184,6 @@ impl Leader {
     }
 
     fn held_by_all(&self) -> Slot {
-        self.followers.iter().map(|follower| follower.whole).min().unwrap_or_default()
+        self.followers.iter().map(|follower| follower.matched).min().unwrap_or_default()
     }
 }

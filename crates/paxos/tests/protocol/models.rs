@@ -25,34 +25,34 @@ fn two_handoffs_race_an_election_with_refusals() {
     two_handoffs().explore();
 }
 
-/// One node to a configuration. n1 moves the partition to n2 and back, while n3 stands.
+/// One node to a configuration. n1 moves the partition to n2 and back, while n3 campaigns.
 fn two_handoffs() -> Scenario {
     Scenario {
-        opening: "found 3 n1 \n stand n1 n1 \n propose n1 x \n warm n1 n2 \n run",
-        moves: "declare n1 n2 n2; propose n1 y; propose n2 z; warm n2 n1; declare n2 n1 n1; \
-                stand n3 n3; propose n3 w",
+        opening: "found 3 n1 \n campaign n1 n1 \n propose n1 x \n catch-up n1 n2 \n run",
+        moves: "declare n1 n2 n2; propose n1 y; propose n2 z; catch-up n2 n1; declare n2 n1 n1; \
+                campaign n3 n3; propose n3 w",
         repeats: false,
         lost: &[],
         outcomes: vec![
             ("the partition comes back", |it| it.has_floor(1, "1.n1.2") && it.committed("z")),
-            ("the candidate overtakes the heir", |it| it.committed("z") && it.committed("w")),
+            ("the candidate overtakes the transferee", |it| it.committed("z") && it.committed("w")),
             ("the old leader is left a tombstone", |it| it.is_tombstone(1)),
         ],
     }
 }
 
-/// Three nodes to a configuration. n1 hands off to n4, in place of n3, which stands.
+/// Three nodes to a configuration. n1 hands off to n4, in place of n3, which campaigns.
 #[test]
 fn a_handoff_races_an_election_and_a_collection_with_majorities() {
     Scenario {
-        opening: "found 4 n1,n2,n3 \n stand n1 n1,n2,n3 \n run \n warm n1 n4 \n run \n \
+        opening: "found 4 n1,n2,n3 \n campaign n1 n1,n2,n3 \n run \n catch-up n1 n4 \n run \n \
                   propose n1 x \n lose n1>n3",
-        moves: "declare n1 n4 n1,n2,n4; stand n3 n1,n2,n3",
+        moves: "declare n1 n4 n1,n2,n4; campaign n3 n1,n2,n3",
         repeats: false,
         lost: &["n3>n1", "n3>* collect"],
         outcomes: vec![
-            ("the heir collects", |it| it.has_floor(2, "1.n1.1") && it.committed("x")),
-            ("the candidate wins after the heir", |it| {
+            ("the transferee collects", |it| it.has_floor(2, "1.n1.1") && it.committed("x")),
+            ("the candidate wins after the transferee", |it| {
                 it.has_led("1.n1.1") && it.has_led("2.n3.0")
             }),
         ],
@@ -60,18 +60,18 @@ fn a_handoff_races_an_election_and_a_collection_with_majorities() {
     .explore();
 }
 
-/// Two data groups and a witness, of one node each. n1 replaces n2 with n4 while n2 stands.
+/// Two data groups and a witness, of one node each. n1 replaces n2 with n4 while n2 campaigns.
 #[test]
-fn a_zone_is_replaced_while_it_stands() {
+fn a_zone_is_replaced_while_it_campaigns() {
     Scenario {
-        opening: "found 4 n1/n2/n3 \n stand n1 n1/n2/n3 \n run \n propose n1 x \n run \n \
+        opening: "found 4 n1/n2/n3 \n campaign n1 n1/n2/n3 \n run \n propose n1 x \n run \n \
                   checkpoint n1",
-        moves: "declare n1 n1 n1/n4/n3; propose n1 y; stand n2 n2/n3/n4",
+        moves: "declare n1 n1 n1/n4/n3; propose n1 y; campaign n2 n2/n3/n4",
         repeats: false,
         lost: &[],
         outcomes: vec![
             ("n4 is filled and the floor rises", |it| it.has_floor(4, "1.n1.1")),
-            ("the candidate wins after the heir", |it| {
+            ("the candidate wins after the transferee", |it| {
                 it.has_led("1.n1.1") && it.has_led("2.n2.0")
             }),
         ],
@@ -83,13 +83,13 @@ fn a_zone_is_replaced_while_it_stands() {
 #[test]
 fn a_handoff_and_an_election_survive_crashes() {
     Scenario {
-        opening: "found 3 n1 \n stand n1 n1 \n propose n1 x \n warm n1 n2 \n run \n \
+        opening: "found 3 n1 \n campaign n1 n1 \n propose n1 x \n catch-up n1 n2 \n run \n \
                   slow-disk n1 \n slow-disk n2 \n slow-disk n3",
-        moves: "declare n1 n2 n2; resend n1; propose n2 y; stand n3 n3; crash n1; crash n2; crash n3",
+        moves: "declare n1 n2 n2; resend n1; propose n2 y; campaign n3 n3; crash n1; crash n2; crash n3",
         repeats: false,
         lost: &[],
         outcomes: vec![
-            ("the heir commits", |it| it.committed("y")),
+            ("the transferee commits", |it| it.committed("y")),
             ("the candidate collects", |it| it.has_floor(2, "1.n3.0") || it.has_floor(2, "2.n3.0")),
         ],
     }
@@ -100,8 +100,8 @@ fn a_handoff_and_an_election_survive_crashes() {
 #[test]
 fn a_read_races_an_election() {
     Scenario {
-        opening: "found 3 n1,n2,n3 \n stand n1 n1,n2,n3 \n run",
-        moves: "read n1; stand n3 n1,n2,n3; propose n3 x; read n3",
+        opening: "found 3 n1,n2,n3 \n campaign n1 n1,n2,n3 \n run",
+        moves: "read n1; campaign n3 n1,n2,n3; propose n3 x; read n3",
         repeats: false,
         lost: &["collect"],
         outcomes: vec![("a read is answered beside a write", |it| {
@@ -111,13 +111,13 @@ fn a_read_races_an_election() {
     .explore();
 }
 
-/// The heir can lose power before it syncs its ballot, and be sent the handoff again.
+/// The transferee can lose power before it syncs its ballot, and be sent the handoff again.
 #[test]
-fn an_heir_reads_in_two_lives() {
+fn a_transferee_reads_in_two_runs() {
     Scenario {
-        opening: "found 3 n1,n2,n3 \n stand n1 n1,n2,n3 \n run \n declare n1 n2 n1,n2,n3 \n \
+        opening: "found 3 n1,n2,n3 \n campaign n1 n1,n2,n3 \n run \n declare n1 n2 n1,n2,n3 \n \
                   run -handoff \n resend n1 \n slow-disk n2",
-        moves: "read n2; crash n2; read n2; stand n3 n1,n2,n3; propose n3 x",
+        moves: "read n2; crash n2; read n2; campaign n3 n1,n2,n3; propose n3 x",
         repeats: false,
         lost: &["n3>n2", "collect"],
         outcomes: vec![("a read is answered beside a write", |it| {
@@ -127,11 +127,11 @@ fn an_heir_reads_in_two_lives() {
     .explore();
 }
 
-/// The same heir proposes in each life. One ballot must not have two values in a slot.
+/// The same transferee proposes in each run. One ballot must not have two values in a slot.
 #[test]
-fn an_heir_writes_in_two_lives() {
+fn a_transferee_writes_in_two_runs() {
     Scenario {
-        opening: "found 3 n1,n2,n3 \n stand n1 n1,n2,n3 \n run \n declare n1 n2 n1,n2,n3 \n \
+        opening: "found 3 n1,n2,n3 \n campaign n1 n1,n2,n3 \n run \n declare n1 n2 n1,n2,n3 \n \
                   run -handoff \n resend n1 \n slow-disk n2",
         moves: "propose n2 x; crash n2; propose n2 y; read n2",
         repeats: false,
@@ -141,18 +141,18 @@ fn an_heir_writes_in_two_lives() {
     .explore();
 }
 
-/// The same heir declares the next hop in each life, for another heir each time.
+/// The same transferee declares the next hop in each run, for another transferee each time.
 #[test]
-fn an_heir_hands_off_in_two_lives() {
+fn a_transferee_hands_off_in_two_runs() {
     Scenario {
-        opening: "found 3 n1,n2,n3 \n stand n1 n1,n2,n3 \n run \n declare n1 n2 n1,n2,n3 \n \
+        opening: "found 3 n1,n2,n3 \n campaign n1 n1,n2,n3 \n run \n declare n1 n2 n1,n2,n3 \n \
                   run -handoff \n resend n1 \n slow-disk n2",
         moves: "declare n2 n1 n1,n2,n3; crash n2; declare n2 n3 n1,n2,n3; propose n1 x; \
                 propose n3 y",
         repeats: false,
         lost: &["n2>* accept", "*>n2 accept", "collect", "refused"],
         outcomes: vec![
-            ("one heir commits", |it| it.committed("x")),
+            ("one transferee commits", |it| it.committed("x")),
             ("the other commits", |it| it.committed("y")),
         ],
     }
@@ -163,13 +163,13 @@ fn an_heir_hands_off_in_two_lives() {
 #[test]
 fn a_leader_hands_off_ahead_of_its_disk() {
     Scenario {
-        opening: "found 3 n1,n2,n3 \n stand n1 n1,n2,n3 \n run \n slow-disk n1",
-        moves: "propose n1 x; declare n1 n2 n1,n2,n3; crash n1; stand n1 n1,n2,n3; propose n2 y",
+        opening: "found 3 n1,n2,n3 \n campaign n1 n1,n2,n3 \n run \n slow-disk n1",
+        moves: "propose n1 x; declare n1 n2 n1,n2,n3; crash n1; campaign n1 n1,n2,n3; propose n2 y",
         repeats: false,
         lost: &["n2>n1 accept", "n1>n2 prepare", "n1>n2 accept", "collect", "refused"],
         outcomes: vec![
-            ("the heir commits both", |it| it.committed("x") && it.committed("y")),
-            ("the old leader wins after the heir", |it| {
+            ("the transferee commits both", |it| it.committed("x") && it.committed("y")),
+            ("the old leader wins after the transferee", |it| {
                 it.has_led("1.n1.1") && it.has_led("2.n1.0")
             }),
         ],
@@ -255,7 +255,7 @@ impl Model for Exploration {
             let is_made = |index: usize| state.moves_made >> index & 1 == 1;
             let has_twin = (0..index).any(|it| self.moves[it] == self.moves[index] && !is_made(it));
             let is_possible = state.world.node(*at).leader().is_some()
-                || matches!(action, Action::Stand(..) | Action::Crash | Action::Resend);
+                || matches!(action, Action::Campaign(..) | Action::Crash | Action::Resend);
             if !is_made(index) && !has_twin && is_possible {
                 steps.push(Step::Move(index));
             }
@@ -309,7 +309,7 @@ impl Model for Exploration {
     }
 }
 
-/// Whether it answers a ballot that its recipient can never again stand or lead in.
+/// Whether it answers a ballot that its recipient can never again campaign or lead in.
 fn is_spent(packet: &Packet, recipient: &Node) -> bool {
     let ballot = match &*packet.message {
         Message::Promise(promise) => promise.ballot,
@@ -320,8 +320,8 @@ fn is_spent(packet: &Packet, recipient: &Node) -> bool {
         _ => return false,
     };
     let promised = recipient.promised_on_disk();
-    let is_standing = recipient.replica().is_some_and(|replica| replica.is_candidate());
-    let has_role = is_standing || recipient.leader().is_some() && packet.kind() != "promise";
+    let is_campaigning = recipient.replica().is_some_and(|replica| replica.is_candidate());
+    let has_role = is_campaigning || recipient.leader().is_some() && packet.kind() != "promise";
     ballot < promised || ballot == promised && !has_role
 }
 
@@ -335,7 +335,7 @@ impl State {
     }
 
     fn has_led(&self, ballot: &str) -> bool {
-        self.world.ledger.terms.keys().any(|led| led.to_string() == ballot)
+        self.world.ledger.ballots_led.keys().any(|led| led.to_string() == ballot)
     }
 
     fn has_floor(&self, node: u16, ballot: &str) -> bool {

@@ -3,8 +3,8 @@
 //! | command | meaning |
 //! |---|---|
 //! | `found 6 n1,n2,n3` | six nodes, and a partition with that first configuration |
-//! | `stand n1 n1/n2/n3 [n4]` | n1 stands with that intent (`/` parts groups), above n4's promise |
-//! | `propose n1 x [MIB]`, `warm n1 n4,n5`, `declare n1 HEIR CONFIGURATION` | a leader's calls |
+//! | `campaign n1 n1/n2/n3 [n4]` | n1 campaigns with that intent (`/` parts groups), above n4's promise |
+//! | `propose n1 x [MIB]`, `catch-up n1 n4,n5`, `declare n1 TRANSFEREE CONFIGURATION` | a leader's calls |
 //! | `read`, `resend`, `discard`, `checkpoint`, `crash`, `slow-disk`, `sync` | each with a node |
 //! | `resend n1 n3` | n1 resends while n3 seems to be gone |
 //! | `run [FILTER]` | delivers matching packets, and the matching packets they cause |
@@ -59,18 +59,20 @@ impl Story {
     pub(crate) fn parse(&self, line: &str) -> (Member, Action) {
         let words: Vec<_> = line.split_whitespace().collect();
         let action = match (words[0], &words[2..]) {
-            ("stand", [place]) => Action::Stand(Ballot::default(), configuration(place)),
-            ("stand", [place, rival]) => {
+            ("campaign", [place]) => Action::Campaign(Ballot::default(), configuration(place)),
+            ("campaign", [place, rival]) => {
                 let rival = self.world.node(members(rival)[0]).promised_on_disk();
-                Action::Stand(rival, configuration(place))
+                Action::Campaign(rival, configuration(place))
             }
             ("propose", [value]) => Action::Propose((*value).to_owned().into()),
             ("propose", [value, mebibytes]) => {
                 let padding = " ".repeat(mebibytes.parse::<usize>().unwrap() << 20);
                 Action::Propose(format!("{value}{padding}").into())
             }
-            ("warm", [nodes]) => Action::Warm(members(nodes)),
-            ("declare", [heir, place]) => Action::Declare(members(heir)[0], configuration(place)),
+            ("catch-up", [nodes]) => Action::CatchUp(members(nodes)),
+            ("declare", [transferee, place]) => {
+                Action::Declare(members(transferee)[0], configuration(place))
+            }
             ("read", []) => Action::Read,
             ("resend", []) => Action::Resend,
             ("resend", [gone]) => Action::ResendWithout(members(gone)[0]),
@@ -153,17 +155,19 @@ impl Story {
                 Event::Led(ballot, place, Origin::Elected { voters, .. }) => {
                     format!("leads {ballot} on {place:?}, elected by {voters:?}")
                 }
-                Event::Led(ballot, place, Origin::Heir { from }) => {
-                    format!("leads {ballot} on {place:?}, as the heir of {from}")
+                Event::Led(ballot, place, Origin::Transferee { from }) => {
+                    format!("leads {ballot} on {place:?}, as the transferee of {from}")
                 }
                 Event::Applied(slot, value) if self.world.node(at).leader().is_some() => {
                     format!("commits {} in slot {}", Packet::list([&value]), slot.0)
                 }
                 Event::Answered(state) => format!("reads {}", Packet::list(&state)),
                 Event::Notice(Notice::Outbid) => "is outbid".to_owned(),
-                Event::Notice(Notice::HandedOff { heir, .. }) => format!("hands off to {heir}"),
+                Event::Notice(Notice::HandedOff { transferee, .. }) => {
+                    format!("hands off to {transferee}")
+                }
                 Event::Notice(Notice::Collected) => "has collected".to_owned(),
-                Event::Notice(Notice::Installed(_)) => "installs a copy".to_owned(),
+                Event::Notice(Notice::Installed(_)) => "installs a snapshot".to_owned(),
                 Event::Notice(Notice::Dropped) => "drops its data".to_owned(),
                 Event::Notice(Notice::Probe(probe)) => format!("({probe:?})"),
                 Event::Notice(_) | Event::Applied(..) => continue,

@@ -119,10 +119,10 @@ struct Mix {
 
 #[derive(Clone, Copy)]
 enum Urge {
-    Stand,
+    Campaign,
     Write,
     Read,
-    Warm,
+    CatchUp,
     Declare,
     Resend,
     Checkpoint,
@@ -155,8 +155,8 @@ impl Mix {
         let mut pick = |chances: &[f64]| *chances.choose(random).unwrap();
         let (loss, duplication) = (pick(&[0.0, 0.05, 0.2]), pick(&[0.0, 0.05, 0.2]));
         let (lateness, activity) = (pick(&[0.02, 0.1, 0.3]), pick(&[0.3, 0.6, 1.0]));
-        let mut weights = vec![(Stand, random.random_range(1..4)), (Write, 4), (Resend, 2)];
-        for urge in [Read, Warm, Declare, Checkpoint, Crash, Discard, Ask, Cut, Rare] {
+        let mut weights = vec![(Campaign, random.random_range(1..4)), (Write, 4), (Resend, 2)];
+        for urge in [Read, CatchUp, Declare, Checkpoint, Crash, Discard, Ask, Cut, Rare] {
             weights.push((urge, *[0, 1, 4].choose(random).unwrap()));
         }
         Self { loss, duplication, lateness, loses_refusals: random.random(), activity, weights }
@@ -205,7 +205,7 @@ impl Walk {
         self.drain()?;
         let (leader, place) = self.pick_place();
         all.iter().try_for_each(|other| self.step(leader, Action::Ask(*other)))?;
-        self.step(leader, Action::Stand(self.highest_promise(), place.clone()))?;
+        self.step(leader, Action::Campaign(self.highest_promise(), place.clone()))?;
         for action in [Action::Propose("last".into()), Action::Resend, Action::Resend] {
             self.drain()?;
             self.step(leader, action)?;
@@ -216,9 +216,9 @@ impl Walk {
         let node = self.world.node(leader).clone();
         assert!(node.state().last().is_some_and(|value| **value == *b"last"), "nothing commits");
         assert!(self.world.ledger.has_answered_a_read, "no read is answered");
-        let (term, acceptor) = (node.leader().unwrap(), node.acceptor().unwrap());
-        assert!(term.has_collected() && acceptor.intents().live().count() == 1, "intents creep");
-        assert!(!term.is_waiting(acceptor, &|_| edgeward_paxos::Reach::Up), "it never settles");
+        let (leading, acceptor) = (node.leader().unwrap(), node.acceptor().unwrap());
+        assert!(leading.has_collected() && acceptor.intents().live().count() == 1, "intents creep");
+        assert!(!leading.is_waiting(acceptor, &|_| edgeward_paxos::Reach::Up), "it never settles");
         for other in all {
             self.step(other, Action::Ask(leader))?;
             let holds_data = !self.world.node(other).acceptor().unwrap().log().is_empty();
@@ -233,27 +233,29 @@ impl Walk {
         let leaders: Vec<_> = leaders.map(|node| node.me).collect();
         let leader = *leaders.choose(&mut self.random).unwrap_or(&anyone);
         let either = if self.random.random() { leader } else { anyone };
-        let (heir, place) = self.pick_place();
+        let (transferee, place) = self.pick_place();
         let value = format!("v{}", self.trace.len()).into();
         let (at, action) = match urge {
-            Urge::Stand if self.random.random() => (heir, Action::Stand(Ballot::default(), place)),
-            Urge::Stand => (heir, Action::Stand(self.highest_promise(), place)),
+            Urge::Campaign if self.random.random() => {
+                (transferee, Action::Campaign(Ballot::default(), place))
+            }
+            Urge::Campaign => (transferee, Action::Campaign(self.highest_promise(), place)),
             Urge::Write if self.random.random_ratio(1, 8) => (leader, Action::Queue(value)),
             Urge::Write => (leader, Action::Propose(value)),
             Urge::Read => (leader, Action::Read),
-            Urge::Warm => (leader, Action::Warm(place.data_members().to_vec())),
-            Urge::Declare => (leader, Action::Declare(heir, place)),
+            Urge::CatchUp => (leader, Action::CatchUp(place.data_members().to_vec())),
+            Urge::Declare => (leader, Action::Declare(transferee, place)),
             Urge::Resend => (either, Action::Resend),
             Urge::Checkpoint => (either, Action::Checkpoint),
             Urge::Crash => (either, Action::Crash),
             Urge::Discard => (anyone, Action::Discard),
-            Urge::Ask => (anyone, Action::Ask(heir)),
+            Urge::Ask => (anyone, Action::Ask(transferee)),
             Urge::Cut => {
                 self.cut(either);
                 return Ok(());
             }
             Urge::Rare => match self.random.random_range(0..8) {
-                0 | 1 if self.search.recreates => (heir, Action::Recreate(place)),
+                0 | 1 if self.search.recreates => (transferee, Action::Recreate(place)),
                 2 => (either, Action::Resign),
                 _ => (leader, Action::StopCollecting),
             },

@@ -1,13 +1,13 @@
 //! Runs the node, which does no I/O, on real sockets, disks and time.
 //!
-//! One process may see several lives of its node. A life ends when the disk turns out to be full,
-//! old or damaged; the next begins as soon as there is a disk to begin it on. Connections and the
+//! One process may see several runs of its node. A run ends when the disk turns out to be full, old
+//! or damaged; the next begins as soon as there is a disk to begin it on. Connections and the
 //! handle carry on throughout.
 
 mod credit;
 mod disk;
 mod faults;
-mod life;
+mod node_run;
 mod reader;
 mod sync_pacer;
 mod tickets;
@@ -27,7 +27,7 @@ use tokio::time::{sleep, timeout};
 
 use self::disk::{DiskThreads, Surroundings};
 use self::faults::LinkFaults;
-use self::life::Life;
+use self::node_run::NodeRun;
 use self::reader::Considerate;
 pub(crate) use self::window::Window;
 use crate::handle::Shared;
@@ -35,7 +35,7 @@ use crate::peers::Peers;
 use crate::tasks::{block, rethrow};
 use crate::{Config, NodePort, ServerError};
 
-/// The pause after a life that ended badly, so that a hopeless disk causes no busy loop.
+/// The pause after a run that ended badly, so that a hopeless disk causes no busy loop.
 const BREATHER: Duration = Duration::from_millis(250);
 /// How long a stopping process waits for its disk to close, and for its last frames to leave.
 const CLOSING_TIMEOUT: Duration = Duration::from_secs(2);
@@ -47,14 +47,14 @@ pub(crate) enum Control {
     Rules(Rules),
 }
 
-/// Why a life ended, or could not begin.
+/// Why a run ended, or could not begin.
 enum Ending {
     Stopped,
     Disk(Error),
     Untrusted(String),
 }
 
-/// What outlasts a life.
+/// What outlasts a run.
 pub(crate) struct Driver {
     config: Arc<Config>,
     port: NodePort,
@@ -88,8 +88,8 @@ impl Driver {
     /// Returns when the node has been stopped, or cannot go on.
     pub(crate) async fn run(mut self) -> Result<(), ServerError> {
         loop {
-            let ending = match self.begin_life().await {
-                Ok(life) => self.live(life).await,
+            let ending = match self.begin_run().await {
+                Ok(node_run) => self.drive(node_run).await,
                 Err(ending) => ending,
             };
             let around = self.surroundings();
@@ -108,20 +108,20 @@ impl Driver {
         }
     }
 
-    async fn begin_life(&mut self) -> Result<Life, Ending> {
+    async fn begin_run(&mut self) -> Result<NodeRun, Ending> {
         let (config, around) = (self.config.clone(), self.surroundings());
         let opened = self.blocking(move || open(&config, &around)).await;
         opened.ok_or(Ending::Stopped)?.map_err(Ending::Disk)
     }
 
-    /// Drives a life to its end, and lets go of its disk.
-    async fn live(&mut self, mut life: Life) -> Ending {
-        let mut ending = life.run(self).await;
-        if life.is_leaving() && !matches!(ending, Ending::Disk(Error::Io(_))) {
+    /// Drives a run to its end, and lets go of its disk.
+    async fn drive(&mut self, mut node_run: NodeRun) -> Ending {
+        let mut ending = node_run.run(self).await;
+        if node_run.is_leaving() && !matches!(ending, Ending::Disk(Error::Io(_))) {
             ending = Ending::Stopped;
         }
         self.port.publish_status(None);
-        let close = life.end(&self.port.shared);
+        let close = node_run.end(&self.port.shared);
         match ending {
             Ending::Disk(Error::Full | Error::Damaged(_)) | Ending::Untrusted(_) => {
                 self.blocking(close).await.map_or(Ending::Stopped, |()| ending)
@@ -243,8 +243,8 @@ fn now(shared: &Shared) -> Now {
 }
 
 /// Opens the disk, or makes an empty one with a new incarnation, and replays it.
-fn open(config: &Config, around: &Surroundings) -> Result<Life, Error> {
-    around.suffer()?;
+fn open(config: &Config, around: &Surroundings) -> Result<NodeRun, Error> {
+    around.inject_disk_fault()?;
     let (cluster, me) = (config.topology.cluster_id(), config.settings.me);
     let (fresh, options) = (rand::random_range(1..=u32::MAX), folder::Options::default());
     let Disk { log, mut saver, mut recovered } =
@@ -264,7 +264,7 @@ fn open(config: &Config, around: &Surroundings) -> Result<Life, Error> {
     around.measure_room();
     let disk = DiskThreads::start(log, saver, around)
         .map_err(|error| Error::Io(format!("cannot start the disk's threads: {error}")))?;
-    Ok(Life::new(node, disk, original, config.flush_window))
+    Ok(NodeRun::new(node, disk, original, config.flush_window))
 }
 
 fn set_aside(around: &Surroundings, why: &str) -> Result<(), Error> {

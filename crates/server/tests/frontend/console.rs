@@ -6,7 +6,7 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
 use edgeward_api::{Access, Overview, json};
-use edgeward_node::{Address, Catalog, Census, Event, Member, Phase, Reason, Status};
+use edgeward_node::{Address, Catalog, Event, Member, Phase, Reason, Stats, Status};
 use edgeward_server::NodeHandle;
 use edgeward_server::frontend::Frontend;
 use edgeward_server::unauthenticated::Pool;
@@ -95,7 +95,7 @@ fn frontend(node: NodeId, catalog: Arc<Catalog>) -> (Frontend, Pool) {
         is_unfounded: false,
         doubt: None,
         peers: Vec::new(),
-        census: Census { leading: 1, busiest, ..Census::default() },
+        stats: Stats { leading: 1, busiest, ..Stats::default() },
         totals: Default::default(),
     }));
     port.publish_event(&Event::Arrived { address, from: NodeId(0), reason: Reason::Followed });

@@ -49,7 +49,7 @@ impl Server {
             is_unfounded: false,
             doubt: None,
             peers: Vec::new(),
-            census: Default::default(),
+            stats: Default::default(),
             totals: Default::default(),
         }));
         port.publish_time(handle.unix_ms(), edgeward_link::now_us());

@@ -37,8 +37,8 @@ struct Log {
 /// What one disk has of one log.
 #[derive(Default)]
 struct Holding {
-    /// A copy stands for the slots up to here.
-    copied: Slot,
+    /// A snapshot stands for the slots up to here.
+    snapshot: Slot,
     values: BTreeMap<Slot, Bytes>,
 }
 
@@ -122,7 +122,7 @@ impl Durability {
                 }
             }
             Record::Installed { ballot, chosen, .. } => {
-                self.holding((partition, ballot.generation), by).copied = chosen.through;
+                self.holding((partition, ballot.generation), by).snapshot = chosen.through;
             }
             Record::Learned(intents) => {
                 self.logs.entry((partition, intents.floor().ballot.generation)).or_default();
@@ -150,7 +150,7 @@ impl Durability {
     fn check(&self, id: LogId, slot: Slot, when: &str) -> Result<(), Violation> {
         let (log, tolerance) = (&self.logs[&id], self.tolerances[&id.0]);
         let Some(value) = log.committed.get(&slot) else { return Ok(()) };
-        let holds = |it: &Holding| it.copied >= slot || it.values.get(&slot) == Some(value);
+        let holds = |it: &Holding| it.snapshot >= slot || it.values.get(&slot) == Some(value);
         let holders = log.holdings.iter().filter(|(_, holding)| holds(holding));
         let holders: Nodes = holders.map(|(member, _)| member.node).collect();
         let is_safe = |zone: &&Nodes| (holders & **zone).len() > tolerance.f_d.into();

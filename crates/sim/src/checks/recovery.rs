@@ -50,7 +50,7 @@ impl Cluster {
         let (_, replica) = self.replicas(id, by.node.into()).next().expect("it leads");
         let (leader, acceptor) = (replica.leader().expect("it leads"), replica.acceptor());
         // Above this it may hold an earlier ballot's slots, which nobody will ever propose.
-        let (configuration, last) = (leader.configuration(), acceptor.log().whole());
+        let (configuration, last) = (leader.configuration(), acceptor.log().matched());
         if !leader.has_collected() || !acceptor.intents().above().is_empty() {
             return Err(format!("has not collected: {by} has {:?}", acceptor.intents()));
         }
@@ -67,7 +67,7 @@ impl Cluster {
             }
             let held = self.replicas(id, member.node.into()).next().map(|it| it.1.acceptor());
             let has_floor = held.is_some_and(|it| it.intents().floor().ballot == leader.ballot());
-            let has_data = held.is_some_and(|it| it.log().whole() >= last);
+            let has_data = held.is_some_and(|it| it.log().matched() >= last);
             if is_there && !(has_floor && (has_data || !configuration.holds_data(*member))) {
                 return Err(format!("is not whole: {member} lags behind {by}"));
             }
@@ -140,8 +140,8 @@ mod tests {
     fn an_intent_that_is_never_collected_is_reported() {
         let (mut cluster, leader) = settled(local([1, 3, 1]));
         always_lose(&mut cluster, Step::Collect);
-        let heir = (cluster.all() - leader).iter().next().expect("there are two");
-        cluster.move_to(0, heir).unwrap();
+        let transferee = (cluster.all() - leader).iter().next().expect("there are two");
+        cluster.move_to(0, transferee).unwrap();
         assert_stuck(&cluster.settle(), "has not collected");
     }
 

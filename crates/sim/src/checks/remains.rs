@@ -7,7 +7,7 @@ use edgeward_topology::NodeId;
 
 use crate::{Cluster, Violation};
 
-/// Long enough for a copy that was cut short to be given up, and for a checkpoint after that.
+/// Long enough for a snapshot that was cut short to be given up, and for a checkpoint after that.
 const QUIET_MS: u64 = 40_000;
 /// A node saves the drop of a replica once its log has been still for 5 s, so not at once.
 const RECENT_MS: u64 = 10_000;

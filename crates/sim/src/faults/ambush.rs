@@ -20,8 +20,8 @@ pub struct Ambush {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[allow(missing_docs, reason = "named after the messages")]
 pub enum Step {
-    Copy,
-    /// A receiver's question for a copy's pages.
+    Snapshot,
+    /// A receiver's question for a snapshot's pages.
     Want,
     Declare,
     Declared,
@@ -63,7 +63,7 @@ pub enum End {
 impl Step {
     /// The steps of a move, in order.
     pub const OF_A_MOVE: [Self; 7] = [
-        Self::Copy,
+        Self::Snapshot,
         Self::Declare,
         Self::Declared,
         Self::Handoff,
@@ -89,7 +89,7 @@ impl Step {
 
     fn rare(self) -> Rare {
         match self {
-            Self::Copy | Self::Want => Rare::AmbushedCopy,
+            Self::Snapshot | Self::Want => Rare::AmbushedSnapshot,
             Self::Declare | Self::Declared => Rare::AmbushedDeclaration,
             Self::Handoff | Self::Introduce => Rare::AmbushedHandoff,
             Self::Collect | Self::Collected => Rare::AmbushedCollection,
@@ -127,10 +127,10 @@ impl Cluster {
         frame: &Frame,
     ) -> Option<Blow> {
         let takes = |step| match step {
-            Step::Copy => lane == Lane::Bulk || frame.has_offer(),
+            Step::Snapshot => lane == Lane::Bulk || frame.has_offer(),
             Step::Want => frame.has_want(),
             Step::Forward => frame.has_forward(),
-            _ => frame.messages().any(|(_, message)| Step::of(message) == Some(step)),
+            _ => frame.paxos_messages().any(|(_, message)| Step::of(message) == Some(step)),
         };
         let at = self.nemesis.ambushes.iter().position(|ambush| takes(ambush.step))?;
         let Ambush { step, blow } = self.nemesis.ambushes.remove(at);

@@ -41,16 +41,16 @@ pub enum Harm {
     Loss(u64),
     /// Frames to and from other nodes are late by up to this many milliseconds.
     Lag(u64),
-    /// Writes and fetches take hundreds of milliseconds.
+    /// Writes and page reads take hundreds of milliseconds.
     SlowDisk,
-    /// No write or fetch finishes.
+    /// No write or page read finishes.
     StalledDisk,
-    /// The log and fetches work, but no save finishes.
+    /// The log and page reads work, but no save finishes.
     StalledSaves,
-    /// Saves and fetches work, but no append to the log finishes.
+    /// Saves and page reads work, but no append to the log finishes.
     StalledLog,
-    /// Fetches read the engine at once, but their results do not reach the node.
-    StalledFetches,
+    /// Page reads reach the engine at once, but their results do not reach the node.
+    StalledPageReads,
     /// The disk is nearly full, and the node is told.
     LowDisk,
     /// The disk is full.

@@ -21,7 +21,7 @@ use zone::Zone;
 /// No frame crosses between zones in less.
 const WINDOW_MS: u64 = 20;
 const SETTLING_MS: u64 = 4000;
-/// Long enough for the partitions that were moved to have joined their teams.
+/// Long enough for the partitions that were moved to have joined their copysets.
 const AGEING_MS: u64 = 50_000;
 const OUTAGE_MS: u64 = 3000;
 const PATIENCE_MS: u64 = 120_000;
@@ -174,14 +174,14 @@ impl World {
         };
         let statuses = self.zones.iter().flat_map(Zone::statuses);
         let watched: Vec<_> = statuses.map(|status| status.peers.len() as f64).collect();
-        let (beats, asked) = (rates(|it| it.beats), rates(|it| it.directory_requests));
+        let (heartbeats, asked) = (rates(|it| it.heartbeats), rates(|it| it.directory_requests));
         let shards = f64::from(self.topology.file().directory_partitions);
         figures.extend([
             ("connections_mean", mean(&self.connections())),
             ("connections_max", most(&self.connections())),
             ("watched_peers_mean", mean(&watched)),
-            ("beats_per_s_mean", mean(&beats)),
-            ("beats_per_s_max", most(&beats)),
+            ("heartbeats_per_s_mean", mean(&heartbeats)),
+            ("heartbeats_per_s_max", most(&heartbeats)),
             ("frames_per_s_mean", mean(&rates(|it| it.frames))),
             ("directory_requests_per_s_mean", mean(&asked)),
             ("requests_per_s_per_directory_partition", asked.iter().sum::<f64>() / shards),

@@ -17,14 +17,14 @@ use crate::{Violation, writes};
 const KEY: Bytes = Bytes::from_static(b"count");
 const TIMEOUT_MS: u32 = 3000;
 /// Partitions are created, and read back, this many at once for each site.
-const CHORES_PER_SITE: usize = 128;
+const TASKS_PER_SITE: usize = 128;
 
 pub(super) struct Players {
     dice: Dice,
     partitions: Vec<Partition>,
     writes_per_s: u64,
     moves_per_min: u64,
-    chores: VecDeque<Call>,
+    tasks: VecDeque<Call>,
     unsent: Vec<Call>,
     sent: BTreeMap<Ticket, (NodeId, Call)>,
     serial: u64,
@@ -70,14 +70,14 @@ impl Players {
             acknowledged: 0,
         };
         let partitions = (0..partitions).map(partition).collect();
-        let (writes_per_s, moves_per_min, chores, unsent, sent, serial, dark, recoveries_ms) =
+        let (writes_per_s, moves_per_min, tasks, unsent, sent, serial, dark, recoveries_ms) =
             Default::default();
         Self {
             dice,
             partitions,
             writes_per_s,
             moves_per_min,
-            chores,
+            tasks,
             unsent,
             sent,
             serial,
@@ -87,19 +87,19 @@ impl Players {
     }
 
     pub(super) fn create_all(&mut self) {
-        self.chores = (0..self.partitions.len()).map(|it| self.call(it, Kind::Create, 0)).collect();
+        self.tasks = (0..self.partitions.len()).map(|it| self.call(it, Kind::Create, 0)).collect();
     }
 
     pub(super) fn move_all(&mut self, topology: &Topology) {
         for Partition { home, .. } in &mut self.partitions {
             *home = self.dice.pick(&topology.zone(topology.site(*home).zone).sites);
         }
-        self.chores = (0..self.partitions.len()).map(|it| self.call(it, Kind::Move, 0)).collect();
+        self.tasks = (0..self.partitions.len()).map(|it| self.call(it, Kind::Move, 0)).collect();
     }
 
     pub(super) fn read_all(&mut self) {
         let numbers = 0..self.partitions.len();
-        self.chores = numbers.map(|it| self.call(it, Kind::ReadBack, 0)).collect();
+        self.tasks = numbers.map(|it| self.call(it, Kind::ReadBack, 0)).collect();
     }
 
     pub(super) fn set_rates(&mut self, writes_per_s: u64, moves_per_min: u64) {
@@ -121,7 +121,7 @@ impl Players {
     }
 
     pub(super) fn is_waiting(&self) -> bool {
-        !(self.chores.is_empty() && self.unsent.is_empty() && self.sent.is_empty())
+        !(self.tasks.is_empty() && self.unsent.is_empty() && self.sent.is_empty())
     }
 
     pub(super) fn acknowledged(&self) -> u64 {
@@ -142,9 +142,9 @@ impl Players {
     /// The requests of one window, retries included.
     pub(super) fn send(&mut self, window: Range<u64>, topology: &Topology) -> Vec<Delivery> {
         window.clone().for_each(|at_ms| self.draw(at_ms, topology));
-        let room = (CHORES_PER_SITE * topology.sites().len())
+        let room = (TASKS_PER_SITE * topology.sites().len())
             .saturating_sub(self.sent.len() + self.unsent.len());
-        self.unsent.extend(self.chores.drain(..room.min(self.chores.len())));
+        self.unsent.extend(self.tasks.drain(..room.min(self.tasks.len())));
         let mut deliveries = Vec::new();
         for call in std::mem::take(&mut self.unsent) {
             let Some((origin, to)) = self.route(&call, topology) else {

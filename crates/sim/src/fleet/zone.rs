@@ -115,8 +115,8 @@ impl Zone {
             pass(me, Input::Saved(save.id));
             engine.save(save);
         }
-        while let Some(fetch) = node.poll_fetch() {
-            pass(me, Input::Fetched(fetch.run()));
+        while let Some(read) = node.poll_page_read() {
+            pass(me, Input::PageReadResult(read.run()));
         }
         while let Some((to, lane, frame)) = node.poll_frame() {
             links.insert((to, lane as u8));

@@ -8,12 +8,12 @@ const LEADER: NodeId = NodeId(0);
 const FOLLOWER: NodeId = NodeId(2);
 
 /// Two zones with two partitions in the first. Every state is evicted as soon as it has been used.
-fn without_a_cache(copy_bytes_per_second: u64) -> Result<Cluster, Violation> {
+fn without_a_cache(snapshot_bytes_per_second: u64) -> Result<Cluster, Violation> {
     let mut plan = Plan::calm([2, 3, 1], &[Tolerance::LOCAL; 2]);
     plan.partitions[0].is_large = true;
     let settings = &mut plan.settings;
     (settings.cache_bytes, settings.checkpoint_bytes, settings.follow) = (0, 2048, false);
-    settings.copy_bytes_per_second = copy_bytes_per_second;
+    settings.snapshot_bytes_per_second = snapshot_bytes_per_second;
     let mut cluster = Cluster::start(plan)?;
     for partition in 0..2 {
         cluster.put(partition)?;

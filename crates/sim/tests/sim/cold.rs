@@ -42,7 +42,7 @@ fn writes_reads_and_elections_never_hold_the_node_up() -> Result<(), Violation> 
     cluster.isolate(leader);
     cluster.put(1)?;
     assert_eq!(total(&cluster, |it| it.blocking_reads), before);
-    assert!(total(&cluster, |it| it.fetches) > 50);
+    assert!(total(&cluster, |it| it.page_reads) > 50);
     cluster.heal();
     cluster.finish()
 }
@@ -70,7 +70,7 @@ fn a_node_whose_reads_stall_steps_aside() -> Result<(), Violation> {
     cluster.finish()
 }
 
-/// Nobody asks for it, so nothing but the timer has its head fetched.
+/// Nobody asks for it, so nothing but the timer has its head read.
 #[test]
 fn a_deleted_partition_retires_although_it_is_not_in_memory() -> Result<(), Violation> {
     let mut cluster = uncached(|plan| plan.result_ttl_ms = 3000)?;

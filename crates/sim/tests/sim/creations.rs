@@ -112,7 +112,7 @@ fn the_last_member_of_an_abandoned_creation_takes_it_back_unasked() -> Result<()
     (cluster.zone(ZoneId(0)) - last).iter().for_each(|node| cluster.wipe(node));
     cluster.wait(40_000)?;
     assert_eq!(generation(&cluster, last), Some(1));
-    assert_eq!(cluster.node(last).expect("it runs").status().census.leaderless, 0);
+    assert_eq!(cluster.node(last).expect("it runs").status().stats.leaderless, 0);
     cluster.finish()
 }
 

@@ -9,14 +9,15 @@ fn statuses(cluster: &Cluster) -> impl Iterator<Item = Status> {
 }
 
 fn troubles(cluster: &Cluster) -> u64 {
-    statuses(cluster).map(|it| it.census.leaderless + it.census.short_of_replicas).sum()
+    statuses(cluster).map(|it| it.stats.leaderless + it.stats.short_of_replicas).sum()
 }
 
 /// Three nodes, and a partition of about 1 MB that takes seconds to copy.
-fn with_a_large_partition(copy_bytes_per_second: u64) -> Result<Cluster, Violation> {
+fn with_a_large_partition(snapshot_bytes_per_second: u64) -> Result<Cluster, Violation> {
     let mut plan = Plan::calm([1, 3, 1], &[Tolerance::LOCAL]);
     plan.partitions[0].is_large = true;
-    (plan.settings.copy_bytes_per_second, plan.settings.follow) = (copy_bytes_per_second, false);
+    (plan.settings.snapshot_bytes_per_second, plan.settings.follow) =
+        (snapshot_bytes_per_second, false);
     plan.settings.cache_bytes = 0;
     let mut cluster = Cluster::start(plan)?;
     cluster.put(0)?;

@@ -67,7 +67,7 @@ fn lose_first_zone_in_mid_move(seed: u64) -> Result<(Cluster, Nodes), Violation>
     cluster.start_move(0, first(target));
     cluster.await_leader(0, target)?;
     cluster.inflict(Harm::PowerCut.on(inside));
-    // The heir's members hear of its ballot, and it dies before it can raise the floor.
+    // The transferee's members hear of its ballot, and it dies before it can raise the floor.
     cluster.lay(Ambush { step: Step::Introduce, blow: Blow::Strike(End::Sender, Harm::Kill, 100) });
     cluster.wait(6000)?;
     Ok((cluster, target))

@@ -19,7 +19,7 @@ fn three_nodes(cache_bytes: usize, checkpoint_bytes: usize) -> Result<Cluster, V
 }
 
 fn cached(cluster: &Cluster, node: NodeId) -> usize {
-    cluster.node(node).expect("it runs").status().census.cached_bytes as usize
+    cluster.node(node).expect("it runs").status().stats.cached_bytes as usize
 }
 
 /// Stalls the saves of `node`, and has it follow large writes until it caches more than `bytes`.
@@ -61,9 +61,9 @@ fn a_replay_keeps_to_the_size_of_the_cache() -> Result<(), Violation> {
 }
 
 #[test]
-fn a_replay_that_evicts_in_the_middle_of_a_copy_keeps_its_pages() -> Result<(), Violation> {
+fn a_replay_that_evicts_in_the_middle_of_a_snapshot_keeps_its_pages() -> Result<(), Violation> {
     let node = NodeId(2);
-    // A window of the log then holds the first two writes, and a quarter of the copy.
+    // A window of the log then holds the first two writes, and a quarter of the snapshot.
     let mut cluster = three_nodes(0, 2 << 20)?;
     let site = cluster.site_of(NodeId(0));
     cluster.fill(0, site)?;
@@ -74,7 +74,7 @@ fn a_replay_that_evicts_in_the_middle_of_a_copy_keeps_its_pages() -> Result<(), 
     cluster.inflict_for(Harm::Cut(cluster.all(), Way::Both).on(node), 1000);
     cluster.fill(0, site)?;
     cluster.wait(3000)?;
-    assert!(cluster.node(NodeId(0)).expect("it runs").status().totals.copied_bytes > 1_000_000);
+    assert!(cluster.node(NodeId(0)).expect("it runs").status().totals.snapshot_bytes > 1_000_000);
     restart(&mut cluster, node)?;
     cluster.move_to(0, node)?;
     cluster.finish()
@@ -87,12 +87,12 @@ fn a_cache_far_over_its_size_refuses_only_partitions_that_it_lacks() -> Result<(
     cluster.put(cold)?;
     cluster.move_to(cold, node)?;
     cluster.wait(1000)?;
-    let warm = swell(&mut cluster, node, SLACK / 2)? - 1;
-    cluster.move_to(warm, node)?;
+    let resident = swell(&mut cluster, node, SLACK / 2)? - 1;
+    cluster.move_to(resident, node)?;
     let before = cached(&cluster, node);
     assert_eq!(cluster.try_put(node, cold)?, Err(Failure::Overloaded));
     assert_eq!(cached(&cluster, node), before);
-    assert!(cluster.try_put(node, warm)?.is_ok());
+    assert!(cluster.try_put(node, resident)?.is_ok());
     cluster.heal();
     cluster.wait(1000)?;
     assert!(cluster.try_put(node, cold)?.is_ok());

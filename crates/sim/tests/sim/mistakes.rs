@@ -1,7 +1,7 @@
 //! The checks can fail: they catch mistakes that are planted in every node.
 //!
-//! The others of [`Mistake::OF_REPLICAS`] need races that a node's trial vote makes too rare for these
-//! runs. The tests of `paxos`, which has no trial vote, catch all of them.
+//! The others of [`Mistake::OF_REPLICAS`] need races that a node's pre-vote makes too rare for
+//! these runs. The tests of `paxos`, which has no pre-vote, catch all of them.
 
 use edgeward_node::Operation;
 use edgeward_paxos::Mistake;

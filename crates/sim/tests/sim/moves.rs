@@ -67,7 +67,11 @@ fn after_touring_24_zones_an_election_needs_only_the_present_ones() -> Result<()
         cluster.isolate(cluster.all() - present);
         cluster.inflict(Harm::PowerCut.on(leader));
         cluster.put(0)?;
-        assert!(cluster.leader(0).is_some_and(|heir| heir != leader && present.contains(heir)));
+        assert!(
+            cluster
+                .leader(0)
+                .is_some_and(|transferee| transferee != leader && present.contains(transferee))
+        );
 
         cluster.heal();
         cluster.finish()?;
@@ -79,7 +83,7 @@ fn after_touring_24_zones_an_election_needs_only_the_present_ones() -> Result<()
 fn a_move_copies_one_replica_and_the_rest_follow_once_it_has_stayed() -> Result<(), Violation> {
     for tolerance in [Tolerance::LOCAL, Tolerance::REGIONAL] {
         let mut cluster = Cluster::start(Plan::calm([3, 6, 1], &[tolerance]))?;
-        let teams = |first: u16| -> Vec<_> {
+        let copysets = |first: u16| -> Vec<_> {
             let zones = 0..tolerance.groups() as u16;
             zones.flat_map(|zone| (first..first + 3).map(move |at| NodeId(6 * zone + at))).collect()
         };
@@ -87,13 +91,13 @@ fn a_move_copies_one_replica_and_the_rest_follow_once_it_has_stayed() -> Result<
         cluster.move_to(0, NodeId(0))?;
         cluster.wait(35_000)?;
         let before = cluster.members(0);
-        assert_eq!(before.iter().collect::<Vec<_>>(), teams(0));
+        assert_eq!(before.iter().collect::<Vec<_>>(), copysets(0));
 
         cluster.move_to(0, NodeId(3))?;
         cluster.wait(20_000)?;
         assert_eq!((cluster.members(0) - before).len(), 1);
         cluster.wait(15_000)?;
-        assert_eq!(cluster.members(0).iter().collect::<Vec<_>>(), teams(3));
+        assert_eq!(cluster.members(0).iter().collect::<Vec<_>>(), copysets(3));
         assert_eq!(cluster.leader(0), Some(NodeId(3)));
         cluster.finish()?;
     }

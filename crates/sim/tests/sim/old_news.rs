@@ -1,4 +1,4 @@
-//! What a node has heard of a disk may be out of date, and the roster outweighs it.
+//! What a node has heard of a disk may be out of date, and the incarnation records outweigh it.
 
 use edgeward_paxos::Member;
 use edgeward_sim::{Cluster, Harm, Nodes, Plan, Violation, Way};
@@ -49,14 +49,14 @@ fn a_zone_that_speaks_but_cannot_hear_holds_up_no_creation() -> Result<(), Viola
 #[test]
 fn a_witness_that_is_known_to_be_gone_is_not_made_a_data_member() -> Result<(), Violation> {
     let mut cluster = start([3, 3, 1], Tolerance::REGIONAL)?;
-    let [heir, _, silent] = nodes(&cluster, 2)[..] else { panic!("three nodes") };
+    let [transferee, _, silent] = nodes(&cluster, 2)[..] else { panic!("three nodes") };
     cluster.inflict_for(Harm::Cut(cluster.all(), Way::Both).on(cluster.zone(ZoneId(2))), 11_000);
     cluster.wipe(silent);
     cluster.wait(10_000)?;
     let new = cluster.node(silent).expect("it runs").status().member;
     cluster.inflict(Harm::Kill.on(silent));
     cluster.wait(60_000)?;
-    cluster.move_to(0, heir)?;
+    cluster.move_to(0, transferee)?;
     assert!(named(&cluster, 0).contains(&new), "{:?}", named(&cluster, 0));
     cluster.heal();
     cluster.finish()
@@ -144,8 +144,9 @@ fn a_late_frame_does_not_make_a_repair_swap_a_good_disk_for_a_lost_one() -> Resu
     Ok(())
 }
 
-/// A peer that speaks to a deaf node has just sent it a roster in vain, and waits before the next.
-/// So the first frames that the node hears again show that there is news, but not what it is.
+/// A peer that speaks to a deaf node has just sent it its incarnation records in vain, and waits
+/// before the next. So the first frames that the node hears again show that there is news, but not
+/// what it is.
 #[test]
 fn a_creator_that_was_deaf_waits_for_its_neighbours_news() -> Result<(), Violation> {
     let (creator, silent) = (NodeId(3), NodeId(5));

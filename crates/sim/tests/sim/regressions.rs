@@ -121,12 +121,12 @@ fn with_a_dead_nodes_catalog() -> Result<(Cluster, NodeId), Violation> {
     let holder = cluster.all().iter().find(leads_root).expect("it has settled");
     let late = first(cluster.all() - holder);
     cluster.inflict_for(Harm::Kill.on(late), 500);
-    // Catalogs travel as copies do.
-    (0..12).for_each(|_| cluster.lay(Ambush { step: Step::Copy, blow: Blow::Lose }));
+    // Catalogs travel as snapshots do.
+    (0..12).for_each(|_| cluster.lay(Ambush { step: Step::Snapshot, blow: Blow::Lose }));
     cluster.confine(&[ZoneId(0)])?;
     cluster.inflict(Harm::Cut(holder.into(), Way::Both).on(cluster.all() - holder - late));
     cluster.wait(800)?;
-    let has_it = |id: &NodeId| cluster.node(*id).is_some_and(|it| it.catalog().edition > 0);
+    let has_it = |id: &NodeId| cluster.node(*id).is_some_and(|it| it.catalog().version > 0);
     assert_eq!(cluster.all().iter().filter(has_it).collect::<Nodes>(), holder.into());
 
     cluster.heal();
@@ -191,16 +191,16 @@ fn a_move_does_not_name_a_disk_that_turns_out_to_be_gone() -> Result<(), Violati
     cluster.settle()?;
     // A leader far from the next stop has not heard of the new disk there.
     for zone in [4, 1, 5, 2, 6, 3].map(ZoneId) {
-        let heir = first(cluster.zone(zone));
+        let transferee = first(cluster.zone(zone));
         let wiped = cluster.zone(zone).iter().last().expect("a zone has nodes");
         cluster.wipe(wiped);
         cluster.heal();
         cluster.wait(3000)?;
         let leader = cluster.leader(0).expect("it was not touched");
         let before = ballot(&mut cluster, leader)?;
-        cluster.move_to(0, heir)?;
+        cluster.move_to(0, transferee)?;
         cluster.settle()?;
-        assert_eq!(ballot(&mut cluster, heir)?, before.next_hop(), "{zone} needed a repair");
+        assert_eq!(ballot(&mut cluster, transferee)?, before.next_hop(), "{zone} needed a repair");
     }
     cluster.finish()
 }
@@ -232,7 +232,7 @@ fn a_member_stands_in_for_a_first_leader_that_died_unheard() -> Result<(), Viola
     cluster.inflict(Harm::PowerCut.on(leader));
     cluster.wait(3000)?;
     assert!(cluster.replica(member, 0).is_none(), "it has not heard of the partition");
-    cluster.try_put(member, 0)?.expect("it takes the floor from the directory, and stands");
+    cluster.try_put(member, 0)?.expect("it takes the floor from the directory, and campaigns");
     assert_eq!(cluster.leader(0), Some(member));
     cluster.finish()
 }
@@ -263,12 +263,12 @@ fn an_abandoned_creation_does_not_cost_the_name_when_its_disks_go_slowly() -> Re
 }
 
 #[test]
-fn a_log_is_cut_although_no_one_life_fills_it() -> Result<(), Violation> {
+fn a_log_is_cut_although_no_one_run_fills_it() -> Result<(), Violation> {
     let mut plan = Plan::calm([1, 3, 1], &[Tolerance::LOCAL]);
     (plan.partitions[0].is_large, plan.settings.checkpoint_bytes) = (true, 512 << 10);
     let (mut cluster, _) = settled(plan)?;
     let cuts = cluster.tally().get(Rare::LogCut);
-    // Each life writes 30 KB or so, and is too short to come to rest.
+    // Each run writes 30 KB or so, and is too short to come to rest.
     for _ in 0..40 {
         cluster.inflict_for(Harm::Kill.on(cluster.all()), 10);
         cluster.wait(500)?;
@@ -286,35 +286,35 @@ fn a_member_that_slept_through_a_move_cannot_vouch_for_the_old_leader() -> Resul
     cluster.isolate(sleeper);
     cluster.wait(1000)?;
     cluster.drain(old)?;
-    let heir = cluster.await_leader(0, cluster.all() - old)?;
+    let transferee = cluster.await_leader(0, cluster.all() - old)?;
     cluster.wait(500)?;
     let members = cluster.members(0);
     assert!(members.contains(sleeper) && !members.contains(old));
 
     // The election needs the sleeper, who still hears the old leader, whom nobody will ask.
-    cluster.wipe(heir);
+    cluster.wipe(transferee);
     cluster.heal();
     cluster.wait(3000)?;
     assert!(cluster.leader(0).is_some(), "the two that are left are a quorum");
     cluster.finish()
 }
 
-/// Each last knew the other as leader, and both must fetch a copy, which outlasts a trial.
+/// Each last knew the other as leader, and both must fetch a snapshot, which outlasts a pre-vote.
 #[test]
 fn the_two_ends_of_a_lost_handoff_do_not_outbid_each_other_for_ever() -> Result<(), Violation> {
     let pairs = (0..5).flat_map(|a| (0..5).map(move |b| (NodeId(a), NodeId(b))));
-    for (giver, heir) in pairs.filter(|(giver, heir)| giver != heir) {
+    for (giver, transferee) in pairs.filter(|(giver, transferee)| giver != transferee) {
         let mut plan = Plan::calm([1, 5, 1], &[Tolerance { f_d: 2, f_z: 0 }]);
         (plan.settings.cache_bytes, plan.settings.follow) = (0, false);
         let (mut cluster, _) = settled(plan)?;
         cluster.move_to(0, giver)?;
         cluster.settle()?;
         cluster.lay(Ambush { step: Step::Handoff, blow: Blow::Lose });
-        cluster.start_move(0, heir);
+        cluster.start_move(0, transferee);
         cluster.wait_until(|it| it.replica(giver, 0).is_some_and(|it| it.has_handed_off()))?;
         cluster.isolate(giver);
-        cluster.isolate(heir);
-        let others = cluster.all() - giver - heir;
+        cluster.isolate(transferee);
+        let others = cluster.all() - giver - transferee;
         cluster.put(0)?;
         cluster.wait(1000)?;
         cluster.inflict(Harm::Kill.on(others));
@@ -323,7 +323,7 @@ fn the_two_ends_of_a_lost_handoff_do_not_outbid_each_other_for_ever() -> Result<
         cluster.wait(8000)?;
         let Ballot { round, .. } =
             cluster.replica(giver, 0).expect("it runs").acceptor().promised();
-        assert!(round < 10, "{giver} and {heir} came to round {round}");
+        assert!(round < 10, "{giver} and {transferee} came to round {round}");
         assert!(cluster.leader(0).is_some());
         cluster.heal();
         cluster.finish()?;

@@ -42,11 +42,12 @@ fn a_repair_whose_votes_come_late_is_not_undone() -> Result<(), Violation> {
 }
 
 #[test]
-fn a_second_disk_may_go_while_the_copy_for_the_first_is_under_way() -> Result<(), Violation> {
+fn a_second_disk_may_go_while_the_snapshot_for_the_first_is_under_way() -> Result<(), Violation> {
     let mut plan = Plan::calm([1, 3, 1], &[Tolerance::LOCAL; 4]);
     plan.partitions.iter_mut().for_each(|partition| partition.is_large = true);
-    // The copies take a quarter of a minute. Slots are dropped with the state, so they are needed.
-    (plan.settings.copy_bytes_per_second, plan.settings.cache_bytes) = (300_000, 0);
+    // The snapshots take a quarter of a minute. Slots are dropped with the state, so
+    // they are needed.
+    (plan.settings.snapshot_bytes_per_second, plan.settings.cache_bytes) = (300_000, 0);
     plan.settings.follow = false;
     let (mut cluster, [leader, second, first]) = led_by_one(plan)?;
     (0..4).try_for_each(|partition| cluster.fill(partition, cluster.site_of(leader)))?;
@@ -99,8 +100,8 @@ fn a_disk_in_doubt_is_replaced_without_the_wait_that_a_silent_one_gets() -> Resu
 fn a_slow_move_does_not_hold_up_a_repair() -> Result<(), Violation> {
     let mut plan = Plan::calm([2, 3, 1], &[Tolerance::LOCAL]);
     plan.partitions[0].is_large = true;
-    // The move's copies take several seconds.
-    (plan.settings.copy_bytes_per_second, plan.settings.cache_bytes) = (300_000, 0);
+    // The move's snapshots take several seconds.
+    (plan.settings.snapshot_bytes_per_second, plan.settings.cache_bytes) = (300_000, 0);
     plan.settings.follow = false;
     let (mut cluster, [leader, _, wiped]) = led_by_one(plan)?;
     cluster.fill(0, cluster.site_of(leader))?;
@@ -109,9 +110,9 @@ fn a_slow_move_does_not_hold_up_a_repair() -> Result<(), Violation> {
     cluster.start_move(0, far[0]);
     cluster.wait(200)?;
     cluster.wipe(wiped);
-    for heir in far.iter().cycle().take(15) {
+    for transferee in far.iter().cycle().take(15) {
         cluster.wait(300)?;
-        cluster.start_move(0, *heir);
+        cluster.start_move(0, *transferee);
     }
     assert!(has_replaced(&cluster, 0, wiped));
     cluster.move_to(0, far[0])?;
@@ -142,11 +143,11 @@ fn the_later_move_wins_although_the_earlier_waited_for_a_repair() -> Result<(), 
     cluster.finish()
 }
 
-/// The first node leads four partitions, whose copies take a quarter of a minute.
-fn with_slow_copies(shape: [usize; 3]) -> Result<Cluster, Violation> {
+/// The first node leads four partitions, whose snapshots take a quarter of a minute.
+fn with_slow_snapshots(shape: [usize; 3]) -> Result<Cluster, Violation> {
     let mut plan = Plan::calm(shape, &[Tolerance::LOCAL; 4]);
     plan.partitions.iter_mut().for_each(|partition| partition.is_large = true);
-    (plan.settings.copy_bytes_per_second, plan.settings.cache_bytes) = (300_000, 0);
+    (plan.settings.snapshot_bytes_per_second, plan.settings.cache_bytes) = (300_000, 0);
     plan.settings.follow = false;
     let mut cluster = Cluster::start(plan)?;
     for partition in 0..4 {
@@ -160,7 +161,7 @@ fn with_slow_copies(shape: [usize; 3]) -> Result<Cluster, Violation> {
 
 #[test]
 fn a_slow_drain_does_not_hold_up_a_repair() -> Result<(), Violation> {
-    let mut cluster = with_slow_copies([1, 4, 1])?;
+    let mut cluster = with_slow_snapshots([1, 4, 1])?;
     let followers = Vec::from_iter((cluster.members(0) - NodeId(0)).iter());
     cluster.drain(NodeId(0))?;
     cluster.wait(200)?;
@@ -173,7 +174,7 @@ fn a_slow_drain_does_not_hold_up_a_repair() -> Result<(), Violation> {
 
 #[test]
 fn a_slow_departure_from_a_zone_does_not_hold_up_a_repair() -> Result<(), Violation> {
-    let mut cluster = with_slow_copies([2, 3, 1])?;
+    let mut cluster = with_slow_snapshots([2, 3, 1])?;
     cluster.confine(&[ZoneId(1)])?;
     cluster.wait(200)?;
     cluster.wipe(NodeId(2));
@@ -187,7 +188,7 @@ fn a_slow_departure_from_a_zone_does_not_hold_up_a_repair() -> Result<(), Violat
 fn a_zone_with_too_few_nodes_left_in_service_is_repaired_until_it_is_left() -> Result<(), Violation>
 {
     for drained in [&[1][..], &[0, 1, 2]] {
-        let mut cluster = with_slow_copies([2, 3, 1])?;
+        let mut cluster = with_slow_snapshots([2, 3, 1])?;
         drained.iter().try_for_each(|node| cluster.drain(NodeId(*node)))?;
         cluster.wait(200)?;
         cluster.wipe(NodeId(2));

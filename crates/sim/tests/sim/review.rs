@@ -174,7 +174,8 @@ fn a_stopped_nodes_copy_does_not_vote_if_its_next_boot_was_forgotten() -> Result
     cluster.wait(5)?;
     let others = cluster.all() - follower;
     cluster.inflict_for(Harm::StalledDisk.on(others), 500);
-    // An append that is under way may outlive a crash, so the sightings must queue behind one.
+    // An append that is under way may outlive a crash, so the peer watermarks must
+    // queue behind one.
     let leader = cluster.leader(0).expect("it has a quorum");
     let site = Some(format!("z0-s{}", leader.0));
     cluster.start_asking(leader, 0, Operation::Pin { site });

@@ -101,28 +101,28 @@ fn a_rollback_is_found_by_peers_that_have_cut_their_logs_and_restarted() -> Resu
     cluster.finish()
 }
 
-/// A copy reuses the pages that its receiver already has, but those may be only in memory, and a
-/// replay need not cut the same writes into the same pages.
+/// A snapshot reuses the pages that its receiver already has, but those may be only in memory, and
+/// a replay need not cut the same writes into the same pages.
 #[test]
-fn a_copy_survives_a_power_cut_although_it_reused_unsaved_pages() -> Result<(), Violation> {
+fn a_snapshot_survives_a_power_cut_although_it_reused_unsaved_pages() -> Result<(), Violation> {
     let mut cluster = uncached()?;
     cluster.inflict(Harm::StalledSaves.on(FOLLOWER));
     let filled = fill(&mut cluster, FOLLOWER)?;
     cluster.wait_until(|cluster| log(cluster, FOLLOWER).get(filled).is_none())?;
 
-    // The follower misses a slot that the leader then forgets, so it needs a copy.
+    // The follower misses a slot that the leader then forgets, so it needs a snapshot.
     cluster.isolate(FOLLOWER);
     (0..2).try_for_each(|_| cluster.put(0))?;
     let missed = log(&cluster, LEADER).commit();
     cluster.wait_until(|cluster| log(cluster, LEADER).get(missed).is_none())?;
-    let before = totals(&cluster, LEADER).copied_bytes;
+    let before = totals(&cluster, LEADER).snapshot_bytes;
     cluster.heal();
     cluster.inflict(Harm::StalledSaves.on(FOLLOWER));
-    // The next write needs the follower's vote, which follows the copy in its log.
+    // The next write needs the follower's vote, which follows the snapshot in its log.
     cluster.inflict(Harm::PowerCut.on(OTHER));
     cluster.wait_until(|cluster| log(cluster, FOLLOWER).commit() >= missed)?;
     cluster.put(0)?;
-    let copied = totals(&cluster, LEADER).copied_bytes - before;
+    let copied = totals(&cluster, LEADER).snapshot_bytes - before;
     assert!((1..SIZE / 2).contains(&copied), "{copied} bytes were sent, so no page was reused");
     assert!(saved_bytes(&cluster, FOLLOWER) < SIZE / 4, "the pages had been saved");
 
@@ -137,14 +137,14 @@ fn a_copy_survives_a_power_cut_although_it_reused_unsaved_pages() -> Result<(), 
 /// Two things read a head: the scrubber, which would check the wrong pages, and a partition that
 /// was evicted, which would lose the writes in between.
 #[test]
-fn a_head_that_is_saved_while_a_fetch_reads_the_old_one_is_not_lost() -> Result<(), Violation> {
+fn a_head_that_is_saved_while_the_old_one_is_being_read_is_not_lost() -> Result<(), Violation> {
     let mut overtaken = 0;
-    // The scrubber may chance to look while the new head is still in memory, and need no fetch.
+    // The scrubber may chance to look while the new head is still in memory, and need no page read.
     for seed in 0..4 {
         let (mut cluster, node) = with_a_follower_that_holds_nothing_else(seed)?;
-        cluster.inflict(Harm::StalledFetches.on(node));
-        let fetches = totals(&cluster, node).fetches;
-        cluster.wait_until(|cluster| totals(cluster, node).fetches > fetches)?;
+        cluster.inflict(Harm::StalledPageReads.on(node));
+        let page_reads = totals(&cluster, node).page_reads;
+        cluster.wait_until(|cluster| totals(cluster, node).page_reads > page_reads)?;
         let before = totals(&cluster, node);
         fill(&mut cluster, node)?;
         cluster.wait_until(|cluster| saved_bytes(cluster, node) > SIZE)?;
@@ -163,12 +163,12 @@ fn a_head_that_is_saved_while_a_fetch_reads_the_old_one_is_not_lost() -> Result<
         cluster.move_to(0, node)?;
         cluster.finish()?;
     }
-    assert!(overtaken > 0, "no save overtook a fetch");
+    assert!(overtaken > 0, "no save overtook a page read");
     Ok(())
 }
 
-/// The follower has a small state both saved and cached, so its next fetch is the scrubber's, for
-/// that partition. A filled state does not fit in its cache.
+/// The follower has a small state both saved and cached, so its next page read is the scrubber's,
+/// for that partition. A filled state does not fit in its cache.
 fn with_a_follower_that_holds_nothing_else(seed: u64) -> Result<(Cluster, NodeId), Violation> {
     let mut plan = Plan::calm([1, 12, 1], &[Tolerance::LOCAL]);
     (plan.seed, plan.partitions[0].is_large) = (seed, true);

@@ -3,11 +3,11 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
-use edgeward_sim::{Plan, campaign, run};
+use edgeward_sim::{Plan, run, run_seeds};
 
 #[test]
 fn two_thousand_seeds_keep_every_promise_and_reach_every_rare_state() {
-    let summary = campaign(0..2000, std::thread::available_parallelism().unwrap().get());
+    let summary = run_seeds(0..2000, std::thread::available_parallelism().unwrap().get());
     assert!(summary.violations.is_empty(), "{summary}");
     assert_eq!(summary.unreached(), [], "{summary}");
 }

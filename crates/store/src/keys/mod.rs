@@ -1,6 +1,6 @@
 //! A partition's ordered map: a flat list of leaves, which the head names one by one.
 
-mod warm;
+mod preload;
 
 use bytes::Bytes;
 use smallvec::{SmallVec, smallvec};

@@ -2,8 +2,8 @@
 
 mod apply;
 mod head;
+mod preload;
 mod stages;
-mod warm;
 
 use bytes::Bytes;
 
@@ -108,9 +108,12 @@ impl State {
         }
         let finding = match read {
             Read::Get { key } => Finding::Item(contents.keys.get(key, &mut pager)?),
-            Read::Scan { start, end, limit } => {
-                contents.keys.scan(start, end.as_deref(), warm::scan_limit(*limit), &mut pager)?
-            }
+            Read::Scan { start, end, limit } => contents.keys.scan(
+                start,
+                end.as_deref(),
+                preload::scan_limit(*limit),
+                &mut pager,
+            )?,
             Read::Outcome(id) if contents.retention.has_forgotten(*id) => {
                 return Ok(Err(Rejection::RequestIdExpired));
             }

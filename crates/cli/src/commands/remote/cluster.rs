@@ -81,9 +81,9 @@ impl Run for Args {
         let nodes = nodes.resolve(&topology)?;
         let request = SetNodeStateRequest { nodes: numbers(&nodes), state: state.into() };
         let set = async { Ok(client.cluster(None).await?.set_node_state(request).await?) };
-        let edition = client.in_time(set).await?.edition;
+        let catalog_version = client.in_time(set).await?.catalog_version;
         if output.is_json {
-            output.line(json!({ "nodes": numbers(&nodes), "edition": edition }))?;
+            output.line(json!({ "nodes": numbers(&nodes), "catalog_version": catalog_version }))?;
         } else {
             output.line(news.replace("{}", &names(&nodes)))?;
         }
@@ -112,7 +112,7 @@ pub(crate) async fn reliance(
 }
 
 async fn apply(client: &Client, old: &Topology, toml: String, output: &mut Output) -> Result<()> {
-    let file = TopologyFile { toml, edition: 0 };
+    let file = TopologyFile { toml, catalog_version: 0 };
     let apply = async { Ok(client.cluster(None).await?.apply_topology_file(file).await?) };
     let file = client.in_time(apply).await?;
     let new = Topology::parse(&file.toml)?;

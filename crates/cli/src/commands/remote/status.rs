@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use edgeward_client::api::node_status::Phase;
-use edgeward_client::api::{Census, NodeStatus, Topology, json, topology};
+use edgeward_client::api::{NodeStatus, Stats, Topology, json, topology};
 use edgeward_client::{Client, Error, Reason};
 use futures_util::{StreamExt, stream};
 use serde_json::json;
@@ -93,8 +93,8 @@ impl Report<'_> {
         self.status.as_ref().is_ok_and(|it| it.phase() == Phase::Unfounded)
     }
 
-    fn census(&self) -> Census {
-        self.status.as_ref().ok().and_then(|status| status.census.clone()).unwrap_or_default()
+    fn stats(&self) -> Stats {
+        self.status.as_ref().ok().and_then(|status| status.stats.clone()).unwrap_or_default()
     }
 
     fn to_json(&self) -> serde_json::Value {
@@ -123,7 +123,7 @@ impl Report<'_> {
             Phase::Checking if !status.phase_detail.is_empty() => {
                 "the disk is a copy, and may be old. If that lasts, see `edgeward disk adopt --help`."
             }
-            Phase::Checking if status.edition == 0 && status.incarnation != 0 => {
+            Phase::Checking if status.catalog_version == 0 && status.incarnation != 0 => {
                 "new, and waiting for the cluster. Check its topology file and its log."
             }
             Phase::Checking => {
@@ -154,8 +154,8 @@ fn node_table(reports: &[Report]) -> Result<String> {
             node.client_address,
             report.state()
         )?;
-        match (report.census(), report.status.as_ref().ok().and_then(|status| status.totals)) {
-            (Census { leading, replicas, .. }, Some(totals)) => {
+        match (report.stats(), report.status.as_ref().ok().and_then(|status| status.totals)) {
+            (Stats { leading, replicas, .. }, Some(totals)) => {
                 writeln!(text, "{leading}\t{replicas}\t{}\t{}", totals.writes, totals.reads)?;
             }
             _ => writeln!(text, "-\t-\t-\t-")?,
@@ -174,8 +174,8 @@ fn zone_table(reports: &[Report]) -> Result<String> {
     Ok(text)
 }
 
-fn sum(reports: &[Report], field: impl Fn(Census) -> u64) -> u64 {
-    reports.iter().map(|report| field(report.census())).sum()
+fn sum(reports: &[Report], field: impl Fn(Stats) -> u64) -> u64 {
+    reports.iter().map(|report| field(report.stats())).sum()
 }
 
 /// Worst first.
@@ -207,11 +207,11 @@ fn problems(reports: &[Report]) -> Vec<String> {
     }
     problems.extend(troubles.iter().map(|(trouble, nodes)| format!("{}: {trouble}", names(nodes))));
     problems.extend(unled_system_partitions(reports));
-    if let count @ 1.. = sum(reports, |census| census.leaderless) {
+    if let count @ 1.. = sum(reports, |stats| stats.leaderless) {
         problems
             .push(format!("{count} replicas have no leader. They elect one once a quorum is up."));
     }
-    if let count @ 1.. = sum(reports, |census| census.short_of_replicas) {
+    if let count @ 1.. = sum(reports, |stats| stats.short_of_replicas) {
         problems.push(format!(
             "{count} partitions are short of replicas. They mend by themselves, if their zones have \
              enough nodes up. Until then, stop no other node."
@@ -224,7 +224,7 @@ fn problems(reports: &[Report]) -> Vec<String> {
 fn unled_system_partitions(reports: &[Report]) -> Option<String> {
     let all_serve = reports.iter().all(Report::is_serving);
     let expected = reports.first()?.status.as_ref().ok()?.system_partitions;
-    let count = u64::from(expected).saturating_sub(sum(reports, |census| census.leading_system));
+    let count = u64::from(expected).saturating_sub(sum(reports, |stats| stats.leading_system));
     (all_serve && count > 0).then(|| {
         format!(
             "{count} of the cluster's own {expected} partitions have no leader. If that lasts in a \

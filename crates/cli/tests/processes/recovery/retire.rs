@@ -40,7 +40,7 @@ async fn a_deleted_partition_leaves_only_tombstones_and_its_name_carries_on() {
     cluster.run("keyspace create brief --result-ttl 2s");
     let clients = [cluster.client().await, cluster.client_at("z1-s0").await];
     for node in cluster.nodes() {
-        while clients[0].status(node.0.into()).await.unwrap().edition == 0 {
+        while clients[0].status(node.0.into()).await.unwrap().catalog_version == 0 {
             tokio::time::sleep(Duration::from_millis(20)).await;
         }
     }

@@ -29,7 +29,7 @@ pub(crate) struct Ledger {
     /// For each generation, each slot's value and a ballot by which it was committed.
     committed: Vec<Vec<(Value, Ballot)>>,
     proposed: BTreeMap<Value, Slot>,
-    pub(crate) terms: BTreeMap<Ballot, Configuration>,
+    pub(crate) ballots_led: BTreeMap<Ballot, Configuration>,
     pub(crate) has_answered_a_read: bool,
     /// The first, since the rest would follow from it.
     pub(crate) violation: Option<Violation>,
@@ -49,7 +49,7 @@ impl Ledger {
     }
 
     pub(super) fn led(&mut self, leader: &Leader) {
-        self.terms.insert(leader.ballot(), leader.configuration().clone());
+        self.ballots_led.insert(leader.ballot(), leader.configuration().clone());
     }
 
     pub(super) fn answered(&mut self, is_fresh: bool) {
@@ -77,7 +77,7 @@ impl Ledger {
     pub(super) fn check(&mut self, nodes: &[Arc<Node>], generation: u32) {
         let slots = || (1..).map(Slot).zip(self.slots(generation));
         let is_on_disks = |(slot, (value, _)): (Slot, &(Value, Ballot))| {
-            self.terms.values().rev().any(|configuration| {
+            self.ballots_led.values().rev().any(|configuration| {
                 configuration.is_replication_quorum(|member| {
                     nodes[member.node.index() - 1].value_on_disk(slot) == Some(value)
                 })

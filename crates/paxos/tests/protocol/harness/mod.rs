@@ -23,14 +23,14 @@ const PARTITION: PartitionId = PartitionId(1, 1);
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) enum Action {
     Receive(Packet),
-    /// Stands above this rival.
-    Stand(Ballot, Configuration),
+    /// Campaigns above this rival.
+    Campaign(Ballot, Configuration),
     /// Proposes and flushes.
     Propose(Value),
     /// Proposes, and leaves the value waiting for a flush.
     Queue(Value),
     Read,
-    Warm(Vec<Member>),
+    CatchUp(Vec<Member>),
     Declare(Member, Configuration),
     Resend,
     /// Resends while this member seems to be gone.
@@ -38,7 +38,7 @@ pub(crate) enum Action {
     Resign,
     StopCollecting,
     Discard,
-    /// Learns what another node knows, as from a trial vote.
+    /// Learns what another node knows, as from a pre-vote.
     Ask(Member),
     /// Hears from the directory that the name starts again in this configuration.
     Recreate(Configuration),
@@ -65,7 +65,7 @@ pub(crate) enum Event {
 pub(crate) struct World {
     /// Shared, so that the model checker copies only the node that moves.
     nodes: Vec<Arc<Node>>,
-    /// The directory's entry, from which a node with no record can stand.
+    /// The directory's entry, from which a node with no record can campaign.
     origin: Arc<Floor>,
     pub(crate) ledger: Ledger,
 }
@@ -129,5 +129,5 @@ pub(crate) fn configuration(text: &str) -> Configuration {
 
 fn origin(generation: u32, configuration: Configuration) -> Arc<Floor> {
     let ballot = Ballot::origin(generation);
-    Arc::new(Floor { ballot, configuration, leftovers: [].into(), charter: Blob::default() })
+    Arc::new(Floor { ballot, configuration, leftovers: [].into(), descriptor: Blob::default() })
 }

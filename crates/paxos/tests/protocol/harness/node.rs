@@ -85,7 +85,7 @@ impl Node {
             Action::Sync(count) => self.sync(count),
             Action::Checkpoint => self.checkpoint(),
             Action::Crash => self.crash(),
-            Action::Stand(..) => {
+            Action::Campaign(..) => {
                 self.open(origin);
                 self.command(action, ledger);
             }
@@ -138,7 +138,9 @@ impl Node {
         let Some(Holding { replica, .. }) = &mut self.memory else { return };
         let outbox = &mut self.outbox;
         match (action, replica.leader().map(Leader::ballot)) {
-            (Action::Stand(rival, configuration), _) => replica.stand(rival, configuration, outbox),
+            (Action::Campaign(rival, configuration), _) => {
+                replica.campaign(rival, configuration, outbox);
+            }
             (Action::Resend, _) => {
                 replica.flush(outbox);
                 replica.resend(&|_| Reach::Up, outbox);
@@ -161,21 +163,23 @@ impl Node {
                 self.reads.push(Read { ballot, round: replica.begin_read(outbox), must_see });
                 replica.flush(outbox);
             }
-            (Action::Warm(members), Some(_)) => replica.warm(&members, outbox),
-            (Action::Declare(heir, next), Some(_)) => replica.declare(heir, next, outbox),
+            (Action::CatchUp(members), Some(_)) => replica.catch_up_learners(&members, outbox),
+            (Action::Declare(transferee, next), Some(_)) => {
+                replica.declare(transferee, next, outbox);
+            }
             (Action::StopCollecting, Some(_)) => replica.stop_collecting(),
             _ => {}
         }
     }
 
-    /// Takes the notices, then the committed values, then answers copies and reads.
+    /// Takes the notices, then the committed values, then answers snapshots and reads.
     fn apply(&mut self, ledger: &mut Ledger, events: &mut Vec<Event>) {
         let Some(memory) = &mut self.memory else { return };
-        let mut copies = Vec::new();
+        let mut snapshots = Vec::new();
         while let Some(notice) = self.outbox.poll_notice() {
             memory.take(&notice);
             match (&notice, memory.replica.leader()) {
-                (Notice::CopyWanted { to, ballot }, _) => copies.push((*to, *ballot)),
+                (Notice::SnapshotWanted { to, ballot }, _) => snapshots.push((*to, *ballot)),
                 (Notice::Leading(origin), Some(leader)) => {
                     ledger.led(leader);
                     let place = leader.configuration().clone();
@@ -191,9 +195,9 @@ impl Node {
             events.push(Event::Applied(slot, value.clone()));
         }
         ledger.applied(memory.replica.acceptor(), &memory.state);
-        for (to, ballot) in copies {
+        for (to, ballot) in snapshots {
             let image = postcard::to_stdvec(&memory.state).unwrap().into();
-            memory.replica.send_copy(to, ballot, image, &mut self.outbox);
+            memory.replica.send_snapshot(to, ballot, image, &mut self.outbox);
         }
         self.reads.retain(|read| {
             let leader = memory.replica.leader().filter(|leader| leader.ballot() == read.ballot);

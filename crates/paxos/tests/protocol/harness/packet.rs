@@ -33,7 +33,7 @@ impl Packet {
             Message::Prepare { .. } => "prepare",
             Message::Promise(_) => "promise",
             Message::Fetch { .. } => "fetch",
-            Message::Copy(_) => "copy",
+            Message::Snapshot(_) => "snapshot",
             Message::Declare { .. } => "declare",
             Message::Declared { .. } => "declared",
             Message::Handoff(_) => "handoff",
@@ -74,7 +74,9 @@ impl fmt::Debug for Packet {
             Message::Accept(it) => {
                 write!(f, "{} from={} {}", it.ballot, it.first.0, Self::list(&it.values))
             }
-            Message::Accepted { ballot, whole, .. } => write!(f, "{ballot} whole={}", whole.0),
+            Message::Accepted { ballot, matched, .. } => {
+                write!(f, "{ballot} matched={}", matched.0)
+            }
             Message::Confirm { ballot, round, .. } | Message::Confirmed { ballot, round } => {
                 write!(f, "{ballot} round={}", round.0)
             }
@@ -82,7 +84,7 @@ impl fmt::Debug for Packet {
                 let values = Self::list(it.entries.iter().map(|entry| &entry.value));
                 write!(f, "{} commit={} {values}", it.ballot, it.chosen.through.0)
             }
-            Message::Copy(it) => write!(f, "{} through={}", it.ballot, it.chosen.through.0),
+            Message::Snapshot(it) => write!(f, "{} through={}", it.ballot, it.chosen.through.0),
             Message::Handoff(it) => {
                 write!(f, "{} from={} {}", it.ballot, it.first.0, Self::list(&it.values))
             }

@@ -15,7 +15,8 @@ use crate::NodeHandle;
 use crate::frontend::answers;
 
 const PAUSE: Duration = Duration::from_millis(50);
-/// How long to wait for the new edition to reach this node, so that its next answer shows it.
+/// How long to wait for the new catalog version to reach this node, so that its next
+/// answer shows it.
 const SPREAD_TIME: Duration = Duration::from_secs(2);
 
 /// Applies `change` to the newest catalog and saves the result, unless nothing changed.
@@ -43,7 +44,7 @@ pub(super) async fn change_catalog(
         tokio::time::sleep(PAUSE).await;
     };
     let mut local = handle.watch_catalog();
-    let spread = local.wait_for(|local| local.edition >= catalog.edition);
+    let spread = local.wait_for(|local| local.version >= catalog.version);
     let _ = tokio::time::timeout_at(deadline.min(Instant::now() + SPREAD_TIME), spread).await;
     Ok(catalog)
 }
@@ -73,11 +74,11 @@ async fn try_change(
     let (old, version) = newest_catalog(handle, deadline).await?;
     let mut new = old.clone();
     change(&mut new)?;
-    // Until the first edition is saved, each node goes by its own file, which may have been edited.
-    if new == old && old.edition > 0 {
+    // Until the first version is saved, each node goes by its own file, which may have been edited.
+    if new == old && old.version > 0 {
         return Ok(old);
     }
-    new.edition += 1;
+    new.version += 1;
     let write = Write::Transaction(Transaction {
         conditions: vec![Condition {
             key: key.clone(),

@@ -31,7 +31,7 @@ pub(super) async fn apply(
     };
     let catalog = change_catalog(&caller.handle, timeout, amend).await?;
     let nodes = catalog.topology.nodes().count();
-    tracing::info!(edition = catalog.edition, nodes, "applied a topology file");
+    tracing::info!(catalog_version = catalog.version, nodes, "applied a topology file");
     Ok(file(&catalog))
 }
 
@@ -58,7 +58,9 @@ pub(super) async fn set_state(
     let set = |catalog: &mut Catalog| {
         let new = catalog.topology.with_state(&nodes, state).map_err(refusal)?;
         // The drain could have been called off and begun again since the survey.
-        if new != catalog.topology && surveyed.is_some_and(|edition| edition != catalog.edition) {
+        if new != catalog.topology
+            && surveyed.is_some_and(|catalog_version| catalog_version != catalog.version)
+        {
             let message = "the catalog changed while the drain was being checked: try again";
             return Err(Error::new(Reason::UnsafeChange, message));
         }
@@ -89,7 +91,7 @@ pub(super) async fn reliance(
     survey(subject, &catalog, &caller.handle, others).await
 }
 
-/// Returns the catalog's edition for which it holds.
+/// Returns the catalog's version for which it holds.
 async fn check_drained(
     caller: &Caller,
     others: &OtherNodes,
@@ -101,7 +103,7 @@ async fn check_drained(
     check_promises(&catalog, &drained).map_err(|why| Error::new(Reason::UnsafeChange, why))?;
     catalog.topology.with_state(nodes, NodeState::Removed).map_err(refusal)?;
     match survey(Subject::Draining(nodes), &catalog, &caller.handle, others).await?.obstacle {
-        None => Ok(catalog.edition),
+        None => Ok(catalog.version),
         Some(why) => {
             Err(Error::new(Reason::UnsafeChange, format!("the drain has not finished: {why}")))
         }
@@ -145,7 +147,7 @@ fn nodes(numbers: &[u32]) -> Result<Vec<NodeId>, Error> {
 }
 
 fn file(catalog: &Catalog) -> api::TopologyFile {
-    api::TopologyFile { toml: catalog.topology.file().to_toml(), edition: catalog.edition }
+    api::TopologyFile { toml: catalog.topology.file().to_toml(), catalog_version: catalog.version }
 }
 
 #[allow(clippy::needless_pass_by_value, reason = "it is made for `map_err`")]

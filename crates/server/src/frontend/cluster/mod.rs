@@ -257,7 +257,7 @@ fn topology(catalog: &Catalog, me: NodeId) -> api::Topology {
     };
     api::Topology {
         cluster: topology.file().cluster.clone(),
-        edition: catalog.edition,
+        catalog_version: catalog.version,
         zones: topology.zones().iter().map(zone).collect(),
         node: number(me),
     }

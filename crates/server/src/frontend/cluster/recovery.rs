@@ -134,8 +134,10 @@ impl Recovery {
             answer(self.call(address(&request.keyspace, name)?, Operation::Inspect, None).await)
         };
         let answers = try_join_all(request.partitions.iter().map(inspect)).await?;
-        let mut response =
-            api::InspectPartitionsResponse { edition: self.catalog.edition, ..Default::default() };
+        let mut response = api::InspectPartitionsResponse {
+            catalog_version: self.catalog.version,
+            ..Default::default()
+        };
         for (partition, answer) in request.partitions.iter().cloned().zip(answers) {
             let Answer::Inspected(Some(seen)) = answer else { continue };
             for node in seen.live_intents.iter().flat_map(|it| it.data_groups.iter().flatten()) {
@@ -169,8 +171,9 @@ impl Recovery {
             catalog.fence(&zone, &keyspace, settled);
             Ok(())
         };
-        let edition = change_catalog(&self.caller.handle, self.timeout, fence).await?.edition;
-        Ok(api::FenceZoneResponse { edition })
+        let catalog_version =
+            change_catalog(&self.caller.handle, self.timeout, fence).await?.version;
+        Ok(api::FenceZoneResponse { catalog_version })
     }
 
     pub(super) async fn write_off(
@@ -222,7 +225,7 @@ impl Recovery {
     /// Gives a final `error` about a name that this node's catalog lacks, unless that may be old.
     async fn deny(&self, error: Error) -> Error {
         match newest_catalog(&self.caller.handle, Instant::now() + self.timeout).await {
-            Ok((newest, _)) if newest.edition <= self.catalog.edition => error,
+            Ok((newest, _)) if newest.version <= self.catalog.version => error,
             _ => Error::new(Reason::NotServing, "this node's catalog may be old: try another"),
         }
     }

@@ -67,9 +67,9 @@ pub(super) async fn survey(
 
     let mut reliance = api::Reliance::default();
     if let Subject::Draining(nodes) = subject {
-        for census in nodes.iter().filter_map(|node| survey.statuses.get(node)?.census.as_ref()) {
-            reliance.leading += census.leading;
-            reliance.memberships += census.replicas + census.witnessing;
+        for stats in nodes.iter().filter_map(|node| survey.statuses.get(node)?.stats.as_ref()) {
+            reliance.leading += stats.leading;
+            reliance.memberships += stats.replicas + stats.witnessing;
         }
     }
     reliance.obstacle = match survey.obstacle_at_nodes() {
@@ -98,8 +98,8 @@ impl Survey<'_> {
         }
         let mut replicas = 0;
         for (node, status) in &self.statuses {
-            let Some(census) =
-                status.census.as_ref().filter(|it| it.edition >= self.catalog.edition)
+            let Some(stats) =
+                status.stats.as_ref().filter(|it| it.catalog_version >= self.catalog.version)
             else {
                 return Some(format!("{node} has yet to act on the latest topology"));
             };
@@ -111,7 +111,7 @@ impl Survey<'_> {
             if let Some(peer) = alive.find(is_hidden) {
                 return Some(format!("{peer} seems to be up, but does not say what it holds"));
             }
-            let stranded = census.stranded.iter();
+            let stranded = stats.stranded.iter();
             let ours = stranded.filter(|it| self.concerns(NodeId(it.node as u16), it.incarnation));
             replicas += ours.map(|it| it.partitions).sum::<u64>();
         }

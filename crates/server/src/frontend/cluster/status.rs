@@ -1,7 +1,7 @@
 //! This node's view of itself, as the API gives it.
 
 use edgeward_api as api;
-use edgeward_node::{Census, Phase, Totals};
+use edgeward_node::{Phase, Stats, Totals};
 
 use crate::NodeHandle;
 use crate::frontend::answers::{number, place};
@@ -21,8 +21,8 @@ pub(super) fn status(handle: &NodeHandle) -> api::NodeStatus {
         elections, first_elections, election_messages, election_zones, election_zones_max,
         collections, peers_lost; takeovers: counts.handoffs
     }));
-    let (node, edition) = (number(handle.me()), catalog.edition);
-    let known = api::NodeStatus { node, site, zone, events, edition, ..Default::default() };
+    let (node, catalog_version) = (number(handle.me()), catalog.version);
+    let known = api::NodeStatus { node, site, zone, events, catalog_version, ..Default::default() };
     let Some(status) = handle.status() else {
         return api::NodeStatus { phase: Shown::Opening.into(), ..known };
     };
@@ -41,27 +41,27 @@ pub(super) fn status(handle: &NodeHandle) -> api::NodeStatus {
         disk_stalled: status.disk_stalled,
         system_partitions: u32::from(catalog.topology.file().directory_partitions) + 1,
         peers: status.peers.iter().map(|&(node, up)| Peer { node: number(node), up }).collect(),
-        census: Some(census(&status.census)),
+        stats: Some(stats(&status.stats)),
         totals: Some(totals(&status.totals)),
         ..known
     }
 }
 
-fn census(census: &Census) -> api::Census {
-    let stranded = census.stranded.iter().map(|(member, &partitions)| api::Stranded {
+fn stats(stats: &Stats) -> api::Stats {
+    let stranded = stats.stranded.iter().map(|(member, &partitions)| api::Stranded {
         node: number(member.node),
         incarnation: member.incarnation.0,
         partitions,
     });
-    mirror!(census => Census {
+    mirror!(stats => Stats {
         leading, replicas, witnessing, tombstones, leaderless, short_of_replicas, live_intents,
-        live_intents_max, cached_bytes, edition, leading_system; stranded: stranded.collect()
+        live_intents_max, cached_bytes, catalog_version, leading_system; stranded: stranded.collect()
     })
 }
 
 fn totals(totals: &Totals) -> api::Totals {
     mirror!(totals => Totals {
-        writes, reads, forwards, redirects, directory_requests, overloads, frames, beats,
-        copied_bytes
+        writes, reads, forwards, redirects, directory_requests, overloads, frames, heartbeats,
+        snapshot_bytes
     })
 }

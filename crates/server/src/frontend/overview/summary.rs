@@ -15,7 +15,7 @@ const BUSIEST_KEPT: usize = 24;
 
 pub(super) fn of_node(handle: &NodeHandle) -> Overview {
     let (id, recent) = (number(handle.me()), handle.activity().recent(now_us()));
-    let census = handle.status().map(|status| status.census.clone()).unwrap_or_default();
+    let stats = handle.status().map(|status| status.stats.clone()).unwrap_or_default();
     let moved = |(address, record): &(Address, MoveRecord)| Move {
         keyspace: address.keyspace().to_string(),
         partition: address.name().clone(),
@@ -31,10 +31,10 @@ pub(super) fn of_node(handle: &NodeHandle) -> Overview {
         nodes: Some(Nodes {
             id: vec![id],
             ready: vec![handle.is_ready()],
-            leading: vec![census.leading.saturating_sub(census.leading_system)],
-            replicas: vec![census.replicas],
-            leaderless: vec![census.leaderless],
-            short_of_replicas: vec![census.short_of_replicas],
+            leading: vec![stats.leading.saturating_sub(stats.leading_system)],
+            replicas: vec![stats.replicas],
+            leaderless: vec![stats.leaderless],
+            short_of_replicas: vec![stats.short_of_replicas],
             writes_per_s: vec![recent.writes_per_s],
             reads_per_s: vec![recent.reads_per_s],
         }),
@@ -42,7 +42,7 @@ pub(super) fn of_node(handle: &NodeHandle) -> Overview {
         far_writes: recent.far_writes,
         moves_per_min: recent.moves_per_min,
         moves: recent.moves.iter().map(moved).collect(),
-        busiest: census.busiest.iter().map(busy).collect(),
+        busiest: stats.busiest.iter().map(busy).collect(),
         ..empty(handle)
     }
 }
@@ -65,8 +65,8 @@ pub(super) fn merge(handle: &NodeHandle, parts: impl Iterator<Item = Overview>) 
 }
 
 fn empty(handle: &NodeHandle) -> Overview {
-    let (node, edition) = (number(handle.me()), handle.catalog().edition);
-    Overview { node, edition, unix_ms: handle.unix_ms(), ..Overview::default() }
+    let (node, catalog_version) = (number(handle.me()), handle.catalog().version);
+    Overview { node, catalog_version, unix_ms: handle.unix_ms(), ..Overview::default() }
 }
 
 fn append(all: &mut Nodes, more: Nodes) {

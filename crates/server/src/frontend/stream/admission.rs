@@ -7,8 +7,8 @@
 
 use std::sync::Arc;
 
+use edgeward_fair_queue::FairQueue;
 use edgeward_node::Request;
-use edgeward_turns::Turns;
 use tokio::sync::Semaphore;
 
 use crate::handle::{Credit, payload};
@@ -27,7 +27,7 @@ pub(super) struct Admission {
     byte_credit: Arc<Semaphore>,
     /// The requests for which there is credit, and their bytes.
     admitted: (Vec<(u64, Request)>, usize),
-    waiting: Turns<(u64, Request)>,
+    waiting: FairQueue<(u64, Request)>,
     /// When the queue was last found empty by a call.
     clear_at_us: u64,
     refused_at_us: Option<u64>,
@@ -39,7 +39,7 @@ impl Admission {
             request_credit: Arc::new(Semaphore::new(MAX_REQUESTS)),
             byte_credit: Arc::new(Semaphore::new(MAX_BYTES)),
             admitted: (Vec::new(), 0),
-            waiting: Turns::default(),
+            waiting: FairQueue::default(),
             clear_at_us: 0,
             refused_at_us: None,
         }

@@ -1,0 +1,130 @@
+//! Tells a silent node from a slow call.
+//!
+//! A call may rightly take hundreds of milliseconds, so its age says nothing about the node. When
+//! a stream with calls outstanding goes quiet, the client pings. The node answers that by itself,
+//! so only an unanswered ping counts against it.
+
+use std::time::{Duration, Instant};
+
+const STALL_SLACK: Duration = Duration::from_millis(4);
+const SILENCE: Duration = Duration::from_millis(120);
+/// TCP backs off on a dead path, so after this long a new connection will notice a return sooner.
+const DEATH: Duration = Duration::from_secs(2);
+
+/// How long a stream may be quiet once the node has shown that it is only waiting for others.
+const QUIET_WITH_SLOW_CALLS: Duration = Duration::from_millis(30);
+const QUIET_WITH_WATCHES: Duration = Duration::from_millis(200);
+const QUIET_WHEN_IDLE: Duration = Duration::from_secs(2);
+
+/// A ping waits behind whatever was sent before it. This allows for a link of 10 MB/s.
+const NANOS_PER_BYTE: u64 = 100;
+
+/// How bad an unanswered ping looks. Each follows the one before.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Suspicion {
+    None,
+    /// Probably a lost packet, which holds up the whole stream. Worth a hedge.
+    Stalled,
+    /// Its calls must go elsewhere.
+    Silent,
+    /// The connection must be replaced.
+    Dead,
+}
+
+/// What depends on a stream, which decides how closely it is followed.
+#[derive(Clone, Copy)]
+pub(super) enum Stake {
+    Calls,
+    Watches,
+    Nothing,
+}
+
+pub(super) struct Keepalive {
+    round_trip: Duration,
+    ping_due: Instant,
+    /// When the oldest ping without a pong was sent.
+    pinged: Option<Instant>,
+    /// When the ping after which nothing at all was heard was sent, and how long it may queue.
+    waiting: Option<(Instant, Duration)>,
+    unheard_bytes: u64,
+    suspicion: Suspicion,
+}
+
+pub(super) fn time_to_send(bytes: u64) -> Duration {
+    Duration::from_nanos(bytes * NANOS_PER_BYTE)
+}
+
+impl Keepalive {
+    /// The first ping is due at once, to measure the round trip that `guess` stands in for.
+    pub(super) fn new(now: Instant, guess: Duration) -> Self {
+        let suspicion = Suspicion::None;
+        Self {
+            round_trip: guess,
+            ping_due: now,
+            pinged: None,
+            waiting: None,
+            unheard_bytes: 0,
+            suspicion,
+        }
+    }
+
+    pub(super) fn round_trip(&self) -> Duration {
+        self.round_trip
+    }
+
+    pub(super) fn suspicion(&self) -> Suspicion {
+        self.suspicion
+    }
+
+    pub(super) fn handle_sent(&mut self, now: Instant, bytes: usize, stake: Stake) {
+        self.unheard_bytes += bytes as u64;
+        self.ping_due = self.ping_due.min(now + self.quiet(stake, false));
+    }
+
+    pub(super) fn handle_heard(&mut self, now: Instant, pong: bool, stake: Stake) {
+        if pong && let Some(pinged) = self.pinged.take() {
+            // One long stall must not blunt the detector for the next.
+            let sample = (now - pinged).min(4 * self.round_trip + STALL_SLACK);
+            self.round_trip = (3 * self.round_trip + sample) / 4;
+        }
+        self.ping_due = now + self.quiet(stake, pong);
+        (self.waiting, self.unheard_bytes, self.suspicion) = (None, 0, Suspicion::None);
+    }
+
+    /// Whether to send a ping now.
+    pub(super) fn poll_ping(&mut self, now: Instant) -> bool {
+        let due = self.waiting.is_none() && now >= self.ping_due;
+        if due {
+            self.pinged.get_or_insert(now);
+            self.waiting = Some((now, time_to_send(self.unheard_bytes)));
+        }
+        due
+    }
+
+    /// Returns the suspicion if it has grown. The client itself was not running for the last
+    /// `absence`, which is not held against the node.
+    pub(super) fn poll_suspicion(&mut self, now: Instant, absence: Duration) -> Option<Suspicion> {
+        let (since, excused) = self.waiting.as_mut()?;
+        *excused += absence.min(now - *since);
+        let overdue = (now - *since).saturating_sub(*excused + self.round_trip);
+        let suspicion = match overdue {
+            _ if overdue >= DEATH => Suspicion::Dead,
+            _ if overdue >= SILENCE => Suspicion::Silent,
+            _ if overdue >= STALL_SLACK + self.round_trip / 2 => Suspicion::Stalled,
+            _ => Suspicion::None,
+        };
+        let grown = suspicion > self.suspicion;
+        self.suspicion = self.suspicion.max(suspicion);
+        grown.then_some(suspicion)
+    }
+
+    fn quiet(&self, stake: Stake, after_pong: bool) -> Duration {
+        match stake {
+            Stake::Calls if after_pong => QUIET_WITH_SLOW_CALLS,
+            // A write in the zone takes two round trips and a sync.
+            Stake::Calls => (2 * self.round_trip + STALL_SLACK).min(QUIET_WITH_SLOW_CALLS),
+            Stake::Watches => QUIET_WITH_WATCHES,
+            Stake::Nothing => QUIET_WHEN_IDLE,
+        }
+    }
+}

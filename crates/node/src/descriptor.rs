@@ -1,0 +1,67 @@
+//! What a partition is, fixed when the directory creates it and carried in every floor.
+
+use bytes::Bytes;
+use edgeward_paxos::{Blob, Configuration, Floor};
+use edgeward_store::{Retention, State, Version};
+use edgeward_topology::NodeId;
+use serde::{Deserialize, Serialize};
+
+use crate::Address;
+
+/// A configuration cannot be empty, so a directory tombstone's names this.
+pub(crate) const NOBODY: NodeId = NodeId::NOBODY;
+
+/// A partition's names, and where its generation's state begins.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Descriptor<'a> {
+    pub(crate) keyspace: &'a str,
+    pub(crate) name: &'a [u8],
+    /// Versions carry on from the generation before.
+    pub(crate) version: Version,
+    /// The request IDs that an earlier generation may have applied.
+    pub(crate) retention: Retention,
+    /// The zone with which the generation before was lost. This one then begins with a restore.
+    pub(crate) lost_with: Option<&'a str>,
+    /// If the name was watched while it was absent, the generation keeps its changes from the start,
+    /// until this time at least. Otherwise this is zero.
+    pub(crate) keep_changes_until_ms: u64,
+}
+
+impl<'a> Descriptor<'a> {
+    /// For a name that has never been used.
+    pub(crate) fn new(address: &'a Address) -> Self {
+        let (keyspace, name) = (address.keyspace(), address.name());
+        let (version, retention, keep_changes_until_ms) = (Version(0), Retention::default(), 0);
+        Self { keyspace, name, version, retention, lost_with: None, keep_changes_until_ms }
+    }
+
+    /// Frames are checked for this when they are decoded, so a floor always has one.
+    pub(crate) fn of(floor: &'a Floor) -> Self {
+        Self::decode(&floor.descriptor).expect("a floor's descriptor is well formed")
+    }
+
+    pub(crate) fn decode(bytes: &'a [u8]) -> Option<Self> {
+        postcard::from_bytes(bytes).ok()
+    }
+
+    pub(crate) fn encode(&self) -> Blob {
+        postcard::to_stdvec(self).expect("writing to memory cannot fail")[..].into()
+    }
+
+    pub(crate) fn address(&self) -> Address {
+        Address::new(self.keyspace.into(), Bytes::copy_from_slice(self.name))
+    }
+
+    pub(crate) fn first_state(&self) -> State {
+        match self.lost_with {
+            Some(_) => State::awaiting_restore(self.version, self.retention.clone()),
+            None => State::new(self.version, self.retention.clone())
+                .keeping_changes(self.keep_changes_until_ms),
+        }
+    }
+}
+
+/// Whether this is a directory tombstone's configuration.
+pub(crate) fn is_directory_tombstone(configuration: &Configuration) -> bool {
+    configuration.members()[0].node == NOBODY
+}

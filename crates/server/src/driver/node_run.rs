@@ -1,0 +1,371 @@
+//! The loop that drives one node on one disk: wait, gather all input, flush once, hand out output.
+
+use std::future::poll_fn;
+use std::iter::from_fn;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use edgeward_link::now_us;
+use edgeward_node::{Event, Frame, Node, Now, Phase};
+
+use super::credit::HeldCredit;
+use super::disk::{DiskEvent, DiskThreads};
+use super::sync_pacer::SyncPacer;
+use super::tickets::Tickets;
+use super::{Control, Driver, Ending, now};
+use crate::Submission;
+use crate::handle::Shared;
+use crate::peers::Arrival;
+
+const REPORT_PERIOD_US: u64 = 1_000_000;
+/// How long a stopping node tries to hand off what it leads. Elections see to the rest.
+const LEAVE_TIMEOUT_US: u64 = 20_000_000;
+/// How long clients then get to finish and hang up.
+const DRAIN_TIMEOUT_US: u64 = 2_000_000;
+const DRAIN_PERIOD_US: u64 = 10_000;
+/// These bound a turn, so that no flood can hold up votes and heartbeats.
+const MOST_REQUESTS_PER_TURN: usize = 1024;
+const MOST_MESSAGES_PER_TURN: usize = 8192;
+
+pub(super) struct NodeRun {
+    node: Node,
+    disk: DiskThreads,
+    tickets: Tickets,
+    stage: Stage,
+    sync_pacer: SyncPacer,
+    log_is_busy: bool,
+    held_credit: HeldCredit,
+    disk_is_low: bool,
+    files_are_original: bool,
+    reported_phase: Option<Phase>,
+    has_reported_doubt: bool,
+    report_at_us: u64,
+    flushed_at_us: u64,
+}
+
+#[derive(Clone, Copy)]
+enum Stage {
+    Running,
+    Leaving { until_us: u64 },
+    Draining { until_us: u64 },
+}
+
+/// What ended a wait.
+enum Input {
+    Disk(DiskEvent),
+    Frames(Arrival<Frame>),
+    Requests(Submission),
+    Order(Control),
+    Time,
+}
+
+impl NodeRun {
+    pub(super) fn new(
+        node: Node,
+        disk: DiskThreads,
+        files_are_original: bool,
+        window: Duration,
+    ) -> Self {
+        Self {
+            node,
+            disk,
+            tickets: Tickets::new(),
+            stage: Stage::Running,
+            sync_pacer: SyncPacer::new(window.as_micros() as u64),
+            log_is_busy: false,
+            held_credit: HeldCredit::default(),
+            disk_is_low: false,
+            files_are_original,
+            reported_phase: None,
+            has_reported_doubt: false,
+            report_at_us: 0,
+            flushed_at_us: 0,
+        }
+    }
+
+    pub(super) async fn run(&mut self, driver: &mut Driver) -> Ending {
+        driver.port.publish_catalog(self.node.catalog());
+        driver.map_faults();
+        loop {
+            if self.node.next_deadline().0 <= self.flushed_at_us {
+                // Work was left over, so there will be no wait in which the sockets are looked at.
+                tokio::task::yield_now().await;
+            } else {
+                driver.sit_out_window().await;
+            }
+            let due_us = self.due_us().min(driver.next_release_us().unwrap_or(u64::MAX));
+            let first = poll_fn(|cx| self.poll_input(driver, cx, due_us)).await;
+            driver.release_frames(now_us());
+            let_others_run().await;
+            if let Err(ending) = self.turn(driver, first) {
+                return ending;
+            }
+        }
+    }
+
+    pub(super) fn is_leaving(&self) -> bool {
+        !matches!(self.stage, Stage::Running)
+    }
+
+    /// Answers whoever is still waiting, and gives back the slow work of closing the disk.
+    pub(super) fn end(self, shared: &Shared) -> impl FnOnce() + Send + use<> {
+        let Self { node, disk, tickets, .. } = self;
+        tickets.abandon(shared);
+        move || {
+            drop(node);
+            disk.close();
+        }
+    }
+
+    fn due_us(&self) -> u64 {
+        self.node.next_deadline().0.min(self.report_at_us).min(self.sync_pacer.due_us())
+    }
+
+    fn poll_input(
+        &mut self,
+        driver: &mut Driver,
+        cx: &mut Context<'_>,
+        due_us: u64,
+    ) -> Poll<Input> {
+        if let Poll::Ready(Some(order)) = driver.orders.poll_recv(cx) {
+            Poll::Ready(Input::Order(order))
+        } else if let Poll::Ready(Some(event)) = self.disk.events.poll_recv(cx) {
+            Poll::Ready(Input::Disk(event))
+        } else if let Poll::Ready(Some(arrival)) = driver.peers.arrivals.poll_recv(cx) {
+            Poll::Ready(Input::Frames(arrival))
+        } else if let Poll::Ready(Some(submission)) = driver.port.submissions.poll_recv(cx) {
+            Poll::Ready(Input::Requests(submission))
+        } else {
+            driver.alarm.poll_until(cx, due_us).map(|()| Input::Time)
+        }
+    }
+
+    fn turn(&mut self, driver: &mut Driver, first: Input) -> Result<(), Ending> {
+        let now = now(&driver.port.shared);
+        let mut inputs = self.take(driver, now, first)?;
+        while let Ok(event) = self.disk.events.try_recv() {
+            inputs += self.take(driver, now, Input::Disk(event))?;
+        }
+        while inputs < MOST_MESSAGES_PER_TURN
+            && let Ok(arrival) = driver.peers.arrivals.try_recv()
+        {
+            inputs += self.take(driver, now, Input::Frames(arrival))?;
+        }
+        // Work that peers have begun comes first: a node that is behind with it starts little.
+        let most =
+            inputs + if inputs < MOST_MESSAGES_PER_TURN { MOST_REQUESTS_PER_TURN } else { 1 };
+        while inputs < most
+            && let Ok(submission) = driver.port.submissions.try_recv()
+        {
+            inputs += self.take(driver, now, Input::Requests(submission))?;
+        }
+        if inputs > 0 {
+            driver.window.note_turn(now.instant.0);
+        } else if now.instant.0 < self.due_us() {
+            return Ok(());
+        }
+
+        self.check_room(driver);
+        self.node.flush(now);
+        if let Some(agreed_ms) = self.node.agreed_ms(now.instant) {
+            driver.port.publish_time(agreed_ms, now.instant.0);
+        }
+        self.flushed_at_us = now.instant.0;
+        let end_us = now_us();
+        self.hand_out(driver, end_us);
+        if inputs > 0 {
+            driver.window.note_turn_ended(end_us);
+        }
+        driver.port.shared.metrics.turn.observe_us(end_us - now.instant.0);
+        if self.report_at_us <= end_us || self.reported_phase.as_ref() != Some(self.node.phase()) {
+            self.report(driver, end_us)?;
+        }
+        Ok(())
+    }
+
+    /// Returns how many things the node was told.
+    fn take(&mut self, driver: &mut Driver, now: Now, input: Input) -> Result<usize, Ending> {
+        match input {
+            Input::Disk(DiskEvent::Synced { last, took_us }) => {
+                self.sync_pacer.note_sync(took_us);
+                self.log_is_busy = false;
+                self.held_credit.handle_synced();
+                self.node.handle_synced(now, last);
+            }
+            Input::Disk(DiskEvent::Saved(id)) => self.node.handle_saved(now, id),
+            Input::Disk(DiskEvent::PageReadResult(finished)) => {
+                self.node.handle_page_read(now, finished);
+            }
+            Input::Disk(DiskEvent::Failed(error)) => return Err(Ending::Disk(error)),
+            Input::Frames(Arrival { from, frames, .. }) => {
+                let count = frames.iter().map(|frame| 1 + frame.parts().count()).sum();
+                if driver.link_faults.as_ref().is_none_or(|faults| faults.hears(from)) {
+                    frames.into_iter().for_each(|frame| self.node.handle_frame(now, frame));
+                }
+                return Ok(count);
+            }
+            Input::Requests(Submission { requests, .. }) if requests.is_empty() => {}
+            Input::Requests(Submission { requests, sink, credit }) => {
+                credit.into_iter().for_each(|credit| self.held_credit.take(credit));
+                let count = requests.len();
+                let group = self.tickets.open_group(sink, count);
+                let issue = |(tag, request)| {
+                    (self.tickets.issue(&request, group, tag, now.instant.0), request)
+                };
+                self.node.handle_requests(now, requests.into_iter().map(issue).collect());
+                return Ok(count);
+            }
+            Input::Order(Control::Stop) if self.is_leaving() => return Err(Ending::Stopped),
+            Input::Order(Control::Stop) => {
+                self.stage = Stage::Leaving { until_us: now.instant.0 + LEAVE_TIMEOUT_US };
+                self.node.leave(now);
+            }
+            Input::Order(Control::Rules(rules)) => driver.set_rules(rules),
+            Input::Time => return Ok(0),
+        }
+        Ok(1)
+    }
+
+    fn hand_out(&mut self, driver: &mut Driver, now_us: u64) {
+        // What piles up during one sync makes the next batch: that is the group commit.
+        if !self.log_is_busy
+            && self.sync_pacer.allows_batch(now_us)
+            && let Some(batch) = self.node.poll_batch()
+        {
+            self.log_is_busy = true;
+            self.sync_pacer.note_batch(now_us);
+            self.held_credit.handle_batch();
+            self.disk.append(batch);
+        }
+        while let Some(read) = self.node.poll_page_read() {
+            self.disk.read_page(read);
+        }
+        let may_be_unwritten = self.log_is_busy || self.sync_pacer.is_holding_back();
+        self.held_credit.release(may_be_unwritten, self.node.has_late_follower(), now_us);
+        while let Some(frame) = self.node.poll_frame() {
+            driver.send(frame, now_us);
+        }
+        driver.release_frames(now_us);
+        // Before responses, so that whoever changed the catalog finds the change here.
+        while let Some(event) = self.node.poll_event() {
+            log_event(&event);
+            driver.port.publish_event(&event);
+            if event == Event::CatalogChanged {
+                driver.port.publish_catalog(self.node.catalog());
+                driver.map_faults();
+            }
+        }
+        self.tickets.answer(from_fn(|| self.node.poll_response()), &driver.port.shared, now_us);
+        while let Some(save) = self.node.poll_save() {
+            self.disk.save(save);
+        }
+    }
+
+    fn check_room(&mut self, driver: &Driver) {
+        let (metrics, least) = (&driver.port.shared.metrics, driver.config.min_free_bytes);
+        let free_bytes = metrics.disk_free_bytes.get() as u64;
+        // Coming back takes more room than stepping aside, so that a node at the line does not flap.
+        let is_low = free_bytes < least + if self.disk_is_low { least / 4 } else { 0 };
+        if is_low != self.disk_is_low {
+            tracing::warn!(free_bytes, is_low, "the room on the disk crossed --min-free-mb");
+            self.disk_is_low = is_low;
+            self.node.set_disk_low(is_low);
+        }
+    }
+
+    /// Publishes the status, and acts on the phase.
+    fn report(&mut self, driver: &Driver, now_us: u64) -> Result<(), Ending> {
+        let (phase, metrics) = (self.node.phase().clone(), &driver.port.shared.metrics);
+        if self.reported_phase.replace(phase.clone()).as_ref() != Some(&phase) {
+            tracing::info!(?phase, "new phase");
+            if self.node.catalog().topology.is_removed(driver.config.settings.me) {
+                tracing::warn!("this node has been removed from the cluster, and may be stopped");
+            }
+        }
+        metrics.disk_low.set(self.disk_is_low.into());
+        metrics.note_time(
+            self.node.agreed_ms(edgeward_node::Instant(now_us)),
+            driver.port.shared.wall_ms(),
+        );
+        let status = self.node.status();
+        if let Some(why) = &status.doubt
+            && !std::mem::replace(&mut self.has_reported_doubt, true)
+        {
+            tracing::warn!(
+                why,
+                "not voting. The disk will be set aside and refilled if the others can do without \
+                 it. If you know that it is the latest, stop the node and run `edgeward disk adopt`"
+            );
+        }
+        driver.port.publish_status(Some(status));
+        self.report_at_us = now_us + REPORT_PERIOD_US;
+        match (phase, self.stage) {
+            (Phase::Untrusted(why), _) => {
+                let refused = self
+                    .node
+                    .disk_error()
+                    .filter(|it| !matches!(it, edgeward_storage::Error::Damaged(_)));
+                return Err(refused.map_or(Ending::Untrusted(why), Ending::Disk));
+            }
+            (Phase::Serving, _) if !self.files_are_original => {
+                // A copied disk serves only once its peers have vouched for it.
+                self.files_are_original = true;
+                self.disk.adopt_files();
+            }
+            (phase, Stage::Leaving { until_us }) if phase == Phase::Left || until_us <= now_us => {
+                self.node.stop(now(&driver.port.shared));
+                driver.port.stop_connections();
+                self.stage = Stage::Draining { until_us: now_us + DRAIN_TIMEOUT_US };
+                self.report_at_us = now_us + DRAIN_PERIOD_US;
+            }
+            (phase, Stage::Draining { until_us }) => {
+                let is_drained = phase == Phase::Left && metrics.client_connections.get() == 0;
+                if is_drained || until_us <= now_us {
+                    return Err(Ending::Stopped);
+                }
+                self.report_at_us = now_us + DRAIN_PERIOD_US;
+            }
+            (_, Stage::Running | Stage::Leaving { .. }) => {}
+        }
+        Ok(())
+    }
+}
+
+/// Goes to the back of the thread's queue, twice, with no system call. Connections that woke with
+/// this task then deliver first, even those that take two tasks to do it. Their input shares the
+/// turn, and after a pause the node sees its peers' heartbeats before it sees that time has passed.
+async fn let_others_run() {
+    let mut rounds = 0;
+    poll_fn(|cx| {
+        rounds += 1;
+        if rounds > 2 {
+            return Poll::Ready(());
+        }
+        cx.waker().wake_by_ref();
+        Poll::Pending
+    })
+    .await;
+}
+
+fn log_event(event: &Event) {
+    match event {
+        Event::PeerChanged { peer, up: true } => tracing::info!(%peer, "a peer is back"),
+        Event::PeerChanged { peer, up: false } => tracing::warn!(%peer, "a peer went silent"),
+        Event::Contested => tracing::warn!(
+            "peers took another disk for this node's: if this repeats, a second process is running with its number"
+        ),
+        Event::CatalogChanged => tracing::info!("the catalog changed"),
+        Event::CreationCancelled { partition } => {
+            tracing::info!(%partition, "an unfinished creation was taken back");
+        }
+        Event::Diverged { partition, outvoted } => {
+            tracing::error!(%partition, ?outvoted, "the replicas of a partition differ");
+        }
+        // It repeats the event before it, and adds only a name that is the client's business.
+        Event::Arrived { .. } => {}
+        // Thousands of these come at once when a node is lost.
+        Event::Elected { .. } | Event::TookOver { .. } | Event::Collected { .. } => {
+            tracing::debug!(?event);
+        }
+    }
+}

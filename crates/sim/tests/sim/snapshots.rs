@@ -1,0 +1,175 @@
+//! Large snapshots on a slow budget: what is sent, and in which order.
+
+use edgeward_sim::{Ambush, Blow, Cluster, Harm, Plan, Step, Violation, Way};
+use edgeward_topology::{NodeId, Tolerance};
+
+/// A little less than a filled partition holds.
+const SIZE: u64 = 1_100_000;
+const NODES: [NodeId; 3] = [NodeId(0), NodeId(1), NodeId(2)];
+
+/// At this rate a piece takes longer than a receiver waits before it asks again.
+const SLOW: u64 = 300_000;
+
+fn three_nodes(partitions: usize, bytes_per_second: u64) -> Result<Cluster, Violation> {
+    let mut plan = Plan::calm([1, 3, 1], &vec![Tolerance::LOCAL; partitions]);
+    plan.partitions.iter_mut().for_each(|partition| partition.is_large = true);
+    (plan.settings.snapshot_bytes_per_second, plan.settings.follow) = (bytes_per_second, false);
+    // Slots are dropped with the state, so a member that misses any needs a snapshot.
+    plan.settings.cache_bytes = 0;
+    Cluster::start(plan)
+}
+
+fn fill(cluster: &mut Cluster, partition: usize, leader: NodeId) -> Result<(), Violation> {
+    cluster.fill(partition, cluster.site_of(leader))
+}
+
+fn snapshot_bytes(cluster: &Cluster) -> u64 {
+    let nodes = cluster.all().iter().filter_map(|node| cluster.node(node));
+    nodes.map(|node| node.status().totals.snapshot_bytes).sum()
+}
+
+/// How much is sent to refill a wiped disk.
+fn cost_of_a_refill(meddle: impl Fn(&mut Cluster)) -> Result<u64, Violation> {
+    let mut cluster = three_nodes(1, SLOW)?;
+    fill(&mut cluster, 0, NODES[0])?;
+    cluster.settle()?;
+    let before = snapshot_bytes(&cluster);
+    meddle(&mut cluster);
+    cluster.wipe(NODES[2]);
+    cluster.wait(15_000)?;
+    assert!(!cluster.is_ambush_waiting());
+    cluster.heal();
+    cluster.settle()?;
+    let cost = snapshot_bytes(&cluster) - before;
+    cluster.finish().map(|()| cost)
+}
+
+#[test]
+fn a_question_that_crosses_a_piece_does_not_have_it_sent_again() -> Result<(), Violation> {
+    for lag_ms in [60, 90, 120, 150] {
+        let cost = cost_of_a_refill(|cluster| cluster.inflict(Harm::Lag(lag_ms).on(NODES[2])))?;
+        assert!((SIZE..SIZE * 11 / 10).contains(&cost), "{cost} bytes with {lag_ms} ms of lag");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_question_that_comes_again_has_nothing_sent_again() -> Result<(), Violation> {
+    for late_ms in [1500, 1800, 2100, 2400] {
+        let repeat = Ambush { step: Step::Want, blow: Blow::Repeat(late_ms) };
+        let cost = cost_of_a_refill(|cluster| cluster.lay(repeat))?;
+        assert!((SIZE..SIZE * 11 / 10).contains(&cost), "{cost} bytes, {late_ms} ms late");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_member_that_fell_behind_is_sent_only_the_pages_that_changed() -> Result<(), Violation> {
+    let mut cluster = three_nodes(1, SLOW)?;
+    fill(&mut cluster, 0, NODES[0])?;
+    cluster.wait(1000)?;
+    // Until a checkpoint, the power cut may or may not take the pages that are to be reused.
+    cluster.await_checkpoint(NODES[2])?;
+    cluster.inflict(Harm::PowerCut.on(NODES[2]));
+    cluster.put(0)?;
+    cluster.wait(1000)?;
+    let before = snapshot_bytes(&cluster);
+    cluster.heal();
+    cluster.settle()?;
+    let cost = snapshot_bytes(&cluster) - before;
+    assert!((1..SIZE / 10).contains(&cost), "{cost} bytes");
+
+    // What it took from its own disk survives a power cut, and serves.
+    cluster.inflict_for(Harm::PowerCut.on(NODES[2]), 100);
+    cluster.wait(1000)?;
+    cluster.move_to(0, NODES[2])?;
+    cluster.finish()
+}
+
+#[test]
+fn a_candidates_fetch_goes_before_other_snapshots() -> Result<(), Violation> {
+    let mut has_fetched = false;
+    // One of the two followers ranks first, and campaigns although it has missed everything.
+    for (absent, source) in [(NODES[1], NODES[2]), (NODES[2], NODES[1])] {
+        let mut cluster = three_nodes(5, 1 << 20)?;
+        (0..5).try_for_each(|partition| cluster.put(partition))?;
+        cluster.move_to(0, NODES[0])?;
+        cluster.settle()?;
+        cluster.inflict(Harm::PowerCut.on(absent));
+        for partition in 0..5 {
+            fill(&mut cluster, partition, if partition == 0 { NODES[0] } else { source })?;
+        }
+        cluster.wait(1000)?;
+        // The other partitions' snapshots get under way, but nothing comes from the
+        // first one's leader.
+        cluster.heal();
+        cluster.inflict(Harm::Cut(absent.into(), Way::Out).on(NODES[0]));
+        (1..5).try_for_each(|partition| cluster.put(partition))?;
+        cluster.wait(300)?;
+        cluster.inflict(Harm::PowerCut.on(NODES[0]));
+        let before = snapshot_bytes(&cluster);
+        let leader = cluster.await_leader(0, cluster.all())?;
+        let cost = snapshot_bytes(&cluster) - before;
+        assert!(cost < 3 * SIZE / 2, "{cost} bytes were copied before {leader} could lead");
+        has_fetched |= leader == absent;
+        cluster.heal();
+        cluster.finish()?;
+    }
+    assert!(has_fetched, "no candidate had to fetch");
+    Ok(())
+}
+
+/// The fetch alone would take 24 s, which is more than a partition may refuse for.
+#[test]
+fn a_member_that_has_the_data_does_not_wait_out_a_long_fetch() -> Result<(), Violation> {
+    let mut has_fetched = false;
+    // One of the two followers ranks first, and campaigns although it has missed everything.
+    for absent in [NODES[1], NODES[2]] {
+        let mut cluster = three_nodes(1, 1 << 20)?;
+        cluster.put(0)?;
+        cluster.move_to(0, NODES[0])?;
+        cluster.settle()?;
+        cluster.inflict(Harm::PowerCut.on(absent));
+        cluster.enlarge(0, 500_000)?;
+        cluster.wait(1000)?;
+        cluster.heal();
+        cluster.inflict(Harm::Cut(absent.into(), Way::Out).on(NODES[0]));
+        cluster.wait(300)?;
+        cluster.inflict(Harm::PowerCut.on(NODES[0]));
+        let before = snapshot_bytes(&cluster);
+        cluster.put(0)?;
+        let cost = snapshot_bytes(&cluster) - before;
+        assert!(cost < 4 << 20, "{cost} bytes were copied before a write could commit");
+        has_fetched |= cost > SIZE;
+        cluster.heal();
+        cluster.finish()?;
+    }
+    assert!(has_fetched, "no candidate had to fetch");
+    Ok(())
+}
+
+#[test]
+fn a_member_is_filled_before_the_learners_of_a_move() -> Result<(), Violation> {
+    let mut plan = Plan::calm([2, 3, 1], &[Tolerance::LOCAL]);
+    (plan.settings.snapshot_bytes_per_second, plan.settings.follow) = (1 << 20, false);
+    plan.settings.cache_bytes = 0;
+    let mut cluster = Cluster::start(plan)?;
+    cluster.put(0)?;
+    cluster.move_to(0, NODES[0])?;
+    cluster.settle()?;
+    cluster.inflict(Harm::PowerCut.on(NODES[2]));
+    cluster.enlarge(0, 60_000)?;
+    cluster.wait(1000)?;
+    let before = snapshot_bytes(&cluster);
+    cluster.heal();
+    cluster.start_move(0, NodeId(3));
+    let has_moved = |cluster: &Cluster| cluster.leader(0) == Some(NodeId(3));
+    cluster.wait_until(|cluster| {
+        let member = cluster.replica(NODES[2], 0);
+        has_moved(cluster) || member.is_some_and(|it| it.acceptor().log().commit().0 > 50)
+    })?;
+    let cost = snapshot_bytes(&cluster) - before;
+    assert!(cost < 2 * 3_000_000, "{cost} bytes were copied before a member of 3 MB was whole");
+    cluster.wait_until(has_moved)?;
+    cluster.finish()
+}
