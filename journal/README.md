@@ -3,6 +3,8 @@
 One file for each key decision: the problem and how we knew, each option tried with its numbers,
 why we chose as we did, what failed, and what we guessed wrong.
 
+Older entries use older words. [The usual names](usual-names.md) lists what each is called now.
+
 ## The protocol
 
 - [Three decisions that were argued](first-decisions.md): a core with no I/O, witnesses, and new names for disks that forget.
