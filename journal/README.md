@@ -83,6 +83,7 @@ Older entries use older words. [The usual names](usual-names.md) lists what each
 - [Checking the protocol](checking-paxos.md): what models, walks and planted mistakes found.
 - [What the simulator found](what-the-simulator-found.md): the bugs around the protocol.
 - [Planted bugs that the tests missed](planted-bugs.md): which test now protects each guard, and why none did before.
+- [Making the seeds find stale reads](seeds-and-stale-reads.md): from one seed in 1,000 to one in ten.
 - [Copies on a slow budget](slow-copies.md): three kinds of waste, and two waits for the wrong copy.
 - [An hour of chaos](an-hour-of-chaos.md): what filled the disks, and how slow repair lost data.
 - [Starved nodes](starved-nodes.md): timeouts that follow delays, a replay that outlasted a life, and a folder that waited for ever.
