@@ -2,7 +2,10 @@ module edgeward.dev/examples
 
 go 1.25.0
 
-require edgeward.dev/edgeward v0.0.0
+require (
+	edgeward.dev/edgeward v0.0.0
+	github.com/golang-jwt/jwt/v5 v5.3.1
+)
 
 require (
 	golang.org/x/net v0.49.0 // indirect

@@ -11,6 +11,7 @@ import (
 	"edgeward.dev/audit/client"
 	"edgeward.dev/audit/load"
 	"edgeward.dev/audit/pb"
+	"edgeward.dev/audit/token"
 )
 
 // startRevocations waits for the calm. Then it revokes a token whose holder is watching, in each of the
@@ -43,13 +44,13 @@ func watchBySteps(ctx context.Context, node *client.Node, request *pb.WatchReque
 }
 
 func (r *Run) eavesdrop(p *load.Partition, watch watcher, rng *rand.Rand) error {
-	admin, token := load.Pick(rng, r.Nodes), &pb.Token{}
-	if err := load.Insist(func() error {
-		return admin.Ask(client.Cluster+"CreateToken", &pb.CreateTokenRequest{Subject: "eavesdropper"}, token)
-	}); err != nil {
+	bearer, err := r.Layout.Command("token", "create", "eavesdropper", "--access", "read", "--secrets", r.Layout.Path("secrets"))
+	id, idErr := token.ID(r.Layout.Binary, bearer)
+	if err := errors.Join(err, idErr); err != nil {
 		return err
 	}
-	holder := admin.As(token.Secret)
+	admin := load.Pick(rng, r.Nodes)
+	holder := admin.As(bearer)
 	if r.transact(p, rng, nil, put("k", []byte("public"))) == nil {
 		return errors.New("a healthy cluster took no write")
 	}
@@ -66,7 +67,7 @@ func (r *Run) eavesdrop(p *load.Partition, watch watcher, rng *rand.Rand) error 
 	}
 	time.Sleep(100 * time.Millisecond) // For the next step to be under way.
 	if !load.Eventually(func() bool {
-		_ = admin.Ask(client.Cluster+"RevokeToken", &pb.RevokeTokenRequest{Id: token.Id}, &pb.RevokeTokenResponse{})
+		_ = admin.Ask(client.Cluster+"RevokeToken", &pb.RevokeTokenRequest{Id: id}, &pb.RevokeTokenResponse{})
 		return holder.Unary(get(p, "k")).Failed(pb.Reason_REASON_TOKEN_REVOKED)
 	}) {
 		return errors.New("a token could not be revoked")

@@ -1,6 +1,7 @@
 package intruder
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/binary"
@@ -21,79 +22,140 @@ import (
 	"edgeward.dev/audit/load"
 	"edgeward.dev/audit/pb"
 	"edgeward.dev/audit/record"
+	"edgeward.dev/audit/token"
+	"github.com/golang-jwt/jwt/v5"
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 	"google.golang.org/protobuf/types/dynamicpb"
+	"google.golang.org/protobuf/types/known/emptypb"
 )
 
 // needs is the access that the .proto asks for. Any method that is not here needs admin.
 var needs = map[pb.Access][]protoreflect.Name{
-	pb.Access_ACCESS_READ: {"Get", "Scan", "Outcome", "Locate", "Watch"},
-	pb.Access_ACCESS_WRITE: {"Put", "Delete", "Transact", "DeletePartition", "ExpirePartition",
-		"CreatePartitions", "Move", "Pin", "Stream"},
+	pb.Access_ACCESS_READ:  {"Get", "Scan", "Outcome", "Locate", "Watch"},
+	pb.Access_ACCESS_EDIT:  {"Put", "Delete", "Transact", "Stream"},
+	pb.Access_ACCESS_WRITE: {"DeletePartition", "ExpirePartition", "CreatePartitions", "Move", "Pin"},
 }
 
-var anyToken = []protoreflect.Name{"GetTopology", "GetStatus", "ListKeyspaces", "GetOverview"}
+// Any token may call the first two, and any but a player's the others.
+var anyToken = []protoreflect.Name{"GetTopology", "ListKeyspaces", "GetStatus", "GetOverview"}
 
-func (in *Intruder) issue(request *pb.CreateTokenRequest) (*pb.Token, error) {
-	token, err := &pb.Token{}, error(nil)
-	request.Subject = "intruder"
-	load.Eventually(func() bool {
-		err = in.nodes[0].Ask(client.Cluster+"CreateToken", request, token)
-		return err == nil
-	})
-	return token, err
+func (in *Intruder) sign(grant token.Grant) string {
+	return in.founding.Sign(token.Claims("intruder", grant))
 }
 
-// revoked returns a token whose revocation has had time to reach every node.
-func (in *Intruder) revoked() (string, error) {
-	token, err := in.issue(&pb.CreateTokenRequest{Access: pb.Access_ACCESS_ADMIN})
-	if err != nil {
-		return "", err
+// refusal is why a node turns a token away, or zero if it does not.
+func refusal(node *client.Node, secret string) pb.Reason {
+	ctx, cancel := context.WithTimeout(client.Bearing(context.Background(), secret), 5*time.Second)
+	defer cancel()
+	var trailer metadata.MD
+	if node.Conn.Invoke(ctx, client.Cluster+"GetTopology", &pb.GetTopologyRequest{}, &pb.Topology{}, grpc.Trailer(&trailer)) == nil {
+		return 0
 	}
-	load.Eventually(func() bool {
-		return in.nodes[0].Ask(client.Cluster+"RevokeToken", &pb.RevokeTokenRequest{Id: token.Id}, &pb.RevokeTokenResponse{}) == nil
-	})
-	load.Each(in.nodes, func(node *client.Node) {
-		load.Eventually(func() bool {
-			return in.fetch(context.Background(), node.ID, "GET", "/v1/get-status", token.Secret, nil) == http.StatusUnauthorized
-		})
-	})
-	return token.Secret, nil
+	return cmp.Or(client.ErrorIn(trailer).GetReason(), pb.Reason_REASON_UNREACHABLE)
 }
 
-// Haunt keeps trying a revoked token at every node until it is stopped. A node that has lost its
-// disk has lost the revocation too, and must not serve the token's holder or give it a new one.
+// change makes a request of the Cluster service, and waits until every node treats a token as wanted.
+func (in *Intruder) change(caller, method string, request proto.Message, secret string, wanted pb.Reason) error {
+	err := load.Insist(func() error { return in.nodes[0].As(caller).Ask(client.Cluster+method, request, &emptypb.Empty{}) })
+	load.Each(in.nodes, func(node *client.Node) {
+		spread := err != nil || load.Eventually(func() bool { return refusal(node, secret) == wanted })
+		in.verdict.Require(check.Credentials, spread, "%s had no effect at n%d", method, node.ID)
+	})
+	return err
+}
+
+func (in *Intruder) revoke(secret string) error {
+	id, err := token.ID(in.Binary, secret)
+	if err != nil {
+		return err
+	}
+	return in.change(in.admin, "RevokeToken", &pb.RevokeTokenRequest{Id: id}, secret, pb.Reason_REASON_TOKEN_REVOKED)
+}
+
+var everything = &pb.Rule{Access: pb.Access_ACCESS_ADMIN, Keyspaces: []string{"*"}, PartitionPrefixes: []string{""}, KeyPrefixes: []string{""}}
+
+func adding(key *token.Key) token.Grant {
+	grant := token.Whole("admin", "*")
+	grant.AddsKey = key.ID
+	return grant
+}
+
+func (in *Intruder) addKey(key *token.Key, ceiling *pb.Rule) error {
+	request := &pb.SigningKey{PublicKey: string(key.Public), Rules: []*pb.Rule{ceiling}}
+	return in.change(in.sign(adding(key)), "AddSigningKey", request, key.Sign(token.Claims("probe", token.Grant{})), 0)
+}
+
+func (in *Intruder) retire(key *token.Key) error {
+	probe := key.Sign(token.Claims("probe", token.Grant{}))
+	return in.change(in.admin, "RetireSigningKey", &pb.RetireSigningKeyRequest{Id: key.ID}, probe, pb.Reason_REASON_TOKEN_REVOKED)
+}
+
+// ended returns two tokens that could do anything, and add the key `heir`. Every node has heard that
+// the first is revoked, and that the second's key is retired.
+func (in *Intruder) ended(heir *token.Key) (revoked, retired string, err error) {
+	old := token.Generate(jwt.SigningMethodEdDSA)
+	revoked, retired = in.sign(adding(heir)), old.Sign(token.Claims("intruder", adding(heir)))
+	return revoked, retired, errors.Join(in.revoke(revoked), in.addKey(old, everything), in.retire(old))
+}
+
+// Haunt keeps trying a revoked token and a retired key's at every node until it is stopped. A node
+// that has lost its disk has lost the revocation too, and must not serve the holder or add its key.
 func (in *Intruder) Haunt() (stop func(), err error) {
-	token, err := in.revoked()
-	ctx, cancel := context.WithCancel(client.Bearing(context.Background(), token))
+	heir := token.Generate(jwt.SigningMethodEdDSA)
+	revoked, retired, err := in.ended(heir)
+	key := &pb.SigningKey{PublicKey: string(heir.Public), Rules: []*pb.Rule{everything}}
+	ctx, cancel := context.WithCancel(context.Background())
 	var group sync.WaitGroup
 	for _, node := range in.nodes {
-		group.Go(func() {
-			for ; ctx.Err() == nil; time.Sleep(40 * time.Millisecond) {
-				get := &pb.GetRequest{Keyspace: "local", Partition: []byte("pinned-0"), Key: []byte("k/a")}
-				err := node.Conn.Invoke(ctx, client.Data+"Get", get, &pb.GetResponse{})
-				in.verdict.Require(check.Credentials, err != nil, "at %v, n%d let a revoked token read", record.Now(), node.ID)
-				err = node.Conn.Invoke(ctx, client.Cluster+"CreateToken", &pb.CreateTokenRequest{Subject: "ghost"}, &pb.Token{})
-				in.verdict.Require(check.Credentials, err != nil, "at %v, n%d let a revoked token make a new one", record.Now(), node.ID)
-			}
-		})
+		for flaw, secret := range map[string]string{"a revoked": revoked, "a retired key's": retired} {
+			group.Go(func() {
+				for ctx := client.Bearing(ctx, secret); ctx.Err() == nil; time.Sleep(40 * time.Millisecond) {
+					get := &pb.GetRequest{Keyspace: "local", Partition: []byte("pinned-0"), Key: []byte("k/a")}
+					err := node.Conn.Invoke(ctx, client.Data+"Get", get, &pb.GetResponse{})
+					in.verdict.Require(check.Credentials, err != nil, "at %v, n%d let %s token read", record.Now(), node.ID, flaw)
+					err = node.Conn.Invoke(ctx, client.Cluster+"AddSigningKey", key, &pb.SigningKey{})
+					in.verdict.Require(check.Credentials, err != nil, "at %v, n%d let %s token add a key", record.Now(), node.ID, flaw)
+				}
+			})
+		}
 	}
 	return func() { cancel(); group.Wait() }, err
 }
 
 // badTokens are those that must open nothing, by what is wrong with them.
 func (in *Intruder) badTokens(rng *rand.Rand) (map[string]string, error) {
-	expired, expiredErr := in.issue(&pb.CreateTokenRequest{Access: pb.Access_ACCESS_ADMIN, TtlMs: 1})
 	foreign, foreignErr := in.foreign.AdminToken()
-	revoked, revokedErr := in.revoked()
-	if err := errors.Join(expiredErr, foreignErr, revokedErr); err != nil {
+	stranger := token.Generate(jwt.SigningMethodEdDSA)
+	revoked, retired, endedErr := in.ended(stranger)
+	if err := errors.Join(foreignErr, endedErr); err != nil {
 		return nil, err
 	}
-	tokens := map[string]string{"absent": "", "nonsense": "letmein", "foreign": foreign, "expired": expired.Secret,
-		"revoked": revoked, "short": in.admin[:len(in.admin)-8], "long": in.admin + "AAAA"}
+	with := func(name string, value any) jwt.MapClaims {
+		claims := token.Claims("intruder", token.Whole("admin", "*"))
+		if claims[name] = value; value == nil {
+			delete(claims, name)
+		}
+		return claims
+	}
+	key, sound := in.founding, with("iss", "audit")
+	in.verdict.Require(check.Credentials, refusal(in.nodes[0], key.Sign(sound)) == 0, "a sound token was refused")
+	stranger.ID = key.ID
+	tokens := map[string]string{"absent": "", "nonsense": "letmein", "foreign": foreign,
+		"revoked": revoked, "of a retired key": retired, "short": in.admin[:len(in.admin)-8], "long": in.admin + "AAAA",
+		"expired":                    key.Sign(with("exp", time.Now().Add(-time.Hour).Unix())),
+		"early":                      key.Sign(with("nbf", time.Now().Add(time.Hour).Unix())),
+		"without an expiry":          key.Sign(with("exp", nil)),
+		"for another cluster":        key.Sign(with("aud", "staging")),
+		"for another service":        key.Sign(with("edgeward", nil)),
+		"unsigned":                   key.Forge(sound, jwt.SigningMethodNone, jwt.UnsafeAllowNoneSignatureType),
+		"signed with the public key": key.Forge(sound, jwt.SigningMethodHS256, key.Public),
+		"signed by an impostor":      stranger.Sign(sound),
+	}
 	for range 20 {
 		forged, at := []byte(in.admin), rng.IntN(len(in.admin)-1)
 		forged[at] = map[bool]byte{false: 'A', true: 'B'}[forged[at] == 'A']
@@ -104,12 +166,11 @@ func (in *Intruder) badTokens(rng *rand.Rand) (map[string]string, error) {
 
 func (in *Intruder) tokens(rng *rand.Rand) error {
 	bad, err := in.badTokens(rng)
-	reader, readerErr := in.issue(&pb.CreateTokenRequest{Access: pb.Access_ACCESS_READ})
-	writer, writerErr := in.issue(&pb.CreateTokenRequest{Access: pb.Access_ACCESS_WRITE})
-	elsewhere, elsewhereErr := in.issue(&pb.CreateTokenRequest{Access: pb.Access_ACCESS_ADMIN, Keyspaces: []string{"regional"}})
-	if err := errors.Join(err, readerErr, writerErr, elsewhereErr); err != nil {
+	if err != nil {
 		return err
 	}
+	reader, editor, writer := in.sign(token.Whole("read", "*")), in.sign(token.Whole("edit", "*")), in.sign(token.Whole("write", "*"))
+	elsewhere := in.sign(token.Whole("admin", "regional"))
 	ctx := context.Background()
 	for _, method := range methods() {
 		// A node closes a connection that has shown no valid token for 30 s, maybe in mid-request.
@@ -127,10 +188,11 @@ func (in *Intruder) tokens(rng *rand.Rand) error {
 				in.verdict.Require(check.Credentials, code >= 400 && code < 500 && code != http.StatusBadRequest, "%s with a token that is %s: HTTP %d", path, flaw, code)
 			}
 		}
-		reads, writes := slices.Contains(needs[pb.Access_ACCESS_READ], method.Name()), slices.Contains(needs[pb.Access_ACCESS_WRITE], method.Name())
-		for who, weak := range map[*pb.Token]bool{elsewhere: true, reader: !reads, writer: !reads && !writes} {
-			if weak && !slices.Contains(anyToken, method.Name()) {
-				failure, err := call(client.Bearing(ctx, who.Secret), node, method, body)
+		level := func(access pb.Access) bool { return slices.Contains(needs[access], method.Name()) }
+		reads, edits, writes := level(pb.Access_ACCESS_READ), level(pb.Access_ACCESS_EDIT), level(pb.Access_ACCESS_WRITE)
+		for who, weak := range map[string]bool{elsewhere: true, reader: !reads, editor: !reads && !edits, writer: !reads && !edits && !writes} {
+			if open := map[bool][]protoreflect.Name{true: anyToken[:2], false: anyToken}[who == editor]; weak && !slices.Contains(open, method.Name()) {
+				failure, err := call(client.Bearing(ctx, who), node, method, body)
 				in.verdict.Require(check.Credentials, failure.GetReason() == pb.Reason_REASON_FORBIDDEN, "%s with too weak a token: %v, %v", method.Name(), failure, err)
 			}
 		}

@@ -20,6 +20,7 @@ import (
 	"edgeward.dev/audit/cluster"
 	"edgeward.dev/audit/load"
 	"edgeward.dev/audit/pb"
+	"edgeward.dev/audit/token"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/mem"
 	"google.golang.org/protobuf/proto"
@@ -27,14 +28,15 @@ import (
 	"google.golang.org/protobuf/reflect/protoregistry"
 )
 
-// Intruder is given an administrator's token too, to make the weaker ones.
+// Intruder is given an administrator's token and the founding key too, to make weaker tokens.
 type Intruder struct {
 	*cluster.Layout
-	verdict *check.Verdict
-	nodes   []*client.Node
-	trust   *tls.Config
-	web     *http.Client
-	admin   string
+	verdict  *check.Verdict
+	nodes    []*client.Node
+	trust    *tls.Config
+	web      *http.Client
+	admin    string
+	founding *token.Key
 	// foreign has the same topology, and secrets of its own.
 	foreign *cluster.Layout
 }
@@ -46,13 +48,14 @@ func New(layout *cluster.Layout, verdict *check.Verdict) (*Intruder, error) {
 	nodes, dialErr := layout.Dial()
 	trust, trustErr := layout.Trust()
 	admin, tokenErr := layout.AdminToken()
+	founding, keyErr := token.Founding(layout.Path("secrets", "signing.key"))
 	web := &http.Client{Transport: &http.Transport{TLSClientConfig: trust}}
-	return &Intruder{layout, verdict, nodes, trust, web, admin, &foreign}, errors.Join(dialErr, trustErr, tokenErr, foreign.Prepare())
+	return &Intruder{layout, verdict, nodes, trust, web, admin, founding, &foreign}, errors.Join(dialErr, trustErr, tokenErr, keyErr, foreign.Prepare())
 }
 
 // Attack leaves rubbish in the cluster, so it comes after the load.
 func (in *Intruder) Attack(rng *rand.Rand, inputs int) error {
-	if err := errors.Join(in.tokens(rng), in.peerPort(rng)); err != nil {
+	if err := errors.Join(in.tokens(rng), in.players(rng), in.peerPort(rng)); err != nil {
 		return err
 	}
 	in.badInput(rng, inputs)

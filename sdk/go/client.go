@@ -89,6 +89,7 @@ func (c *Client) Site() string { return c.router.site }
 func (c *Client) Topology() *pb.Topology { return proto.CloneOf(c.router.topology.Load()) }
 
 // SetToken replaces the token, such as before it expires. Calls under way are sent again with it.
+// A player's request IDs belong to its token's subject, so the new token must have the same one.
 func (c *Client) SetToken(token string) {
 	c.router.dialer.token.Store(&token)
 	c.router.reconnect()

@@ -53,7 +53,7 @@ test("the buttons kill and revive a node, a site and a zone, and no write is los
 
 test("the demo's door needs its key, and a node has no buttons", () =>
   withPage(browser, TRUSTING, async (page) => {
-    const token = demo.run("token", "create", "admin", "--access", "admin").match(/ew1\.\S+/)[0];
+    const token = demo.run("token", "create", "admin", "--access", "admin").match(/eyJ\S+/)[0];
     const headers = { authorization: `Bearer ${token}` };
     for (const path of ["/demo/state", "/v1/get-overview", "/v1/get-topology", "/v1/locate"]) {
       assert.equal((await fetch(demo.origin + path)).status, 401, path);
@@ -66,7 +66,7 @@ test("the demo's door needs its key, and a node has no buttons", () =>
 test("a node's console asks for a token, shows names as text, and outlives the node", () =>
   withPage(browser, TRUSTING, async (page, sees) => {
     const args = ["token", "create", "viewer", "--access", "read", "--keyspace", "local"];
-    const token = demo.run(...args).match(/ew1\.\S+/)[0];
+    const token = demo.run(...args).match(/eyJ\S+/)[0];
     const signIn = async (text) => {
       await page.getByLabel("Token").fill(text);
       await page.getByRole("button", { name: "Open" }).click();
@@ -76,8 +76,8 @@ test("a node's console asks for a token, shows names as text, and outlives the n
       await page.keyboard.press("Enter");
     };
     await page.goto(demo.node(4));
-    await signIn("ew1.wrong.token");
-    await sees("#sign-in", "not this cluster's");
+    await signIn("eyJ.wrong.token");
+    await sees("#sign-in", "it is not a JWT");
     await signIn(token);
     await sees("#source", "from n4");
     await sees("#figures", "9 of 9");

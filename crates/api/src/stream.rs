@@ -49,10 +49,8 @@ impl call::Request {
             Self::Get(_) | Self::Scan(_) | Self::Outcome(_) | Self::Watch(_) | Self::Locate(_) => {
                 Access::Read
             }
-            Self::Put(_)
-            | Self::Delete(_)
-            | Self::Transact(_)
-            | Self::CreatePartition(_)
+            Self::Put(_) | Self::Delete(_) | Self::Transact(_) => Access::Edit,
+            Self::CreatePartition(_)
             | Self::DeletePartition(_)
             | Self::ExpirePartition(_)
             | Self::Move(_)

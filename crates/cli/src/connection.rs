@@ -42,8 +42,16 @@ pub(crate) struct Options {
 
 impl Options {
     pub(crate) async fn connect(&self) -> Result<Client> {
-        let (mut addresses, mut ca, mut token) =
-            (self.address.clone(), self.ca.clone(), self.token.clone());
+        self.connect_with(self.token.clone()).await
+    }
+
+    /// The running demo, unless the command was pointed at a cluster.
+    pub(crate) fn demo(&self) -> Option<Demo> {
+        Demo::find().filter(|_| self.address.is_empty())
+    }
+
+    pub(crate) async fn connect_with(&self, mut token: Option<String>) -> Result<Client> {
+        let (mut addresses, mut ca) = (self.address.clone(), self.ca.clone());
         // The demo's token must never go to an address that is not the demo's.
         if addresses.is_empty() {
             let demo = Demo::find()

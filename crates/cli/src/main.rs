@@ -38,7 +38,7 @@ enum Command {
     Node(commands::node::Args),
     /// Found, inspect, adopt or prune a node's disk
     Disk(commands::disk::Args),
-    /// Make a certificate authority, a token key and node certificates
+    /// Make a certificate authority, a signing key and node certificates
     Certs(commands::certs::Args),
     /// Run experiments on clusters of real processes, and check what clients saw
     Lab(commands::lab::Args),

@@ -75,6 +75,7 @@ impl Client {
     }
 
     /// Replaces the token, such as before it expires. Calls under way are sent again with it.
+    /// A player's request IDs belong to its token's subject, so the new token must have the same one.
     pub fn set_token(&self, token: &str) -> Result<(), Error> {
         self.driver.shared.dialer.set_token(token)?;
         self.driver.shared.with(|dispatcher| dispatcher.reconnect(Instant::now()));

@@ -177,7 +177,7 @@ impl<'a> Run<'a> {
             cluster.wait_ready(READY_PATIENCE)?;
         }
         let (cores, threads) = machine::load_cores(&plan.scenario.load, &node_cores)?;
-        let (token, ca_pem) = edgeward_local::credentials(&secrets)?;
+        let (token, ca_pem) = edgeward_local::credentials(&experiment.binary, &secrets)?;
         let access = Access {
             plan: Arc::clone(plan),
             machine: experiment.machine as u16,

@@ -5,7 +5,7 @@ use std::fs::{self, File};
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Stdio};
-use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::sync::{Mutex, MutexGuard, OnceLock, PoisonError};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -70,6 +70,7 @@ pub struct Cluster {
     spec: Spec,
     nodes: Vec<NodeId>,
     secrets: PathBuf,
+    token: OnceLock<String>,
     metrics_host: Ipv4Addr,
     children: Mutex<BTreeMap<NodeId, Child>>,
     launcher: Launcher,
@@ -87,6 +88,7 @@ impl Cluster {
         let cluster = Self {
             nodes: spec.here.clone().unwrap_or_else(all),
             secrets: spec.secrets.clone().unwrap_or_else(|| spec.folder.join("secrets")),
+            token: OnceLock::new(),
             metrics_host: random_host(),
             children: Mutex::default(),
             launcher: Launcher::new()?,
@@ -105,7 +107,10 @@ impl Cluster {
             self.set_rules(rules)?;
         }
         if self.spec.secrets.is_none() && !self.ca_path().exists() {
-            self.secrets().create(&self.topology().file().cluster)?;
+            let topology = self.topology_path();
+            let init =
+                ["certs".as_ref(), "init".as_ref(), "--topology".as_ref(), topology.as_ref()];
+            crate::secrets::run(&self.spec.binary, &init, &self.secrets)?;
         }
         thread::scope(|scope| {
             let start = |&node| scope.spawn(move || self.set_up_node(node));
@@ -171,7 +176,11 @@ impl Cluster {
 
     /// A token that may do anything.
     pub fn token(&self) -> Result<String> {
-        crate::credentials(&self.secrets).map(|(token, _)| token)
+        if let Some(token) = self.token.get() {
+            return Ok(token.clone());
+        }
+        let (token, _) = crate::credentials(&self.spec.binary, &self.secrets)?;
+        Ok(self.token.get_or_init(|| token).clone())
     }
 
     /// Where a node serves `/metrics`, `/livez` and `/readyz` in plain HTTP.

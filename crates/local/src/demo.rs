@@ -17,6 +17,8 @@ pub struct Demo {
     pub ca: PathBuf,
     /// Allows everything.
     pub token: String,
+    /// The private key that signs its tokens.
+    pub signing_key: PathBuf,
 }
 
 impl Demo {

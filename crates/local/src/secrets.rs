@@ -1,11 +1,12 @@
 //! Keys and certificates for a cluster whose nodes or clients are on several machines.
 
+use std::ffi::OsStr;
 use std::fs;
 use std::path::Path;
+use std::process::Command;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use edgeward_server::Secrets;
-use edgeward_server::frontend::TokenKey;
 use edgeward_topology::Topology;
 
 pub(crate) const CERTIFICATE_DAYS: u32 = 365;
@@ -18,9 +19,19 @@ pub fn make_secrets(topology: &Topology, folder: &Path) -> Result<()> {
 }
 
 /// What a client needs from such a folder: a token that may do anything, and the PEM to trust.
-pub fn credentials(folder: &Path) -> Result<(String, Vec<u8>)> {
-    let secrets = Secrets::new(folder);
+/// The nodes' own `binary` signs the token, so that the lab can measure any release.
+pub fn credentials(binary: &Path, folder: &Path) -> Result<(String, Vec<u8>)> {
     let context = || format!("cannot read the secrets in {}", folder.display());
-    let token = TokenKey::new(secrets.token_key().with_context(context)?).admin_token();
-    Ok((token, fs::read(secrets.ca_path()).with_context(context)?))
+    let arguments = ["token", "create", "admin", "--access", "admin", "--ttl", "365d"];
+    let token = run(binary, &arguments.map(OsStr::new), folder).with_context(context)?;
+    Ok((token, fs::read(Secrets::new(folder).ca_path()).with_context(context)?))
+}
+
+/// Runs a command that takes a secrets folder, and returns what it prints.
+pub(crate) fn run(binary: &Path, arguments: &[&OsStr], folder: &Path) -> Result<String> {
+    let mut command = Command::new(binary);
+    command.args(arguments).arg("--secrets").arg(folder).env_remove("EDGEWARD_SIGNING_KEY_ID");
+    let output = command.output().with_context(|| format!("cannot run {}", binary.display()))?;
+    ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    Ok(String::from_utf8(output.stdout)?.trim().to_owned())
 }

@@ -4,15 +4,17 @@ use std::io;
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use rustls::pki_types::CertificateDer;
+use rustls::server::Acceptor;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::BufReader;
 use tokio::net::{TcpListener, TcpStream};
-use tokio_rustls::TlsAcceptor;
+use tokio_rustls::LazyConfigAcceptor;
 
 use crate::NodeHandle;
 use crate::frontend::Frontend;
 use crate::listener::{Throttle, accept};
-use crate::tls::Tls;
+use crate::tls::{Tls, names_node};
 use crate::unauthenticated::{Permit, Pool};
 
 /// A client that vanished without a word gives its place up after about twice this.
@@ -51,15 +53,28 @@ impl Clients {
         edgeward_link::tune(&stream)?;
         let keepalive = TcpKeepalive::new().with_time(KEEPALIVE).with_interval(KEEPALIVE / 9);
         SockRef::from(&stream).set_tcp_keepalive(&keepalive)?;
-        match &self.tls {
-            None => self.frontend.clone().serve(stream, permit).await,
-            Some(tls) => {
-                let acceptor = TlsAcceptor::from(tls.current().accepting_clients.clone());
-                let stream = acceptor.accept(BufReader::with_capacity(READ_BYTES, stream)).await?;
-                self.frontend.clone().serve(stream, permit).await;
-            }
-        }
+        let Some(tls) = &self.tls else {
+            self.frontend.clone().serve(stream, permit).await;
+            return Ok(());
+        };
+        let stream = BufReader::with_capacity(READ_BYTES, stream);
+        let start = LazyConfigAcceptor::new(Acceptor::default(), stream).await?;
+        let config = tls.current().for_client_port(&start.client_hello());
+        let stream = start.into_stream(config).await?;
+        let certificate = stream.get_ref().1.peer_certificates().and_then(|chain| chain.first());
+        let frontend = match certificate {
+            Some(certificate) if self.is_node(certificate, tls) => self.frontend.for_node(),
+            _ => self.frontend.clone(),
+        };
+        frontend.serve(stream, permit).await;
         Ok(())
+    }
+
+    /// The authority may also sign certificates for other clusters, and for nodes since removed.
+    fn is_node(&self, certificate: &CertificateDer<'_>, tls: &Tls) -> bool {
+        let topology = &self.handle.catalog().topology;
+        let mut nodes = topology.nodes().filter(|node| !topology.is_removed(node.id));
+        nodes.any(|node| names_node(certificate, tls.cluster(), node.id))
     }
 
     fn note_refusal(&self, remote: SocketAddr, error: &io::Error) {

@@ -18,7 +18,7 @@ use crate::reload::{Reloader, read_rules};
 use crate::tasks::rethrow;
 use crate::tls::Tls;
 use crate::unauthenticated::Pool;
-use crate::{Config, NodeHandle, SecretsError, ServerError, monitor};
+use crate::{Config, NodeHandle, ServerError, monitor};
 
 /// Runs a node until SIGTERM or SIGINT, and then leaves in good order.
 pub fn run(config: Config) -> Result<(), ServerError> {
@@ -100,9 +100,9 @@ async fn listen(
     let listener = bind(&entry.peer_address, config.listen_host).await?;
     services.spawn_on(peers.listen(listener, Pool::new(handle)), connections);
 
-    let token_key = config.secrets.token_key().map_err(SecretsError::File)?;
+    let founding_key = config.secrets.founding_key()?;
     let frontend =
-        Frontend::with_tls(handle.clone(), token_key, config.max_connections, tls.clone());
+        Frontend::with_tls(handle.clone(), &founding_key, config.max_connections, tls.clone());
     let clients = Clients { handle: handle.clone(), frontend, tls };
     let listener = bind(&entry.client_address, config.listen_host).await?;
     services.spawn_on(clients.listen(listener), connections);

@@ -5,13 +5,15 @@
 //! | `ca.pem` | every node and client. It may hold several authorities, while one replaces another |
 //! | `ca.key` | only whoever issues certificates |
 //! | `n7.pem`, `n7.key` | node 7 |
-//! | `token.key` | every node, and whoever issues tokens |
+//! | `signing.key` | only whoever issues tokens |
+//! | `signing.pub` | every node |
 
 use std::fs::{self, DirBuilder, File};
 use std::io::{self, Write};
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
+use edgeward_token::{PublicKey, Signer};
 use edgeward_topology::{NodeId, Topology};
 use rcgen::{
     BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa,
@@ -73,18 +75,43 @@ impl Secrets {
         self.folder.join(format!("{node}.key"))
     }
 
-    /// The key that signs and checks tokens.
-    pub fn token_key(&self) -> io::Result<[u8; 32]> {
-        let path = self.folder.join("token.key");
-        let mut key = [0; 32];
-        hex::decode_to_slice(read(&path)?.trim(), &mut key)
-            .map_err(|_| io::Error::other(format!("{} is not 64 hex digits", path.display())))?;
-        Ok(key)
+    /// The private key that signs a cluster's first tokens. No node needs it.
+    pub fn signing_key_path(&self) -> PathBuf {
+        self.folder.join("signing.key")
     }
 
-    /// Makes the folder, a certificate authority and a token key.
+    /// The public key that a node trusts until it is retired, besides those in the catalog.
+    pub fn founding_key(&self) -> Result<PublicKey, SecretsError> {
+        let path = self.folder.join("signing.pub");
+        PublicKey::from_pem(&read(&path)?)
+            .map_err(|why| SecretsError::Unusable { path, why: why.message })
+    }
+
+    /// Reads a private signing key.
+    pub fn read_signer(path: &Path) -> Result<Signer, SecretsError> {
+        let unusable = |why| SecretsError::Unusable { path: path.to_owned(), why };
+        Signer::from_pem(&read(path)?).map_err(|error| unusable(error.message))
+    }
+
+    /// Makes a signing key at `path`, and its public half beside it with the extension `pub`.
+    pub fn create_signer(path: &Path) -> Result<Signer, SecretsError> {
+        let paths = [path.to_owned(), path.with_extension("pub")];
+        if paths[0] == paths[1] {
+            let why = "that name is for the public half".into();
+            return Err(SecretsError::Unusable { path: path.to_owned(), why });
+        }
+        if let Some(path) = paths.iter().find(|path| path.exists()) {
+            return Err(SecretsError::Exists(path.clone()));
+        }
+        let signer = Signer::generate();
+        write(&paths[0], &signer.to_pem(), PRIVATE)?;
+        write(&paths[1], &signer.public_key().to_pem(), PUBLIC)?;
+        Ok(signer)
+    }
+
+    /// Makes the folder, a certificate authority and a signing key.
     pub fn create(&self, cluster: &str) -> Result<(), SecretsError> {
-        let paths = ["token.key", "ca.key", "ca.pem"].map(|name| self.folder.join(name));
+        let paths = ["ca.key", "ca.pem"].map(|name| self.folder.join(name));
         if let Some(path) = paths.iter().find(|path| path.exists()) {
             return Err(SecretsError::Exists(path.clone()));
         }
@@ -93,8 +120,8 @@ impl Secrets {
         params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         params.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
         let key = KeyPair::generate()?;
-        let [token_path, key_path, ca_path] = paths;
-        write(&token_path, &hex::encode(rand::random::<[u8; 32]>()), PRIVATE)?;
+        let [key_path, ca_path] = paths;
+        Self::create_signer(&self.signing_key_path())?;
         write(&key_path, &key.serialize_pem(), PRIVATE)?;
         Ok(write(&ca_path, &params.self_signed(&key)?.pem(), PUBLIC)?)
     }

@@ -9,7 +9,7 @@ use edgeward_topology::NodeId;
 use rustls::crypto::{CryptoProvider, ring};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
-use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
+use rustls::server::{ClientHello, ParsedCertificate, WebPkiClientVerifier};
 use rustls::{CipherSuite, ClientConfig, RootCertStore, ServerConfig};
 use tokio::sync::watch;
 
@@ -28,7 +28,7 @@ pub(crate) struct Tls {
 pub(crate) struct Identity {
     pub(crate) dialling_peers: Arc<ClientConfig>,
     pub(crate) accepting_peers: Arc<ServerConfig>,
-    pub(crate) accepting_clients: Arc<ServerConfig>,
+    accepting_clients: Arc<ServerConfig>,
     pub(crate) expiry_unix_s: i64,
     texts: Texts,
 }
@@ -69,6 +69,16 @@ fn read_texts(secrets: &Secrets, me: NodeId) -> Result<Texts, SecretsError> {
 }
 
 impl Identity {
+    /// A node that dials the client port offers the peers' protocol, and must show its certificate.
+    /// Nobody else is asked for one, since a browser would prompt its user.
+    pub(crate) fn for_client_port(&self, hello: &ClientHello<'_>) -> Arc<ServerConfig> {
+        let mut offered = hello.alpn().into_iter().flatten();
+        match offered.any(|name| self.accepting_peers.alpn_protocols.iter().any(|it| it == name)) {
+            true => self.accepting_peers.clone(),
+            false => self.accepting_clients.clone(),
+        }
+    }
+
     fn new(
         secrets: &Secrets,
         cluster: u64,

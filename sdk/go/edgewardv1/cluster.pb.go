@@ -25,26 +25,30 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// What a token allows. Each level includes those before it.
+// What a rule allows. Each level includes those before it.
 type Access int32
 
 const (
-	Access_ACCESS_READ  Access = 0
-	Access_ACCESS_WRITE Access = 1
-	Access_ACCESS_ADMIN Access = 2
+	Access_ACCESS_READ Access = 0
+	// Changing keys, but not moving, pinning, expiring or deleting their partition.
+	Access_ACCESS_EDIT  Access = 1
+	Access_ACCESS_WRITE Access = 2
+	Access_ACCESS_ADMIN Access = 3
 )
 
 // Enum value maps for Access.
 var (
 	Access_name = map[int32]string{
 		0: "ACCESS_READ",
-		1: "ACCESS_WRITE",
-		2: "ACCESS_ADMIN",
+		1: "ACCESS_EDIT",
+		2: "ACCESS_WRITE",
+		3: "ACCESS_ADMIN",
 	}
 	Access_value = map[string]int32{
 		"ACCESS_READ":  0,
-		"ACCESS_WRITE": 1,
-		"ACCESS_ADMIN": 2,
+		"ACCESS_EDIT":  1,
+		"ACCESS_WRITE": 2,
+		"ACCESS_ADMIN": 3,
 	}
 )
 
@@ -142,7 +146,7 @@ func (x NodeStatus_Phase) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use NodeStatus_Phase.Descriptor instead.
 func (NodeStatus_Phase) EnumDescriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{10, 0}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{14, 0}
 }
 
 // A node goes through these in order, except that a drain can be called off.
@@ -195,7 +199,7 @@ func (x SetNodeStateRequest_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SetNodeStateRequest_State.Descriptor instead.
 func (SetNodeStateRequest_State) EnumDescriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{17, 0}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{21, 0}
 }
 
 // What the restore may take the place of. Each includes those before it.
@@ -248,7 +252,7 @@ func (x RestorePartitionRequest_Replaces) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RestorePartitionRequest_Replaces.Descriptor instead.
 func (RestorePartitionRequest_Replaces) EnumDescriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{25, 0}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{29, 0}
 }
 
 // One of these.
@@ -305,7 +309,7 @@ func (x RestorePartitionResponse_Outcome) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RestorePartitionResponse_Outcome.Descriptor instead.
 func (RestorePartitionResponse_Outcome) EnumDescriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{26, 0}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{30, 0}
 }
 
 // Asks for the topology.
@@ -349,7 +353,7 @@ func (*GetTopologyRequest) Descriptor() ([]byte, []int) {
 type Topology struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Cluster string                 `protobuf:"bytes,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
-	// Rises with every change to the topology, the keyspaces or the revoked tokens.
+	// Rises with every change to the topology, the keyspaces, the signing keys or revocations.
 	CatalogVersion uint64           `protobuf:"varint,2,opt,name=catalog_version,json=catalogVersion,proto3" json:"catalog_version,omitempty"`
 	Zones          []*Topology_Zone `protobuf:"bytes,3,rep,name=zones,proto3" json:"zones,omitempty"`
 	// The node that answered.
@@ -581,34 +585,36 @@ func (x *Keyspace) GetZones() []string {
 	return nil
 }
 
-// Asks for a token.
-type CreateTokenRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Who it is for. It appears in logs.
-	Subject string `protobuf:"bytes,1,opt,name=subject,proto3" json:"subject,omitempty"`
-	Access  Access `protobuf:"varint,2,opt,name=access,proto3,enum=edgeward.v1.Access" json:"access,omitempty"`
-	// Empty for all.
-	Keyspaces []string `protobuf:"bytes,3,rep,name=keyspaces,proto3" json:"keyspaces,omitempty"`
-	// How long it lasts; 30 days if zero.
-	TtlMs         uint64 `protobuf:"varint,4,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
+// One thing that a token allows. It covers only what it lists, so an empty list covers nothing.
+type Rule struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Access Access                 `protobuf:"varint,1,opt,name=access,proto3,enum=edgeward.v1.Access" json:"access,omitempty"`
+	// "*" stands for all.
+	Keyspaces []string `protobuf:"bytes,2,rep,name=keyspaces,proto3" json:"keyspaces,omitempty"`
+	// Partitions by their exact names. No character is special.
+	Partitions []string `protobuf:"bytes,3,rep,name=partitions,proto3" json:"partitions,omitempty"`
+	// Partitions by the beginnings of their names. "" covers all, which admin access requires.
+	PartitionPrefixes []string `protobuf:"bytes,4,rep,name=partition_prefixes,json=partitionPrefixes,proto3" json:"partition_prefixes,omitempty"`
+	// Keys by their beginnings. "" covers all, which write and admin access require.
+	KeyPrefixes   []string `protobuf:"bytes,5,rep,name=key_prefixes,json=keyPrefixes,proto3" json:"key_prefixes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *CreateTokenRequest) Reset() {
-	*x = CreateTokenRequest{}
+func (x *Rule) Reset() {
+	*x = Rule{}
 	mi := &file_edgeward_v1_cluster_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *CreateTokenRequest) String() string {
+func (x *Rule) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*CreateTokenRequest) ProtoMessage() {}
+func (*Rule) ProtoMessage() {}
 
-func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
+func (x *Rule) ProtoReflect() protoreflect.Message {
 	mi := &file_edgeward_v1_cluster_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -620,65 +626,74 @@ func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use CreateTokenRequest.ProtoReflect.Descriptor instead.
-func (*CreateTokenRequest) Descriptor() ([]byte, []int) {
+// Deprecated: Use Rule.ProtoReflect.Descriptor instead.
+func (*Rule) Descriptor() ([]byte, []int) {
 	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{5}
 }
 
-func (x *CreateTokenRequest) GetSubject() string {
-	if x != nil {
-		return x.Subject
-	}
-	return ""
-}
-
-func (x *CreateTokenRequest) GetAccess() Access {
+func (x *Rule) GetAccess() Access {
 	if x != nil {
 		return x.Access
 	}
 	return Access_ACCESS_READ
 }
 
-func (x *CreateTokenRequest) GetKeyspaces() []string {
+func (x *Rule) GetKeyspaces() []string {
 	if x != nil {
 		return x.Keyspaces
 	}
 	return nil
 }
 
-func (x *CreateTokenRequest) GetTtlMs() uint64 {
+func (x *Rule) GetPartitions() []string {
 	if x != nil {
-		return x.TtlMs
+		return x.Partitions
 	}
-	return 0
+	return nil
 }
 
-// A token. The cluster does not keep it.
-type Token struct {
+func (x *Rule) GetPartitionPrefixes() []string {
+	if x != nil {
+		return x.PartitionPrefixes
+	}
+	return nil
+}
+
+func (x *Rule) GetKeyPrefixes() []string {
+	if x != nil {
+		return x.KeyPrefixes
+	}
+	return nil
+}
+
+// The `edgeward` claim of a token, which holds this message as JSON. See docs/tokens.md.
+type Grant struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// What to revoke it by. Not a secret.
-	Id string `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	// What to send after "Bearer".
-	Secret        string `protobuf:"bytes,2,opt,name=secret,proto3" json:"secret,omitempty"`
-	ExpiresAtMs   uint64 `protobuf:"varint,3,opt,name=expires_at_ms,json=expiresAtMs,proto3" json:"expires_at_ms,omitempty"`
+	// A request is allowed if these cover every key that it names.
+	Rules []*Rule `protobuf:"bytes,1,rep,name=rules,proto3" json:"rules,omitempty"`
+	// The requests a second that each node takes from the token's subject. Every KiB counts as one
+	// more. If zero, it is 100 for a token with narrow rules, and unlimited for any other.
+	Rate uint32 `protobuf:"varint,2,opt,name=rate,proto3" json:"rate,omitempty"`
+	// The fingerprint of the one signing key that this token may add.
+	AddsKey       string `protobuf:"bytes,3,opt,name=adds_key,json=addsKey,proto3" json:"adds_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Token) Reset() {
-	*x = Token{}
+func (x *Grant) Reset() {
+	*x = Grant{}
 	mi := &file_edgeward_v1_cluster_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Token) String() string {
+func (x *Grant) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Token) ProtoMessage() {}
+func (*Grant) ProtoMessage() {}
 
-func (x *Token) ProtoReflect() protoreflect.Message {
+func (x *Grant) ProtoReflect() protoreflect.Message {
 	mi := &file_edgeward_v1_cluster_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -690,28 +705,273 @@ func (x *Token) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Token.ProtoReflect.Descriptor instead.
-func (*Token) Descriptor() ([]byte, []int) {
+// Deprecated: Use Grant.ProtoReflect.Descriptor instead.
+func (*Grant) Descriptor() ([]byte, []int) {
 	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{6}
 }
 
-func (x *Token) GetId() string {
+func (x *Grant) GetRules() []*Rule {
+	if x != nil {
+		return x.Rules
+	}
+	return nil
+}
+
+func (x *Grant) GetRate() uint32 {
+	if x != nil {
+		return x.Rate
+	}
+	return 0
+}
+
+func (x *Grant) GetAddsKey() string {
+	if x != nil {
+		return x.AddsKey
+	}
+	return ""
+}
+
+// A public key that tokens are checked against, and the limits on what they may say.
+type SigningKey struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The `kid` in its tokens' headers: up to 64 letters, digits and `-_.`. If empty, the fingerprint.
+	Id string `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// PEM. An Ed25519, P-256 or RSA key, whose tokens use EdDSA, ES256 or RS256 respectively.
+	PublicKey string `protobuf:"bytes,2,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
+	// Each rule of a token must lie within one of these.
+	Rules []*Rule `protobuf:"bytes,3,rep,name=rules,proto3" json:"rules,omitempty"`
+	// The furthest ahead that its tokens may expire. Zero for no limit.
+	MaxTtlMs uint64 `protobuf:"varint,4,opt,name=max_ttl_ms,json=maxTtlMs,proto3" json:"max_ttl_ms,omitempty"`
+	// The highest rate that its tokens may have. Zero for no limit.
+	MaxRate uint32 `protobuf:"varint,5,opt,name=max_rate,json=maxRate,proto3" json:"max_rate,omitempty"`
+	// The SHA-256 of its SubjectPublicKeyInfo, in unpadded base64url.
+	Fingerprint string `protobuf:"bytes,6,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	// When its tokens end, in milliseconds since 1970. Zero if it was retired with no overlap.
+	RetiresAtMs *uint64 `protobuf:"varint,7,opt,name=retires_at_ms,json=retiresAtMs,proto3,oneof" json:"retires_at_ms,omitempty"`
+	// Whether it is the answering node's `signing.pub`, and so was not added through the cluster.
+	FromFile      bool `protobuf:"varint,8,opt,name=from_file,json=fromFile,proto3" json:"from_file,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SigningKey) Reset() {
+	*x = SigningKey{}
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SigningKey) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SigningKey) ProtoMessage() {}
+
+func (x *SigningKey) ProtoReflect() protoreflect.Message {
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SigningKey.ProtoReflect.Descriptor instead.
+func (*SigningKey) Descriptor() ([]byte, []int) {
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *SigningKey) GetId() string {
 	if x != nil {
 		return x.Id
 	}
 	return ""
 }
 
-func (x *Token) GetSecret() string {
+func (x *SigningKey) GetPublicKey() string {
 	if x != nil {
-		return x.Secret
+		return x.PublicKey
 	}
 	return ""
 }
 
-func (x *Token) GetExpiresAtMs() uint64 {
+func (x *SigningKey) GetRules() []*Rule {
 	if x != nil {
-		return x.ExpiresAtMs
+		return x.Rules
+	}
+	return nil
+}
+
+func (x *SigningKey) GetMaxTtlMs() uint64 {
+	if x != nil {
+		return x.MaxTtlMs
+	}
+	return 0
+}
+
+func (x *SigningKey) GetMaxRate() uint32 {
+	if x != nil {
+		return x.MaxRate
+	}
+	return 0
+}
+
+func (x *SigningKey) GetFingerprint() string {
+	if x != nil {
+		return x.Fingerprint
+	}
+	return ""
+}
+
+func (x *SigningKey) GetRetiresAtMs() uint64 {
+	if x != nil && x.RetiresAtMs != nil {
+		return *x.RetiresAtMs
+	}
+	return 0
+}
+
+func (x *SigningKey) GetFromFile() bool {
+	if x != nil {
+		return x.FromFile
+	}
+	return false
+}
+
+// Asks for the signing keys.
+type ListSigningKeysRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListSigningKeysRequest) Reset() {
+	*x = ListSigningKeysRequest{}
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListSigningKeysRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListSigningKeysRequest) ProtoMessage() {}
+
+func (x *ListSigningKeysRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListSigningKeysRequest.ProtoReflect.Descriptor instead.
+func (*ListSigningKeysRequest) Descriptor() ([]byte, []int) {
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{8}
+}
+
+// The signing keys.
+type ListSigningKeysResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Keys          []*SigningKey          `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListSigningKeysResponse) Reset() {
+	*x = ListSigningKeysResponse{}
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListSigningKeysResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListSigningKeysResponse) ProtoMessage() {}
+
+func (x *ListSigningKeysResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListSigningKeysResponse.ProtoReflect.Descriptor instead.
+func (*ListSigningKeysResponse) Descriptor() ([]byte, []int) {
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ListSigningKeysResponse) GetKeys() []*SigningKey {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+// Retires a signing key. Repeating it can bring the time forward, but cannot put it off.
+type RetireSigningKeyRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// How much longer its tokens are accepted.
+	OverlapMs     uint64 `protobuf:"varint,2,opt,name=overlap_ms,json=overlapMs,proto3" json:"overlap_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RetireSigningKeyRequest) Reset() {
+	*x = RetireSigningKeyRequest{}
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RetireSigningKeyRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RetireSigningKeyRequest) ProtoMessage() {}
+
+func (x *RetireSigningKeyRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RetireSigningKeyRequest.ProtoReflect.Descriptor instead.
+func (*RetireSigningKeyRequest) Descriptor() ([]byte, []int) {
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *RetireSigningKeyRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *RetireSigningKeyRequest) GetOverlapMs() uint64 {
+	if x != nil {
+		return x.OverlapMs
 	}
 	return 0
 }
@@ -726,7 +986,7 @@ type RevokeTokenRequest struct {
 
 func (x *RevokeTokenRequest) Reset() {
 	*x = RevokeTokenRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[7]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -738,7 +998,7 @@ func (x *RevokeTokenRequest) String() string {
 func (*RevokeTokenRequest) ProtoMessage() {}
 
 func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[7]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -751,7 +1011,7 @@ func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenRequest.ProtoReflect.Descriptor instead.
 func (*RevokeTokenRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{7}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RevokeTokenRequest) GetId() string {
@@ -770,7 +1030,7 @@ type RevokeTokenResponse struct {
 
 func (x *RevokeTokenResponse) Reset() {
 	*x = RevokeTokenResponse{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[8]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -782,7 +1042,7 @@ func (x *RevokeTokenResponse) String() string {
 func (*RevokeTokenResponse) ProtoMessage() {}
 
 func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[8]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -795,7 +1055,7 @@ func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenResponse.ProtoReflect.Descriptor instead.
 func (*RevokeTokenResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{8}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 // Asks a node how it is doing.
@@ -807,7 +1067,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[9]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -819,7 +1079,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[9]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -832,7 +1092,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{9}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 // A node's view of itself and its surroundings.
@@ -862,7 +1122,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[10]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -874,7 +1134,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[10]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -887,7 +1147,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{10}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *NodeStatus) GetNode() uint32 {
@@ -1015,7 +1275,7 @@ type Stats struct {
 
 func (x *Stats) Reset() {
 	*x = Stats{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[11]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1027,7 +1287,7 @@ func (x *Stats) String() string {
 func (*Stats) ProtoMessage() {}
 
 func (x *Stats) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[11]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1040,7 +1300,7 @@ func (x *Stats) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stats.ProtoReflect.Descriptor instead.
 func (*Stats) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{11}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Stats) GetLeading() uint64 {
@@ -1139,7 +1399,7 @@ type Stranded struct {
 
 func (x *Stranded) Reset() {
 	*x = Stranded{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[12]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1151,7 +1411,7 @@ func (x *Stranded) String() string {
 func (*Stranded) ProtoMessage() {}
 
 func (x *Stranded) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[12]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1164,7 +1424,7 @@ func (x *Stranded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stranded.ProtoReflect.Descriptor instead.
 func (*Stranded) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{12}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Stranded) GetNode() uint32 {
@@ -1215,7 +1475,7 @@ type Totals struct {
 
 func (x *Totals) Reset() {
 	*x = Totals{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[13]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1227,7 +1487,7 @@ func (x *Totals) String() string {
 func (*Totals) ProtoMessage() {}
 
 func (x *Totals) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[13]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1240,7 +1500,7 @@ func (x *Totals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Totals.ProtoReflect.Descriptor instead.
 func (*Totals) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{13}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Totals) GetWrites() uint64 {
@@ -1331,7 +1591,7 @@ type EventCounts struct {
 
 func (x *EventCounts) Reset() {
 	*x = EventCounts{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[14]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1343,7 +1603,7 @@ func (x *EventCounts) String() string {
 func (*EventCounts) ProtoMessage() {}
 
 func (x *EventCounts) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[14]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1356,7 +1616,7 @@ func (x *EventCounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EventCounts.ProtoReflect.Descriptor instead.
 func (*EventCounts) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{14}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *EventCounts) GetElections() uint64 {
@@ -1424,7 +1684,7 @@ type GetTopologyFileRequest struct {
 
 func (x *GetTopologyFileRequest) Reset() {
 	*x = GetTopologyFileRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[15]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1436,7 +1696,7 @@ func (x *GetTopologyFileRequest) String() string {
 func (*GetTopologyFileRequest) ProtoMessage() {}
 
 func (x *GetTopologyFileRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[15]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1449,7 +1709,7 @@ func (x *GetTopologyFileRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTopologyFileRequest.ProtoReflect.Descriptor instead.
 func (*GetTopologyFileRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{15}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{19}
 }
 
 // A topology as an operator writes it.
@@ -1465,7 +1725,7 @@ type TopologyFile struct {
 
 func (x *TopologyFile) Reset() {
 	*x = TopologyFile{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[16]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1477,7 +1737,7 @@ func (x *TopologyFile) String() string {
 func (*TopologyFile) ProtoMessage() {}
 
 func (x *TopologyFile) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[16]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1490,7 +1750,7 @@ func (x *TopologyFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TopologyFile.ProtoReflect.Descriptor instead.
 func (*TopologyFile) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{16}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *TopologyFile) GetToml() string {
@@ -1518,7 +1778,7 @@ type SetNodeStateRequest struct {
 
 func (x *SetNodeStateRequest) Reset() {
 	*x = SetNodeStateRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[17]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1530,7 +1790,7 @@ func (x *SetNodeStateRequest) String() string {
 func (*SetNodeStateRequest) ProtoMessage() {}
 
 func (x *SetNodeStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[17]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1543,7 +1803,7 @@ func (x *SetNodeStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetNodeStateRequest.ProtoReflect.Descriptor instead.
 func (*SetNodeStateRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{17}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SetNodeStateRequest) GetNodes() []uint32 {
@@ -1572,7 +1832,7 @@ type GetRelianceRequest struct {
 
 func (x *GetRelianceRequest) Reset() {
 	*x = GetRelianceRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[18]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1584,7 +1844,7 @@ func (x *GetRelianceRequest) String() string {
 func (*GetRelianceRequest) ProtoMessage() {}
 
 func (x *GetRelianceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[18]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1597,7 +1857,7 @@ func (x *GetRelianceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRelianceRequest.ProtoReflect.Descriptor instead.
 func (*GetRelianceRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{18}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetRelianceRequest) GetNodes() []uint32 {
@@ -1629,7 +1889,7 @@ type Reliance struct {
 
 func (x *Reliance) Reset() {
 	*x = Reliance{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[19]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1641,7 +1901,7 @@ func (x *Reliance) String() string {
 func (*Reliance) ProtoMessage() {}
 
 func (x *Reliance) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[19]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1654,7 +1914,7 @@ func (x *Reliance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reliance.ProtoReflect.Descriptor instead.
 func (*Reliance) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{19}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Reliance) GetLeading() uint64 {
@@ -1690,7 +1950,7 @@ type ListPartitionsRequest struct {
 
 func (x *ListPartitionsRequest) Reset() {
 	*x = ListPartitionsRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[20]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1702,7 +1962,7 @@ func (x *ListPartitionsRequest) String() string {
 func (*ListPartitionsRequest) ProtoMessage() {}
 
 func (x *ListPartitionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[20]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1715,7 +1975,7 @@ func (x *ListPartitionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPartitionsRequest.ProtoReflect.Descriptor instead.
 func (*ListPartitionsRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{20}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ListPartitionsRequest) GetKeyspace() string {
@@ -1746,7 +2006,7 @@ type ListPartitionsResponse struct {
 
 func (x *ListPartitionsResponse) Reset() {
 	*x = ListPartitionsResponse{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[21]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1758,7 +2018,7 @@ func (x *ListPartitionsResponse) String() string {
 func (*ListPartitionsResponse) ProtoMessage() {}
 
 func (x *ListPartitionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[21]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1771,7 +2031,7 @@ func (x *ListPartitionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPartitionsResponse.ProtoReflect.Descriptor instead.
 func (*ListPartitionsResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{21}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ListPartitionsResponse) GetEntries() []*ListPartitionsResponse_Entry {
@@ -1809,7 +2069,7 @@ type PartitionSummary struct {
 
 func (x *PartitionSummary) Reset() {
 	*x = PartitionSummary{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[22]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1821,7 +2081,7 @@ func (x *PartitionSummary) String() string {
 func (*PartitionSummary) ProtoMessage() {}
 
 func (x *PartitionSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[22]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1834,7 +2094,7 @@ func (x *PartitionSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionSummary.ProtoReflect.Descriptor instead.
 func (*PartitionSummary) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{22}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *PartitionSummary) GetVersion() uint64 {
@@ -1873,7 +2133,7 @@ type ExportPartitionRequest struct {
 
 func (x *ExportPartitionRequest) Reset() {
 	*x = ExportPartitionRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[23]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1885,7 +2145,7 @@ func (x *ExportPartitionRequest) String() string {
 func (*ExportPartitionRequest) ProtoMessage() {}
 
 func (x *ExportPartitionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[23]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1898,7 +2158,7 @@ func (x *ExportPartitionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportPartitionRequest.ProtoReflect.Descriptor instead.
 func (*ExportPartitionRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{23}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ExportPartitionRequest) GetKeyspace() string {
@@ -1948,7 +2208,7 @@ type ExportPartitionResponse struct {
 
 func (x *ExportPartitionResponse) Reset() {
 	*x = ExportPartitionResponse{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[24]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1960,7 +2220,7 @@ func (x *ExportPartitionResponse) String() string {
 func (*ExportPartitionResponse) ProtoMessage() {}
 
 func (x *ExportPartitionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[24]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1973,7 +2233,7 @@ func (x *ExportPartitionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportPartitionResponse.ProtoReflect.Descriptor instead.
 func (*ExportPartitionResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{24}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ExportPartitionResponse) GetSummary() *PartitionSummary {
@@ -2047,7 +2307,7 @@ type RestorePartitionRequest struct {
 
 func (x *RestorePartitionRequest) Reset() {
 	*x = RestorePartitionRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[25]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2059,7 +2319,7 @@ func (x *RestorePartitionRequest) String() string {
 func (*RestorePartitionRequest) ProtoMessage() {}
 
 func (x *RestorePartitionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[25]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2072,7 +2332,7 @@ func (x *RestorePartitionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestorePartitionRequest.ProtoReflect.Descriptor instead.
 func (*RestorePartitionRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{25}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RestorePartitionRequest) GetKeyspace() string {
@@ -2148,7 +2408,7 @@ type RestorePartitionResponse struct {
 
 func (x *RestorePartitionResponse) Reset() {
 	*x = RestorePartitionResponse{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[26]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2160,7 +2420,7 @@ func (x *RestorePartitionResponse) String() string {
 func (*RestorePartitionResponse) ProtoMessage() {}
 
 func (x *RestorePartitionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[26]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2173,7 +2433,7 @@ func (x *RestorePartitionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestorePartitionResponse.ProtoReflect.Descriptor instead.
 func (*RestorePartitionResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{26}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *RestorePartitionResponse) GetOutcome() RestorePartitionResponse_Outcome {
@@ -2195,7 +2455,7 @@ type InspectPartitionsRequest struct {
 
 func (x *InspectPartitionsRequest) Reset() {
 	*x = InspectPartitionsRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[27]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2207,7 +2467,7 @@ func (x *InspectPartitionsRequest) String() string {
 func (*InspectPartitionsRequest) ProtoMessage() {}
 
 func (x *InspectPartitionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[27]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2220,7 +2480,7 @@ func (x *InspectPartitionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectPartitionsRequest.ProtoReflect.Descriptor instead.
 func (*InspectPartitionsRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{27}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *InspectPartitionsRequest) GetKeyspace() string {
@@ -2252,7 +2512,7 @@ type InspectPartitionsResponse struct {
 
 func (x *InspectPartitionsResponse) Reset() {
 	*x = InspectPartitionsResponse{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[28]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2264,7 +2524,7 @@ func (x *InspectPartitionsResponse) String() string {
 func (*InspectPartitionsResponse) ProtoMessage() {}
 
 func (x *InspectPartitionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[28]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2277,7 +2537,7 @@ func (x *InspectPartitionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectPartitionsResponse.ProtoReflect.Descriptor instead.
 func (*InspectPartitionsResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{28}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *InspectPartitionsResponse) GetRecords() []*InspectPartitionsResponse_Record {
@@ -2315,7 +2575,7 @@ type FenceZoneRequest struct {
 
 func (x *FenceZoneRequest) Reset() {
 	*x = FenceZoneRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[29]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2327,7 +2587,7 @@ func (x *FenceZoneRequest) String() string {
 func (*FenceZoneRequest) ProtoMessage() {}
 
 func (x *FenceZoneRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[29]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2340,7 +2600,7 @@ func (x *FenceZoneRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FenceZoneRequest.ProtoReflect.Descriptor instead.
 func (*FenceZoneRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{29}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *FenceZoneRequest) GetKeyspace() string {
@@ -2375,7 +2635,7 @@ type FenceZoneResponse struct {
 
 func (x *FenceZoneResponse) Reset() {
 	*x = FenceZoneResponse{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[30]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2387,7 +2647,7 @@ func (x *FenceZoneResponse) String() string {
 func (*FenceZoneResponse) ProtoMessage() {}
 
 func (x *FenceZoneResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[30]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2400,7 +2660,7 @@ func (x *FenceZoneResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FenceZoneResponse.ProtoReflect.Descriptor instead.
 func (*FenceZoneResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{30}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *FenceZoneResponse) GetCatalogVersion() uint64 {
@@ -2425,7 +2685,7 @@ type WriteOffPartitionRequest struct {
 
 func (x *WriteOffPartitionRequest) Reset() {
 	*x = WriteOffPartitionRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[31]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2437,7 +2697,7 @@ func (x *WriteOffPartitionRequest) String() string {
 func (*WriteOffPartitionRequest) ProtoMessage() {}
 
 func (x *WriteOffPartitionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[31]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2450,7 +2710,7 @@ func (x *WriteOffPartitionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteOffPartitionRequest.ProtoReflect.Descriptor instead.
 func (*WriteOffPartitionRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{31}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *WriteOffPartitionRequest) GetKeyspace() string {
@@ -2492,7 +2752,7 @@ type WriteOffPartitionResponse struct {
 
 func (x *WriteOffPartitionResponse) Reset() {
 	*x = WriteOffPartitionResponse{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[32]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2504,7 +2764,7 @@ func (x *WriteOffPartitionResponse) String() string {
 func (*WriteOffPartitionResponse) ProtoMessage() {}
 
 func (x *WriteOffPartitionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[32]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2517,7 +2777,7 @@ func (x *WriteOffPartitionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteOffPartitionResponse.ProtoReflect.Descriptor instead.
 func (*WriteOffPartitionResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{32}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *WriteOffPartitionResponse) GetWrittenOff() bool {
@@ -2542,7 +2802,7 @@ type Topology_Zone struct {
 
 func (x *Topology_Zone) Reset() {
 	*x = Topology_Zone{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[33]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2554,7 +2814,7 @@ func (x *Topology_Zone) String() string {
 func (*Topology_Zone) ProtoMessage() {}
 
 func (x *Topology_Zone) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[33]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2610,7 +2870,7 @@ type Topology_Site struct {
 
 func (x *Topology_Site) Reset() {
 	*x = Topology_Site{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[34]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2622,7 +2882,7 @@ func (x *Topology_Site) String() string {
 func (*Topology_Site) ProtoMessage() {}
 
 func (x *Topology_Site) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[34]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2666,7 +2926,7 @@ type Topology_Node struct {
 
 func (x *Topology_Node) Reset() {
 	*x = Topology_Node{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[35]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2678,7 +2938,7 @@ func (x *Topology_Node) String() string {
 func (*Topology_Node) ProtoMessage() {}
 
 func (x *Topology_Node) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[35]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2726,7 +2986,7 @@ type NodeStatus_Peer struct {
 
 func (x *NodeStatus_Peer) Reset() {
 	*x = NodeStatus_Peer{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[36]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2738,7 +2998,7 @@ func (x *NodeStatus_Peer) String() string {
 func (*NodeStatus_Peer) ProtoMessage() {}
 
 func (x *NodeStatus_Peer) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[36]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2751,7 +3011,7 @@ func (x *NodeStatus_Peer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus_Peer.ProtoReflect.Descriptor instead.
 func (*NodeStatus_Peer) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{10, 0}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{14, 0}
 }
 
 func (x *NodeStatus_Peer) GetNode() uint32 {
@@ -2786,7 +3046,7 @@ type ListPartitionsResponse_Entry struct {
 
 func (x *ListPartitionsResponse_Entry) Reset() {
 	*x = ListPartitionsResponse_Entry{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[37]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2798,7 +3058,7 @@ func (x *ListPartitionsResponse_Entry) String() string {
 func (*ListPartitionsResponse_Entry) ProtoMessage() {}
 
 func (x *ListPartitionsResponse_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[37]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2811,7 +3071,7 @@ func (x *ListPartitionsResponse_Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPartitionsResponse_Entry.ProtoReflect.Descriptor instead.
 func (*ListPartitionsResponse_Entry) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{21, 0}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{25, 0}
 }
 
 func (x *ListPartitionsResponse_Entry) GetPartition() []byte {
@@ -2865,7 +3125,7 @@ type InspectPartitionsResponse_Record struct {
 
 func (x *InspectPartitionsResponse_Record) Reset() {
 	*x = InspectPartitionsResponse_Record{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[38]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2877,7 +3137,7 @@ func (x *InspectPartitionsResponse_Record) String() string {
 func (*InspectPartitionsResponse_Record) ProtoMessage() {}
 
 func (x *InspectPartitionsResponse_Record) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[38]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2890,7 +3150,7 @@ func (x *InspectPartitionsResponse_Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectPartitionsResponse_Record.ProtoReflect.Descriptor instead.
 func (*InspectPartitionsResponse_Record) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{28, 0}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{32, 0}
 }
 
 func (x *InspectPartitionsResponse_Record) GetPartition() []byte {
@@ -2952,16 +3212,39 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\x03f_d\x18\x02 \x01(\rR\x02fD\x12\x0f\n" +
 	"\x03f_z\x18\x03 \x01(\rR\x02fZ\x12\"\n" +
 	"\rresult_ttl_ms\x18\x04 \x01(\x04R\vresultTtlMs\x12\x14\n" +
-	"\x05zones\x18\x05 \x03(\tR\x05zones\"\x90\x01\n" +
-	"\x12CreateTokenRequest\x12\x18\n" +
-	"\asubject\x18\x01 \x01(\tR\asubject\x12+\n" +
-	"\x06access\x18\x02 \x01(\x0e2\x13.edgeward.v1.AccessR\x06access\x12\x1c\n" +
-	"\tkeyspaces\x18\x03 \x03(\tR\tkeyspaces\x12\x15\n" +
-	"\x06ttl_ms\x18\x04 \x01(\x04R\x05ttlMs\"S\n" +
-	"\x05Token\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
-	"\x06secret\x18\x02 \x01(\tR\x06secret\x12\"\n" +
-	"\rexpires_at_ms\x18\x03 \x01(\x04R\vexpiresAtMs\"$\n" +
+	"\x05zones\x18\x05 \x03(\tR\x05zones\"\xc3\x01\n" +
+	"\x04Rule\x12+\n" +
+	"\x06access\x18\x01 \x01(\x0e2\x13.edgeward.v1.AccessR\x06access\x12\x1c\n" +
+	"\tkeyspaces\x18\x02 \x03(\tR\tkeyspaces\x12\x1e\n" +
+	"\n" +
+	"partitions\x18\x03 \x03(\tR\n" +
+	"partitions\x12-\n" +
+	"\x12partition_prefixes\x18\x04 \x03(\tR\x11partitionPrefixes\x12!\n" +
+	"\fkey_prefixes\x18\x05 \x03(\tR\vkeyPrefixes\"_\n" +
+	"\x05Grant\x12'\n" +
+	"\x05rules\x18\x01 \x03(\v2\x11.edgeward.v1.RuleR\x05rules\x12\x12\n" +
+	"\x04rate\x18\x02 \x01(\rR\x04rate\x12\x19\n" +
+	"\badds_key\x18\x03 \x01(\tR\aaddsKey\"\x97\x02\n" +
+	"\n" +
+	"SigningKey\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1d\n" +
+	"\n" +
+	"public_key\x18\x02 \x01(\tR\tpublicKey\x12'\n" +
+	"\x05rules\x18\x03 \x03(\v2\x11.edgeward.v1.RuleR\x05rules\x12\x1c\n" +
+	"\n" +
+	"max_ttl_ms\x18\x04 \x01(\x04R\bmaxTtlMs\x12\x19\n" +
+	"\bmax_rate\x18\x05 \x01(\rR\amaxRate\x12 \n" +
+	"\vfingerprint\x18\x06 \x01(\tR\vfingerprint\x12'\n" +
+	"\rretires_at_ms\x18\a \x01(\x04H\x00R\vretiresAtMs\x88\x01\x01\x12\x1b\n" +
+	"\tfrom_file\x18\b \x01(\bR\bfromFileB\x10\n" +
+	"\x0e_retires_at_ms\"\x18\n" +
+	"\x16ListSigningKeysRequest\"F\n" +
+	"\x17ListSigningKeysResponse\x12+\n" +
+	"\x04keys\x18\x01 \x03(\v2\x17.edgeward.v1.SigningKeyR\x04keys\"H\n" +
+	"\x17RetireSigningKeyRequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1d\n" +
+	"\n" +
+	"overlap_ms\x18\x02 \x01(\x04R\toverlapMs\"$\n" +
 	"\x12RevokeTokenRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\"\x15\n" +
 	"\x13RevokeTokenResponse\"\x12\n" +
@@ -3156,18 +3439,20 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\rentry_version\x18\x04 \x01(\x04R\fentryVersion\"<\n" +
 	"\x19WriteOffPartitionResponse\x12\x1f\n" +
 	"\vwritten_off\x18\x01 \x01(\bR\n" +
-	"writtenOff*=\n" +
+	"writtenOff*N\n" +
 	"\x06Access\x12\x0f\n" +
-	"\vACCESS_READ\x10\x00\x12\x10\n" +
-	"\fACCESS_WRITE\x10\x01\x12\x10\n" +
-	"\fACCESS_ADMIN\x10\x022\xa3\n" +
-	"\n" +
+	"\vACCESS_READ\x10\x00\x12\x0f\n" +
+	"\vACCESS_EDIT\x10\x01\x12\x10\n" +
+	"\fACCESS_WRITE\x10\x02\x12\x10\n" +
+	"\fACCESS_ADMIN\x10\x032\xd3\v\n" +
 	"\aCluster\x12E\n" +
 	"\vGetTopology\x12\x1f.edgeward.v1.GetTopologyRequest\x1a\x15.edgeward.v1.Topology\x12C\n" +
 	"\tGetStatus\x12\x1d.edgeward.v1.GetStatusRequest\x1a\x17.edgeward.v1.NodeStatus\x12V\n" +
 	"\rListKeyspaces\x12!.edgeward.v1.ListKeyspacesRequest\x1a\".edgeward.v1.ListKeyspacesResponse\x12>\n" +
-	"\x0eCreateKeyspace\x12\x15.edgeward.v1.Keyspace\x1a\x15.edgeward.v1.Keyspace\x12B\n" +
-	"\vCreateToken\x12\x1f.edgeward.v1.CreateTokenRequest\x1a\x12.edgeward.v1.Token\x12P\n" +
+	"\x0eCreateKeyspace\x12\x15.edgeward.v1.Keyspace\x1a\x15.edgeward.v1.Keyspace\x12\\\n" +
+	"\x0fListSigningKeys\x12#.edgeward.v1.ListSigningKeysRequest\x1a$.edgeward.v1.ListSigningKeysResponse\x12A\n" +
+	"\rAddSigningKey\x12\x17.edgeward.v1.SigningKey\x1a\x17.edgeward.v1.SigningKey\x12Q\n" +
+	"\x10RetireSigningKey\x12$.edgeward.v1.RetireSigningKeyRequest\x1a\x17.edgeward.v1.SigningKey\x12P\n" +
 	"\vRevokeToken\x12\x1f.edgeward.v1.RevokeTokenRequest\x1a .edgeward.v1.RevokeTokenResponse\x12Q\n" +
 	"\x0fGetTopologyFile\x12#.edgeward.v1.GetTopologyFileRequest\x1a\x19.edgeward.v1.TopologyFile\x12I\n" +
 	"\x11ApplyTopologyFile\x12\x19.edgeward.v1.TopologyFile\x1a\x19.edgeward.v1.TopologyFile\x12K\n" +
@@ -3193,7 +3478,7 @@ func file_edgeward_v1_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_edgeward_v1_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_edgeward_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
+var file_edgeward_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
 var file_edgeward_v1_cluster_proto_goTypes = []any{
 	(Access)(0),                              // 0: edgeward.v1.Access
 	(NodeStatus_Phase)(0),                    // 1: edgeward.v1.NodeStatus.Phase
@@ -3205,106 +3490,117 @@ var file_edgeward_v1_cluster_proto_goTypes = []any{
 	(*ListKeyspacesRequest)(nil),             // 7: edgeward.v1.ListKeyspacesRequest
 	(*ListKeyspacesResponse)(nil),            // 8: edgeward.v1.ListKeyspacesResponse
 	(*Keyspace)(nil),                         // 9: edgeward.v1.Keyspace
-	(*CreateTokenRequest)(nil),               // 10: edgeward.v1.CreateTokenRequest
-	(*Token)(nil),                            // 11: edgeward.v1.Token
-	(*RevokeTokenRequest)(nil),               // 12: edgeward.v1.RevokeTokenRequest
-	(*RevokeTokenResponse)(nil),              // 13: edgeward.v1.RevokeTokenResponse
-	(*GetStatusRequest)(nil),                 // 14: edgeward.v1.GetStatusRequest
-	(*NodeStatus)(nil),                       // 15: edgeward.v1.NodeStatus
-	(*Stats)(nil),                            // 16: edgeward.v1.Stats
-	(*Stranded)(nil),                         // 17: edgeward.v1.Stranded
-	(*Totals)(nil),                           // 18: edgeward.v1.Totals
-	(*EventCounts)(nil),                      // 19: edgeward.v1.EventCounts
-	(*GetTopologyFileRequest)(nil),           // 20: edgeward.v1.GetTopologyFileRequest
-	(*TopologyFile)(nil),                     // 21: edgeward.v1.TopologyFile
-	(*SetNodeStateRequest)(nil),              // 22: edgeward.v1.SetNodeStateRequest
-	(*GetRelianceRequest)(nil),               // 23: edgeward.v1.GetRelianceRequest
-	(*Reliance)(nil),                         // 24: edgeward.v1.Reliance
-	(*ListPartitionsRequest)(nil),            // 25: edgeward.v1.ListPartitionsRequest
-	(*ListPartitionsResponse)(nil),           // 26: edgeward.v1.ListPartitionsResponse
-	(*PartitionSummary)(nil),                 // 27: edgeward.v1.PartitionSummary
-	(*ExportPartitionRequest)(nil),           // 28: edgeward.v1.ExportPartitionRequest
-	(*ExportPartitionResponse)(nil),          // 29: edgeward.v1.ExportPartitionResponse
-	(*RestorePartitionRequest)(nil),          // 30: edgeward.v1.RestorePartitionRequest
-	(*RestorePartitionResponse)(nil),         // 31: edgeward.v1.RestorePartitionResponse
-	(*InspectPartitionsRequest)(nil),         // 32: edgeward.v1.InspectPartitionsRequest
-	(*InspectPartitionsResponse)(nil),        // 33: edgeward.v1.InspectPartitionsResponse
-	(*FenceZoneRequest)(nil),                 // 34: edgeward.v1.FenceZoneRequest
-	(*FenceZoneResponse)(nil),                // 35: edgeward.v1.FenceZoneResponse
-	(*WriteOffPartitionRequest)(nil),         // 36: edgeward.v1.WriteOffPartitionRequest
-	(*WriteOffPartitionResponse)(nil),        // 37: edgeward.v1.WriteOffPartitionResponse
-	(*Topology_Zone)(nil),                    // 38: edgeward.v1.Topology.Zone
-	(*Topology_Site)(nil),                    // 39: edgeward.v1.Topology.Site
-	(*Topology_Node)(nil),                    // 40: edgeward.v1.Topology.Node
-	(*NodeStatus_Peer)(nil),                  // 41: edgeward.v1.NodeStatus.Peer
-	(*ListPartitionsResponse_Entry)(nil),     // 42: edgeward.v1.ListPartitionsResponse.Entry
-	(*InspectPartitionsResponse_Record)(nil), // 43: edgeward.v1.InspectPartitionsResponse.Record
-	nil,                                      // 44: edgeward.v1.InspectPartitionsResponse.ZonesEntry
-	(*Item)(nil),                             // 45: edgeward.v1.Item
-	(*Ballot)(nil),                           // 46: edgeward.v1.Ballot
-	(*Intent)(nil),                           // 47: edgeward.v1.Intent
+	(*Rule)(nil),                             // 10: edgeward.v1.Rule
+	(*Grant)(nil),                            // 11: edgeward.v1.Grant
+	(*SigningKey)(nil),                       // 12: edgeward.v1.SigningKey
+	(*ListSigningKeysRequest)(nil),           // 13: edgeward.v1.ListSigningKeysRequest
+	(*ListSigningKeysResponse)(nil),          // 14: edgeward.v1.ListSigningKeysResponse
+	(*RetireSigningKeyRequest)(nil),          // 15: edgeward.v1.RetireSigningKeyRequest
+	(*RevokeTokenRequest)(nil),               // 16: edgeward.v1.RevokeTokenRequest
+	(*RevokeTokenResponse)(nil),              // 17: edgeward.v1.RevokeTokenResponse
+	(*GetStatusRequest)(nil),                 // 18: edgeward.v1.GetStatusRequest
+	(*NodeStatus)(nil),                       // 19: edgeward.v1.NodeStatus
+	(*Stats)(nil),                            // 20: edgeward.v1.Stats
+	(*Stranded)(nil),                         // 21: edgeward.v1.Stranded
+	(*Totals)(nil),                           // 22: edgeward.v1.Totals
+	(*EventCounts)(nil),                      // 23: edgeward.v1.EventCounts
+	(*GetTopologyFileRequest)(nil),           // 24: edgeward.v1.GetTopologyFileRequest
+	(*TopologyFile)(nil),                     // 25: edgeward.v1.TopologyFile
+	(*SetNodeStateRequest)(nil),              // 26: edgeward.v1.SetNodeStateRequest
+	(*GetRelianceRequest)(nil),               // 27: edgeward.v1.GetRelianceRequest
+	(*Reliance)(nil),                         // 28: edgeward.v1.Reliance
+	(*ListPartitionsRequest)(nil),            // 29: edgeward.v1.ListPartitionsRequest
+	(*ListPartitionsResponse)(nil),           // 30: edgeward.v1.ListPartitionsResponse
+	(*PartitionSummary)(nil),                 // 31: edgeward.v1.PartitionSummary
+	(*ExportPartitionRequest)(nil),           // 32: edgeward.v1.ExportPartitionRequest
+	(*ExportPartitionResponse)(nil),          // 33: edgeward.v1.ExportPartitionResponse
+	(*RestorePartitionRequest)(nil),          // 34: edgeward.v1.RestorePartitionRequest
+	(*RestorePartitionResponse)(nil),         // 35: edgeward.v1.RestorePartitionResponse
+	(*InspectPartitionsRequest)(nil),         // 36: edgeward.v1.InspectPartitionsRequest
+	(*InspectPartitionsResponse)(nil),        // 37: edgeward.v1.InspectPartitionsResponse
+	(*FenceZoneRequest)(nil),                 // 38: edgeward.v1.FenceZoneRequest
+	(*FenceZoneResponse)(nil),                // 39: edgeward.v1.FenceZoneResponse
+	(*WriteOffPartitionRequest)(nil),         // 40: edgeward.v1.WriteOffPartitionRequest
+	(*WriteOffPartitionResponse)(nil),        // 41: edgeward.v1.WriteOffPartitionResponse
+	(*Topology_Zone)(nil),                    // 42: edgeward.v1.Topology.Zone
+	(*Topology_Site)(nil),                    // 43: edgeward.v1.Topology.Site
+	(*Topology_Node)(nil),                    // 44: edgeward.v1.Topology.Node
+	(*NodeStatus_Peer)(nil),                  // 45: edgeward.v1.NodeStatus.Peer
+	(*ListPartitionsResponse_Entry)(nil),     // 46: edgeward.v1.ListPartitionsResponse.Entry
+	(*InspectPartitionsResponse_Record)(nil), // 47: edgeward.v1.InspectPartitionsResponse.Record
+	nil,                                      // 48: edgeward.v1.InspectPartitionsResponse.ZonesEntry
+	(*Item)(nil),                             // 49: edgeward.v1.Item
+	(*Ballot)(nil),                           // 50: edgeward.v1.Ballot
+	(*Intent)(nil),                           // 51: edgeward.v1.Intent
 }
 var file_edgeward_v1_cluster_proto_depIdxs = []int32{
-	38, // 0: edgeward.v1.Topology.zones:type_name -> edgeward.v1.Topology.Zone
+	42, // 0: edgeward.v1.Topology.zones:type_name -> edgeward.v1.Topology.Zone
 	9,  // 1: edgeward.v1.ListKeyspacesResponse.keyspaces:type_name -> edgeward.v1.Keyspace
-	0,  // 2: edgeward.v1.CreateTokenRequest.access:type_name -> edgeward.v1.Access
-	1,  // 3: edgeward.v1.NodeStatus.phase:type_name -> edgeward.v1.NodeStatus.Phase
-	41, // 4: edgeward.v1.NodeStatus.peers:type_name -> edgeward.v1.NodeStatus.Peer
-	16, // 5: edgeward.v1.NodeStatus.stats:type_name -> edgeward.v1.Stats
-	18, // 6: edgeward.v1.NodeStatus.totals:type_name -> edgeward.v1.Totals
-	19, // 7: edgeward.v1.NodeStatus.events:type_name -> edgeward.v1.EventCounts
-	17, // 8: edgeward.v1.Stats.stranded:type_name -> edgeward.v1.Stranded
-	2,  // 9: edgeward.v1.SetNodeStateRequest.state:type_name -> edgeward.v1.SetNodeStateRequest.State
-	42, // 10: edgeward.v1.ListPartitionsResponse.entries:type_name -> edgeward.v1.ListPartitionsResponse.Entry
-	27, // 11: edgeward.v1.ExportPartitionResponse.summary:type_name -> edgeward.v1.PartitionSummary
-	45, // 12: edgeward.v1.ExportPartitionResponse.items:type_name -> edgeward.v1.Item
-	3,  // 13: edgeward.v1.RestorePartitionRequest.replaces:type_name -> edgeward.v1.RestorePartitionRequest.Replaces
-	27, // 14: edgeward.v1.RestorePartitionRequest.source:type_name -> edgeward.v1.PartitionSummary
-	45, // 15: edgeward.v1.RestorePartitionRequest.items:type_name -> edgeward.v1.Item
-	4,  // 16: edgeward.v1.RestorePartitionResponse.outcome:type_name -> edgeward.v1.RestorePartitionResponse.Outcome
-	43, // 17: edgeward.v1.InspectPartitionsResponse.records:type_name -> edgeward.v1.InspectPartitionsResponse.Record
-	44, // 18: edgeward.v1.InspectPartitionsResponse.zones:type_name -> edgeward.v1.InspectPartitionsResponse.ZonesEntry
-	39, // 19: edgeward.v1.Topology.Zone.sites:type_name -> edgeward.v1.Topology.Site
-	40, // 20: edgeward.v1.Topology.Site.nodes:type_name -> edgeward.v1.Topology.Node
-	46, // 21: edgeward.v1.ListPartitionsResponse.Entry.floor:type_name -> edgeward.v1.Ballot
-	47, // 22: edgeward.v1.InspectPartitionsResponse.Record.live_intents:type_name -> edgeward.v1.Intent
-	5,  // 23: edgeward.v1.Cluster.GetTopology:input_type -> edgeward.v1.GetTopologyRequest
-	14, // 24: edgeward.v1.Cluster.GetStatus:input_type -> edgeward.v1.GetStatusRequest
-	7,  // 25: edgeward.v1.Cluster.ListKeyspaces:input_type -> edgeward.v1.ListKeyspacesRequest
-	9,  // 26: edgeward.v1.Cluster.CreateKeyspace:input_type -> edgeward.v1.Keyspace
-	10, // 27: edgeward.v1.Cluster.CreateToken:input_type -> edgeward.v1.CreateTokenRequest
-	12, // 28: edgeward.v1.Cluster.RevokeToken:input_type -> edgeward.v1.RevokeTokenRequest
-	20, // 29: edgeward.v1.Cluster.GetTopologyFile:input_type -> edgeward.v1.GetTopologyFileRequest
-	21, // 30: edgeward.v1.Cluster.ApplyTopologyFile:input_type -> edgeward.v1.TopologyFile
-	22, // 31: edgeward.v1.Cluster.SetNodeState:input_type -> edgeward.v1.SetNodeStateRequest
-	23, // 32: edgeward.v1.Cluster.GetReliance:input_type -> edgeward.v1.GetRelianceRequest
-	25, // 33: edgeward.v1.Cluster.ListPartitions:input_type -> edgeward.v1.ListPartitionsRequest
-	28, // 34: edgeward.v1.Cluster.ExportPartition:input_type -> edgeward.v1.ExportPartitionRequest
-	30, // 35: edgeward.v1.Cluster.RestorePartition:input_type -> edgeward.v1.RestorePartitionRequest
-	32, // 36: edgeward.v1.Cluster.InspectPartitions:input_type -> edgeward.v1.InspectPartitionsRequest
-	34, // 37: edgeward.v1.Cluster.FenceZone:input_type -> edgeward.v1.FenceZoneRequest
-	36, // 38: edgeward.v1.Cluster.WriteOffPartition:input_type -> edgeward.v1.WriteOffPartitionRequest
-	6,  // 39: edgeward.v1.Cluster.GetTopology:output_type -> edgeward.v1.Topology
-	15, // 40: edgeward.v1.Cluster.GetStatus:output_type -> edgeward.v1.NodeStatus
-	8,  // 41: edgeward.v1.Cluster.ListKeyspaces:output_type -> edgeward.v1.ListKeyspacesResponse
-	9,  // 42: edgeward.v1.Cluster.CreateKeyspace:output_type -> edgeward.v1.Keyspace
-	11, // 43: edgeward.v1.Cluster.CreateToken:output_type -> edgeward.v1.Token
-	13, // 44: edgeward.v1.Cluster.RevokeToken:output_type -> edgeward.v1.RevokeTokenResponse
-	21, // 45: edgeward.v1.Cluster.GetTopologyFile:output_type -> edgeward.v1.TopologyFile
-	21, // 46: edgeward.v1.Cluster.ApplyTopologyFile:output_type -> edgeward.v1.TopologyFile
-	21, // 47: edgeward.v1.Cluster.SetNodeState:output_type -> edgeward.v1.TopologyFile
-	24, // 48: edgeward.v1.Cluster.GetReliance:output_type -> edgeward.v1.Reliance
-	26, // 49: edgeward.v1.Cluster.ListPartitions:output_type -> edgeward.v1.ListPartitionsResponse
-	29, // 50: edgeward.v1.Cluster.ExportPartition:output_type -> edgeward.v1.ExportPartitionResponse
-	31, // 51: edgeward.v1.Cluster.RestorePartition:output_type -> edgeward.v1.RestorePartitionResponse
-	33, // 52: edgeward.v1.Cluster.InspectPartitions:output_type -> edgeward.v1.InspectPartitionsResponse
-	35, // 53: edgeward.v1.Cluster.FenceZone:output_type -> edgeward.v1.FenceZoneResponse
-	37, // 54: edgeward.v1.Cluster.WriteOffPartition:output_type -> edgeward.v1.WriteOffPartitionResponse
-	39, // [39:55] is the sub-list for method output_type
-	23, // [23:39] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	0,  // 2: edgeward.v1.Rule.access:type_name -> edgeward.v1.Access
+	10, // 3: edgeward.v1.Grant.rules:type_name -> edgeward.v1.Rule
+	10, // 4: edgeward.v1.SigningKey.rules:type_name -> edgeward.v1.Rule
+	12, // 5: edgeward.v1.ListSigningKeysResponse.keys:type_name -> edgeward.v1.SigningKey
+	1,  // 6: edgeward.v1.NodeStatus.phase:type_name -> edgeward.v1.NodeStatus.Phase
+	45, // 7: edgeward.v1.NodeStatus.peers:type_name -> edgeward.v1.NodeStatus.Peer
+	20, // 8: edgeward.v1.NodeStatus.stats:type_name -> edgeward.v1.Stats
+	22, // 9: edgeward.v1.NodeStatus.totals:type_name -> edgeward.v1.Totals
+	23, // 10: edgeward.v1.NodeStatus.events:type_name -> edgeward.v1.EventCounts
+	21, // 11: edgeward.v1.Stats.stranded:type_name -> edgeward.v1.Stranded
+	2,  // 12: edgeward.v1.SetNodeStateRequest.state:type_name -> edgeward.v1.SetNodeStateRequest.State
+	46, // 13: edgeward.v1.ListPartitionsResponse.entries:type_name -> edgeward.v1.ListPartitionsResponse.Entry
+	31, // 14: edgeward.v1.ExportPartitionResponse.summary:type_name -> edgeward.v1.PartitionSummary
+	49, // 15: edgeward.v1.ExportPartitionResponse.items:type_name -> edgeward.v1.Item
+	3,  // 16: edgeward.v1.RestorePartitionRequest.replaces:type_name -> edgeward.v1.RestorePartitionRequest.Replaces
+	31, // 17: edgeward.v1.RestorePartitionRequest.source:type_name -> edgeward.v1.PartitionSummary
+	49, // 18: edgeward.v1.RestorePartitionRequest.items:type_name -> edgeward.v1.Item
+	4,  // 19: edgeward.v1.RestorePartitionResponse.outcome:type_name -> edgeward.v1.RestorePartitionResponse.Outcome
+	47, // 20: edgeward.v1.InspectPartitionsResponse.records:type_name -> edgeward.v1.InspectPartitionsResponse.Record
+	48, // 21: edgeward.v1.InspectPartitionsResponse.zones:type_name -> edgeward.v1.InspectPartitionsResponse.ZonesEntry
+	43, // 22: edgeward.v1.Topology.Zone.sites:type_name -> edgeward.v1.Topology.Site
+	44, // 23: edgeward.v1.Topology.Site.nodes:type_name -> edgeward.v1.Topology.Node
+	50, // 24: edgeward.v1.ListPartitionsResponse.Entry.floor:type_name -> edgeward.v1.Ballot
+	51, // 25: edgeward.v1.InspectPartitionsResponse.Record.live_intents:type_name -> edgeward.v1.Intent
+	5,  // 26: edgeward.v1.Cluster.GetTopology:input_type -> edgeward.v1.GetTopologyRequest
+	18, // 27: edgeward.v1.Cluster.GetStatus:input_type -> edgeward.v1.GetStatusRequest
+	7,  // 28: edgeward.v1.Cluster.ListKeyspaces:input_type -> edgeward.v1.ListKeyspacesRequest
+	9,  // 29: edgeward.v1.Cluster.CreateKeyspace:input_type -> edgeward.v1.Keyspace
+	13, // 30: edgeward.v1.Cluster.ListSigningKeys:input_type -> edgeward.v1.ListSigningKeysRequest
+	12, // 31: edgeward.v1.Cluster.AddSigningKey:input_type -> edgeward.v1.SigningKey
+	15, // 32: edgeward.v1.Cluster.RetireSigningKey:input_type -> edgeward.v1.RetireSigningKeyRequest
+	16, // 33: edgeward.v1.Cluster.RevokeToken:input_type -> edgeward.v1.RevokeTokenRequest
+	24, // 34: edgeward.v1.Cluster.GetTopologyFile:input_type -> edgeward.v1.GetTopologyFileRequest
+	25, // 35: edgeward.v1.Cluster.ApplyTopologyFile:input_type -> edgeward.v1.TopologyFile
+	26, // 36: edgeward.v1.Cluster.SetNodeState:input_type -> edgeward.v1.SetNodeStateRequest
+	27, // 37: edgeward.v1.Cluster.GetReliance:input_type -> edgeward.v1.GetRelianceRequest
+	29, // 38: edgeward.v1.Cluster.ListPartitions:input_type -> edgeward.v1.ListPartitionsRequest
+	32, // 39: edgeward.v1.Cluster.ExportPartition:input_type -> edgeward.v1.ExportPartitionRequest
+	34, // 40: edgeward.v1.Cluster.RestorePartition:input_type -> edgeward.v1.RestorePartitionRequest
+	36, // 41: edgeward.v1.Cluster.InspectPartitions:input_type -> edgeward.v1.InspectPartitionsRequest
+	38, // 42: edgeward.v1.Cluster.FenceZone:input_type -> edgeward.v1.FenceZoneRequest
+	40, // 43: edgeward.v1.Cluster.WriteOffPartition:input_type -> edgeward.v1.WriteOffPartitionRequest
+	6,  // 44: edgeward.v1.Cluster.GetTopology:output_type -> edgeward.v1.Topology
+	19, // 45: edgeward.v1.Cluster.GetStatus:output_type -> edgeward.v1.NodeStatus
+	8,  // 46: edgeward.v1.Cluster.ListKeyspaces:output_type -> edgeward.v1.ListKeyspacesResponse
+	9,  // 47: edgeward.v1.Cluster.CreateKeyspace:output_type -> edgeward.v1.Keyspace
+	14, // 48: edgeward.v1.Cluster.ListSigningKeys:output_type -> edgeward.v1.ListSigningKeysResponse
+	12, // 49: edgeward.v1.Cluster.AddSigningKey:output_type -> edgeward.v1.SigningKey
+	12, // 50: edgeward.v1.Cluster.RetireSigningKey:output_type -> edgeward.v1.SigningKey
+	17, // 51: edgeward.v1.Cluster.RevokeToken:output_type -> edgeward.v1.RevokeTokenResponse
+	25, // 52: edgeward.v1.Cluster.GetTopologyFile:output_type -> edgeward.v1.TopologyFile
+	25, // 53: edgeward.v1.Cluster.ApplyTopologyFile:output_type -> edgeward.v1.TopologyFile
+	25, // 54: edgeward.v1.Cluster.SetNodeState:output_type -> edgeward.v1.TopologyFile
+	28, // 55: edgeward.v1.Cluster.GetReliance:output_type -> edgeward.v1.Reliance
+	30, // 56: edgeward.v1.Cluster.ListPartitions:output_type -> edgeward.v1.ListPartitionsResponse
+	33, // 57: edgeward.v1.Cluster.ExportPartition:output_type -> edgeward.v1.ExportPartitionResponse
+	35, // 58: edgeward.v1.Cluster.RestorePartition:output_type -> edgeward.v1.RestorePartitionResponse
+	37, // 59: edgeward.v1.Cluster.InspectPartitions:output_type -> edgeward.v1.InspectPartitionsResponse
+	39, // 60: edgeward.v1.Cluster.FenceZone:output_type -> edgeward.v1.FenceZoneResponse
+	41, // 61: edgeward.v1.Cluster.WriteOffPartition:output_type -> edgeward.v1.WriteOffPartitionResponse
+	44, // [44:62] is the sub-list for method output_type
+	26, // [26:44] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_edgeward_v1_cluster_proto_init() }
@@ -3313,19 +3609,20 @@ func file_edgeward_v1_cluster_proto_init() {
 		return
 	}
 	file_edgeward_v1_edgeward_proto_init()
-	file_edgeward_v1_cluster_proto_msgTypes[19].OneofWrappers = []any{}
-	file_edgeward_v1_cluster_proto_msgTypes[21].OneofWrappers = []any{}
-	file_edgeward_v1_cluster_proto_msgTypes[22].OneofWrappers = []any{}
-	file_edgeward_v1_cluster_proto_msgTypes[24].OneofWrappers = []any{}
-	file_edgeward_v1_cluster_proto_msgTypes[37].OneofWrappers = []any{}
-	file_edgeward_v1_cluster_proto_msgTypes[38].OneofWrappers = []any{}
+	file_edgeward_v1_cluster_proto_msgTypes[7].OneofWrappers = []any{}
+	file_edgeward_v1_cluster_proto_msgTypes[23].OneofWrappers = []any{}
+	file_edgeward_v1_cluster_proto_msgTypes[25].OneofWrappers = []any{}
+	file_edgeward_v1_cluster_proto_msgTypes[26].OneofWrappers = []any{}
+	file_edgeward_v1_cluster_proto_msgTypes[28].OneofWrappers = []any{}
+	file_edgeward_v1_cluster_proto_msgTypes[41].OneofWrappers = []any{}
+	file_edgeward_v1_cluster_proto_msgTypes[42].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_edgeward_v1_cluster_proto_rawDesc), len(file_edgeward_v1_cluster_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   40,
+			NumMessages:   44,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -27,7 +27,9 @@ const (
 	Cluster_GetStatus_FullMethodName         = "/edgeward.v1.Cluster/GetStatus"
 	Cluster_ListKeyspaces_FullMethodName     = "/edgeward.v1.Cluster/ListKeyspaces"
 	Cluster_CreateKeyspace_FullMethodName    = "/edgeward.v1.Cluster/CreateKeyspace"
-	Cluster_CreateToken_FullMethodName       = "/edgeward.v1.Cluster/CreateToken"
+	Cluster_ListSigningKeys_FullMethodName   = "/edgeward.v1.Cluster/ListSigningKeys"
+	Cluster_AddSigningKey_FullMethodName     = "/edgeward.v1.Cluster/AddSigningKey"
+	Cluster_RetireSigningKey_FullMethodName  = "/edgeward.v1.Cluster/RetireSigningKey"
 	Cluster_RevokeToken_FullMethodName       = "/edgeward.v1.Cluster/RevokeToken"
 	Cluster_GetTopologyFile_FullMethodName   = "/edgeward.v1.Cluster/GetTopologyFile"
 	Cluster_ApplyTopologyFile_FullMethodName = "/edgeward.v1.Cluster/ApplyTopologyFile"
@@ -47,17 +49,23 @@ const (
 //
 // Describes and changes the cluster.
 type ClusterClient interface {
-	// The zones, sites and nodes, as this node knows them. Needs read access to any keyspace.
+	// The zones, sites and nodes, as this node knows them. Any token may ask.
 	GetTopology(ctx context.Context, in *GetTopologyRequest, opts ...grpc.CallOption) (*Topology, error)
-	// How this node is doing. It answers even with no quorum. Needs read access to any keyspace.
+	// How this node is doing. It answers even with no quorum. Any token but a player token may ask.
 	GetStatus(ctx context.Context, in *GetStatusRequest, opts ...grpc.CallOption) (*NodeStatus, error)
 	// The keyspaces that the token may read.
 	ListKeyspaces(ctx context.Context, in *ListKeyspacesRequest, opts ...grpc.CallOption) (*ListKeyspacesResponse, error)
 	// Adds a keyspace. Repeating it with the same settings is harmless. Needs admin access to it.
 	CreateKeyspace(ctx context.Context, in *Keyspace, opts ...grpc.CallOption) (*Keyspace, error)
-	// Issues a token, which expires no later than the caller's. Needs admin access to all keyspaces.
-	CreateToken(ctx context.Context, in *CreateTokenRequest, opts ...grpc.CallOption) (*Token, error)
-	// Ends a token on every node, open streams included. Needs admin access to all keyspaces.
+	// The public keys that tokens are checked against, retired ones included.
+	ListSigningKeys(ctx context.Context, in *ListSigningKeysRequest, opts ...grpc.CallOption) (*ListSigningKeysResponse, error)
+	// Accepts the tokens of one more key. Repeating it is harmless. The caller's token must name the
+	// key in `Grant.adds_key`, and its own key must have no limits.
+	AddSigningKey(ctx context.Context, in *SigningKey, opts ...grpc.CallOption) (*SigningKey, error)
+	// Ends all the tokens of a key, on open streams too. This cannot be undone. The caller's token
+	// must be signed by another key, which has no limits and is not being retired.
+	RetireSigningKey(ctx context.Context, in *RetireSigningKeyRequest, opts ...grpc.CallOption) (*SigningKey, error)
+	// Ends one token on every node, open streams included.
 	RevokeToken(ctx context.Context, in *RevokeTokenRequest, opts ...grpc.CallOption) (*RevokeTokenResponse, error)
 	// The newest topology, as the file that nodes start from.
 	GetTopologyFile(ctx context.Context, in *GetTopologyFileRequest, opts ...grpc.CallOption) (*TopologyFile, error)
@@ -130,10 +138,30 @@ func (c *clusterClient) CreateKeyspace(ctx context.Context, in *Keyspace, opts .
 	return out, nil
 }
 
-func (c *clusterClient) CreateToken(ctx context.Context, in *CreateTokenRequest, opts ...grpc.CallOption) (*Token, error) {
+func (c *clusterClient) ListSigningKeys(ctx context.Context, in *ListSigningKeysRequest, opts ...grpc.CallOption) (*ListSigningKeysResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(Token)
-	err := c.cc.Invoke(ctx, Cluster_CreateToken_FullMethodName, in, out, cOpts...)
+	out := new(ListSigningKeysResponse)
+	err := c.cc.Invoke(ctx, Cluster_ListSigningKeys_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *clusterClient) AddSigningKey(ctx context.Context, in *SigningKey, opts ...grpc.CallOption) (*SigningKey, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(SigningKey)
+	err := c.cc.Invoke(ctx, Cluster_AddSigningKey_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *clusterClient) RetireSigningKey(ctx context.Context, in *RetireSigningKeyRequest, opts ...grpc.CallOption) (*SigningKey, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(SigningKey)
+	err := c.cc.Invoke(ctx, Cluster_RetireSigningKey_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -256,17 +284,23 @@ func (c *clusterClient) WriteOffPartition(ctx context.Context, in *WriteOffParti
 //
 // Describes and changes the cluster.
 type ClusterServer interface {
-	// The zones, sites and nodes, as this node knows them. Needs read access to any keyspace.
+	// The zones, sites and nodes, as this node knows them. Any token may ask.
 	GetTopology(context.Context, *GetTopologyRequest) (*Topology, error)
-	// How this node is doing. It answers even with no quorum. Needs read access to any keyspace.
+	// How this node is doing. It answers even with no quorum. Any token but a player token may ask.
 	GetStatus(context.Context, *GetStatusRequest) (*NodeStatus, error)
 	// The keyspaces that the token may read.
 	ListKeyspaces(context.Context, *ListKeyspacesRequest) (*ListKeyspacesResponse, error)
 	// Adds a keyspace. Repeating it with the same settings is harmless. Needs admin access to it.
 	CreateKeyspace(context.Context, *Keyspace) (*Keyspace, error)
-	// Issues a token, which expires no later than the caller's. Needs admin access to all keyspaces.
-	CreateToken(context.Context, *CreateTokenRequest) (*Token, error)
-	// Ends a token on every node, open streams included. Needs admin access to all keyspaces.
+	// The public keys that tokens are checked against, retired ones included.
+	ListSigningKeys(context.Context, *ListSigningKeysRequest) (*ListSigningKeysResponse, error)
+	// Accepts the tokens of one more key. Repeating it is harmless. The caller's token must name the
+	// key in `Grant.adds_key`, and its own key must have no limits.
+	AddSigningKey(context.Context, *SigningKey) (*SigningKey, error)
+	// Ends all the tokens of a key, on open streams too. This cannot be undone. The caller's token
+	// must be signed by another key, which has no limits and is not being retired.
+	RetireSigningKey(context.Context, *RetireSigningKeyRequest) (*SigningKey, error)
+	// Ends one token on every node, open streams included.
 	RevokeToken(context.Context, *RevokeTokenRequest) (*RevokeTokenResponse, error)
 	// The newest topology, as the file that nodes start from.
 	GetTopologyFile(context.Context, *GetTopologyFileRequest) (*TopologyFile, error)
@@ -311,8 +345,14 @@ func (UnimplementedClusterServer) ListKeyspaces(context.Context, *ListKeyspacesR
 func (UnimplementedClusterServer) CreateKeyspace(context.Context, *Keyspace) (*Keyspace, error) {
 	return nil, status.Error(codes.Unimplemented, "method CreateKeyspace not implemented")
 }
-func (UnimplementedClusterServer) CreateToken(context.Context, *CreateTokenRequest) (*Token, error) {
-	return nil, status.Error(codes.Unimplemented, "method CreateToken not implemented")
+func (UnimplementedClusterServer) ListSigningKeys(context.Context, *ListSigningKeysRequest) (*ListSigningKeysResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListSigningKeys not implemented")
+}
+func (UnimplementedClusterServer) AddSigningKey(context.Context, *SigningKey) (*SigningKey, error) {
+	return nil, status.Error(codes.Unimplemented, "method AddSigningKey not implemented")
+}
+func (UnimplementedClusterServer) RetireSigningKey(context.Context, *RetireSigningKeyRequest) (*SigningKey, error) {
+	return nil, status.Error(codes.Unimplemented, "method RetireSigningKey not implemented")
 }
 func (UnimplementedClusterServer) RevokeToken(context.Context, *RevokeTokenRequest) (*RevokeTokenResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method RevokeToken not implemented")
@@ -440,20 +480,56 @@ func _Cluster_CreateKeyspace_Handler(srv interface{}, ctx context.Context, dec f
 	return interceptor(ctx, in, info, handler)
 }
 
-func _Cluster_CreateToken_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(CreateTokenRequest)
+func _Cluster_ListSigningKeys_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListSigningKeysRequest)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
 	if interceptor == nil {
-		return srv.(ClusterServer).CreateToken(ctx, in)
+		return srv.(ClusterServer).ListSigningKeys(ctx, in)
 	}
 	info := &grpc.UnaryServerInfo{
 		Server:     srv,
-		FullMethod: Cluster_CreateToken_FullMethodName,
+		FullMethod: Cluster_ListSigningKeys_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(ClusterServer).CreateToken(ctx, req.(*CreateTokenRequest))
+		return srv.(ClusterServer).ListSigningKeys(ctx, req.(*ListSigningKeysRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Cluster_AddSigningKey_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SigningKey)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClusterServer).AddSigningKey(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Cluster_AddSigningKey_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClusterServer).AddSigningKey(ctx, req.(*SigningKey))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Cluster_RetireSigningKey_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RetireSigningKeyRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClusterServer).RetireSigningKey(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Cluster_RetireSigningKey_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClusterServer).RetireSigningKey(ctx, req.(*RetireSigningKeyRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -680,8 +756,16 @@ var Cluster_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Cluster_CreateKeyspace_Handler,
 		},
 		{
-			MethodName: "CreateToken",
-			Handler:    _Cluster_CreateToken_Handler,
+			MethodName: "ListSigningKeys",
+			Handler:    _Cluster_ListSigningKeys_Handler,
+		},
+		{
+			MethodName: "AddSigningKey",
+			Handler:    _Cluster_AddSigningKey_Handler,
+		},
+		{
+			MethodName: "RetireSigningKey",
+			Handler:    _Cluster_RetireSigningKey_Handler,
 		},
 		{
 			MethodName: "RevokeToken",

@@ -5,7 +5,7 @@
 // Any node takes any request, and forwards it to the partition's leader if it must.
 //
 // Metadata, on every call:
-//   authorization: Bearer TOKEN   Required.
+//   authorization: Bearer TOKEN   Required. A JWT: see docs/tokens.md.
 //   edgeward-site: NAME           Where the client is. Partitions are created near their clients
 //                                 and follow them. By default, the site of the node that is asked.
 //
@@ -163,7 +163,7 @@ type Reason int32
 
 const (
 	Reason_REASON_UNSPECIFIED Reason = 0
-	// RESOURCE_EXHAUSTED. The node has too much to do. Back off.
+	// RESOURCE_EXHAUSTED. The node has too much to do, or the token is over its rate. Back off.
 	Reason_REASON_OVERLOADED Reason = 1
 	// UNAVAILABLE. The node is starting, stopping, or has a stalled disk. Try another.
 	Reason_REASON_NOT_SERVING Reason = 2
@@ -182,11 +182,11 @@ const (
 	Reason_REASON_NOT_PLACED Reason = 8
 	// UNAUTHENTICATED. There is no token, or it is not this cluster's.
 	Reason_REASON_BAD_TOKEN Reason = 10
-	// UNAUTHENTICATED.
+	// UNAUTHENTICATED. It has expired, is not valid yet, or its key's overlap has ended.
 	Reason_REASON_TOKEN_EXPIRED Reason = 11
-	// UNAUTHENTICATED.
+	// UNAUTHENTICATED. It was revoked, or its key was retired.
 	Reason_REASON_TOKEN_REVOKED Reason = 12
-	// PERMISSION_DENIED. The token does not cover this keyspace or this kind of access.
+	// PERMISSION_DENIED. The token does not cover this keyspace, partition, key or kind of access.
 	Reason_REASON_FORBIDDEN Reason = 13
 	// NOT_FOUND.
 	Reason_REASON_NO_SUCH_KEYSPACE Reason = 20
@@ -204,9 +204,9 @@ const (
 	Reason_REASON_OVERTAKEN Reason = 26
 	// FAILED_PRECONDITION. The partition is pinned elsewhere.
 	Reason_REASON_PINNED Reason = 27
-	// FAILED_PRECONDITION. There are too many keyspaces, or too many revoked tokens.
+	// FAILED_PRECONDITION. There are too many keyspaces, signing keys or revoked tokens.
 	Reason_REASON_CATALOG_FULL Reason = 28
-	// FAILED_PRECONDITION. The change to the topology would break a promise, or comes too early.
+	// FAILED_PRECONDITION. The change to the cluster would break a promise, or comes too early.
 	Reason_REASON_UNSAFE_CHANGE Reason = 29
 	// INVALID_ARGUMENT.
 	Reason_REASON_MALFORMED Reason = 30

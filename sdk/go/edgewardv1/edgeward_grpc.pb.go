@@ -5,7 +5,7 @@
 // Any node takes any request, and forwards it to the partition's leader if it must.
 //
 // Metadata, on every call:
-//   authorization: Bearer TOKEN   Required.
+//   authorization: Bearer TOKEN   Required. A JWT: see docs/tokens.md.
 //   edgeward-site: NAME           Where the client is. Partitions are created near their clients
 //                                 and follow them. By default, the site of the node that is asked.
 //
@@ -69,7 +69,7 @@ type DataClient interface {
 	Get(ctx context.Context, in *GetRequest, opts ...grpc.CallOption) (*GetResponse, error)
 	// Reads one page of a range of keys. Needs read access.
 	Scan(ctx context.Context, in *ScanRequest, opts ...grpc.CallOption) (*ScanResponse, error)
-	// Says what became of a write. Needs read access.
+	// Says what became of a write. Needs read access. A player token finds only its subject's writes.
 	Outcome(ctx context.Context, in *OutcomeRequest, opts ...grpc.CallOption) (*OutcomeResponse, error)
 	// Says where a partition is. Needs read access.
 	Locate(ctx context.Context, in *LocateRequest, opts ...grpc.CallOption) (*Location, error)
@@ -77,7 +77,7 @@ type DataClient interface {
 	// partition through moves and elections. If it breaks, watch again after the last `through`.
 	// Needs read access.
 	Watch(ctx context.Context, in *WatchRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[WatchResponse], error)
-	// Sets one key. Like every write, it creates the partition if need be, and needs write access.
+	// Sets one key. Like every write, it creates the partition if need be, and needs edit access.
 	Put(ctx context.Context, in *PutRequest, opts ...grpc.CallOption) (*WriteResponse, error)
 	// Removes one key.
 	Delete(ctx context.Context, in *DeleteRequest, opts ...grpc.CallOption) (*WriteResponse, error)
@@ -85,8 +85,9 @@ type DataClient interface {
 	// error: see `WriteResponse.applied`.
 	Transact(ctx context.Context, in *TransactRequest, opts ...grpc.CallOption) (*WriteResponse, error)
 	// Removes every key of a partition. Its name can be used again, and its version goes on rising.
+	// Needs write access.
 	DeletePartition(ctx context.Context, in *DeletePartitionRequest, opts ...grpc.CallOption) (*WriteResponse, error)
-	// Sets or cancels a time at which a partition is deleted.
+	// Sets or cancels a time at which a partition is deleted. Needs write access.
 	ExpirePartition(ctx context.Context, in *ExpirePartitionRequest, opts ...grpc.CallOption) (*WriteResponse, error)
 	// Creates partitions led at a site. Those that exist are left as they are. Needs write access.
 	CreatePartitions(ctx context.Context, in *CreatePartitionsRequest, opts ...grpc.CallOption) (*CreatePartitionsResponse, error)
@@ -271,7 +272,7 @@ type DataServer interface {
 	Get(context.Context, *GetRequest) (*GetResponse, error)
 	// Reads one page of a range of keys. Needs read access.
 	Scan(context.Context, *ScanRequest) (*ScanResponse, error)
-	// Says what became of a write. Needs read access.
+	// Says what became of a write. Needs read access. A player token finds only its subject's writes.
 	Outcome(context.Context, *OutcomeRequest) (*OutcomeResponse, error)
 	// Says where a partition is. Needs read access.
 	Locate(context.Context, *LocateRequest) (*Location, error)
@@ -279,7 +280,7 @@ type DataServer interface {
 	// partition through moves and elections. If it breaks, watch again after the last `through`.
 	// Needs read access.
 	Watch(*WatchRequest, grpc.ServerStreamingServer[WatchResponse]) error
-	// Sets one key. Like every write, it creates the partition if need be, and needs write access.
+	// Sets one key. Like every write, it creates the partition if need be, and needs edit access.
 	Put(context.Context, *PutRequest) (*WriteResponse, error)
 	// Removes one key.
 	Delete(context.Context, *DeleteRequest) (*WriteResponse, error)
@@ -287,8 +288,9 @@ type DataServer interface {
 	// error: see `WriteResponse.applied`.
 	Transact(context.Context, *TransactRequest) (*WriteResponse, error)
 	// Removes every key of a partition. Its name can be used again, and its version goes on rising.
+	// Needs write access.
 	DeletePartition(context.Context, *DeletePartitionRequest) (*WriteResponse, error)
-	// Sets or cancels a time at which a partition is deleted.
+	// Sets or cancels a time at which a partition is deleted. Needs write access.
 	ExpirePartition(context.Context, *ExpirePartitionRequest) (*WriteResponse, error)
 	// Creates partitions led at a site. Those that exist are left as they are. Needs write access.
 	CreatePartitions(context.Context, *CreatePartitionsRequest) (*CreatePartitionsResponse, error)

@@ -15,7 +15,7 @@ pub(crate) struct Args {
 
 #[derive(clap::Subcommand)]
 enum Action {
-    /// Make a new cluster's authority and token key, and a certificate for every node
+    /// Make a new cluster's authority and signing key, and a certificate for every node
     Init(Common),
     /// Issue or renew certificates. Running nodes pick theirs up without a restart
     Issue {
@@ -57,7 +57,7 @@ pub(crate) fn run(args: Args) -> anyhow::Result<()> {
         secrets.issue(&topology, *node, common.days)?;
     }
     println!("Issued {} certificate(s) in {}.", nodes.len(), common.secrets.display());
-    println!("Give each node ca.pem, token.key, and its own .pem and .key. Clients need ca.pem.");
-    println!("Keep ca.key off the nodes.");
+    println!("Give each node ca.pem, signing.pub, and its own .pem and .key. Clients need ca.pem.");
+    println!("Keep ca.key and signing.key off the nodes.");
     Ok(())
 }

@@ -23,7 +23,7 @@ pub(crate) struct Args {
     /// The folder that is this node's disk
     #[arg(long, env = "EDGEWARD_DATA", value_name = "DIR")]
     data: PathBuf,
-    /// The folder with ca.pem, token.key, and this node's certificate and key
+    /// The folder with ca.pem, signing.pub, and this node's certificate and key
     #[arg(long, env = "EDGEWARD_SECRETS", value_name = "DIR")]
     secrets: PathBuf,
     /// Listen at this address, and not at the hosts that the topology gives

@@ -18,6 +18,7 @@ pub(crate) fn shell(cluster: &TestCluster, script: &str) -> Output {
     command.env("PATH", format!("{programs}:{}", std::env::var("PATH").unwrap()));
     command.env("EDGEWARD_ADDRESS", addresses.join(",")).env("EDGEWARD_CA", cluster.ca_path());
     command.env("EDGEWARD_TOKEN", cluster.token().unwrap()).env("OUT", cluster.folder());
+    command.env("EDGEWARD_SIGNING_KEY", cluster.secrets().signing_key_path());
     command.env("EDGEWARD_TIMEOUT", "90s").env("no_proxy", "*").output().unwrap()
 }
 
@@ -106,7 +107,7 @@ fn the_commands_read_write_and_say_what_went_wrong() {
     );
     let offline = r#"edgeward token create me --access read --secrets "$OUT/secrets""#;
     let text = run(&cluster, 1, &format!("EDGEWARD_TOKEN=$({offline}) edgeward put local/a k v"));
-    assert!(text.contains("needs a token with write access to keyspace local"), "{text}");
+    assert!(text.contains("needs a token with edit access to keyspace local"), "{text}");
 }
 
 #[test]

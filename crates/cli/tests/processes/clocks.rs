@@ -1,10 +1,12 @@
 //! Nodes' wall clocks go wrong, while the clients' stay right.
 
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use edgeward_client::Client;
-use edgeward_client::api::{Access, CreateTokenRequest, Reason};
+use edgeward_client::api::{Access, Grant, Reason};
 use edgeward_link::{End, NodeFaults, Rules};
+use edgeward_server::Secrets;
+use edgeward_token::{ALL_KEYSPACES, whole_keyspaces};
 use edgeward_topology::NodeId;
 
 use crate::load::Load;
@@ -85,13 +87,13 @@ async fn writes_go_on_after_all_clocks_were_a_week_ahead() {
 #[tokio::test]
 async fn tokens_expire_by_the_agreed_time() {
     let cluster = TestCluster::running(1, &[]);
-    let mut admin = cluster.client().await.cluster(None).await.unwrap();
-    let mut token = async |ttl_ms| {
-        let (subject, access) = ("player".into(), Access::Write.into());
-        let request = CreateTokenRequest { subject, access, keyspaces: Vec::new(), ttl_ms };
-        admin.create_token(request).await.unwrap().into_inner().secret
-    };
-    let (good, expired) = (token(HOUR_MS as u64).await, token(1).await);
+    let signer = Secrets::read_signer(&cluster.secrets().signing_key_path()).unwrap();
+    let rules = vec![whole_keyspaces(Access::Write, &[ALL_KEYSPACES])];
+    let grant = Grant { rules, ..Grant::default() };
+    let token = |expires_at| signer.sign("player", &grant, expires_at).unwrap().secret;
+    // An expiry is rounded up to a whole second.
+    let (now, second) = (SystemTime::now(), Duration::from_secs(1));
+    let (good, expired) = (token(now + 3600 * second), token(now - second));
     let put = async |token: &str| {
         let address = &cluster.topology().node(ZONE[0]).unwrap().client_address;
         let builder = Client::builder([address]).site("z0-s0").token(token).timeout(PATIENCE);

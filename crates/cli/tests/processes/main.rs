@@ -20,3 +20,4 @@ mod scrub;
 mod sdk;
 mod support;
 mod sync_order;
+mod tokens;

@@ -66,6 +66,7 @@ fn traced_binary(folder: &Path) -> PathBuf {
     let text = format!(
         r#"#!/bin/sh
 for argument; do [ "$previous" = --data ] && data=$argument; previous=$argument; done
+[ -n "$data" ] || exec '{BINARY}' "$@"
 exec strace -D -f -qq -y -s 16777216 -A -o "$data.trace" -e signal=none \
   -e 'trace=/^(openat|mkdir(at)?|rename(at2?)?|pwrite(64|v)|f(data)?sync)$' \
   -e 'inject=/^(pwrite(64|v)|f(data)?sync)$:delay_enter=20000' '{BINARY}' "$@"

@@ -4,13 +4,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use edgeward_api::{Access, Error, Reason, call, reply};
+use edgeward_link::now_us;
 use edgeward_node::{Address, Catalog, Failure, Request, Response};
 use edgeward_topology::NodeId;
 
+use super::allowance::Allowance;
 use super::answers::{self, Asked};
 use super::connection::Connection;
+use super::player::Player;
 use super::quota::{Pool, Room};
-use super::{Grant, requests};
+use super::requests;
+use super::token::Token;
 use crate::NodeHandle;
 use crate::handle::payload;
 
@@ -22,9 +26,16 @@ const MAX_CACHED_KEYSPACES: usize = 8;
 pub(super) struct Caller {
     pub(super) handle: NodeHandle,
     pub(super) connection: Arc<Connection>,
-    pub(super) grant: Grant,
-    revocation: String,
+    identity: Identity,
     origin: NodeId,
+}
+
+pub(super) enum Identity {
+    /// Another node, which gathers an overview or a status.
+    Node,
+    /// The holder of a token that covers whole keyspaces and has no rate.
+    Server(Arc<Token>),
+    Player(Player),
 }
 
 /// What must be remembered of a request until the node answers it.
@@ -32,6 +43,7 @@ pub(super) struct Caller {
 pub(super) struct Admitted {
     asked: Asked,
     room: Room,
+    must_exist: bool,
 }
 
 /// Keyspace names that have been checked, kept so that a stream's requests can share them.
@@ -42,12 +54,11 @@ impl Caller {
     pub(super) fn new(
         handle: NodeHandle,
         connection: Arc<Connection>,
-        grant: Grant,
+        identity: Identity,
         site: Option<&str>,
     ) -> Result<Self, Error> {
-        let (catalog, origin, revocation) = (handle.catalog(), handle.me(), grant.revocation());
-        let mut caller = Self { handle, connection, grant, revocation, origin };
-        caller.check_token(&catalog)?;
+        let (catalog, origin) = (handle.catalog(), handle.me());
+        let mut caller = Self { handle, connection, identity, origin };
         if let Some(name) = site {
             let site = catalog.topology.site_named(name).ok_or_else(|| {
                 Error::new(Reason::NoSuchSite, format!("there is no site named {name:.64}"))
@@ -64,27 +75,62 @@ impl Caller {
         request.extensions().get().cloned().expect("every service is behind the gate")
     }
 
+    pub(super) fn identity(&self) -> &Identity {
+        &self.identity
+    }
+
+    /// Only players have one.
+    pub(super) fn allowance(&self) -> Option<&Allowance> {
+        self.player().map(Player::allowance)
+    }
+
+    pub(super) fn player(&self) -> Option<&Player> {
+        if let Identity::Player(player) = &self.identity { Some(player) } else { None }
+    }
+
+    fn token(&self) -> Option<&Token> {
+        match &self.identity {
+            Identity::Node => None,
+            Identity::Server(token) => Some(token),
+            Identity::Player(player) => Some(player.token()),
+        }
+    }
+
     /// Streams and watches outlive the gate's check, so they repeat it.
     pub(super) fn check_token(&self, catalog: &Catalog) -> Result<(), Error> {
-        // Read first, so that a time which is agreed in between is not mistaken for the one used.
-        let is_agreed = self.handle.has_agreed_time();
-        match self.grant.check(self.handle.unix_ms(), catalog, &self.revocation) {
-            // That error is final, which one machine's clock is not enough for.
-            Err(error) if error.reason() == Reason::TokenExpired && !is_agreed => Err(Error::new(
-                Reason::NotServing,
-                "the token has expired by this node's clock, which other zones have yet to confirm",
-            )),
-            checked => checked,
+        self.token().map_or(Ok(()), |token| token.check(&self.handle, catalog))
+    }
+
+    /// Checks for `access` in one keyspace, or in all. A player may have it for only a part.
+    pub(super) fn check_keyspace(
+        &self,
+        access: Access,
+        keyspace: Option<&str>,
+    ) -> Result<(), Error> {
+        match self.token() {
+            Some(token) => token.claims().scope().check_keyspace(access, keyspace),
+            // A node's answers are filtered by the node that asked, for each of its viewers.
+            None if access == Access::Read => Ok(()),
+            None => Err(Error::new(Reason::Forbidden, "a node may only read")),
         }
     }
 
     /// Checks for admin access, and logs the attempt either way.
-    pub(super) fn admin(&self, keyspace: Option<&str>, action: &str) -> Result<(), Error> {
-        let allowed = self.grant.allows(Access::Admin, keyspace);
-        let (subject, token, remote) =
-            (self.grant.subject(), self.grant.id(), self.connection.remote);
-        tracing::info!(subject, token, %remote, allowed = allowed.is_ok(), action, "admin request");
-        allowed
+    pub(super) fn admin(&self, keyspace: Option<&str>, action: &str) -> Result<&Token, Error> {
+        let Identity::Server(token) = &self.identity else {
+            return Err(Error::new(Reason::Forbidden, "this needs a token with admin access"));
+        };
+        let allowed = self.check_keyspace(Access::Admin, keyspace);
+        tracing::info!(
+            subject = token.claims().subject(),
+            token = token.claims().id(),
+            key = token.key().id,
+            remote = %self.connection.remote,
+            allowed = allowed.is_ok(),
+            action,
+            "admin request"
+        );
+        allowed.map(|()| &**token)
     }
 
     /// Checks a request, and takes room for it. [`Self::finish`] or [`Self::forget`] must follow.
@@ -95,7 +141,8 @@ impl Caller {
         keyspaces: &mut Keyspaces,
     ) -> Result<(Admitted, Request), Error> {
         let (keyspace, partition) = request.address();
-        self.grant.allows(request.access(), Some(keyspace))?;
+        self.check_keyspace(request.access(), Some(keyspace))?;
+        let role = self.player().map(|player| player.check(&request)).transpose()?;
         let address =
             Address::new(keyspaces.check(keyspace)?, requests::partition_name(partition)?);
         let pool =
@@ -103,9 +150,21 @@ impl Caller {
         let operation = requests::operation(request, || self.handle.unix_ms())?;
         let asked = Asked::of(&operation);
         let timeout_ms = timeout.min(MAX_TIMEOUT).as_millis() as u32;
-        let request = Request { address, origin: self.origin, timeout_ms, operation };
+        let mut request = Request { address, origin: self.origin, timeout_ms, operation };
+        let mut must_exist = false;
+        if let Some((player, role)) = self.player().zip(role) {
+            must_exist = player.confine(&mut request, role, &self.handle)?;
+        }
         let room = self.connection.quota.take(pool, payload(&request))?;
-        Ok((Admitted { asked, room }, request))
+        Ok((Admitted { asked, room, must_exist }, request))
+    }
+
+    /// Passes one admitted request to the node. A stream must use this if [`Admitted::must_exist`].
+    pub(super) async fn send(&self, admitted: Admitted, request: Request) -> Response {
+        match self.player().filter(|_| admitted.must_exist) {
+            Some(player) => player.call_if_partition_exists(&self.handle, request).await,
+            None => self.handle.call(request).await,
+        }
     }
 
     pub(super) fn finish(
@@ -122,7 +181,16 @@ impl Caller {
         {
             return reply::Response::Error(error);
         }
-        answers::reply(admitted.asked, response, &catalog.topology)
+        if admitted.must_exist && response.result == Err(Failure::NoSuchPartition) {
+            let message =
+                "the partition does not exist, and edit access by a prefix cannot create it";
+            return reply::Response::Error(Error::new(Reason::NoSuchPartition, message));
+        }
+        let reply = answers::reply(admitted.asked, response, &catalog.topology);
+        if let Some(allowance) = self.allowance() {
+            allowance.charge_bytes(reply.encoded_len(), now_us());
+        }
+        reply
     }
 
     pub(super) fn forget(&self, admitted: Admitted) {
@@ -141,13 +209,18 @@ impl Caller {
         let (admitted, request) = self.admit(request, timeout, &mut Keyspaces::default())?;
         // The client may hang up, which drops this future.
         let guard = scopeguard::guard(admitted, |admitted| self.forget(admitted));
-        let response = self.handle.call(request).await;
+        let response = self.send(admitted, request).await;
         let admitted = scopeguard::ScopeGuard::into_inner(guard);
         self.finish(admitted, response, &self.handle.catalog()).try_into()
     }
 }
 
 impl Admitted {
+    /// Whether it is a write that may not create its partition, which is not known to exist.
+    pub(super) fn must_exist(self) -> bool {
+        self.must_exist
+    }
+
     /// What to say when the node has said nothing in time, and may yet act on it.
     pub(super) fn time_out(self) -> Error {
         answers::error(self.asked, &Failure::TimedOut)

@@ -1,16 +1,23 @@
 //! What is known of one client's connection, and the limit on how many may be authenticated.
 
 use std::net::SocketAddr;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, Weak};
+use std::time::Duration;
 
 use edgeward_api::{Error, Reason};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
+use super::allowance::{Allowance, Held, Resource};
 use super::backlog::Backlog;
 use super::quota::Quota;
+use super::token::Token;
 use crate::NodeHandle;
 use crate::listener::{Counted, Throttle};
 use crate::unauthenticated::Permit;
+
+/// A connection is closed between one and two of these after a player's token on it has ended.
+/// Until then its calls are refused, so that the client learns why.
+const TOKEN_CHECK_PERIOD: Duration = Duration::from_secs(5);
 
 /// What the requests of one connection share.
 pub(super) struct Connection {
@@ -18,11 +25,21 @@ pub(super) struct Connection {
     pub(super) quota: Quota,
     pub(super) backlog: Arc<Backlog>,
     state: Mutex<State>,
+    may_be_node: bool,
+    /// The last token that was verified here, with the hash of its text.
+    verified: Mutex<Option<(blake3::Hash, Arc<Token>)>>,
+    leases: Mutex<Vec<Weak<Lease>>>,
+}
+
+/// Part of a player's allowance that is in use on a connection, and the token that it was taken with.
+pub(super) struct Lease {
+    token: Arc<Token>,
+    _held: Held,
 }
 
 enum State {
     Unauthenticated(Permit),
-    Authenticated { _place: Place },
+    Authenticated { _place: Place, of_player: Option<Arc<Lease>> },
     Closed,
 }
 
@@ -39,21 +56,103 @@ struct Place {
 }
 
 impl Connection {
-    pub(super) fn new(permit: Permit, quota: Quota, backlog: Arc<Backlog>) -> Self {
-        let remote = permit.remote();
-        Self { remote, quota, backlog, state: Mutex::new(State::Unauthenticated(permit)) }
+    pub(super) fn new(
+        permit: Permit,
+        may_be_node: bool,
+        quota: Quota,
+        backlog: Arc<Backlog>,
+    ) -> Self {
+        let (remote, state) = (permit.remote(), Mutex::new(State::Unauthenticated(permit)));
+        Self {
+            remote,
+            quota,
+            backlog,
+            state,
+            may_be_node,
+            verified: Mutex::default(),
+            leases: Mutex::default(),
+        }
+    }
+
+    /// Whether it showed a node's certificate, or the cluster has no TLS and trusts its network.
+    pub(super) fn may_be_node(&self) -> bool {
+        self.may_be_node
+    }
+
+    /// A signature takes longer to verify than a request to serve, and a connection's requests
+    /// usually carry the same token. The caller must still check that the token has not ended.
+    pub(super) fn verify_once(
+        &self,
+        text: &str,
+        verify: impl FnOnce() -> Result<Token, Error>,
+    ) -> Result<Arc<Token>, Error> {
+        // Hashes compare in constant time, and a proxy's connection carries many people's tokens.
+        let hash = blake3::hash(text.as_bytes());
+        let mut verified = self.verified.lock().expect("no holder panics");
+        match &*verified {
+            Some((last, token)) if *last == hash => Ok(token.clone()),
+            _ => Ok(verified.insert((hash, Arc::new(verify()?))).1.clone()),
+        }
     }
 
     /// Notes that a request had a valid token. If the node has no place for the connection, it
-    /// stays unauthenticated, and its deadline still applies.
-    pub(super) fn authenticate(&self, limit: &ConnectionLimit) -> Result<(), Error> {
+    /// stays unauthenticated, and its deadline still applies. If that token is a player's, the
+    /// connection counts against the player's allowance too.
+    pub(super) fn authenticate(
+        &self,
+        limit: &ConnectionLimit,
+        player: Option<(&Arc<Token>, &Allowance)>,
+    ) -> Result<(), Error> {
         let mut state = self.state.lock().expect("no holder panics");
-        if let State::Unauthenticated(permit) = &*state {
-            let _place = limit.take(self.remote)?;
-            permit.release();
-            *state = State::Authenticated { _place };
+        match (&mut *state, player) {
+            (State::Unauthenticated(permit), _) => {
+                let lease = |(token, allowance)| self.lease(token, allowance, Resource::Connection);
+                let of_player = player.map(lease).transpose()?;
+                let _place = limit.take(self.remote)?;
+                permit.release();
+                *state = State::Authenticated { _place, of_player };
+            }
+            // The connection passes to the newest token, and so outlives one that was renewed.
+            (State::Authenticated { of_player: Some(lease), .. }, Some((token, allowance)))
+                if !Arc::ptr_eq(&lease.token, token) =>
+            {
+                if let Ok(renewed) = self.lease(token, allowance, Resource::Connection) {
+                    *lease = renewed;
+                }
+            }
+            _ => {}
         }
         Ok(())
+    }
+
+    /// Takes part of a player's allowance, until the result is dropped.
+    pub(super) fn lease(
+        &self,
+        token: &Arc<Token>,
+        allowance: &Allowance,
+        resource: Resource,
+    ) -> Result<Arc<Lease>, Error> {
+        let lease = Arc::new(Lease { token: token.clone(), _held: allowance.hold(resource)? });
+        let mut leases = self.leases.lock().expect("no holder panics");
+        leases.retain(|lease| lease.strong_count() > 0);
+        leases.push(Arc::downgrade(&lease));
+        Ok(lease)
+    }
+
+    /// Resolves once a lease has outlived its token. The connection must then be closed, or a stolen
+    /// token could go on holding the allowance of its subject, and the node's places, for ever.
+    pub(super) async fn outlived_token(&self, handle: &NodeHandle) {
+        let mut ended = Weak::new();
+        while ended.strong_count() == 0 {
+            let catalog = handle.catalog();
+            let has_ended = |lease: &Arc<Lease>| lease.token.check(handle, &catalog).is_err();
+            ended = {
+                let leases = self.leases.lock().expect("no holder panics");
+                let found = leases.iter().filter_map(Weak::upgrade).find(has_ended);
+                found.as_ref().map(Arc::downgrade).unwrap_or_default()
+            };
+            tokio::time::sleep(TOKEN_CHECK_PERIOD).await;
+        }
     }
 
     /// Gives the place up when the socket closes, although unanswered requests outlive it.

@@ -81,7 +81,7 @@ impl Data for Service {
     ) -> Answer<api::CreatePartitionsResponse> {
         let (caller, timeout) = (Caller::of(&request), timeout(&request));
         let api::CreatePartitionsRequest { keyspace, partitions, site } = request.into_inner();
-        caller.grant.allows(Access::Write, Some(&keyspace))?;
+        caller.check_keyspace(Access::Write, Some(&keyspace))?;
         requests::check_keyspace_name(&keyspace)?;
         let site = requests::site(site)?;
         if partitions.len() > MAX_CREATIONS {

@@ -1,55 +1,148 @@
-//! The one place where tokens are read.
+//! The one place where tokens are read, and where callers are kept to the methods that are theirs.
 
 use std::sync::Arc;
 
+use axum::body::Body;
 use axum::extract::{Request, State};
-use axum::http::header;
+use axum::http::HeaderMap;
+use axum::http::header::AUTHORIZATION;
 use axum::middleware::Next;
 use axum::response::Response;
 use edgeward_api::{Error, Reason, SITE_HEADER};
+use edgeward_link::now_us;
+use http_body_util::BodyExt;
 
-use super::caller::Caller;
+use super::allowance::{Allowance, Allowances};
+use super::caller::{Caller, Identity};
 use super::connection::{Connection, ConnectionLimit};
+use super::keyring::Keyring;
+use super::player::Player;
 use super::refusal::refuse;
-use super::{TokenKey, body_quota, stream};
+use super::token::Token;
+use super::{body_quota, stream};
 use crate::NodeHandle;
+
+/// The `authorization` of a node's request. Its connection's certificate is the proof.
+pub(super) const NODE_AUTHORIZATION: &str = "Node";
+const NODE_METHODS: [&str; 2] =
+    ["/edgeward.v1.Console/GetOverview", "/edgeward.v1.Cluster/GetStatus"];
+/// Players also have the data service, which checks every request against their scope.
+const PLAYER_METHODS: [&str; 2] =
+    ["/edgeward.v1.Cluster/GetTopology", "/edgeward.v1.Cluster/ListKeyspaces"];
+const DATA_SERVICE: &str = "/edgeward.v1.Data/";
 
 #[derive(Clone)]
 pub(super) struct Gate {
-    pub(super) handle: NodeHandle,
-    pub(super) key: TokenKey,
-    pub(super) limit: ConnectionLimit,
+    handle: NodeHandle,
+    keys: Arc<Keyring>,
+    allowances: Arc<Allowances>,
+    limit: ConnectionLimit,
+}
+
+impl Gate {
+    pub(super) fn new(handle: NodeHandle, keys: Arc<Keyring>, limit: ConnectionLimit) -> Self {
+        Self { handle, keys, allowances: Arc::default(), limit }
+    }
+
+    fn identify(&self, connection: Arc<Connection>, headers: &HeaderMap) -> Result<Caller, Error> {
+        let header = |name| headers.get(name).map(|it| String::from_utf8_lossy(it.as_bytes()));
+        let authorization = header(AUTHORIZATION.as_str()).unwrap_or_default();
+        let identity = match authorization.split_once(' ') {
+            Some((kind, text)) if kind.eq_ignore_ascii_case("bearer") => {
+                let text = text.trim();
+                self.holder_of(connection.verify_once(text, || self.verify(text))?, &connection)?
+            }
+            None if authorization == NODE_AUTHORIZATION && connection.may_be_node() => {
+                Identity::Node
+            }
+            _ => {
+                let message = "a token is needed: send `authorization: Bearer TOKEN`";
+                return Err(Error::new(Reason::BadToken, message));
+            }
+        };
+        let caller =
+            Caller::new(self.handle.clone(), connection, identity, header(SITE_HEADER).as_deref())?;
+        let player = caller.player().map(|player| (player.token(), player.allowance()));
+        caller.connection.authenticate(&self.limit, player)?;
+        Ok(caller)
+    }
+
+    fn verify(&self, text: &str) -> Result<Token, Error> {
+        // Read first, so that a catalog which arrives in between is not mistaken for the one used.
+        let is_ready = self.handle.is_ready();
+        let (catalog, id) = (self.handle.catalog(), edgeward_token::key_id(text)?);
+        match self.keys.find(&catalog, &id) {
+            Some(key) => Token::verify(text, key, &catalog.topology.file().cluster),
+            // A node that has lost its disk has lost the keys too, and `BadToken` would be final.
+            None if !is_ready => {
+                let message =
+                    "this node is not ready, and does not know the token's key: try another";
+                Err(Error::new(Reason::NotServing, message))
+            }
+            None => {
+                let message = "the token is not this cluster's: no signing key has its `kid`";
+                Err(Error::new(Reason::BadToken, message))
+            }
+        }
+    }
+
+    fn holder_of(&self, token: Arc<Token>, connection: &Connection) -> Result<Identity, Error> {
+        // This comes first, so that a stolen token cannot spend its subject's rate once it has ended.
+        token.check(&self.handle, &self.handle.catalog())?;
+        let Some(rate) = token.rate() else { return Ok(Identity::Server(token)) };
+        let allowance =
+            self.allowances.get(&token.key().id, token.claims().subject(), rate, now_us());
+        let player = Player::new(token, allowance, connection);
+        player
+            .map(Identity::Player)
+            .inspect_err(|_| _ = self.handle.metrics().rate_limited_requests.inc())
+    }
 }
 
 /// Refuses a request without a good token before any of its body is read.
 pub(super) async fn admit(State(gate): State<Gate>, mut request: Request, next: Next) -> Response {
-    match identify(gate, &mut request) {
-        Ok(caller) => {
-            let connection = caller.connection.clone();
-            request.extensions_mut().insert(Arc::new(caller));
-            if request.uri().path() == stream::PATH {
-                return next.run(request).await.map(|body| body_quota::batches(body, connection));
-            }
-            let request = request.map(|body| body_quota::request(body, connection.clone()));
-            next.run(request).await.map(|body| body_quota::response(body, connection))
+    let connection: Arc<Connection> =
+        request.extensions_mut().remove().expect("`serve` gives every request one");
+    let caller = match gate.identify(connection.clone(), request.headers()) {
+        Ok(caller) => caller,
+        Err(error) => return refuse(request.headers(), error),
+    };
+    if let Some(allowance) = caller.allowance() {
+        request = request.map(|body| charge_intake(body, allowance.clone()));
+    }
+    request.extensions_mut().insert(Arc::new(caller));
+    if request.uri().path() == stream::PATH {
+        return next.run(request).await.map(|body| body_quota::batches(body, connection));
+    }
+    let request = request.map(|body| body_quota::request(body, connection.clone()));
+    next.run(request).await.map(|body| body_quota::response(body, connection))
+}
+
+/// Wraps the gRPC services, through which HTTP requests pass too. A method that is added later is
+/// closed to players and nodes until it is listed here.
+pub(super) async fn restrict_methods(request: Request, next: Next) -> Response {
+    let caller: &Arc<Caller> = request.extensions().get().expect("it is behind the gate");
+    let path = request.uri().path();
+    let forbid = |who| Err(Error::new(Reason::Forbidden, format!("{who} cannot call {path:.100}")));
+    let verdict = match caller.identity() {
+        Identity::Server(_) => Ok(()),
+        Identity::Node if NODE_METHODS.contains(&path) => Ok(()),
+        Identity::Node => forbid("a node"),
+        Identity::Player(_) if path.starts_with(DATA_SERVICE) => Ok(()),
+        Identity::Player(player) if PLAYER_METHODS.contains(&path) => {
+            player.allowance().take(0, now_us())
         }
+        Identity::Player(_) => forbid("a player token"),
+    };
+    match verdict {
+        Ok(()) => next.run(request).await,
         Err(error) => refuse(request.headers(), error),
     }
 }
 
-fn identify(gate: Gate, request: &mut Request) -> Result<Caller, Error> {
-    let connection: Arc<Connection> =
-        request.extensions_mut().remove().expect("`serve` gives every request one");
-    let text =
-        |name| request.headers().get(name).map(|value| String::from_utf8_lossy(value.as_bytes()));
-    let authorization = text(header::AUTHORIZATION.as_str()).unwrap_or_default();
-    let bearer =
-        authorization.split_once(' ').filter(|(kind, _)| kind.eq_ignore_ascii_case("bearer"));
-    let (_, token) = bearer.ok_or_else(|| {
-        Error::new(Reason::BadToken, "a token is needed: send `authorization: Bearer TOKEN`")
-    })?;
-    let grant = gate.key.verify(token.trim())?;
-    let caller = Caller::new(gate.handle, connection, grant, text(SITE_HEADER).as_deref())?;
-    caller.connection.authenticate(&gate.limit)?;
-    Ok(caller)
+fn charge_intake(body: Body, allowance: Allowance) -> Body {
+    Body::new(body.map_frame(move |frame| {
+        allowance.charge_intake(0, frame.data_ref().map_or(0, |data| data.len()), now_us());
+        frame
+    }))
 }

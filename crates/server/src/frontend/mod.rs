@@ -1,9 +1,11 @@
 //! What clients talk to: gRPC and HTTP/JSON on one port.
 //!
-//! Every request passes the `gate`, which checks its token and makes it a `Caller`. `data`,
+//! Every request passes the `gate`, which checks its token and makes it a `Caller`. The
+//! `keyring` says which keys are trusted, and `player` confines the holders of narrow tokens. `data`,
 //! `stream`, `cluster` and `overview` are the gRPC services. `http` only translates JSON into calls to those,
 //! so a method that is added to the `.proto` gets its HTTP route, and its checks, by itself.
 
+mod allowance;
 mod answers;
 mod backlog;
 mod body_quota;
@@ -15,8 +17,10 @@ mod gate;
 mod health;
 mod http;
 mod http_headers;
+mod keyring;
 mod other_nodes;
 mod overview;
+mod player;
 mod quota;
 mod refusal;
 mod requests;
@@ -32,6 +36,7 @@ use edgeward_api::cluster_server::ClusterServer;
 use edgeward_api::console_server::ConsoleServer;
 use edgeward_api::data_server::DataServer;
 use edgeward_api::{DESCRIPTORS, MAX_REQUEST_BYTES};
+use edgeward_token::PublicKey;
 use hyper::body::Incoming;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::server::conn::auto;
@@ -43,9 +48,9 @@ use tower::ServiceExt;
 use self::backlog::{Backlog, Backlogs};
 use self::connection::{Connection, ConnectionLimit};
 use self::gate::Gate;
+use self::keyring::Keyring;
 use self::other_nodes::OtherNodes;
 use self::quota::{Pools, Quota};
-pub use self::token::{Grant, TokenKey};
 use crate::tls::Tls;
 use crate::unauthenticated::Permit;
 use crate::{NodeHandle, console, monitor};
@@ -67,23 +72,26 @@ pub struct Frontend {
     router: Router,
     pools: Arc<Pools>,
     backlogs: Arc<Backlogs>,
+    /// Whether the connections that it serves may ask what nodes ask each other.
+    admits_nodes: bool,
 }
 
 impl Frontend {
-    /// Lets in the holders of tokens that were signed with `token_key`. For a cluster without TLS.
-    pub fn new(handle: NodeHandle, token_key: [u8; 32], max_connections: u32) -> Self {
-        Self::with_tls(handle, token_key, max_connections, None)
+    /// Lets in the holders of tokens that `founding_key`, or a key in the catalog, verifies. For a
+    /// cluster without TLS.
+    pub fn new(handle: NodeHandle, founding_key: &PublicKey, max_connections: u32) -> Self {
+        Self::with_tls(handle, founding_key, max_connections, None)
     }
 
     /// `tls` is for the questions that it puts to other nodes.
     pub(crate) fn with_tls(
         handle: NodeHandle,
-        token_key: [u8; 32],
+        founding_key: &PublicKey,
         max_connections: u32,
         tls: Option<Tls>,
     ) -> Self {
-        let key = TokenKey::new(token_key);
-        let others = Arc::new(OtherNodes::new(handle.clone(), key.clone(), tls));
+        let (keys, is_plaintext) = (Arc::new(Keyring::new(founding_key)), tls.is_none());
+        let others = Arc::new(OtherNodes::new(handle.clone(), tls));
         let overview = overview::Service::new(handle.clone(), others.clone());
         let reflection = || {
             tonic_reflection::server::Builder::configure()
@@ -92,15 +100,16 @@ impl Frontend {
         };
         let data = DataServer::new(data::Service).max_decoding_message_size(MAX_REQUEST_BYTES);
         let grpc = Routes::new(data)
-            .add_service(ClusterServer::new(cluster::Service { key: key.clone(), others }))
+            .add_service(ClusterServer::new(cluster::Service { keys: keys.clone(), others }))
             .add_service(ConsoleServer::new(overview))
             .add_service(reflection().build_v1().expect("the build checked the descriptors"))
             .add_service(reflection().build_v1alpha().expect("the build checked the descriptors"))
             .into_axum_router()
+            .layer(axum::middleware::from_fn(gate::restrict_methods))
             .layer(axum::middleware::map_response(refusal::explain_status));
         let guarded = http::routes(grpc.clone()).merge(grpc).fallback(refusal::no_such_route);
         let limit = ConnectionLimit::new(handle.clone(), max_connections);
-        let gate = Gate { handle: handle.clone(), key, limit };
+        let gate = Gate::new(handle.clone(), keys, limit);
         let guarded = guarded.layer(axum::middleware::from_fn_with_state(gate, gate::admit));
         // Load balancers and monitoring have no token, and these tell them nothing about the data.
         let health = HealthServer::new(health::Service(handle.clone()))
@@ -108,7 +117,18 @@ impl Frontend {
         let open = monitor::routes(handle.clone()).route_service(health::PATHS, health);
         let guarded = guarded.layer(axum::middleware::from_fn(console::allow_other_nodes_pages));
         let router = open.merge(console::pages()).merge(guarded);
-        Self { handle, router, pools: Arc::default(), backlogs: Arc::default() }
+        Self {
+            handle,
+            router,
+            pools: Arc::default(),
+            backlogs: Arc::default(),
+            admits_nodes: is_plaintext,
+        }
+    }
+
+    /// For a connection that has shown the certificate of one of the cluster's nodes.
+    pub(crate) fn for_node(&self) -> Self {
+        Self { admits_nodes: true, ..self.clone() }
     }
 
     /// Serves one connection, in HTTP/2 or HTTP/1.1, until it ends or the node stops. Its first
@@ -119,7 +139,8 @@ impl Frontend {
         permit: Permit,
     ) {
         let (quota, backlog) = (Quota::new(self.pools), Backlog::new(&self.backlogs));
-        let connection = Arc::new(Connection::new(permit.clone(), quota, backlog));
+        let connection =
+            Arc::new(Connection::new(permit.clone(), self.admits_nodes, quota, backlog));
         let (connection, remote) =
             (scopeguard::guard(connection, |it| it.close()), permit.remote());
         let service = hyper::service::service_fn(|mut request: hyper::Request<Incoming>| {
@@ -160,6 +181,7 @@ impl Frontend {
                 ended.unwrap_or_else(|error| tracing::debug!(%remote, %error, "lost a client"));
             }
             () = stopped => {}
+            () = connection.outlived_token(&self.handle) => {}
         }
     }
 }

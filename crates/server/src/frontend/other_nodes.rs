@@ -1,7 +1,7 @@
 //! Connections to other nodes' client ports, which last only while somebody is looking.
 //!
 //! They are apart from the peer links, so that the console can never delay a vote, and a node that
-//! is not serving can still say so.
+//! is not serving can still say so. A node has no token: it shows its certificate, as on a peer link.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -11,9 +11,7 @@ use std::time::Duration;
 use edgeward_api::cluster_client::ClusterClient;
 use edgeward_api::console_client::ConsoleClient;
 use edgeward_api::get_overview_request::Scope;
-use edgeward_api::{
-    Access, CreateTokenRequest, GetOverviewRequest, GetStatusRequest, NodeStatus, Overview,
-};
+use edgeward_api::{GetOverviewRequest, GetStatusRequest, NodeStatus, Overview};
 use edgeward_topology::NodeId;
 use hyper_util::rt::TokioIo;
 use tokio::net::TcpStream;
@@ -21,28 +19,25 @@ use tokio::time::{Instant, sleep, timeout};
 use tokio_rustls::TlsConnector;
 use tonic::transport::{Channel, Endpoint};
 
+use super::gate::NODE_AUTHORIZATION;
 use crate::NodeHandle;
-use crate::frontend::{Grant, TokenKey};
 use crate::tls::{Tls, server_name};
 
 /// A connection that has not been used for this long is closed, within as long again.
 const IDLE: Duration = Duration::from_secs(15);
-/// The token never leaves the cluster. A day allows for a clock that is badly wrong.
-const TOKEN_TTL_MS: u64 = 24 * 60 * 60 * 1000;
 
 type Open = Arc<Mutex<BTreeMap<NodeId, (Channel, Instant)>>>;
 
 pub(super) struct OtherNodes {
     handle: NodeHandle,
-    key: TokenKey,
     tls: Option<Tls>,
     /// Each with the time of its last use.
     open: Open,
 }
 
 impl OtherNodes {
-    pub(super) fn new(handle: NodeHandle, key: TokenKey, tls: Option<Tls>) -> Self {
-        Self { handle, key, tls, open: Open::default() }
+    pub(super) fn new(handle: NodeHandle, tls: Option<Tls>) -> Self {
+        Self { handle, tls, open: Open::default() }
     }
 
     /// `None` if the node does not answer in time. The next question then dials afresh.
@@ -70,7 +65,7 @@ impl OtherNodes {
 
     fn request<T>(&self, message: T) -> Result<tonic::Request<T>, tower::BoxError> {
         let mut request = tonic::Request::new(message);
-        request.metadata_mut().insert("authorization", self.authorization().parse()?);
+        request.metadata_mut().insert("authorization", NODE_AUTHORIZATION.parse()?);
         Ok(request)
     }
 
@@ -86,18 +81,6 @@ impl OtherNodes {
             self.open.lock().expect("no holder panics").remove(&node);
         };
         answer.inspect_err(forget).ok().map(tonic::Response::into_inner)
-    }
-
-    /// Answers are shared among viewers, so they are gathered with a token that is none of theirs.
-    fn authorization(&self) -> String {
-        let request = CreateTokenRequest {
-            subject: "console".into(),
-            access: Access::Read.into(),
-            keyspaces: Vec::new(),
-            ttl_ms: TOKEN_TTL_MS,
-        };
-        let grant = Grant::new(request, self.handle.unix_ms()).expect("the request is valid");
-        format!("Bearer {}", self.key.sign(&grant).secret)
     }
 
     async fn channel(&self, node: NodeId) -> Result<Channel, tower::BoxError> {
@@ -117,9 +100,8 @@ impl OtherNodes {
         let address = catalog.topology.node(node).ok_or("it has gone")?.client_address.clone();
         let endpoint = Endpoint::from_shared(format!("http://{address}"))?;
         let Some(tls) = &self.tls else { return Ok(endpoint.connect().await?) };
-        let mut config = rustls::ClientConfig::clone(&tls.current().dialling_peers);
-        config.alpn_protocols = vec![b"h2".to_vec()];
-        let (tls, name) = (TlsConnector::from(Arc::new(config)), server_name(tls.cluster(), node));
+        let config = tls.current().dialling_peers.clone();
+        let (tls, name) = (TlsConnector::from(config), server_name(tls.cluster(), node));
         let connector = tower::service_fn(move |_| {
             let (tls, name, address) = (tls.clone(), name.clone(), address.clone());
             async move {

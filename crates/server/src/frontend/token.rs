@@ -1,203 +1,139 @@
-//! Tokens: what they allow, and how they are signed, checked and revoked.
-//!
-//! A token is `ew1.CLAIMS.SIGNATURE`. Any node can check one by itself, so a zone that is cut off
-//! goes on letting its clients in. Only revocations are stored, in the catalog.
+//! A token that has been verified against a trusted key, and the ways in which it can end.
 
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
-
-use base64::Engine;
-use base64::prelude::BASE64_URL_SAFE_NO_PAD as BASE64;
 use bytes::Bytes;
-use edgeward_api::{Access, CreateTokenRequest, Error, Reason, Token};
+use edgeward_api::{Access, Error, Reason, SigningKey};
 use edgeward_node::Catalog;
-use serde::{Deserialize, Serialize};
+use edgeward_token::{Claims, PublicKey, Scope};
 
-use super::requests::check_keyspace_name;
+use super::keyring::Retirement;
+use crate::NodeHandle;
 
-const FORMAT: &str = "ew1";
-const DAY_MS: u64 = 24 * 60 * 60 * 1000;
-const DEFAULT_TTL_MS: u64 = 30 * DAY_MS;
-const ADMIN_TTL_MS: u64 = 365 * DAY_MS;
-/// These keep a token well inside the size that proxies allow a header.
-const MAX_SUBJECT_BYTES: usize = 128;
-const MAX_KEYSPACES: usize = 32;
+/// The rate of a token with narrow rules that names none.
+const DEFAULT_RATE: u32 = 100;
+/// How far ahead of the cluster's clock a login service's may be.
+const CLOCK_LEEWAY_MS: u64 = 60_000;
 
 /// Begins the names of the catalog's extras that are revocations.
 const REVOKED: &str = "revoked-token/";
 /// A revocation outlives its token by this much, in case the clock that drops it is ahead.
-const REVOCATION_MARGIN_MS: u64 = 30 * DAY_MS;
+const REVOCATION_MARGIN_MS: u64 = 30 * 24 * 60 * 60 * 1000;
 const MAX_REVOCATIONS: usize = 10_000;
 
-/// Signs and checks a cluster's tokens.
-#[derive(Clone)]
-pub struct TokenKey([u8; 32]);
-
-/// What a token says.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Grant {
-    subject: String,
-    access: i32,
-    /// Empty for all.
-    keyspaces: Vec<String>,
-    expires_at_ms: u64,
-    serial: u64,
-}
-
-impl TokenKey {
-    /// From the bytes of the cluster's `token.key`.
-    pub fn new(key: [u8; 32]) -> Self {
-        Self(key)
-    }
-
-    /// A token that allows everything for a year.
-    pub fn admin_token(&self) -> String {
-        let request = CreateTokenRequest {
-            subject: "admin".into(),
-            access: Access::Admin.into(),
-            keyspaces: Vec::new(),
-            ttl_ms: ADMIN_TTL_MS,
-        };
-        self.issue(request).expect("the request is valid").secret
-    }
-
-    /// Signs a token that lasts from now.
-    pub fn issue(&self, request: CreateTokenRequest) -> Result<Token, Error> {
-        let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or(Duration::ZERO);
-        Ok(self.sign(&Grant::new(request, now.as_millis() as u64)?))
-    }
-
-    pub(super) fn sign(&self, grant: &Grant) -> Token {
-        let claims = postcard::to_stdvec(grant).expect("writing to memory cannot fail");
-        let signed = format!("{FORMAT}.{}", BASE64.encode(claims));
-        let signature = BASE64.encode(blake3::keyed_hash(&self.0, signed.as_bytes()).as_bytes());
-        let secret = format!("{signed}.{signature}");
-        Token { id: grant.id(), secret, expires_at_ms: grant.expires_at_ms }
-    }
-
-    /// Checks only the signature. [`Grant::check`] says whether the token is still good.
-    pub(super) fn verify(&self, token: &str) -> Result<Grant, Error> {
-        let verify = || {
-            let (signed, signature) = token.rsplit_once('.')?;
-            let signature = blake3::Hash::from_slice(&BASE64.decode(signature).ok()?).ok()?;
-            // Hashes compare in constant time.
-            (blake3::keyed_hash(&self.0, signed.as_bytes()) == signature).then_some(())?;
-            let claims = signed.strip_prefix(FORMAT)?.strip_prefix('.')?;
-            postcard::from_bytes(&BASE64.decode(claims).ok()?).ok()
-        };
-        let message = "the token is not this cluster's: get one from `edgeward token create`";
-        verify().ok_or_else(|| Error::new(Reason::BadToken, message))
-    }
-}
-
-impl Grant {
-    pub(super) fn new(request: CreateTokenRequest, now_ms: u64) -> Result<Self, Error> {
-        let CreateTokenRequest { subject, access, keyspaces, ttl_ms } = request;
-        let is_plain = (1..=MAX_SUBJECT_BYTES).contains(&subject.len());
-        if !is_plain || subject.contains(char::is_control) {
-            let message = format!("a subject is one line of 1 to {MAX_SUBJECT_BYTES} bytes");
-            return Err(Error::new(Reason::BadName, message));
-        }
-        if keyspaces.len() > MAX_KEYSPACES {
-            let message = format!("a token names at most {MAX_KEYSPACES} keyspaces");
-            return Err(Error::new(Reason::RequestTooLarge, message));
-        }
-        keyspaces.iter().try_for_each(|name| check_keyspace_name(name))?;
-        Access::try_from(access).map_err(|error| Error::new(Reason::Malformed, error))?;
-        let expires_at_ms =
-            now_ms.saturating_add(if ttl_ms == 0 { DEFAULT_TTL_MS } else { ttl_ms });
-        Ok(Self { subject, access, keyspaces, expires_at_ms, serial: rand::random() })
-    }
-
-    /// Who the token is for.
-    pub fn subject(&self) -> &str {
-        &self.subject
-    }
-
-    /// It holds the expiry, so that a revocation can be dropped once it no longer matters.
-    pub fn id(&self) -> String {
-        format!("{:x}-{:016x}", self.expires_at_ms, self.serial)
-    }
-
-    /// Keeps a token from buying itself more time.
-    pub(super) fn issued_by(self, issuer: &Self) -> Self {
-        Self { expires_at_ms: self.expires_at_ms.min(issuer.expires_at_ms), ..self }
-    }
-
+/// Invariant: `claims` were signed by `key`, and lie within its rules and its rate.
+pub(super) struct Token {
+    claims: Claims,
+    key: SigningKey,
+    rate: Option<u32>,
     /// The name that its revocation would have among the catalog's extras.
-    pub(super) fn revocation(&self) -> String {
-        format!("{REVOKED}{}", self.id())
+    revocation: String,
+    retirement: Retirement,
+}
+
+impl Token {
+    /// Makes the checks whose result cannot change. [`Self::check`] makes the others.
+    pub(super) fn verify(text: &str, key: SigningKey, cluster: &str) -> Result<Self, Error> {
+        let claims = Claims::verify(text, &PublicKey::from_pem(&key.public_key)?, cluster)?;
+        let beyond = |what: String| {
+            let message = format!("the token's {what} is more than key {} may grant", key.id);
+            Err(Error::new(Reason::BadToken, message))
+        };
+        if let Some(index) = claims.scope().first_beyond(&Scope::new(key.rules.clone())?) {
+            return beyond(format!("rule {index}"));
+        }
+        let rate = match (claims.grant().rate, key.max_rate) {
+            (0, 0) => claims.scope().is_narrow().then_some(DEFAULT_RATE),
+            (0, most) => Some(DEFAULT_RATE.min(most)),
+            (rate, most) if most > 0 && rate > most => return beyond(format!("rate of {rate}")),
+            (rate, _) => Some(rate),
+        };
+        let (revocation, retirement) = (format!("{REVOKED}{}", claims.id()), Retirement::of(&key));
+        Ok(Self { claims, key, rate, revocation, retirement })
     }
 
-    /// Whether the token is still good. `revocation` is [`Self::revocation`], which callers keep.
-    pub(super) fn check(
-        &self,
-        now_ms: u64,
-        catalog: &Catalog,
-        revocation: &str,
-    ) -> Result<(), Error> {
-        if now_ms >= self.expires_at_ms {
-            Err(Error::new(Reason::TokenExpired, "the token has expired: get a new one"))
-        } else if catalog.extras.contains_key(revocation) {
-            Err(Error::new(Reason::TokenRevoked, "the token has been revoked: get a new one"))
+    pub(super) fn claims(&self) -> &Claims {
+        &self.claims
+    }
+
+    pub(super) fn key(&self) -> &SigningKey {
+        &self.key
+    }
+
+    /// Player tokens have a rate, and no other token has.
+    pub(super) fn rate(&self) -> Option<u32> {
+        self.rate
+    }
+
+    /// Whether the token is good now.
+    pub(super) fn check(&self, handle: &NodeHandle, catalog: &Catalog) -> Result<(), Error> {
+        // Read first, so that a time which is agreed in between is not mistaken for the one used.
+        let is_agreed = handle.has_agreed_time();
+        match self.check_at(handle.unix_ms(), catalog) {
+            // That error is final, which one machine's clock is not enough for.
+            Err(error) if error.reason() == Reason::TokenExpired && !is_agreed => Err(Error::new(
+                Reason::NotServing,
+                "the token has expired by this node's clock, which other zones have yet to confirm",
+            )),
+            checked => checked,
+        }
+    }
+
+    /// Every verdict that depends on the clock is `TokenExpired`.
+    fn check_at(&self, now_ms: u64, catalog: &Catalog) -> Result<(), Error> {
+        let (expires_at_ms, max_ttl_ms) = (self.claims.expires_at_ms(), self.key.max_ttl_ms);
+        let (signer_ms, retires_at_ms) =
+            (now_ms + CLOCK_LEEWAY_MS, self.retirement.time_ms(catalog));
+        let (reason, what) = if catalog.extras.contains_key(&self.revocation) {
+            (Reason::TokenRevoked, "has been revoked")
+        } else if retires_at_ms == Some(0) {
+            (Reason::TokenRevoked, "was signed by a key that has been retired")
+        } else if retires_at_ms.is_some_and(|at_ms| now_ms >= at_ms) {
+            (Reason::TokenExpired, "was signed by a key that has been retired")
+        } else if now_ms >= expires_at_ms {
+            (Reason::TokenExpired, "has expired")
+        } else if signer_ms < self.claims.not_before_ms() {
+            (Reason::TokenExpired, "is not valid yet")
+        } else if max_ttl_ms > 0 && expires_at_ms.saturating_sub(signer_ms) > max_ttl_ms {
+            (Reason::TokenExpired, "lasts longer than its key allows")
         } else {
-            Ok(())
-        }
+            return Ok(());
+        };
+        Err(Error::new(reason, format!("the token {what}: get a new one")))
     }
 
-    /// Checks for `access` to one keyspace, or to all of them.
-    pub(super) fn allows(&self, access: Access, keyspace: Option<&str>) -> Result<(), Error> {
-        let is_named = |wanted| self.keyspaces.iter().any(|name| name == wanted);
-        if self.access >= access.into()
-            && (self.keyspaces.is_empty() || keyspace.is_some_and(is_named))
-        {
-            return Ok(());
+    /// Checks that the token's key could sign any token, now and from now on. Only such a key may
+    /// change the others, so no key can make a stronger one, and the last one cannot be retired.
+    pub(super) fn check_key_is_unlimited(&self, catalog: &Catalog) -> Result<(), Error> {
+        let is_admin =
+            Scope::new(self.key.rules.clone())?.check_keyspace(Access::Admin, None).is_ok();
+        let has_limits = !is_admin || self.key.max_ttl_ms > 0 || self.key.max_rate > 0;
+        if has_limits || self.retirement.time_ms(catalog).is_some() {
+            let message =
+                "this needs a token from a key that has no limits, and is not being retired";
+            return Err(Error::new(Reason::Forbidden, message));
         }
-        let access = format!("{access:?}").to_lowercase();
-        let scope = keyspace.map_or("all keyspaces".into(), |name| format!("keyspace {name:.64}"));
-        Err(Error::new(
-            Reason::Forbidden,
-            format!("this needs a token with {access} access to {scope}"),
-        ))
+        Ok(())
     }
 }
 
 /// Adds a revocation, and drops those whose tokens are long expired.
 pub(super) fn revoke(catalog: &mut Catalog, id: &str, now_ms: u64) -> Result<(), Error> {
     let advice = "give the token's ID, such as 1a2f53b9c3b-aedcc37258bf03fa, and not its secret";
-    let (expires_at_ms, serial) =
+    let (expires_at_ms, hash) =
         parse_id(id).ok_or_else(|| Error::new(Reason::Malformed, advice))?;
     catalog.extras.retain(|name, _| {
         let revoked = name.strip_prefix(REVOKED).and_then(parse_id);
         revoked.is_none_or(|(expiry, _)| expiry.saturating_add(REVOCATION_MARGIN_MS) > now_ms)
     });
-    catalog.extras.insert(format!("{REVOKED}{expires_at_ms:x}-{serial:016x}"), Bytes::new());
+    catalog.extras.insert(format!("{REVOKED}{expires_at_ms:x}-{hash:016x}"), Bytes::new());
     if catalog.extras.keys().filter(|name| name.starts_with(REVOKED)).count() > MAX_REVOCATIONS {
-        let message = format!("{MAX_REVOCATIONS} tokens are revoked already: replace token.key");
+        let message =
+            format!("{MAX_REVOCATIONS} tokens are revoked already: retire the signing key");
         return Err(Error::new(Reason::CatalogFull, message));
     }
     Ok(())
 }
 
 fn parse_id(id: &str) -> Option<(u64, u64)> {
-    let (expiry, serial) = id.split_once('-').filter(|(_, serial)| serial.len() == 16)?;
-    Some((u64::from_str_radix(expiry, 16).ok()?, u64::from_str_radix(serial, 16).ok()?))
-}
-
-#[cfg(test)]
-mod tests {
-    use proptest::prelude::*;
-
-    use super::*;
-
-    proptest! {
-        #[test]
-        fn no_altered_token_passes(place: prop::sample::Index, replacement in "[-_.0-9A-Za-z]{0,2}") {
-            let key = TokenKey::new([7; 32]);
-            let token = key.admin_token();
-            let (mut altered, place) = (token.clone(), place.index(token.len()));
-            altered.replace_range(place..=place, &replacement);
-            prop_assert_eq!(key.verify(&altered).is_ok(), altered == token);
-            prop_assert!(TokenKey::new([8; 32]).verify(&token).is_err());
-        }
-    }
+    let (expiry, hash) = id.split_once('-').filter(|(_, hash)| hash.len() == 16)?;
+    Some((u64::from_str_radix(expiry, 16).ok()?, u64::from_str_radix(hash, 16).ok()?))
 }

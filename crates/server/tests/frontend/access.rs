@@ -1,16 +1,17 @@
 //! Who gets in. The routes are read from the `.proto`, so a new one cannot be left out.
 
-use std::time::Duration;
+use std::time::SystemTime;
 
 use edgeward_api::{Access, Fate, Reason, RevokeTokenRequest, json};
-use edgeward_server::frontend::TokenKey;
+use edgeward_token::Signer;
 use heck::ToKebabCase;
 use prost::Message;
 use prost_reflect::MethodDescriptor;
+use serde_json::json;
 
-use crate::support::{Server, error_of, frame, token};
+use crate::support::{HOUR, KEY, Server, error_of, frame, grant, sign, token};
 
-/// The only methods that any good token may call. Each is about the cluster, not about data.
+/// The only methods that any token for whole keyspaces may call. Each is about the cluster, not about data.
 const FOR_ANY_TOKEN: [&str; 5] =
     ["GetOverview", "GetTopology", "GetStatus", "ListKeyspaces", "Stream"];
 const FOR_READERS: [&str; 5] = ["Get", "Scan", "Outcome", "Locate", "Watch"];
@@ -52,9 +53,10 @@ async fn revoke(server: &Server, id: String) {
 #[tokio::test]
 async fn every_route_refuses_a_missing_foreign_expired_or_revoked_token() {
     let server = Server::start().await;
-    let (expired, revoked) = (token(Access::Admin, &[], 1), token(Access::Admin, &[], 0));
+    let expired = KEY.sign("test", &grant(Access::Admin, &[]), SystemTime::now() - HOUR).unwrap();
+    let revoked = token(Access::Admin, &[]);
     revoke(&server, revoked.id).await;
-    tokio::time::sleep(Duration::from_millis(2)).await;
+    let impostor = Signer::generate().with_id(KEY.public_key().fingerprint());
     let others = [
         ("POST", "/grpc.reflection.v1.ServerReflection/ServerReflectionInfo"),
         ("POST", "/grpc.reflection.v1alpha.ServerReflection/ServerReflectionInfo"),
@@ -65,7 +67,8 @@ async fn every_route_refuses_a_missing_foreign_expired_or_revoked_token() {
     for (verb, path, body) in methods().iter().flat_map(routes).chain(others) {
         for (token, reason) in [
             ("", Reason::BadToken),
-            (&TokenKey::new([2; 32]).admin_token(), Reason::BadToken),
+            (&Signer::generate().admin_token(), Reason::BadToken),
+            (&impostor.admin_token(), Reason::BadToken),
             (&expired.secret, Reason::TokenExpired),
             (&revoked.secret, Reason::TokenRevoked),
         ] {
@@ -79,12 +82,12 @@ async fn every_route_refuses_a_missing_foreign_expired_or_revoked_token() {
 async fn every_route_refuses_too_small_a_token() {
     let server = Server::start().await;
     for method in methods().iter().filter(|method| !FOR_ANY_TOKEN.contains(&method.name())) {
-        let mut too_small = vec![token(Access::Admin, &["regional"], 0)];
+        let mut too_small = vec![token(Access::Admin, &["regional"])];
         if !FOR_READERS.contains(&method.name()) {
-            too_small.push(token(Access::Read, &[], 0));
+            too_small.push(token(Access::Read, &[]));
         }
         if method.parent_service().name() != "Data" {
-            too_small.push(token(Access::Write, &[], 0));
+            too_small.push(token(Access::Write, &[]));
         }
         for (verb, path, body) in routes(method) {
             for token in &too_small {
@@ -99,7 +102,7 @@ async fn every_route_refuses_too_small_a_token() {
 #[tokio::test]
 async fn an_open_stream_checks_every_call() {
     let server = Server::start().await;
-    let reader = token(Access::Read, &["local"], 0);
+    let reader = token(Access::Read, &["local"]);
     let client = server.client_with(&reader.secret).await;
     let (local, regional) = (client.partition("local", "p"), client.partition("regional", "p"));
     local.get("k").await.unwrap();
@@ -117,7 +120,7 @@ async fn an_open_stream_checks_every_call() {
 /// A read is checked again when it is answered, so only a write shows whether it was let in.
 #[tokio::test]
 async fn a_revoked_token_cannot_write_on_its_open_stream() {
-    let (server, writer) = (Server::start().await, token(Access::Write, &["local"], 0));
+    let (server, writer) = (Server::start().await, token(Access::Write, &["local"]));
     let partition = server.client_with(&writer.secret).await.partition("local", "p");
     partition.put("k", "before").await.unwrap();
 
@@ -137,12 +140,22 @@ async fn not_even_an_admin_reaches_the_system_keyspace() {
 }
 
 #[tokio::test]
-async fn a_token_cannot_issue_one_that_outlives_it() {
-    let (server, issuer) = (Server::start().await, token(Access::Admin, &[], 600_000));
-    let mut cluster = server.client_with(&issuer.secret).await.cluster(None).await.unwrap();
-    let request = edgeward_api::CreateTokenRequest { subject: "heir".into(), ..Default::default() };
-    let issued = cluster.create_token(request).await.unwrap().into_inner();
-    assert_eq!(issued.expires_at_ms, issuer.expires_at_ms);
+async fn every_route_refuses_a_player_of_another_partition() {
+    let server = Server::start().await;
+    let rule = json!({
+        "access": "write", "keyspaces": ["*"], "partitions": ["pp", "*"], "key_prefixes": [""],
+    });
+    let token = sign(&KEY, "ada", &json!({ "rules": [rule], "rate": 10_000 }));
+    // The last two answer each of their parts by itself, which `players` tests.
+    let allowed = ["GetTopology", "ListKeyspaces", "Stream", "CreatePartitions"];
+    let methods = methods().into_iter().filter(|method| !allowed.contains(&method.name()));
+    let reflection = "/grpc.reflection.v1.ServerReflection/ServerReflectionInfo";
+    for (verb, path, body) in
+        methods.flat_map(|it| routes(&it)).chain([("POST", reflection.into(), vec![])])
+    {
+        let error = error_of(server.send(verb, &path, &token, body).await).await;
+        assert_eq!(error.map(|error| error.reason()), Some(Reason::Forbidden), "{path}");
+    }
 }
 
 #[tokio::test]

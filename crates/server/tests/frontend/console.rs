@@ -51,11 +51,11 @@ impl Fleet {
                 }
             });
         }
-        Self { first: Server { address, token, stalled }, accepted }
+        Self { first: Server { address, token, stalled, clock_lead: Default::default() }, accepted }
     }
 
     async fn overview(&self, keyspaces: &[&str]) -> Overview {
-        let token = token(Access::Read, keyspaces, 0).secret;
+        let token = token(Access::Read, keyspaces).secret;
         let response = self.first.send("GET", "/v1/get-overview", &token, "").await;
         let body = response.collect().await.unwrap().to_bytes();
         json::from_json(&serde_json::from_slice(&body).unwrap()).unwrap()
@@ -99,7 +99,7 @@ fn frontend(node: NodeId, catalog: Arc<Catalog>) -> (Frontend, Pool) {
         totals: Default::default(),
     }));
     port.publish_event(&Event::Arrived { address, from: NodeId(0), reason: Reason::Followed });
-    (Frontend::new(handle.clone(), KEY, 10_000), Pool::new(&handle))
+    (Frontend::new(handle.clone(), &KEY.public_key(), 10_000), Pool::new(&handle))
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

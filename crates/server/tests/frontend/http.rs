@@ -146,7 +146,7 @@ async fn a_header_that_cannot_be_honoured_is_refused_and_nothing_is_written() {
         ("PUT", KEY, &[(key, "")], "must carry its time"),
         ("PUT", KEY, &[(key, &id), (key, &other)], "only once"),
         ("PUT", &with_id, &[(key, &id)], "differs from request_id"),
-        ("POST", "/v1/create-token?subject=s", &[(key, &id)], "takes no request ID"),
+        ("POST", "/v1/revoke-token?id=s", &[(key, &id)], "takes no request ID"),
         ("PUT", KEY, &[("if-match", "W/\"1\"")], "weak tags"),
         ("PUT", KEY, &[("if-match", "\"1\", \"2\"")], "lists"),
         ("PUT", KEY, &[("if-none-match", "")], "one version"),

@@ -9,12 +9,13 @@ use edgeward_api::{
     WatchRequest,
 };
 use futures_util::{StreamExt, stream};
+use serde_json::json;
 use tonic::client::Grpc;
 use tonic::transport::{Channel, Endpoint};
 use tonic::{Status, Streaming};
 use tonic_prost::ProstCodec;
 
-use crate::support::{Server, token};
+use crate::support::{KEY, Server, sign, token};
 
 const PATIENCE: Duration = Duration::from_secs(90);
 
@@ -106,7 +107,7 @@ async fn a_watch_that_waits_through_its_revocation_is_refused_what_another_is_to
         after,
         ..Default::default()
     };
-    let tokens = [(); 2].map(|()| token(Access::Read, &[], 0));
+    let tokens = [(); 2].map(|()| token(Access::Read, &[]));
     let mut streams = Vec::new();
     for token in &tokens {
         let requests = vec![Request::Watch(watch.clone()), get()];
@@ -125,4 +126,44 @@ async fn a_watch_that_waits_through_its_revocation_is_refused_what_another_is_to
     assert!(matches!(other, Response::Watch(it) if it.changes[0].edits[0].value == "after"));
     let is_refused = matches!(&revoked, Response::Error(it) if it.reason() == Reason::TokenRevoked);
     assert!(is_refused, "{revoked:?}");
+}
+
+fn player_token(rate: u32) -> String {
+    let rule = json!({ "keyspaces": ["local"], "partitions": ["p"], "key_prefixes": [""] });
+    sign(&KEY, "ada", &json!({ "rules": [rule], "rate": rate }))
+}
+
+#[tokio::test]
+async fn a_player_who_floods_a_stream_is_refused_and_then_left_unread() {
+    let server = Server::start().await;
+    let call = |tag| Call { tag, timeout_ms: 0, request: Some(get()) };
+    let batch = CallBatch { calls: (0..10_000).map(call).collect(), ping: false };
+    let mut request = tonic::Request::new(stream::repeat(batch));
+    let authorization = format!("Bearer {}", player_token(1));
+    request.metadata_mut().insert("authorization", authorization.parse().unwrap());
+    let (mut grpc, path) = (Grpc::new(connect(&server).await), "/edgeward.v1.Data/Stream");
+    grpc.ready().await.unwrap();
+    let opened = grpc.streaming(request, path.parse().unwrap(), ProstCodec::default()).await;
+    let mut stream = opened.unwrap().into_inner();
+
+    let replies = read(&mut stream, 10_000).await.unwrap();
+    let is_refused = |reply: &&Reply| matches!(&reply.response, Some(Response::Error(it)) if it.reason() == Reason::Overloaded);
+    let served = replies.len() - replies.iter().filter(is_refused).count();
+    assert!((2..100).contains(&served), "{served} were served");
+    // The next batch is not due for a thousand seconds.
+    let more = tokio::time::timeout(Duration::from_millis(500), read(&mut stream, 1)).await;
+    assert!(more.is_err(), "the node read on");
+}
+
+#[tokio::test]
+async fn a_player_holds_only_a_few_streams() {
+    let server = Server::start().await;
+    let (channel, token) = (connect(&server).await, player_token(100_000));
+    let mut streams = Vec::new();
+    for _ in 0..8 {
+        streams.push(open(channel.clone(), &token, vec![get()]).await);
+        read(streams.last_mut().unwrap(), 1).await.unwrap();
+    }
+    let refused = read(&mut open(channel, &token, vec![get()]).await, 1).await.unwrap_err();
+    assert_eq!(edgeward_api::Error::from(refused).reason(), Reason::Overloaded);
 }

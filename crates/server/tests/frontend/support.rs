@@ -1,22 +1,23 @@
 //! A frontend whose node keeps real partition state in memory, and replicates nothing.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
-use std::time::Duration;
+use std::sync::{Arc, LazyLock};
+use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
-use edgeward_api::{Access, CreateTokenRequest, ERROR_TRAILER, Error, Token};
+use edgeward_api::{Access, ERROR_TRAILER, Error, Grant};
 use edgeward_client::Client;
 use edgeward_node::{
     Address, Answer, CATALOG_KEY, Catalog, Failure, Member, Operation, PartitionId, Phase, Request,
     Response, Status,
 };
-use edgeward_server::frontend::{Frontend, TokenKey};
+use edgeward_server::frontend::Frontend;
 use edgeward_server::unauthenticated::Pool;
 use edgeward_server::{NodeHandle, NodePort, ReplySink};
 use edgeward_store::{
     Changes, Clock, Command, Finding, MemoryPages, Read, Retention, State, Version,
 };
+use edgeward_token::{ALL_KEYSPACES, Signer, Token, whole_keyspaces};
 use edgeward_topology::{NodeId, Topology, TopologyFile};
 use http_body_util::{BodyExt, Full};
 use hyper::body::Incoming;
@@ -24,13 +25,16 @@ use hyper_util::rt::{TokioExecutor, TokioIo};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 
-pub(crate) const KEY: [u8; 32] = [1; 32];
+pub(crate) static KEY: LazyLock<Signer> = LazyLock::new(Signer::generate);
+pub(crate) const HOUR: Duration = Duration::from_secs(3600);
 
 pub(crate) struct Server {
     pub(crate) address: String,
     pub(crate) token: String,
     /// While this is set, the node leaves its requests waiting.
     pub(crate) stalled: watch::Sender<bool>,
+    /// How far the agreed time is ahead of this machine's, from the node's next request on.
+    pub(crate) clock_lead: watch::Sender<Duration>,
 }
 
 impl Server {
@@ -54,17 +58,23 @@ impl Server {
         }));
         port.publish_time(handle.unix_ms(), edgeward_link::now_us());
         let (frontend, stalled) =
-            (Frontend::new(handle.clone(), KEY, 10_000), watch::Sender::new(false));
+            (Frontend::new(handle.clone(), &KEY.public_key(), 10_000), watch::Sender::new(false));
         let pool = Pool::new(&handle);
         let node = StandIn { handle, port, states: BTreeMap::new(), waiting: Vec::new() };
-        tokio::spawn(node.run(stalled.subscribe()));
+        let clock_lead = watch::Sender::default();
+        tokio::spawn(node.run(stalled.subscribe(), clock_lead.subscribe()));
         tokio::spawn(async move {
             while let Ok((stream, remote)) = listener.accept().await {
                 stream.set_nodelay(true).unwrap();
                 pool.spawn(remote, |permit| frontend.clone().serve(stream, permit));
             }
         });
-        Self { address, token: TokenKey::new(KEY).admin_token(), stalled }
+        Self { address, token: KEY.admin_token(), stalled, clock_lead }
+    }
+
+    pub(crate) async fn set_clock_ahead(&self, lead: Duration) {
+        self.clock_lead.send_replace(lead);
+        assert_eq!(self.http("GET", "/v1/kv/local/clock", "").await.0, 200);
     }
 
     pub(crate) async fn client(&self) -> Client {
@@ -144,11 +154,20 @@ impl Server {
     }
 }
 
-pub(crate) fn token(access: Access, keyspaces: &[&str], ttl_ms: u64) -> Token {
-    let keyspaces = keyspaces.iter().map(|name| (*name).to_owned()).collect();
-    let request =
-        CreateTokenRequest { subject: "test".into(), access: access.into(), keyspaces, ttl_ms };
-    TokenKey::new(KEY).issue(request).unwrap()
+/// For whole keyspaces, or for all if none is named.
+pub(crate) fn grant(access: Access, keyspaces: &[&str]) -> Grant {
+    let keyspaces = if keyspaces.is_empty() { &[ALL_KEYSPACES] } else { keyspaces };
+    Grant { rules: vec![whole_keyspaces(access, keyspaces)], ..Grant::default() }
+}
+
+pub(crate) fn token(access: Access, keyspaces: &[&str]) -> Token {
+    KEY.sign("test", &grant(access, keyspaces), SystemTime::now() + HOUR).unwrap()
+}
+
+/// Signs an `edgeward` claim that is given as JSON.
+pub(crate) fn sign(signer: &Signer, subject: &str, claim: &serde_json::Value) -> String {
+    let grant = edgeward_api::json::from_json(claim).unwrap();
+    signer.sign(subject, &grant, SystemTime::now() + HOUR).unwrap().secret
 }
 
 /// A message in gRPC's framing.
@@ -180,10 +199,12 @@ struct StandIn {
 }
 
 impl StandIn {
-    async fn run(mut self, mut stalled: watch::Receiver<bool>) {
+    async fn run(mut self, mut stalled: watch::Receiver<bool>, lead: watch::Receiver<Duration>) {
         while let Some(submission) = self.port.submissions.recv().await {
             // A test that has dropped the switch has no use for it.
             drop(stalled.wait_for(|stalled| !stalled).await);
+            let now = SystemTime::UNIX_EPOCH.elapsed().unwrap() + *lead.borrow();
+            self.port.publish_time(now.as_millis() as u64, edgeward_link::now_us());
             self.port.release(&submission);
             let new =
                 submission.requests.into_iter().map(|(tag, it)| (tag, it, submission.sink.clone()));

@@ -71,8 +71,12 @@ pub(crate) fn run(args: &Args) -> Result<()> {
         let console = Console::bind(args.host, args.port + CONSOLE_PORT_OFFSET).await?;
         let cluster = Arc::new(start(args, &folder)?);
         let addresses = cluster.topology().nodes().map(|node| node.client_address.clone());
-        let demo =
-            Demo { addresses: addresses.collect(), ca: cluster.ca_path(), token: cluster.token()? };
+        let demo = Demo {
+            addresses: addresses.collect(),
+            ca: cluster.ca_path(),
+            token: cluster.token()?,
+            signing_key: cluster.secrets().signing_key_path(),
+        };
         let environment = write_environment(&demo, &folder)?;
         let town = Town::start(cluster.clone(), &demo, args.players).await?;
         let announced = demo.announce();
@@ -128,6 +132,7 @@ fn write_environment(demo: &Demo, folder: &Path) -> Result<PathBuf> {
         ("EDGEWARD_ADDRESS", demo.addresses.join(",")),
         ("EDGEWARD_CA", demo.ca.display().to_string()),
         ("EDGEWARD_TOKEN", demo.token.clone()),
+        ("EDGEWARD_SIGNING_KEY", demo.signing_key.display().to_string()),
     ];
     let export =
         |(name, value): (_, String)| format!("export {name}='{}'\n", value.replace('\'', r"'\''"));

@@ -2,11 +2,13 @@
 
 mod backup;
 mod cluster;
+mod grant;
 mod keys;
 mod keyspace;
 mod lost;
 mod output;
 mod placement;
+mod signing_key;
 mod status;
 mod token;
 mod txn;
@@ -63,8 +65,10 @@ pub(crate) enum Command {
     Lost(Remote<lost::Args>),
     /// Add, drain or remove nodes, sites and zones
     Cluster(Remote<cluster::Args>),
-    /// Create or revoke tokens
+    /// Create, show or revoke tokens
     Token(Remote<token::Args>),
+    /// Make, add, list or retire the keys that sign tokens
+    SigningKey(Remote<signing_key::Args>),
     /// Show every node, what is wrong, and what to do about it
     Status(Remote<status::Args>),
 }
@@ -104,6 +108,7 @@ pub(crate) fn run(command: Command) -> Result<ExitCode> {
         Command::Lost(remote) => execute(remote),
         Command::Cluster(remote) => execute(remote),
         Command::Token(remote) => execute(remote),
+        Command::SigningKey(remote) => execute(remote),
         Command::Status(remote) => execute(remote),
     }
 }

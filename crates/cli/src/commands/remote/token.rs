@@ -1,15 +1,15 @@
 //! `edgeward token`.
 
-use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
-use anyhow::Result;
-use edgeward_client::api::{self, CreateTokenRequest, RevokeTokenRequest};
-use edgeward_server::Secrets;
-use edgeward_server::frontend::TokenKey;
+use anyhow::{Context, Result};
+use edgeward_client::api::{Grant, RevokeTokenRequest, json};
+use edgeward_token::Claims;
+use serde_json::json;
 
 use super::Run;
-use super::output::{Output, relative_time};
+use super::grant::{RuleArgs, SignerArgs, describe};
+use super::output::{Output, printable, relative_time};
 use crate::connection::Options;
 
 #[derive(clap::Args)]
@@ -20,11 +20,13 @@ pub(crate) struct Args {
 
 #[derive(clap::Subcommand)]
 enum Action {
-    /// Print a new token. The cluster does not keep it
-    Create(Create),
+    /// Sign a new token, and print it. This needs a signing key, and no cluster
+    Create(Box<Create>),
+    /// Print the ID and the claims of the token on standard input, without checking its signature
+    Show,
     /// End a token on every node, open streams included
     Revoke {
-        /// The ID that was printed with the token, and that the nodes log
+        /// The ID that `create` and `show` print, and that the nodes log
         id: String,
     },
 }
@@ -33,35 +35,23 @@ enum Action {
 struct Create {
     /// Who it is for
     subject: String,
-    /// What it allows. Each level includes those before it
-    #[arg(long, value_enum)]
-    access: Access,
-    /// The keyspaces that it covers [default: all]
-    #[arg(long = "keyspace", value_name = "NAME", value_delimiter = ',')]
-    keyspaces: Vec<String>,
     /// How long it lasts
     #[arg(long, value_name = "DURATION", default_value = "30d", value_parser = humantime::parse_duration)]
     ttl: Duration,
-    /// Sign it with this folder's token.key, as a cluster's first token must be
-    #[arg(long, value_name = "DIR")]
-    secrets: Option<PathBuf>,
-}
-
-#[derive(Clone, Copy, clap::ValueEnum)]
-enum Access {
-    Read,
-    Write,
-    Admin,
+    /// The requests a second that each node takes [default: 100 with narrow rules, else no limit]
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
+    rate: Option<u32>,
+    #[command(flatten)]
+    rules: RuleArgs,
+    #[command(flatten)]
+    signer: SignerArgs,
 }
 
 impl Run for Args {
     async fn run(self, options: &Options, output: &mut Output) -> Result<bool> {
         match self.action {
-            Action::Create(create) => {
-                let token = create.issue(options).await?;
-                eprintln!("Token {} expires {}.", token.id, relative_time(token.expires_at_ms));
-                output.show(&token, &token.secret)?;
-            }
+            Action::Create(args) => create(*args, options, output)?,
+            Action::Show => show(std::io::read_to_string(std::io::stdin())?.trim(), output)?,
             Action::Revoke { id } => {
                 let (client, request) = (options.connect().await?, RevokeTokenRequest { id });
                 let revoke = async { Ok(client.cluster(None).await?.revoke_token(request).await?) };
@@ -72,26 +62,35 @@ impl Run for Args {
     }
 }
 
-impl Create {
-    async fn issue(self, options: &Options) -> Result<api::Token> {
-        let access = match self.access {
-            Access::Read => api::Access::Read,
-            Access::Write => api::Access::Write,
-            Access::Admin => api::Access::Admin,
-        };
-        let request = CreateTokenRequest {
-            subject: self.subject,
-            access: access.into(),
-            keyspaces: self.keyspaces,
-            // To the cluster, zero would mean its default.
-            ttl_ms: self.ttl.as_millis().max(1).try_into()?,
-        };
-        if let Some(folder) = self.secrets {
-            return Ok(TokenKey::new(Secrets::new(folder).token_key()?).issue(request)?);
-        }
-        let client = options.connect().await?;
-        Ok(client
-            .in_time(async { Ok(client.cluster(None).await?.create_token(request).await?) })
-            .await?)
+fn create(args: Create, options: &Options, output: &mut Output) -> Result<()> {
+    let (rules, rate) = (args.rules.into_rules(), args.rate.unwrap_or(0));
+    let expires_at = SystemTime::now().checked_add(args.ttl).context("--ttl is too long")?;
+    let grant = Grant { rules, rate, ..Grant::default() };
+    let token = args.signer.read(options)?.sign(&args.subject, &grant, expires_at)?;
+    eprintln!("Token {} expires {}.", token.id, relative_time(token.expires_at_ms));
+    match output.is_json {
+        true => output.line(
+            json!({ "id": token.id, "secret": token.secret, "expires_at_ms": token.expires_at_ms }),
+        ),
+        false => output.line(token.secret),
     }
+}
+
+fn show(token: &str, output: &mut Output) -> Result<()> {
+    let (key, claims) = (edgeward_token::key_id(token)?, Claims::read_unverified(token)?);
+    let (id, subject, grant) = (claims.id(), claims.subject(), claims.grant());
+    if output.is_json {
+        return output.line(json!({
+            "id": id,
+            "subject": subject,
+            "key": key,
+            "expires_at_ms": claims.expires_at_ms(),
+            "grant": json::to_json(grant),
+        }));
+    }
+    let (key, expiry) = (printable(key.as_bytes()), relative_time(claims.expires_at_ms()));
+    let mut text = format!("id\t{id}\nsubject\t{subject}\nkey\t{key}\nexpires\t{expiry}\n");
+    text.extend((grant.rate > 0).then(|| format!("rate\t{}\n", grant.rate)));
+    text.extend(grant.rules.iter().map(|rule| format!("rule\t{}\n", describe(rule))));
+    output.table(&text)
 }

@@ -22,6 +22,7 @@ impl TestCluster {
         let mut command = Command::new(BINARY);
         command.args(words.split_whitespace()).env("EDGEWARD_ADDRESS", addresses.join(","));
         command.env("EDGEWARD_CA", self.ca_path()).env("EDGEWARD_TOKEN", self.token().unwrap());
+        command.env("EDGEWARD_SIGNING_KEY", self.secrets().signing_key_path());
         command.arg("--json").arg(format!("--timeout={}s", PATIENCE.as_secs()));
         command.current_dir(self.folder());
         command

@@ -78,7 +78,7 @@ pub(super) async fn reliance(
     request: &api::GetRelianceRequest,
 ) -> Result<api::Reliance, Error> {
     // It is asked every second while a drain is watched, and changes nothing, so it is not logged.
-    caller.grant.allows(api::Access::Admin, None)?;
+    caller.check_keyspace(api::Access::Admin, None)?;
     let nodes = nodes(&request.nodes)?;
     let catalog = change_catalog(&caller.handle, timeout, |_| Ok(())).await?;
     let subject = if request.past_disks {

@@ -1,9 +1,10 @@
-//! The cluster service: the topology, keyspaces, tokens and this node's status.
+//! The cluster service: the topology, keyspaces, signing keys, revocations and this node's status.
 
 mod catalog;
 mod membership;
 mod recovery;
 mod reliance;
+mod signing_keys;
 mod status;
 
 use std::sync::Arc;
@@ -20,16 +21,17 @@ use self::status::status;
 use super::answers::number;
 use super::caller::Caller;
 use super::data::timeout;
+use super::keyring::Keyring;
 use super::other_nodes::OtherNodes;
 use super::requests::check_keyspace_name;
-use super::token::{self, Grant, TokenKey};
+use super::token;
 
 const MAX_KEYSPACES: usize = 1000;
 /// Shorter than a client's retries would make their outcomes unknown. Longer would fill memory.
 const RESULT_TTLS_MS: std::ops::RangeInclusive<u64> = 1000..=24 * 60 * 60 * 1000;
 
 pub(super) struct Service {
-    pub(super) key: TokenKey,
+    pub(super) keys: Arc<Keyring>,
     pub(super) others: Arc<OtherNodes>,
 }
 
@@ -61,7 +63,7 @@ impl Cluster for Service {
         let caller = Caller::of(&request);
         let catalog = caller.handle.catalog();
         let all = catalog.keyspaces.iter().map(|(name, keyspace)| describe(name, keyspace));
-        let readable = all.filter(|it| caller.grant.allows(Access::Read, Some(&it.name)).is_ok());
+        let readable = all.filter(|it| caller.check_keyspace(Access::Read, Some(&it.name)).is_ok());
         Ok(Response::new(api::ListKeyspacesResponse { keyspaces: readable.collect() }))
     }
 
@@ -74,20 +76,26 @@ impl Cluster for Service {
         Ok(Response::new(describe(name, &keyspace)))
     }
 
-    async fn create_token(&self, request: Request<api::CreateTokenRequest>) -> Answer<api::Token> {
-        let caller = Caller::of(&request);
-        caller.admin(None, "create token")?;
-        // Until it serves, this node's disk may be one that never heard of the caller's revocation.
-        if !caller.handle.is_ready() {
-            return Err(
-                Error::new(Reason::NotServing, "this node is not ready: try another").into()
-            );
-        }
-        caller.check_token(&caller.handle.catalog())?;
-        let grant = Grant::new(request.into_inner(), caller.handle.unix_ms())?;
-        let grant = grant.issued_by(&caller.grant);
-        tracing::info!(token = grant.id(), ?grant, "issued a token");
-        Ok(Response::new(self.key.sign(&grant)))
+    async fn list_signing_keys(
+        &self,
+        request: Request<api::ListSigningKeysRequest>,
+    ) -> Answer<api::ListSigningKeysResponse> {
+        let keys = signing_keys::list(&Caller::of(&request), &self.keys, timeout(&request)).await?;
+        Ok(Response::new(api::ListSigningKeysResponse { keys }))
+    }
+
+    async fn add_signing_key(&self, request: Request<api::SigningKey>) -> Answer<api::SigningKey> {
+        let (caller, timeout) = (Caller::of(&request), timeout(&request));
+        Ok(Response::new(signing_keys::add(&caller, &self.keys, timeout, request.get_ref()).await?))
+    }
+
+    async fn retire_signing_key(
+        &self,
+        request: Request<api::RetireSigningKeyRequest>,
+    ) -> Answer<api::SigningKey> {
+        let (caller, timeout) = (Caller::of(&request), timeout(&request));
+        let retire = signing_keys::retire(&caller, &self.keys, timeout, request.get_ref());
+        Ok(Response::new(retire.await?))
     }
 
     async fn revoke_token(

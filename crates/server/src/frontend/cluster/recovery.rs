@@ -209,7 +209,7 @@ impl Recovery {
     /// A backup takes a step for every partition, so only the steps that begin something, or that
     /// change something, have an `action` for the log. Refusals are always logged.
     async fn admit(&self, keyspace: &str, action: Option<&str>) -> Result<(), Error> {
-        if action.is_some() || self.caller.grant.allows(Access::Admin, Some(keyspace)).is_err() {
+        if action.is_some() || self.caller.check_keyspace(Access::Admin, Some(keyspace)).is_err() {
             let action = action.unwrap_or("read partitions");
             self.caller.admin(Some(keyspace), &format!("{action} in keyspace {keyspace:.64}"))?;
         }

@@ -58,7 +58,7 @@ impl Console for Service {
             Scope::Cluster => self.cluster.get(self.gather_cluster()).await,
         };
         let caller = Caller::of(&request);
-        let may_read = |keyspace: &str| caller.grant.allows(Access::Read, Some(keyspace)).is_ok();
+        let may_read = |keyspace: &str| caller.check_keyspace(Access::Read, Some(keyspace)).is_ok();
         overview.moves.retain(|it| may_read(&it.keyspace));
         overview.busiest.retain(|it| may_read(&it.keyspace));
         Ok(Response::new(overview))

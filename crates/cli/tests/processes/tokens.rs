@@ -1,0 +1,125 @@
+//! Signing keys and player tokens, where they depend on real nodes: TLS, disks and placement.
+
+use std::fs;
+
+use edgeward_client::{Client, Reason};
+use edgeward_topology::NodeId;
+
+use crate::clients::{check, run, shell};
+use crate::support::{PATIENCE, TestCluster, grid, until};
+
+async fn player(cluster: &TestCluster, site: &str, rules: &str) -> Client {
+    let create = format!("edgeward token create player --keyspace local --rate 10000 {rules}");
+    let token = String::from_utf8(shell(cluster, &create).stdout).unwrap();
+    let builder = Client::builder(cluster.topology().nodes().map(|node| &node.client_address));
+    let builder = builder.ca_pem(fs::read(cluster.ca_path()).unwrap()).timeout(PATIENCE);
+    builder.token(token).site(site).connect().await.unwrap()
+}
+
+#[test]
+fn nodes_need_no_signing_key_and_a_lost_disk_does_not_revive_a_retired_one() {
+    let cluster = TestCluster::create(grid(1), &[]);
+    let old_token = cluster.token().unwrap();
+    fs::rename(cluster.secrets().signing_key_path(), cluster.folder().join("old.key")).unwrap();
+    cluster.start_and_wait();
+    let script = r#"
+        cd "$OUT"
+        edgeward put local/a k v
+        edgeward signing-key generate new.key
+        edgeward signing-key add new.pub --access admin --signing-key old.key
+        edgeward token create admin --access admin --signing-key new.key > new.token
+        export EDGEWARD_TOKEN=$(cat new.token)
+        old=$(edgeward token create a --access read --signing-key old.key | edgeward token show | awk '$1 == "key" { print $2 }')
+        until edgeward signing-key retire "$old"; do sleep 0.1; done
+        edgeward signing-key list"#;
+    assert!(run(&cluster, 0, script).contains("(this node's signing.pub): retired"));
+    let new_token = fs::read_to_string(cluster.folder().join("new.token")).unwrap();
+    let node = NodeId(2);
+    let address = &cluster.topology().node(node).unwrap().client_address;
+    let get = |authorization: &str, path: &str| {
+        let curl =
+            format!(r#"curl -s --cacert "$EDGEWARD_CA" -H 'authorization: {authorization}'"#);
+        String::from_utf8(shell(&cluster, &format!("{curl} https://{address}{path}")).stdout)
+            .unwrap()
+    };
+    let read = |token: &str| get(&format!("Bearer {}", token.trim()), "/v1/kv/local/a/k");
+    until("the retirement to spread", || read(&old_token).contains("token_revoked"));
+
+    cluster.kill(node).unwrap();
+    fs::remove_dir_all(cluster.data_folder(node)).unwrap();
+    cluster.start(node).unwrap();
+    until("the node to serve", || {
+        let (old, new) = (read(&old_token), read(&new_token));
+        assert!(!old.contains("item") && !new.contains("bad_token"), "{old}\n{new}");
+        new.contains("item")
+    });
+    assert!(read(&old_token).contains("token_revoked"));
+
+    // The node gathers this from the others with its certificate, which curl does not have.
+    let overview = || get(&format!("Bearer {}", new_token.trim()), "/v1/get-overview");
+    until("an overview of all nodes", || {
+        let overview: serde_json::Value = serde_json::from_str(&overview()).unwrap();
+        overview["nodes"]["id"].as_array().unwrap().len() == 3
+    });
+    assert!(get("Node", "/v1/get-overview").contains("bad_token"));
+    check(
+        &cluster,
+        &[
+            (r#"signing-key add "$OUT/new.key" --access read"#, 1, "give a PEM `PUBLIC KEY`"),
+            (r#"signing-key generate "$OUT/new.key""#, 1, "exists already"),
+        ],
+    );
+}
+
+#[test]
+fn a_node_certificate_opens_only_the_overview_and_the_status() {
+    let cluster = TestCluster::running(1, &[]);
+    let address = &cluster.topology().node(NodeId(0)).unwrap().client_address;
+    let get = |secrets: &str, path: &str| {
+        let request = format!(r"GET {path} HTTP/1.0\r\nauthorization: Node\r\n\r\n");
+        let (alpn, key) = (edgeward_node::WIRE_VERSION, format!(r#""$OUT"/{secrets}/n1"#));
+        let options = format!("-quiet -alpn edgeward-peer/{alpn} -cert {key}.pem -key {key}.key");
+        let script = format!("printf '{request}' | openssl s_client {options} -connect {address}");
+        String::from_utf8(shell(&cluster, &script).stdout).unwrap()
+    };
+    assert!(get("secrets", "/v1/get-status").contains("serving"));
+    assert!(get("secrets", "/v1/kv/local/a/k").contains("forbidden"));
+    run(
+        &cluster,
+        0,
+        r#"edgeward certs init --topology "$OUT/topology.toml" --secrets "$OUT/other""#,
+    );
+    assert_eq!(get("other", "/v1/get-status"), "");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn only_a_partitions_owner_creates_and_attracts_it() {
+    let cluster = TestCluster::running(2, &[]);
+    let game = cluster.client().await;
+    let visitor = player(&cluster, "z1-s0", "--access edit --partition-prefix player/").await;
+    let refused = visitor.partition("local", "player/ada").put("k", "v").await.unwrap_err();
+    assert_eq!(refused.reason(), Reason::NoSuchPartition, "{refused}");
+    let put = "curl -s --cacert \"$EDGEWARD_CA\" -X PUT -H \"authorization: Bearer $(edgeward token \
+               create p --access edit)\" https://${EDGEWARD_ADDRESS%%,*}/v1/kv/local/player%2Fada/k";
+    assert!(run(&cluster, 0, put).contains("cannot create it"));
+    let ada = game.partition("local", "player/ada");
+    assert_eq!(ada.locate().await.unwrap_err().reason(), Reason::NoSuchPartition);
+
+    let at_home = player(&cluster, "z0-s1", "--access edit --partition player/ada").await;
+    at_home.partition("local", "player/ada").put("k", "v").await.unwrap();
+    let visited = visitor.partition("local", "player/ada");
+    assert_eq!(visited.locate().await.unwrap_err().reason(), Reason::Forbidden);
+    for _ in 0..30 {
+        visited.put("note", "hello").await.unwrap();
+        visited.get("note").await.unwrap();
+    }
+    assert_eq!(ada.locate().await.unwrap().zone, "z0");
+
+    let abroad = player(&cluster, "z1-s0", "--access edit --partition player/ada").await;
+    let (own, deadline) =
+        (abroad.partition("local", "player/ada"), std::time::Instant::now() + PATIENCE);
+    while own.locate().await.unwrap().zone != "z1" {
+        assert!(std::time::Instant::now() < deadline, "it did not follow its owner");
+        own.put("k", "v").await.unwrap();
+    }
+}

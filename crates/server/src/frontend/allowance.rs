@@ -1,0 +1,189 @@
+//! What one player may use of this node.
+//!
+//! An allowance belongs to a signing key and a subject. A player therefore gains nothing by opening
+//! more connections or by logging in again. Nodes do not share allowances.
+
+use std::collections::HashMap;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Mutex};
+
+use edgeward_api::{Error, Reason};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+/// A player who has been idle may spend this much of its rate at once.
+const BURST_US: u64 = 2_000_000;
+/// So many bytes cost as much as a request.
+const UNIT_BYTES: usize = 1024;
+/// Refusing is work too. Beyond this multiple of the rate, the node stops reading.
+const INTAKE_FACTOR: u64 = 10;
+const MIN_SWEEP: usize = 1024;
+
+/// What a player can hold open.
+#[derive(Clone, Copy)]
+pub(super) enum Resource {
+    Connection,
+    /// Any gRPC or HTTP request, a watch or a batched stream included.
+    Request,
+    /// Fewer, since each may hold a message of the largest size that has not arrived whole.
+    Stream,
+}
+
+impl Resource {
+    const ALL: [Self; 3] = [Self::Connection, Self::Request, Self::Stream];
+
+    fn limit(self) -> (usize, &'static str) {
+        match self {
+            Self::Connection => (16, "connections"),
+            Self::Request => (64, "requests"),
+            Self::Stream => (8, "batched streams"),
+        }
+    }
+}
+
+/// The allowances that are in use or in debt.
+#[derive(Default)]
+pub(super) struct Allowances(Mutex<Table>);
+
+#[derive(Default)]
+struct Table {
+    accounts: HashMap<(String, String), Arc<Account>>,
+    /// Idle accounts are dropped when the table reaches this size, which is then set anew.
+    sweep_at: usize,
+}
+
+struct Account {
+    served: Bucket,
+    intake: Bucket,
+    open: [Arc<Semaphore>; 3],
+}
+
+/// A subject's account, spent at the rate of one of its tokens.
+#[derive(Clone)]
+pub(super) struct Allowance {
+    account: Arc<Account>,
+    rate: u64,
+}
+
+/// One use of a [`Resource`]. It keeps the account alive.
+pub(super) struct Held {
+    _permit: OwnedSemaphorePermit,
+    _account: Arc<Account>,
+}
+
+/// A token bucket, kept as the time by which all that was spent is paid for (GCRA). It can go into
+/// debt, so a request that costs more than the burst still passes, and delays the next.
+#[derive(Default)]
+struct Bucket(AtomicU64);
+
+impl Allowances {
+    pub(super) fn get(&self, key_id: &str, subject: &str, rate: u32, now_us: u64) -> Allowance {
+        assert!(rate > 0, "a rate of zero means that the token has no allowance");
+        let mut table = self.0.lock().expect("no holder panics");
+        if table.accounts.len() >= table.sweep_at {
+            table.accounts.retain(|_, it| {
+                Arc::strong_count(it) > 1 || it.served.owes(now_us) || it.intake.owes(now_us)
+            });
+            table.sweep_at = MIN_SWEEP.max(2 * table.accounts.len());
+        }
+        let account = table.accounts.entry((key_id.into(), subject.into())).or_insert_with(|| {
+            let open = Resource::ALL.map(|it| Arc::new(Semaphore::new(it.limit().0)));
+            Arc::new(Account { served: Bucket::default(), intake: Bucket::default(), open })
+        });
+        Allowance { account: account.clone(), rate: rate.into() }
+    }
+}
+
+impl Allowance {
+    /// Charges for a request of this size, or refuses it at no charge.
+    pub(super) fn take(&self, bytes: usize, now_us: u64) -> Result<(), Error> {
+        if self.account.served.wait_us(now_us) > 0 {
+            return Err(self.refusal());
+        }
+        self.charge_bytes(UNIT_BYTES + bytes, now_us);
+        Ok(())
+    }
+
+    /// Charges for a reply, whose size is known only once the work is done.
+    pub(super) fn charge_bytes(&self, bytes: usize, now_us: u64) {
+        self.account.served.charge(bytes / UNIT_BYTES * UNIT_BYTES, self.rate, now_us);
+    }
+
+    /// Charges for input, whether or not it is then served.
+    pub(super) fn charge_intake(&self, messages: usize, bytes: usize, now_us: u64) {
+        self.account.intake.charge(
+            messages * UNIT_BYTES + bytes,
+            INTAKE_FACTOR * self.rate,
+            now_us,
+        );
+    }
+
+    /// How long the node should wait before it reads more of this player's input.
+    pub(super) fn intake_wait_us(&self, now_us: u64) -> u64 {
+        self.account.intake.wait_us(now_us)
+    }
+
+    pub(super) fn hold(&self, resource: Resource) -> Result<Held, Error> {
+        let permit = self.account.open[resource as usize].clone().try_acquire_owned();
+        permit.map(|_permit| Held { _permit, _account: self.account.clone() }).map_err(|_| {
+            let (most, what) = resource.limit();
+            let message = format!("a player may have {most} {what} open at one node: close some");
+            Error::new(Reason::Overloaded, message)
+        })
+    }
+
+    pub(super) fn refusal(&self) -> Error {
+        let message =
+            format!("the token is over its rate of {} requests or KiB a second", self.rate);
+        Error::new(Reason::Overloaded, message)
+    }
+}
+
+impl Bucket {
+    fn charge(&self, bytes: usize, units_per_s: u64, now_us: u64) {
+        let cost_us = bytes as u64 * 1_000_000 / (UNIT_BYTES as u64 * units_per_s);
+        self.0.fetch_max(now_us, Relaxed);
+        self.0.fetch_add(cost_us, Relaxed);
+    }
+
+    fn wait_us(&self, now_us: u64) -> u64 {
+        (self.0.load(Relaxed) + 1).saturating_sub(now_us + BURST_US)
+    }
+
+    fn owes(&self, now_us: u64) -> bool {
+        self.0.load(Relaxed) > now_us
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SECOND: u64 = 1_000_000;
+
+    fn drain(allowance: &Allowance, now_us: u64) -> usize {
+        (0..).take_while(|_| allowance.take(100, now_us).is_ok()).count()
+    }
+
+    #[test]
+    fn a_subject_gets_its_burst_and_then_its_rate() {
+        let all = Allowances::default();
+        let ada = all.get("login", "ada", 50, 0);
+        assert_eq!([0, 0, SECOND, 100 * SECOND].map(|now| drain(&ada, now)), [100, 0, 50, 100]);
+        assert_eq!(drain(&all.get("login", "ada", 50, 0), 100 * SECOND), 0);
+        assert_eq!(drain(&all.get("login", "bob", 50, 0), 100 * SECOND), 100);
+        assert_eq!(drain(&all.get("other", "ada", 50, 0), 100 * SECOND), 100);
+    }
+
+    #[test]
+    fn a_debt_survives_a_sweep_and_an_idle_account_does_not() {
+        let all = Allowances::default();
+        all.get("login", "ada", 1, 0).take(1000 * UNIT_BYTES, 0).unwrap();
+        for player in 0..10 * MIN_SWEEP {
+            all.get("login", &player.to_string(), 1, SECOND);
+        }
+        assert!(all.0.lock().unwrap().accounts.len() <= MIN_SWEEP);
+        let ada = all.get("login", "ada", 1, 0);
+        assert_eq!([999, 1000].map(|seconds| drain(&ada, seconds * SECOND)), [0, 1]);
+    }
+}

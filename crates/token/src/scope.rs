@@ -1,0 +1,264 @@
+//! Which requests a list of rules allows.
+
+use edgeward_api::action::Kind;
+use edgeward_api::call::Request;
+use edgeward_api::{Access, Error, Reason, Rule};
+
+/// Stands for every keyspace in a rule, those that are created later included.
+pub const ALL_KEYSPACES: &str = "*";
+
+/// The keys in which SDKs keep transfers. Servers act on these records, so a forged one would move
+/// an item with a server's authority.
+const TRANSFER_PREFIX: &[u8] = b"~transfer/";
+/// These bound the work of checking one key.
+const MAX_RULES: usize = 32;
+const MAX_NAMES: usize = 256;
+
+/// Rules that are well formed. They are what a token allows, or the most that a key may grant.
+#[derive(Debug)]
+pub struct Scope {
+    rules: Vec<Rule>,
+}
+
+/// How a player token stands to one partition. Keys are not all that a request touches: it also
+/// uses the partition's request IDs, its budget for results, and a vote on where it is led.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Role {
+    /// It has write access, so it could delete the partition, and no further limit would matter.
+    Trusted,
+    /// It has edit access by the partition's exact name. Its requests may create and attract it.
+    Owner,
+    /// It only reads, or reaches the partition by a prefix. It neither creates nor attracts it.
+    Visitor,
+}
+
+/// A rule for every partition and key of some keyspaces.
+pub fn whole_keyspaces(access: Access, keyspaces: &[&str]) -> Rule {
+    Rule {
+        access: access.into(),
+        keyspaces: keyspaces.iter().map(|name| (*name).to_owned()).collect(),
+        partitions: Vec::new(),
+        partition_prefixes: vec![String::new()],
+        key_prefixes: vec![String::new()],
+    }
+}
+
+impl Scope {
+    /// Refuses a rule whose access reaches further than its lists suggest.
+    pub fn new(rules: Vec<Rule>) -> Result<Self, Error> {
+        let malformed = |message: &str| Err(Error::new(Reason::Malformed, message));
+        let lists = rules.iter().flat_map(|rule| {
+            [&rule.keyspaces, &rule.partitions, &rule.partition_prefixes, &rule.key_prefixes]
+        });
+        if rules.len() > MAX_RULES || lists.map(Vec::len).sum::<usize>() > MAX_NAMES {
+            return malformed(&format!("there may be {MAX_RULES} rules, with {MAX_NAMES} names"));
+        }
+        for rule in &rules {
+            match Access::try_from(rule.access) {
+                Err(_) => return malformed("access is read, edit, write or admin"),
+                Ok(Access::Write | Access::Admin) if !covers(&rule.key_prefixes, b"") => {
+                    return malformed(
+                        "write access can delete a partition, so its rule must cover all keys \
+                         with the prefix \"\": use edit access for some keys",
+                    );
+                }
+                Ok(Access::Admin) if !covers(&rule.partition_prefixes, b"") => {
+                    return malformed(
+                        "an admin rule must cover all partitions with the prefix \"\"",
+                    );
+                }
+                Ok(_) => {}
+            }
+        }
+        Ok(Self { rules })
+    }
+
+    /// Whether there is no rule, or one has edit access or covers less than whole keyspaces.
+    pub fn is_narrow(&self) -> bool {
+        self.rules.is_empty()
+            || self.rules.iter().any(|rule| {
+                rule.access() == Access::Edit
+                    || !covers(&rule.partition_prefixes, b"")
+                    || !covers(&rule.key_prefixes, b"")
+            })
+    }
+
+    /// The index of the first rule that lies within none of the `ceiling`'s.
+    pub fn first_beyond(&self, ceiling: &Self) -> Option<usize> {
+        self.rules.iter().position(|rule| !ceiling.rules.iter().any(|it| is_within(rule, it)))
+    }
+
+    /// Checks that some rule has `access` in one keyspace, or in all. For a scope that is not
+    /// narrow, that is the whole check.
+    pub fn check_keyspace(&self, access: Access, keyspace: Option<&str>) -> Result<(), Error> {
+        let wanted = keyspace.unwrap_or(ALL_KEYSPACES);
+        if self.rules.iter().any(|rule| rule.access() >= access && has_keyspace(rule, wanted)) {
+            return Ok(());
+        }
+        let place = keyspace.map_or("all keyspaces".into(), |name| format!("keyspace {name:.64}"));
+        Err(needs(access, &place))
+    }
+
+    /// Checks a player token's request: its partition, and every key that it names.
+    pub fn check_request(&self, request: &Request) -> Result<Role, Error> {
+        let ((keyspace, partition), access) = (request.address(), request.access());
+        let rules = self.rules.iter().filter(|rule| has_keyspace(rule, keyspace));
+        let rules: Vec<_> = rules.filter(|rule| has_partition(rule, partition)).collect();
+        let is_named = |rule: &Rule| rule.partitions.iter().any(|it| it.as_bytes() == partition);
+        let any_with = |access, test: &dyn Fn(&Rule) -> bool| {
+            rules.iter().any(|rule| rule.access() >= access && test(rule))
+        };
+        let require = |access, what: &str, test: &dyn Fn(&Rule) -> bool| {
+            let place = || format!("{what} {keyspace:.64}/{}", excerpt(partition));
+            any_with(access, test).then_some(()).ok_or_else(|| needs(access, &place()))
+        };
+        let key = |access, key: &[u8]| match any_with(access, &|it| has_key(it, access, key)) {
+            true => Ok(()),
+            false => Err(needs(access, &format!("keys that begin with \"{}\"", excerpt(key)))),
+        };
+        require(access, "partition", &|_| true)?;
+        if any_with(Access::Write, &|_| true) {
+            return Ok(Role::Trusted);
+        }
+        match request {
+            Request::Get(get) => key(Access::Read, &get.key)?,
+            // A range is refused rather than trimmed, since a trimmed answer would look complete.
+            Request::Scan(scan) => key(Access::Read, &scan.prefix)?,
+            Request::Watch(watch) => key(Access::Read, &watch.prefix)?,
+            Request::Put(put) => key(Access::Edit, &put.key)?,
+            Request::Delete(delete) => key(Access::Edit, &delete.key)?,
+            Request::Transact(transact) => {
+                // A condition's outcome tells what the key holds.
+                transact.conditions.iter().try_for_each(|it| key(Access::Read, &it.key))?;
+                for kind in transact.actions.iter().filter_map(|action| action.kind.as_ref()) {
+                    match kind {
+                        Kind::Put(put) => key(Access::Edit, &put.key)?,
+                        Kind::Delete(delete) => key(Access::Edit, &delete.key)?,
+                        Kind::Add(add) => key(Access::Edit, &add.key)?,
+                        // What it returns is remembered, from a budget that all writers share.
+                        Kind::Get(_) => {
+                            let message = "a `get` in a transaction needs write access: read the key \
+                                           first, and make the write conditional on its version";
+                            return Err(Error::new(Reason::Forbidden, message));
+                        }
+                    }
+                }
+            }
+            Request::Outcome(_) => require(Access::Edit, "partition", &|_| true)?,
+            // A partition's moves are the travels of its player.
+            Request::Locate(_) => require(Access::Read, "the exact name", &is_named)?,
+            Request::CreatePartition(_)
+            | Request::DeletePartition(_)
+            | Request::ExpirePartition(_)
+            | Request::Move(_)
+            | Request::Pin(_) => {
+                unreachable!("these need write access, which was dealt with above")
+            }
+        }
+        Ok(if any_with(Access::Edit, &is_named) { Role::Owner } else { Role::Visitor })
+    }
+}
+
+fn covers(prefixes: &[String], name: &[u8]) -> bool {
+    prefixes.iter().any(|prefix| name.starts_with(prefix.as_bytes()))
+}
+
+fn has_keyspace(rule: &Rule, keyspace: &str) -> bool {
+    rule.keyspaces.iter().any(|name| name == ALL_KEYSPACES || name == keyspace)
+}
+
+fn has_partition(rule: &Rule, partition: &[u8]) -> bool {
+    rule.partitions.iter().any(|name| name.as_bytes() == partition)
+        || covers(&rule.partition_prefixes, partition)
+}
+
+/// An edit rule can change transfer records only through a prefix that itself names them.
+fn has_key(rule: &Rule, access: Access, key: &[u8]) -> bool {
+    let is_reserved =
+        access == Access::Edit && rule.access() == Access::Edit && key.starts_with(TRANSFER_PREFIX);
+    let mut prefixes = rule.key_prefixes.iter().map(String::as_bytes);
+    prefixes.any(|it| key.starts_with(it) && (!is_reserved || it.starts_with(TRANSFER_PREFIX)))
+}
+
+fn is_within(rule: &Rule, ceiling: &Rule) -> bool {
+    rule.access() <= ceiling.access()
+        && rule.keyspaces.iter().all(|name| has_keyspace(ceiling, name))
+        && rule.partitions.iter().all(|name| has_partition(ceiling, name.as_bytes()))
+        && rule
+            .partition_prefixes
+            .iter()
+            .all(|it| covers(&ceiling.partition_prefixes, it.as_bytes()))
+        && rule.key_prefixes.iter().all(|it| has_key(ceiling, rule.access(), it.as_bytes()))
+}
+
+fn excerpt(name: &[u8]) -> String {
+    name[..name.len().min(64)].escape_ascii().to_string()
+}
+
+fn needs(access: Access, place: &str) -> Error {
+    let access = format!("{access:?}").to_lowercase();
+    Error::new(Reason::Forbidden, format!("this needs a token with {access} access to {place}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use edgeward_api::{DeletePartitionRequest, GetRequest, PutRequest};
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+    use proptest::sample::select;
+
+    use super::*;
+
+    const NAMES: &[&str] = &["", "a", "ab", "b", "*", "~", "~transfer/", "~transfer/in/1"];
+
+    fn scope() -> impl Strategy<Value = Scope> {
+        let list = |names| vec(select(names).prop_map(String::from), 0..3);
+        let parts = (0..3, list(&["*", "a", "b"][..]), list(NAMES), list(NAMES), list(NAMES));
+        let rule = parts.prop_map(
+            |(access, keyspaces, partitions, partition_prefixes, mut key_prefixes)| {
+                if access == Access::Write as i32 {
+                    key_prefixes.push(String::new());
+                }
+                Rule { access, keyspaces, partitions, partition_prefixes, key_prefixes }
+            },
+        );
+        vec(rule, 1..3).prop_map(|rules| Scope::new(rules).unwrap())
+    }
+
+    fn requests() -> Vec<Request> {
+        let mut all = Vec::new();
+        for keyspace in ["a", "c"] {
+            for (name, key) in NAMES.iter().flat_map(|it| NAMES.iter().map(move |key| (*it, *key)))
+            {
+                let (keyspace, partition, key) = (keyspace.to_owned(), name.into(), key.into());
+                let get = GetRequest { keyspace, partition, key };
+                let GetRequest { keyspace, partition, key } = get.clone();
+                let put = PutRequest { keyspace, partition, key, ..Default::default() };
+                let GetRequest { keyspace, partition, .. } = get.clone();
+                let delete = DeletePartitionRequest { keyspace, partition, ..Default::default() };
+                all.extend([
+                    Request::Get(get),
+                    Request::Put(put),
+                    Request::DeletePartition(delete),
+                ]);
+            }
+        }
+        all
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig::with_cases(20_000))]
+
+        #[test]
+        fn a_token_within_its_keys_rules_can_do_nothing_that_they_cannot(
+            token in scope(), ceiling in scope(),
+        ) {
+            prop_assert_eq!(token.first_beyond(&token), None);
+            if token.first_beyond(&ceiling).is_none() {
+                for request in requests().iter().filter(|it| token.check_request(it).is_ok()) {
+                    prop_assert!(ceiling.check_request(request).is_ok(), "{request:?}");
+                }
+            }
+        }
+    }
+}
