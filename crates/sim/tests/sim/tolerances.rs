@@ -109,10 +109,18 @@ fn the_directory_grows_through_faults() -> Result<(), Violation> {
         cluster.settle()?;
 
         cluster.start_load();
-        cluster.inflict_for(Harm::PowerCut.on(cluster.zone(ZoneId(seed as u16 % 6))), 4000);
+        let dark = cluster.zone(ZoneId(seed as u16 % 6));
+        cluster.inflict_for(Harm::PowerCut.on(dark), 4000);
         cluster.wait(1500)?;
         cluster.lay(Ambush { step, blow: Blow::Strike(end, harm, 2000) });
         cluster.add_keyspace(grown)?;
+        if step == Step::Handoff {
+            // The directory grows by handoffs to its own leaders, which send no such message, and
+            // the load may happen to move nothing that is reachable.
+            let leader = cluster.leader(1);
+            let target = (cluster.all() - dark).iter().find(|node| Some(*node) != leader);
+            cluster.start_move(1, target.expect("most nodes are up"));
+        }
         cluster.wait(5000)?;
         assert!(!cluster.is_ambush_waiting(), "{step:?} was never taken");
         cluster.stop_load();
