@@ -9,6 +9,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use edgeward_paxos::{Configuration, Intents, Member, PartitionId, Reach, Replica, is_majority};
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 
 use crate::Instant;
@@ -30,14 +32,21 @@ pub(crate) struct Copied {
     /// What peers have said of the partitions that seemed to need this disk. Its own records are as
     /// old as it is, and a node that does not vote hears of no change unless it asks.
     newer: BTreeMap<PartitionId, Intents>,
+    rng: SmallRng,
 }
 
 impl Copied {
-    pub(crate) fn new(stopped_cleanly: bool, cx: &Context) -> Self {
+    pub(crate) fn new(stopped_cleanly: bool, seed: u64, cx: &Context) -> Self {
         let doubt = (!stopped_cleanly).then(|| "its node had not stopped cleanly".to_owned());
         // Until then an operator can adopt it. Leaders do not wait, and give its places away.
         let review_at = cx.now() + cx.settings.repair_after;
-        Self { known: cx.witnessed.boots(), doubt, review_at, newer: BTreeMap::new() }
+        Self {
+            known: cx.witnessed.boots(),
+            doubt,
+            review_at,
+            newer: BTreeMap::new(),
+            rng: SmallRng::seed_from_u64(seed),
+        }
     }
 
     pub(crate) fn doubt(&self) -> Option<String> {
@@ -77,6 +86,7 @@ impl Copied {
             return;
         }
         self.review_at = cx.now() + REVIEW_EVERY;
+        let mut rng = self.rng.clone();
         let all = partitions.iter().map(|it| (it.replica().id(), self.intents_of(it.replica())));
         let needs_me = |(_, intents): &(_, &Intents)| intents.live().any(|it| needs_me(it, cx));
         let needing: Vec<_> = all.filter(needs_me).collect();
@@ -85,12 +95,13 @@ impl Copied {
         {
             return cx.distrust(format!("{doubt}. The others do not need it"));
         }
-        for (id, intents) in needing.choose_multiple(&mut cx.rng, QUESTIONS_PER_REVIEW) {
+        for (id, intents) in needing.choose_multiple(&mut rng, QUESTIONS_PER_REVIEW) {
             let members = intents.live().flat_map(Configuration::members);
             for node in BTreeSet::from_iter(members.map(|member| member.node)) {
                 cx.send(node, PeerMessage::IntentsWanted(*id));
             }
         }
+        self.rng = rng;
     }
 
     fn intents_of<'a>(&'a self, own: &'a Replica) -> &'a Intents {

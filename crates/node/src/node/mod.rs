@@ -72,11 +72,12 @@ impl Node {
         }
         // Even an empty log is checked: a rollback can reach back to the day the disk was made.
         let witnesses = witnesses(&partitions, &cx);
+        let run_id: u32 = cx.rng.random();
         let found = cx.wal.position();
-        let copied = (!files_are_original).then(|| Copied::new(stopped_cleanly, &cx));
+        let copied =
+            (!files_are_original).then(|| Copied::new(stopped_cleanly, run_id.into(), &cx));
         let boot_check = BootCheck::new(found, copied, witnesses, now.instant);
         let founding = Founding::from_disk(&cx.catalog, partitions.iter().map(Partition::replica));
-        let run_id = cx.rng.random();
         let (router, upkeep) = (Router::new(run_id), Upkeep::new(now.instant));
         let (backlog, waiting) = (Backlog::default(), Waiting::default());
         let own = cx.peers.record_own_incarnation(now);

@@ -35,12 +35,15 @@ impl Node {
         if header.catalog_version > self.cx.catalog.version {
             self.upkeep.want_catalog(header.from.node, &mut self.cx);
         }
-        self.put_off_surplus(&header, &mut messages);
-        self.take_each(messages, |node, message| {
+        for message in messages.extract_if(.., |message| is_for_node(message)) {
             // A relayed frame holds no others, so none can go round in circles.
             if route == Route::Direct || !matches!(message, PeerMessage::Relay { .. }) {
-                node.handle_peer_message(&header, arrival, message);
+                self.handle_peer_message(&header, arrival, message);
             }
+        }
+        self.put_off_surplus(&header, &mut messages);
+        self.take_each(messages, |node, message| {
+            node.handle_peer_message(&header, arrival, message)
         });
     }
 
@@ -258,4 +261,21 @@ impl Node {
         self.cx.requests.get_mut(key).expect("just added").heard_of = ballot;
         self.router.route(key, &mut self.partitions, &mut self.cx);
     }
+}
+
+/// Whether a message concerns the node as a whole, and not one of its partitions.
+fn is_for_node(message: &PeerMessage) -> bool {
+    use PeerMessage as M;
+    matches!(
+        message,
+        M::WitnessWanted
+            | M::Witness { .. }
+            | M::Intents(..)
+            | M::Relay { .. }
+            | M::CatalogWanted
+            | M::Catalog(_)
+            | M::Incarnations(_)
+            | M::TimeRequest(_)
+            | M::TimeReply { .. }
+    )
 }

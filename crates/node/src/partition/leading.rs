@@ -11,7 +11,7 @@ use super::generation::Generation;
 use super::moves::Reconfiguration;
 use super::pending_results::PendingResults;
 use super::{Partition, Purpose};
-use crate::context::{Context, DirectoryTask, Places, RequestKey};
+use crate::context::{Context, DirectoryTask, RequestKey};
 use crate::frame::{Pace, PeerMessage, TransferReason};
 use crate::placement::Demand;
 use crate::report::SETTLING_GRACE;
@@ -58,7 +58,6 @@ pub(super) struct Leading {
 
     /// Since when it has had no way to commit.
     pub(super) stuck_since: Instant,
-    pub(super) in_repair_lines: Places,
     resend_at: Instant,
     /// Since when a storm has put that off.
     held_since: Instant,
@@ -92,7 +91,6 @@ impl Leading {
             own_command: Slot(0),
             expiry_ms: u64::MAX,
             stuck_since: Instant::NEVER,
-            in_repair_lines: Places::default(),
             resend_at: Instant::NEVER,
             held_since: Instant::NEVER,
             resends: 0,

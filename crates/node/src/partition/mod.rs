@@ -36,7 +36,7 @@ use snapshot::Snapshots;
 pub(crate) use table::Partitions;
 pub(crate) use watch::{KEEP_CHANGES_MS, WATCH_WAIT};
 
-use crate::context::{Context, Index};
+use crate::context::{Context, Index, Places};
 use crate::descriptor::Descriptor;
 use crate::disk::LogRecord;
 use crate::frame::{Hint, KnownLeader};
@@ -60,6 +60,9 @@ pub(crate) struct Partition {
     /// Whether it is in the context's list of that name.
     in_dirty: bool,
     in_unflushed: bool,
+    in_fetched: bool,
+    in_repair_lines: Places,
+    in_snapshot_queue: Places,
 }
 
 /// What a sweep does at each partition, besides counting it and waking it if need be.
@@ -91,6 +94,9 @@ impl Partition {
             is_unsaved: false,
             in_dirty: false,
             in_unflushed: false,
+            in_fetched: false,
+            in_repair_lines: Places::default(),
+            in_snapshot_queue: Places::default(),
         }
     }
 

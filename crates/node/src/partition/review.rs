@@ -53,7 +53,7 @@ impl Partition {
                 || self.placer(cx).is_ok_and(|placer| placer.may_improve()));
         if is_due {
             let (line, index, now) = (self.priority(cx), self.index, cx.now());
-            cx.to_repair.join(line, index, &mut self.leading().in_repair_lines, now);
+            cx.to_repair.join(line, index, &mut self.in_repair_lines, now);
         }
     }
 
@@ -67,8 +67,8 @@ impl Partition {
 
     /// Its turn in the node's queue of repairs.
     pub(crate) fn start_repair(&mut self, line: Priority, cx: &mut Context) {
+        self.in_repair_lines.leave(line);
         let Some(leading) = &mut self.leading else { return };
-        leading.in_repair_lines.leave(line);
         if leading.reconfiguration.is_some() || leading.stuck_since != Instant::NEVER {
             return;
         }

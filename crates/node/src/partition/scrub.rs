@@ -21,8 +21,6 @@ pub(crate) struct Sum {
 
 /// A stretch also ends where any page of a scan does, at about a megabyte.
 const STRETCH_KEYS: u32 = 256;
-/// Questions that wait for their slot. A leader has one out at a time, so more are stale.
-const MAX_QUESTIONS: usize = 16;
 
 impl Partition {
     pub(crate) fn has_something_to_scrub(&self) -> bool {
@@ -96,10 +94,7 @@ impl Partition {
     }
 
     pub(crate) fn handle_question(&mut self, from: NodeId, stretch: Stretch, cx: &mut Context) {
-        cx.questions.retain(|(_, asker, _)| *asker != from);
-        if cx.questions.len() >= MAX_QUESTIONS {
-            cx.questions.remove(0);
-        }
+        cx.questions.retain(|(index, asker, _)| (*index, *asker) != (self.index, from));
         cx.questions.push((self.index, from, stretch));
         self.answer_questions(cx);
         self.apply_committed(cx);

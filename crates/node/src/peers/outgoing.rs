@@ -28,6 +28,7 @@ const KNOCK_EVERY: Duration = ms(200);
 impl Peers {
     /// Turns everything queued into frames. `header` has the fields that are the same for all.
     pub(crate) fn seal_frames(&mut self, header: Header, now: Instant, totals: &mut Totals) {
+        self.queued.sort_unstable();
         // Relayed frames go first, because they join their relays' queues.
         for at in 0..self.queued.len() {
             if let Some(relay) = self.relay_for(self.queued[at], now) {

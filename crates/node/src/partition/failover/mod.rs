@@ -125,9 +125,7 @@ impl Partition {
         }
         let (now, promised) = (cx.now(), self.replica.acceptor().promised());
         let election = self.election(cx);
-        if (election.trouble, trouble) == (Trouble::None, Trouble::Leaderless) {
-            cx.storm.add_replica(now);
-        }
+        let has_lost_leader = (election.trouble, trouble) == (Trouble::None, Trouble::Leaderless);
         if (trouble, promised) != (election.trouble, election.promised) {
             // Backing off is remembered across its own failed candidacies, but not a new leader.
             if matches!(trouble, Trouble::None | Trouble::Unfinished) {
@@ -145,6 +143,9 @@ impl Partition {
             Trouble::Unfinished | Trouble::Leaderless => self.on_pre_vote_timer(cx),
         };
         self.wake(if awaits_handoff { next.min(now + HANDOFF_WITHIN) } else { next }, cx);
+        if has_lost_leader {
+            cx.storm.add_replica(now);
+        }
     }
 
     pub(super) fn survey_leader(&mut self, stats: &mut Stats, cx: &mut Context) {

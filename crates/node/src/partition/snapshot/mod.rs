@@ -18,7 +18,7 @@ use send::Outgoing;
 
 use super::Partition;
 use crate::Phase;
-use crate::context::{Context, Places};
+use crate::context::Context;
 use crate::disk::Key;
 use crate::frame::SnapshotStep;
 use crate::time::ms;
@@ -35,9 +35,6 @@ pub(super) struct Snapshots {
     incoming: Option<Incoming>,
     /// Pages in the engine that the state may not need. They stay while a snapshot might.
     spare: BTreeSet<PageId>,
-    in_snapshot_queue: Places,
-    /// Whether it is in the context's list of that name.
-    in_fetched: bool,
 }
 
 impl Partition {

@@ -45,8 +45,8 @@ impl Partition {
     /// Its turn in the node's queue of snapshots. Its receivers take turns too, but members go
     /// first: the partition is exposed until they are whole. The others get enough not to give up.
     pub(crate) fn send_snapshots(&mut self, line: Priority, cx: &mut Context) {
+        self.in_snapshot_queue.leave(line);
         let Some(snapshots) = &mut self.snapshots else { return };
-        snapshots.in_snapshot_queue.leave(line);
         let is_waiting = |it: &Outgoing| !it.wanted.is_empty();
         let goes_first = |it: &Outgoing| {
             is_waiting(it) && (it.fills(&self.replica) || cx.now() - it.served_at > LONGEST_YIELD)
@@ -67,8 +67,8 @@ impl Partition {
     /// Its turn in the node's queue of snapshots that candidates wait for.
     pub(crate) fn send_fetched(&mut self, cx: &mut Context) {
         let (id, promised) = (self.id(), self.replica.acceptor().promised());
+        self.in_fetched = false;
         let Some(snapshots) = &mut self.snapshots else { return };
-        snapshots.in_fetched = false;
         let is_due = |it: &&mut Outgoing| it.is_fetch(promised) && !it.wanted.is_empty();
         if let Some(outgoing) = snapshots.outgoing.iter_mut().find(is_due) {
             outgoing.send_piece(id, cx);
@@ -152,7 +152,7 @@ impl Partition {
 
     /// Moves its waiting snapshots ahead, if a disk was lost since they joined their line.
     pub(in crate::partition) fn hasten_snapshots(&mut self, cx: &mut Context) {
-        if self.snapshots.as_ref().is_some_and(|it| it.in_snapshot_queue.is_waiting()) {
+        if self.snapshots.is_some() && self.in_snapshot_queue.is_waiting() {
             self.queue_snapshots(cx);
         }
     }
@@ -230,12 +230,12 @@ impl Partition {
         let fills = self.snapshots.as_ref().is_some_and(|it| it.outgoing.iter().any(is_member));
         let line =
             self.priority(cx).max(if fills { Priority::Unfilled } else { Priority::Routine });
-        let places = &mut self.snapshots.get_or_insert_default().in_snapshot_queue;
+        let places = &mut self.in_snapshot_queue;
         cx.snapshot_queue.join(line, self.index, places, cx.now());
     }
 
     fn queue_for_fetch(&mut self, cx: &mut Context) {
-        if !std::mem::replace(&mut self.snapshots.get_or_insert_default().in_fetched, true) {
+        if !std::mem::replace(&mut self.in_fetched, true) {
             cx.fetched.push_back(self.index);
         }
     }
