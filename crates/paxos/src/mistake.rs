@@ -31,7 +31,7 @@ pub enum Mistake {
     /// A read joins a round of confirmation that was sent before the read arrived.
     JoiningSentRound,
     /// A router tells a request that its partition is absent, although the request arrived after the
-    /// directory was asked. The `node` crate makes this one.
+    /// directory was asked. The `shard` crate makes this one.
     JoiningSentLookup,
 }
 

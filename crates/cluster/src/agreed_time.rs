@@ -1,0 +1,298 @@
+//! The time of day by which keys and tokens expire, and which no one zone's clocks can move.
+//!
+//! The agreed time is the monotonic clock plus an offset. Every few seconds a node polls some wall
+//! clocks in every zone. As in NTP, each reply bounds that clock's offset from both sides, because
+//! the clock was read between the request and the reply. A zone vouches for a bound if most of its
+//! polled nodes do, and the offset changes only if most of all zones vouch that it is too low, or
+//! that it is too high. A node or a zone that does not answer vouches for nothing, but still counts.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use edgeward_schema::TimeReply;
+use edgeward_topology::NodeId;
+
+use crate::time::{Instant, LATEST_MS, Now, ms};
+
+/// How far apart polls are while this node's wall clock shows the agreed time.
+const POLL_EVERY: Duration = ms(10_000);
+/// How far apart they are otherwise. A reply that comes after the next poll has begun is dropped.
+const POLL_IN_DOUBT_EVERY: Duration = ms(2000);
+/// Until a time is agreed, requests are repeated this often, since new connections lose some.
+const REPEAT_EVERY: Duration = ms(200);
+/// A node that starts waits this long for an agreed time, and then serves without one.
+const PATIENCE: Duration = ms(1500);
+/// Two times that differ by no more than this count as the same.
+const TOLERANCE_MS: u64 = 1000;
+
+/// One node's estimate of the cluster's time.
+pub(crate) struct AgreedTime {
+    me: NodeId,
+    /// Added to the monotonic clock, this gives milliseconds since 1970.
+    offset_ms: i64,
+    standing: Standing,
+    poll: Option<Poll>,
+}
+
+enum Standing {
+    /// The offset is that of this node's own wall clock, or is bounded only loosely.
+    Guessed { since: Instant },
+    /// Most zones have confirmed the offset, to this node or to a peer. The monotonic clock keeps
+    /// it right from then on, even if they cannot be reached.
+    Agreed,
+}
+
+/// Only replies to one poll are compared, so that clocks which were wrong one after the other do
+/// not pass for a majority.
+struct Poll {
+    began_at: Instant,
+    asked_at: Instant,
+    /// The nodes that are polled in each zone.
+    zones: Vec<Vec<NodeId>>,
+    wall_clocks: BTreeMap<NodeId, Bounds>,
+}
+
+/// The least and the most that an offset can be.
+#[derive(Clone, Copy)]
+struct Bounds {
+    least: i64,
+    most: i64,
+}
+
+impl AgreedTime {
+    pub(crate) fn new(me: NodeId, now: Now) -> Self {
+        let standing = Standing::Guessed { since: now.instant };
+        Self { me, offset_ms: offset_ms(now.unix_ms, now.instant), standing, poll: None }
+    }
+
+    /// Milliseconds since 1970. It is only a guess unless [`Self::is_agreed`].
+    pub(crate) fn now_ms(&self, now: Instant) -> u64 {
+        (now.0 / 1000).saturating_add_signed(self.offset_ms)
+    }
+
+    pub(crate) fn is_agreed(&self) -> bool {
+        matches!(self.standing, Standing::Agreed)
+    }
+
+    /// Whether the node has only just started, and the other zones may be about to answer.
+    pub(crate) fn is_worth_waiting_for(&self, now: Instant) -> bool {
+        matches!(self.standing, Standing::Guessed { since } if now - since < PATIENCE)
+    }
+
+    /// Returns the nodes that are to be asked for the time now. `choose` gives the nodes to poll in
+    /// each zone of the topology, and is called only when a poll begins.
+    pub(crate) fn poll(
+        &mut self,
+        now: Now,
+        choose: impl FnOnce() -> Vec<Vec<NodeId>>,
+    ) -> Vec<NodeId> {
+        let (is_agreed, at) = (self.is_agreed(), now.instant);
+        let is_in_doubt = !is_agreed || self.now_ms(at).abs_diff(now.unix_ms) > TOLERANCE_MS;
+        let period = if is_in_doubt { POLL_IN_DOUBT_EVERY } else { POLL_EVERY };
+        let poll = match &mut self.poll {
+            Some(poll) if at - poll.began_at < period => {
+                if is_agreed || at - poll.asked_at < REPEAT_EVERY {
+                    return Vec::new();
+                }
+                poll.asked_at = at;
+                poll
+            }
+            poll => {
+                let wall_clocks = [(self.me, Bounds::of_reading(now.unix_ms, at, at))].into();
+                poll.insert(Poll { began_at: at, asked_at: at, zones: choose(), wall_clocks })
+            }
+        };
+        let polled = poll.zones.iter().flatten().copied();
+        let silent = polled.filter(|node| !poll.wall_clocks.contains_key(node)).collect();
+        // In a cluster of one node, there is no reply to wait for.
+        self.follow_majority();
+        silent
+    }
+
+    pub(crate) fn reply(&self, asked_at_us: u64, now: Now) -> TimeReply {
+        let agreed_ms = self.is_agreed().then(|| self.now_ms(now.instant));
+        TimeReply { asked_at_us, wall_ms: now.unix_ms, agreed_ms }
+    }
+
+    pub(crate) fn handle_reply(&mut self, from: NodeId, reply: TimeReply, now: Instant) {
+        let asked_at = Instant(reply.asked_at_us);
+        let is_current = |poll: &&mut Poll| (poll.began_at..=now).contains(&asked_at);
+        let Some(poll) = self.poll.as_mut().filter(is_current) else { return };
+        poll.wall_clocks.entry(from).or_insert(Bounds::of_reading(reply.wall_ms, asked_at, now));
+        // A node that restarts in a zone that is cut off can learn the time only from its peers.
+        if let Some(agreed_ms) = reply.agreed_ms.filter(|_| !self.is_agreed()) {
+            self.move_into(Bounds::of_reading(agreed_ms, asked_at, now));
+        }
+        self.follow_majority();
+    }
+
+    fn follow_majority(&mut self) {
+        let Some(poll) = &self.poll else { return };
+        let of_node = |node| poll.wall_clocks.get(node).copied().unwrap_or(Bounds::UNKNOWN);
+        let zones = poll.zones.iter().map(|nodes| Bounds::of_majority(nodes.iter().map(of_node)));
+        self.move_into(Bounds::of_majority(zones));
+    }
+
+    fn move_into(&mut self, Bounds { least, most }: Bounds) {
+        let is_precise = least.abs_diff(most) <= TOLERANCE_MS;
+        if is_precise {
+            self.standing = Standing::Agreed;
+        }
+        if !(least..=most).contains(&self.offset_ms) {
+            // The far end of wide bounds may be a wrong zone's, so only the near end is trusted.
+            self.offset_ms =
+                if is_precise { least.midpoint(most) } else { self.offset_ms.clamp(least, most) };
+        }
+    }
+}
+
+impl Bounds {
+    const UNKNOWN: Self = Self { least: i64::MIN, most: i64::MAX };
+
+    /// For a clock that read `unix_ms` at some moment between `from` and `to`. Both clocks are
+    /// rounded down to milliseconds, which the bounds allow for.
+    fn of_reading(unix_ms: u64, from: Instant, to: Instant) -> Self {
+        Self { least: offset_ms(unix_ms, to) - 1, most: offset_ms(unix_ms, from) + 1 }
+    }
+
+    /// The tightest bounds of which each is vouched for by more than half of `all`.
+    fn of_majority(all: impl Iterator<Item = Self>) -> Self {
+        let (mut least, mut most): (Vec<_>, Vec<_>) = all.map(|it| (it.least, it.most)).unzip();
+        least.sort_unstable_by(|a, b| b.cmp(a));
+        most.sort_unstable();
+        let middle = least.len() / 2;
+        least.get(middle).map_or(Self::UNKNOWN, |&least| Self { least, most: most[middle] })
+    }
+}
+
+fn offset_ms(unix_ms: u64, at: Instant) -> i64 {
+    unix_ms.min(LATEST_MS) as i64 - (at.0 / 1000) as i64
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const EPOCH_MS: u64 = 1_800_000_000_000;
+    const WEEK: i64 = 7 * 86_400_000;
+    /// How wrong each clock of a zone is, or `None` for a node that does not answer.
+    type Zone = [Option<i64>; 3];
+    const RIGHT: Zone = [Some(0); 3];
+    const DARK: Zone = [None; 3];
+
+    /// Node 0 and its monotonic clock, which is also the true time.
+    struct Bench(AgreedTime, Instant);
+
+    fn wrong(error_ms: i64) -> Zone {
+        [Some(error_ms); 3]
+    }
+
+    fn read(instant: Instant, error_ms: i64) -> Now {
+        Now { instant, unix_ms: (EPOCH_MS + instant.0 / 1000).saturating_add_signed(error_ms) }
+    }
+
+    impl Bench {
+        fn start(error_ms: i64) -> Self {
+            Self(AgreedTime::new(NodeId(0), read(Instant(0), error_ms)), Instant(0))
+        }
+
+        fn agreed(zones: usize) -> Self {
+            let mut bench = Self::start(0);
+            assert_eq!(bench.poll(&vec![RIGHT; zones]), Some(0));
+            bench
+        }
+
+        /// Begins a poll, and returns the replies of peers that have no agreed time themselves.
+        fn ask(&mut self, zones: &[Zone]) -> Vec<(NodeId, TimeReply)> {
+            self.1 = self.1 + POLL_EVERY;
+            let nodes = |zone: u16| (0..3).map(|at| NodeId(zone * 3 + at)).collect();
+            let now = read(self.1, zones[0][0].expect("this node runs"));
+            let asked = self.0.poll(now, || (0..zones.len() as u16).map(nodes).collect());
+            let reply = |node: NodeId| {
+                let now = read(self.1 + ms(20), zones.as_flattened()[node.index()]?);
+                Some((node, AgreedTime::new(node, now).reply(self.1.0, now)))
+            };
+            asked.into_iter().filter_map(reply).collect()
+        }
+
+        /// Returns the error of the agreed time, if there is one.
+        fn deliver(&mut self, replies: Vec<(NodeId, TimeReply)>, after: Duration) -> Option<i64> {
+            self.1 = self.1 + after;
+            replies.into_iter().for_each(|(from, reply)| self.0.handle_reply(from, reply, self.1));
+            let error_ms = self.0.now_ms(self.1) as i64 - read(self.1, 0).unix_ms as i64;
+            self.0.is_agreed().then_some(error_ms)
+        }
+
+        fn poll(&mut self, zones: &[Zone]) -> Option<i64> {
+            let replies = self.ask(zones);
+            self.deliver(replies, ms(40))
+        }
+    }
+
+    #[test]
+    fn no_minority_of_zones_moves_it_even_if_the_others_are_dark() {
+        for bad in [wrong(WEEK), wrong(-WEEK)] {
+            for zones in [
+                &[bad, RIGHT, RIGHT][..],
+                &[RIGHT, bad, RIGHT],
+                &[bad, RIGHT, DARK],
+                &[RIGHT, bad, DARK],
+                &[bad, DARK, DARK],
+                &[bad, RIGHT],
+                &[bad, bad, RIGHT, RIGHT],
+                &[bad, bad, DARK, DARK, DARK],
+            ] {
+                assert_eq!(Bench::agreed(zones.len()).poll(zones), Some(0), "{zones:?}");
+            }
+        }
+    }
+
+    #[test]
+    fn no_minority_of_a_zone_speaks_for_it() {
+        let one_wrong = [Some(WEEK), Some(0), None];
+        assert_eq!(Bench::agreed(1).poll(&[one_wrong]), Some(0));
+        assert_eq!(Bench::agreed(3).poll(&[one_wrong, wrong(WEEK), one_wrong]), Some(0));
+    }
+
+    #[test]
+    fn it_follows_most_zones_there_and_back() {
+        for error_ms in [WEEK, -WEEK] {
+            let mut bench = Bench::agreed(3);
+            assert_eq!(bench.poll(&[RIGHT, wrong(error_ms), wrong(error_ms)]), Some(error_ms));
+            assert_eq!(bench.poll(&[wrong(error_ms), RIGHT, RIGHT]), Some(0));
+        }
+    }
+
+    #[test]
+    fn a_node_that_starts_in_a_wrong_zone_agrees_only_with_most_zones() {
+        for error_ms in [WEEK, -WEEK] {
+            let mut bench = Bench::start(error_ms);
+            assert_eq!(bench.poll(&[wrong(error_ms), DARK, DARK]), None);
+            assert_eq!(bench.poll(&[wrong(error_ms), RIGHT, DARK]), None);
+            assert_eq!(bench.poll(&[wrong(error_ms), RIGHT, RIGHT]), Some(0));
+        }
+    }
+
+    #[test]
+    fn a_node_that_starts_cut_off_takes_a_peers_agreed_time() {
+        let mut bench = Bench::start(WEEK);
+        bench.ask(&[wrong(WEEK), DARK, DARK]);
+        let reply = Bench::agreed(3).0.reply(bench.1.0, read(bench.1 + ms(20), WEEK));
+        assert_eq!(bench.deliver(vec![(NodeId(1), reply)], ms(40)), Some(0));
+    }
+
+    #[test]
+    fn replies_that_waited_for_a_paused_node_do_not_set_it_back() {
+        let mut bench = Bench::agreed(3);
+        let replies = bench.ask(&[RIGHT; 3]);
+        assert_eq!(bench.deliver(replies, ms(60_000)), Some(0));
+    }
+
+    #[test]
+    fn zones_that_were_wrong_one_after_the_other_are_no_majority() {
+        let mut bench = Bench::agreed(3);
+        let late = bench.ask(&[RIGHT, wrong(WEEK), DARK]);
+        bench.ask(&[wrong(WEEK), DARK, DARK]);
+        assert_eq!(bench.deliver(late, ms(40)), Some(0));
+    }
+}

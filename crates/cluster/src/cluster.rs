@@ -1,0 +1,431 @@
+//! Keeps a node's knowledge of its cluster up to date.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use edgeward_paxos::{Intents, Member, Replica};
+use edgeward_schema::{
+    Catalog, Header, Health, IncarnationRecord, Lane, LinkReport, Load, LogRecord, Pace,
+    PeerMessage, Position,
+};
+use edgeward_storage::Lsn;
+use edgeward_topology::{NodeId, Topology};
+
+use crate::catalog_sync::CatalogSync;
+use crate::founding::Founding;
+use crate::output::{Output, Outputs};
+use crate::past::Past;
+use crate::peers::{Arrival, PeerChange, Route};
+use crate::placement::partners;
+use crate::report::{Event, Phase, Stats, Status, Totals};
+use crate::rollback::RollbackCheck;
+use crate::settings::Settings;
+use crate::time::{Instant, Now, ms};
+use crate::view::{Knowledge, View};
+
+/// How often the watermarks of peers are logged, unless they show a new boot.
+const LOG_WATERMARKS_EVERY: Duration = ms(1000);
+
+/// What is true of one node's process: who is alive, the catalog, the time, and its own health.
+///
+/// After each call that takes `&mut self`, the node takes everything from [`Self::poll_output`].
+pub struct Cluster {
+    known: Knowledge,
+    clock: Now,
+    /// Drawn at random when the process starts.
+    run_id: u32,
+    rollback: RollbackCheck,
+    catalog_sync: CatalogSync,
+    founding: Founding,
+    log_watermarks_at: Instant,
+    outputs: Outputs,
+}
+
+impl Cluster {
+    /// `last` is the last record on the disk. `topology` is used unless the disk has a newer one.
+    pub fn new(
+        settings: Settings,
+        me: Member,
+        topology: Topology,
+        (past, last): (Past, Lsn),
+        run_id: u32,
+        now: Now,
+    ) -> Self {
+        let found = Position { boot: past.boot(), synced: last };
+        let catalog = past.catalog().unwrap_or_else(|| Catalog::founding(topology));
+        let (incarnations, stopped_cleanly) =
+            (past.incarnations().to_vec(), past.stopped_cleanly());
+        let mut known = Knowledge::new(settings, me, found, catalog, past.into_watermarks(), now);
+        known.peers_mut().record_incarnations(&incarnations);
+        Self {
+            known,
+            clock: now,
+            run_id,
+            rollback: RollbackCheck::new(found, stopped_cleanly, now.instant),
+            catalog_sync: CatalogSync::new(me != Member::founding(me.node), now.instant),
+            founding: Founding::Unproven,
+            log_watermarks_at: now.instant,
+            outputs: Outputs::default(),
+        }
+    }
+
+    /// Begins the check that the disk is not an old one, now that its `replicas` have been loaded.
+    pub fn start<'a>(
+        &mut self,
+        replicas: impl Iterator<Item = &'a Replica> + Clone,
+        is_copy: bool,
+    ) {
+        let view = self.known.view(self.clock.instant);
+        self.founding = Founding::from_disk(view.catalog(), replicas.clone());
+        self.rollback.ask(witnesses(replicas, view));
+        if is_copy {
+            let review_at = view.now() + view.settings().repair_after;
+            let boots = self.known.watermarks_mut().boots();
+            self.rollback.suspect_copy(boots, review_at, self.run_id.into());
+        }
+        let own = self.known.peers_mut().record_own_incarnation(self.clock);
+        self.log_incarnations(own);
+    }
+
+    /// Sets the time for the calls that follow.
+    #[inline]
+    pub fn set_clock(&mut self, now: Now) {
+        self.clock = now;
+    }
+
+    /// What the node knows now.
+    #[inline]
+    pub fn view(&self) -> View<'_> {
+        self.known.view(self.clock.instant)
+    }
+
+    /// The next thing for the node to do.
+    #[inline]
+    pub fn poll_output(&mut self) -> Option<Output> {
+        self.outputs
+            .pop()
+            .or_else(|| self.known.peers_mut().poll_heartbeat().map(Output::Heartbeat))
+    }
+
+    /// Learns from a frame's header, and from what its messages say of disks. The node must act on
+    /// the outputs before it counts any vote in the frame, so that no vote is relied on unwitnessed.
+    pub fn on_frame(&mut self, header: &Header, messages: &[PeerMessage], route: Route) -> Arrival {
+        let (from, clock) = (header.from.node, self.clock);
+        let (news, must_tell) =
+            self.known.peers_mut().compare_incarnations(header, messages, clock);
+        if must_tell {
+            let all = self.view().peers().incarnations().all();
+            self.outputs.send(from, PeerMessage::Incarnations(all));
+        }
+        self.log_incarnations(news);
+        let arrival = self.known.peers_mut().on_header(header, route, clock.instant);
+        if self.known.watermarks_mut().see(header) {
+            self.log_watermarks();
+        }
+        let view = self.known.view(clock.instant);
+        let (theirs, own) = (header.catalog_version, view.catalog().version);
+        // Left in the dark, a zone of removed nodes would go on serving replaced partitions.
+        if theirs < own && view.topology().is_removed(from) {
+            self.outputs.push(Output::TellRemoved(from));
+        }
+        if arrival == Arrival::Ignored || matches!(view.phase(), Phase::Untrusted(_)) {
+            return Arrival::Ignored;
+        }
+        self.founding.on_header(header);
+        if self.catalog_sync.on_header(theirs, own, view.peers().round_trip(from), clock.instant) {
+            self.outputs.send(from, PeerMessage::CatalogWanted);
+        }
+        arrival
+    }
+
+    /// Takes a message for which [`PeerMessage::is_for_node`] holds.
+    pub fn on_message(&mut self, header: &Header, message: PeerMessage) {
+        let (from, clock, view) = (header.from, self.clock, self.known.view(self.clock.instant));
+        match message {
+            PeerMessage::WitnessWanted => {
+                let answer = self.known.watermarks_mut().answer(from, header.run_id);
+                self.outputs.send(from.node, answer);
+            }
+            PeerMessage::Witness { run_id, position, unbroken_since } if run_id == self.run_id => {
+                if let Err(why) = self.rollback.on_witness(from, position, unbroken_since, view) {
+                    self.distrust(why);
+                }
+            }
+            PeerMessage::TimeRequest(asked_at_us) => {
+                let reply = Box::new(self.known.time_mut().reply(asked_at_us, clock));
+                self.outputs
+                    .send(from.node, PeerMessage::TimeReply { run_id: header.run_id, reply });
+            }
+            PeerMessage::TimeReply { run_id, reply } if run_id == self.run_id => {
+                self.known.time_mut().handle_reply(from.node, *reply, clock.instant);
+            }
+            // This node is a gateway into the receiver's zone, or an exit from the sender's.
+            PeerMessage::Relay { to, lane, .. } if view.is_near(to) => {
+                self.outputs.push(Output::Send(to, lane, message));
+            }
+            PeerMessage::Relay { to, lane, .. } if view.is_near(from.node) => {
+                let gateway = view.zone_of(to).and_then(|zone| self.known.gateways().of(zone));
+                self.outputs.push(Output::Send(gateway.unwrap_or(to), lane, message));
+            }
+            PeerMessage::CatalogWanted => {
+                let catalog = PeerMessage::Catalog(Box::new(Catalog::clone(view.catalog())));
+                self.outputs.push(Output::Send(from.node, Lane::Bulk, catalog));
+            }
+            PeerMessage::Catalog(catalog) => self.adopt_catalog(*catalog),
+            // The rest are for an earlier run of this node, or were taken in with the header.
+            _ => {}
+        }
+    }
+
+    /// A peer has said which configurations a partition still needs. `own` is this node's replica.
+    pub fn on_intents(&mut self, header: &Header, own: &Replica, told: Intents) {
+        if !self.view().catalog().has_fenced_since(header.catalog_version, header.from.node) {
+            self.rollback.on_intents(own, told);
+        }
+    }
+
+    /// The log has been synced up to `position`.
+    pub fn on_synced(&mut self, position: Position) {
+        self.known.set_position(position);
+    }
+
+    /// Takes up a catalog if it is newer, and logs it.
+    pub fn adopt_catalog(&mut self, catalog: Catalog) {
+        if self.view().catalog().is_superseded_by(&catalog, self.view().me().node) {
+            self.outputs.log(LogRecord::Catalog(catalog.encode()));
+            self.known.set_catalog(Arc::new(catalog));
+            self.catalog_sync.on_adopted();
+            self.outputs.push(Output::Event(Event::CatalogChanged));
+        }
+    }
+
+    /// Returns whether the catalog has changed since the last call, and acts on the change.
+    pub fn take_new_catalog(&mut self) -> bool {
+        let is_new = self.catalog_sync.take_new();
+        if is_new {
+            self.watch_surroundings();
+            if self.view().topology().is_removed(self.view().me().node) {
+                self.known.lifecycle_mut().finish();
+            }
+        }
+        is_new
+    }
+
+    /// Carries on with the rollback check, and lets the node begin to serve once it may.
+    pub fn advance_start<'a>(&mut self, replicas: impl Iterator<Item = &'a Replica>) {
+        let now = self.clock.instant;
+        for node in self.rollback.take_due_witnesses(self.known.view(now)) {
+            self.watch(node, Pace::Slow);
+            self.outputs.send(node, PeerMessage::WitnessWanted);
+        }
+        if *self.view().phase() == Phase::Checking
+            && let Err(why) =
+                self.rollback.advance(replicas, self.known.view(now), &mut self.outputs)
+        {
+            self.distrust(why);
+        }
+        let version = self.view().catalog().version;
+        if *self.view().phase() == Phase::Checking
+            && self.rollback.may_vote(self.known.position())
+            && is_admitted(self.view())
+            && !self.known.time_mut().is_worth_waiting_for(now)
+            && !self.catalog_sync.is_worth_waiting_for(version)
+        {
+            self.known.lifecycle_mut().begin_serving();
+        }
+        if *self.view().phase() != Phase::Checking {
+            self.catalog_sync.on_serving(version);
+        }
+    }
+
+    /// Begins a turn, and returns how long ago the last one began.
+    pub fn begin_turn(&mut self) -> Duration {
+        self.known.peers_mut().on_turn(self.clock.instant)
+    }
+
+    /// Judges who has gone silent, and sends the heartbeats and the requests for the time that are due.
+    pub fn on_tick(&mut self) {
+        let now = self.clock.instant;
+        self.known.peers_mut().on_tick(now);
+        for node in self.known.poll_clocks(self.clock) {
+            self.outputs.send(node, PeerMessage::TimeRequest(now.0));
+        }
+        if now >= self.log_watermarks_at {
+            self.log_watermarks_at = now + LOG_WATERMARKS_EVERY;
+            // An unwell node's log may stand still for hours, and its watermarks can wait.
+            if self.view().health() != Health::Unwell && self.known.watermarks_mut().has_unsaved() {
+                self.log_watermarks();
+            }
+        }
+    }
+
+    /// The peers that have gone down, come up or restarted since the last call.
+    pub fn take_peer_changes(&mut self) -> Vec<PeerChange> {
+        self.known.peers_mut().take_changes()
+    }
+
+    /// Watches `node` at least this closely, until two sweeps have ended without another call.
+    pub fn watch(&mut self, node: NodeId, pace: Pace) {
+        self.known.peers_mut().watch(node, pace, self.clock.instant);
+    }
+
+    /// Every partition has said again which peers it depends on, so the others can be let go.
+    pub fn on_sweep_ended(&mut self) {
+        self.watch_surroundings();
+        self.known.peers_mut().relax(self.clock.instant);
+    }
+
+    /// The fields of a frame's header that are the same for all peers. `load` is the shard's.
+    pub fn header(&mut self, load: Load) -> Header {
+        if load.partitions > 0 {
+            self.founding = Founding::Proven;
+        }
+        let (view, incarnations) = (self.view(), self.view().peers().incarnations());
+        Header {
+            from: view.me(),
+            run_id: self.run_id,
+            position: self.known.position(),
+            sequence: 0,
+            health: view.health(),
+            in_doubt: self.rollback.is_in_doubt(),
+            is_founded: self.founding == Founding::Proven,
+            link: LinkReport::default(),
+            catalog_version: view.catalog().version,
+            incarnation_number: incarnations.latest(view.me().node).number,
+            incarnations_checksum: incarnations.checksum(),
+            load,
+        }
+    }
+
+    /// A frame has been made for `node`, which serves as a heartbeat.
+    pub fn on_sent(&mut self, node: NodeId) {
+        self.known.peers_mut().on_sent(node, self.clock.instant);
+    }
+
+    /// `disk_wait` is how long the disk has kept the node waiting. Returns whether the node's health
+    /// has changed, which its peers are then told.
+    pub fn check_health(&mut self, disk_wait: Duration) -> bool {
+        let (view, now) = (self.view(), self.clock.instant);
+        let margin = view.peers().own_pauses().may_judge(now).then(|| view.margin(&[]));
+        let has_changed = self.known.lifecycle_mut().check_health(disk_wait, margin);
+        if has_changed {
+            self.known.peers_mut().heartbeat_all();
+        }
+        has_changed
+    }
+
+    /// While its disk is nearly full, the node steps aside as if it were dead.
+    pub fn set_disk_low(&mut self, is_low: bool) {
+        self.known.lifecycle_mut().set_disk_low(is_low);
+    }
+
+    /// Stops the node for good: nothing that it holds may be served or voted with any more.
+    pub fn distrust(&mut self, why: String) {
+        self.outputs.push(Output::Distrust(why.clone()));
+        self.known.lifecycle_mut().distrust(why);
+    }
+
+    /// Begins to leave, so that the partitions that are led here are handed off.
+    pub fn leave(&mut self) {
+        if self.known.lifecycle_mut().leave(self.clock.instant) {
+            // If the folder is moved, it is judged by the boots in which it last saw its peers.
+            for node in self.known.watermarks_mut().nodes() {
+                self.outputs.send(node, PeerMessage::WitnessWanted);
+            }
+        }
+    }
+
+    /// Returns whether a leaving node has led nothing for long enough to stop.
+    pub fn has_lingered(&mut self, is_leading: bool) -> bool {
+        self.known.lifecycle_mut().has_lingered(is_leading, self.clock.instant)
+    }
+
+    /// Ends a leaving node's voting, and logs that it has stopped cleanly if the disk has room.
+    /// Returns whether it was still voting.
+    pub fn stop(&mut self) -> bool {
+        let is_news = self.known.lifecycle_mut().stop();
+        if is_news && !self.known.lifecycle().disk_is_low() {
+            self.log_watermarks();
+            let unbroken_since = self.known.watermarks_mut().unbroken_since();
+            self.outputs.log(LogRecord::Stopped { boot: self.rollback.boot(), unbroken_since });
+        }
+        is_news
+    }
+
+    /// Lets a node that has stopped exit, once its last record `is_synced` or never will be.
+    pub fn finish_leaving(&mut self, is_synced: bool) {
+        let lifecycle = self.known.lifecycle_mut();
+        if is_synced || lifecycle.disk_is_stalled() || lifecycle.disk_is_low() {
+            lifecycle.finish();
+        }
+    }
+
+    /// A disk that wrote before its check, and then restarted, could outgrow what it had lost. But
+    /// a removed node never votes again, and must not forget that.
+    pub fn may_write_log(&self) -> bool {
+        self.rollback.has_passed() || self.view().topology().is_removed(self.view().me().node)
+    }
+
+    /// Whether the node has yet to get the newest catalog since it started, and so turns clients away.
+    #[inline]
+    pub fn lacks_catalog(&self) -> bool {
+        !self.catalog_sync.has_caught_up()
+    }
+
+    /// The node's view of itself. `stats` and `totals` are the shard's.
+    pub fn status(&self, stats: Stats, totals: Totals) -> Status {
+        let view = self.view();
+        Status {
+            member: view.me(),
+            phase: view.phase().clone(),
+            doubt: self.rollback.doubt(),
+            disk_stalled: self.known.lifecycle().disk_is_stalled(),
+            lacks_catalog: self.lacks_catalog(),
+            is_unfounded: self.founding.has_failed(view.catalog(), view.peers()),
+            peers: view.peers().watched().collect(),
+            stats,
+            totals,
+        }
+    }
+
+    /// Any node of the zone may be sent a request at any moment, so all of them are watched closely.
+    /// Partners in nearby zones are where new partitions go, and gateways carry news between zones.
+    fn watch_surroundings(&mut self) {
+        let (catalog, me, zone) =
+            (self.view().catalog().clone(), self.view().me(), self.view().zone());
+        catalog.topology.zone(zone).nodes.iter().for_each(|node| self.watch(*node, Pace::Fast));
+        partners(&catalog.topology, me.node).for_each(|node| self.watch(node, Pace::Slow));
+        self.known.choose_gateways(self.clock.instant);
+    }
+
+    fn log_watermarks(&mut self) {
+        self.outputs.log(LogRecord::Witnessed(self.known.watermarks_mut().take_unsaved()));
+    }
+
+    fn log_incarnations(&mut self, news: Vec<IncarnationRecord>) {
+        let view = self.view();
+        if *view.phase() == Phase::Serving && news.iter().any(|it| it.member == view.me()) {
+            self.outputs.push(Output::Event(Event::Contested));
+        }
+        if !news.is_empty() {
+            self.outputs.log(LogRecord::Incarnations(news));
+        }
+    }
+}
+
+/// A node that was added knows that the cluster has it only once it is sent the catalog.
+fn is_admitted(view: View) -> bool {
+    view.catalog().version > 0 || view.topology().node(view.me().node).is_some_and(|me| !me.added)
+}
+
+/// The node's zone, and every node that it shares a partition with.
+fn witnesses<'a>(replicas: impl Iterator<Item = &'a Replica>, view: View) -> BTreeSet<NodeId> {
+    let mut nodes = BTreeSet::from_iter(view.topology().zone(view.zone()).nodes.iter().copied());
+    let live = replicas.flat_map(|replica| replica.acceptor().intents().live());
+    for configuration in live.filter(|it| it.members().contains(&view.me())) {
+        nodes.extend(configuration.members().iter().map(|member| member.node));
+    }
+    nodes.remove(&view.me().node);
+    nodes
+}

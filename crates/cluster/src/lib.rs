@@ -1,0 +1,45 @@
+//! What is true of a node's process as a whole, and of no one partition.
+//!
+//! [`Cluster`] keeps that knowledge up to date from the headers of frames and from the clock.
+//! Everything else reads it through an immutable [`View`]. This crate touches no partition.
+//!
+//! Each of these modules imports only those below it:
+//!
+//! - `cluster` takes the input, and says what must be sent and logged;
+//! - `rollback` checks at each start that the disk is not an old one;
+//! - `founding` notices a cluster that was never founded, and `catalog_sync` keeps the catalog new;
+//! - `placement` says, as pure functions of the view, where a partition should be;
+//! - `view` is what is published;
+//! - `peers` is the failure detector, and knows which disk each node has;
+//! - `lifecycle` is the node's own phase and health, and `agreed_time` is the time of day.
+//!
+//! The other files hold plain data that any of these may use.
+
+mod agreed_time;
+mod catalog_sync;
+mod cluster;
+mod founding;
+mod lifecycle;
+mod output;
+mod past;
+mod peers;
+mod placement;
+mod report;
+mod rollback;
+mod settings;
+mod time;
+mod view;
+mod watermarks;
+
+pub use cluster::Cluster;
+pub use output::Output;
+pub use past::Past;
+pub use peers::{Arrival, Detector, OwnPauses, Peer, PeerChange, Route};
+pub use placement::{
+    Demand, Placer, SETTLE, Swap, choose_newcomer, first_floor, founding_floors, is_full, is_lost,
+    may_be_given_more, registrars, regroup, successors, too_few_nodes, unavailable,
+};
+pub use report::{Event, Phase, SETTLING_GRACE, Stats, Status, Totals, Trace};
+pub use settings::Settings;
+pub use time::{Instant, Now, TICK, ms};
+pub use view::View;

@@ -1,0 +1,171 @@
+//! The node's own phase, and the health that it tells its peers of.
+
+use std::time::Duration;
+
+use edgeward_schema::Health;
+
+use crate::report::Phase;
+use crate::time::{Instant, ms};
+
+/// A sync that takes this long, or as long with no page read finished, makes the node step aside.
+const STALL: Duration = ms(1000);
+/// A leaving node stays this long after its last handoff, to redirect those who come late.
+const LINGER: Duration = ms(300);
+
+/// Invariant: an untrusted node stays untrusted, and a node that has stopped never votes again.
+pub(crate) struct Lifecycle {
+    phase: Phase,
+    health: Health,
+    disk_is_low: bool,
+    disk_is_stalled: bool,
+    /// When a leaving node last led anything.
+    led_at: Instant,
+    /// Whether it has stopped voting for good.
+    is_stopped: bool,
+}
+
+impl Lifecycle {
+    pub(crate) fn new() -> Self {
+        Self {
+            phase: Phase::Checking,
+            health: Health::Unwell,
+            disk_is_low: false,
+            disk_is_stalled: false,
+            led_at: Instant::default(),
+            is_stopped: false,
+        }
+    }
+
+    pub(crate) fn phase(&self) -> &Phase {
+        &self.phase
+    }
+
+    pub(crate) fn health(&self) -> Health {
+        self.health
+    }
+
+    pub(crate) fn is_stopped(&self) -> bool {
+        self.is_stopped
+    }
+
+    pub(crate) fn disk_is_low(&self) -> bool {
+        self.disk_is_low
+    }
+
+    pub(crate) fn disk_is_stalled(&self) -> bool {
+        self.disk_is_stalled
+    }
+
+    pub(crate) fn takes_requests(&self, now: Instant) -> bool {
+        match self.phase {
+            Phase::Serving => self.health != Health::Unwell,
+            Phase::Leaving => self.health != Health::Unwell && now - self.led_at < LINGER,
+            Phase::Checking | Phase::Left | Phase::Untrusted(_) => false,
+        }
+    }
+
+    pub(crate) fn set_disk_low(&mut self, is_low: bool) {
+        self.disk_is_low = is_low;
+    }
+
+    pub(crate) fn begin_serving(&mut self) {
+        assert_eq!(self.phase, Phase::Checking);
+        self.phase = Phase::Serving;
+    }
+
+    /// Returns whether the node was serving, and so has begun to leave.
+    pub(crate) fn leave(&mut self, now: Instant) -> bool {
+        let was_serving = self.phase == Phase::Serving;
+        match self.phase {
+            Phase::Checking => (self.phase, self.is_stopped) = (Phase::Left, true),
+            Phase::Serving => (self.phase, self.led_at) = (Phase::Leaving, now),
+            Phase::Leaving | Phase::Left | Phase::Untrusted(_) => {}
+        }
+        was_serving
+    }
+
+    /// Returns whether a leaving node has led nothing for long enough to stop.
+    pub(crate) fn has_lingered(&mut self, is_leading: bool, now: Instant) -> bool {
+        if is_leading && self.health != Health::Unwell {
+            self.led_at = now;
+        }
+        now - self.led_at >= LINGER
+    }
+
+    /// Ends a leaving node's voting. Returns whether that is news.
+    pub(crate) fn stop(&mut self) -> bool {
+        self.phase == Phase::Leaving && !std::mem::replace(&mut self.is_stopped, true)
+    }
+
+    pub(crate) fn finish(&mut self) {
+        self.set_unless_untrusted(Phase::Left);
+    }
+
+    pub(crate) fn distrust(&mut self, why: String) {
+        self.set_unless_untrusted(Phase::Untrusted(why));
+    }
+
+    /// `disk_wait` is how long the disk has kept the node waiting. A stall is only declared once that
+    /// is over the usual limit by `margin`, and never with no margin, which is given just after the
+    /// node itself stood still. Returns whether the health has changed.
+    pub(crate) fn check_health(&mut self, disk_wait: Duration, margin: Option<Duration>) -> bool {
+        self.disk_is_stalled = margin.is_some_and(|margin| disk_wait > STALL + margin)
+            || self.disk_is_stalled && disk_wait > STALL;
+        let health = match self.phase {
+            _ if self.disk_is_stalled || self.disk_is_low || self.is_stopped => Health::Unwell,
+            Phase::Serving => Health::Well,
+            Phase::Leaving => Health::Leaving,
+            Phase::Checking | Phase::Left | Phase::Untrusted(_) => Health::Unwell,
+        };
+        health != std::mem::replace(&mut self.health, health)
+    }
+
+    fn set_unless_untrusted(&mut self, phase: Phase) {
+        if !matches!(self.phase, Phase::Untrusted(_)) {
+            self.phase = phase;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn serving() -> Lifecycle {
+        let mut lifecycle = Lifecycle::new();
+        lifecycle.begin_serving();
+        assert!(lifecycle.check_health(Duration::ZERO, Some(Duration::ZERO)));
+        lifecycle
+    }
+
+    #[test]
+    fn a_stall_needs_the_margin_to_begin_and_not_to_last() {
+        let (mut node, margin) = (serving(), Some(ms(500)));
+        assert!(!node.check_health(ms(1200), margin));
+        assert!(!node.check_health(ms(9000), None), "the node itself stood still");
+        assert!(node.check_health(ms(1600), margin) && !node.takes_requests(Instant(0)));
+        assert!(!node.check_health(ms(1200), margin));
+        assert!(node.check_health(ms(10), margin) && node.takes_requests(Instant(0)));
+    }
+
+    #[test]
+    fn a_leaving_node_lingers_after_its_last_handoff() {
+        let (mut node, start) = (serving(), Instant(0));
+        assert!(node.leave(start));
+        assert!(!node.has_lingered(true, start + LINGER));
+        assert!(node.takes_requests(start + LINGER));
+        assert!(node.has_lingered(false, start + LINGER * 2));
+        assert!(!node.takes_requests(start + LINGER * 2));
+        assert!(node.stop() && !node.stop());
+    }
+
+    #[test]
+    fn nothing_clears_distrust() {
+        let mut node = serving();
+        node.distrust("old".into());
+        node.distrust("damaged".into());
+        node.leave(Instant(0));
+        node.finish();
+        assert_eq!(*node.phase(), Phase::Untrusted("old".into()));
+    }
+}

@@ -1,0 +1,66 @@
+//! What a node's disk says about the node itself.
+
+use bytes::Bytes;
+use edgeward_schema::{Catalog, Facts, IncarnationRecord, LogRecord};
+
+use crate::watermarks::Watermarks;
+
+/// Gathered from the last checkpoint and from the log after it, for [`crate::Cluster::new`].
+#[derive(Default)]
+pub struct Past {
+    boot: u32,
+    catalog: Bytes,
+    incarnations: Vec<IncarnationRecord>,
+    watermarks: Watermarks,
+    /// The last boot that stopped cleanly, and since which boot it had forgotten no watermark.
+    stopped: (u32, u32),
+}
+
+impl Past {
+    /// Starts from what the last checkpoint saved.
+    pub fn new(facts: Facts) -> Self {
+        let Facts { boot, witnessed, catalog, incarnations } = facts;
+        let mut past = Self { boot, catalog, incarnations, ..Self::default() };
+        witnessed.into_iter().for_each(|watermark| past.watermarks.restore(watermark));
+        past
+    }
+
+    /// Takes the next record of the log, and gives it back if it is about a partition.
+    pub fn replay(&mut self, record: LogRecord) -> Option<LogRecord> {
+        match record {
+            LogRecord::Boot(count) => self.boot = self.boot.max(count),
+            LogRecord::Witnessed(all) => all.into_iter().for_each(|it| self.watermarks.restore(it)),
+            LogRecord::Incarnations(news) => self.incarnations.extend(news),
+            LogRecord::Catalog(bytes) => self.catalog = bytes,
+            LogRecord::Stopped { boot, unbroken_since } => self.stopped = (boot, unbroken_since),
+            LogRecord::Paxos(..) | LogRecord::Page(..) | LogRecord::Following(..) => {
+                return Some(record);
+            }
+        }
+        None
+    }
+
+    /// How often the node has passed its rollback check.
+    pub fn boot(&self) -> u32 {
+        self.boot
+    }
+
+    /// Whether the node stopped cleanly, or has never served.
+    pub(crate) fn stopped_cleanly(&self) -> bool {
+        self.stopped.0 == self.boot
+    }
+
+    /// `None` for version zero, which is whatever the topology file says.
+    pub(crate) fn catalog(&self) -> Option<Catalog> {
+        Catalog::decode(&self.catalog).filter(|catalog| catalog.version > 0)
+    }
+
+    pub(crate) fn incarnations(&self) -> &[IncarnationRecord] {
+        &self.incarnations
+    }
+
+    pub(crate) fn into_watermarks(self) -> Watermarks {
+        let unbroken_since = if self.stopped_cleanly() { self.stopped.1 } else { self.boot + 1 };
+        self.watermarks.unbroken_from(unbroken_since)
+    }
+}

@@ -1,0 +1,361 @@
+//! The failure detector: which peers are watched, and what has been concluded about each.
+
+use std::time::Duration;
+
+use edgeward_paxos::{Configuration, Member, Reach};
+use edgeward_schema::{Header, Health, IncarnationRecord, Load, Pace, PeerMessage};
+use edgeward_topology::{NodeId, NodeState, Topology};
+
+use super::incarnations::{Exchange, Incarnations};
+use super::own_pauses::OwnPauses;
+use super::peer::{Liveness, Peer, Place, Route};
+use super::runs::Arrival;
+use crate::time::{Instant, Now, TICK, ms};
+
+/// The least time for which a watch holds.
+const RELAX_EVERY: Duration = ms(500);
+
+/// A peer that went down, came up, or restarted.
+#[derive(Clone, Copy, Debug)]
+pub struct PeerChange {
+    /// Which peer.
+    pub node: NodeId,
+    /// Whether it is up now.
+    pub up: bool,
+}
+
+/// What a node has concluded about each of its peers.
+pub struct Detector {
+    me: Member,
+    incarnations: Incarnations,
+    /// By node number.
+    table: Vec<Option<Box<(Peer, Exchange)>>>,
+    /// The peers that this node watches, or that watch it.
+    in_touch: Vec<NodeId>,
+    /// The peers that must be sent a frame at once.
+    heartbeats: Vec<NodeId>,
+    changes: Vec<PeerChange>,
+    pauses: OwnPauses,
+    relax_at: Instant,
+}
+
+impl Detector {
+    /// Whether the member can be reached. It is optimistic: a node that is not watched counts as up.
+    #[inline]
+    pub fn reach(&self, member: Member) -> Reach {
+        let Some(peer) = self.get(member.node) else {
+            return match member.node == self.me.node {
+                true if member == self.me => Reach::Up,
+                true => Reach::Gone,
+                false => Reach::Down,
+            };
+        };
+        // Unless the peer is being heard, `member` may well be the newer of the two disks.
+        let has_other_disk = peer.member() != member
+            && (self.incarnations.has_replaced(member) || peer.liveness() == Liveness::Up);
+        match peer.liveness() {
+            _ if peer.place().is_removed || has_other_disk => Reach::Gone,
+            Liveness::Down => Reach::Down,
+            Liveness::Up | Liveness::Unknown => Reach::Up,
+        }
+    }
+
+    /// Whether the node is up with whatever disk, as far as is known.
+    pub fn is_node_up(&self, node: NodeId) -> bool {
+        self.reach(self.member(node)) == Reach::Up
+    }
+
+    /// Whether the node is in the cluster, and is not this one, so that it may be sent messages.
+    #[inline]
+    pub fn is_peer(&self, node: NodeId) -> bool {
+        self.get(node).is_some_and(|peer| !peer.place().is_removed)
+    }
+
+    /// Whether the node has said that it is handing off what it leads.
+    pub fn is_leaving(&self, node: NodeId) -> bool {
+        self.lately_heard(node).is_some_and(|peer| peer.report().health == Health::Leaving)
+    }
+
+    /// Whether the node is down by this node's judgement, and not by its own word.
+    pub fn is_suspect(&self, node: NodeId) -> bool {
+        self.get(node).is_some_and(|peer| peer.is_down() && peer.report().health != Health::Unwell)
+    }
+
+    /// Whether the node has been neither heard from nor given up on.
+    pub fn is_undecided(&self, node: NodeId) -> bool {
+        self.is_peer(node) && self.lately_heard(node).is_none()
+    }
+
+    /// The node with its latest disk.
+    #[inline]
+    pub fn member(&self, node: NodeId) -> Member {
+        self.get(node).map_or_else(|| self.incarnations.latest(node).member, Peer::member)
+    }
+
+    /// The node's run ID, if it has been heard from.
+    pub fn run_id(&self, node: NodeId) -> Option<u32> {
+        self.get(node)?.run_id()
+    }
+
+    /// How busy the node last said that it was.
+    pub fn load(&self, node: NodeId) -> Load {
+        self.lately_heard(node).map(|peer| peer.report().load).unwrap_or_default()
+    }
+
+    /// The round trip to the node, by the topology.
+    #[inline]
+    pub fn round_trip(&self, node: NodeId) -> Duration {
+        self.get(node).map(|peer| peer.place().round_trip).unwrap_or_default()
+    }
+
+    /// The longest round trip to any of `members`.
+    pub fn furthest(&self, members: &[Member]) -> Duration {
+        members.iter().map(|member| self.round_trip(member.node)).max().unwrap_or_default()
+    }
+
+    /// What to add to a wait for these nodes, and for this node's own turns.
+    pub fn margin(&self, nodes: impl IntoIterator<Item = NodeId>, now: Instant) -> Duration {
+        let peers = nodes.into_iter().filter_map(|node| self.get(node));
+        let awaited = peers.filter(|peer| !peer.is_down());
+        awaited.map(Peer::earned_margin).fold(self.pauses.margin(), Ord::max).left(now)
+    }
+
+    /// Whether `next` names the right disks for the members that `current` lacks. Their neighbours
+    /// know best, so no member of their groups may have news that has yet to arrive.
+    pub fn knows_disks(&self, next: &Configuration, current: &[Member]) -> bool {
+        let has_news = |member: &Member| {
+            self.entry(member.node).is_some_and(|(peer, exchange)| {
+                let theirs = peer.report().incarnations_checksum;
+                peer.liveness() == Liveness::Up && exchange.has_news(theirs, &self.incarnations)
+            })
+        };
+        next.groups().all(|group| {
+            let mut new = group.iter().filter(|member| !current.contains(member)).peekable();
+            new.peek().is_none()
+                || new.all(|member| *member == self.member(member.node))
+                    && !group.iter().any(has_news)
+        })
+    }
+
+    /// When [`crate::Cluster::on_tick`] should next be called. A failover does not wait for a tick.
+    pub fn next_tick(&self, now: Instant) -> Instant {
+        let peers = self.in_touch.iter().filter_map(|node| self.get(*node));
+        let first = peers.filter_map(|peer| peer.timeout_at(now, self.pauses.margin())).min();
+        let judge_at = |at: Instant| at.max(self.pauses.judge_from()).max(now + ms(2));
+        first.map_or(now + TICK, |at| judge_at(at).min(now + TICK))
+    }
+
+    /// `None` for this node itself, and for a node that is not in the topology.
+    #[inline]
+    pub fn get(&self, node: NodeId) -> Option<&Peer> {
+        self.entry(node).map(|(peer, _)| peer)
+    }
+
+    /// This node's own late turns.
+    pub fn own_pauses(&self) -> &OwnPauses {
+        &self.pauses
+    }
+
+    pub(crate) fn new(me: Member, now: Instant) -> Self {
+        let (incarnations, table, in_touch, heartbeats, changes) = Default::default();
+        let pauses = OwnPauses::new(now);
+        Self { me, incarnations, table, in_touch, heartbeats, changes, pauses, relax_at: now }
+    }
+
+    /// Takes in the topology, after a start or a change.
+    pub(crate) fn set_topology(&mut self, topology: &Topology) {
+        let home = topology.node(self.me.node).expect("a node is in its own topology").zone;
+        for node in topology.nodes().filter(|node| node.id != self.me.node) {
+            self.table.resize_with(self.table.len().max(node.id.index() + 1), || None);
+            let new = || (Peer::new(self.incarnations.latest(node.id).member), Exchange::default());
+            self.table[node.id.index()].get_or_insert_with(|| new().into()).0.set_place(Place {
+                round_trip: topology.round_trip(home, node.zone),
+                is_near: node.zone == home,
+                is_removed: node.state == NodeState::Removed,
+            });
+        }
+    }
+
+    pub(crate) fn incarnations(&self) -> &Incarnations {
+        &self.incarnations
+    }
+
+    /// Whether the member is known to be up, and willing to take on more.
+    pub(crate) fn is_confirmed(&self, member: Member) -> bool {
+        let is_confirmed = |peer: &Peer| peer.member() == member && peer.liveness() == Liveness::Up;
+        member == self.me
+            || self.get(member.node).is_some_and(is_confirmed) && !self.is_leaving(member.node)
+    }
+
+    /// Whether the node has said that its disk will not vote again unless an operator adopts it.
+    pub(crate) fn is_in_doubt(&self, node: NodeId) -> bool {
+        self.lately_heard(node).is_some_and(|peer| peer.report().in_doubt)
+    }
+
+    /// How long the node has been down, or `None` if it is not.
+    pub(crate) fn down_for(&self, node: NodeId, now: Instant) -> Option<Duration> {
+        self.get(node).filter(|peer| peer.is_down()).map(|peer| peer.judged_for(now))
+    }
+
+    /// Whether the node came back from being down less than `span` ago.
+    pub(crate) fn just_returned(&self, node: NodeId, span: Duration, now: Instant) -> bool {
+        self.get(node).is_some_and(|peer| peer.has_returned() && peer.judged_for(now) < span)
+    }
+
+    /// The peers that are watched, and whether each is up.
+    pub(crate) fn watched(&self) -> impl Iterator<Item = (NodeId, bool)> {
+        let peers = self.in_touch.iter().filter_map(|node| self.get(*node));
+        peers.filter(|peer| peer.is_watched()).map(|peer| (peer.member().node, !peer.is_down()))
+    }
+
+    pub(crate) fn watch(&mut self, node: NodeId, pace: Pace, now: Instant) {
+        let peer = self.entry_mut(node).filter(|(peer, _)| !peer.place().is_removed);
+        if peer.is_some_and(|(peer, _)| peer.watch(pace, now)) {
+            keep_in_touch(node, &mut self.in_touch, &mut self.heartbeats);
+        }
+    }
+
+    /// Relaxes the watch on peers that no partition has asked for lately.
+    pub(crate) fn relax(&mut self, now: Instant) {
+        // Each judgement sets off a sweep. If those sweeps counted, then of several peers that are
+        // watched in passing, the first would be forgotten again before the last had answered.
+        if now >= self.relax_at {
+            self.relax_at = now + RELAX_EVERY;
+            for node in &self.in_touch {
+                self.table[node.index()].as_mut().expect("it is in touch").0.relax();
+            }
+        }
+    }
+
+    pub(crate) fn on_header(&mut self, header: &Header, route: Route, now: Instant) -> Arrival {
+        let node = header.from.node;
+        let Some((peer, _)) = self.entry_mut(node) else { return Arrival::Ignored };
+        let standing = |peer: &Peer| (peer.liveness(), peer.report().boot, peer.report().in_doubt);
+        let (before, asked, was_silent) = (standing(peer), peer.asked(), peer.is_silent());
+        let arrival = peer.hear(header, route, now);
+        if arrival == Arrival::Ignored {
+            return arrival;
+        }
+        let must_answer = peer.asked() > asked || was_silent;
+        let change = (before != standing(peer)).then(|| PeerChange { node, up: !peer.is_down() });
+        self.changes.extend(change);
+        if must_answer {
+            keep_in_touch(node, &mut self.in_touch, &mut self.heartbeats);
+        }
+        arrival
+    }
+
+    /// Begins a turn, and returns how long ago the last one began.
+    pub(crate) fn on_turn(&mut self, now: Instant) -> Duration {
+        self.pauses.on_turn(now)
+    }
+
+    /// Judges who has gone silent, and queues the heartbeats that are due.
+    pub(crate) fn on_tick(&mut self, now: Instant) {
+        self.in_touch.retain(|&node| {
+            let (peer, _) = &mut **self.table[node.index()].as_mut().expect("it is in touch");
+            if self.pauses.may_judge(now) && peer.judge(now, self.pauses.margin()) {
+                self.changes.push(PeerChange { node, up: false });
+            }
+            if peer.is_heartbeat_due(now) {
+                self.heartbeats.push(node);
+            }
+            peer.is_in_touch()
+        });
+    }
+
+    pub(crate) fn on_sent(&mut self, node: NodeId, now: Instant) {
+        self.entry_mut(node).expect("frames go only to peers").0.on_sent(now);
+    }
+
+    /// Tells every peer in touch at once, after a change in this node's health.
+    pub(crate) fn heartbeat_all(&mut self) {
+        self.heartbeats.extend(&self.in_touch);
+    }
+
+    #[inline]
+    pub(crate) fn poll_heartbeat(&mut self) -> Option<NodeId> {
+        self.heartbeats.pop()
+    }
+
+    pub(crate) fn take_changes(&mut self) -> Vec<PeerChange> {
+        std::mem::take(&mut self.changes)
+    }
+
+    /// Takes in records from a peer or from the disk, and returns those that were new.
+    pub(crate) fn record_incarnations(
+        &mut self,
+        told: &[IncarnationRecord],
+    ) -> Vec<IncarnationRecord> {
+        let news = self.incarnations.merge(told);
+        for node in news.iter().map(|it| it.member.node) {
+            let latest = self.incarnations.latest(node).member;
+            let Some((peer, _)) = self.entry_mut(node) else { continue };
+            peer.change_disk(latest);
+            if let liveness @ (Liveness::Up | Liveness::Down) = peer.liveness() {
+                self.changes.push(PeerChange { node, up: liveness == Liveness::Up });
+            }
+        }
+        news
+    }
+
+    /// Returns this node's own record, if it needed a new one.
+    pub(crate) fn record_own_incarnation(&mut self, now: Now) -> Vec<IncarnationRecord> {
+        self.incarnations.outbid(self.me, now.unix_ms)
+    }
+
+    /// Learns what a frame says of disks. Returns what was new, and whether the sender must be sent
+    /// this node's records. That holds even for a frame that is to be ignored, because a new disk
+    /// may have to outbid an old one.
+    pub(crate) fn compare_incarnations(
+        &mut self,
+        header: &Header,
+        messages: &[PeerMessage],
+        now: Now,
+    ) -> (Vec<IncarnationRecord>, bool) {
+        let (node, theirs) = (header.from.node, header.incarnations_checksum);
+        let (mut news, mut was_told) = (Vec::new(), false);
+        if !self.is_peer(node) {
+            return (news, false);
+        }
+        if theirs != self.incarnations.checksum() {
+            let own_word =
+                IncarnationRecord { number: header.incarnation_number, member: header.from };
+            news = self.record_incarnations(&[own_word]);
+            for message in messages {
+                let PeerMessage::Incarnations(told) = message else { continue };
+                news.extend(self.record_incarnations(told));
+                news.extend(self.record_own_incarnation(now));
+                was_told = true;
+            }
+        }
+        let (is_same, own_margin) = (theirs == self.incarnations.checksum(), self.pauses.margin());
+        let (peer, exchange) = self.entry_mut(node).expect("it is a peer");
+        if is_same || was_told {
+            exchange.on_merged(theirs);
+        }
+        let wait = || peer.place().round_trip + peer.margin(own_margin, now.instant);
+        (news, !is_same && exchange.may_tell(wait(), now.instant))
+    }
+
+    /// What a peer said of itself holds only while it is watched, or nobody would hear of a change.
+    fn lately_heard(&self, node: NodeId) -> Option<&Peer> {
+        self.get(node).filter(|peer| peer.liveness() != Liveness::Unknown)
+    }
+
+    #[inline]
+    fn entry(&self, node: NodeId) -> Option<&(Peer, Exchange)> {
+        self.table.get(node.index())?.as_deref()
+    }
+
+    fn entry_mut(&mut self, node: NodeId) -> Option<&mut (Peer, Exchange)> {
+        self.table.get_mut(node.index())?.as_deref_mut()
+    }
+}
+
+fn keep_in_touch(node: NodeId, in_touch: &mut Vec<NodeId>, heartbeats: &mut Vec<NodeId>) {
+    if !in_touch.contains(&node) {
+        in_touch.push(node);
+    }
+    heartbeats.push(node);
+}

@@ -1,0 +1,155 @@
+//! Which disk each node has, as far as anybody has heard.
+//!
+//! A new group may have to name a node that is silent. If it named a disk that the node no longer
+//! has, the node would be no member when it came back, and the group would be short although
+//! nothing had failed. So every node saves the incarnations that it knows of, and peers whose
+//! records differ exchange them.
+//!
+//! Only a node itself says which disk it has, and it outbids whatever it finds said of it. So a late
+//! frame from an old disk changes nothing, and a wrong clock costs only a round trip.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use edgeward_paxos::Member;
+use edgeward_schema::IncarnationRecord;
+use edgeward_topology::NodeId;
+
+use crate::time::{Instant, LATEST_MS, ms};
+
+/// How often a peer whose incarnation records differ is sent ours, besides a round trip.
+const TELL_EVERY: Duration = ms(100);
+/// For each node. An older one is known to be gone only while the node is heard.
+const DISKS_KEPT: usize = 4;
+
+/// Nodes that have only ever had their founding disks are left out, so it is usually short.
+#[derive(Default)]
+pub(crate) struct Incarnations {
+    /// The latest first.
+    disks: BTreeMap<NodeId, Vec<IncarnationRecord>>,
+    checksum: u32,
+}
+
+impl Incarnations {
+    pub(crate) fn all(&self) -> Vec<IncarnationRecord> {
+        self.disks.values().flatten().copied().collect()
+    }
+
+    /// Every frame carries it. It is zero, and so one byte, until a disk is replaced.
+    pub(crate) fn checksum(&self) -> u32 {
+        self.checksum
+    }
+
+    pub(crate) fn latest(&self, node: NodeId) -> IncarnationRecord {
+        let founding = IncarnationRecord { number: 0, member: Member::founding(node) };
+        self.disks.get(&node).map_or(founding, |disks| disks[0])
+    }
+
+    /// Whether its node is known to have had another disk since. One that is not listed may be
+    /// newer than these records.
+    pub(crate) fn has_replaced(&self, member: Member) -> bool {
+        self.disks.get(&member.node).is_some_and(|disks| {
+            let is_listed = disks.iter().any(|it| it.member == member);
+            disks[0].member != member && (is_listed || member == Member::founding(member.node))
+        })
+    }
+
+    /// Returns what was new.
+    pub(super) fn merge(&mut self, told: &[IncarnationRecord]) -> Vec<IncarnationRecord> {
+        let news: Vec<_> = told.iter().copied().filter(|it| self.insert(*it)).collect();
+        if !news.is_empty() {
+            let bytes = postcard::to_stdvec(&self.disks).expect("writing to memory cannot fail");
+            let [a, b, c, d, ..] = *blake3::hash(&bytes).as_bytes();
+            self.checksum = u32::from_le_bytes([a, b, c, d]);
+        }
+        news
+    }
+
+    /// Makes `me` its node's latest disk, if it is not. The time puts it after earlier disks that
+    /// nobody in reach has heard of.
+    pub(super) fn outbid(&mut self, me: Member, unix_ms: u64) -> Vec<IncarnationRecord> {
+        let said = self.latest(me.node);
+        let number = said.number.saturating_add(1).max(unix_ms.min(LATEST_MS));
+        if said.member == me {
+            Vec::new()
+        } else {
+            self.merge(&[IncarnationRecord { number, member: me }])
+        }
+    }
+
+    /// Returns whether it was new, and recent enough to keep.
+    fn insert(&mut self, new: IncarnationRecord) -> bool {
+        if new.number == 0 {
+            return false;
+        }
+        let disks = self.disks.entry(new.member.node).or_default();
+        if disks.iter().any(|it| it.member == new.member && *it >= new) {
+            return false;
+        }
+        disks.retain(|it| it.member != new.member);
+        let place = disks.partition_point(|it| *it > new);
+        disks.insert(place, new);
+        disks.truncate(DISKS_KEPT);
+        place < DISKS_KEPT
+    }
+}
+
+/// How far this node and one peer have come in exchanging their records.
+#[derive(Default)]
+pub(super) struct Exchange {
+    /// The checksum of the last records of the peer's that this node took in whole.
+    merged: u32,
+    tell_at: Instant,
+}
+
+impl Exchange {
+    pub(super) fn on_merged(&mut self, theirs: u32) {
+        self.merged = theirs;
+    }
+
+    /// Whether a peer whose records have the checksum `theirs` knows something that this node lacks.
+    pub(super) fn has_news(&self, theirs: u32, own: &Incarnations) -> bool {
+        theirs != own.checksum && theirs != self.merged
+    }
+
+    /// Returns whether the peer may be sent this node's records now. An answer takes about `wait`.
+    pub(super) fn may_tell(&mut self, wait: Duration, now: Instant) -> bool {
+        let is_due = now >= self.tell_at;
+        if is_due {
+            self.tell_at = now + TELL_EVERY + wait;
+        }
+        is_due
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use edgeward_paxos::Incarnation;
+
+    use super::*;
+
+    fn disk(incarnation: u32) -> Member {
+        Member { node: NodeId(1), incarnation: Incarnation(incarnation) }
+    }
+
+    #[test]
+    fn the_last_disk_wins_whatever_its_name_and_clock_and_however_late_the_others_are_heard() {
+        let mut neighbour = Incarnations::default();
+        let (mut late, mut before) = (Vec::new(), disk(0));
+        let clocks = [5, 5, 1, u64::MAX, 0, 9, 9, 2];
+        for (me, unix_ms) in [7, 9, 3, 0, 9, 8, 2, 1].map(disk).into_iter().zip(clocks) {
+            let mut own = Incarnations::default();
+            late.extend(own.outbid(me, unix_ms));
+            neighbour.merge(&own.all());
+            own.merge(&neighbour.all());
+            late.extend(own.outbid(me, unix_ms));
+            neighbour.merge(&own.all());
+            assert_eq!(neighbour.merge(&late), []);
+            assert_eq!(neighbour.checksum(), own.checksum());
+            assert_eq!(neighbour.latest(me.node).member, me);
+            assert!(neighbour.has_replaced(before) && !neighbour.has_replaced(me));
+            assert!(!neighbour.has_replaced(disk(100)) && neighbour.all().len() <= DISKS_KEPT);
+            before = me;
+        }
+    }
+}

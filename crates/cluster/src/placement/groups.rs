@@ -1,0 +1,345 @@
+//! Chooses configurations and transferees, keeping as many of the present members as it can.
+
+use std::borrow::Cow;
+use std::time::Duration;
+
+use edgeward_paxos::{Configuration, Member, PartitionId, Reach, is_majority};
+use edgeward_schema::{Failure, Keyspace};
+use edgeward_topology::{NodeId, SiteId, Topology, ZoneId};
+
+use super::copysets::preference;
+use crate::report::Phase;
+use crate::time::ms;
+use crate::view::View;
+
+/// A node that has come back must stay up this long before data is moved back to it.
+pub const SETTLE: Duration = ms(3000);
+
+/// Places one partition, by what one node knows.
+pub struct Placer<'a> {
+    view: View<'a>,
+    topology: &'a Topology,
+    id: PartitionId,
+    keyspace: Cow<'a, Keyspace>,
+    current: Option<&'a Configuration>,
+    /// Whether the present members come before those of the transferee's copyset.
+    keeps_members: bool,
+}
+
+impl<'a> Placer<'a> {
+    /// For a partition of `keyspace` that has the `current` configuration, or is new.
+    pub fn new(
+        view: View<'a>,
+        id: PartitionId,
+        keyspace: &str,
+        current: Option<&'a Configuration>,
+    ) -> Result<Self, Failure> {
+        let found = view.catalog().keyspace(keyspace);
+        let keyspace = found.ok_or_else(|| Failure::NoSuchKeyspace(keyspace.into()))?;
+        Ok(Self { view, topology: view.topology(), id, keyspace, current, keeps_members: true })
+    }
+
+    /// Makes it choose members as for a new partition, whatever must then be copied.
+    pub fn by_copysets(self) -> Self {
+        Self { keeps_members: false, ..self }
+    }
+
+    /// The node that should lead at `site`: a member if there is one, so that nothing is copied.
+    pub fn transferee_at(&self, site: SiteId) -> Result<NodeId, Failure> {
+        let site = self.topology.site(site);
+        let tolerance = self.keyspace.tolerance;
+        if !self.allows(site.zone) {
+            let zone = &self.topology.zone(site.zone).name;
+            let why = format!("zone {zone} is too small for {tolerance}, or not the keyspace's");
+            return Err(Failure::CannotPlace(why));
+        }
+        let holds = self.topology.check_holds(tolerance, |zone| self.keyspace.allows(zone));
+        holds.map_err(|error| Failure::CannotPlace(error.to_string()))?;
+        let usable = self.rotated(&site.nodes).filter(|node| self.is_usable(*node));
+        let transferee =
+            usable.min_by_key(|node| (is_full(*node, self.view), !self.holds_data(*node)));
+        transferee.filter(|_| !self.view.is_dark(site.zone)).ok_or_else(|| {
+            Failure::NotPlaced(format!("no node at {} is up and takes partitions", site.name))
+        })
+    }
+
+    /// The node that should lead as near to `site` as the keyspace and the failures allow.
+    pub fn transferee_near(&self, site: SiteId) -> Result<NodeId, Failure> {
+        let home = self.topology.zone(self.topology.site(site).zone);
+        let zones = [&home.id].into_iter().chain(&home.neighbours);
+        let sites = zones.flat_map(|zone| self.rotated(&self.topology.zone(*zone).sites));
+        let mut best = self.transferee_at(site);
+        for site in sites {
+            // The refusal is final only if it is for every site: one that is down may come back.
+            match best {
+                Ok(_) => break,
+                Err(Failure::CannotPlace(_)) => best = self.transferee_at(site),
+                Err(_) => best = self.transferee_at(site).or(best),
+            }
+        }
+        best
+    }
+
+    /// Whether this node should no longer lead the partition.
+    pub fn must_leave(&self) -> bool {
+        *self.view.phase() == Phase::Leaving
+            || !self.topology.is_active(self.view.me().node)
+            || !self.allows(self.view.zone())
+    }
+
+    /// Who should take over from this node.
+    pub fn successor(&self) -> Option<NodeId> {
+        let members =
+            successors(self.current?, self.id, Some(self.view.me())).map(|member| member.node);
+        let mut near = members.filter(|node| self.view.zone_of(*node) == Some(self.view.zone()));
+        // A node that is only restarting stays a member, and has no time for a snapshot.
+        let member = near.find(|node| self.holds_data(*node) && self.is_usable(*node));
+        let member = member.filter(|_| *self.view.phase() == Phase::Leaving);
+        member.or_else(|| self.transferee_near(self.view.site()).ok())
+    }
+
+    /// A quick test that is true whenever `configure` might find something better.
+    pub fn may_improve(&self) -> bool {
+        let Some(current) = self.current else { return true };
+        let home = self.topology.zone(self.view.zone());
+        let nearest = home.neighbours.iter().filter(|zone| self.allows(**zone));
+        let distance = |zone| self.topology.round_trip(home.id, zone);
+        let is_too_far = |(group, best): (&[Member], &ZoneId)| {
+            let zone = self.view.zone_of(group[0].node);
+            zone.is_none_or(|zone| !self.allows(zone) || distance(zone) > distance(*best))
+        };
+        let site = |member: &Member| self.view.site_of(member.node);
+        let shares_site = |group: &[Member]| {
+            (1..group.len()).any(|at| group[..at].iter().any(|it| site(it) == site(&group[at])))
+        };
+        self.must_leave()
+            || current.tolerance() != self.keyspace.tolerance
+            || !current.members().iter().all(|member| self.may_keep(*member))
+            || current.groups().any(shares_site)
+            || current.groups().skip(1).zip(nearest).any(is_too_far)
+    }
+
+    /// The best configuration for `transferee` to lead: its own zone, and the nearest
+    /// that are alive.
+    pub fn configure(&self, transferee: NodeId) -> Option<Configuration> {
+        let tolerance = self.keyspace.tolerance;
+        let home = self.topology.zone(self.topology.node(transferee)?.zone);
+        let mut groups =
+            vec![self.group(home.id, transferee).filter(|group| self.is_alive(group))?];
+        let mut zones: Vec<_> =
+            home.neighbours.iter().copied().filter(|it| self.allows(*it)).collect();
+        // Between zones equally far, the order stays as it is, or they would swap for ever.
+        zones.sort_by_key(|zone| (self.topology.round_trip(home.id, *zone), self.rank_of(*zone)));
+        let mut silent = Vec::new();
+        for zone in zones {
+            if groups.len() == tolerance.groups() {
+                break;
+            }
+            let Some(group) = self.group(zone, transferee) else { continue };
+            let is_witness = groups.len() >= tolerance.data_groups();
+            let is_only_away = is_witness && self.is_current(&group);
+            let is_alive = self.is_alive(&group) && !self.view.is_dark(zone);
+            if is_alive || is_only_away { groups.push(group) } else { silent.push(group) }
+        }
+        if groups.len() < tolerance.data_groups() {
+            return None;
+        }
+        // With too few zones alive, the witnesses are silent ones, the present ones if possible.
+        silent.sort_by_key(|group| self.view.zone_of(group[0].node).map(|zone| self.rank_of(zone)));
+        groups.extend(silent.into_iter().take(tolerance.groups() - groups.len()));
+        (groups.len() == tolerance.groups()).then(|| Configuration::new(groups))
+    }
+
+    /// The present configuration with nothing changed but the members whose disks are gone. `None`
+    /// if there are none, or their zones have no other nodes.
+    pub fn mend(&self) -> Option<Configuration> {
+        let (current, is_gone) = (self.current?, |it| self.view.reach(it) == Reach::Gone);
+        current.members().iter().find(|member| is_gone(**member))?;
+        let mend = |group: &[Member]| {
+            let mut kept: Vec<_> = group.iter().copied().filter(|it| !is_gone(*it)).collect();
+            while kept.len() < group.len() {
+                let best = self.group(self.view.zone_of(group[0].node)?, self.view.me().node);
+                let usable = best.into_iter().flatten().filter(|it| self.is_usable(it.node));
+                // A zone that is being drained may have no better group, and needs one until it is left.
+                let renewed = group.iter().map(|it| self.view.peers().member(it.node));
+                let choice = usable
+                    .chain(renewed.filter(|it| self.view.peers().is_confirmed(*it)))
+                    .find(|it| kept.iter().all(|other| other.node != it.node))?;
+                kept.push(choice);
+            }
+            Some(kept)
+        };
+        current.groups().map(mend).collect::<Option<_>>().map(Configuration::new)
+    }
+
+    fn group(&self, zone: ZoneId, transferee: NodeId) -> Option<Vec<Member>> {
+        let (peers, size) = (self.view.peers(), self.keyspace.tolerance.group_size());
+        let in_zone = |node| self.view.zone_of(node) == Some(zone);
+        let members = self.current.iter().flat_map(|current| current.members());
+        let mut present: Vec<_> = members.copied().filter(|it| in_zone(it.node)).collect();
+        present.sort_by_key(|member| (!self.view.is_up(*member), *member != self.view.me()));
+        let kept = || present.iter().copied().filter(|member| self.may_keep(*member));
+        let order = preference(self.topology, transferee, zone, size);
+        let all = || order.iter().map(|node| peers.member(*node));
+        let is_new_and_settled = |member: &Member| {
+            self.is_usable(member.node)
+                && !(self.current.is_some()
+                    && peers.just_returned(member.node, SETTLE, self.view.now()))
+        };
+        let usable =
+            || kept().filter(|_| self.keeps_members).chain(all().filter(is_new_and_settled));
+        let silent = present.iter().copied().filter(|member| peers.reach(*member) != Reach::Gone);
+        let silent = silent.chain(all()).filter(|member| self.topology.is_active(member.node));
+
+        let mut group: Vec<_> =
+            in_zone(transferee).then(|| peers.member(transferee)).into_iter().collect();
+        let first_choices = usable().map(|member| (member, true));
+        let last_resorts = usable().chain(silent).map(|member| (member, false));
+        for (member, needs_own_site) in first_choices.chain(last_resorts) {
+            let site = self.view.site_of(member.node);
+            let clashes = |other: &Member| {
+                other.node == member.node || needs_own_site && self.view.site_of(other.node) == site
+            };
+            if group.len() < size && !group.iter().any(clashes) {
+                group.push(member);
+            }
+        }
+        (group.len() == size).then_some(group)
+    }
+
+    fn allows(&self, zone: ZoneId) -> bool {
+        self.keyspace.allows(self.topology.zone(zone))
+            && self.topology.zone_holds(zone, self.keyspace.tolerance)
+    }
+
+    /// A short outage must not set off a snapshot.
+    fn may_keep(&self, member: Member) -> bool {
+        self.topology.is_active(member.node) && !is_lost(member, self.view)
+    }
+
+    fn is_usable(&self, node: NodeId) -> bool {
+        let is_leaving = node == self.view.me().node && *self.view.phase() == Phase::Leaving;
+        self.topology.is_active(node)
+            && self.view.peers().is_node_up(node)
+            && !self.view.peers().is_leaving(node)
+            && !is_leaving
+    }
+
+    /// Whether most of it is up, and has been for a while if it is new.
+    fn is_alive(&self, group: &[Member]) -> bool {
+        let is_steady = |member: &Member| {
+            self.current.is_none_or(|current| current.holds_data(*member))
+                || !self.view.peers().just_returned(member.node, SETTLE, self.view.now())
+        };
+        is_majority(group, |member| self.view.is_up(member) && is_steady(&member))
+    }
+
+    fn is_current(&self, group: &[Member]) -> bool {
+        let is_kept =
+            |it: &Member| self.current.is_some_and(|current| current.members().contains(it));
+        group.iter().all(|member| is_kept(member) && self.may_keep(*member))
+    }
+
+    fn holds_data(&self, node: NodeId) -> bool {
+        self.current.is_some_and(|current| current.holds_data(self.view.peers().member(node)))
+    }
+
+    /// The zone's place in the present configuration.
+    fn rank_of(&self, zone: ZoneId) -> usize {
+        let mut groups = self.current.into_iter().flat_map(Configuration::groups);
+        groups
+            .position(|group| self.view.zone_of(group[0].node) == Some(zone))
+            .unwrap_or(usize::MAX)
+    }
+
+    fn rotated<T: Copy>(&self, items: &'a [T]) -> impl Iterator<Item = T> + use<'a, T> {
+        rotated(items, self.id.0)
+    }
+}
+
+/// Whether a member's disk is gone, is in doubt, or has been silent for too long to count on.
+pub fn is_lost(member: Member, view: View) -> bool {
+    let down_for = view.peers().down_for(member.node, view.now());
+    view.reach(member) == Reach::Gone
+        || view.peers().is_in_doubt(member.node)
+        || down_for.is_some_and(|down_for| down_for >= view.settings().repair_after)
+}
+
+/// Whether load may be shifted to another node: it takes partitions, and has been up for a while.
+pub fn may_be_given_more(node: NodeId, view: View) -> bool {
+    node != view.me().node
+        && view.topology().is_active(node)
+        && view.peers().is_confirmed(view.peers().member(node))
+        && !view.peers().just_returned(node, SETTLE, view.now())
+}
+
+/// Whether a node is too near its limit to be given more.
+pub fn is_full(node: NodeId, view: View) -> bool {
+    view.peers().load(node).requests_per_second > view.settings().full_rate / 4 * 3
+}
+
+/// For when [`Placer::configure`] finds nothing.
+pub fn too_few_nodes() -> Failure {
+    Failure::NotPlaced("too few nodes there or nearby have been up for the last few seconds".into())
+}
+
+/// A retryable failure that names the zones in which too few members can be reached.
+pub fn unavailable<'a>(
+    configurations: impl Iterator<Item = &'a Configuration>,
+    view: View,
+) -> Failure {
+    let groups = configurations.flat_map(Configuration::groups);
+    let lost = groups.filter(|it| !is_majority(it, |member| view.is_up(member)));
+    let zones = lost.filter_map(|group| view.zone_of(group[0].node));
+    let mut names: Vec<_> = zones.map(|zone| view.topology().zone(zone).name.as_str()).collect();
+    names.sort_unstable();
+    names.dedup();
+    Failure::Unavailable(match names.is_empty() {
+        true => "its members have not elected one yet".into(),
+        false => format!("too few of its members in zone {} can be reached", names.join(" and ")),
+    })
+}
+
+/// The same groups in a new order, for when there is no time to find others: this node's first,
+/// then those that are alive. `None` if too few are. A node whose disk is gone takes part with its
+/// new one, which saves the repair that would follow.
+pub fn regroup(
+    current: &Configuration,
+    is_alive: impl Fn(Member) -> bool,
+    view: View,
+) -> Option<Configuration> {
+    let is_alive = |group: &[Member]| is_majority(group, &is_alive);
+    let mut groups: Vec<_> = current.groups().collect();
+    // The sort is stable, so groups that hold data stay ahead of witnesses.
+    groups.sort_by_key(|group| (!group.contains(&view.me()), !is_alive(group)));
+    let can_commit =
+        groups[..current.tolerance().data_groups()].iter().all(|group| is_alive(group));
+    let renew = |member: &Member| {
+        let is_active = || view.topology().is_active(member.node);
+        let is_renewed = view.peers().incarnations().has_replaced(*member) && is_active();
+        if is_renewed { view.peers().member(member.node) } else { *member }
+    };
+    let groups = groups.into_iter().map(|group| group.iter().map(renew).collect());
+    can_commit.then(|| Configuration::new(groups.collect()))
+}
+
+/// The data members in the order in which they campaign. It differs between partitions, so that a
+/// dead node's load is shared, and the last leader comes last.
+pub fn successors(
+    configuration: &Configuration,
+    id: PartitionId,
+    last_leader: Option<Member>,
+) -> impl Iterator<Item = Member> {
+    // Each way round, or the member after a dead one would get the whole of that one's share.
+    let members = configuration.data_groups().flat_map(move |group| {
+        let (start, size) = ((id.1 >> 16) as usize % group.len(), group.len());
+        let step = if id.1 & 1 == 0 { 1 } else { size - 1 };
+        (0..size).map(move |rank| group[(start + rank * step) % size])
+    });
+    members.filter(move |member| Some(*member) != last_leader).chain(last_leader)
+}
+
+fn rotated<T: Copy>(items: &[T], hash: u64) -> impl Iterator<Item = T> + use<'_, T> {
+    let (first, second) = items.split_at((hash >> 16) as usize % items.len().max(1));
+    second.iter().chain(first).copied()
+}

@@ -1,0 +1,176 @@
+//! What a node tells its driver about itself, for logs, metrics and operators.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use edgeward_paxos::{Ballot, Member, PartitionId, Probe, Record, Slot};
+use edgeward_schema::{Address, Reason};
+use edgeward_storage::Lsn;
+use edgeward_topology::NodeId;
+
+/// How long a partition that has lost no member may take to finish a move or a creation, before the
+/// stats count it as leaderless or short. A busy cluster always has some such partitions.
+pub const SETTLING_GRACE: Duration = Duration::from_secs(5);
+const BUSIEST_KEPT: usize = 12;
+
+/// Something that happened, and that is rare enough to be told one by one.
+#[derive(Clone, Debug, PartialEq)]
+#[allow(missing_docs, reason = "the fields' names say it")]
+pub enum Event {
+    /// This node won an election, for which it sent `messages` and needed votes from `zones`.
+    /// `first` marks a new partition's first leader.
+    Elected { partition: PartitionId, ballot: Ballot, first: bool, zones: u32, messages: u32 },
+    /// This node took up a handoff, from itself if only members changed.
+    TookOver { partition: PartitionId, ballot: Ballot, from: NodeId, reason: Reason },
+    /// Follows either of those, if a client's partition was led by another node before.
+    Arrived { address: Address, from: NodeId, reason: Reason },
+    /// The intents before this node's were collected, this long after it began to lead.
+    Collected { partition: PartitionId, after: Duration },
+    /// This node learned that a creation was never confirmed, and has been taken back.
+    CreationCancelled { partition: PartitionId },
+    /// A peer that this node depends on went silent, or came back.
+    PeerChanged { peer: NodeId, up: bool },
+    /// While this node served, its peers took another disk for its own.
+    Contested,
+    /// Replicas of a partition that this node leads differ at one slot. Those that a majority
+    /// contradicts are told to distrust their disks; with no majority, there are none.
+    Diverged { partition: PartitionId, outvoted: Vec<NodeId> },
+    /// The catalog has a new version.
+    CatalogChanged,
+}
+
+/// Where a node is in its life.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Phase {
+    /// Asking its peers whether its disk is as new as they remember. It neither votes nor answers.
+    Checking,
+    /// The normal state.
+    Serving,
+    /// Handing off what it leads, because it was asked to stop.
+    Leaving,
+    /// It leads nothing and owes no answer, or it has been removed: the driver may stop it.
+    Left,
+    /// Its disk is old or damaged, for the reason given. The driver must stop it, set the disk
+    /// aside, and start a node on an empty disk with a new incarnation. But see
+    /// `Node::disk_error`.
+    Untrusted(String),
+}
+
+/// A node's view of itself and its surroundings. Cheap enough to take every second.
+#[derive(Clone, Debug)]
+pub struct Status {
+    /// Who it is.
+    pub member: Member,
+    /// What it is doing.
+    pub phase: Phase,
+    /// Why it goes on checking a copied disk that may be old, although no peer can show that it is.
+    pub doubt: Option<String>,
+    /// Whether its disk has stopped finishing writes.
+    pub disk_stalled: bool,
+    /// Whether it turns clients away because it has yet to get the newest catalog since it started.
+    pub lacks_catalog: bool,
+    /// Whether the cluster can never take a write, because it was started without founding disks.
+    pub is_unfounded: bool,
+    /// The peers that it keeps in touch with, and whether each is up.
+    pub peers: Vec<(NodeId, bool)>,
+    /// What it holds.
+    pub stats: Stats,
+    /// What it has done since it started.
+    pub totals: Totals,
+}
+
+/// What a node holds. Counted in the background, so a second or so old.
+#[derive(Clone, Debug, Default)]
+pub struct Stats {
+    /// Partitions that it leads.
+    pub leading: u64,
+    /// Those of them that are the root or part of the directory.
+    pub leading_system: u64,
+    /// Partitions whose data it holds, those that it leads included.
+    pub replicas: u64,
+    /// Partitions for which it is only a witness.
+    pub witnessing: u64,
+    /// Partitions that have left only a tombstone.
+    pub tombstones: u64,
+    /// Replicas whose leader is down, or is still unknown a few seconds after a move or a creation.
+    pub leaderless: u64,
+    /// Partitions that it leads with a member down, or not yet filled. After a move or a creation
+    /// that lost no member, the new members have a few seconds to fill before the partition counts.
+    pub short_of_replicas: u64,
+    /// Replicas that have a member which is down or gone.
+    pub exposed: u64,
+    /// The members that are draining or gone, and how many of its replicas still have each.
+    pub stranded: BTreeMap<Member, u64>,
+    /// The catalog's version when the count began.
+    pub catalog_version: u64,
+    /// The live intents of the partitions that it leads, summed.
+    pub live_intents: u64,
+    /// The most live intents that one of those has.
+    pub live_intents_max: u64,
+    /// Memory used by cached state.
+    pub cached_bytes: u64,
+    /// The busiest partitions that it leads, with their requests a second, busiest first. While no
+    /// leader comes or goes, this is up to 15 seconds old.
+    pub busiest: Vec<(Address, f32)>,
+}
+
+impl Stats {
+    /// Lists a partition among the busiest, if it is one of them.
+    pub fn note_rate(&mut self, rate: f32, address: impl FnOnce() -> Address) {
+        let rank = self.busiest.partition_point(|(_, other)| *other >= rate);
+        if rate >= 0.1 && rank < BUSIEST_KEPT {
+            self.busiest.truncate(BUSIEST_KEPT - 1);
+            self.busiest.insert(rank, (address(), rate));
+        }
+    }
+}
+
+/// Counters that only grow.
+#[derive(Clone, Debug, Default)]
+pub struct Totals {
+    /// Writes answered as leader.
+    pub writes: u64,
+    /// Reads answered as leader.
+    pub reads: u64,
+    /// Requests passed to another node.
+    pub forwards: u64,
+    /// Forwarded requests that came back with a better hint.
+    pub redirects: u64,
+    /// Questions and hints sent to the directory.
+    pub directory_requests: u64,
+    /// Requests refused as overload.
+    pub overloads: u64,
+    /// Frames sent.
+    pub frames: u64,
+    /// Those of them that were sent only to show that this node is alive.
+    pub heartbeats: u64,
+    /// Bytes of snapshots sent to other nodes.
+    pub snapshot_bytes: u64,
+    /// Bytes handed to the state engine, by checkpoints, evictions and snapshots.
+    pub saved_bytes: u64,
+    /// Checkpoints finished, each of which lets the log be cut.
+    pub checkpoints: u64,
+    /// Bytes of state read back to look for damage.
+    pub scrubbed_bytes: u64,
+    /// Times that the scrubber has reached the last of its replicas.
+    pub scrub_passes: u64,
+    /// Stretches of keys for which every data member gave its checksum.
+    pub comparisons: u64,
+    /// Reads of the state engine for which only one partition waited.
+    pub page_reads: u64,
+    /// Those for which the whole node waited, or its start.
+    pub blocking_reads: u64,
+}
+
+/// A step that only a simulator wants to see. See [`crate::Settings::trace`].
+#[derive(Clone, Debug)]
+#[allow(missing_docs, reason = "the fields' names say it")]
+pub enum Trace {
+    /// A record was put in the log's next batch.
+    Wrote { lsn: Lsn, partition: PartitionId, record: Record },
+    /// A slot was applied.
+    Committed { partition: PartitionId, generation: u32, slot: Slot, value: Bytes },
+    /// The protocol took a rare path.
+    Probe(Probe),
+}

@@ -1,0 +1,122 @@
+//! A folder whose files are not the originals votes only if it is certain to be the latest.
+//!
+//! That no peer remembers more is not enough. A running node's last votes may have had no witness,
+//! and a witness that crashed has forgotten its last second. So the copy must be of a node that had
+//! stopped cleanly, which leaves only a later boot to rule out. And its witnesses must have forgotten
+//! nothing since the copy last saw them.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use edgeward_paxos::{Configuration, Intents, Member, PartitionId, Reach, Replica, is_majority};
+use edgeward_schema::PeerMessage;
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+
+use crate::output::Outputs;
+use crate::time::{Instant, ms};
+use crate::view::View;
+
+const REVIEW_EVERY: Duration = ms(1000);
+const QUESTIONS_PER_REVIEW: usize = 1024;
+
+/// The extra check of a copied folder.
+pub(super) struct Copied {
+    /// The boot in which the disk last saw each member. What this run sees does not count.
+    boots: BTreeMap<Member, u32>,
+    /// Why it may be old. No answer can settle this.
+    doubt: Option<String>,
+    review_at: Instant,
+    /// What peers have said of the partitions that seemed to need this disk. Its own records are as
+    /// old as it is, and a node that does not vote hears of no change unless it asks.
+    newer: BTreeMap<PartitionId, Intents>,
+    rng: SmallRng,
+}
+
+impl Copied {
+    pub(super) fn new(
+        stopped_cleanly: bool,
+        boots: BTreeMap<Member, u32>,
+        review_at: Instant,
+        seed: u64,
+    ) -> Self {
+        let doubt = (!stopped_cleanly).then(|| "its node had not stopped cleanly".to_owned());
+        Self { boots, doubt, review_at, newer: BTreeMap::new(), rng: SmallRng::seed_from_u64(seed) }
+    }
+
+    pub(super) fn doubt(&self) -> Option<String> {
+        let why = self.doubt.as_ref()?;
+        Some(format!("this disk is a copy, and may be old: {why}"))
+    }
+
+    pub(super) fn is_in_doubt(&self) -> bool {
+        self.doubt.is_some()
+    }
+
+    pub(super) fn on_witness(&mut self, from: Member, unbroken_since: u32, view: View) {
+        let is_certain = match self.boots.get(&from) {
+            Some(boot) => unbroken_since <= *boot,
+            None if self.boots.keys().any(|member| member.node == from.node) => false,
+            // The nodes of a zone meet at every start, so this disk has yet to serve.
+            None if view.is_near(from.node) => {
+                unbroken_since == 0 && from == Member::founding(from.node)
+            }
+            // Far followers of one leader may never have spoken, and have nothing to forget.
+            None => true,
+        };
+        if !is_certain && self.doubt.is_none() {
+            self.doubt = Some(format!("{} has since crashed, or lost its disk", from.node));
+        }
+    }
+
+    pub(super) fn on_intents(&mut self, own: &Replica, told: Intents) {
+        if told.floor().ballot > intents_of(own, &self.newer).floor().ballot {
+            self.newer.insert(own.id(), told);
+        }
+    }
+
+    /// Gives up a disk that is in doubt once no partition needs it, so that the node is refilled. The
+    /// error says why.
+    pub(super) fn review<'a>(
+        &mut self,
+        replicas: impl Iterator<Item = &'a Replica>,
+        view: View,
+        outputs: &mut Outputs,
+    ) -> Result<(), String> {
+        let Some(doubt) = (view.now() >= self.review_at).then(|| self.doubt()).flatten() else {
+            return Ok(());
+        };
+        self.review_at = view.now() + REVIEW_EVERY;
+        let all = replicas.map(|replica| (replica.id(), intents_of(replica, &self.newer)));
+        let needing: Vec<_> =
+            all.filter(|(_, it)| it.live().any(|it| needs_me(it, view))).collect();
+        if needing.is_empty() {
+            return Err(format!("{doubt}. The others do not need it"));
+        }
+        for (id, intents) in needing.choose_multiple(&mut self.rng, QUESTIONS_PER_REVIEW) {
+            let members = intents.live().flat_map(Configuration::members);
+            for node in BTreeSet::from_iter(members.map(|member| member.node)) {
+                outputs.send(node, PeerMessage::IntentsWanted(*id));
+            }
+        }
+        Ok(())
+    }
+}
+
+fn intents_of<'a>(own: &'a Replica, newer: &'a BTreeMap<PartitionId, Intents>) -> &'a Intents {
+    newer.get(&own.id()).unwrap_or(own.acceptor().intents())
+}
+
+/// Whether adopting this disk could give a group a majority that it lacks. Nodes that are in doubt
+/// do not serve, so no majority of a group ever gives up together.
+fn needs_me(configuration: &Configuration, view: View) -> bool {
+    let serves = |member| member != view.me() && view.peers().is_confirmed(member);
+    // A node that is down may have been started on the wrong folder, and come back on the right one.
+    let may_serve = |member: Member| {
+        view.reach(member) != Reach::Gone
+            || view.peers().down_for(member.node, view.now()).is_some()
+    };
+    let mut mine = configuration.groups().filter(|group| group.contains(&view.me()));
+    mine.any(|group| !is_majority(group, serves) && is_majority(group, may_serve))
+}

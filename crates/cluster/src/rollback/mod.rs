@@ -1,0 +1,172 @@
+//! The check that a disk is not an old one.
+//!
+//! **The rule: a node writes nothing to its log, and so casts no vote, until the peers that could have
+//! counted its votes have said that they never saw its disk further along than it is now.**
+//!
+//! An old disk looks healthy from the inside, so only others can tell that it has forgotten a promise.
+//! Every frame carries the position of its sender's log, and the receiver notes that position before
+//! it counts a vote in the frame. After a start the node asks those *witnesses*. If one has seen more
+//! than the disk holds, the disk is distrusted for good. Otherwise the node raises its boot count, and
+//! votes once that is synced. Even an empty log is checked, because a rollback can reach back to the
+//! day on which the disk was made.
+//!
+//! There is one exception. A node whose files are the originals may go on without its silent witnesses
+//! after a while, if most of its zone has answered. `docs/guarantees.md` says what that costs.
+
+mod copied;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use edgeward_paxos::{Intents, Member, Replica};
+use edgeward_schema::{LogRecord, Position};
+use edgeward_topology::NodeId;
+
+use copied::Copied;
+
+use crate::output::Outputs;
+use crate::time::{Instant, ms};
+use crate::view::View;
+
+/// How long silent witnesses are waited for.
+const PATIENCE: Duration = ms(1500);
+const ASK_EVERY: Duration = ms(100);
+/// Once the node has gone on without them.
+const ASK_LATE_EVERY: Duration = ms(2000);
+
+/// The check of one start.
+pub(crate) struct RollbackCheck {
+    /// What the disk held.
+    found: Position,
+    stopped_cleanly: bool,
+    /// Set if its files are not the originals.
+    copied: Option<Copied>,
+    /// The witnesses that have not answered. They are asked even after the node has gone on, so
+    /// that a rollback which only they saw is at least found when they return.
+    silent: BTreeSet<NodeId>,
+    started: Instant,
+    ask_at: Instant,
+    has_passed: bool,
+}
+
+impl RollbackCheck {
+    pub(crate) fn new(found: Position, stopped_cleanly: bool, now: Instant) -> Self {
+        let (copied, silent) = Default::default();
+        Self {
+            found,
+            stopped_cleanly,
+            copied,
+            silent,
+            started: now,
+            ask_at: now,
+            has_passed: false,
+        }
+    }
+
+    pub(crate) fn ask(&mut self, witnesses: BTreeSet<NodeId>) {
+        self.silent = witnesses;
+    }
+
+    /// The files are not the originals. `boots` has the boot in which the disk last saw each member,
+    /// and until `review_at` an operator may still adopt a disk that is in doubt.
+    pub(crate) fn suspect_copy(
+        &mut self,
+        boots: BTreeMap<Member, u32>,
+        review_at: Instant,
+        seed: u64,
+    ) {
+        self.copied = Some(Copied::new(self.stopped_cleanly, boots, review_at, seed));
+    }
+
+    /// The witnesses that are to be asked now.
+    pub(crate) fn take_due_witnesses(&mut self, view: View) -> Vec<NodeId> {
+        if self.silent.is_empty() || view.now() < self.ask_at {
+            return Vec::new();
+        }
+        self.ask_at = view.now() + if self.has_passed { ASK_LATE_EVERY } else { ASK_EVERY };
+        let topology = view.topology();
+        self.silent.retain(|node| {
+            topology.node(*node).is_none_or(|it| topology.site(it.site).nodes.contains(node))
+        });
+        self.silent.iter().copied().collect()
+    }
+
+    /// Takes a witness's answer. An error says why the disk must be distrusted.
+    pub(crate) fn on_witness(
+        &mut self,
+        witness: Member,
+        seen: Position,
+        unbroken_since: u32,
+        view: View,
+    ) -> Result<(), String> {
+        if self.silent.remove(&witness.node)
+            && let Some(copied) = &mut self.copied
+        {
+            copied.on_witness(witness, unbroken_since, view);
+        }
+        if seen.boot <= self.found.boot && seen.synced <= self.found.synced {
+            return Ok(());
+        }
+        Err(format!(
+            "{} saw this disk at boot {} and record {}, but it holds only boot {} and record {}: \
+             it is an old copy",
+            witness.node, seen.boot, seen.synced.0, self.found.boot, self.found.synced.0
+        ))
+    }
+
+    pub(crate) fn on_intents(&mut self, own: &Replica, told: Intents) {
+        if let Some(copied) = &mut self.copied {
+            copied.on_intents(own, told);
+        }
+    }
+
+    /// Raises the boot count once the check has passed. An error says why the disk is given up.
+    pub(crate) fn advance<'a>(
+        &mut self,
+        replicas: impl Iterator<Item = &'a Replica>,
+        view: View,
+        outputs: &mut Outputs,
+    ) -> Result<(), String> {
+        if let Some(copied) = &mut self.copied {
+            copied.review(replicas, view, outputs)?;
+        }
+        if !self.has_passed && self.may_pass(view) {
+            self.has_passed = true;
+            outputs.log(LogRecord::Boot(self.boot()));
+        }
+        Ok(())
+    }
+
+    /// The last boot count that was logged.
+    pub(crate) fn boot(&self) -> u32 {
+        self.found.boot + u32::from(self.has_passed)
+    }
+
+    pub(crate) fn has_passed(&self) -> bool {
+        self.has_passed
+    }
+
+    /// Whether the new boot count is on disk, given how far the log has been `synced`.
+    pub(crate) fn may_vote(&self, synced: Position) -> bool {
+        self.has_passed && synced.boot > self.found.boot
+    }
+
+    /// Why a copied disk may be old, although no peer can show that it is.
+    pub(crate) fn doubt(&self) -> Option<String> {
+        self.copied.as_ref()?.doubt()
+    }
+
+    pub(crate) fn is_in_doubt(&self) -> bool {
+        !self.has_passed && self.copied.as_ref().is_some_and(Copied::is_in_doubt)
+    }
+
+    fn may_pass(&self, view: View) -> bool {
+        let zone = &view.topology().zone(view.zone()).nodes;
+        let agreeing = zone.iter().filter(|node| !self.silent.contains(node)).count();
+        let may_go_alone = !view.settings().strict
+            && self.copied.is_none()
+            && agreeing > zone.len() / 2
+            && view.now() - self.started >= PATIENCE;
+        self.silent.is_empty() && !self.is_in_doubt() || may_go_alone
+    }
+}

@@ -1,0 +1,293 @@
+//! What a node knows of its cluster, published for everything that may only read it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use edgeward_paxos::{Member, Reach};
+use edgeward_schema::{Catalog, Facts, Health, Position};
+use edgeward_topology::{NodeId, SiteId, Topology, ZoneId};
+
+use crate::agreed_time::AgreedTime;
+use crate::lifecycle::Lifecycle;
+use crate::peers::{Detector, Gateways, Peer};
+use crate::report::Phase;
+use crate::settings::Settings;
+use crate::time::{Instant, Now};
+use crate::watermarks::Watermarks;
+
+/// The cluster as one node sees it at one instant.
+#[derive(Clone, Copy)]
+pub struct View<'a> {
+    known: &'a Knowledge,
+    now: Instant,
+}
+
+/// What a [`View`] shows. Only [`crate::Cluster`] can change it.
+pub(crate) struct Knowledge {
+    settings: Settings,
+    me: Member,
+    site: SiteId,
+    zone: ZoneId,
+    /// How far this node's log has been synced.
+    position: Position,
+    catalog: Arc<Catalog>,
+    lifecycle: Lifecycle,
+    time: AgreedTime,
+    peers: Detector,
+    gateways: Gateways,
+    watermarks: Watermarks,
+}
+
+impl<'a> View<'a> {
+    /// The monotonic time.
+    #[inline]
+    pub fn now(self) -> Instant {
+        self.now
+    }
+
+    /// The same knowledge at another time.
+    pub fn at(self, now: Instant) -> Self {
+        Self { now, ..self }
+    }
+
+    /// Milliseconds since 1970, as most zones have it, or by this node's clock until they answer.
+    #[inline]
+    pub fn agreed_ms(self) -> u64 {
+        self.known.time.now_ms(self.now)
+    }
+
+    /// Whether most zones have confirmed [`Self::agreed_ms`].
+    #[inline]
+    pub fn is_time_agreed(self) -> bool {
+        self.known.time.is_agreed()
+    }
+
+    /// What the operator chose.
+    #[inline]
+    pub fn settings(self) -> &'a Settings {
+        &self.known.settings
+    }
+
+    /// This node, with its disk.
+    #[inline]
+    pub fn me(self) -> Member {
+        self.known.me
+    }
+
+    /// This node's site.
+    #[inline]
+    pub fn site(self) -> SiteId {
+        self.known.site
+    }
+
+    /// This node's zone.
+    #[inline]
+    pub fn zone(self) -> ZoneId {
+        self.known.zone
+    }
+
+    /// Where this node is in its life.
+    #[inline]
+    pub fn phase(self) -> &'a Phase {
+        self.known.lifecycle.phase()
+    }
+
+    /// What this node tells its peers of itself.
+    #[inline]
+    pub fn health(self) -> Health {
+        self.known.lifecycle.health()
+    }
+
+    /// Whether this node is in a state to take requests.
+    #[inline]
+    pub fn takes_requests(self) -> bool {
+        self.known.lifecycle.takes_requests(self.now)
+    }
+
+    /// Whether this node has stopped voting for good.
+    pub fn is_stopped(self) -> bool {
+        self.known.lifecycle.is_stopped()
+    }
+
+    /// The newest catalog that this node knows.
+    #[inline]
+    pub fn catalog(self) -> &'a Arc<Catalog> {
+        &self.known.catalog
+    }
+
+    /// That catalog's zones, sites and nodes.
+    #[inline]
+    pub fn topology(self) -> &'a Topology {
+        &self.known.catalog.topology
+    }
+
+    /// `None` for a node that is not in the topology.
+    #[inline]
+    pub fn zone_of(self, node: NodeId) -> Option<ZoneId> {
+        self.topology().node(node).map(|node| node.zone)
+    }
+
+    /// `None` for a node that is not in the topology.
+    #[inline]
+    pub fn site_of(self, node: NodeId) -> Option<SiteId> {
+        self.topology().node(node).map(|node| node.site)
+    }
+
+    /// Whether `node` is in this node's zone.
+    #[inline]
+    pub fn is_near(self, node: NodeId) -> bool {
+        self.zone_of(node) == Some(self.zone())
+    }
+
+    /// The failure detector, for the questions that do not depend on the time.
+    #[inline]
+    pub fn peers(self) -> &'a Detector {
+        &self.known.peers
+    }
+
+    /// See [`Detector::reach`].
+    #[inline]
+    pub fn reach(self, member: Member) -> Reach {
+        self.peers().reach(member)
+    }
+
+    /// Whether the member is up, as far as is known.
+    #[inline]
+    pub fn is_up(self, member: Member) -> bool {
+        self.reach(member) == Reach::Up
+    }
+
+    /// Whether a zone seems to have gone as a whole, so that its unwatched nodes are suspect too.
+    pub fn is_dark(self, zone: ZoneId) -> bool {
+        let nodes = &self.topology().zone(zone).nodes;
+        let peers = nodes.iter().filter_map(|node| self.peers().get(*node));
+        zone != self.zone()
+            && peers.filter(|peer| peer.is_down()).count() >= 2
+            && !nodes.iter().any(|node| self.was_just_heard(*node))
+    }
+
+    /// Whether the node was heard from so lately that nobody should suspect it yet.
+    pub fn was_just_heard(self, node: NodeId) -> bool {
+        let own = self.peers().own_pauses().margin();
+        self.peers().get(node).is_some_and(|peer| peer.was_just_heard(self.now, own))
+    }
+
+    /// Whether a node, which may be this one, has lately been late again and again. A node that is
+    /// short of CPU puts off whatever would only improve a placement.
+    pub fn is_overloaded(self, node: NodeId) -> bool {
+        let own = self.peers().own_pauses().margin();
+        self.peers().get(node).map_or(own, Peer::earned_margin).shows_overload(self.now)
+    }
+
+    /// What to add to a wait for these members.
+    pub fn margin(self, members: &[Member]) -> Duration {
+        self.peers().margin(members.iter().map(|member| member.node), self.now)
+    }
+
+    /// The node's boot count, if it is this node or has been heard from.
+    pub fn boot_of(self, node: NodeId) -> Option<u32> {
+        if node == self.me().node {
+            Some(self.known.position.boot)
+        } else {
+            self.peers().get(node)?.boot()
+        }
+    }
+
+    /// Who is to relay frames for `node`, if there is no connection to it.
+    pub fn relay_for(self, node: NodeId) -> Option<NodeId> {
+        let is_stranger = !self.is_near(node) && !self.peers().get(node)?.is_connected(self.now);
+        let zone = self.zone_of(node).filter(|_| is_stranger)?;
+        self.known.gateways.first_relay(node, zone, self.peers())
+    }
+
+    /// What a checkpoint saves about the node itself. `boot` is the last boot count that was logged.
+    pub fn facts(self, boot: u32) -> Facts {
+        Facts {
+            boot,
+            witnessed: self.known.watermarks.all(),
+            catalog: self.catalog().encode(),
+            incarnations: self.peers().incarnations().all(),
+        }
+    }
+}
+
+impl Knowledge {
+    pub(crate) fn new(
+        settings: Settings,
+        me: Member,
+        position: Position,
+        catalog: Catalog,
+        watermarks: Watermarks,
+        now: Now,
+    ) -> Self {
+        let mut known = Self {
+            settings,
+            me,
+            site: SiteId::default(),
+            zone: ZoneId::default(),
+            position,
+            catalog: Arc::new(catalog),
+            lifecycle: Lifecycle::new(),
+            time: AgreedTime::new(me.node, now),
+            peers: Detector::new(me, now.instant),
+            gateways: Gateways::default(),
+            watermarks,
+        };
+        known.set_catalog(known.catalog.clone());
+        known
+    }
+
+    #[inline]
+    pub(crate) fn view(&self, now: Instant) -> View<'_> {
+        View { known: self, now }
+    }
+
+    pub(crate) fn set_catalog(&mut self, catalog: Arc<Catalog>) {
+        let me = catalog.topology.node(self.me.node).expect("a node is in its own topology");
+        (self.site, self.zone) = (me.site, me.zone);
+        self.peers.set_topology(&catalog.topology);
+        self.catalog = catalog;
+    }
+
+    pub(crate) fn position(&self) -> Position {
+        self.position
+    }
+
+    pub(crate) fn set_position(&mut self, position: Position) {
+        self.position = position;
+    }
+
+    pub(crate) fn lifecycle(&self) -> &Lifecycle {
+        &self.lifecycle
+    }
+
+    pub(crate) fn lifecycle_mut(&mut self) -> &mut Lifecycle {
+        &mut self.lifecycle
+    }
+
+    pub(crate) fn time_mut(&mut self) -> &mut AgreedTime {
+        &mut self.time
+    }
+
+    /// Returns the nodes that are to be asked for the time now.
+    pub(crate) fn poll_clocks(&mut self, now: Now) -> Vec<NodeId> {
+        self.time.poll(now, || Gateways::timekeepers(self.me.node, &self.catalog.topology))
+    }
+
+    pub(crate) fn peers_mut(&mut self) -> &mut Detector {
+        &mut self.peers
+    }
+
+    pub(crate) fn gateways(&self) -> &Gateways {
+        &self.gateways
+    }
+
+    pub(crate) fn choose_gateways(&mut self, now: Instant) {
+        let (topology, mesh_limit) = (&self.catalog.topology, self.settings.mesh_limit);
+        self.gateways = Gateways::choose(self.me.node, topology, mesh_limit, &mut self.peers, now);
+    }
+
+    pub(crate) fn watermarks_mut(&mut self) -> &mut Watermarks {
+        &mut self.watermarks
+    }
+}

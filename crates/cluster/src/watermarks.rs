@@ -1,0 +1,101 @@
+//! How far each peer's disk was seen to have come. An old disk looks healthy from the inside, so
+//! only others can tell it that it has forgotten something.
+
+use std::collections::BTreeMap;
+
+use edgeward_paxos::Member;
+use edgeward_schema::{Header, PeerMessage, PeerWatermark, Position};
+use edgeward_topology::NodeId;
+
+/// For each member, the watermarks of its two furthest runs, furthest first. Two, because a node
+/// asks about its past while its present run is already being seen.
+#[derive(Default)]
+pub(crate) struct Watermarks {
+    members: BTreeMap<Member, [Option<(PeerWatermark, Saved)>; 2]>,
+    /// The first of this node's boots from which on no watermark has been lost. They are logged
+    /// only once a second, so every crash loses some.
+    unbroken_since: u32,
+}
+
+/// Whether a watermark is in the log.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Saved {
+    Yes,
+    No,
+}
+
+impl Watermarks {
+    /// Returns whether it shows a new boot, which should be logged at once.
+    pub(crate) fn see(&mut self, header: &Header) -> bool {
+        let Header { from: member, run_id, position, .. } = *header;
+        self.insert(PeerWatermark { member, run_id, position }, Saved::No)
+    }
+
+    pub(crate) fn restore(&mut self, watermark: PeerWatermark) {
+        self.insert(watermark, Saved::Yes);
+    }
+
+    pub(crate) fn unbroken_from(self, boot: u32) -> Self {
+        Self { unbroken_since: boot, ..self }
+    }
+
+    pub(crate) fn unbroken_since(&self) -> u32 {
+        self.unbroken_since
+    }
+
+    pub(crate) fn has_unsaved(&self) -> bool {
+        self.members.values().flatten().flatten().any(|(_, saved)| *saved == Saved::No)
+    }
+
+    /// What this node, as a witness, tells a member that has started the run `run_id`.
+    pub(crate) fn answer(&self, member: Member, run_id: u32) -> PeerMessage {
+        let (position, unbroken_since) = (self.before(member, run_id), self.unbroken_since);
+        PeerMessage::Witness { run_id, position, unbroken_since }
+    }
+
+    /// The furthest that `member` came in any run but this one.
+    fn before(&self, member: Member, run_id: u32) -> Position {
+        let watermarks = self.members.get(&member).into_iter().flatten().flatten();
+        let earlier = watermarks.filter(|(watermark, _)| watermark.run_id != run_id);
+        earlier.map(|(watermark, _)| watermark.position).max().unwrap_or_default()
+    }
+
+    /// The last boot in which each member was seen.
+    pub(crate) fn boots(&self) -> BTreeMap<Member, u32> {
+        let furthest = self.members.values().filter_map(|runs| runs[0]);
+        furthest.map(|(watermark, _)| (watermark.member, watermark.position.boot)).collect()
+    }
+
+    pub(crate) fn nodes(&self) -> impl Iterator<Item = NodeId> {
+        self.members.keys().map(|member| member.node)
+    }
+
+    pub(crate) fn all(&self) -> Vec<PeerWatermark> {
+        self.members.values().flatten().flatten().map(|(watermark, _)| *watermark).collect()
+    }
+
+    /// The watermarks to be logged.
+    pub(crate) fn take_unsaved(&mut self) -> Vec<PeerWatermark> {
+        let all = self.members.values_mut().flatten().flatten();
+        let unsaved = all.filter_map(|(watermark, saved)| {
+            (std::mem::replace(saved, Saved::Yes) == Saved::No).then_some(*watermark)
+        });
+        unsaved.collect()
+    }
+
+    fn insert(&mut self, new: PeerWatermark, saved: Saved) -> bool {
+        let runs = self.members.entry(new.member).or_default();
+        let position =
+            |run_id: &Option<(PeerWatermark, _)>| run_id.map(|(watermark, _)| watermark.position);
+        let furthest = position(&runs[0]);
+        let is_same_run = runs[0].is_some_and(|(watermark, _)| watermark.run_id == new.run_id);
+        let at = usize::from(!is_same_run);
+        if Some(new.position) > position(&runs[at]) {
+            runs[at] = Some((new, saved));
+        }
+        if position(&runs[1]) > position(&runs[0]) {
+            runs.swap(0, 1);
+        }
+        furthest.is_none_or(|furthest| new.position.boot > furthest.boot)
+    }
+}

@@ -1,0 +1,331 @@
+//! The node's inputs and outputs, and the order in which a flush does its work.
+
+use std::sync::Arc;
+
+use edgeward_cluster::{
+    Arrival, Cluster, Event, Instant, Now, Output, Phase, Route, Settings, Status, Trace,
+};
+use edgeward_paxos::{PartitionId, Replica};
+use edgeward_schema::{Catalog, Failure, Frame, Lane, PeerMessage, Request, Response, Ticket};
+use edgeward_shard::{ForCluster, PageRead, PageReadResult, Shard};
+use edgeward_storage::{Batch, Error, Lsn, Recovered, Save};
+use edgeward_topology::{NodeId, Topology};
+
+use crate::start::recover;
+
+/// One node of the cluster.
+///
+/// Its driver calls any number of `handle_*` methods, then [`Self::flush`], then each `poll_*`
+/// until it gives `None`; and flushes again by [`Self::next_deadline`] at the latest. The more
+/// input there is between two flushes, the fewer frames and syncs it costs.
+pub struct Node {
+    cluster: Cluster,
+    shard: Shard,
+    tick_at: Instant,
+    /// Once the node has stopped voting for good, the last record that it has to sync.
+    last_record: Option<Lsn>,
+}
+
+impl Node {
+    /// Starts from what is on disk. `topology` is used until the root partition has a newer one.
+    /// If the log touches more than the cache holds, `save` is called, and must finish the save.
+    ///
+    /// Panics if `settings.me` is not in the topology.
+    pub fn start(
+        settings: Settings,
+        topology: Topology,
+        recovered: Recovered,
+        save: impl FnMut(Save) -> Result<(), Error>,
+        seed: u64,
+        now: Now,
+    ) -> Result<Self, Error> {
+        let (cluster, shard) = recover(settings, topology, recovered, save, seed, now)?;
+        let mut node = Self { cluster, shard, tick_at: now.instant, last_record: None };
+        node.exchange();
+        Ok(node)
+    }
+
+    /// Takes a frame from a peer.
+    pub fn handle_frame(&mut self, now: Now, frame: Frame) {
+        self.cluster.set_clock(now);
+        self.receive(frame, Route::Direct);
+    }
+
+    /// Takes a client's request, which [`Self::poll_response`] will answer exactly once.
+    pub fn handle_request(&mut self, now: Now, ticket: Ticket, request: Request) {
+        self.handle_requests(now, vec![(ticket, request)]);
+    }
+
+    /// Takes many requests, which is quicker than taking them one by one.
+    pub fn handle_requests(&mut self, now: Now, requests: Vec<(Ticket, Request)>) {
+        self.cluster.set_clock(now);
+        let view = self.cluster.view();
+        if self.cluster.lacks_catalog() {
+            let traffic = self.shard.traffic_mut();
+            return requests
+                .iter()
+                .for_each(|(it, _)| traffic.refuse(*it, Failure::NotServing, view));
+        }
+        self.shard.on_requests(requests, view);
+        self.exchange();
+    }
+
+    /// Says that the batches up to `through` are on disk.
+    pub fn handle_synced(&mut self, now: Now, through: Lsn) {
+        self.cluster.set_clock(now);
+        self.shard.on_synced(through);
+        self.cluster.on_synced(self.shard.disk().position());
+    }
+
+    /// Says that the state engine shows the saves up to `id`.
+    pub fn handle_saved(&mut self, now: Now, id: u64) {
+        self.cluster.set_clock(now);
+        self.shard.disk_mut().on_saved(id);
+    }
+
+    /// Takes the result of a [`PageRead`].
+    pub fn handle_page_read(&mut self, now: Now, result: PageReadResult) {
+        self.cluster.set_clock(now);
+        self.shard.disk_mut().on_page_read(result, now.instant);
+    }
+
+    /// While its disk is nearly full, the node steps aside as if it were dead.
+    pub fn set_disk_low(&mut self, is_low: bool) {
+        self.cluster.set_disk_low(is_low);
+    }
+
+    /// Starts handing off what it leads. The phase becomes [`Phase::Left`] when that is done.
+    pub fn leave(&mut self, now: Now) {
+        self.cluster.set_clock(now);
+        self.cluster.leave();
+        self.exchange();
+    }
+
+    /// Gives up on the handoffs of a node that is leaving. [`Phase::Left`] follows after one sync.
+    pub fn stop(&mut self, now: Now) {
+        self.cluster.set_clock(now);
+        if self.cluster.stop() {
+            self.exchange();
+            self.last_record = Some(self.shard.disk().last());
+            self.check_health();
+        }
+    }
+
+    /// Takes a turn: runs the timers that are due, and turns all that has gathered into frames.
+    pub fn flush(&mut self, now: Now) {
+        self.cluster.set_clock(now);
+        self.cluster.advance_start(self.shard.replicas());
+        self.exchange();
+        self.shard.begin_turn(self.cluster.view());
+        self.exchange();
+        let gap = self.cluster.begin_turn();
+        if self.cluster.take_new_catalog() {
+            self.shard.on_new_catalog();
+        }
+        self.check_health();
+        if now.instant >= self.tick_at {
+            self.tick(now);
+        }
+        for change in self.cluster.take_peer_changes() {
+            self.shard.on_peer_changed(change, self.cluster.view());
+        }
+        if self.shard.sweep(self.cluster.view()) {
+            self.exchange();
+            self.cluster.on_sweep_ended();
+        }
+        self.exchange();
+        self.shard.run_background(gap, self.cluster.view());
+        self.exchange();
+        while self.shard.flush(self.cluster.view()) {
+            self.exchange();
+        }
+        let header = self.cluster.header(self.shard.load());
+        self.shard.traffic_mut().seal_frames(header, self.cluster.view());
+        self.exchange();
+    }
+
+    /// When [`Self::flush`] must next be called, even with no input.
+    pub fn next_deadline(&self) -> Instant {
+        self.shard
+            .next_deadline(self.cluster.view())
+            .map_or(self.tick_at, |at| at.min(self.tick_at))
+    }
+
+    /// Whether a follower in this zone is behind, so that whoever sends a lot should be held back.
+    pub fn has_late_follower(&self) -> bool {
+        self.shard.traffic().has_late_follower(self.cluster.view().now())
+    }
+
+    /// The next frame to send.
+    pub fn poll_frame(&mut self) -> Option<(NodeId, Lane, Frame)> {
+        self.shard.traffic_mut().poll_frame().filter(|_| !self.is_untrusted())
+    }
+
+    /// The next answer to a client.
+    pub fn poll_response(&mut self) -> Option<(Ticket, Response)> {
+        let response = self.shard.traffic_mut().poll_response();
+        if response.is_none() && self.is_untrusted() {
+            self.shard.traffic_mut().fail_all(self.cluster.view());
+            return self.shard.traffic_mut().poll_response();
+        }
+        response
+    }
+
+    /// Everything to append to the log. Calling this only while the log is idle is group commit.
+    pub fn poll_batch(&mut self) -> Option<Batch> {
+        self.cluster.may_write_log().then(|| self.shard.poll_batch(self.cluster.view().now()))?
+    }
+
+    /// The next save for the state engine. Saves must be made in order.
+    pub fn poll_save(&mut self) -> Option<Save> {
+        self.shard.disk_mut().poll_save()
+    }
+
+    /// The next read of the state engine, which a partition waits for. Each must be made.
+    pub fn poll_page_read(&mut self) -> Option<PageRead> {
+        self.shard.disk_mut().poll_page_read(self.cluster.view().now())
+    }
+
+    /// The next thing worth logging or counting.
+    pub fn poll_event(&mut self) -> Option<Event> {
+        self.shard.traffic_mut().poll_event()
+    }
+
+    /// The next step, if [`Settings::trace`] is set.
+    pub fn poll_trace(&mut self) -> Option<Trace> {
+        self.shard.traffic_mut().poll_trace()
+    }
+
+    /// Where it is in its life.
+    pub fn phase(&self) -> &Phase {
+        self.cluster.view().phase()
+    }
+
+    /// Why it is [`Phase::Untrusted`]. Only [`Error::Damaged`] calls for setting the disk aside: a
+    /// read that failed for lack of descriptors or memory says nothing about the bytes.
+    pub fn disk_error(&self) -> Option<Error> {
+        self.shard.disk().error()
+    }
+
+    /// The newest catalog that it knows.
+    pub fn catalog(&self) -> &Arc<Catalog> {
+        self.cluster.view().catalog()
+    }
+
+    /// The time that most zones agree on, in milliseconds since 1970, once they have answered.
+    pub fn agreed_ms(&self, now: Instant) -> Option<u64> {
+        let view = self.cluster.view().at(now);
+        view.is_time_agreed().then(|| view.agreed_ms())
+    }
+
+    /// Its view of itself.
+    pub fn status(&self) -> Status {
+        self.cluster.status(self.shard.stats(), self.shard.totals())
+    }
+
+    /// Its part in one partition, for checks.
+    pub fn replica(&self, id: PartitionId) -> Option<&Replica> {
+        self.shard.replica(id)
+    }
+
+    /// Its part in every partition that it has a record of, for checks.
+    pub fn replicas(&self) -> impl Iterator<Item = &Replica> {
+        self.shard.replicas()
+    }
+
+    /// Panics if any part of the node is in a state that it should never be in. It looks at every
+    /// partition, so only tests call it.
+    pub fn check_invariants(&self) {
+        if !self.is_untrusted() {
+            self.shard.check_invariants();
+        }
+    }
+
+    /// Makes its replicas commit a mistake, to show that a check can fail.
+    #[cfg(feature = "mistakes")]
+    pub fn plant(&mut self, mistake: edgeward_paxos::Mistake) {
+        self.shard.plant(mistake);
+    }
+
+    fn is_untrusted(&self) -> bool {
+        matches!(self.phase(), Phase::Untrusted(_))
+    }
+
+    fn receive(&mut self, Frame { header, mut messages }: Frame, route: Route) {
+        let arrival = self.cluster.on_frame(&header, &messages, route);
+        self.exchange();
+        if arrival == Arrival::Ignored {
+            return;
+        }
+        for message in messages.extract_if(.., |message| message.is_for_node()) {
+            match message {
+                // A relayed frame holds no others, so none can go round in circles.
+                PeerMessage::Relay { .. } if route == Route::Relayed => {}
+                PeerMessage::Relay { to, frame, .. } if to == self.cluster.view().me().node => {
+                    Frame::decode(&frame)
+                        .into_iter()
+                        .for_each(|it| self.receive(it, Route::Relayed));
+                }
+                PeerMessage::Intents(id, intents) => {
+                    if let Some(own) = self.shard.replica(id) {
+                        self.cluster.on_intents(&header, own, *intents);
+                    }
+                }
+                message => self.cluster.on_message(&header, message),
+            }
+            self.exchange();
+        }
+        self.shard.on_frame(&header, arrival, messages, self.cluster.view());
+        self.exchange();
+    }
+
+    fn tick(&mut self, now: Now) {
+        self.cluster.on_tick();
+        self.exchange();
+        self.shard.on_tick(self.cluster.view());
+        self.exchange();
+        if *self.phase() == Phase::Leaving {
+            if let Some(last) = self.last_record {
+                self.cluster.finish_leaving(self.shard.disk().synced() >= last);
+            } else if self.cluster.has_lingered(self.shard.load().partitions > 0)
+                && !self.shard.wind_down(self.cluster.view())
+            {
+                self.stop(now);
+            }
+        }
+        self.tick_at = self.cluster.view().peers().next_tick(now.instant);
+    }
+
+    fn check_health(&mut self) {
+        if self.cluster.check_health(self.shard.disk().waiting_for(self.cluster.view().now())) {
+            self.shard.on_health_changed(self.cluster.view());
+        }
+    }
+
+    /// Gives the cluster what the shard has for it, and then the shard what the cluster has for it.
+    /// It must follow every call that may have left something, before the other side is called.
+    fn exchange(&mut self) {
+        let Self { cluster, shard, .. } = self;
+        while let Some(news) = shard.traffic_mut().poll_for_cluster() {
+            match news {
+                ForCluster::Watch(node, pace) => cluster.watch(node, pace),
+                ForCluster::Sent(node) => cluster.on_sent(node),
+                ForCluster::Catalog(catalog) => cluster.adopt_catalog(*catalog),
+            }
+        }
+        if let Some(why) = shard.disk().distrusted_for() {
+            cluster.distrust(why.to_owned());
+        }
+        while let Some(output) = cluster.poll_output() {
+            let (traffic, view) = (shard.traffic_mut(), cluster.view());
+            match output {
+                Output::Send(to, lane, message) => traffic.send_in(lane, to, message, view),
+                Output::Heartbeat(to) => traffic.heartbeat(to),
+                Output::TellRemoved(to) => traffic.tell_removed(to, view),
+                Output::Event(event) => traffic.report(event),
+                Output::Log(record) => _ = shard.disk_mut().append(&record),
+                Output::Distrust(why) => shard.disk_mut().distrust(why),
+            }
+        }
+    }
+}

@@ -1,0 +1,48 @@
+//! Rebuilds a node's cluster and shard from its disk.
+
+use edgeward_cluster::{Cluster, Now, Past, Settings};
+use edgeward_paxos::{Incarnation, Member};
+use edgeward_schema::{Position, decode};
+use edgeward_shard::{Replay, Shard};
+use edgeward_storage::{Error, Lsn, Recovered, Save};
+use edgeward_topology::Topology;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+pub(crate) fn recover(
+    settings: Settings,
+    topology: Topology,
+    recovered: Recovered,
+    save: impl FnMut(Save) -> Result<(), Error>,
+    seed: u64,
+    now: Now,
+) -> Result<(Cluster, Shard), Error> {
+    let Recovered { label, files_are_original, reader, records, last } = recovered;
+    let me = Member { node: settings.me, incarnation: Incarnation(label.incarnation) };
+    let mut rng = SmallRng::seed_from_u64(seed);
+    let run_id = rng.random();
+    let (mut replay, facts) = Replay::new(me, reader, save, rng)?;
+    // The log is read only once, so partitions are replayed before the node's own records are all
+    // known. They need nothing from those, and are shown the view of a node with an empty disk.
+    let blank = Cluster::new(
+        settings.clone(),
+        me,
+        topology.clone(),
+        (Past::default(), Lsn(0)),
+        run_id,
+        now,
+    );
+    let (mut past, mut replayed_bytes) = (Past::new(facts), 0);
+    for record in records.read() {
+        let (lsn, bytes) = record?;
+        replayed_bytes += bytes.len() as u64;
+        if let Some(record) = past.replay(decode(&bytes)?) {
+            replay.push(lsn, record, bytes.len(), blank.view())?;
+        }
+    }
+    let found = Position { boot: past.boot(), synced: last };
+    let mut cluster = Cluster::new(settings, me, topology, (past, last), run_id, now);
+    let shard = replay.finish(found, replayed_bytes, run_id, cluster.view())?;
+    cluster.start(shard.replicas(), !files_are_original);
+    Ok((cluster, shard))
+}

@@ -1,0 +1,270 @@
+//! A partition's state machine, and how much of it is in memory, in the log and in the engine.
+
+use bytes::Bytes;
+use edgeward_cluster::Trace;
+use edgeward_paxos::{Log, Replica, Slot};
+use edgeward_schema::Descriptor;
+use edgeward_storage::Lsn;
+use edgeward_store::{Damage, PageId, Pages, Rejection, State, Written};
+
+use crate::effect::Effect;
+use crate::env::{Env, Item, StoredRecord};
+
+/// Sealing is done in one go, so a partition that is being filled is saved ahead of its turn.
+const MOST_UNSEALED_BYTES: u32 = 8 << 20;
+
+/// The state after the applied slots.
+///
+/// Invariant: a state that differs from the engine's head is in memory.
+#[derive(Default)]
+pub(crate) struct Content {
+    /// `None` while it is evicted.
+    state: Option<Box<State>>,
+    /// The partition's last record in the log.
+    through: Lsn,
+    /// Whether anything in the partition has changed since it was saved.
+    is_unsaved: bool,
+    /// Whether the engine has a head.
+    has_head: bool,
+    /// Whether the state differs from that head.
+    is_changed: bool,
+    /// Whether the state was used since eviction last considered it.
+    is_used: bool,
+    /// What [`State::is_resident`] last said. A follower seldom touches the state itself.
+    is_resident: bool,
+    /// Whether the state is in memory only because it is being scrubbed.
+    is_borrowed: bool,
+    /// Its share of the cache.
+    bytes: u32,
+    /// The commands applied since the state was sealed, and what their gets returned.
+    unsealed_bytes: u32,
+}
+
+impl Content {
+    /// For a partition whose saved row includes the records up to `through`.
+    pub(crate) fn saved(through: Lsn, has_head: bool) -> Self {
+        Self { through, has_head, ..Self::default() }
+    }
+
+    pub(crate) fn check_invariants(&self) {
+        assert!(self.state.is_some() || !self.is_resident, "an evicted state is not resident");
+        assert!(self.is_unsaved || !self.is_changed, "a changed state is due to be saved");
+    }
+
+    pub(crate) fn cached(&self) -> Option<&State> {
+        self.state.as_deref()
+    }
+
+    pub(crate) fn cached_bytes(&self) -> usize {
+        self.bytes as usize
+    }
+
+    pub(crate) fn through(&self) -> Lsn {
+        self.through
+    }
+
+    pub(crate) fn has_head(&self) -> bool {
+        self.has_head
+    }
+
+    pub(crate) fn is_changed(&self) -> bool {
+        self.is_changed
+    }
+
+    pub(crate) fn is_unsaved(&self) -> bool {
+        self.is_unsaved
+    }
+
+    /// Whether the state and all its keys are in memory.
+    #[inline]
+    pub(crate) fn is_resident(&self) -> bool {
+        self.is_resident
+    }
+
+    pub(crate) fn is_too_large_to_leave_unsealed(&self) -> bool {
+        self.unsealed_bytes > MOST_UNSEALED_BYTES
+    }
+
+    pub(crate) fn append(&mut self, record: StoredRecord, env: &mut Env) -> Lsn {
+        let lsn = env.disk().append(record);
+        self.include(lsn, env);
+        lsn
+    }
+
+    /// Notes that the record at `lsn` has had its effect on the partition.
+    pub(crate) fn include(&mut self, lsn: Lsn, env: &mut Env) {
+        assert!(lsn > self.through, "a partition's records take effect once, and in order");
+        self.through = lsn;
+        self.mark_unsaved(env);
+    }
+
+    pub(crate) fn mark_unsaved(&mut self, env: &mut Env) {
+        if !std::mem::replace(&mut self.is_unsaved, true) {
+            env.push(Effect::Unsaved);
+        }
+    }
+
+    /// Returns whether there is anything to save, which the caller must then do.
+    pub(crate) fn take_unsaved(&mut self) -> bool {
+        std::mem::take(&mut self.is_unsaved)
+    }
+
+    /// Runs `action` on the state, loading it if need be. `None` means that the disk is damaged,
+    /// and that the node is stopping.
+    pub(crate) fn with_state<T>(
+        &mut self,
+        replica: &Replica,
+        env: &mut Env,
+        action: impl FnOnce(&mut State, &Log, &mut dyn Pages) -> Result<T, Damage>,
+    ) -> Option<T> {
+        let log = replica.acceptor().log();
+        let state = self.use_state(replica, log.applied() == Slot(0), env)?;
+        let result = action(state, log, env.disk());
+        self.account(replica);
+        env.intact(result)
+    }
+
+    /// Like [`Self::with_state`], but leaves the cache as it was. `None` too if there is no state.
+    pub(crate) fn peek<T>(
+        &mut self,
+        replica: &Replica,
+        env: &mut Env,
+        action: impl FnOnce(&mut State, &mut dyn Pages) -> Result<T, Damage>,
+    ) -> Option<T> {
+        if replica.acceptor().log().applied() == Slot(0) {
+            return None;
+        }
+        let (was_loaded, was_used) = (self.state.is_some(), self.is_used);
+        let result = self.with_state(replica, env, |state, _, pages| action(state, pages));
+        self.is_used = was_used;
+        if !was_loaded {
+            self.evict(replica);
+        }
+        result
+    }
+
+    /// Applies the slot that was just taken from the log, and gives its result if it is a write.
+    /// The caller must go on to [`Self::finish_applying`].
+    pub(crate) fn apply(
+        &mut self,
+        replica: &Replica,
+        slot: Slot,
+        env: &mut Env,
+    ) -> Option<Result<Written, Rejection>> {
+        let (partition, acceptor) = (replica.id(), replica.acceptor());
+        let value = &acceptor.log().get(slot).expect("it was just taken").value;
+        env.trace(|| {
+            let generation = acceptor.intents().floor().ballot.generation;
+            Trace::Committed { partition, generation, slot, value: Bytes::copy_from_slice(value) }
+        });
+        let result = self.use_state(replica, slot == Slot(1), env)?.apply(value, env.disk());
+        self.unsealed_bytes = self.unsealed_bytes.saturating_add(value.len() as u32);
+        let result = env.intact(result)??;
+        let read_bytes = result.as_ref().map_or(0, Written::read_bytes);
+        self.unsealed_bytes = self.unsealed_bytes.saturating_add(read_bytes as u32);
+        Some(result)
+    }
+
+    pub(crate) fn finish_applying(&mut self, replica: &Replica, env: &mut Env) {
+        self.account(replica);
+        self.is_changed = true;
+        self.mark_unsaved(env);
+    }
+
+    /// Notes that the log has grown by `bytes` which are not applied yet. They count as cached.
+    pub(crate) fn defer(&mut self, bytes: usize) {
+        self.is_used |= bytes > 0;
+        self.set_bytes(self.cached_bytes() + bytes);
+    }
+
+    /// Replaces the state by a snapshot's head, or by nothing. Returns the old state's pages.
+    pub(crate) fn replace(
+        &mut self,
+        replica: &Replica,
+        head: Option<&Bytes>,
+        env: &mut Env,
+    ) -> Vec<PageId> {
+        let old = self.state.take().or_else(|| self.has_head.then(|| load(env))?);
+        self.state = head.and_then(|head| env.intact(State::open(head))).map(Box::new);
+        self.is_changed = true;
+        self.account(replica);
+        old.map(|old| old.page_ids()).unwrap_or_default()
+    }
+
+    /// Writes the changed pages and the head to the engine. Returns the pages that the new head no
+    /// longer names, which the caller deletes unless a snapshot may need them.
+    pub(crate) fn seal(&mut self, replica: &Replica, env: &mut Env) -> Vec<PageId> {
+        if replica.acceptor().log().applied() == Slot(0) {
+            if std::mem::take(&mut self.has_head) {
+                env.disk().set(Item::Head, None);
+            }
+            self.is_changed = false;
+            self.evict(replica);
+            return Vec::new();
+        }
+        if !std::mem::take(&mut self.is_changed) {
+            return Vec::new();
+        }
+        let sealed = self.state.as_mut().expect("a changed state is never evicted").seal();
+        for (page, bytes) in sealed.added {
+            env.disk().set(Item::Page(page), Some(bytes));
+        }
+        env.disk().set(Item::Head, Some(sealed.head));
+        (self.has_head, self.unsealed_bytes) = (true, 0);
+        self.account(replica);
+        sealed.removed
+    }
+
+    /// Returns whether the state was used since the last call.
+    pub(crate) fn take_used(&mut self) -> bool {
+        std::mem::take(&mut self.is_used)
+    }
+
+    /// Drops the state from memory. It must have been saved.
+    pub(crate) fn evict(&mut self, replica: &Replica) {
+        self.state = None;
+        self.account(replica);
+    }
+
+    /// Notes that the state was, or is about to be, loaded only for scrubbing.
+    pub(crate) fn borrow(&mut self) {
+        self.is_borrowed = true;
+    }
+
+    /// Ends a borrowing, and returns whether there was one.
+    pub(crate) fn give_back(&mut self) -> bool {
+        self.is_used &= !self.is_borrowed;
+        std::mem::take(&mut self.is_borrowed)
+    }
+
+    /// Brings its share of the cache up to date.
+    pub(crate) fn account(&mut self, replica: &Replica) {
+        // The slots that are kept for other members leave memory when the state does.
+        let log = replica.acceptor().log().bytes();
+        self.is_resident = self.state.as_deref().is_some_and(State::is_resident);
+        self.set_bytes(self.state.as_ref().map_or(0, |state| state.memory() + log));
+    }
+
+    fn set_bytes(&mut self, bytes: usize) {
+        self.bytes = u32::try_from(bytes).unwrap_or(u32::MAX);
+    }
+
+    fn use_state(&mut self, replica: &Replica, is_new: bool, env: &mut Env) -> Option<&mut State> {
+        if env.disk().is_untrusted() {
+            return None;
+        }
+        if is_new {
+            let descriptor = Descriptor::of(replica.acceptor().intents().floor());
+            self.state = Some(Box::new(descriptor.first_state()));
+        } else if self.state.is_none() {
+            self.state = Some(load(env)?);
+        }
+        self.is_used = true;
+        self.state.as_deref_mut()
+    }
+}
+
+fn load(env: &mut Env) -> Option<Box<State>> {
+    let head = env.read(Item::Head)?;
+    env.intact(State::open(&head)).map(Box::new)
+}

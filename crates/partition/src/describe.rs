@@ -1,0 +1,100 @@
+//! Answers about a partition rather than its keys: where it is, and what a backup needs.
+
+use edgeward_cluster::View;
+use edgeward_paxos::{Ballot, Configuration, Slot};
+use edgeward_schema::{
+    Answer, Exported, Inspection, IntentView, Location, Note, is_directory_tombstone,
+};
+use edgeward_store::{Rejection, Stage, State};
+
+use crate::core::Core;
+use crate::env::Env;
+
+/// A partition lacks a leader, or its leader lacks a member.
+#[derive(Clone, Copy, Debug)]
+pub struct Shortfall {
+    /// Whether it should be reported. It should not while a move or a creation is simply under way.
+    pub is_overdue: bool,
+    /// Whether it may end, or become overdue, with no event to say so.
+    pub may_change_silently: bool,
+}
+
+/// What leaders keep in the state for those who come after them.
+pub(crate) fn note(core: &mut Core, env: &mut Env) -> Option<Note> {
+    core.with_state(env, |state, _| Ok(Note::decode(state.note())))
+}
+
+/// Where the partition is. Only its leader may say.
+pub(crate) fn location(core: &mut Core, env: &mut Env) -> Option<Box<Location>> {
+    let (Note { pinned, moves, .. }, view) = (note(core, env)?, env.view());
+    let sizes = |state: &State| (state.version(), state.size(), state.result_bytes());
+    let (version, bytes, result_bytes) = core.with_state(env, |state, _| Ok(sizes(state)))?;
+    Some(Box::new(Location {
+        version,
+        bytes,
+        result_bytes,
+        leader: view.me().node,
+        live_intents: live_intents(core),
+        ballot: core.leader().ballot(),
+        election_zones: election_zones(core, view),
+        whole: is_fully_replicated(core, view),
+        pinned,
+        moves,
+    }))
+}
+
+/// Whether every member is up, and each data member has all that the leader inherited.
+pub(crate) fn is_fully_replicated(core: &Core, view: View) -> bool {
+    let (leader, configuration) = (core.leader(), core.leader().configuration());
+    configuration.members().iter().all(|member| view.is_up(*member))
+        && configuration.data_members().iter().all(|it| leader.holds(*it, leader.inherited()))
+}
+
+/// One page for a backup.
+pub(crate) fn export(
+    core: &mut Core,
+    start: &[u8],
+    env: &mut Env,
+) -> Option<Result<Answer, Rejection>> {
+    let Note { pinned, .. } = note(core, env)?;
+    let page = core.with_state(env, |state, pages| state.export(start, pages))?;
+    Some(page.map(|page| Answer::Exported(Box::new(Exported { page, pinned }))))
+}
+
+/// This node's own record of the partition, whoever leads it.
+pub(crate) fn inspect(core: &mut Core, env: &mut Env) -> Box<Inspection> {
+    let is_deleted = is_directory_tombstone(&core.intents().floor().configuration);
+    let live_intents = if is_deleted { Vec::new() } else { live_intents(core) };
+    let has_applied = core.log().applied() > Slot(0);
+    let version = |state: &State| (state.stage() == Stage::Open).then(|| state.version());
+    let copy = has_applied.then(|| core.with_state(env, |state, _| Ok(version(state)))?).flatten();
+    Box::new(Inspection { live_intents, is_leading: core.replica().leader().is_some(), copy })
+}
+
+fn live_intents(core: &Core) -> Vec<IntentView> {
+    let (floor, above) = (core.intents().floor(), core.intents().above());
+    let above = above.iter().map(|intent| intent_view(intent.highest, &intent.configuration));
+    let mut all: Vec<_> = above.chain([intent_view(floor.ballot, &floor.configuration)]).collect();
+    all.sort_by_key(|intent| intent.ballot);
+    all
+}
+
+fn intent_view(ballot: Ballot, configuration: &Configuration) -> IntentView {
+    let groups = configuration.groups().map(|group| group.iter().map(|it| it.node).collect());
+    let mut data_groups: Vec<_> = groups.collect();
+    let witness_groups = data_groups.split_off(configuration.tolerance().data_groups());
+    IntentView { ballot, data_groups, witness_groups }
+}
+
+/// For each live intent, the nearest f_z+1 of its zones.
+fn election_zones(core: &Core, view: View) -> Vec<String> {
+    let mut all = Vec::new();
+    for live in core.intents().live() {
+        let mut zones: Vec<_> = live.groups().filter_map(|it| view.zone_of(it[0].node)).collect();
+        zones.sort_by_key(|zone| view.topology().round_trip(view.zone(), *zone));
+        all.extend(zones.into_iter().take(live.tolerance().data_groups()));
+    }
+    all.sort_unstable();
+    all.dedup();
+    all.into_iter().map(|zone| view.topology().zone(zone).name.clone()).collect()
+}

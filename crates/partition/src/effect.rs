@@ -1,0 +1,151 @@
+//! What a partition asks its shard to do. Every effect is about the partition that appended it.
+
+use std::time::Duration;
+
+use edgeward_cluster::{Event, Instant, Trace};
+use edgeward_paxos::{Configuration, Member};
+use edgeward_schema::{Answer, Catalog, Failure, Lane, Pace, PeerMessage};
+use edgeward_topology::NodeId;
+
+use crate::priority::Priority;
+
+slotmap::new_key_type! {
+    /// Names a request in the shard's table, and names nothing once that request is answered.
+    /// Queues hold keys and skip the dead ones, so nobody has to search for a request that timed out.
+    pub struct RequestKey;
+}
+
+/// Something that happened in a partition, or that it needs. The shard acts on effects in order.
+#[derive(Debug)]
+pub enum Effect {
+    /// Answer the request, naming this node as the partition's leader.
+    Answer(RequestKey, Result<Answer, Failure>),
+    /// Fail the request without naming a leader.
+    Fail(RequestKey, Failure),
+    /// The write has a slot in the log, so it may apply whatever happens to this leader.
+    Proposed(RequestKey),
+    /// The partition gives the request back, to be routed again.
+    Reroute(RequestKey),
+    /// Like `Reroute`, for a request that has waited here for a leader and must not wait again.
+    Unparked(RequestKey),
+    /// Like `Reroute`, but not before the next tick.
+    RetryLater(RequestKey),
+    /// The leader has answered a write.
+    WriteServed,
+    /// The leader has answered a read.
+    ReadServed,
+    /// An answer took about this much of the thread's time.
+    LargeAnswer(Duration),
+    /// A proposed transaction's result may take this many bytes once it is applied.
+    ResultsReserved(usize),
+    /// This many reserved bytes are free again.
+    ResultsReleased(usize),
+
+    /// Send a message to a peer.
+    Send(NodeId, Lane, PeerMessage),
+    /// The partition depends on this peer, so the failure detector must watch it.
+    Watch(NodeId, Pace),
+    /// Tell this node that the partition's generation has ended, until it acknowledges that.
+    DeletionNotice(NodeId),
+    /// Make a request to the directory.
+    Directory(DirectoryTask),
+
+    /// Give the partition [`crate::Input::Timer`] by this time.
+    Wake(Instant),
+    /// Give it [`crate::Input::Flush`] before this turn ends.
+    Flush,
+    /// It has changed since it was saved, so give it [`crate::Input::Checkpoint`] in the next round.
+    Unsaved,
+    /// A snapshot has left pages that the next checkpoint would delete.
+    SparePages,
+    /// Queue it for [`crate::Input::RepairTurn`].
+    WantsRepairTurn(Priority),
+    /// Queue it for [`crate::Input::SnapshotTurn`].
+    WantsSnapshotTurn(Priority),
+    /// If it is queued for a snapshot turn, that turn now has this priority.
+    SnapshotPriority(Priority),
+    /// Queue it for [`crate::Input::FetchTurn`].
+    WantsFetchTurn,
+    /// Queue it for [`crate::Input::PreVoteTurn`].
+    WantsPreVoteTurn(Need),
+    /// It has sent this many bytes of a snapshot.
+    SnapshotSent(usize),
+    /// This many bytes count against the node's rate for snapshots.
+    SnapshotCharge(usize),
+
+    /// This node has begun to lead the partition.
+    BecameLeader,
+    /// This node has stopped leading it.
+    SteppedDown,
+    /// Its role or its members may have changed, so the node's statistics are out of date.
+    StatsChanged,
+    /// A planned move has brought it here, with followers that may be outside this node's copyset.
+    MovedHere,
+    /// It has begun a reconfiguration that no client waits for.
+    BackgroundMoveBegan,
+    /// That reconfiguration has finished or was given up.
+    BackgroundMoveEnded,
+    /// It has lost its leader or a data group, and so adds to a wave of failovers.
+    NeedsFailover,
+    /// The members of this configuration have agreed that this leader is gone.
+    WonPreVote(Member, Configuration),
+
+    /// The root partition has committed this catalog.
+    Catalog(Box<Catalog>),
+    /// Something to log or count.
+    Event(Event),
+    /// A step that the simulator wants to see.
+    Trace(Box<Trace>),
+}
+
+/// What a partition needs of the directory.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DirectoryTask {
+    /// Record the partition's floor and leader.
+    Publish,
+    /// Look the partition up, because the members that it knows of do not answer.
+    Inquire,
+    /// Replace its entry with a tombstone, because it has retired.
+    PutTombstone,
+    /// Ask whether its generation still stands, after the fence of this catalog version.
+    Vouch(u64),
+}
+
+/// What a pre-vote is for, the least pressing first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Need {
+    /// The replica wants to learn what became of a move or an election. After a wave of failovers
+    /// thousands are unfinished only because their snapshots are queued.
+    News,
+    /// The partition has no leader.
+    Leader,
+    /// The partition has no leader, and a request waits for one.
+    LeaderNow,
+}
+
+/// The effects of one call. A partition can only append to them.
+#[derive(Debug, Default)]
+pub struct Effects(Vec<Effect>);
+
+impl Effects {
+    /// Whether there are none.
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Takes the effects out, oldest first.
+    pub fn drain(&mut self) -> impl Iterator<Item = Effect> {
+        self.0.drain(..)
+    }
+
+    /// Gives back the room that a burst left.
+    pub fn shrink(&mut self) {
+        self.0.shrink_to_fit();
+    }
+
+    #[inline]
+    pub(crate) fn push(&mut self, effect: Effect) {
+        self.0.push(effect);
+    }
+}

@@ -1,0 +1,50 @@
+//! Requests that wait at a replica for it to learn who leads.
+
+use std::time::Duration;
+
+use edgeward_cluster::{Instant, ms};
+use edgeward_paxos::Ballot;
+
+use crate::effect::{Effect, RequestKey};
+use crate::env::Env;
+
+/// How long a request waits for a handoff that its sender has heard of, and this node has not.
+pub(super) const HANDOFF_WITHIN: Duration = ms(200);
+
+#[derive(Default)]
+pub(super) struct Parked {
+    keys: Vec<RequestKey>,
+    /// When the first of them came.
+    since: Instant,
+}
+
+impl Parked {
+    pub(super) fn is_empty(&self) -> bool {
+        self.keys.is_empty()
+    }
+
+    pub(super) fn push(&mut self, key: RequestKey, now: Instant) {
+        if self.keys.is_empty() {
+            self.since = now;
+        }
+        self.keys.push(key);
+    }
+
+    /// Gives back the requests that have nothing more to wait for. `known` is the highest ballot that
+    /// this replica knows of.
+    pub(super) fn release(&mut self, expects_election: bool, known: Ballot, env: &mut Env) {
+        let may_wait = env.now() - self.since < HANDOFF_WITHIN;
+        self.keys.retain(|key| {
+            let Some(heard_of) = env.shard().ballot_heard_of(*key) else { return false };
+            let stays = expects_election || may_wait && heard_of > known;
+            if !stays {
+                env.push(Effect::Unparked(*key));
+            }
+            stays
+        });
+    }
+
+    pub(super) fn end(self, env: &mut Env) {
+        env.reroute(self.keys);
+    }
+}

@@ -1,0 +1,95 @@
+//! The pre-vote that comes before an election. It costs no disk write and deposes nobody.
+//!
+//! Its replies tell the asker of newer floors, and of a leader that others can still hear.
+
+use edgeward_cluster::{Instant, View};
+use edgeward_paxos::{Ballot, Configuration, Member};
+use edgeward_schema::{KnownLeader, PreVote, PreVoteReply};
+
+use crate::core::Core;
+use crate::env::Env;
+
+/// One attempt. The asker itself counts as asked, and as a voter.
+pub(super) struct Round {
+    /// Drawn at random, and repeated by the replies.
+    number: u32,
+    until: Instant,
+    asked: Vec<Member>,
+    voters: Vec<Member>,
+    /// Leaders that voters still hear, and candidates that may be about to win.
+    objections: Vec<Member>,
+}
+
+impl Round {
+    pub(super) fn new(number: u32, until: Instant, me: Member, rival: Option<Member>) -> Self {
+        Self { number, until, asked: vec![me], voters: vec![me], objections: Vec::from_iter(rival) }
+    }
+
+    pub(super) fn until(&self) -> Instant {
+        self.until
+    }
+
+    pub(super) fn is_answered_by(&self, reply: &PreVoteReply) -> bool {
+        self.number == reply.number
+    }
+
+    pub(super) fn has_voted(&self, member: Member) -> bool {
+        self.voters.contains(&member)
+    }
+
+    /// A voter that still hears a leader blocks this pre-vote, so that a half-connected node cannot
+    /// depose it (Raft thesis, 9.6). If that leader itself grants the pre-vote, it no longer leads,
+    /// and the voter's report is ignored.
+    pub(super) fn is_overruled(&self) -> bool {
+        self.objections.iter().any(|leader| !self.has_voted(*leader))
+    }
+
+    /// Counts a reply. `from` objects instead of voting if it is a candidate that must be let finish.
+    pub(super) fn count(
+        &mut self,
+        from: Member,
+        objects: bool,
+        leader: Option<KnownLeader>,
+        floor: Ballot,
+    ) {
+        if objects {
+            self.objections.push(from);
+        } else {
+            self.voters.push(from);
+        }
+        // A leader below the floor has finished. It may be no member now, and so never be asked.
+        self.objections.extend(leader.filter(|it| it.ballot >= floor).map(|it| it.member));
+    }
+
+    /// Asks the members of the live intents that have not been asked, or `only` some of them.
+    pub(super) fn ask(&mut self, only: Option<&[Member]>, core: &Core, env: &mut Env) {
+        let (number, promised, me) = (self.number, core.promised(), env.view().me());
+        for member in core.intents().live().flat_map(Configuration::members) {
+            let is_needed = only.is_none_or(|only| only.contains(member));
+            if is_needed && !self.asked.contains(member) && member.node != me.node {
+                self.asked.push(*member);
+                let intents = core.intents().clone();
+                env.send_pre_vote(member.node, PreVote::Question { number, promised, intents });
+            }
+        }
+    }
+}
+
+/// What this replica, in any role, tells `asker`.
+pub(crate) fn reply(asker: Member, number: u32, core: &Core, view: View) -> PreVoteReply {
+    let replica = core.replica();
+    // Only data members hear from a leader often enough to vouch for it.
+    let hears =
+        |it: &KnownLeader| core.holds_data(view.me()) && view.was_just_heard(it.member.node);
+    PreVoteReply {
+        number,
+        promised: core.promised(),
+        intents: Some(core.intents().clone()),
+        leader: match replica.leader() {
+            Some(_) => core.known_leader(),
+            None => core.live_leader(view).filter(hears),
+        },
+        is_following: replica.leader().is_some_and(|leader| leader.sends_to(asker)),
+        is_fetching: replica.is_candidate() && core.snapshots().is_arriving(view.now()),
+    }
+}

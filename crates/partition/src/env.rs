@@ -1,0 +1,224 @@
+//! All that a partition can reach during one call.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use edgeward_cluster::{Instant, Trace, View};
+use edgeward_paxos::{Ballot, Configuration, Member, Outbox, PartitionId, Record};
+use edgeward_schema::{
+    Answer, Failure, KnownLeader, Lane, Pace, PeerMessage, PreVote, Request, SnapshotStep,
+};
+use edgeward_storage::Lsn;
+use edgeward_store::{Damage, PageId, Pages};
+use edgeward_topology::NodeId;
+use rand::rngs::SmallRng;
+
+use crate::effect::{Effect, Effects, RequestKey};
+
+/// What a partition may read of its shard.
+pub trait ShardView {
+    /// The request, unless it has been answered.
+    fn request(&self, key: RequestKey) -> Option<&Request>;
+
+    /// When the request times out, unless it has been answered.
+    fn deadline(&self, key: RequestKey) -> Option<Instant>;
+
+    /// The ballot that the request's sender believes the partition to have reached.
+    fn ballot_heard_of(&self, key: RequestKey) -> Option<Ballot>;
+
+    /// Whether the request came straight from a client, and has not been tried anywhere else.
+    fn is_untried(&self, key: RequestKey) -> bool;
+
+    /// A retry that fell due at `due` is put off until this time, because the shard is working
+    /// through a wave of failovers and late answers are probably only queued.
+    fn retries_held_until(&self, due: Instant) -> Instant;
+
+    /// Whether another partition with this configuration has just won a pre-vote against `leader`.
+    fn has_cohort_pre_vote(&self, leader: Member, configuration: &Configuration) -> bool;
+
+    /// By how many bytes the cache is over its size.
+    fn cache_excess(&self) -> usize;
+
+    /// What the shard's leaders have reserved for the results of writes that are not yet applied.
+    fn reserved_result_bytes(&self) -> usize;
+
+    /// Whether large answers have used up their share of the thread, given `more` that this call
+    /// has spent on them.
+    fn is_out_of_answer_time(&self, more: Duration) -> bool;
+}
+
+/// One partition's part of the disk. It cannot name another partition's records or pages.
+pub trait Disk: Pages {
+    /// Appends a record to the write-ahead log.
+    fn append(&mut self, record: StoredRecord) -> Lsn;
+
+    /// Whether [`Self::get`] would find `item` in memory. If not, the shard reads it in the
+    /// background, and gives the partition [`crate::Input::PagesRead`] afterwards.
+    fn ask(&mut self, item: Item) -> bool;
+
+    /// Reads something that must exist. It waits for the disk unless the item is in memory.
+    fn get(&mut self, item: Item) -> Result<Bytes, Damage>;
+
+    /// Writes an item, or deletes it with `None`. The changes of one call are saved atomically.
+    fn set(&mut self, item: Item, value: Option<Bytes>);
+
+    /// How often [`Self::ask`] has said no.
+    fn misses(&self) -> u64;
+
+    /// Whether the partition is waiting for something that it asked for.
+    fn is_waiting(&self) -> bool;
+
+    /// How many background reads are queued or under way, for all partitions.
+    fn read_backlog(&self) -> usize;
+
+    /// Stops the node for good: nothing on this disk may be served or voted with any more.
+    fn distrust(&mut self, damage: Damage);
+
+    /// Whether the disk has been found to be damaged or old.
+    fn is_untrusted(&self) -> bool;
+}
+
+/// What a partition keeps in the state engine.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Item {
+    /// Its acceptor, and its place in the log.
+    Row,
+    /// The root of its state, which names the pages.
+    Head,
+    /// One page of its state.
+    Page(PageId),
+}
+
+/// What a partition keeps in the write-ahead log.
+#[derive(Clone, Debug)]
+pub enum StoredRecord {
+    /// A change to its acceptor.
+    Paxos(Record),
+    /// A page of a snapshot that is arriving.
+    Page(Bytes),
+    /// Who leads, so that a restart need not ask about every partition.
+    Following(KnownLeader),
+}
+
+/// The surroundings of one call: two read-only views, the partition's own disk, and two queues that
+/// it can append to. Paxos fills the outbox, which holds each vote until its record is synced.
+pub struct Env<'a> {
+    partition: PartitionId,
+    view: View<'a>,
+    shard: &'a dyn ShardView,
+    disk: &'a mut dyn Disk,
+    outbox: &'a mut Outbox,
+    effects: &'a mut Effects,
+    rng: &'a mut SmallRng,
+    /// What this call has spent on large answers, which the shard has yet to hear of.
+    answer_time: Duration,
+}
+
+impl<'a> Env<'a> {
+    /// Gathers the surroundings for one call to `partition`.
+    #[inline]
+    pub fn new(
+        partition: PartitionId,
+        view: View<'a>,
+        shard: &'a dyn ShardView,
+        disk: &'a mut dyn Disk,
+        outbox: &'a mut Outbox,
+        effects: &'a mut Effects,
+        rng: &'a mut SmallRng,
+    ) -> Self {
+        Self { partition, view, shard, disk, outbox, effects, rng, answer_time: Duration::ZERO }
+    }
+
+    pub(crate) fn view(&self) -> View<'a> {
+        self.view
+    }
+
+    pub(crate) fn now(&self) -> Instant {
+        self.view.now()
+    }
+
+    pub(crate) fn shard(&self) -> &'a dyn ShardView {
+        self.shard
+    }
+
+    pub(crate) fn disk(&mut self) -> &mut dyn Disk {
+        self.disk
+    }
+
+    pub(crate) fn outbox(&mut self) -> &mut Outbox {
+        self.outbox
+    }
+
+    pub(crate) fn rng(&mut self) -> &mut SmallRng {
+        self.rng
+    }
+
+    #[inline]
+    pub(crate) fn push(&mut self, effect: Effect) {
+        self.effects.push(effect);
+    }
+
+    pub(crate) fn wake(&mut self, at: Instant) {
+        self.push(Effect::Wake(at));
+    }
+
+    pub(crate) fn wake_now(&mut self) {
+        self.wake(self.now());
+    }
+
+    pub(crate) fn send(&mut self, to: NodeId, message: PeerMessage) {
+        self.push(Effect::Send(to, Lane::Commit, message));
+    }
+
+    pub(crate) fn send_pre_vote(&mut self, to: NodeId, message: PreVote) {
+        self.send(to, PeerMessage::Failover(self.partition, Box::new(message)));
+    }
+
+    pub(crate) fn send_snapshot_step(&mut self, to: NodeId, lane: Lane, step: SnapshotStep) {
+        self.push(Effect::Send(
+            to,
+            lane,
+            PeerMessage::SnapshotStep(self.partition, Box::new(step)),
+        ));
+    }
+
+    pub(crate) fn watch(&mut self, node: NodeId, pace: Pace) {
+        self.push(Effect::Watch(node, pace));
+    }
+
+    #[inline]
+    pub(crate) fn answer(&mut self, key: RequestKey, result: Result<Answer, Failure>) {
+        self.push(Effect::Answer(key, result));
+    }
+
+    pub(crate) fn reroute(&mut self, keys: impl IntoIterator<Item = RequestKey>) {
+        keys.into_iter().for_each(|key| self.push(Effect::Reroute(key)));
+    }
+
+    #[inline]
+    pub(crate) fn trace(&mut self, trace: impl FnOnce() -> Trace) {
+        if self.view.settings().trace {
+            self.push(Effect::Trace(Box::new(trace())));
+        }
+    }
+
+    /// Passes on what was read from the disk. If it was damaged, the node stops instead.
+    pub(crate) fn intact<T>(&mut self, read: Result<T, Damage>) -> Option<T> {
+        read.map_err(|damage| self.disk.distrust(damage)).ok()
+    }
+
+    /// Reads something that must exist. `None` means that the disk is damaged.
+    pub(crate) fn read(&mut self, item: Item) -> Option<Bytes> {
+        let read = self.disk.get(item);
+        self.intact(read)
+    }
+
+    pub(crate) fn spend_answer_time(&mut self, cost: Duration) {
+        self.answer_time += cost;
+        self.push(Effect::LargeAnswer(cost));
+    }
+
+    pub(crate) fn is_out_of_answer_time(&self) -> bool {
+        self.shard.is_out_of_answer_time(self.answer_time)
+    }
+}

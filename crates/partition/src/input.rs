@@ -1,0 +1,86 @@
+//! Everything that can happen to a partition.
+
+use edgeward_cluster::{Instant, Swap};
+use edgeward_paxos::{Ballot, Intents, Member, Message, Snapshot};
+use edgeward_schema::{PreVote, Reason, SnapshotStep, Stretch};
+use edgeward_topology::NodeId;
+
+use crate::effect::RequestKey;
+
+/// One event for [`crate::Partition::handle`].
+pub enum Input<'a> {
+    /// A request for a partition that this node leads.
+    Request(RequestKey),
+    /// A Paxos message, which may be this node's own vote.
+    Message(Member, Message),
+    /// A pre-vote, or its reply.
+    PreVote(Member, PreVote),
+    /// A step in the transfer of a snapshot.
+    Snapshot(Member, SnapshotStep),
+    /// The leader is handing off to this node, for this reason.
+    TransferReason(Reason),
+    /// The leader wants a checksum of some keys.
+    ChecksumWanted(NodeId, Stretch),
+    /// A floor and intents that were found outside the protocol, as in the directory.
+    Intents(&'a Intents),
+    /// The directory has answered.
+    Directory(DirectoryNews),
+
+    /// The turn is ending, so proposals and reads must leave now.
+    Flush,
+    /// A time that the partition asked to be woken at has come.
+    Timer,
+    /// Pages that it asked for have been read.
+    PagesRead,
+    /// The outbox has released the head of a snapshot for this member.
+    SnapshotReleased(Member, Box<Snapshot>),
+
+    /// Something has changed that may concern any partition, such as a peer's liveness.
+    Sweep(Visit<'a>),
+    /// It must save itself, so that the log can be cut.
+    Checkpoint,
+    /// It may start a pre-vote.
+    PreVoteTurn,
+    /// It may start a repair.
+    RepairTurn,
+    /// It may send one piece of a snapshot.
+    SnapshotTurn,
+    /// It may send one piece of the snapshot that a candidate is fetching.
+    FetchTurn,
+    /// The shard wants it placed differently, although nothing is wrong with it.
+    Rebalance(Rebalance),
+}
+
+/// What the directory said about a partition.
+#[derive(Clone, Copy, Debug)]
+pub enum DirectoryNews {
+    /// It has answered the publication of this floor.
+    Published(Ballot),
+    /// It has held a floor of this ballot.
+    Listed(Ballot),
+    /// It named `generation` when it was asked after the fence of `catalog_version`.
+    #[allow(missing_docs, reason = "the variant describes its fields")]
+    Vouched { generation: u32, catalog_version: u64 },
+}
+
+/// What a sweep asks of one partition, besides checking its leader and members.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Visit<'a> {
+    /// Whether a follower should ask its leader if it still leads.
+    pub check_leader: bool,
+    /// Registrars that may have lost or missed what a leader told them.
+    pub register_with: &'a [NodeId],
+    /// Whether that is true of all registrars, because the topology has changed.
+    pub register_all: bool,
+}
+
+/// A change of placement that evens out load.
+#[derive(Clone, Copy)]
+pub enum Rebalance {
+    /// Hand the leadership to this node.
+    Leader(NodeId),
+    /// Replace one follower.
+    Follower(Swap),
+    /// Take this node's copyset for followers, if the partition has been led here since this time.
+    Copyset(Instant),
+}

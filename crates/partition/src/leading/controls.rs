@@ -1,0 +1,98 @@
+//! Requests to create, move or pin a partition, and what its leader notes in the state about them.
+//!
+//! These requests take turns, in the order in which they reach the leader, so of two racing moves the
+//! later wins. A move is answered by the transferee, once it has committed the record of its arrival.
+
+use edgeward_cluster::View;
+use edgeward_schema::{MoveRecord, Note, Reason};
+use edgeward_topology::{NodeId, SiteId};
+use thin_vec::ThinVec;
+
+use crate::core::Core;
+use crate::effect::RequestKey;
+use crate::env::Env;
+
+const MOVES_KEPT: usize = 8;
+
+#[derive(Default)]
+pub(super) struct Controls {
+    waiting: ThinVec<RequestKey>,
+    /// From whom and why this node took over, until that is written in the note.
+    arrival: Option<(NodeId, Reason)>,
+    /// Whether the leader has read the note since it became current.
+    has_read_note: bool,
+    pinned: Option<SiteId>,
+}
+
+impl Controls {
+    pub(super) fn len(&self) -> usize {
+        self.waiting.len()
+    }
+
+    pub(super) fn push(&mut self, key: RequestKey) {
+        self.waiting.push(key);
+    }
+
+    /// Puts requests back, ahead of any that came later.
+    pub(super) fn put_back(&mut self, keys: impl IntoIterator<Item = RequestKey>) {
+        self.waiting.splice(..0, keys);
+    }
+
+    pub(super) fn pop(&mut self) -> Option<RequestKey> {
+        (!self.waiting.is_empty()).then(|| self.waiting.remove(0))
+    }
+
+    pub(super) fn pinned(&self) -> Option<SiteId> {
+        self.pinned
+    }
+
+    pub(super) fn has_read_note(&self) -> bool {
+        self.has_read_note
+    }
+
+    /// Returns whether this is the first time.
+    pub(super) fn read_note(&mut self, note: &Note, view: View) -> bool {
+        let site = note.pinned.as_ref().and_then(|name| view.topology().site_named(name));
+        self.pinned = site.map(|site| site.id);
+        !std::mem::replace(&mut self.has_read_note, true)
+    }
+
+    pub(super) fn set_arrival(&mut self, arrival: Option<(NodeId, Reason)>) {
+        self.arrival = arrival;
+    }
+
+    #[inline]
+    pub(super) fn has_work(&self, core: &Core) -> bool {
+        !self.has_read_note || !self.waiting.is_empty() || self.is_arrival_due(core)
+    }
+
+    /// Adds the arrival to `note` if it is time to, and says whether it did.
+    pub(super) fn record_arrival(&mut self, note: &mut Note, core: &Core, view: View) -> bool {
+        let is_due = self.is_arrival_due(core);
+        let Some((from, reason)) = self.arrival.take_if(|_| is_due) else { return false };
+        note.moves.push(MoveRecord { unix_ms: view.agreed_ms(), from, to: view.me().node, reason });
+        note.moves.drain(..note.moves.len().saturating_sub(MOVES_KEPT));
+        true
+    }
+
+    pub(super) fn end(self, env: &mut Env) {
+        env.reroute(self.waiting);
+    }
+
+    pub(super) fn shrink(&mut self) {
+        self.waiting.shrink_to_fit();
+    }
+
+    /// Recording an arrival takes a commit. After an election that nobody waits for, it is put off
+    /// until the old intents are collected. That waits for the snapshots, which are paced, so the
+    /// commits after a wave of failovers are paced too.
+    fn is_arrival_due(&self, core: &Core) -> bool {
+        match self.arrival {
+            None => false,
+            Some((_, Reason::Elected)) if self.waiting.is_empty() => {
+                core.leader().has_collected() || core.leader().has_stopped_collecting()
+            }
+            Some(_) => true,
+        }
+    }
+}

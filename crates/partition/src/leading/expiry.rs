@@ -1,0 +1,104 @@
+//! Expires keys and large results, and retires a deleted partition, when their time has come.
+//!
+//! Each of these goes through the log, so that replicas agree on it whatever their clocks say.
+
+use edgeward_cluster::{View, ms};
+use edgeward_store::{Clock, Command, Stage, State};
+
+use super::generation::{ASK_AGAIN_AFTER, Generation};
+use crate::core::Core;
+use crate::env::Env;
+use crate::residency;
+
+/// The leader looks again this soon at the latest, in case the clocks are set meanwhile.
+const LONGEST_SLEEP_MS: u64 = 60_000;
+
+#[derive(Default)]
+pub(super) struct Expiry {
+    /// When something in the state is next due, by the agreed clock.
+    next_ms: Option<u64>,
+}
+
+impl Expiry {
+    pub(super) fn is_due(&self, view: View) -> bool {
+        self.next_ms.is_some_and(|at| at <= view.agreed_ms())
+    }
+
+    /// Looks at a state that has changed, and sets the timer for whatever is due next.
+    pub(super) fn on_change(
+        &mut self,
+        generation: &mut Generation,
+        core: &mut Core,
+        env: &mut Env,
+    ) {
+        let look = |state: &State| (state.next_expiry_ms(), state.is_deleted(), state.stage());
+        let Some((mut next_ms, is_deleted, stage)) = core.with_state(env, |it, _| Ok(look(it)))
+        else {
+            return;
+        };
+        generation.set_stage(stage);
+        if is_deleted && next_ms.is_none() {
+            if stage == Stage::Retired {
+                env.wake_now();
+            }
+            next_ms = retirement_ms(core, env);
+        }
+        self.next_ms = next_ms.into_iter().chain(large_results_expiry_ms(core, env.view())).min();
+        self.set_timer(env);
+    }
+
+    pub(super) fn on_timer(&self, generation: &mut Generation, core: &mut Core, env: &mut Env) {
+        if !self.is_due(env.view()) {
+            self.set_timer(env);
+        } else if !env.view().is_time_agreed() {
+            env.wake(env.now() + ms(1000));
+        } else if generation.may_propose(core) {
+            match residency::load_head(core, env) {
+                true => expire_or_retire(generation, core, env),
+                // A head that arrives while the node is unwell resumes nothing.
+                false => env.wake(env.now() + ms(1000)),
+            }
+        }
+    }
+
+    fn set_timer(&self, env: &mut Env) {
+        if let Some(at) = self.next_ms {
+            let wait_ms = at.saturating_sub(env.view().agreed_ms()).min(LONGEST_SLEEP_MS);
+            env.wake(env.now() + ms(wait_ms));
+        }
+    }
+}
+
+fn expire_or_retire(generation: &mut Generation, core: &mut Core, env: &mut Env) {
+    let (view, now_ms) = (env.view(), env.view().agreed_ms());
+    let clock = Clock::agreed(now_ms, result_ttl_ms(core, view));
+    if retirement_ms(core, env).is_none_or(|at| at > now_ms) {
+        let has_old_results = large_results_expiry_ms(core, view).is_some_and(|at| at <= now_ms);
+        let horizon_ms = if has_old_results { clock.horizon_ms } else { 0 };
+        return generation.propose(&Command::Tick(Clock { horizon_ms, ..clock }), core, env);
+    }
+    // Only a generation's own leaders know which past members have yet to be told of a move.
+    let leader = core.leader();
+    if leader.has_collected() && leader.untold(core.replica().acceptor()).next().is_none() {
+        generation.propose(&Command::Retire(clock), core, env);
+    } else {
+        env.wake(env.now() + ASK_AGAIN_AFTER);
+    }
+}
+
+/// When large results may be dropped. Only a command moves the horizon, so a partition that went
+/// idle would otherwise keep them on disk for good.
+fn large_results_expiry_ms(core: &Core, view: View) -> Option<u64> {
+    let issued_ms = core.content().cached()?.large_results_issued_ms()?;
+    Some(issued_ms.saturating_add(result_ttl_ms(core, view) + 1))
+}
+
+#[cold]
+fn retirement_ms(core: &mut Core, env: &mut Env) -> Option<u64> {
+    let ttl_ms = result_ttl_ms(core, env.view());
+    core.with_state(env, |state, _| Ok(state.retirement_ms(ttl_ms)))?
+}
+
+fn result_ttl_ms(core: &Core, view: View) -> u64 {
+    view.catalog().result_ttl_ms(core.descriptor().keyspace)
+}

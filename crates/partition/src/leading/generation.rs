@@ -1,0 +1,264 @@
+//! Whether a leader may speak for its partition's name.
+//!
+//! A name has one generation after another. A leader serves only while it is sure that its own
+//! generation stands, and there are three reasons for doubt:
+//!
+//! 1. **The creation is not confirmed.** A creation can be cancelled until the directory holds a
+//!    leader's floor. No leader proposes or answers anything before it knows of that. So any slot in
+//!    the log proves the confirmation, and later leaders need no directory.
+//! 2. **The partition has retired.** A command in the log freezes the state, after which no leader of
+//!    this generation answers anything. Only then is the directory's entry made a tombstone. Any
+//!    leader that finds the state frozen writes that tombstone, and all of them write the same one.
+//! 3. **Its zone is fenced.** A partition that was written off with its zone got no warning. So each
+//!    leader there has the directory vouch for its generation before it serves again.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use edgeward_cluster::{Instant, View, ms, registrars};
+use edgeward_paxos::{Ballot, Configuration, Member, Slot};
+use edgeward_schema::{Answer, Failure, Fence, SYSTEM_KEYSPACE};
+use edgeward_store::{Command, Rejection, Stage};
+use edgeward_topology::NodeId;
+use thin_vec::ThinVec;
+
+use super::placer;
+use crate::core::Core;
+use crate::effect::{DirectoryTask, Effect, RequestKey};
+use crate::env::Env;
+
+pub(super) const ASK_AGAIN_AFTER: Duration = ms(1500);
+
+/// Invariant: a leader whose creation is not confirmed has proposed nothing.
+pub(super) struct Generation {
+    /// The generation and its members, which the floor that ends it does not name.
+    number: u32,
+    members: Configuration,
+    /// Whether this is the root or a directory partition, which exist from the cluster's founding.
+    is_system: bool,
+    is_confirmed: bool,
+    /// As of the last slot that was applied.
+    stage: Stage,
+    /// The catalog version of the last fence after which the directory still named this generation.
+    vouched: u64,
+    /// A voter from another zone, where the partition may have been when that zone was fenced.
+    far_voter: Option<NodeId>,
+    /// Requests that wait for the directory's answer.
+    held: ThinVec<RequestKey>,
+    ask_at: Instant,
+    /// The last of the leader's own commands.
+    own_command: Slot,
+}
+
+impl Generation {
+    pub(super) fn new(core: &Core) -> Self {
+        let is_system = core.descriptor().keyspace == SYSTEM_KEYSPACE;
+        Self {
+            number: core.leader().ballot().generation,
+            members: core.leader().configuration().clone(),
+            is_system,
+            is_confirmed: is_system,
+            stage: Stage::default(),
+            vouched: 0,
+            far_voter: None,
+            held: ThinVec::new(),
+            ask_at: Instant::default(),
+            own_command: Slot(0),
+        }
+    }
+
+    pub(super) fn check_invariants(&self, core: &Core) {
+        assert_eq!(self.number, core.leader().ballot().generation);
+        assert!(self.is_confirmed || core.log().last() == Slot(0), "a slot confirms a creation");
+    }
+
+    /// `voters` elected the leader, unless it took up a handoff.
+    pub(super) fn on_new_ballot(&mut self, core: &mut Core, voters: Option<&[Member]>, view: View) {
+        let leader = core.leader();
+        (self.number, self.members) = (leader.ballot().generation, leader.configuration().clone());
+        self.is_confirmed |= leader.inherited() > Slot(0);
+        if let Some(voters) = voters {
+            self.far_voter = voters.iter().map(|it| it.node).find(|node| !view.is_near(*node));
+        }
+        // With a floor here, its successor would need no vote from behind the fence, and so would
+        // not know that it is in doubt.
+        let is_far = |fence: &Fence| !fence.encloses(view.me().node, view.topology());
+        if !self.wants_floor(view) || self.fence(core, view).is_some_and(is_far) {
+            core.replica_mut().stop_collecting();
+        }
+    }
+
+    pub(super) fn is_system(&self) -> bool {
+        self.is_system
+    }
+
+    pub(super) fn is_confirmed(&self) -> bool {
+        self.is_confirmed
+    }
+
+    pub(super) fn stage(&self) -> Stage {
+        self.stage
+    }
+
+    pub(super) fn set_stage(&mut self, stage: Stage) {
+        self.stage = stage;
+    }
+
+    /// Whether the leader must not serve until the directory has answered.
+    #[inline]
+    pub(super) fn is_in_doubt(&self, core: &Core, view: View) -> bool {
+        self.stage == Stage::Retired || !self.is_confirmed || self.fence(core, view).is_some()
+    }
+
+    /// Whether `transferee` would serve a generation that may have been replaced.
+    pub(super) fn would_escape_fence(&self, transferee: NodeId, core: &Core, view: View) -> bool {
+        let is_outside = |fence: &Fence| !fence.encloses(transferee, view.topology());
+        transferee != view.me().node && self.fence(core, view).is_some_and(is_outside)
+    }
+
+    /// The directory has held a floor of this ballot. Returns whether that confirms the creation.
+    pub(super) fn on_listed(&mut self, floor: Ballot, now: Instant) -> bool {
+        let confirms = !self.is_confirmed && floor.generation == self.number && floor.round > 0;
+        if confirms {
+            (self.is_confirmed, self.ask_at) = (true, now);
+        }
+        confirms
+    }
+
+    /// The directory named `generation` when it was asked after the fence of `catalog_version`.
+    /// Returns whether that is this generation.
+    pub(super) fn on_vouched(
+        &mut self,
+        generation: u32,
+        catalog_version: u64,
+        now: Instant,
+    ) -> bool {
+        if generation == self.number {
+            (self.vouched, self.ask_at) = (self.vouched.max(catalog_version), now);
+        }
+        generation == self.number
+    }
+
+    /// Takes in what earlier leaders noted as vouched for, and returns the latest that it knows of.
+    pub(super) fn merge_vouched(&mut self, noted: u64) -> u64 {
+        self.vouched = self.vouched.max(noted);
+        self.vouched
+    }
+
+    /// Keeps a request until the doubt is resolved.
+    pub(super) fn hold(&mut self, key: RequestKey, core: &Core, env: &mut Env) {
+        if let Some(fence) = self.fence(core, env.view()).filter(|fence| !fence.is_settled) {
+            let why = format!("zone {} was given up, and is being replaced", fence.zone);
+            return env.push(Effect::Fail(key, Failure::Unavailable(why)));
+        }
+        self.held.push(key);
+        env.wake_now();
+    }
+
+    /// Answers a request with what the state said, unless the state was closed to it.
+    #[inline]
+    pub(super) fn answer(
+        &mut self,
+        key: RequestKey,
+        result: Result<Answer, Rejection>,
+        core: &mut Core,
+        env: &mut Env,
+    ) {
+        if !matches!(result, Err(Rejection::Closed)) {
+            return env.answer(key, result.map_err(Failure::Rejected));
+        }
+        if core.with_state(env, |state, _| Ok(state.stage())) == Some(Stage::Retired) {
+            self.stage = Stage::Retired;
+            self.hold(key, core, env);
+        } else {
+            env.answer(key, Err(being_restored()));
+        }
+    }
+
+    /// Whether the state is current and includes the leader's own commands, so that the leader can
+    /// base another command on what it sees there.
+    pub(super) fn may_propose(&self, core: &Core) -> bool {
+        core.leader().is_current() && self.own_command <= core.log().applied()
+    }
+
+    /// Proposes a command of the leader's own.
+    pub(super) fn propose(&mut self, command: &Command, core: &mut Core, env: &mut Env) {
+        assert!(self.is_confirmed, "later leaders would take a slot for a confirmation");
+        self.own_command = core.replica_mut().propose(command.encode().into());
+        env.push(Effect::Flush);
+    }
+
+    /// Asks the directory for as long as there is doubt, and lets the held requests go afterwards.
+    pub(super) fn resolve_doubt(&mut self, core: &mut Core, env: &mut Env) {
+        let (view, now) = (env.view(), env.now());
+        let fence = self.fence(core, view);
+        if fence.is_none() && self.wants_floor(view) && core.leader().has_stopped_collecting() {
+            core.replica_mut().resume_collecting(env.outbox());
+            core.take_output(false, env);
+            env.push(Effect::Flush);
+        }
+        let task = match fence {
+            _ if self.stage == Stage::Retired => DirectoryTask::PutTombstone,
+            Some(fence) if fence.is_settled => DirectoryTask::Vouch(fence.catalog_version),
+            None if self.may_confirm(core, view) => DirectoryTask::Publish,
+            None if !self.is_confirmed => return,
+            // Behind a fence that is not settled, entries are still being written off, so the
+            // directory's answer would prove nothing. The requests are refused when they come back.
+            Some(_) | None => return env.reroute(std::mem::take(&mut self.held)),
+        };
+        if now >= self.ask_at {
+            self.ask_at = now + ASK_AGAIN_AFTER;
+            self.held.retain(|key| env.shard().request(*key).is_some());
+            env.push(Effect::Directory(task));
+        }
+        env.wake(self.ask_at);
+    }
+
+    /// Tells the members and the registrars, if it is a later generation's floor that has ended the
+    /// leadership. Returns the requests that it held.
+    pub(super) fn end(self, core: &Core, env: &mut Env) -> ThinVec<RequestKey> {
+        if core.intents().floor().ballot.generation != self.number {
+            let view = env.view();
+            let members = self.members.members().iter().map(|member| member.node);
+            let nodes = members.chain(registrars(view.topology(), view.zone(), core.id()));
+            for node in BTreeSet::from_iter(nodes.filter(|node| *node != view.me().node)) {
+                env.push(Effect::DeletionNotice(node));
+            }
+        }
+        self.held
+    }
+
+    pub(super) fn compact(&mut self, share: impl FnOnce(&mut Configuration)) {
+        share(&mut self.members);
+    }
+
+    /// Even with collection switched off, it takes a floor to confirm a creation.
+    fn wants_floor(&self, view: View) -> bool {
+        view.settings().collect || !self.is_confirmed
+    }
+
+    /// No node counts an abandoned creation as short of replicas, so it may have lost any number of
+    /// disks unnoticed. It replaces them first, or its writes would survive less than was promised.
+    fn may_confirm(&self, core: &Core, view: View) -> bool {
+        !self.is_confirmed
+            && core.leader().has_collected()
+            && !placer(core, view).is_ok_and(|placer| placer.mend().is_some())
+    }
+
+    /// The latest fence that concerns the partition, unless it has been vouched for since.
+    #[inline]
+    fn fence<'a>(&self, core: &Core, view: View<'a>) -> Option<&'a Fence> {
+        let concerns = |fence: &&Fence| {
+            let mut nodes = [view.me().node].into_iter().chain(self.far_voter);
+            fence.catalog_version > self.vouched
+                && nodes.any(|node| fence.encloses(node, view.topology()))
+                && fence.keyspace == core.descriptor().keyspace
+        };
+        let fences = view.catalog().fences.iter().filter(concerns);
+        fences.max_by_key(|fence| (!fence.is_settled, fence.catalog_version))
+    }
+}
+
+pub(super) fn being_restored() -> Failure {
+    Failure::Unavailable("it is being restored from a backup".into())
+}

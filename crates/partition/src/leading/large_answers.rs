@@ -1,0 +1,61 @@
+//! Keeps large answers from taking up the whole node.
+//!
+//! A read costs its sender a few bytes, and may cost the leader a megabyte and some milliseconds.
+//! The limits on requests cannot see that. Unchecked, a few thousand scans would fill the memory,
+//! and make one turn so long that the node is taken for dead.
+
+use std::time::Duration;
+
+use edgeward_schema::Answer;
+use edgeward_store::{Edit, Finding, Found, Item};
+
+use crate::env::Env;
+
+/// About what an answer costs the node's thread, until it has been encoded and sent.
+const NANOS_PER_ITEM: usize = 400;
+const NANOS_PER_BYTE: usize = 1;
+/// Answers that cost less are bounded well enough by the number of requests.
+const LARGE_NANOS: usize = 30_000;
+
+/// The size of an answer cannot be known beforehand, so the partition's last answer stands for it.
+/// A partition with small answers is never refused.
+#[derive(Default)]
+pub(super) struct LargeAnswers {
+    last_was_large: bool,
+}
+
+impl LargeAnswers {
+    pub(super) fn must_refuse(&self, env: &Env) -> bool {
+        self.last_was_large && env.is_out_of_answer_time()
+    }
+
+    pub(super) fn note(&mut self, answer: &Answer, env: &mut Env) {
+        let nanos = cost_nanos(answer);
+        self.last_was_large = nanos >= LARGE_NANOS;
+        if self.last_was_large {
+            env.spend_answer_time(Duration::from_micros(nanos as u64 / 1000));
+        }
+    }
+}
+
+fn cost_nanos(answer: &Answer) -> usize {
+    let cost = |bytes: usize| NANOS_PER_ITEM + bytes * NANOS_PER_BYTE;
+    let item = |item: &Item| cost(item.key.len() + item.value.len());
+    let edit = |edit: &Edit| match edit {
+        Edit::Put { key, value, .. } => cost(key.len() + value.len()),
+        Edit::Deleted { key, .. } => cost(key.len()),
+        Edit::PartitionDeleted { .. } => cost(0),
+    };
+    match answer {
+        Answer::Found(Found { finding, .. }) => match finding {
+            Finding::Item(found) => found.iter().map(item).sum(),
+            Finding::Items { items, .. } => items.iter().map(item).sum(),
+            Finding::Outcome(outcome) => {
+                cost(postcard::experimental::serialized_size(outcome).unwrap_or_default())
+            }
+        },
+        Answer::Exported(exported) => exported.page.items.iter().map(item).sum(),
+        Answer::Changes(told) => told.changes.iter().flat_map(|it| &it.edits).map(edit).sum(),
+        Answer::Written(_) | Answer::Located(_) | Answer::Inspected(_) => 0,
+    }
+}

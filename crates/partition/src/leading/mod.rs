@@ -1,0 +1,533 @@
+//! The role of a replica that leads. It lasts through handoffs to this node itself.
+//!
+//! [`Leading`] only passes each event to the parts that it concerns, in the right order. Each part
+//! keeps one kind of state, in a file of its own.
+
+mod controls;
+mod expiry;
+mod generation;
+mod large_answers;
+mod pending_results;
+mod placement;
+mod publication;
+mod reads;
+mod reconfiguration;
+mod resend;
+mod watchers;
+mod writes;
+
+use std::time::Duration;
+
+use edgeward_cluster::{Event, Instant, Placer, SETTLING_GRACE, View, ms, unavailable};
+use edgeward_paxos::{Configuration, Member, Origin, Slot};
+use edgeward_schema::{Answer, Failure, Note, Operation, Pace, Reason, Request};
+use edgeward_store::{Command, Rejection, Stage, Written};
+use edgeward_topology::NodeId;
+
+use controls::Controls;
+use expiry::Expiry;
+use generation::{Generation, being_restored};
+use large_answers::LargeAnswers;
+use placement::Placement;
+pub(crate) use placement::StepDown;
+use publication::Publication;
+pub(crate) use publication::deregister;
+use reads::Reads;
+use reconfiguration::Progress;
+use resend::Resend;
+use watchers::Watchers;
+pub use watchers::{KEEP_CHANGES_MS, WATCH_WAIT};
+use writes::Writes;
+
+use crate::core::Core;
+use crate::describe::{self, Shortfall};
+use crate::effect::{Effect, RequestKey};
+use crate::env::Env;
+use crate::input::{DirectoryNews, Rebalance, Visit};
+use crate::residency;
+
+/// One partition may not take more than its share of a node's requests.
+const MAX_QUEUED: usize = 16_384;
+/// A leader that has just lost its quorum holds requests this long. On a busy machine, the members
+/// have often only been slow.
+const FALSE_ALARM: Duration = ms(400);
+
+pub(crate) struct Leading {
+    generation: Generation,
+    writes: Writes,
+    reads: Reads,
+    watchers: Watchers,
+    large_answers: LargeAnswers,
+    controls: Controls,
+    expiry: Expiry,
+    resend: Resend,
+    placement: Placement,
+    publication: Publication,
+    /// When the members that are up must hold what this ballot inherited, or be reported as missing.
+    filled_by: Instant,
+}
+
+/// What a shard needs to know of a leader, to count it and to balance load.
+#[derive(Clone, Copy, Debug)]
+pub struct LeaderSummary {
+    /// Since when this node has led.
+    pub since: Instant,
+    /// Recent requests a second.
+    pub rate: f32,
+    /// Whether it is the root or a directory partition.
+    pub is_system: bool,
+    /// Whether it is pinned to a site.
+    pub is_pinned: bool,
+    /// Whether a move or a repair is under way.
+    pub is_reconfiguring: bool,
+}
+
+impl Leading {
+    /// The caller must go on to [`Self::on_new_ballot`].
+    pub(crate) fn new(core: &Core, env: &mut Env) -> Self {
+        let (view, now) = (env.view(), env.now());
+        let is_new_to_zone = core.known_leader().is_none_or(|it| !view.is_near(it.member.node));
+        env.push(Effect::BecameLeader);
+        Self {
+            generation: Generation::new(core),
+            writes: Writes::default(),
+            reads: Reads::default(),
+            watchers: Watchers::default(),
+            large_answers: LargeAnswers::default(),
+            controls: Controls::default(),
+            expiry: Expiry::default(),
+            resend: Resend::default(),
+            placement: Placement::new(now),
+            publication: Publication::new(is_new_to_zone, now),
+            filled_by: now,
+        }
+    }
+
+    pub(crate) fn check_invariants(&self, core: &Core) {
+        self.generation.check_invariants(core);
+        self.writes.check_invariants(core.log().applied());
+        self.reads.check_invariants();
+    }
+
+    pub(crate) fn summary(&self, now: Instant) -> LeaderSummary {
+        LeaderSummary {
+            since: self.placement.led_since(),
+            rate: self.placement.rate(now),
+            is_system: self.generation.is_system(),
+            is_pinned: self.controls.pinned().is_some(),
+            is_reconfiguring: !self.placement.reconfigurer().is_idle(),
+        }
+    }
+
+    /// `None` unless a member is down, or lacks what the leader inherited.
+    pub(crate) fn shortfall(&self, core: &Core, view: View) -> Option<Shortfall> {
+        (!describe::is_fully_replicated(core, view)).then(|| {
+            let are_up = core.leader().configuration().members().iter().all(|it| view.is_up(*it));
+            Shortfall {
+                is_overdue: !are_up || view.now() >= self.filled_by,
+                may_change_silently: are_up,
+            }
+        })
+    }
+
+    /// Whether a client waits for the snapshots that are being sent.
+    pub(crate) fn are_snapshots_awaited(&self) -> bool {
+        self.placement.reconfigurer().is_awaited()
+    }
+
+    /// Why the leader is handing off.
+    pub(crate) fn transfer_reason(&self) -> Reason {
+        self.placement.reconfigurer().reason().unwrap_or(Reason::Repaired)
+    }
+
+    /// The replica has won an election, or taken up a handoff for `reason`. Returns from whom and
+    /// why it took over, if that is a change of leader to record.
+    pub(crate) fn on_new_ballot(
+        &mut self,
+        origin: &Origin,
+        reason: Reason,
+        core: &mut Core,
+        env: &mut Env,
+    ) -> Option<(NodeId, Reason)> {
+        let (view, partition, ballot) = (env.view(), core.id(), core.leader().ballot());
+        self.controls.put_back(self.placement.reconfigurer_mut().end(env));
+        self.reads.reroute(env);
+        self.resend.on_progress();
+        self.publication.on_new_ballot(env.now());
+        let is_intact = core.intents().live().flat_map(|it| it.members()).all(|it| view.is_up(*it));
+        self.filled_by = if is_intact { env.now() + SETTLING_GRACE } else { env.now() };
+        match *origin {
+            Origin::Elected { asked, ref voters } => {
+                // Whoever led an earlier generation was not this leader's predecessor.
+                let before =
+                    core.known_leader().filter(|_| ballot.generation == 0 || ballot.round > 1);
+                let first = before.is_none() && ballot.round == 1;
+                // It sent a pre-vote and a Prepare to each of the others, and they answered both.
+                let (zones, messages) = (count_zones(voters, view), 4 * (asked - 1));
+                env.push(Effect::Event(Event::Elected {
+                    partition,
+                    ballot,
+                    first,
+                    zones,
+                    messages,
+                }));
+                self.generation.on_new_ballot(core, Some(voters), view);
+                let arrival = before.map(|known| (known.member.node, Reason::Elected));
+                self.controls.set_arrival(arrival);
+                arrival
+            }
+            Origin::Transferee { from: Member { node: from, .. } } => {
+                env.push(Effect::Event(Event::TookOver { partition, ballot, from, reason }));
+                self.generation.on_new_ballot(core, None, view);
+                (from != view.me().node).then(|| {
+                    self.controls.set_arrival(Some((from, reason)));
+                    self.placement.on_moved_here(from, reason, env);
+                    (from, reason)
+                })
+            }
+        }
+    }
+
+    /// Lets the detector and the registrars know of a ballot that has just begun.
+    pub(crate) fn introduce(core: &Core, env: &mut Env) {
+        watch_members(core, env);
+        publication::register(|_| true, core, env);
+        env.push(Effect::Flush);
+    }
+
+    /// Gives every request back to the router.
+    pub(crate) fn end(mut self, core: &Core, env: &mut Env) {
+        self.controls.put_back(self.placement.reconfigurer_mut().end(env));
+        let held = self.generation.end(core, env);
+        env.push(Effect::SteppedDown);
+        self.writes.end(env);
+        self.reads.reroute(env);
+        self.watchers.end(env);
+        self.controls.end(env);
+        env.reroute(held);
+    }
+
+    pub(crate) fn on_request(&mut self, key: RequestKey, core: &mut Core, env: &mut Env) {
+        if self.generation.is_in_doubt(core, env.view()) {
+            return self.generation.hold(key, core, env);
+        }
+        if let Some(since) = self.placement.stuck_since() {
+            return wait_or_refuse(key, since, core, env);
+        }
+        let has_room =
+            core.leader().has_room() && self.reads.len() + self.controls.len() <= MAX_QUEUED;
+        if !has_room || !residency::admit(core, env) {
+            return env.answer(key, Err(Failure::Overloaded));
+        }
+        let Some(request) = env.shard().request(key) else { return };
+        if let Err(failure) = self.serve(key, request, core, env) {
+            env.answer(key, Err(failure));
+        }
+    }
+
+    /// A slot that holds a client's write has been applied.
+    pub(crate) fn on_write_applied(
+        &mut self,
+        slot: Slot,
+        result: Result<Written, Rejection>,
+        core: &mut Core,
+        env: &mut Env,
+    ) {
+        self.writes.on_applied(slot, result, &mut self.generation, core, env);
+    }
+
+    /// One or more slots have been applied.
+    pub(crate) fn on_state_changed(&mut self, core: &mut Core, env: &mut Env) {
+        self.resend.on_progress();
+        self.reads.on_commit();
+        self.watchers.on_change(&mut self.generation, &mut self.large_answers, core, env);
+        self.expiry.on_change(&mut self.generation, core, env);
+    }
+
+    /// Answers the reads, runs the controls and declares the handoff that were waiting for a vote or
+    /// a commit.
+    pub(crate) fn on_progress(&mut self, core: &mut Core, env: &mut Env) {
+        self.reads.answer_confirmed(&mut self.generation, &mut self.large_answers, core, env);
+        if !self.generation.is_confirmed() {
+            self.generation.resolve_doubt(core, env);
+        }
+        if self.controls.has_work(core) {
+            self.run_controls(core, env);
+        }
+        self.placement.reconfigurer_mut().declare_if_ready(&self.generation, core, env);
+    }
+
+    /// The leader's ballot has become the floor.
+    pub(crate) fn on_collected(&mut self, core: &Core, env: &mut Env) {
+        let (led_since, is_system) = (self.placement.led_since(), self.generation.is_system());
+        self.publication.on_collected(led_since, is_system, core, env);
+        self.placement.ask_for_repair(self.controls.pinned(), core, env);
+    }
+
+    pub(crate) fn on_directory(&mut self, news: DirectoryNews, core: &mut Core, env: &mut Env) {
+        let is_news = match news {
+            DirectoryNews::Published(ballot) if ballot == core.promised() => {
+                return self.publication.on_published();
+            }
+            DirectoryNews::Published(_) => false,
+            DirectoryNews::Listed(floor) => self.generation.on_listed(floor, env.now()),
+            DirectoryNews::Vouched { generation, catalog_version } => {
+                self.generation.on_vouched(generation, catalog_version, env.now())
+            }
+        };
+        if is_news {
+            self.generation.resolve_doubt(core, env);
+            self.run_controls(core, env);
+        }
+    }
+
+    /// Carries on with whatever was waiting for the disk.
+    pub(crate) fn on_pages_read(&mut self, core: &mut Core, env: &mut Env) {
+        // The writes' pages are read while the writes are being synced, and not afterwards.
+        if !self.writes.is_empty() {
+            residency::load_for_slots(core, core.log().last(), &[], env);
+        }
+        if self.reads.len() > 0 {
+            residency::load_head(core, env);
+        }
+        // Expiry cannot wait for its timer, by which time the head would have been dropped again.
+        if self.expiry.is_due(env.view()) {
+            self.expiry.on_timer(&mut self.generation, core, env);
+        }
+        self.watchers.on_change(&mut self.generation, &mut self.large_answers, core, env);
+        self.on_progress(core, env);
+    }
+
+    /// Sets the timer for a resend, after something was sent.
+    pub(crate) fn expect_answers(&mut self, core: &Core, env: &mut Env) {
+        self.resend.expect_answers(core, env);
+    }
+
+    /// Returns whether it resent. The caller must then take the output, and expect answers again.
+    pub(crate) fn resend_if_due(&mut self, core: &mut Core, env: &mut Env) -> bool {
+        self.resend.on_timer(core, env)
+    }
+
+    pub(crate) fn on_timer(&mut self, core: &mut Core, env: &mut Env) -> Option<StepDown> {
+        self.publication.on_timer(self.generation.is_confirmed(), env);
+        self.generation.resolve_doubt(core, env);
+        self.watchers.on_timer(&mut self.generation, &mut self.large_answers, core, env);
+        self.expiry.on_timer(&mut self.generation, core, env);
+        let reconfigurer = self.placement.reconfigurer_mut();
+        if reconfigurer.on_timer(&mut self.controls, core, env) == Progress::Cancelled {
+            self.placement.ask_for_repair(self.controls.pinned(), core, env);
+        }
+        let step_down = self.placement.stuck_since().and_then(|_| self.review(core, env));
+        let next = self.resend.next_at().into_iter().chain(self.publication.next_at()).min();
+        next.filter(|_| step_down.is_none()).inspect(|at| env.wake(*at));
+        step_down
+    }
+
+    pub(crate) fn on_sweep(
+        &mut self,
+        visit: Visit,
+        core: &mut Core,
+        env: &mut Env,
+    ) -> Option<StepDown> {
+        let view = env.view();
+        if visit.register_all && self.generation.is_system() {
+            self.publication.republish(core, env);
+        }
+        watch_members(core, env);
+        self.generation.resolve_doubt(core, env);
+        if visit.register_all || !visit.register_with.is_empty() {
+            let is_due = |node| visit.register_all || visit.register_with.contains(&node);
+            publication::register(is_due, core, env);
+        }
+        if resend::awaits_answers(core, view) {
+            self.resend.expect_answers(core, env);
+        }
+        // A disk may have been lost since its snapshots were queued.
+        if let (snapshots, replica) = core.snapshots_mut()
+            && let Some(sender) = snapshots.sender()
+        {
+            env.push(Effect::SnapshotPriority(sender.priority(replica, view)));
+        }
+        self.review(core, env)
+    }
+
+    /// Checks that the configuration can still commit, and that it is still the right one.
+    pub(crate) fn review(&mut self, core: &mut Core, env: &mut Env) -> Option<StepDown> {
+        self.placement.review(&mut self.controls, core, env)
+    }
+
+    pub(crate) fn on_repair_turn(&mut self, core: &mut Core, env: &mut Env) {
+        self.placement.on_repair_turn(self.controls.pinned(), core, env);
+    }
+
+    pub(crate) fn rebalance(&mut self, change: Rebalance, core: &mut Core, env: &mut Env) {
+        self.placement.rebalance(change, core, env);
+    }
+
+    /// Tells the followers of the last commit, if no later message has.
+    pub(crate) fn announce_commit(&mut self, core: &mut Core, env: &mut Env) {
+        self.reads.announce_commit(core, env);
+    }
+
+    /// Gives back spare room, and swaps its configuration for the equal one that `share` gives.
+    pub(crate) fn compact(&mut self, share: impl FnOnce(&mut Configuration)) {
+        self.generation.compact(share);
+        self.writes.shrink();
+        self.reads.shrink();
+        self.controls.shrink();
+        self.watchers.shrink();
+    }
+
+    #[inline]
+    pub(crate) fn prefetch_writes(&self) {
+        self.writes.prefetch();
+    }
+
+    fn serve(
+        &mut self,
+        key: RequestKey,
+        request: &Request,
+        core: &mut Core,
+        env: &mut Env,
+    ) -> Result<(), Failure> {
+        match &request.operation {
+            write @ Operation::Write { id, body } => {
+                if self.writes.join_original(key, write, env) {
+                    return Ok(());
+                }
+                if self.generation.stage() == Stage::Restoring && !body.is_restore() {
+                    return Err(being_restored());
+                }
+                self.writes.propose(key, request, (*id, body), core, env)?;
+                self.count_request(request.origin, core, env);
+            }
+            Operation::Read(_) => {
+                self.reads.begin(key, core, env);
+                self.count_request(request.origin, core, env);
+            }
+            // These are confirmed like a read, so that a deposed leader does not describe itself.
+            Operation::Locate | Operation::Export { .. } => self.reads.begin(key, core, env),
+            Operation::Inspect => unreachable!("the router answers it"),
+            Operation::Changes { .. } => {
+                self.watchers.add(key, &mut self.generation, &mut self.large_answers, core, env);
+                return Ok(());
+            }
+            Operation::Create { .. } | Operation::Move { .. } | Operation::Pin { .. } => {
+                self.controls.push(key);
+            }
+        }
+        env.push(Effect::Flush);
+        Ok(())
+    }
+
+    fn count_request(&mut self, origin: NodeId, core: &mut Core, env: &mut Env) {
+        let is_free = self.controls.has_read_note() && self.controls.pinned().is_none();
+        self.placement.on_request(origin, is_free && !self.generation.is_system(), core, env);
+    }
+
+    /// Brings the note up to date, and then runs the waiting controls until one needs a commit.
+    fn run_controls(&mut self, core: &mut Core, env: &mut Env) {
+        let view = env.view();
+        while self.generation.may_propose(core) && !core.leader().is_declaring() {
+            // A new leader cannot put off its first look, since it does not know what it may serve.
+            if self.controls.has_read_note() && !residency::load_head(core, env) {
+                return;
+            }
+            let Some(mut note) = describe::note(core, env) else { return };
+            if self.controls.read_note(&note, view) {
+                self.expiry.on_change(&mut self.generation, core, env);
+                self.placement.ask_for_repair(self.controls.pinned(), core, env);
+            }
+            let vouched = self.generation.merge_vouched(note.vouched);
+            if !view.catalog().fences.is_empty() {
+                self.generation.resolve_doubt(core, env);
+            }
+            if self.generation.is_in_doubt(core, view) {
+                return;
+            }
+            // A first slot tells later leaders that the creation was confirmed, even if they are cut
+            // off from the directory and nobody has written yet.
+            let is_blank = core.log().last() == Slot(0) && !self.generation.is_system();
+            let is_stale = std::mem::replace(&mut note.vouched, vouched) < vouched;
+            if is_blank || is_stale || self.controls.record_arrival(&mut note, core, view) {
+                return self.generation.propose(&Command::Annotate(note.encode()), core, env);
+            }
+            let Some(key) = self.controls.pop() else { return };
+            if let Err(failure) = self.run_control(key, note, core, env) {
+                env.answer(key, Err(failure));
+            }
+        }
+    }
+
+    fn run_control(
+        &mut self,
+        key: RequestKey,
+        note: Note,
+        core: &mut Core,
+        env: &mut Env,
+    ) -> Result<(), Failure> {
+        let Some(Request { operation, .. }) = env.shard().request(key) else { return Ok(()) };
+        let (site, pinned) = match (operation, &note.pinned) {
+            (Operation::Move { site }, Some(pinned)) if pinned != site => {
+                return Err(Failure::Pinned(pinned.clone()));
+            }
+            (Operation::Move { site }, pinned) => (Some(site), pinned),
+            (Operation::Pin { site }, _) => (site.as_ref(), site),
+            (_, pinned) => (None, pinned),
+        };
+        if let Some(name) = site {
+            let site = env.view().topology().site_named(name);
+            let site = site.ok_or_else(|| Failure::NoSuchSite(name.clone()))?.id;
+            if site != env.view().site() {
+                return self.placement.reconfigurer_mut().move_as_asked(site, key, core, env);
+            }
+            self.placement.reconfigurer_mut().overtake(site, core, env);
+        }
+        if *pinned != note.pinned {
+            let note = Note { pinned: pinned.clone(), ..note };
+            self.generation.propose(&Command::Annotate(note.encode()), core, env);
+            self.controls.put_back([key]);
+        } else if matches!(operation, Operation::Pin { .. }) {
+            // A pin lasts, so a deposed leader must not vouch for it. A later one may have changed it.
+            self.reads.begin(key, core, env);
+            env.push(Effect::Flush);
+        } else if let Some(location) = describe::location(core, env) {
+            env.answer(key, Ok(Answer::Located(location)));
+        }
+        Ok(())
+    }
+}
+
+/// Places the partition, starting from its leader's configuration.
+fn placer<'a>(core: &'a Core, view: View<'a>) -> Result<Placer<'a>, Failure> {
+    Placer::new(view, core.id(), core.descriptor().keyspace, Some(core.leader().configuration()))
+}
+
+/// For a leader that has no quorum. It does not propose a write, which is then known not to apply.
+fn wait_or_refuse(key: RequestKey, stuck_since: Instant, core: &Core, env: &mut Env) {
+    let (view, members) = (env.view(), core.leader().configuration().members());
+    let may_be_false_alarm = env.now() - stuck_since < FALSE_ALARM
+        && members.iter().any(|member| view.peers().is_suspect(member.node));
+    env.push(match may_be_false_alarm {
+        true => Effect::RetryLater(key),
+        false => Effect::Fail(key, unavailable(core.intents().live(), view)),
+    });
+}
+
+fn watch_members(core: &Core, env: &mut Env) {
+    let leader = core.leader();
+    for member in leader.configuration().data_members() {
+        env.watch(member.node, Pace::Fast);
+    }
+    let others = core.intents().live().flat_map(|live| live.members().iter().copied());
+    for member in others.chain(leader.untold(core.replica().acceptor())) {
+        env.watch(member.node, Pace::Slow);
+    }
+}
+
+fn count_zones(members: &[Member], view: View) -> u32 {
+    let mut zones: Vec<_> = members.iter().map(|member| view.zone_of(member.node)).collect();
+    zones.sort_unstable();
+    zones.dedup();
+    zones.len() as u32
+}

@@ -1,0 +1,126 @@
+//! Tells the directory and the registrars where a partition is led. They hold only hints, so a
+//! message that is lost costs a later request some time, and nothing else.
+
+use std::time::Duration;
+
+use edgeward_cluster::{Event, Instant, ms, registrars};
+use edgeward_schema::PeerMessage;
+use edgeward_topology::NodeId;
+
+use crate::core::Core;
+use crate::effect::{DirectoryTask, Effect};
+use crate::env::Env;
+
+/// After an election or a repair the directory's old hint is still of use, and the node is busy.
+const PUBLISH_AFTER: Duration = ms(2000);
+const PUBLISH_AGAIN_AFTER: Duration = ms(5000);
+/// Zones beyond these ask the directory, or each node's share of the news would grow with the cluster.
+const ANNOUNCED_ZONES: usize = 24;
+
+pub(super) struct Publication {
+    ballot_since: Instant,
+    publish_at: Option<Instant>,
+    /// Whether the other zones have yet to hear that the partition has come to this one.
+    is_unannounced: bool,
+}
+
+impl Publication {
+    pub(super) fn new(is_new_to_zone: bool, now: Instant) -> Self {
+        Self { ballot_since: now, publish_at: None, is_unannounced: is_new_to_zone }
+    }
+
+    pub(super) fn next_at(&self) -> Option<Instant> {
+        self.publish_at
+    }
+
+    /// There is nothing to publish until the new ballot is the floor.
+    pub(super) fn on_new_ballot(&mut self, now: Instant) {
+        (self.ballot_since, self.publish_at) = (now, None);
+    }
+
+    /// The leader's ballot has become the floor. This node has led since `led_since`.
+    pub(super) fn on_collected(
+        &mut self,
+        led_since: Instant,
+        is_system: bool,
+        core: &Core,
+        env: &mut Env,
+    ) {
+        let (partition, now) = (core.id(), env.now());
+        env.push(Effect::Event(Event::Collected { partition, after: now - self.ballot_since }));
+        if std::mem::take(&mut self.is_unannounced) {
+            announce_to_other_zones(core, env);
+        }
+        // Every node can work out where the system's partitions began.
+        if has_moved(core) || !is_system {
+            let was_handed = led_since == self.ballot_since && core.leader().ballot().hop > 0;
+            self.publish_at = Some(if was_handed { now } else { now + PUBLISH_AFTER });
+        }
+        env.wake_now();
+    }
+
+    /// The entry of a system partition may be an old one that arrived late, and may name nodes that
+    /// are being removed. So it is published again whenever the topology changes.
+    pub(super) fn republish(&mut self, core: &Core, env: &mut Env) {
+        if core.leader().has_collected() && has_moved(core) {
+            self.publish_at = Some(env.now());
+            env.wake_now();
+        }
+    }
+
+    pub(super) fn on_published(&mut self) {
+        self.publish_at = None;
+    }
+
+    /// Publishing would confirm a creation, which only the generation may decide to do.
+    pub(super) fn on_timer(&mut self, is_confirmed: bool, env: &mut Env) {
+        if self.publish_at.is_some_and(|at| at <= env.now()) {
+            self.publish_at = Some(env.now() + PUBLISH_AGAIN_AFTER);
+            if is_confirmed {
+                env.push(Effect::Directory(DirectoryTask::Publish));
+            }
+        }
+    }
+}
+
+/// Tells those of this zone's registrars that are due, unless they are members and know already.
+pub(super) fn register(is_due: impl Fn(NodeId) -> bool, core: &Core, env: &mut Env) {
+    let (view, members) = (env.view(), core.leader().configuration().data_members());
+    for node in registrars(view.topology(), view.zone(), core.id()) {
+        if is_due(node) && !members.contains(&view.peers().member(node)) {
+            send_hint(node, core, env);
+        }
+    }
+}
+
+/// After a handoff to another zone, lets this zone's registrars pass askers on to it.
+pub(crate) fn deregister(transferee: NodeId, core: &Core, env: &mut Env) {
+    let view = env.view();
+    if !view.is_near(transferee) {
+        for node in registrars(view.topology(), view.zone(), core.id()) {
+            send_hint(node, core, env);
+        }
+    }
+}
+
+/// Tells a registrar in each zone nearby, so that players who turn up there need not wait for the
+/// directory. Moves inside a zone are not announced, because its nodes pass requests on.
+fn announce_to_other_zones(core: &Core, env: &mut Env) {
+    let (view, topology) = (env.view(), env.view().topology());
+    for zone in topology.zone(view.zone()).neighbours.iter().take(ANNOUNCED_ZONES) {
+        let [node, _] = registrars(topology, *zone, core.id());
+        if view.peers().is_node_up(node) {
+            send_hint(node, core, env);
+        }
+    }
+}
+
+fn send_hint(to: NodeId, core: &Core, env: &mut Env) {
+    env.send(to, PeerMessage::Register(core.id(), Box::new(core.hint(env.view().me()))));
+}
+
+/// Whether this is not the first leader in its first configuration.
+fn has_moved(core: &Core) -> bool {
+    let ballot = core.leader().ballot();
+    (ballot.round, ballot.hop) != (1, 0)
+}

@@ -1,0 +1,113 @@
+//! Reads that wait for a quorum to confirm that this node still leads (Raft's ReadIndex).
+
+use std::collections::VecDeque;
+
+use edgeward_paxos::ReadRound;
+use edgeward_schema::{Answer, Failure, Operation};
+use edgeward_store::{Rejection, Stage};
+
+use super::generation::Generation;
+use super::large_answers::LargeAnswers;
+use crate::core::Core;
+use crate::effect::{Effect, RequestKey};
+use crate::env::Env;
+use crate::{describe, residency};
+
+/// How many of a partition's reads have their pages read from disk at the same time.
+const READS_AHEAD: usize = 32;
+
+/// Invariant: rounds never decrease from front to back.
+#[derive(Default)]
+pub(super) struct Reads {
+    waiting: VecDeque<(ReadRound, RequestKey)>,
+    /// Whether something was committed after the last round was sent. A round carries the commit.
+    has_unannounced_commit: bool,
+}
+
+impl Reads {
+    pub(super) fn check_invariants(&self) {
+        assert!(self.waiting.iter().is_sorted_by_key(|(round, _)| *round));
+    }
+
+    pub(super) fn len(&self) -> usize {
+        self.waiting.len()
+    }
+
+    /// The request is answered once a quorum has confirmed a round that leaves after this call.
+    #[inline]
+    pub(super) fn begin(&mut self, key: RequestKey, core: &mut Core, env: &mut Env) {
+        self.waiting.push_back((core.replica_mut().begin_read(env.outbox()), key));
+        self.has_unannounced_commit = false;
+    }
+
+    pub(super) fn on_commit(&mut self) {
+        self.has_unannounced_commit = true;
+    }
+
+    /// Followers learn of a commit from the next message. If none came, each would keep the last
+    /// write of every quiet partition in memory, where no eviction reaches it.
+    pub(super) fn announce_commit(&mut self, core: &mut Core, env: &mut Env) {
+        if std::mem::take(&mut self.has_unannounced_commit) {
+            core.replica_mut().begin_read(env.outbox());
+            env.push(Effect::Flush);
+        }
+    }
+
+    /// Answers the reads whose rounds are confirmed, in order, as far as their pages are in memory.
+    #[inline]
+    pub(super) fn answer_confirmed(
+        &mut self,
+        generation: &mut Generation,
+        large: &mut LargeAnswers,
+        core: &mut Core,
+        env: &mut Env,
+    ) {
+        while let Some(key) = self.pop_ready(core, env) {
+            if large.must_refuse(env) {
+                env.answer(key, Err(Failure::Overloaded));
+            } else if let Some(result) = read(key, core, env) {
+                result.iter().for_each(|answer| large.note(answer, env));
+                generation.answer(key, result, core, env);
+            }
+        }
+    }
+
+    /// Gives the reads back. Rounds are numbered afresh in each ballot, so none outlives its own.
+    pub(super) fn reroute(&mut self, env: &mut Env) {
+        env.reroute(self.waiting.drain(..).map(|(_, key)| key));
+    }
+
+    pub(super) fn shrink(&mut self) {
+        self.waiting.shrink_to_fit();
+    }
+
+    #[inline]
+    fn pop_ready(&mut self, core: &mut Core, env: &mut Env) -> Option<RequestKey> {
+        let &(_, key) = self.waiting.front().filter(|(round, _)| core.leader().may_read(*round))?;
+        if residency::load_for_request(core, key, env) {
+            return self.waiting.pop_front().map(|(_, key)| key);
+        }
+        for &(round, key) in self.waiting.iter().take(READS_AHEAD).skip(1) {
+            if core.leader().may_read(round) {
+                residency::load_for_request(core, key, env);
+            }
+        }
+        None
+    }
+}
+
+/// `None` if the request has been answered already, or the disk is damaged.
+fn read(key: RequestKey, core: &mut Core, env: &mut Env) -> Option<Result<Answer, Rejection>> {
+    match &env.shard().request(key)?.operation {
+        Operation::Read(read) => {
+            env.push(Effect::ReadServed);
+            let found = core.with_state(env, |state, pages| state.read(read, pages))?;
+            Some(found.map(Answer::Found))
+        }
+        Operation::Export { start, .. } => describe::export(core, start, env),
+        _ if core.with_state(env, |state, _| Ok(state.stage()))? == Stage::Retired => {
+            Some(Err(Rejection::Closed))
+        }
+        _ => describe::location(core, env).map(|location| Ok(Answer::Located(location))),
+    }
+}

@@ -1,0 +1,156 @@
+//! Requests that wait for a partition to change.
+//!
+//! A watcher pulls committed changes out of the replicated state. So it can carry on at any later
+//! leader, and a slow watcher holds nothing up.
+
+use std::time::Duration;
+
+use edgeward_cluster::{Instant, ms};
+use edgeward_schema::{Answer, Failure, Operation};
+use edgeward_store::{Changes, Command, Stage};
+use thin_vec::ThinVec;
+
+use super::generation::Generation;
+use super::large_answers::LargeAnswers;
+use crate::core::Core;
+use crate::effect::RequestKey;
+use crate::env::Env;
+use crate::residency;
+
+/// How long a watcher waits for a change before it is answered with none.
+pub const WATCH_WAIT: Duration = ms(5000);
+/// Changes are kept this long after a watcher was last seen, and at least half of it.
+pub const KEEP_CHANGES_MS: u64 = 120_000;
+/// Watchers are counted apart from other requests. They wait by design, and must not keep writes out.
+const MAX_WATCHERS: usize = 16_384;
+
+#[derive(Default)]
+pub(super) struct Watchers {
+    /// Each with the time at which it is answered even if nothing has changed.
+    waiting: ThinVec<(Instant, RequestKey)>,
+}
+
+impl Watchers {
+    pub(super) fn add(
+        &mut self,
+        key: RequestKey,
+        generation: &mut Generation,
+        large: &mut LargeAnswers,
+        core: &mut Core,
+        env: &mut Env,
+    ) {
+        if self.waiting.len() >= MAX_WATCHERS {
+            return env.answer(key, Err(Failure::Overloaded));
+        }
+        let Some(deadline) = env.shard().deadline(key) else { return };
+        let until = env.now() + WATCH_WAIT.min((deadline - env.now()) * 3 / 4);
+        if !answer(key, false, generation, large, core, env) {
+            self.waiting.push((until, key));
+            env.wake(until);
+        }
+        keep_changes(generation, core, env);
+    }
+
+    /// Answers the watchers that have news.
+    #[inline]
+    pub(super) fn on_change(
+        &mut self,
+        generation: &mut Generation,
+        large: &mut LargeAnswers,
+        core: &mut Core,
+        env: &mut Env,
+    ) {
+        if !self.waiting.is_empty() {
+            self.waiting.retain(|(_, key)| !answer(*key, false, generation, large, core, env));
+            keep_changes(generation, core, env);
+        }
+    }
+
+    /// Answers the watchers whose wait has ended.
+    pub(super) fn on_timer(
+        &mut self,
+        generation: &mut Generation,
+        large: &mut LargeAnswers,
+        core: &mut Core,
+        env: &mut Env,
+    ) {
+        let now = env.now();
+        if self.first_end().is_some_and(|until| until <= now) {
+            self.waiting
+                .retain(|(until, key)| !answer(*key, *until <= now, generation, large, core, env));
+            keep_changes(generation, core, env);
+        }
+        if let Some(until) = self.first_end() {
+            env.wake(until.max(now + ms(20)));
+        }
+    }
+
+    pub(super) fn end(self, env: &mut Env) {
+        env.reroute(self.waiting.into_iter().map(|(_, key)| key));
+    }
+
+    pub(super) fn shrink(&mut self) {
+        self.waiting.shrink_to_fit();
+    }
+
+    fn first_end(&self) -> Option<Instant> {
+        self.waiting.iter().map(|(until, _)| *until).min()
+    }
+}
+
+/// Returns whether the watcher is done with.
+fn answer(
+    key: RequestKey,
+    even_if_empty: bool,
+    generation: &mut Generation,
+    large: &mut LargeAnswers,
+    core: &mut Core,
+    env: &mut Env,
+) -> bool {
+    let operation = env.shard().request(key).map(|request| &request.operation);
+    let Some(&Operation::Changes { after, ref prefix }) = operation else { return true };
+    if !core.leader().is_current() || !residency::load_for_watchers(core, env) {
+        return false;
+    }
+    if large.must_refuse(env) {
+        env.answer(key, Err(Failure::Overloaded));
+        return true;
+    }
+    let now_ms = env.view().agreed_ms();
+    let changes = core.with_state(env, |state, pages| {
+        if after == Operation::FROM_NOW && state.stage() == Stage::Open {
+            let is_kept = state.changes_kept_until_ms() > state.now_ms().max(now_ms);
+            return Ok(is_kept.then(|| Ok(Changes { changes: vec![], through: state.version() })));
+        }
+        let changes = state.changes(after, prefix, pages)?;
+        // A long run of changes without a match is progress too: it is not searched again.
+        let is_news = |it: &Changes| {
+            !it.changes.is_empty()
+                || it.through < state.version()
+                || it.through.0 > after.0.saturating_add(64)
+        };
+        Ok((even_if_empty || changes.as_ref().map_or(true, is_news)).then_some(changes))
+    });
+    let Some(changes) = changes.flatten() else { return false };
+    let result = changes.map(Answer::Changes);
+    result.iter().for_each(|answer| large.note(answer, env));
+    generation.answer(key, result, core, env);
+    true
+}
+
+/// Has the state keep its changes for a while longer, if it would soon stop.
+fn keep_changes(generation: &mut Generation, core: &mut Core, env: &mut Env) {
+    if !residency::load_head(core, env) {
+        return;
+    }
+    let agreed_ms = env.view().agreed_ms();
+    let times = core.with_state(env, |state, _| {
+        Ok((state.now_ms().max(agreed_ms), state.changes_kept_until_ms()))
+    });
+    if let Some((now_ms, kept_until_ms)) = times
+        && kept_until_ms < now_ms + KEEP_CHANGES_MS / 2
+        && generation.may_propose(core)
+    {
+        generation.propose(&Command::KeepChanges { until_ms: now_ms + KEEP_CHANGES_MS }, core, env);
+    }
+}

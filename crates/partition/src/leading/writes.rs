@@ -1,0 +1,120 @@
+//! Clients' writes that a leader has proposed and not yet answered.
+
+use std::collections::VecDeque;
+
+use edgeward_paxos::{Slot, Value};
+use edgeward_schema::{Answer, Failure, Operation, Request};
+use edgeward_store::limits::MAX_TRANSACTION_READ_BYTES;
+use edgeward_store::{Body, Clock, Command, Rejection, RequestId, Written};
+
+use super::generation::Generation;
+use super::pending_results::PendingResults;
+use crate::core::Core;
+use crate::effect::{Effect, RequestKey};
+use crate::env::Env;
+
+/// A write is compared with this many of the oldest in flight, which are the ones that get repeated.
+const REPEAT_SEARCH: usize = 32;
+
+/// Invariant: slots never decrease from front to back, and none of them has been applied.
+#[derive(Default)]
+pub(super) struct Writes {
+    waiting: VecDeque<(Slot, RequestKey)>,
+    results: PendingResults,
+}
+
+impl Writes {
+    pub(super) fn check_invariants(&self, applied: Slot) {
+        assert!(self.waiting.iter().is_sorted_by_key(|(slot, _)| *slot));
+        assert!(self.waiting.front().is_none_or(|(slot, _)| *slot > applied));
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.waiting.is_empty()
+    }
+
+    /// Lets a retry or a hedge wait for the slot that already holds its write, and says whether it
+    /// does. Proposing it again would be harmless, but would add load just when commits are slow.
+    pub(super) fn join_original(
+        &mut self,
+        key: RequestKey,
+        write: &Operation,
+        env: &mut Env,
+    ) -> bool {
+        let is_same = |other| env.shard().request(other).is_some_and(|it| it.operation == *write);
+        let mut oldest = self.waiting.iter().take(REPEAT_SEARCH);
+        let Some(at) = oldest.position(|(_, other)| is_same(*other)) else { return false };
+        self.waiting.insert(at + 1, (self.waiting[at].0, key));
+        env.push(Effect::Proposed(key));
+        true
+    }
+
+    /// Stamps a write with the agreed time and gives it a slot, unless its result could not be held.
+    pub(super) fn propose(
+        &mut self,
+        key: RequestKey,
+        request: &Request,
+        (id, body): (RequestId, &Body),
+        core: &mut Core,
+        env: &mut Env,
+    ) -> Result<(), Failure> {
+        let view = env.view();
+        let ttl_ms = view.catalog().result_ttl_ms(request.address.keyspace());
+        let clock = Clock::for_write(id, view.agreed_ms(), view.is_time_agreed(), ttl_ms);
+        let result_bytes = match core.content().cached() {
+            Some(state) => {
+                state.read_bound(id, body, self.results.largest_body(), clock.horizon_ms)
+            }
+            None if body.keys_read().is_empty() => 0,
+            None => MAX_TRANSACTION_READ_BYTES,
+        };
+        if !self.results.has_room(result_bytes, env.shard().reserved_result_bytes()) {
+            return Err(Failure::Overloaded);
+        }
+        let (head, encoded) = Command::encode_write(id, body, clock);
+        let slot = core.replica_mut().propose(Value::joined(&head, encoded));
+        self.waiting.push_back((slot, key));
+        env.push(Effect::Proposed(key));
+        if let reserved @ 1.. = self.results.push(slot, body.size(), result_bytes) {
+            env.push(Effect::ResultsReserved(reserved));
+        }
+        Ok(())
+    }
+
+    /// Answers the writes that wait for `slot`. A leader steps down before it can apply another
+    /// ballot's value, so the slot holds the write that it proposed there.
+    pub(super) fn on_applied(
+        &mut self,
+        slot: Slot,
+        result: Result<Written, Rejection>,
+        generation: &mut Generation,
+        core: &mut Core,
+        env: &mut Env,
+    ) {
+        if let released @ 1.. = self.results.release_through(slot) {
+            env.push(Effect::ResultsReleased(released));
+        }
+        let count = self.waiting.iter().take_while(|(waiting, _)| *waiting == slot).count();
+        for result in std::iter::repeat_n(result, count) {
+            let (_, key) = self.waiting.pop_front().expect("it was just counted");
+            env.push(Effect::WriteServed);
+            generation.answer(key, result.map(Answer::Written), core, env);
+        }
+    }
+
+    /// Gives the writes back. The next leader may still commit them, and their request IDs make it
+    /// harmless to send them again.
+    pub(super) fn end(self, env: &mut Env) {
+        env.push(Effect::ResultsReleased(self.results.reserved()));
+        env.reroute(self.waiting.into_iter().map(|(_, key)| key));
+    }
+
+    #[inline]
+    pub(super) fn prefetch(&self) {
+        edgeward_prefetch::queue(&self.waiting);
+    }
+
+    pub(super) fn shrink(&mut self) {
+        self.waiting.shrink_to_fit();
+    }
+}

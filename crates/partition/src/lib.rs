@@ -1,0 +1,41 @@
+//! One partition on one node, as a deterministic state machine.
+//!
+//! `paxos` says what is safe, and this crate decides when to do it. Start at [`Partition`], which
+//! takes an [`Input`] and an [`Env`]. It can read the cluster and its own pages through the `Env`,
+//! and it can change nothing outside itself, except by appending an [`Effect`].
+//!
+//! Each of these modules imports only those below it:
+//!
+//! - `partition` is the public face;
+//! - `role` moves between following, electing and leading, and acts on what Paxos puts out;
+//! - `leading` serves requests, and moves or repairs the partition;
+//! - `election` replaces a leader that is gone;
+//! - `describe`, `residency` and `scrub` look at the state, or get it into memory;
+//! - `core` is what every role has: the Paxos replica, its state and its snapshots;
+//! - `snapshots` sends and receives the state;
+//! - `content` keeps the state in memory and in the engine;
+//! - `env`, `effect` and `input` are the ways in and out.
+
+mod content;
+mod core;
+mod describe;
+mod effect;
+mod election;
+mod env;
+mod input;
+mod leading;
+mod partition;
+mod priority;
+mod residency;
+mod role;
+mod scrub;
+mod snapshots;
+
+pub use describe::Shortfall;
+pub use effect::{DirectoryTask, Effect, Effects, Need, RequestKey};
+pub use env::{Disk, Env, Item, ShardView, StoredRecord};
+pub use input::{DirectoryNews, Input, Rebalance, Visit};
+pub use leading::{KEEP_CHANGES_MS, LeaderSummary, WATCH_WAIT};
+pub use partition::Partition;
+pub use priority::Priority;
+pub use scrub::{Checksum, Scrubbed};

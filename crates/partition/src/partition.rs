@@ -1,0 +1,308 @@
+//! One partition on one node, as its shard sees it.
+
+use bytes::Bytes;
+use edgeward_cluster::{Instant, View};
+use edgeward_paxos::{Configuration, Member, Message, PartitionId, Replica};
+use edgeward_prefetch::{self as prefetch, Step};
+use edgeward_schema::{Answer, Descriptor, Hint, Inspection, Row};
+use edgeward_storage::Lsn;
+use edgeward_store::Stage;
+
+use crate::core::{Core, MOST_DEFERRED};
+use crate::describe::{self, Shortfall};
+use crate::effect::RequestKey;
+use crate::election::Election;
+use crate::env::{Env, StoredRecord};
+use crate::input::Input;
+use crate::leading::LeaderSummary;
+use crate::residency;
+use crate::role::Role;
+use crate::scrub::{self, Scrubbed};
+use crate::snapshots::Offers;
+
+/// One partition on one node.
+///
+/// A settled follower is only a Paxos replica and a note of who leads. Whatever else a partition
+/// needs is boxed, and exists only while it is needed.
+pub struct Partition {
+    core: Core,
+    role: Role,
+}
+
+impl Partition {
+    /// For a replica that has no state yet. If it has put out a record, [`Self::start`] must follow.
+    pub fn new(replica: Replica) -> Self {
+        Self { core: Core::new(replica), role: Role::Follower }
+    }
+
+    /// For a partition that was saved. Its later records are then given to [`Self::replay`].
+    pub fn from_row(id: PartitionId, row: Row) -> Self {
+        Self { core: Core::from_row(id, row), role: Role::Follower }
+    }
+
+    /// Takes one event.
+    #[inline]
+    pub fn handle(&mut self, input: Input, env: &mut Env) {
+        let Self { core, role } = self;
+        match (input, &mut *role) {
+            (Input::Request(key), Role::Leading(leading)) => leading.on_request(key, core, env),
+            (Input::Request(key), _) => env.reroute([key]),
+            (Input::Message(from, message), _) => role.on_message(from, message, core, env),
+            (Input::PreVote(from, message), _) => role.on_pre_vote(from, message, core, env),
+            (Input::Snapshot(from, step), _) => {
+                if let Some((from, snapshot)) = core.on_snapshot_step(from, step, env) {
+                    role.on_message(from, Message::Snapshot(snapshot), core, env);
+                }
+            }
+            (Input::TransferReason(reason), _) => role.on_transfer_reason(reason, env),
+            (Input::ChecksumWanted(from, stretch), _) => {
+                scrub::on_question(core, from, stretch, env);
+                role.apply_committed(core, env);
+                if core.checksums_wanted().is_empty() {
+                    role.give_back_state(core, env);
+                }
+            }
+            (Input::Intents(intents), _) => role.on_intents(intents, core, env),
+            (Input::Flush, _) => role.on_flush(core, env),
+            (Input::Timer, _) => role.on_timer(core, env),
+            (Input::Sweep(visit), _) => role.on_sweep(visit, core, env),
+            (Input::Checkpoint, _) => {
+                role.apply_committed(core, env);
+                core.save(env);
+            }
+            (Input::PreVoteTurn, _) => role.on_pre_vote_turn(core, env),
+            (Input::SnapshotReleased(to, snapshot), _) => {
+                if let Some(sender) = core.snapshots_mut().0.sender() {
+                    sender.on_released(to, snapshot, env);
+                }
+            }
+            (Input::SnapshotTurn, _) => {
+                let (snapshots, replica) = core.snapshots_mut();
+                snapshots.sender().into_iter().for_each(|sender| sender.on_turn(replica, env));
+                core.make_offers(Offers::All, env);
+            }
+            (Input::FetchTurn, _) => {
+                let (promised, (snapshots, _)) = (core.promised(), core.snapshots_mut());
+                snapshots
+                    .sender()
+                    .into_iter()
+                    .for_each(|sender| sender.on_fetch_turn(promised, env));
+            }
+            (Input::Directory(news), Role::Leading(leading)) => {
+                leading.on_directory(news, core, env);
+            }
+            (Input::PagesRead, Role::Leading(leading)) => leading.on_pages_read(core, env),
+            (Input::RepairTurn, Role::Leading(leading)) => leading.on_repair_turn(core, env),
+            (Input::Rebalance(change), Role::Leading(leading)) => {
+                leading.rebalance(change, core, env);
+            }
+            // These concern only a leader.
+            (
+                Input::Directory(_) | Input::PagesRead | Input::RepairTurn | Input::Rebalance(_),
+                _,
+            ) => {}
+        }
+    }
+
+    /// Holds a request at a replica that does not lead, if a leader should soon be known, and says
+    /// whether it did. `is_behind` says that the request's sender has heard of a later ballot.
+    pub fn park(&mut self, key: RequestKey, is_behind: bool, env: &mut Env) -> bool {
+        self.role.park(key, is_behind, &mut self.core, env)
+    }
+
+    /// Panics if the partition is in a state that it should never be in between two calls.
+    pub fn check_invariants(&self) {
+        self.core.content().check_invariants();
+        self.role.check_invariants(&self.core);
+    }
+
+    /// Its Paxos replica.
+    pub fn replica(&self) -> &Replica {
+        self.core.replica()
+    }
+
+    /// Whether this node leads it.
+    pub fn is_leading(&self) -> bool {
+        self.role.leading().is_some()
+    }
+
+    /// `None` unless this node leads it.
+    pub fn leader_summary(&self, now: Instant) -> Option<LeaderSummary> {
+        self.role.leading().map(|leading| leading.summary(now))
+    }
+
+    /// Whether this node leads it, every member is up, and none lacks what the leader inherited.
+    pub fn is_fully_replicated(&self, view: View) -> bool {
+        self.is_leading() && describe::is_fully_replicated(&self.core, view)
+    }
+
+    /// `None` unless it is led here and lacks a member, or has data here and no live leader.
+    pub fn shortfall(&self, view: View) -> Option<Shortfall> {
+        self.role.shortfall(&self.core, view)
+    }
+
+    /// Whether no election or handoff is due, under way, or still to be collected.
+    pub fn is_settled(&self) -> bool {
+        self.role.election().is_none() && self.core.intents().above().is_empty()
+    }
+
+    /// Whether it still wants the [`Input::PreVoteTurn`] that it asked for.
+    pub fn awaits_pre_vote_turn(&self) -> bool {
+        self.role.election().is_some_and(Election::awaits_turn)
+    }
+
+    /// Where it is, as far as this node knows.
+    pub fn hint(&self, me: Member) -> Hint {
+        self.core.hint(me)
+    }
+
+    /// Its share of the cache.
+    #[inline]
+    pub fn cached_bytes(&self) -> usize {
+        self.core.content().cached_bytes()
+    }
+
+    /// Whether `message` can be taken without waiting for the disk. If not, the pages that it needs
+    /// have been asked for.
+    #[inline]
+    pub fn is_ready_for(&mut self, message: &Message, env: &mut Env) -> bool {
+        self.core.content().is_resident()
+            || residency::load_for_message(&mut self.core, message, env)
+    }
+
+    /// Like [`Self::is_ready_for`], for something that needs only the head of the state.
+    pub fn is_head_ready(&mut self, env: &mut Env) -> bool {
+        residency::load_head(&mut self.core, env)
+    }
+
+    /// This node's own record of it, whoever leads.
+    pub fn inspect(&mut self, env: &mut Env) -> Box<Inspection> {
+        self.role.apply_committed(&mut self.core, env);
+        describe::inspect(&mut self.core, env)
+    }
+
+    /// One page of what this node has applied, however old that is.
+    pub fn export_own_copy(&mut self, start: &Bytes, env: &mut Env) -> Option<Answer> {
+        self.inspect(env).copy.and_then(|_| describe::export(&mut self.core, start, env)?.ok())
+    }
+
+    /// What the name carries on with, if the partition has retired.
+    pub fn next_descriptor(&mut self, env: &mut Env) -> Option<Descriptor<'_>> {
+        let (version, retention) = self.core.with_state(env, |state, _| {
+            Ok((state.stage() == Stage::Retired)
+                .then(|| (state.version(), state.retention().clone())))
+        })??;
+        Some(Descriptor { version, retention, lost_with: None, ..self.core.descriptor() })
+    }
+
+    /// Whether it has stored state to read back, or followers to compare with.
+    pub fn has_something_to_scrub(&self) -> bool {
+        self.core.content().has_head() || self.is_leading()
+    }
+
+    /// Takes one step of scrubbing.
+    pub fn scrub(&mut self) -> Scrubbed<'_> {
+        Scrubbed::new(&mut self.core)
+    }
+
+    /// Evicts a state that was loaded only for scrubbing.
+    pub fn give_back_state(&mut self, env: &mut Env) {
+        self.role.give_back_state(&mut self.core, env);
+    }
+
+    /// Saves the state and drops it from memory, unless it was used since the last call. Returns
+    /// whether it did.
+    pub fn evict_if_unused(&mut self, env: &mut Env) -> bool {
+        self.role.evict_if_unused(&mut self.core, env)
+    }
+
+    /// Saves the state and drops it from memory.
+    pub fn evict(&mut self, env: &mut Env) {
+        self.core.content_mut().0.take_used();
+        self.evict_if_unused(env);
+    }
+
+    /// Evicts a partition that has gone quiet, if that needs no save. Returns whether
+    /// [`Self::compact`] is worth calling.
+    pub fn tidy(&mut self, even_if_used: bool, env: &mut Env) -> bool {
+        if even_if_used {
+            self.core.content_mut().0.take_used();
+        }
+        !self.core.content().is_unsaved() && (self.evict_if_unused(env) || even_if_used)
+    }
+
+    /// Gives back spare room, and swaps its configurations for the equal ones that `share` gives.
+    pub fn compact(&mut self, mut share: impl FnMut(&mut Configuration)) {
+        self.role.leading_mut().into_iter().for_each(|leading| leading.compact(&mut share));
+        self.core.replica_mut().compact(share);
+    }
+
+    /// Whether the record at `lsn` has had its effect here already.
+    pub fn includes(&self, lsn: Lsn) -> bool {
+        lsn <= self.core.content().through()
+    }
+
+    /// Repeats a change from before a restart.
+    pub fn replay(&mut self, lsn: Lsn, record: StoredRecord, env: &mut Env) {
+        if self.core.replay(lsn, record, env) {
+            self.role.apply_committed(&mut self.core, env);
+        }
+    }
+
+    /// Forgets the slots that a replay has applied, so that they do not count as cached.
+    pub fn pause_replay(&mut self) {
+        self.core.replica_mut().shrink();
+        let (content, replica) = self.core.content_mut();
+        content.account(replica);
+    }
+
+    /// Begins its life on this node, after it was made or replayed.
+    pub fn start(&mut self, env: &mut Env) {
+        self.core.replica_mut().finish_replay(env.outbox());
+        self.role.drain_outbox(&mut self.core, env);
+        self.core.replica_mut().shrink();
+        if !self.core.snapshots().is_empty() {
+            env.wake_now();
+        }
+    }
+
+    /// Asks the processor for the memory that a request or a timer is about to need.
+    #[inline]
+    pub fn prefetch(&self, step: Step) {
+        self.replica().prefetch(step);
+        match (step, self.role.leading()) {
+            (Step::Parts, Some(leading)) => prefetch::value(leading),
+            (Step::Lists, Some(leading)) => leading.prefetch_writes(),
+            _ => {}
+        }
+    }
+
+    /// Like [`Self::prefetch`], for a message. That may let slots be applied, which needs the state.
+    #[inline]
+    pub fn prefetch_for(&self, message: &Message, step: Step) {
+        self.prefetch(step);
+        if let (Step::Lists, Message::Accept(accept)) = (step, message) {
+            for value in accept.values.iter().take(4) {
+                value.prefetch_count();
+                prefetch::slice(value);
+            }
+        }
+        let log = self.core.log();
+        let will_apply = log.matched() > log.applied() && !self.core.may_defer_applying();
+        let Some(state) = self.core.content().cached().filter(|_| will_apply) else { return };
+        let most = if self.is_leading() { 1 } else { MOST_DEFERRED + 1 };
+        let commands = || log.from(log.applied().next()).take(most).map(|entry| &entry.value);
+        match step {
+            Step::Record => {}
+            Step::Parts => prefetch::value(state),
+            Step::Lists => {
+                state.prefetch();
+                commands().for_each(|command| {
+                    command.prefetch_count();
+                    prefetch::slice(command);
+                });
+            }
+            Step::Key => commands().for_each(|command| state.prefetch_key(command)),
+        }
+    }
+}

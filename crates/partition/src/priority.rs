@@ -1,0 +1,62 @@
+//! How much a partition's safety depends on a repair or a snapshot.
+//!
+//! Failures are survived only if each is repaired before the next. So the work that restores a
+//! partition's safety goes first, and nothing can put it off for long.
+
+use edgeward_cluster::{View, is_lost};
+use edgeward_paxos::{Configuration, Intents, Member};
+
+/// The place of a repair or a snapshot in its queue, the least pressing first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Priority {
+    /// The partition would only be better placed.
+    Routine,
+    /// A member that should hold the data lacks it.
+    Unfilled,
+    /// A member's disk is lost.
+    DiskLost,
+    /// The partition is at least halfway to losing its election quorum. With f_z = 0 and f_d = 1,
+    /// one more lost disk would do that.
+    Critical,
+}
+
+impl Priority {
+    /// How much its lost disks endanger a partition. Until an old configuration is collected,
+    /// elections need it as much as the new one.
+    pub(crate) fn of(intents: &Intents, view: View) -> Self {
+        let each = intents.live().map(|live| Self::of_losses(live, |it| is_lost(it, view)));
+        each.max().expect("the floor is live")
+    }
+
+    fn of_losses(of: &Configuration, is_lost: impl Fn(Member) -> bool) -> Self {
+        if !of.members().iter().any(|member| is_lost(*member)) {
+            return Self::Routine;
+        }
+        let (majority, groups) = (of.tolerance().group_size() / 2 + 1, of.data_groups().len());
+        let lost = |group: &[Member]| group.iter().filter(|it| is_lost(**it)).count().min(majority);
+        let mut losses: Vec<_> = of.groups().map(lost).collect();
+        losses.sort_unstable();
+        let worst: usize = losses.iter().rev().take(groups).sum();
+        if worst * 2 >= majority * groups { Self::Critical } else { Self::DiskLost }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use edgeward_topology::NodeId;
+
+    use super::*;
+
+    #[test]
+    fn losses_are_critical_halfway_to_the_loss_of_an_election_quorum() {
+        let priority = |zones: u16, lost: &[u16]| {
+            let group = |zone| (0..3).map(|at| Member::founding(NodeId(zone * 3 + at))).collect();
+            let configuration = Configuration::new((0..zones).map(group).collect());
+            Priority::of_losses(&configuration, |member| lost.contains(&member.node.0))
+        };
+        assert_eq!(priority(1, &[]), Priority::Routine);
+        assert_eq!(priority(1, &[2]), Priority::Critical);
+        assert_eq!(priority(3, &[2]), Priority::DiskLost);
+        assert_eq!(priority(3, &[2, 7]), Priority::Critical);
+    }
+}

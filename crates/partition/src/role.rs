@@ -1,0 +1,457 @@
+//! A replica's role, and every change of it.
+//!
+//! The roles call Paxos, but they never act on what it says about the role. That is done here, so
+//! the calls go one way: from [`Role`], to the role's own type, to the [`Core`].
+
+use edgeward_cluster::{Event, Instant, Phase, View};
+use edgeward_paxos::{Ballot, Intents, Member, Message, Notice, Origin};
+use edgeward_schema::{
+    PeerMessage, PreVote, PreVoteReply, Reason, SYSTEM_KEYSPACE, TransferReason,
+};
+
+use crate::core::Core;
+use crate::describe::Shortfall;
+use crate::effect::{Effect, RequestKey};
+use crate::election::{self, Election, Trouble};
+use crate::env::Env;
+use crate::input::Visit;
+use crate::leading::{self, Leading, StepDown};
+use crate::scrub;
+use crate::snapshots::Offers;
+
+/// Invariant: between calls, the role is `Leading` exactly if the Paxos replica leads.
+#[derive(Default)]
+pub(crate) enum Role {
+    /// It has a live leader, or holds no data. It has no timer, and sends nothing unasked.
+    #[default]
+    Follower,
+    Electing(Box<Election>),
+    Leading(Box<Leading>),
+}
+
+impl Role {
+    pub(crate) fn check_invariants(&self, core: &Core) {
+        assert_eq!(self.leading().is_some(), core.replica().leader().is_some());
+        match self {
+            Self::Follower => assert!(!core.replica().is_candidate(), "a candidate needs a timer"),
+            Self::Electing(election) => election.check_invariants(core),
+            Self::Leading(leading) => leading.check_invariants(core),
+        }
+    }
+
+    #[inline]
+    pub(crate) fn leading(&self) -> Option<&Leading> {
+        if let Self::Leading(leading) = self { Some(leading) } else { None }
+    }
+
+    #[inline]
+    pub(crate) fn leading_mut(&mut self) -> Option<&mut Leading> {
+        if let Self::Leading(leading) = self { Some(leading) } else { None }
+    }
+
+    pub(crate) fn election(&self) -> Option<&Election> {
+        if let Self::Electing(election) = self { Some(election) } else { None }
+    }
+
+    pub(crate) fn shortfall(&self, core: &Core, view: View) -> Option<Shortfall> {
+        if let Self::Leading(leading) = self {
+            return leading.shortfall(core, view);
+        }
+        Trouble::of(core, view).needs_leader().then(|| {
+            let is_reachable = election::has_reachable_quorums(core, view);
+            let is_between_leaders = is_reachable
+                && core.known_leader().is_none_or(|known| view.is_up(known.member))
+                && self.election().is_none_or(|election| election.is_fresh(view.now()));
+            Shortfall { is_overdue: !is_between_leaders, may_change_silently: is_reachable }
+        })
+    }
+
+    pub(crate) fn on_message(
+        &mut self,
+        from: Member,
+        message: Message,
+        core: &mut Core,
+        env: &mut Env,
+    ) {
+        // The stream of commits and reads changes nothing that would call for an election.
+        let is_routine = match &message {
+            Message::Accept(accept) => accept.introduction.is_none(),
+            Message::Accepted { .. } | Message::Confirm { .. } | Message::Confirmed { .. } => true,
+            _ => false,
+        };
+        if is_routine && core.may_defer_applying() {
+            let before = core.log().bytes();
+            core.replica_mut().handle(from, message, env.outbox());
+            self.take_output(core, env);
+            let grown = core.log().bytes().saturating_sub(before);
+            return core.content_mut().0.defer(grown);
+        }
+        // Deferred slots go first, so that they leave the log while it is in the processor's cache.
+        self.apply_committed(core, env);
+        let is_promise = matches!(message, Message::Promise(_));
+        core.replica_mut().handle(from, message, env.outbox());
+        self.drain_outbox(core, env);
+        // A promise that leaves it a candidate changes nothing either, and its timer is set.
+        if !(is_routine || is_promise && core.replica().is_candidate()) {
+            self.check_leader(core, env);
+        }
+    }
+
+    pub(crate) fn on_intents(&mut self, intents: &Intents, core: &mut Core, env: &mut Env) {
+        self.apply_committed(core, env);
+        core.replica_mut().learn(intents, env.outbox());
+        self.drain_outbox(core, env);
+        self.check_leader(core, env);
+    }
+
+    /// Sends what has been proposed or read since the last flush.
+    pub(crate) fn on_flush(&mut self, core: &mut Core, env: &mut Env) {
+        core.replica_mut().flush(env.outbox());
+        self.drain_outbox(core, env);
+        core.make_offers(Offers::Awaited, env);
+        if let Self::Leading(leading) = self {
+            leading.expect_answers(core, env);
+        }
+    }
+
+    pub(crate) fn on_timer(&mut self, core: &mut Core, env: &mut Env) {
+        if let Some((from, snapshot)) = core.retry_snapshots(env) {
+            self.on_message(from, Message::Snapshot(snapshot), core, env);
+        }
+        core.close_idle_snapshots(env);
+        if self.leading_mut().is_some_and(|leading| leading.resend_if_due(core, env)) {
+            self.drain_outbox(core, env);
+            self.leading_mut().into_iter().for_each(|it| it.expect_answers(core, env));
+        }
+        if let Some(how) = self.leading_mut().and_then(|leading| leading.on_timer(core, env)) {
+            self.step_down(how, core, env);
+        }
+        self.check_leader(core, env);
+    }
+
+    pub(crate) fn on_sweep(&mut self, visit: Visit, core: &mut Core, env: &mut Env) {
+        let view = env.view();
+        if let Self::Leading(leading) = self {
+            if let Some(how) = leading.on_sweep(visit, core, env) {
+                self.step_down(how, core, env);
+            }
+        } else {
+            election::watch_leader(self.has_failed_election(), core, env);
+            if self.election_mut().is_none_or(|election| election.on_sweep(core, view)) {
+                self.check_leader(core, env);
+            }
+        }
+        // A replica that missed the news of a move or of a retirement would otherwise believe in its
+        // leader, and keep its data, for as long as that node stays up.
+        if visit.check_leader
+            && let Some(known) = core.live_leader(view).filter(|_| core.holds_data(view.me()))
+        {
+            env.send_pre_vote(known.member.node, PreVote::Check(known.ballot));
+        }
+    }
+
+    pub(crate) fn on_pre_vote(
+        &mut self,
+        from: Member,
+        message: PreVote,
+        core: &mut Core,
+        env: &mut Env,
+    ) {
+        match message {
+            PreVote::Question { number, promised, intents } => {
+                self.on_challenge(from, promised, &intents, core, env);
+                let reply = election::reply(from, number, core, env.view());
+                env.send_pre_vote(from.node, PreVote::Answer(reply));
+            }
+            PreVote::Answer(reply) => self.on_pre_vote_reply(from, &reply, core, env),
+            PreVote::Check(ballot) => {
+                if core.replica().leader().is_none_or(|leader| leader.ballot() != ballot) {
+                    env.send_pre_vote(from.node, PreVote::Ended(ballot));
+                }
+            }
+            PreVote::Ended(ballot) => core.doubt_leader(|known| known.ballot == ballot, env),
+        }
+    }
+
+    /// Its turn in the shard's queue of pre-votes, which it may no longer need.
+    pub(crate) fn on_pre_vote_turn(&mut self, core: &mut Core, env: &mut Env) {
+        self.election_mut().into_iter().for_each(Election::begin_turn);
+        self.check_leader(core, env);
+        self.election_mut().into_iter().for_each(Election::end_turn);
+    }
+
+    pub(crate) fn on_transfer_reason(&mut self, reason: Reason, env: &mut Env) {
+        if let Some(election) = self.begin_election(env.now()) {
+            election.on_transfer_reason(reason, env);
+        }
+    }
+
+    /// Holds a request here if a leader should soon be known, and says whether it did. `is_behind`
+    /// says that the request's sender has heard of a later ballot than this replica.
+    pub(crate) fn park(
+        &mut self,
+        key: RequestKey,
+        is_behind: bool,
+        core: &mut Core,
+        env: &mut Env,
+    ) -> bool {
+        let view = env.view();
+        let expects_election = || {
+            Trouble::of(core, view).needs_leader()
+                && election::has_reachable_quorums(core, view)
+                && !self.election().is_some_and(Election::was_overruled)
+        };
+        // At the successor it can leave in the first Accept, and it hurries the election along.
+        let has_better_place =
+            || env.shard().is_untried(key) && election::has_nearby_successor(core, view);
+        let should_wait = is_behind || expects_election() && !has_better_place();
+        if should_wait {
+            self.begin_election(env.now()).expect("a leader serves").park(key, env.now());
+            self.check_leader(core, env);
+        }
+        should_wait
+    }
+
+    /// Acts on all that the replica has put out: it logs the records, follows the notices, applies
+    /// the committed slots, and lets a leader answer whatever has become answerable.
+    pub(crate) fn drain_outbox(&mut self, core: &mut Core, env: &mut Env) {
+        self.take_output(core, env);
+        self.apply_committed(core, env);
+        if let Self::Leading(leading) = self {
+            leading.on_progress(core, env);
+        }
+    }
+
+    pub(crate) fn apply_committed(&mut self, core: &mut Core, env: &mut Env) {
+        let was_evicted = core.content().cached().is_none();
+        let (mut has_applied, mut was_scrubbed) = (false, false);
+        while let Some((slot, result)) = core.apply_next(env) {
+            if let (Self::Leading(leading), Some(result)) = (&mut *self, result) {
+                leading.on_write_applied(slot, result, core, env);
+            }
+            was_scrubbed |= scrub::answer_if_due(core, env);
+            has_applied = true;
+        }
+        if !has_applied {
+            return;
+        }
+        let (content, replica) = core.content_mut();
+        content.finish_applying(replica, env);
+        if let Self::Leading(leading) = self {
+            leading.on_state_changed(core, env);
+        }
+        core.publish_catalog_if_root(env);
+        if core.content().is_too_large_to_leave_unsealed() && *env.view().phase() != Phase::Checking
+        {
+            core.save(env);
+        }
+        if was_scrubbed {
+            if was_evicted {
+                core.content_mut().0.borrow();
+            }
+            self.give_back_state(core, env);
+        }
+    }
+
+    /// Saves the state and drops it from memory, unless it was used since the last call. Returns
+    /// whether it did.
+    pub(crate) fn evict_if_unused(&mut self, core: &mut Core, env: &mut Env) -> bool {
+        let (content, _) = core.content_mut();
+        if content.cached().is_none() || content.take_used() || env.disk().is_waiting() {
+            return false;
+        }
+        self.apply_committed(core, env);
+        core.content_mut().0.take_used();
+        // A state that the engine already has is only dropped, and the next checkpoint saves the
+        // row. The row of a follower that waits for a snapshot holds every slot that it has accepted
+        // meanwhile, so saving it at each eviction would take quadratic work.
+        if core.content().is_changed() {
+            core.save(env);
+        }
+        if let Self::Leading(leading) = self {
+            leading.announce_commit(core, env);
+        }
+        core.replica_mut().shrink();
+        let (content, replica) = core.content_mut();
+        content.evict(replica);
+        true
+    }
+
+    /// Evicts a state that was loaded only for scrubbing. Left in memory, it would keep an idle node
+    /// sweeping for as long as scrubbing goes on.
+    pub(crate) fn give_back_state(&mut self, core: &mut Core, env: &mut Env) {
+        if !env.disk().is_waiting() && core.content_mut().0.give_back() {
+            self.evict_if_unused(core, env);
+        }
+    }
+
+    /// The first half of [`Self::drain_outbox`].
+    ///
+    /// Nothing here may call the replica with the outbox, or it would meet the notices that are
+    /// still to come. Whatever follows from a notice is done after all of them have been taken.
+    fn take_output(&mut self, core: &mut Core, env: &mut Env) {
+        // A replica that does not lead sends snapshots only to candidates, which wait for them.
+        while let is_awaited = self.leading().is_none_or(Leading::are_snapshots_awaited)
+            && let Some(notice) = core.poll_role_notice(is_awaited, env)
+        {
+            match notice {
+                Notice::Leading(origin) => self.begin_leading(&origin, core, env),
+                Notice::Outbid => {
+                    self.end_leading(core, env);
+                    env.wake_now();
+                }
+                Notice::HandedOff { transferee, ballot } => {
+                    let reason = self.leading().expect("it has just led").transfer_reason();
+                    let reason = Box::new(TransferReason { reason });
+                    env.send(transferee.node, PeerMessage::TransferReason(core.id(), reason));
+                    self.end_leading(core, env);
+                    self.follow(transferee, ballot, core, env);
+                    leading::deregister(transferee.node, core, env);
+                }
+                Notice::Following { leader, ballot } => self.follow(leader, ballot, core, env),
+                Notice::Collected => self.leading_mut().expect("it leads").on_collected(core, env),
+                other => unreachable!("the core acts on {other:?}"),
+            }
+        }
+    }
+
+    /// The replica has begun a ballot, perhaps by a handoff to itself.
+    fn begin_leading(&mut self, origin: &Origin, core: &mut Core, env: &mut Env) {
+        let (me, was_leading) = (env.view().me(), self.leading().is_some());
+        let (reason, mut leading) = match std::mem::take(self) {
+            Self::Follower => (None, Box::new(Leading::new(core, env))),
+            Self::Electing(election) => (election.end(env), Box::new(Leading::new(core, env))),
+            Self::Leading(leading) => (Some(leading.transfer_reason()), leading),
+        };
+        let arrival = leading.on_new_ballot(origin, reason.unwrap_or(Reason::Repaired), core, env);
+        *self = Self::Leading(leading);
+        if let Some((from, reason)) = arrival.filter(|(from, _)| *from != me.node && !was_leading)
+            && let descriptor = core.descriptor()
+            && descriptor.keyspace != SYSTEM_KEYSPACE
+        {
+            env.push(Effect::Event(Event::Arrived { address: descriptor.address(), from, reason }));
+        }
+        self.follow(me, core.leader().ballot(), core, env);
+        Leading::introduce(core, env);
+    }
+
+    fn end_leading(&mut self, core: &Core, env: &mut Env) {
+        if self.leading().is_some()
+            && let Self::Leading(leading) = std::mem::take(self)
+        {
+            leading.end(core, env);
+        }
+    }
+
+    fn step_down(&mut self, how: StepDown, core: &mut Core, env: &mut Env) {
+        let configuration = core.leader().configuration().clone();
+        core.replica_mut().resign();
+        self.end_leading(core, env);
+        env.wake_now();
+        // It needs no pre-vote, because nobody else leads.
+        if let StepDown::CampaignAbove(rival) = how {
+            core.replica_mut().campaign(rival, configuration, env.outbox());
+            self.drain_outbox(core, env);
+            self.check_leader(core, env);
+        }
+    }
+
+    fn follow(&self, leader: Member, ballot: Ballot, core: &mut Core, env: &mut Env) {
+        if core.set_known_leader(leader, ballot, env) {
+            election::watch_leader(self.has_failed_election(), core, env);
+        }
+    }
+
+    /// Starts an election if the replica has no live leader, advances one that is under way, and ends
+    /// it once it has nothing left to do.
+    fn check_leader(&mut self, core: &mut Core, env: &mut Env) {
+        if self.leading().is_some() {
+            return;
+        }
+        let trouble = Trouble::of(core, env.view());
+        if trouble == Trouble::None && matches!(self, Self::Follower) {
+            return;
+        }
+        let election = self.begin_election(env.now()).expect("it does not lead");
+        election.advance(trouble, core, env);
+        if election.is_over() {
+            *self = Self::Follower;
+        } else if trouble != Trouble::Campaigning && core.replica().is_candidate() {
+            self.drain_outbox(core, env);
+        }
+    }
+
+    /// `asker` has promised `promised`, and has lost its leader.
+    fn on_challenge(
+        &mut self,
+        asker: Member,
+        promised: Ballot,
+        intents: &Intents,
+        core: &mut Core,
+        env: &mut Env,
+    ) {
+        if self.leading().is_some() {
+            self.on_intents(intents, core, env);
+        }
+        let Self::Leading(leading) = self else {
+            return core
+                .doubt_leader(|known| known.member == asker && promised >= known.ballot, env);
+        };
+        let how = match promised > core.leader().ballot() {
+            // The asker would refuse its next Accept, so the leader may as well campaign now.
+            true => Some(StepDown::CampaignAbove(promised)),
+            false => leading.review(core, env),
+        };
+        how.into_iter().for_each(|how| self.step_down(how, core, env));
+    }
+
+    fn on_pre_vote_reply(
+        &mut self,
+        from: Member,
+        reply: &PreVoteReply,
+        core: &mut Core,
+        env: &mut Env,
+    ) {
+        if !self.election_mut().is_some_and(|it| it.count_reply(from, reply, core, env.now())) {
+            return;
+        }
+        if let Some(intents) = &reply.intents {
+            core.replica_mut().learn(intents, env.outbox());
+        }
+        match reply.leader.filter(|it| it.member == from && it.ballot >= core.promised()) {
+            Some(leader) => {
+                if !reply.is_following {
+                    core.replica_mut().discard(env.outbox());
+                }
+                core.replica_mut().resign();
+                self.drain_outbox(core, env);
+                core.doubt_leader(|known| known.member != from, env);
+                self.follow(from, leader.ballot, core, env);
+                self.election_mut().into_iter().for_each(|it| it.give_way(core, env));
+            }
+            None => {
+                self.drain_outbox(core, env);
+                core.doubt_leader(|known| known.member == from, env);
+                self.election_mut().into_iter().for_each(|it| it.advance_pre_vote(core, env));
+                self.drain_outbox(core, env);
+            }
+        }
+        self.check_leader(core, env);
+    }
+
+    /// The election, which is begun if there is none. `None` if the replica leads.
+    fn begin_election(&mut self, now: Instant) -> Option<&mut Election> {
+        if matches!(self, Self::Follower) {
+            *self = Self::Electing(Box::new(Election::new(now)));
+        }
+        self.election_mut()
+    }
+
+    fn election_mut(&mut self) -> Option<&mut Election> {
+        if let Self::Electing(election) = self { Some(election) } else { None }
+    }
+
+    fn has_failed_election(&self) -> bool {
+        self.election().is_some_and(Election::has_failed)
+    }
+}

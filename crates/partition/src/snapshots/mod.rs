@@ -1,0 +1,260 @@
+//! Snapshots of a partition's state: first its head, then its pages.
+//!
+//! Pages are named by their hash, so each page checks itself, and a snapshot that starts again skips
+//! those that the receiver has. Paxos sees a snapshot only once every page is in the receiver's log.
+
+mod receive;
+mod send;
+mod timing;
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use edgeward_cluster::{Instant, Phase};
+use edgeward_paxos::{Ballot, Member, Replica, Snapshot};
+use edgeward_schema::SnapshotStep;
+use edgeward_store::{PageId, State};
+
+use receive::Incoming;
+pub(crate) use send::Offers;
+use send::Sender;
+use timing::RETRY_AFTER;
+
+use crate::content::Content;
+use crate::effect::Effect;
+use crate::env::{Env, Item};
+
+/// The snapshots that a partition is sending or receiving. Usually there are none.
+#[derive(Default)]
+pub(crate) struct Snapshots(Option<Box<Active>>);
+
+#[derive(Default)]
+struct Active {
+    sender: Sender,
+    incoming: Option<Incoming>,
+    /// Pages in the engine that the state may not need. They stay while a snapshot might.
+    spare: BTreeSet<PageId>,
+}
+
+impl Snapshots {
+    /// Whether no snapshot is under way, and none has left pages behind.
+    #[inline]
+    pub(crate) fn is_empty(&self) -> bool {
+        self.0.is_none()
+    }
+
+    pub(crate) fn is_receiving(&self) -> bool {
+        self.incoming().is_some()
+    }
+
+    /// Whether pages have come lately.
+    pub(crate) fn is_arriving(&self, now: Instant) -> bool {
+        self.incoming().is_some_and(|incoming| incoming.is_arriving(now))
+    }
+
+    /// Whether `member` is a candidate that waits for a snapshot from this node.
+    pub(crate) fn is_fetched_by(&self, member: Member, promised: Ballot) -> bool {
+        self.0.as_ref().is_some_and(|active| active.sender.is_fetched_by(member, promised))
+    }
+
+    /// Paxos needs `to` to be sent the state.
+    pub(crate) fn want(
+        &mut self,
+        replica: &Replica,
+        to: Member,
+        ballot: Ballot,
+        is_awaited: bool,
+        env: &mut Env,
+    ) {
+        self.active().sender.want(replica, to, ballot, is_awaited, env);
+    }
+
+    #[inline]
+    pub(crate) fn has_offers(&self, which: Offers) -> bool {
+        self.0.as_ref().is_some_and(|active| active.sender.has_offers(which))
+    }
+
+    /// `state` is the sealed state's head, its pages and its size.
+    pub(crate) fn make_offers(
+        &mut self,
+        which: Offers,
+        replica: &Replica,
+        state: (&Bytes, &[PageId], usize),
+        env: &mut Env,
+    ) {
+        self.active().sender.make_offers(which, replica, state, env);
+    }
+
+    /// The sending side, unless nothing is under way.
+    pub(crate) fn sender(&mut self) -> Option<&mut Sender> {
+        self.0.as_mut().map(|active| &mut active.sender)
+    }
+
+    pub(crate) fn retain_receivers(&mut self, keep: impl Fn(Member) -> bool) {
+        self.sender().into_iter().for_each(|sender| sender.retain(&keep));
+    }
+
+    /// Returns a snapshot that Paxos should now be given, with its sender.
+    pub(crate) fn on_step(
+        &mut self,
+        from: Member,
+        step: SnapshotStep,
+        content: &mut Content,
+        replica: &Replica,
+        env: &mut Env,
+    ) -> Option<(Member, Box<Snapshot>)> {
+        match step {
+            // Paxos refuses or acknowledges this one without looking at its pages.
+            SnapshotStep::Offer { snapshot, .. } if !is_needed(&snapshot, replica) => {
+                return Some((from, snapshot));
+            }
+            SnapshotStep::Offer { snapshot, pages } => {
+                self.begin_receiving(from, snapshot, env)?;
+                self.take_offered_pages(pages, content, replica, env);
+            }
+            SnapshotStep::Pages(pages) => {
+                let Active { incoming, spare, .. } = self.0.as_deref_mut()?;
+                spare.extend(incoming.as_mut()?.take_pages(pages, content, env));
+            }
+            SnapshotStep::Want { pages, asked_us } => {
+                self.sender()?.on_want(replica, from, pages, asked_us, env);
+                return None;
+            }
+        }
+        self.finish_or_ask(env)
+    }
+
+    /// Asks again for pages that have not come, and gives up on peers that have gone silent. Returns
+    /// a snapshot that Paxos should now be given, with its sender.
+    pub(crate) fn on_timer(
+        &mut self,
+        content: &mut Content,
+        env: &mut Env,
+    ) -> Option<(Member, Box<Snapshot>)> {
+        let Active { sender, incoming, spare } = self.0.as_deref_mut()?;
+        sender.forget_silent_receivers(env.now());
+        incoming.take_if(|incoming| incoming.is_abandoned(env.now()));
+        let incoming = incoming.as_mut()?;
+        incoming.ask_again_if_stalled(env);
+        if !incoming.has_pages_to_reuse() {
+            return None;
+        }
+        spare.extend(incoming.reuse_pages(content, env));
+        self.finish_or_ask(env)
+    }
+
+    /// Sets the timer while a snapshot is under way. Afterwards it has the spare pages deleted.
+    pub(crate) fn close_if_idle(&mut self, content: &mut Content, env: &mut Env) {
+        let Some(active) = &self.0 else { return };
+        if self.is_under_way() {
+            env.wake(env.now() + RETRY_AFTER);
+        } else if active.spare.is_empty() {
+            self.0 = None;
+        } else {
+            env.push(Effect::SparePages);
+            content.mark_unsaved(env);
+        }
+    }
+
+    pub(crate) fn spare_pages(&self) -> Vec<PageId> {
+        self.0.iter().flat_map(|active| active.spare.iter().copied()).collect()
+    }
+
+    pub(crate) fn add_spare_pages(&mut self, pages: Vec<PageId>) {
+        if !pages.is_empty() {
+            self.active().spare.extend(pages);
+        }
+    }
+
+    /// Puts a page that was found in the log into the engine.
+    pub(crate) fn store_page(&mut self, page: Bytes, env: &mut Env) {
+        let id = PageId::of(&page);
+        env.disk().set(Item::Page(id), Some(page));
+        self.active().spare.insert(id);
+    }
+
+    /// Deletes the pages that a save has just `removed` from the state, and the spare ones, unless a
+    /// snapshot may need them. Pages are deleted only in a save, so that no saved head outlives them.
+    pub(crate) fn discard_pages(
+        &mut self,
+        removed: Vec<PageId>,
+        content: &mut Content,
+        replica: &Replica,
+        env: &mut Env,
+    ) {
+        // A replay cannot tell whether a later record installs the snapshot whose pages it has met.
+        let is_replaying = !self.is_empty() && *env.view().phase() == Phase::Checking;
+        if self.is_under_way() || is_replaying {
+            return self.add_spare_pages(removed);
+        }
+        removed.into_iter().for_each(|page| env.disk().set(Item::Page(page), None));
+        if !self.is_empty()
+            && let Some(needed) = content.with_state(replica, env, |it, _, _| Ok(it.page_ids()))
+            && let Some(mut active) = self.0.take()
+        {
+            needed.iter().for_each(|page| _ = active.spare.remove(page));
+            active.spare.into_iter().for_each(|page| env.disk().set(Item::Page(page), None));
+        }
+    }
+
+    /// `None` if the offer is malformed, or older than the snapshot that is arriving.
+    fn begin_receiving(&mut self, from: Member, new: Box<Snapshot>, env: &mut Env) -> Option<()> {
+        let pages = State::open(&new.image).ok()?.page_ids();
+        let incoming = &mut self.active().incoming;
+        if incoming.as_ref().is_some_and(|under_way| under_way.is_newer_than(&new)) {
+            return None;
+        }
+        *incoming = Some(Incoming::new(from, new, pages, incoming.take(), env.now()));
+        env.wake(env.now() + RETRY_AFTER);
+        Some(())
+    }
+
+    /// An older state, or a snapshot that was given up, shares most of its pages with the new one.
+    /// So whatever did not come with the offer is first looked for on this node's own disk.
+    fn take_offered_pages(
+        &mut self,
+        pages: Vec<Bytes>,
+        content: &mut Content,
+        replica: &Replica,
+        env: &mut Env,
+    ) {
+        let Active { incoming: Some(incoming), spare, .. } = self.active() else { return };
+        spare.extend(incoming.take_pages(pages, content, env));
+        if incoming.lacks_pages() {
+            let own = content.peek(replica, env, |state, _| Ok(state.page_ids()));
+            incoming.find_on_disk(own.into_iter().flatten().chain(spare.iter().copied()));
+            spare.extend(incoming.reuse_pages(content, env));
+        }
+    }
+
+    fn finish_or_ask(&mut self, env: &mut Env) -> Option<(Member, Box<Snapshot>)> {
+        let incoming = &mut self.0.as_mut()?.incoming;
+        if let Some(done) = incoming.take_if(|incoming| incoming.is_complete()) {
+            return Some(done.into_snapshot());
+        }
+        incoming.as_mut()?.ask_if_idle(env);
+        None
+    }
+
+    fn is_under_way(&self) -> bool {
+        self.0.as_ref().is_some_and(|it| !it.sender.is_empty() || it.incoming.is_some())
+    }
+
+    fn incoming(&self) -> Option<&Incoming> {
+        self.0.as_ref()?.incoming.as_ref()
+    }
+
+    fn active(&mut self) -> &mut Active {
+        self.0.get_or_insert_default()
+    }
+}
+
+/// Whether the replica would install this snapshot.
+fn is_needed(snapshot: &Snapshot, replica: &Replica) -> bool {
+    let acceptor = replica.acceptor();
+    let is_same_generation = snapshot.ballot.generation == acceptor.log().stamp().generation;
+    let is_news = snapshot.chosen.through > acceptor.log().commit() || !is_same_generation;
+    // The floor that a snapshot brings may drop the slots that made it look like old news.
+    let brings_floor = snapshot.intents.floor().ballot > acceptor.intents().floor().ballot;
+    snapshot.ballot >= acceptor.promised() && (is_news || brings_floor)
+}

@@ -1,0 +1,143 @@
+//! The receiver's side of a snapshot: it asks for the pages that it lacks, and logs each one.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use bytes::Bytes;
+use edgeward_cluster::{Instant, ms};
+use edgeward_paxos::{Member, Snapshot};
+use edgeward_schema::{Lane, SnapshotStep};
+use edgeward_store::PageId;
+
+use super::timing::{RECEIVER_GIVES_UP, RETRY_AFTER, WINDOW_PAGES};
+use crate::content::Content;
+use crate::env::{Env, Item, StoredRecord};
+
+/// A receiver takes this much at a time from its own disk, with a pause between.
+const REUSE_BYTES: usize = 1 << 20;
+const REUSE_PAUSE: Duration = ms(10);
+
+/// A snapshot that is arriving. Each of its pages is in one of `missing`, `on_disk` and `arrived`.
+pub(super) struct Incoming {
+    from: Member,
+    snapshot: Box<Snapshot>,
+    missing: BTreeSet<PageId>,
+    /// Pages that are not in the log yet, but need not be asked for.
+    on_disk: Vec<PageId>,
+    arrived: BTreeSet<PageId>,
+    /// How many of the pages last asked for are still to come.
+    awaited: usize,
+    active_at: Instant,
+}
+
+impl Incoming {
+    /// The pages that arrived for an `earlier` snapshot count for this one too.
+    pub(super) fn new(
+        from: Member,
+        snapshot: Box<Snapshot>,
+        pages: Vec<PageId>,
+        earlier: Option<Self>,
+        now: Instant,
+    ) -> Self {
+        let arrived = earlier.map(|earlier| earlier.arrived).unwrap_or_default();
+        let missing = pages.into_iter().filter(|page| !arrived.contains(page)).collect();
+        Self { from, snapshot, missing, on_disk: Vec::new(), arrived, awaited: 0, active_at: now }
+    }
+
+    pub(super) fn is_newer_than(&self, other: &Snapshot) -> bool {
+        let rank = |snapshot: &Snapshot| (snapshot.ballot, snapshot.chosen.through);
+        rank(&self.snapshot) > rank(other)
+    }
+
+    pub(super) fn is_arriving(&self, now: Instant) -> bool {
+        now - self.active_at < RETRY_AFTER * 3
+    }
+
+    pub(super) fn is_abandoned(&self, now: Instant) -> bool {
+        now - self.active_at > RECEIVER_GIVES_UP
+    }
+
+    pub(super) fn lacks_pages(&self) -> bool {
+        !self.missing.is_empty()
+    }
+
+    pub(super) fn has_pages_to_reuse(&self) -> bool {
+        !self.on_disk.is_empty()
+    }
+
+    /// Whether every page is in the log.
+    pub(super) fn is_complete(&self) -> bool {
+        !self.lacks_pages() && !self.has_pages_to_reuse()
+    }
+
+    pub(super) fn into_snapshot(self) -> (Member, Box<Snapshot>) {
+        assert!(self.is_complete(), "Paxos must not install a snapshot that lacks pages");
+        (self.from, self.snapshot)
+    }
+
+    /// Logs and stores the pages that were missing, and returns their names.
+    pub(super) fn take_pages(
+        &mut self,
+        pages: Vec<Bytes>,
+        content: &mut Content,
+        env: &mut Env,
+    ) -> Vec<PageId> {
+        let taken = pages.into_iter().filter_map(|page| self.take_page(page, content, env));
+        let taken: Vec<_> = taken.collect();
+        self.awaited = self.awaited.saturating_sub(taken.len());
+        taken
+    }
+
+    /// Notes which of the missing pages this node has already.
+    pub(super) fn find_on_disk(&mut self, own: impl Iterator<Item = PageId>) {
+        self.on_disk = own.filter(|page| self.missing.remove(page)).collect();
+    }
+
+    /// Logs some of the pages that this node has already, and returns their names.
+    ///
+    /// Leaving them in the engine alone would be wrong. The engine may not have saved them yet, and
+    /// after a crash the old state might be sealed into different pages.
+    pub(super) fn reuse_pages(&mut self, content: &mut Content, env: &mut Env) -> Vec<PageId> {
+        let (mut taken, mut bytes) = (Vec::new(), 0);
+        while let Some(id) = self.on_disk.pop_if(|_| bytes < REUSE_BYTES) {
+            // A page that has rotted does not match its name, so it stays missing and is asked for.
+            self.missing.insert(id);
+            let Some(page) = env.read(Item::Page(id)) else { return taken };
+            bytes += page.len();
+            taken.extend(self.take_page(page, content, env));
+        }
+        if self.has_pages_to_reuse() {
+            env.wake(env.now() + REUSE_PAUSE);
+        }
+        taken
+    }
+
+    pub(super) fn ask_if_idle(&mut self, env: &mut Env) {
+        if self.awaited == 0 {
+            self.ask(env);
+        }
+    }
+
+    pub(super) fn ask_again_if_stalled(&mut self, env: &mut Env) {
+        if env.now() - self.active_at > RETRY_AFTER {
+            self.ask(env);
+        }
+    }
+
+    fn take_page(&mut self, page: Bytes, content: &mut Content, env: &mut Env) -> Option<PageId> {
+        let id = self.missing.take(&PageId::of(&page))?;
+        self.arrived.insert(id);
+        self.active_at = env.now();
+        content.append(StoredRecord::Page(page.clone()), env);
+        env.disk().set(Item::Page(id), Some(page));
+        Some(id)
+    }
+
+    /// Asking for no pages tells the sender that the snapshot is still under way.
+    fn ask(&mut self, env: &mut Env) {
+        let pages: Vec<_> = self.missing.iter().copied().take(WINDOW_PAGES).collect();
+        self.awaited = pages.len();
+        let want = SnapshotStep::Want { pages, asked_us: env.now().0 };
+        env.send_snapshot_step(self.from.node, Lane::Commit, want);
+    }
+}

@@ -1,0 +1,150 @@
+//! What every node knows about the whole cluster.
+
+use std::borrow::Cow;
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use edgeward_topology::{NodeId, Tolerance, Topology, Zone};
+use serde::{Deserialize, Serialize};
+
+/// The keyspace of the root and directory partitions. Servers keep clients out of it.
+pub const SYSTEM_KEYSPACE: &str = "_system";
+
+/// The root partition's key that holds the [`Catalog`].
+///
+/// To change the catalog, read this key (absent means [`Catalog::founding`]), raise `version` by
+/// one, and write it back on condition that the key's version is unchanged. It then spreads to
+/// every node by itself.
+pub const CATALOG_KEY: &[u8] = b"catalog";
+
+const DEFAULT_RESULT_TTL_MS: u64 = 120_000;
+
+/// The topology and the keyspaces. The root partition holds the truth, and every node a copy.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Catalog {
+    /// Counts changes, so that nodes can tell whose copy is newer.
+    pub version: u64,
+    /// Zones, sites and nodes.
+    pub topology: Topology,
+    /// By name.
+    pub keyspaces: BTreeMap<String, Keyspace>,
+    /// What servers want spread with the rest, such as revoked tokens. Nodes do not look inside.
+    pub extras: BTreeMap<String, Bytes>,
+    /// One for each zone and keyspace whose partitions have been given up as lost.
+    pub fences: Vec<Fence>,
+}
+
+/// Tells a zone that comes back after all that its partitions of a keyspace may have been replaced.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fence {
+    /// The zone's name.
+    pub zone: String,
+    /// The keyspace's name.
+    pub keyspace: String,
+    /// The catalog's version when this last changed.
+    pub catalog_version: u64,
+    /// Whether the directory shows every partition that is written off. Until then the zone serves
+    /// none of the keyspace, and afterwards those that the directory still names.
+    pub is_settled: bool,
+}
+
+impl Fence {
+    pub fn encloses(&self, node: NodeId, topology: &Topology) -> bool {
+        topology.node(node).is_some_and(|node| topology.zone(node.zone).name == self.zone)
+    }
+}
+
+/// What the partitions of one keyspace have in common.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Keyspace {
+    /// The failures that they survive.
+    pub tolerance: Tolerance,
+    /// How long after its issue a request ID's result is kept.
+    pub result_ttl_ms: u64,
+    /// The zones that they are confined to, by name. Empty for all.
+    pub zones: Vec<String>,
+}
+
+impl Keyspace {
+    /// With the default result time, and not confined.
+    pub fn new(tolerance: Tolerance) -> Self {
+        Self { tolerance, result_ttl_ms: DEFAULT_RESULT_TTL_MS, zones: Vec::new() }
+    }
+
+    /// Whether its partitions may have members in `zone`.
+    pub fn allows(&self, zone: &Zone) -> bool {
+        self.zones.is_empty() || self.zones.contains(&zone.name)
+    }
+}
+
+impl Catalog {
+    /// The catalog of a new cluster.
+    pub fn founding(topology: Topology) -> Self {
+        let keyspaces = BTreeMap::from([
+            ("local".to_owned(), Keyspace::new(Tolerance::LOCAL)),
+            ("regional".to_owned(), Keyspace::new(Tolerance::REGIONAL)),
+        ]);
+        Self { version: 0, topology, keyspaces, extras: BTreeMap::new(), fences: Vec::new() }
+    }
+
+    /// Puts up a fence, or renews it, as part of the next version.
+    pub fn fence(&mut self, zone: &str, keyspace: &str, is_settled: bool) {
+        self.fences.retain(|fence| fence.zone != zone || fence.keyspace != keyspace);
+        let (zone, keyspace) = (zone.to_owned(), keyspace.to_owned());
+        self.fences.push(Fence { zone, keyspace, catalog_version: self.version + 1, is_settled });
+    }
+
+    /// The catalog version of the keyspace's latest fence, or zero.
+    pub fn latest_fence(&self, keyspace: &str) -> u64 {
+        let fences = self.fences.iter().filter(|fence| fence.keyspace == keyspace);
+        fences.map(|fence| fence.catalog_version).max().unwrap_or(0)
+    }
+
+    /// Whether a node whose catalog has this version has yet to learn that it is fenced.
+    pub fn has_fenced_since(&self, catalog_version: u64, node: NodeId) -> bool {
+        self.fences
+            .iter()
+            .any(|it| it.catalog_version > catalog_version && it.encloses(node, &self.topology))
+    }
+
+    /// Whether `node` should take up `other` in place of this catalog.
+    pub fn is_superseded_by(&self, other: &Self, node: NodeId) -> bool {
+        other.version > self.version && other.topology.node(node).is_some()
+    }
+
+    /// How long after its issue a request ID's result is kept in this keyspace.
+    pub fn result_ttl_ms(&self, keyspace: &str) -> u64 {
+        self.keyspaces.get(keyspace).map_or(DEFAULT_RESULT_TTL_MS, |it| it.result_ttl_ms)
+    }
+
+    /// The keyspace of that name, the system's included.
+    pub fn keyspace(&self, name: &str) -> Option<Cow<'_, Keyspace>> {
+        if name != SYSTEM_KEYSPACE {
+            return self.keyspaces.get(name).map(Cow::Borrowed);
+        }
+        // The directory must survive whatever any keyspace does, as far as the topology allows.
+        let tolerances = || self.keyspaces.values().map(|keyspace| keyspace.tolerance);
+        let most = |field: fn(Tolerance) -> u8| tolerances().map(field).max().unwrap_or(0);
+        let wanted = Tolerance { f_d: most(|it| it.f_d), f_z: most(|it| it.f_z) };
+        let holds = |tolerance| self.topology.check_holds(tolerance, |_| true).is_ok();
+        Some(Cow::Owned(Keyspace::new(best_tolerance(wanted, holds))))
+    }
+
+    /// The value for [`CATALOG_KEY`].
+    pub fn encode(&self) -> Bytes {
+        postcard::to_stdvec(self).expect("writing to memory cannot fail").into()
+    }
+
+    /// Reads what [`Self::encode`] wrote.
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        postcard::from_bytes(bytes).ok()
+    }
+}
+
+/// The most of `wanted` that `holds`. Surviving a node comes first, then zones, then more nodes.
+pub fn best_tolerance(wanted: Tolerance, holds: impl Fn(Tolerance) -> bool) -> Tolerance {
+    let all =
+        (0..=wanted.f_d).flat_map(|f_d| (0..=wanted.f_z).map(move |f_z| Tolerance { f_d, f_z }));
+    let best = all.filter(|it| holds(*it)).max_by_key(|it| (it.f_d.min(1), it.f_z, it.f_d));
+    best.unwrap_or(Tolerance { f_d: 0, f_z: 0 })
+}

@@ -1,0 +1,64 @@
+//! What a partition is, fixed when the directory creates it and carried in every floor.
+
+use bytes::Bytes;
+use edgeward_paxos::{Blob, Configuration, Floor};
+use edgeward_store::{Retention, State, Version};
+use edgeward_topology::NodeId;
+use serde::{Deserialize, Serialize};
+
+use crate::Address;
+
+/// A partition's names, and where its generation's state begins.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Descriptor<'a> {
+    pub keyspace: &'a str,
+    pub name: &'a [u8],
+    /// Versions carry on from the generation before.
+    pub version: Version,
+    /// The request IDs that an earlier generation may have applied.
+    pub retention: Retention,
+    /// The zone with which the generation before was lost. This one then begins with a restore.
+    pub lost_with: Option<&'a str>,
+    /// If the name was watched while it was absent, the generation keeps its changes from the start,
+    /// until this time at least. Otherwise this is zero.
+    pub keep_changes_until_ms: u64,
+}
+
+impl<'a> Descriptor<'a> {
+    /// For a name that has never been used.
+    pub fn new(address: &'a Address) -> Self {
+        let (keyspace, name) = (address.keyspace(), address.name());
+        let (version, retention, keep_changes_until_ms) = (Version(0), Retention::default(), 0);
+        Self { keyspace, name, version, retention, lost_with: None, keep_changes_until_ms }
+    }
+
+    /// Frames are checked for this when they are decoded, so a floor always has one.
+    pub fn of(floor: &'a Floor) -> Self {
+        Self::decode(&floor.descriptor).expect("a floor's descriptor is well formed")
+    }
+
+    pub fn decode(bytes: &'a [u8]) -> Option<Self> {
+        postcard::from_bytes(bytes).ok()
+    }
+
+    pub fn encode(&self) -> Blob {
+        postcard::to_stdvec(self).expect("writing to memory cannot fail")[..].into()
+    }
+
+    pub fn address(&self) -> Address {
+        Address::new(self.keyspace.into(), Bytes::copy_from_slice(self.name))
+    }
+
+    pub fn first_state(&self) -> State {
+        match self.lost_with {
+            Some(_) => State::awaiting_restore(self.version, self.retention.clone()),
+            None => State::new(self.version, self.retention.clone())
+                .keeping_changes(self.keep_changes_until_ms),
+        }
+    }
+}
+
+/// Whether this is a directory tombstone's configuration.
+pub fn is_directory_tombstone(configuration: &Configuration) -> bool {
+    configuration.members()[0].node == NodeId::NOBODY
+}

@@ -1,0 +1,469 @@
+//! What nodes send each other: one frame carries the messages of any number of partitions.
+
+use std::fmt;
+
+use bytes::Bytes;
+use edgeward_paxos::{
+    Ballot, Configuration, Floor, Intents, Member, Message, PartitionId, Slot, Snapshot,
+};
+use edgeward_storage::Lsn;
+use edgeward_store::PageId;
+use edgeward_topology::NodeId;
+use serde::{Deserialize, Serialize};
+
+use crate::descriptor::Descriptor;
+use crate::{Catalog, Reason, Request, Response};
+
+/// Raised whenever a frame's encoding changes.
+pub const WIRE_VERSION: u16 = 6;
+
+/// No frame is larger. Most are cut at a megabyte, but one message is never split.
+pub const MAX_FRAME_BYTES: usize = 64 << 20;
+
+/// Which connection a frame should take, so that commits never queue behind a snapshot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Lane {
+    /// Small and urgent.
+    Commit,
+    /// Snapshots.
+    Bulk,
+}
+
+/// One batch from one node to another. It may be lost, repeated or late without harm.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Frame {
+    pub header: Header,
+    pub messages: Vec<PeerMessage>,
+}
+
+/// Why bytes are not a frame.
+#[derive(Debug, thiserror::Error)]
+#[error("malformed frame: {0}")]
+pub struct FrameError(String);
+
+/// What every frame says about its sender. A frame with nothing else is a heartbeat.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Header {
+    pub from: Member,
+    /// Drawn at random when the process starts.
+    pub run_id: u32,
+    pub position: Position,
+    /// Counts this run's frames to this peer in the commit lane. Zero in the bulk lane.
+    pub sequence: u64,
+    pub health: Health,
+    /// Set if its disk will not vote again unless an operator adopts it.
+    pub in_doubt: bool,
+    /// Set if it knows that some partition of this cluster has had a leader.
+    pub is_founded: bool,
+    pub link: LinkReport,
+    pub catalog_version: u64,
+    /// The number of its own incarnation record, and the checksum of all the records that it has.
+    pub incarnation_number: u64,
+    pub incarnations_checksum: u32,
+    pub load: Load,
+}
+
+/// What the sender of a frame says about its link to the receiver.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct LinkReport {
+    /// How often it wants to hear from the receiver.
+    pub wants: Pace,
+    /// How much longer than usual it would wait for that.
+    pub margin_ms: u16,
+    /// Set if it has been waiting to hear from the receiver in vain.
+    pub deaf: bool,
+    /// Set if it has heard from the receiver in the last few seconds.
+    pub hears: bool,
+}
+
+/// A node's word on which disk it has. The greater of two is the later.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct IncarnationRecord {
+    pub number: u64,
+    pub member: Member,
+}
+
+/// What a node says when it is asked for the time.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct TimeReply {
+    /// The asker's monotonic clock, copied from the request.
+    pub asked_at_us: u64,
+    pub wall_ms: u64,
+    pub agreed_ms: Option<u64>,
+}
+
+/// How far a disk has come. An honest disk never goes back.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Position {
+    pub boot: u32,
+    pub synced: Lsn,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Health {
+    #[default]
+    Well,
+    /// It still votes, but must not be given anything new.
+    Leaving,
+    /// It is checking its disk, or its disk is stalled or full: as good as dead.
+    Unwell,
+}
+
+/// How closely one node watches another.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Pace {
+    #[default]
+    None,
+    Slow,
+    Fast,
+}
+
+/// How busy a node is as a leader, and how much it holds.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Load {
+    pub partitions: u32,
+    pub replicas: u32,
+    pub requests_per_second: u32,
+}
+
+/// One thing inside a frame.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum PeerMessage {
+    Paxos(PartitionId, Message),
+    Failover(PartitionId, Box<PreVote>),
+    SnapshotStep(PartitionId, Box<SnapshotStep>),
+    /// Travels beside a handoff, with what the transferee would like to know but can do without.
+    TransferReason(PartitionId, Box<TransferReason>),
+    Forward(Box<Forward>),
+    Reply(Box<Reply>),
+    /// Where is this partition?
+    Where(PartitionId),
+    /// The answer to `Where`.
+    There(PartitionId, Option<Box<Hint>>),
+    /// To a registrar: the partition is now here.
+    Register(PartitionId, Box<Hint>),
+    /// The generation that you were in has ended, as this floor shows.
+    Ended(PartitionId, Box<Floor>),
+    /// The answer to `Ended`.
+    Noted(PartitionId),
+    /// How far had my disk come before this run?
+    WitnessWanted,
+    /// The answer, for the asker's run ID.
+    Witness {
+        run_id: u32,
+        position: Position,
+        /// The witness has forgotten nothing that it saw in this boot of its own, or since.
+        unbroken_since: u32,
+    },
+    /// From a disk that is in doubt: which configurations does this partition still need?
+    IntentsWanted(PartitionId),
+    /// The answer.
+    Intents(PartitionId, Box<Intents>),
+    /// An encoded frame on its way through an exit or a gateway, between nodes that have no connection.
+    Relay {
+        to: NodeId,
+        lane: Lane,
+        frame: Bytes,
+    },
+    CatalogWanted,
+    Catalog(Box<Catalog>),
+    Scrub(PartitionId, Box<Scrub>),
+    /// To a peer whose incarnation records differ.
+    Incarnations(Vec<IncarnationRecord>),
+    /// Asks for the receiver's time. It carries the sender's monotonic clock, in microseconds.
+    TimeRequest(u64),
+    /// The answer, for the process with this `run_id`.
+    TimeReply {
+        run_id: u32,
+        reply: Box<TimeReply>,
+    },
+}
+
+/// A pre-vote, which changes nothing on disk.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum PreVote {
+    /// I do not lead this partition, and know of nobody alive who does. Do you?
+    Question {
+        number: u32,
+        promised: Ballot,
+        intents: Intents,
+    },
+    /// With no intents if the voter has no record.
+    Answer(PreVoteReply),
+    /// Do you still lead this ballot? Answered only if not.
+    Check(Ballot),
+    Ended(Ballot),
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct PreVoteReply {
+    pub number: u32,
+    pub promised: Ballot,
+    pub intents: Option<Intents>,
+    /// A leader that the voter is, or has just heard from.
+    pub leader: Option<KnownLeader>,
+    /// From a leader: whether it is keeping the asker up to date.
+    pub is_following: bool,
+    /// From a candidate: whether the snapshot that it needs is arriving.
+    pub is_fetching: bool,
+}
+
+/// That a member leads a ballot, for as long as it is in this boot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KnownLeader {
+    pub member: Member,
+    pub boot: u32,
+    pub ballot: Ballot,
+}
+
+/// The steps of a snapshot. The receiver pulls what it lacks, so a snapshot can resume.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum SnapshotStep {
+    /// The head, with all the pages if they are few.
+    Offer {
+        snapshot: Box<Snapshot>,
+        pages: Vec<Bytes>,
+    },
+    Want {
+        pages: Vec<PageId>,
+        /// By the receiver's clock. It only puts one receiver's questions in order.
+        asked_us: u64,
+    },
+    Pages(Vec<Bytes>),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TransferReason {
+    pub reason: Reason,
+}
+
+/// What the members of a partition tell each other to compare their state.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Scrub {
+    Question(Stretch),
+    Answer {
+        number: u64,
+        checksum: u64,
+    },
+    /// To a member that the majority contradicts. It is named, in case the disk is another by now.
+    Outvoted {
+        member: Member,
+        slot: Slot,
+    },
+}
+
+/// Some keys of a partition, as they are after one slot.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Stretch {
+    /// Drawn at random, and repeated by the answers.
+    pub number: u64,
+    pub generation: u32,
+    pub slot: Slot,
+    pub start: Bytes,
+}
+
+/// A request on its way to a leader.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Forward {
+    pub request_key: u64,
+    pub request: Request,
+    /// The receiver's run ID, if the sender has heard from it. Another run cannot tell a repeat.
+    pub run_id: Option<u32>,
+    /// The ballot of the hint that was followed. A receiver that is behind it waits a little.
+    pub ballot: Ballot,
+    /// Whether the receiver should pass it on, because the sender cannot reach the leader.
+    pub relay: bool,
+    /// A first floor, of which the members may not have heard.
+    pub floor: Option<Box<Floor>>,
+    /// The catalog version of the keyspace's latest fence. A receiver that has yet to learn of it
+    /// might answer from a generation that has been replaced.
+    pub fence: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Reply {
+    /// The asker's run ID, since request keys start again in each run.
+    pub run_id: u32,
+    pub request_key: u64,
+    pub outcome: Outcome,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Outcome {
+    Done(Response),
+    /// Ask elsewhere. `proposed` says that this attempt may be applied nonetheless.
+    Redirect {
+        hint: Option<Hint>,
+        proposed: bool,
+    },
+}
+
+/// Where a partition was at some ballot. Hints never decide safety.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Hint {
+    pub ballot: Ballot,
+    pub leader: Option<NodeId>,
+    pub configuration: Configuration,
+    /// Whether the source is kept up to date. A tombstone is not.
+    pub fresh: bool,
+}
+
+impl Frame {
+    /// The sender, which the transport must hold against its certificate.
+    pub fn from(&self) -> NodeId {
+        self.header.from.node
+    }
+
+    /// Whether it carries nothing but the news that its sender is alive, and the time.
+    pub fn is_heartbeat(&self) -> bool {
+        self.messages
+            .iter()
+            .all(|it| matches!(it, PeerMessage::TimeRequest(_) | PeerMessage::TimeReply { .. }))
+    }
+
+    /// The protocol's messages in it, for traces.
+    pub fn paxos_messages(&self) -> impl Iterator<Item = (PartitionId, &Message)> {
+        self.messages.iter().filter_map(|message| match message {
+            PeerMessage::Paxos(partition, message) => Some((*partition, message)),
+            _ => None,
+        })
+    }
+
+    /// Whether it starts a snapshot, for traces.
+    pub fn has_offer(&self) -> bool {
+        self.snapshot_steps().any(|step| matches!(step, SnapshotStep::Offer { .. }))
+    }
+
+    /// Whether it carries on a snapshot that did not fit in its offer, for traces.
+    pub fn has_chunk(&self) -> bool {
+        self.snapshot_steps().any(|step| matches!(step, SnapshotStep::Pages(_)))
+    }
+
+    /// Whether it asks for a snapshot's pages, for traces.
+    pub fn has_want(&self) -> bool {
+        self.snapshot_steps().any(|step| matches!(step, SnapshotStep::Want { .. }))
+    }
+
+    /// Whether it passes on a request, for traces.
+    pub fn has_forward(&self) -> bool {
+        self.messages.iter().any(|message| matches!(message, PeerMessage::Forward(_)))
+    }
+
+    /// Each thing in it, in words.
+    pub fn parts(&self) -> impl Iterator<Item = impl fmt::Display> {
+        self.messages.iter()
+    }
+
+    /// Appends the encoding to `out`.
+    pub fn encode(&self, out: &mut Vec<u8>) {
+        postcard::to_io(self, out).expect("writing to memory cannot fail");
+    }
+
+    /// Reads what [`Self::encode`] wrote.
+    pub fn decode(bytes: &[u8]) -> Result<Self, FrameError> {
+        let (frame, rest): (Self, _) =
+            postcard::take_from_bytes(bytes).map_err(|error| FrameError(error.to_string()))?;
+        if !rest.is_empty() {
+            return Err(FrameError(format!("{} bytes after its end", rest.len())));
+        }
+        let mut floors = frame.messages.iter().filter_map(PeerMessage::floor);
+        if floors.any(|floor| Descriptor::decode(&floor.descriptor).is_none()) {
+            return Err(FrameError("a floor with no descriptor".into()));
+        }
+        Ok(frame)
+    }
+
+    fn snapshot_steps(&self) -> impl Iterator<Item = &SnapshotStep> {
+        self.messages.iter().filter_map(|message| match message {
+            PeerMessage::SnapshotStep(_, step) => Some(&**step),
+            _ => None,
+        })
+    }
+}
+
+impl fmt::Display for PeerMessage {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Paxos(partition, message) => write!(f, "{partition} {message:?}"),
+            Self::Failover(partition, pre_vote) => write!(f, "{partition} {pre_vote:?}"),
+            Self::SnapshotStep(partition, step) => write!(f, "{partition} {step:?}"),
+            Self::Forward(forward) => {
+                let Forward { request_key, request, ballot, relay, .. } = &**forward;
+                let (verb, id) = (if *relay { "Relay" } else { "Forward" }, request.address.id());
+                write!(f, "{id} {verb} request {request_key} at {ballot}: {:?}", request.operation)
+            }
+            other => write!(f, "{other:?}"),
+        }
+    }
+}
+
+impl SnapshotStep {
+    /// The floor with which a node that has no record of the partition can take part.
+    pub fn floor(&self) -> Option<&Floor> {
+        match self {
+            Self::Offer { snapshot, .. } => Some(snapshot.intents.floor()),
+            Self::Want { .. } | Self::Pages(_) => None,
+        }
+    }
+}
+
+impl PeerMessage {
+    /// Whether it concerns the receiving node as a whole, and not one of its partitions.
+    #[inline]
+    pub fn is_for_node(&self) -> bool {
+        matches!(
+            self,
+            Self::WitnessWanted
+                | Self::Witness { .. }
+                | Self::Intents(..)
+                | Self::Relay { .. }
+                | Self::CatalogWanted
+                | Self::Catalog(_)
+                | Self::Incarnations(_)
+                | Self::TimeRequest(_)
+                | Self::TimeReply { .. }
+        )
+    }
+
+    /// Whether it may wait a few milliseconds for company on a long link.
+    pub fn can_wait(&self) -> bool {
+        matches!(self, Self::Paxos(_, Message::Confirm { .. } | Message::Confirmed { .. }))
+    }
+
+    /// Roughly its encoded size.
+    pub fn size(&self) -> usize {
+        let sum = |pages: &[Bytes]| pages.iter().map(Bytes::len).sum::<usize>();
+        match self {
+            Self::Paxos(_, message) => message.size(),
+            Self::SnapshotStep(_, step) => match &**step {
+                SnapshotStep::Offer { snapshot, pages } => snapshot.image.len() + sum(pages),
+                SnapshotStep::Want { pages, .. } => 20 * pages.len(),
+                SnapshotStep::Pages(pages) => sum(pages),
+            },
+            Self::Relay { frame, .. } => frame.len(),
+            Self::Forward(forward) => forward.request.size(),
+            Self::Reply(reply) => match &reply.outcome {
+                Outcome::Done(response) => response.size(),
+                Outcome::Redirect { .. } => 100,
+            },
+            _ => 200,
+        }
+    }
+
+    fn floor(&self) -> Option<&Floor> {
+        match self {
+            Self::Paxos(_, Message::Promise(promise)) => Some(promise.intents.floor()),
+            Self::Paxos(_, Message::Refused { floor, .. }) => Some(floor),
+            Self::Paxos(_, message) => message.floor(),
+            Self::Failover(_, pre_vote) => match &**pre_vote {
+                PreVote::Question { intents, .. } => Some(intents.floor()),
+                PreVote::Answer(reply) => reply.intents.as_ref().map(Intents::floor),
+                PreVote::Check(_) | PreVote::Ended(_) => None,
+            },
+            Self::SnapshotStep(_, step) => step.floor(),
+            Self::Forward(forward) => forward.floor.as_deref(),
+            Self::Ended(_, floor) => Some(floor),
+            _ => None,
+        }
+    }
+}

@@ -1,0 +1,25 @@
+//! The data that crosses a node's boundaries: clients' requests, peers' frames, and the disk's records.
+//!
+//! These types have an encoding and no behaviour. Encodings are positional, so a change to any of
+//! them must raise [`WIRE_VERSION`] or the disk's format version.
+
+#![allow(missing_docs, reason = "most fields and variants are named for what they hold")]
+
+mod catalog;
+mod descriptor;
+mod frame;
+mod record;
+mod request;
+
+pub use catalog::{CATALOG_KEY, Catalog, Fence, Keyspace, SYSTEM_KEYSPACE, best_tolerance};
+pub use descriptor::{Descriptor, is_directory_tombstone};
+pub use frame::{
+    Forward, Frame, FrameError, Header, Health, Hint, IncarnationRecord, KnownLeader, Lane,
+    LinkReport, Load, MAX_FRAME_BYTES, Outcome, Pace, PeerMessage, Position, PreVote, PreVoteReply,
+    Reply, Scrub, SnapshotStep, Stretch, TimeReply, TransferReason, WIRE_VERSION,
+};
+pub use record::{Facts, LogRecord, Note, PeerWatermark, Row, decode, encode};
+pub use request::{
+    Address, Answer, Exported, Failure, Fate, Inspection, IntentView, Location, MoveRecord,
+    Operation, Reason, Request, Response, Ticket,
+};

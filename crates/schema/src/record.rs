@@ -1,0 +1,90 @@
+//! What a node keeps on its disk.
+
+use bytes::Bytes;
+use edgeward_paxos::{Acceptor, Member, PartitionId, Record};
+use edgeward_storage::{Error, Lsn};
+use edgeward_store::PageId;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::frame::{IncarnationRecord, KnownLeader, Position};
+use crate::request::MoveRecord;
+
+/// One record of the log.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum LogRecord {
+    Paxos(PartitionId, Record),
+    /// Part of a snapshot that is arriving.
+    Page(PartitionId, Bytes),
+    /// Who leads, so that a restart need not ask about every partition.
+    Following(PartitionId, KnownLeader),
+    Boot(u32),
+    Witnessed(Vec<PeerWatermark>),
+    Catalog(Bytes),
+    /// The node casts and counts no more votes in this boot, and all its peer
+    /// watermarks are logged.
+    Stopped {
+        boot: u32,
+        unbroken_since: u32,
+    },
+    Incarnations(Vec<IncarnationRecord>),
+}
+
+/// A saved partition, without its state. All rows are read at a start, so they are kept small.
+#[derive(Serialize, Deserialize)]
+pub struct Row {
+    pub through: Lsn,
+    pub acceptor: Acceptor,
+    pub leader: Option<KnownLeader>,
+    /// Pages in the engine that may not be the state's.
+    pub spare: Vec<PageId>,
+}
+
+/// What is saved about the node itself.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Facts {
+    pub boot: u32,
+    pub witnessed: Vec<PeerWatermark>,
+    pub catalog: Bytes,
+    pub incarnations: Vec<IncarnationRecord>,
+}
+
+/// The furthest that a member's log was seen to come in one run of its process.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct PeerWatermark {
+    pub member: Member,
+    pub run_id: u32,
+    pub position: Position,
+}
+
+/// What a partition's leaders keep in its state for those who come after them.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Note {
+    /// The site that the partition is pinned to.
+    pub pinned: Option<String>,
+    /// The last few changes of leader, oldest first.
+    pub moves: Vec<MoveRecord>,
+    /// The catalog version of the last fence after which the directory vouched for this generation.
+    /// It is noted so that the directory is asked once after a fence, and not by every leader.
+    pub vouched: u64,
+}
+
+impl Note {
+    /// A new partition's note is empty.
+    pub fn decode(bytes: &[u8]) -> Self {
+        decode(bytes).unwrap_or_default()
+    }
+
+    pub fn encode(&self) -> Bytes {
+        encode(self)
+    }
+}
+
+pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Error> {
+    postcard::from_bytes(bytes)
+        .map_err(|error| Error::Damaged(format!("unreadable record: {error}")))
+}
+
+pub fn encode(value: &impl Serialize) -> Bytes {
+    postcard::to_stdvec(value).expect("writing to memory cannot fail").into()
+}

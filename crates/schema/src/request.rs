@@ -1,0 +1,298 @@
+//! What clients ask of a node, and what they get back.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use edgeward_paxos::{Ballot, PartitionId};
+use edgeward_prefetch::Step;
+use edgeward_store::{Body, Changes, Export, Found, Read, Rejection, RequestId, Version, Written};
+use edgeward_topology::NodeId;
+use serde::{Deserialize, Serialize};
+
+use crate::SYSTEM_KEYSPACE;
+
+/// A partition's full name.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Address {
+    keyspace: Arc<str>,
+    name: Bytes,
+    id: PartitionId,
+}
+
+impl Address {
+    /// Hashes the names, which is worth keeping off the node's own thread.
+    pub fn new(keyspace: Arc<str>, name: Bytes) -> Self {
+        // The hash is the partition's identity, so clients must not be able to make two collide.
+        let mut hasher = blake3::Hasher::new();
+        hasher.update(&(keyspace.len() as u32).to_le_bytes());
+        hasher.update(keyspace.as_bytes()).update(&name);
+        let hash = hasher.finalize();
+        let (words, _) = hash.as_bytes().as_chunks();
+        let id = PartitionId(u64::from_le_bytes(words[0]), u64::from_le_bytes(words[1]));
+        Self { keyspace, name, id }
+    }
+
+    /// The partition that holds the catalog.
+    pub fn root() -> Self {
+        Self::new(SYSTEM_KEYSPACE.into(), Bytes::from_static(b"root"))
+    }
+
+    /// One of the directory's partitions.
+    pub fn directory(index: u16) -> Self {
+        Self::new(SYSTEM_KEYSPACE.into(), format!("directory-{index}").into())
+    }
+
+    /// The keyspace's name.
+    pub fn keyspace(&self) -> &Arc<str> {
+        &self.keyspace
+    }
+
+    /// The partition's name inside its keyspace.
+    pub fn name(&self) -> &Bytes {
+        &self.name
+    }
+
+    /// What nodes call it among themselves.
+    pub fn id(&self) -> PartitionId {
+        self.id
+    }
+}
+
+/// The driver's own number for a request, which comes back with the response. Below 2^63.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Ticket(pub u64);
+
+/// One operation on one partition. Any node takes it, and answers exactly once.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Request {
+    /// Which partition.
+    pub address: Address,
+    /// Any node at the client's site, or the node that was asked if the client did not say.
+    /// Partitions are created near it and follow it.
+    pub origin: NodeId,
+    /// How long the node may keep trying before it answers with a failure.
+    pub timeout_ms: u32,
+    /// What to do.
+    pub operation: Operation,
+}
+
+/// What a request asks for.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "the fields' names say it")]
+pub enum Operation {
+    /// Creates the partition if need be. The driver gives an ID to a write that came without.
+    Write { id: RequestId, body: Body },
+    /// Linearizable. A partition that does not exist reads as empty, at version zero.
+    Read(Read),
+    /// The changes after a version to keys with a prefix. If there are none yet, the answer waits
+    /// for some, for a few seconds at most, and may then be empty. A watch is a series of these.
+    Changes { after: Version, prefix: Bytes },
+    /// Creates the partition, led at the named site, unless it exists.
+    Create { site: String },
+    /// Where the partition is.
+    Locate,
+    /// Moves the leader to the named site, and answers once it has committed there.
+    Move { site: String },
+    /// Moves the leader to the named site and keeps it there. `None` lets it follow again.
+    Pin { site: Option<String> },
+    /// One page for a backup. It is linearizable, and does not draw the partition towards it.
+    /// With `own_copy` the node that is asked reads what it has applied, however old that is.
+    Export { start: Bytes, own_copy: bool },
+    /// What the node that is asked knows of the partition. It is never passed on.
+    Inspect,
+}
+
+impl Operation {
+    /// As the `after` of `Changes`: answers with no changes and a recent version, as soon as the
+    /// changes after that version are being kept.
+    pub const FROM_NOW: Version = Version(u64::MAX);
+}
+
+/// The one answer to a request.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Response {
+    /// Who leads the partition, if known, for the client's cache.
+    pub leader: Option<NodeId>,
+    /// What came of it.
+    pub result: Result<Answer, Failure>,
+}
+
+/// What a request that succeeded gives.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Answer {
+    /// To `Write`.
+    Written(Written),
+    /// To `Read`.
+    Found(Found),
+    /// To `Changes`.
+    Changes(Changes),
+    /// To `Create`, `Locate`, `Move` and `Pin`.
+    Located(Box<Location>),
+    /// To `Export`.
+    Exported(Box<Exported>),
+    /// To `Inspect`. `None` if the node has no record.
+    Inspected(Option<Box<Inspection>>),
+}
+
+/// One page for a backup.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Exported {
+    /// What the state holds.
+    pub page: Export,
+    /// The site that the partition is pinned to.
+    pub pinned: Option<String>,
+}
+
+/// One node's record of a partition.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Inspection {
+    /// Oldest first, so the first is the floor. Empty if the directory has a tombstone
+    /// for the name.
+    pub live_intents: Vec<IntentView>,
+    /// Whether the node leads it.
+    pub is_leading: bool,
+    /// The version of the node's copy, if it has one that could be exported.
+    pub copy: Option<Version>,
+}
+
+/// Where a partition is, as its leader sees it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Location {
+    /// The partition's version.
+    pub version: Version,
+    /// The size of its keys and values.
+    pub bytes: u64,
+    /// About how much its remembered results take besides.
+    pub result_bytes: u64,
+    /// Who leads it.
+    pub leader: NodeId,
+    /// Oldest first. The last is the leader's own, or a handoff that it has declared.
+    pub live_intents: Vec<IntentView>,
+    /// The leader's ballot.
+    pub ballot: Ballot,
+    /// The zones that an election would need now, if it took the nearest.
+    pub election_zones: Vec<String>,
+    /// Whether the members are all up, and all have everything.
+    pub whole: bool,
+    /// The site that it is pinned to.
+    pub pinned: Option<String>,
+    /// The last few changes of leader, oldest first.
+    pub moves: Vec<MoveRecord>,
+}
+
+/// One live intent.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "the names say it")]
+pub struct IntentView {
+    pub ballot: Ballot,
+    pub data_groups: Vec<Vec<NodeId>>,
+    pub witness_groups: Vec<Vec<NodeId>>,
+}
+
+/// One change of leader.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "the names say it")]
+pub struct MoveRecord {
+    pub unix_ms: u64,
+    pub from: NodeId,
+    pub to: NodeId,
+    pub reason: Reason,
+}
+
+/// Why leadership or membership changed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Reason {
+    /// A client asked for it.
+    Asked,
+    /// It followed its requests.
+    Followed,
+    /// Its node was crowded.
+    Balanced,
+    /// A node is being drained or stopped.
+    Drained,
+    /// Members had to be replaced.
+    Repaired,
+    /// The leader was lost.
+    Elected,
+}
+
+/// What a failed request's caller may conclude.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fate {
+    /// This attempt was not applied and never will be. Trying again may work.
+    Retry,
+    /// This attempt was not applied, and trying again will not help.
+    Refused,
+    /// It may have been applied, or may yet be, but at most once.
+    Unknown,
+}
+
+/// Why a request failed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it")]
+pub enum Failure {
+    #[error("the node is overloaded: try again shortly")]
+    Overloaded,
+    #[error("the node is starting, stopping, or has a stalled disk: try another")]
+    NotServing,
+    #[error("the partition has no reachable leader: {0}")]
+    Unavailable(String),
+    #[error("no answer came in time, so the write may or may not apply: retry with the same ID")]
+    TimedOut,
+    #[error("there is no keyspace named {0:?}")]
+    NoSuchKeyspace(String),
+    #[error("the partition does not exist: write to it, or create it")]
+    NoSuchPartition,
+    #[error("there is no site named {0:?}")]
+    NoSuchSite(String),
+    #[error("the partition cannot be placed there: {0}")]
+    CannotPlace(String),
+    #[error("the partition cannot be placed there just now, since {0}: try again")]
+    NotPlaced(String),
+    #[error("a later move, to {0}, overtook this one")]
+    Overtaken(String),
+    #[error("the partition is pinned to {0}: unpin it first")]
+    Pinned(String),
+    #[error(transparent)]
+    Rejected(Rejection),
+}
+
+impl Failure {
+    /// What the caller may conclude.
+    pub fn fate(&self) -> Fate {
+        match self {
+            Self::Overloaded | Self::NotServing | Self::Unavailable(_) | Self::NotPlaced(_) => {
+                Fate::Retry
+            }
+            Self::TimedOut | Self::Rejected(Rejection::RequestIdExpired) => Fate::Unknown,
+            Self::NoSuchKeyspace(_)
+            | Self::NoSuchPartition
+            | Self::NoSuchSite(_)
+            | Self::CannotPlace(_)
+            | Self::Overtaken(_)
+            | Self::Pinned(_)
+            | Self::Rejected(_) => Fate::Refused,
+        }
+    }
+}
+
+impl Request {
+    /// It was made on another thread, and so is in another core's cache.
+    pub fn prefetch(&self, step: Step) {
+        if let (Step::Lists, Operation::Write { body, .. }) = (step, &self.operation) {
+            body.prefetch();
+        }
+    }
+
+    /// Roughly its size in memory or on the wire.
+    pub fn size(&self) -> usize {
+        200 + if let Operation::Write { body, .. } = &self.operation { body.size() } else { 0 }
+    }
+}
+
+impl Response {
+    /// Roughly its size on the wire.
+    pub fn size(&self) -> usize {
+        postcard::experimental::serialized_size(&self.result).unwrap_or_default()
+    }
+}

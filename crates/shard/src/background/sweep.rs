@@ -1,0 +1,227 @@
+//! A pass over every partition, made when something changes that may concern any of them.
+//!
+//! This is what lets a settled partition have no timer: when a peer dies, the sweep finds the
+//! partitions that it led. On the way it counts them, and each says again which peers it depends on.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::time::Duration;
+
+use edgeward_cluster::{Instant, PeerChange, SETTLE, Stats, View, ms};
+use edgeward_partition::{Input, Partition, Visit};
+use edgeward_paxos::Reach;
+use edgeward_schema::Descriptor;
+use edgeward_topology::NodeId;
+
+use crate::partitions::{Index, Partitions};
+use crate::traffic::Traffic;
+
+/// The weight of the partitions that one step visits.
+const URGENT_STEP: usize = 512;
+const IDLE_STEP: usize = 2048;
+const LAZY_STEP: usize = 256;
+/// Lazy sweeps are at least this far apart, plus a little for each partition.
+const LAZY_GAP: Duration = ms(500);
+const LAZY_GAP_PER_PARTITION: Duration = Duration::from_micros(20);
+/// State that nobody has used between two tidying sweeps leaves memory.
+const TIDY_EVERY: Duration = ms(15_000);
+const WORTH_TIDYING_BYTES: usize = 1 << 20;
+const CHECKS_PER_TIDY: u32 = 32;
+
+#[derive(Default)]
+pub(crate) struct Sweeper {
+    pass: Option<Pass>,
+    /// What the next pass is for, if it should begin at once.
+    next: Option<Purpose>,
+    /// Times at which a peer will have been down, or up, for long enough to act on.
+    reviews: BTreeSet<Instant>,
+    lazy_at: Instant,
+    tidy_at: Instant,
+    check_from: u32,
+    stats: Stats,
+}
+
+struct Pass {
+    purpose: Purpose,
+    at: usize,
+    stats: Stats,
+}
+
+/// What a pass does at each partition, besides counting it and letting it check its members.
+#[derive(Default)]
+struct Purpose {
+    is_urgent: bool,
+    tidy: bool,
+    /// Whether state leaves memory even if it was used since the last tidying.
+    clear_out: bool,
+    /// The partitions whose turn it is to ask their leader whether it still leads.
+    to_check: Range<u32>,
+    /// Registrars that may have lost or missed what they were told.
+    register_with: Vec<NodeId>,
+    register_all: bool,
+}
+
+impl Sweeper {
+    pub(super) fn stats(&self) -> &Stats {
+        &self.stats
+    }
+
+    /// Has a pass made as soon as possible.
+    pub(crate) fn hurry(&mut self) {
+        self.next().is_urgent = true;
+    }
+
+    pub(super) fn clear_out(&mut self) {
+        self.next().clear_out = true;
+    }
+
+    pub(crate) fn on_peer_changed(&mut self, change: PeerChange, view: View) {
+        self.hurry();
+        if change.up
+            && view.is_near(change.node)
+            && !self.next().register_with.contains(&change.node)
+        {
+            self.next().register_with.push(change.node);
+        }
+        let at = view.now() + if change.up { SETTLE } else { view.settings().repair_after };
+        // The time is rounded up, so that a whole zone's nodes share one review.
+        self.reviews.insert(Instant((at.0 + 1).next_multiple_of(250_000)));
+    }
+
+    pub(crate) fn on_new_catalog(&mut self) {
+        self.hurry();
+        self.next().register_all = true;
+    }
+
+    /// Takes one step. Returns whether that ended a pass, and whether it is in a hurry to go on.
+    pub(super) fn advance(
+        &mut self,
+        partitions: &mut Partitions,
+        traffic: &mut Traffic,
+        view: View,
+    ) -> (bool, bool) {
+        if self.reviews.first().is_some_and(|at| *at <= view.now()) {
+            self.reviews.pop_first();
+            self.next();
+        }
+        if self.pass.is_none() {
+            self.begin(partitions, view);
+        }
+        let Some(pass) = &mut self.pass else { return (false, false) };
+        // Whoever waits for the next pass must not wait long for this one.
+        let is_urgent = pass.purpose.is_urgent || self.next.as_ref().is_some_and(|it| it.is_urgent);
+        let is_idle = pass.purpose.clear_out || self.next.as_ref().is_some_and(|it| it.clear_out);
+        let mut left = match (is_idle, is_urgent) {
+            (true, _) => IDLE_STEP,
+            (false, true) => URGENT_STEP,
+            (false, false) => LAZY_STEP,
+        };
+        let end = partitions.table().len();
+        while left > 0 && pass.at < end {
+            left = left.saturating_sub(pass.visit_next(partitions, traffic, view));
+        }
+        let ended = self.pass.take_if(|pass| pass.at == end);
+        let has_ended = ended.map(|pass| self.end(pass.stats, partitions, view)).is_some();
+        (has_ended, is_urgent && (!has_ended || self.next.is_some()))
+    }
+
+    fn next(&mut self) -> &mut Purpose {
+        self.next.get_or_insert_default()
+    }
+
+    fn begin(&mut self, partitions: &mut Partitions, view: View) {
+        let (now, count, usage) = (view.now(), partitions.table().len(), partitions.usage_mut());
+        // With little cached and nothing new, only the watch on passing peers is left to relax.
+        let has_work = usage.cached_bytes() > WORTH_TIDYING_BYTES || count < 10_000;
+        let tidy = now >= self.tidy_at && has_work;
+        if self.next.is_none() && !tidy && !(usage.stats_are_stale() && now >= self.lazy_at) {
+            return;
+        }
+        if tidy {
+            self.tidy_at = now + TIDY_EVERY;
+            let start = if (self.check_from as usize) < count { self.check_from } else { 0 };
+            self.check_from = start + CHECKS_PER_TIDY;
+            self.next().to_check = start..self.check_from;
+        }
+        usage.set_stats_stale(false);
+        let purpose = Purpose { tidy, ..self.next.take().unwrap_or_default() };
+        let stats = Stats { catalog_version: view.catalog().version, ..Stats::default() };
+        self.pass = Some(Pass { purpose, at: 0, stats });
+    }
+
+    fn end(&mut self, stats: Stats, partitions: &mut Partitions, view: View) {
+        // A follower's members change with no notice, and somebody waits for this count.
+        if stats.stranded.keys().any(|member| !view.topology().is_removed(member.node)) {
+            partitions.usage_mut().set_stats_stale(true);
+        }
+        self.stats = stats;
+        self.lazy_at =
+            view.now() + LAZY_GAP + LAZY_GAP_PER_PARTITION * partitions.table().len() as u32;
+    }
+}
+
+impl Pass {
+    /// Returns the weight of the partition that it visited.
+    fn visit_next(
+        &mut self,
+        partitions: &mut Partitions,
+        traffic: &mut Traffic,
+        view: View,
+    ) -> usize {
+        let (index, purpose) = (Index(self.at as u32), &self.purpose);
+        self.at += 1;
+        if count(&partitions.table()[index], &mut self.stats, view) {
+            partitions.usage_mut().set_stats_stale(true);
+        }
+        let visit = Visit {
+            check_leader: purpose.to_check.contains(&index.0),
+            register_with: &purpose.register_with,
+            register_all: purpose.register_all,
+        };
+        partitions.handle(index, Input::Sweep(visit), traffic, view);
+        if purpose.tidy || purpose.clear_out {
+            partitions.tidy(index, purpose.clear_out, traffic, view);
+        }
+        weight(&partitions.table()[index])
+    }
+}
+
+/// Roughly what a timer or a sweep costs at a partition, where a settled one costs one.
+pub(super) fn weight(partition: &Partition) -> usize {
+    if partition.is_settled() { 1 } else { 6 }
+}
+
+/// Adds a partition to the statistics. Returns whether its count may change with no event to say so.
+fn count(partition: &Partition, stats: &mut Stats, view: View) -> bool {
+    let intents = partition.replica().acceptor().intents();
+    if intents.live().any(|live| live.holds_data(view.me())) {
+        stats.replicas += 1;
+        let members = || intents.live().flat_map(|live| live.members());
+        stats.exposed += u64::from(!members().all(|member| view.is_up(*member)));
+        for member in members()
+            .filter(|it| view.reach(**it) == Reach::Gone || !view.topology().is_active(it.node))
+        {
+            *stats.stranded.entry(*member).or_default() += 1;
+        }
+    } else if intents.floor().configuration.members().contains(&view.me()) {
+        stats.witnessing += 1;
+    } else {
+        stats.tombstones += 1;
+    }
+    let shortfall = partition.shortfall(view);
+    let is_overdue = u64::from(shortfall.is_some_and(|it| it.is_overdue));
+    match partition.leader_summary(view.now()) {
+        None => stats.leaderless += is_overdue,
+        Some(leader) => {
+            let live = intents.live().count() as u64;
+            (stats.live_intents, stats.live_intents_max) =
+                (stats.live_intents + live, stats.live_intents_max.max(live));
+            stats.short_of_replicas += is_overdue;
+            match leader.is_system {
+                true => stats.leading_system += 1,
+                false => stats.note_rate(leader.rate, || Descriptor::of(intents.floor()).address()),
+            }
+        }
+    }
+    shortfall.is_some_and(|it| it.may_change_silently)
+}

@@ -1,0 +1,174 @@
+//! The state engine as the node sees it: writes take effect at once, and reach the disk later.
+
+use std::cell::{Cell, OnceCell};
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use edgeward_cluster::Instant;
+use edgeward_storage::{Error, Lsn, Reader, Save};
+use edgeward_store::Damage;
+use rustc_hash::FxHashMap;
+
+use super::key::Key;
+use super::page_reads::{PageRead, PageReads};
+
+pub(crate) struct Engine {
+    reader: Arc<dyn Reader>,
+    page_reads: PageReads,
+    /// How often something that was asked for was not at hand.
+    lacked: u64,
+    /// How many page reads were made in the background, and how many held the node up.
+    reads: (u64, Cell<u64>),
+    /// The first read that failed.
+    error: OnceCell<Error>,
+    /// Changes that the engine does not show yet, with the save that has each.
+    unsaved: FxHashMap<Key, (u64, Option<Bytes>)>,
+    /// Oldest first. The last is being filled.
+    saves: VecDeque<Pending>,
+    /// How many of those the driver has taken.
+    taken: usize,
+    unsaved_bytes: usize,
+    bytes_written: u64,
+}
+
+#[derive(Default)]
+struct Pending {
+    id: u64,
+    changes: Vec<(Key, Option<Bytes>)>,
+    /// The log must be synced this far first. An engine ahead of the log would, after a crash,
+    /// claim to include records whose numbers are about to be used again.
+    after: Lsn,
+    covers: Option<Lsn>,
+}
+
+impl Engine {
+    pub(crate) fn new(reader: Box<dyn Reader>) -> Self {
+        let saves = VecDeque::from([Pending { id: 1, ..Pending::default() }]);
+        let unsaved = FxHashMap::default();
+        Self {
+            reader: reader.into(),
+            page_reads: PageReads::default(),
+            lacked: 0,
+            reads: Default::default(),
+            error: OnceCell::new(),
+            unsaved,
+            saves,
+            taken: 0,
+            unsaved_bytes: 0,
+            bytes_written: 0,
+        }
+    }
+
+    pub(crate) fn page_reads(&self) -> &PageReads {
+        &self.page_reads
+    }
+
+    pub(crate) fn page_reads_mut(&mut self) -> &mut PageReads {
+        &mut self.page_reads
+    }
+
+    /// What to make of a disk that is untrusted for the reason given.
+    pub(crate) fn verdict(&self, why: &str) -> Error {
+        self.error.get().cloned().unwrap_or_else(|| Error::Damaged(why.into()))
+    }
+
+    /// Whether `get` would be quick. If not, the key is read in the background, and its partition
+    /// is then woken.
+    pub(crate) fn ask(&mut self, key: Key) -> bool {
+        let partition = key.partition().expect("only a start reads the facts");
+        let is_at_hand = self.unsaved.contains_key(&key) || self.page_reads.ask(partition, key);
+        self.lacked += u64::from(!is_at_hand);
+        is_at_hand
+    }
+
+    pub(crate) fn lacked(&self) -> u64 {
+        self.lacked
+    }
+
+    pub(crate) fn poll_page_read(&mut self, now: Instant) -> Option<PageRead> {
+        self.page_reads.poll(&self.reader, now).inspect(|_| self.reads.0 += 1)
+    }
+
+    /// How many page reads were made in the background, and how many held the node up.
+    pub(crate) fn reads(&self) -> (u64, u64) {
+        (self.reads.0, self.reads.1.get())
+    }
+
+    /// Reads something that must be there, and waits for the disk unless it is at hand.
+    pub(crate) fn get(&self, key: Key) -> Result<Bytes, Damage> {
+        let value = match self.unsaved.get(&key) {
+            Some((_, value)) => value.clone(),
+            None => {
+                if let Some(value) = self.page_reads.get(key) {
+                    return Ok(value);
+                }
+                self.reads.1.update(|count| count + 1);
+                let (table, bytes) = key.encode();
+                let read = self.reader.get(table, &bytes);
+                read.map_err(|error| Damage(self.error.get_or_init(|| error).to_string()))?
+            }
+        };
+        value.ok_or_else(|| Damage(format!("{key:?} is missing from the state engine")))
+    }
+
+    /// Puts, or deletes with `None`. Changes between two calls of `close` are saved atomically.
+    pub(crate) fn set(&mut self, key: Key, value: Option<Bytes>) {
+        self.page_reads.note_written(key);
+        self.unsaved_bytes += size(&value);
+        self.bytes_written += size(&value) as u64;
+        let open = self.saves.back_mut().expect("one save is always open");
+        self.unsaved.insert(key, (open.id, value.clone()));
+        open.changes.push((key, value));
+    }
+
+    /// Ends the open save, which includes the effect of records up to `after` at most.
+    pub(crate) fn close(&mut self, after: Lsn, covers: Option<Lsn>) {
+        let open = self.saves.back_mut().expect("one save is always open");
+        if !open.changes.is_empty() {
+            (open.after, open.covers) = (after, covers);
+            let id = open.id + 1;
+            self.saves.push_back(Pending { id, ..Pending::default() });
+        }
+    }
+
+    pub(crate) fn poll_save(&mut self, synced: Lsn) -> Option<Save> {
+        let is_closed = self.taken + 1 < self.saves.len();
+        let next = self.saves.get(self.taken).filter(|save| is_closed && save.after <= synced)?;
+        self.taken += 1;
+        let changes = next.changes.iter().map(|(key, value)| {
+            let (table, bytes) = key.encode();
+            (table, bytes, value.clone())
+        });
+        Some(Save { id: next.id, changes: changes.collect(), covers: next.covers })
+    }
+
+    pub(crate) fn handle_saved(&mut self, id: u64) {
+        while self.taken > 0
+            && let Some(save) = self.saves.pop_front_if(|save| save.id <= id)
+        {
+            self.taken -= 1;
+            for (key, value) in save.changes {
+                self.unsaved_bytes -= size(&value);
+                if self.unsaved.get(&key).is_some_and(|(latest, _)| *latest == save.id) {
+                    self.unsaved.remove(&key);
+                }
+            }
+        }
+        if self.unsaved.is_empty() {
+            self.unsaved.shrink_to(1024);
+        }
+    }
+
+    pub(crate) fn unsaved_bytes(&self) -> usize {
+        self.unsaved_bytes
+    }
+
+    pub(crate) fn bytes_written(&self) -> u64 {
+        self.bytes_written
+    }
+}
+
+fn size(value: &Option<Bytes>) -> usize {
+    100 + value.as_ref().map_or(0, Bytes::len)
+}

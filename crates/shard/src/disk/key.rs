@@ -1,0 +1,42 @@
+//! The names of what the node keeps in the state engine.
+
+use edgeward_partition::Item;
+use edgeward_paxos::PartitionId;
+use edgeward_storage::Table;
+use edgeward_store::PageId;
+
+/// What is kept in the engine.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) enum Key {
+    Row(PartitionId),
+    Head(PartitionId),
+    Page(PartitionId, PageId),
+    Facts,
+}
+
+impl Key {
+    pub(super) fn of(id: PartitionId, item: Item) -> Self {
+        match item {
+            Item::Row => Self::Row(id),
+            Item::Head => Self::Head(id),
+            Item::Page(page) => Self::Page(id, page),
+        }
+    }
+
+    pub(super) fn partition(self) -> Option<PartitionId> {
+        match self {
+            Self::Row(id) | Self::Head(id) | Self::Page(id, _) => Some(id),
+            Self::Facts => None,
+        }
+    }
+
+    pub(crate) fn encode(self) -> (Table, Vec<u8>) {
+        let bytes = |id: PartitionId| id.to_bytes().to_vec();
+        match self {
+            Self::Row(id) => (Table::Rows, bytes(id)),
+            Self::Head(id) => (Table::Pages, bytes(id)),
+            Self::Page(id, page) => (Table::Pages, [id.to_bytes(), page.0.to_be_bytes()].concat()),
+            Self::Facts => (Table::Meta, b"facts".to_vec()),
+        }
+    }
+}

@@ -1,0 +1,199 @@
+//! A shard's side of the disk: what goes in the log, and what goes in the state engine.
+//!
+//! Every change is first a [`LogRecord`]. Now and then a partition is saved whole, as a row, a head
+//! and some pages, with the number of the last record that it includes. A restart loads the rows and
+//! replays the later records. Once every partition has been saved, the log is cut.
+
+mod engine;
+mod key;
+mod page_reads;
+mod wal_buffer;
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use edgeward_cluster::Instant;
+use edgeward_partition::{self as partition, Item, StoredRecord};
+use edgeward_paxos::PartitionId;
+use edgeward_schema::{LogRecord, Position};
+use edgeward_storage::{Error, Lsn, Reader, Save};
+use edgeward_store::{Damage, PageId, Pages};
+
+use engine::Engine;
+pub(crate) use key::Key;
+pub use page_reads::{PageRead, PageReadResult};
+use wal_buffer::WalBuffer;
+
+/// The log's buffer and the state engine, as the shard sees them. The driver does the real I/O.
+pub struct Disk {
+    wal: WalBuffer,
+    engine: Engine,
+    /// Why nothing on the disk may be served or voted with any more.
+    distrust: Option<String>,
+}
+
+/// One partition's part of the disk.
+pub(crate) struct PartitionDisk<'a> {
+    disk: &'a mut Disk,
+    id: PartitionId,
+}
+
+impl Disk {
+    /// Adds a record to the log's next batch.
+    pub fn append(&mut self, record: &LogRecord) -> Lsn {
+        self.wal.push(record)
+    }
+
+    /// The last record that was appended.
+    pub fn last(&self) -> Lsn {
+        self.wal.last()
+    }
+
+    /// The last record that is synced.
+    pub fn synced(&self) -> Lsn {
+        self.wal.synced()
+    }
+
+    /// What peers may hold this disk to.
+    pub fn position(&self) -> Position {
+        self.wal.position()
+    }
+
+    /// How long the disk has kept the shard waiting, for a sync or for any page at all.
+    pub fn waiting_for(&self, now: Instant) -> Duration {
+        self.wal.waiting_for(now).max(self.engine.page_reads().waiting_for(now))
+    }
+
+    /// The next save for the state engine. Saves must be made in order.
+    pub fn poll_save(&mut self) -> Option<Save> {
+        self.engine.poll_save(self.wal.synced()).filter(|_| self.distrust.is_none())
+    }
+
+    /// The state engine shows the saves up to `id`.
+    pub fn on_saved(&mut self, id: u64) {
+        self.engine.handle_saved(id);
+    }
+
+    /// The next read of the state engine, which a partition waits for. Each must be made.
+    pub fn poll_page_read(&mut self, now: Instant) -> Option<PageRead> {
+        self.engine.poll_page_read(now)
+    }
+
+    /// Takes the result of a [`PageRead`].
+    pub fn on_page_read(&mut self, result: PageReadResult, now: Instant) {
+        self.engine.page_reads_mut().handle_page_read(result, now);
+    }
+
+    /// Stops the shard for good. Only the first reason is kept.
+    pub fn distrust(&mut self, why: String) {
+        self.distrust.get_or_insert(why);
+    }
+
+    /// Why the disk is distrusted, if it is.
+    #[inline]
+    pub fn distrusted_for(&self) -> Option<&str> {
+        self.distrust.as_deref()
+    }
+
+    /// The same as an error. Only [`Error::Damaged`] calls for setting the disk aside: a read that
+    /// failed for lack of descriptors or memory says nothing about the bytes.
+    pub fn error(&self) -> Option<Error> {
+        self.distrust.as_ref().map(|why| self.engine.verdict(why))
+    }
+
+    pub(crate) fn new(reader: Box<dyn Reader>) -> Self {
+        Self {
+            wal: WalBuffer::new(Position::default(), 0),
+            engine: Engine::new(reader),
+            distrust: None,
+        }
+    }
+
+    /// The log has been replayed, and is continued from `found`.
+    pub(crate) fn continue_log(&mut self, found: Position, replayed_bytes: u64) {
+        self.wal = WalBuffer::new(found, replayed_bytes);
+    }
+
+    #[inline]
+    pub(crate) fn is_untrusted(&self) -> bool {
+        self.distrust.is_some()
+    }
+
+    pub(crate) fn wal(&self) -> &WalBuffer {
+        &self.wal
+    }
+
+    pub(crate) fn wal_mut(&mut self) -> &mut WalBuffer {
+        &mut self.wal
+    }
+
+    pub(crate) fn engine(&self) -> &Engine {
+        &self.engine
+    }
+
+    pub(crate) fn engine_mut(&mut self) -> &mut Engine {
+        &mut self.engine
+    }
+
+    /// Ends the open save. If it `covers` a record, the log may be cut there once the save is done.
+    pub(crate) fn close_save(&mut self, covers: Option<Lsn>) {
+        self.engine.close(self.wal.last(), covers);
+    }
+
+    #[inline]
+    pub(crate) fn of(&mut self, id: PartitionId) -> PartitionDisk<'_> {
+        PartitionDisk { disk: self, id }
+    }
+}
+
+impl partition::Disk for PartitionDisk<'_> {
+    fn append(&mut self, record: StoredRecord) -> Lsn {
+        self.disk.append(&match record {
+            StoredRecord::Paxos(record) => LogRecord::Paxos(self.id, record),
+            StoredRecord::Page(page) => LogRecord::Page(self.id, page),
+            StoredRecord::Following(leader) => LogRecord::Following(self.id, leader),
+        })
+    }
+
+    fn ask(&mut self, item: Item) -> bool {
+        self.disk.engine.ask(Key::of(self.id, item))
+    }
+
+    fn get(&mut self, item: Item) -> Result<Bytes, Damage> {
+        self.disk.engine.get(Key::of(self.id, item))
+    }
+
+    fn set(&mut self, item: Item, value: Option<Bytes>) {
+        self.disk.engine.set(Key::of(self.id, item), value);
+    }
+
+    fn misses(&self) -> u64 {
+        self.disk.engine.lacked()
+    }
+
+    fn is_waiting(&self) -> bool {
+        self.disk.engine.page_reads().is_waiting(self.id)
+    }
+
+    fn read_backlog(&self) -> usize {
+        self.disk.engine.page_reads().len()
+    }
+
+    fn distrust(&mut self, damage: Damage) {
+        self.disk.distrust(damage.to_string());
+    }
+
+    fn is_untrusted(&self) -> bool {
+        self.disk.is_untrusted()
+    }
+}
+
+impl Pages for PartitionDisk<'_> {
+    fn read(&mut self, page: PageId) -> Result<Bytes, Damage> {
+        self.disk.engine.get(Key::Page(self.id, page))
+    }
+
+    fn is_at_hand(&mut self, page: PageId) -> bool {
+        self.disk.engine.ask(Key::Page(self.id, page))
+    }
+}

@@ -1,0 +1,187 @@
+//! Reads of the state engine that the driver makes, on other threads, while a partition waits.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use edgeward_cluster::Instant;
+use edgeward_paxos::PartitionId;
+use edgeward_storage::Reader;
+use rustc_hash::FxHashMap;
+
+use super::key::Key;
+
+/// A partition that wants more asks again as these arrive.
+const MOST_AWAITED: usize = 64;
+/// The driver is given no more than this at once.
+const MOST_IN_FLIGHT: usize = 1024;
+
+/// One read for the driver to make, in any order with the others.
+pub struct PageRead {
+    partition: PartitionId,
+    key: Key,
+    reader: Arc<dyn Reader>,
+}
+
+/// What a [`PageRead`] found.
+pub struct PageReadResult {
+    partition: PartitionId,
+    key: Key,
+    value: Option<Bytes>,
+}
+
+impl PageRead {
+    /// Waits for the disk.
+    pub fn run(self) -> PageReadResult {
+        let (table, bytes) = self.key.encode();
+        // Whoever needs the value meets the error again, and knows what it means.
+        let value = self.reader.get(table, &bytes).ok().flatten();
+        PageReadResult { partition: self.partition, key: self.key, value }
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct PageReads {
+    waits: FxHashMap<PartitionId, Wait>,
+    queue: VecDeque<(PartitionId, Key)>,
+    in_flight: usize,
+    /// When a page read last came back, or the first of those in flight left.
+    moved_at: Instant,
+    /// The partitions for which something has arrived.
+    woken: VecDeque<PartitionId>,
+}
+
+/// What one partition has asked for.
+#[derive(Default)]
+struct Wait {
+    entries: Vec<Entry>,
+    awaited: usize,
+    is_woken: bool,
+}
+
+struct Entry {
+    key: Key,
+    has_arrived: bool,
+    /// `None` too if the read failed, or if the key has been written since it was asked for.
+    value: Option<Bytes>,
+    is_stale: bool,
+    /// Whether it has been asked for since the partition was last woken.
+    is_wanted: bool,
+}
+
+impl PageReads {
+    /// Whether `key` has arrived. If not, the partition will be woken later, and must ask again.
+    pub(super) fn ask(&mut self, partition: PartitionId, key: Key) -> bool {
+        let wait = self.waits.entry(partition).or_default();
+        if let Some(entry) = wait.entry(key) {
+            entry.is_wanted = true;
+            return entry.has_arrived;
+        }
+        if wait.awaited < MOST_AWAITED {
+            wait.awaited += 1;
+            let (has_arrived, is_stale) = (false, false);
+            wait.entries.push(Entry { key, has_arrived, value: None, is_stale, is_wanted: true });
+            self.queue.push_back((partition, key));
+        }
+        false
+    }
+
+    pub(super) fn get(&self, key: Key) -> Option<Bytes> {
+        let entries = &self.waits.get(&key.partition()?)?.entries;
+        entries.iter().find(|entry| entry.key == key)?.value.clone()
+    }
+
+    /// A read that is under way may find the old value, and bring it after the new one is saved.
+    pub(super) fn note_written(&mut self, key: Key) {
+        let wait = key.partition().and_then(|partition| self.waits.get_mut(&partition));
+        if let Some(entry) = wait.and_then(|wait| wait.entry(key)) {
+            (entry.value, entry.is_stale) = (None, true);
+        }
+    }
+
+    pub(super) fn poll(&mut self, reader: &Arc<dyn Reader>, now: Instant) -> Option<PageRead> {
+        let (partition, key) = self.queue.pop_front_if(|_| self.in_flight < MOST_IN_FLIGHT)?;
+        if self.in_flight == 0 {
+            self.moved_at = now;
+        }
+        self.in_flight += 1;
+        Some(PageRead { partition, key, reader: reader.clone() })
+    }
+
+    pub(crate) fn handle_page_read(&mut self, finished: PageReadResult, now: Instant) {
+        let PageReadResult { partition, key, value } = finished;
+        let wait = self.waits.get_mut(&partition).expect("a wait outlasts its page reads");
+        let entry = wait.entry(key).expect("so does an entry");
+        (entry.has_arrived, entry.value) = (true, value.filter(|_| !entry.is_stale));
+        wait.awaited -= 1;
+        (self.in_flight, self.moved_at) = (self.in_flight - 1, now);
+        if !std::mem::replace(&mut wait.is_woken, true) {
+            self.woken.push_back(partition);
+        }
+    }
+
+    /// The next partition that should try again what it waits for, and then call [`Self::rest`].
+    pub(crate) fn wake(&mut self) -> Option<PartitionId> {
+        let partition = self.woken.pop_front()?;
+        let wait = self.waits.get_mut(&partition).expect("only `rest` ends a wait");
+        wait.is_woken = false;
+        wait.entries.iter_mut().for_each(|entry| entry.is_wanted = false);
+        Some(partition)
+    }
+
+    /// Forgets what the partition no longer needs.
+    pub(crate) fn rest(&mut self, partition: PartitionId) {
+        let wait = self.waits.get_mut(&partition).expect("it was just woken");
+        wait.entries.retain(|entry| entry.is_wanted || !entry.has_arrived);
+        if wait.awaited == 0 {
+            self.waits.remove(&partition);
+        }
+        if self.waits.is_empty() {
+            self.waits.shrink_to(MOST_AWAITED);
+            self.queue.shrink_to(MOST_AWAITED);
+        }
+    }
+
+    pub(crate) fn is_waiting(&self, partition: PartitionId) -> bool {
+        self.waits.contains_key(&partition)
+    }
+
+    pub(crate) fn len(&self) -> usize {
+        self.queue.len() + self.in_flight
+    }
+
+    /// How long the disk has finished none of them. A long queue that moves is no stall.
+    pub(crate) fn waiting_for(&self, now: Instant) -> Duration {
+        if self.in_flight == 0 { Duration::ZERO } else { now - self.moved_at }
+    }
+}
+
+impl Wait {
+    fn entry(&mut self, key: Key) -> Option<&mut Entry> {
+        self.entries.iter_mut().find(|entry| entry.key == key)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use edgeward_schema::Address;
+
+    #[test]
+    fn a_head_that_is_written_during_its_page_read_is_not_taken_from_it() {
+        let partition = Address::root().id();
+        let key = Key::Head(partition);
+        for is_written in [false, true] {
+            let mut page_reads = PageReads { in_flight: 1, ..PageReads::default() };
+            assert!(!page_reads.ask(partition, key));
+            if is_written {
+                page_reads.note_written(key);
+            }
+            let value = Some(Bytes::from_static(b"old"));
+            page_reads.handle_page_read(PageReadResult { partition, key, value }, Instant(0));
+            assert!(page_reads.ask(partition, key));
+            assert_eq!(page_reads.get(key).is_none(), is_written);
+        }
+    }
+}

@@ -1,0 +1,306 @@
+//! Admits requests, and gives each peer's message to the part of the shard that it is for.
+
+mod admission;
+mod backlog;
+mod waiting;
+
+use edgeward_cluster::{Arrival, View};
+use edgeward_partition::{Env, Input, Partition};
+use edgeward_paxos::{Member, Message, PartitionId};
+use edgeward_schema::{
+    Failure, Forward, Header, Health, Operation, Outcome, PeerMessage, PreVote, PreVoteReply,
+    Request, Response, Scrub, SnapshotStep, Ticket,
+};
+
+pub(crate) use backlog::{Backlog, Released};
+pub(crate) use waiting::Waiting;
+
+use crate::background::Background;
+use crate::partitions::Partitions;
+use crate::requests::ReplyTo;
+use crate::routing::Router;
+use crate::traffic::Traffic;
+
+/// The parts of a shard that input can be for, borrowed for one batch of it.
+pub(crate) struct Inbox<'a> {
+    partitions: &'a mut Partitions,
+    traffic: &'a mut Traffic,
+    router: &'a mut Router,
+    background: &'a mut Background,
+    waiting: &'a mut Waiting,
+    view: View<'a>,
+}
+
+impl<'a> Inbox<'a> {
+    pub(crate) fn new(
+        partitions: &'a mut Partitions,
+        traffic: &'a mut Traffic,
+        router: &'a mut Router,
+        background: &'a mut Background,
+        waiting: &'a mut Waiting,
+        view: View<'a>,
+    ) -> Self {
+        Self { partitions, traffic, router, background, waiting, view }
+    }
+
+    fn on_request(&mut self, ticket: Ticket, request: Request) {
+        let Self { partitions, traffic, view, .. } = self;
+        let refusal =
+            admission::refusal(&request, partitions, traffic.requests(), *view).or_else(|| {
+                self.background.must_put_repairs_first(*view).then_some(Failure::Overloaded)
+            });
+        if let Some(failure) = refusal {
+            return traffic.refuse(ticket, failure, *view);
+        }
+        let key = traffic.requests_mut().insert(ReplyTo::Client(ticket), request, view.now());
+        self.router.route(key, partitions, traffic, *view);
+    }
+
+    /// Takes requests in order, having asked for their partitions' memory a little before.
+    pub(crate) fn on_requests(&mut self, requests: Vec<(Ticket, Request)>) {
+        let find =
+            |(_, request): &(_, Request)| self.partitions.table().guess(request.address.id());
+        let indexes: Vec<_> = requests.iter().map(find).collect();
+        let mut requests = requests.into_iter();
+        for at in 0..indexes.len() {
+            self.partitions.table().look_ahead(&indexes, at, |partition, later, step| {
+                partition.prefetch(step);
+                requests.as_slice()[later - at].1.prefetch(step);
+            });
+            let (ticket, request) = requests.next().expect("there is an index for each");
+            self.on_request(ticket, request);
+        }
+    }
+
+    pub(crate) fn on_frame(
+        &mut self,
+        header: &Header,
+        arrival: Arrival,
+        messages: Vec<PeerMessage>,
+    ) {
+        self.take_each(messages, |inbox, message| inbox.on_message(header, arrival, message));
+    }
+
+    pub(crate) fn on_released(&mut self, (headers, messages): Released) {
+        let mut headers = headers.iter();
+        self.take_each(messages, |inbox, message| {
+            let header = headers.next().expect("there is a header for each");
+            // Only requests and their answers mind being repeated, and those never wait.
+            inbox.on_message(header, Arrival::Repeated, message);
+        });
+    }
+
+    /// Takes the votes that this node has cast for itself.
+    pub(crate) fn on_own_votes(&mut self, votes: Vec<PeerMessage>) {
+        self.take_each(votes, Self::on_own_vote);
+    }
+
+    /// Lets the partitions whose pages have been read try again.
+    pub(crate) fn resume_waiting(&mut self) {
+        let view = self.view;
+        while let Some(id) = self.partitions.disk_mut().engine_mut().page_reads_mut().wake() {
+            // They are admitted again, since the node may have stopped voting meanwhile.
+            for (header, message) in self.waiting.take(id) {
+                match header {
+                    Some(header) => self.on_message(&header, Arrival::Repeated, message),
+                    None => self.on_own_vote(message),
+                }
+            }
+            let Self { partitions, traffic, .. } = self;
+            let index = partitions.table().find(id).expect("it asked for the pages");
+            if view.health() != Health::Unwell && !partitions.disk().is_untrusted() {
+                partitions.handle(index, Input::PagesRead, traffic, view);
+                self.background.on_pages_read(index, partitions, traffic, view);
+            }
+            partitions.disk_mut().engine_mut().page_reads_mut().rest(id);
+            partitions.run(index, traffic, view, Partition::give_back_state);
+        }
+    }
+
+    /// Passes messages to `take` in order, having asked for their partitions' memory a little before.
+    fn take_each(
+        &mut self,
+        messages: Vec<PeerMessage>,
+        mut take: impl FnMut(&mut Self, PeerMessage),
+    ) {
+        let find = |message: &PeerMessage| match message {
+            PeerMessage::Paxos(id, _) => self.partitions.table().guess(*id),
+            _ => None,
+        };
+        let indexes: Vec<_> = messages.iter().map(find).collect();
+        let mut messages = messages.into_iter();
+        for at in 0..indexes.len() {
+            self.partitions.table().look_ahead(&indexes, at, |partition, later, step| {
+                if let PeerMessage::Paxos(_, message) = &messages.as_slice()[later - at] {
+                    partition.prefetch_for(message, step);
+                }
+            });
+            take(self, messages.next().expect("there is an index for each"));
+        }
+    }
+
+    fn on_own_vote(&mut self, vote: PeerMessage) {
+        let PeerMessage::Paxos(id, vote) = vote else {
+            unreachable!("a node sends itself only votes")
+        };
+        self.on_paxos(None, id, vote);
+    }
+
+    fn on_message(&mut self, header: &Header, arrival: Arrival, message: PeerMessage) {
+        let (from, view) = (header.from.node, self.view);
+        match message {
+            // The sender may speak for partitions that have been replaced.
+            _ if view.catalog().has_fenced_since(header.catalog_version, from) => {}
+            // If it were served twice, a request could be refused once and applied once.
+            PeerMessage::Forward(_) | PeerMessage::Reply(_) if arrival == Arrival::Repeated => {}
+            PeerMessage::Forward(forward) => self.on_forward(header, *forward),
+            PeerMessage::Reply(reply) => self.router.on_reply(from, *reply, self.traffic, view),
+            PeerMessage::Register(id, hint) => self.router.locator().on_register(id, *hint, view),
+            PeerMessage::There(id, hint) => {
+                self.router.locator().on_there(id, hint.map(|it| *it), self.traffic, view);
+            }
+            _ if !admission::takes_messages(self.partitions.disk(), view) => {}
+            PeerMessage::Paxos(id, message) => self.on_paxos(Some(header), id, message),
+            PeerMessage::SnapshotStep(id, _) | PeerMessage::Scrub(id, _)
+                if self.must_wait(id, &message) =>
+            {
+                self.waiting.hold(id, Some(header), message);
+            }
+            message => self.give_to_partition(header.from, message),
+        }
+    }
+
+    /// This node's own votes have no header.
+    fn on_paxos(&mut self, header: Option<&Header>, id: PartitionId, message: Message) {
+        let Self { partitions, traffic, view, .. } = self;
+        let from = header.map_or(view.me(), |header| header.from);
+        match message {
+            Message::Accepted { end, .. } => traffic.lag_mut().handle_accepted(from.node, id, end),
+            // A snapshot counts only once its pages are here, so it must come as an offer.
+            Message::Snapshot(_) => return,
+            _ => {}
+        }
+        let Some(index) = partitions.find_or_add(id, message.floor(), traffic, *view) else {
+            return;
+        };
+        let is_ready =
+            |partition: &mut Partition, env: &mut Env| partition.is_ready_for(&message, env);
+        if self.waiting.has_line(id) || !partitions.run(index, traffic, *view, is_ready) {
+            return self.waiting.hold(id, header, PeerMessage::Paxos(id, message));
+        }
+        if matches!(message, Message::Prepare { .. }) {
+            partitions.storm_mut().note_candidate(view.now());
+        }
+        partitions.handle(index, Input::Message(from, message), traffic, *view);
+    }
+
+    fn give_to_partition(&mut self, from: Member, message: PeerMessage) {
+        let (view, Self { partitions, traffic, .. }) = (self.view, &mut *self);
+        let (index, input) = match message {
+            PeerMessage::Failover(id, pre_vote) => match (partitions.table().find(id), *pre_vote) {
+                (None, PreVote::Question { number, .. }) => {
+                    let reply = PreVote::Answer(PreVoteReply { number, ..PreVoteReply::default() });
+                    return traffic.send(
+                        from.node,
+                        PeerMessage::Failover(id, Box::new(reply)),
+                        view,
+                    );
+                }
+                (index, pre_vote) => (index, Input::PreVote(from, pre_vote)),
+            },
+            PeerMessage::SnapshotStep(id, step) => (
+                partitions.find_or_add(id, step.floor(), traffic, view),
+                Input::Snapshot(from, *step),
+            ),
+            PeerMessage::TransferReason(id, it) => {
+                (partitions.table().find(id), Input::TransferReason(it.reason))
+            }
+            PeerMessage::Scrub(id, scrub) => match *scrub {
+                Scrub::Question(stretch) => {
+                    (partitions.table().find(id), Input::ChecksumWanted(from.node, stretch))
+                }
+                answer => {
+                    return self.background.on_scrub_answer(
+                        from,
+                        id,
+                        &answer,
+                        self.partitions,
+                        view,
+                    );
+                }
+            },
+            other => return self.answer_for_partition(from, other),
+        };
+        if let Some(index) = index {
+            partitions.handle(index, input, traffic, view);
+        }
+    }
+
+    /// For the messages about a partition that the shard answers itself.
+    fn answer_for_partition(&mut self, from: Member, message: PeerMessage) {
+        let (view, locator) = (self.view, self.router.locator());
+        let answer = match message {
+            PeerMessage::IntentsWanted(id) => self.partitions.table().get(id).map(|partition| {
+                PeerMessage::Intents(id, Box::new(partition.replica().acceptor().intents().clone()))
+            }),
+            PeerMessage::Where(id) => {
+                let own =
+                    self.partitions.table().get(id).map(|partition| partition.hint(view.me()));
+                Some(PeerMessage::There(id, locator.best_hint(id, own).map(Box::new)))
+            }
+            PeerMessage::Ended(id, floor) => {
+                locator.on_ended(id, &floor);
+                if self.partitions.table().find(id).is_some() {
+                    self.partitions.learn(id, &floor, self.traffic, view);
+                }
+                Some(PeerMessage::Noted(id))
+            }
+            PeerMessage::Noted(id) => return self.partitions.on_deletion_noted(id, from.node),
+            other => unreachable!("{other:?} is for the node itself"),
+        };
+        answer.into_iter().for_each(|answer| self.traffic.send(from.node, answer, view));
+    }
+
+    /// Whether the partition must first read its disk.
+    fn must_wait(&mut self, id: PartitionId, message: &PeerMessage) -> bool {
+        let Some(index) = self.partitions.table().find(id) else { return false };
+        let is_ready = |partition: &mut Partition, env: &mut Env| match message {
+            PeerMessage::SnapshotStep(_, step) if matches!(**step, SnapshotStep::Offer { .. }) => {
+                partition.is_head_ready(env)
+            }
+            PeerMessage::Scrub(_, scrub) if let Scrub::Question(stretch) = &**scrub => {
+                partition.scrub().load_stretch(&stretch.start, env)
+            }
+            _ => true,
+        };
+        self.waiting.has_line(id) || !self.partitions.run(index, self.traffic, self.view, is_ready)
+    }
+
+    fn on_forward(&mut self, header: &Header, forward: Forward) {
+        let (view, Self { partitions, traffic, router, .. }) = (self.view, self);
+        let Forward { request_key, request, run_id, ballot, relay, floor, fence } = forward;
+        let reply_to =
+            ReplyTo::Peer { node: header.from.node, run_id: header.run_id, request_key, relay };
+        // An earlier run may have had this very frame, and refused the write or proposed it.
+        if matches!(request.operation, Operation::Write { .. })
+            && run_id.is_some_and(|it| it != router.run_id())
+        {
+            return traffic.reply(reply_to, Outcome::Redirect { hint: None, proposed: true }, view);
+        }
+        let refusal = admission::refusal(&request, partitions, traffic.requests(), view)
+            .or_else(|| (fence > view.catalog().version).then_some(Failure::NotServing));
+        if let Some(failure) = refusal {
+            return traffic.respond(
+                reply_to,
+                Response { leader: None, result: Err(failure) },
+                view,
+            );
+        }
+        if let Some(floor) = floor {
+            partitions.learn(request.address.id(), &floor, traffic, view);
+        }
+        let key = traffic.requests_mut().insert(reply_to, request, view.now());
+        traffic.requests_mut()[key].set_heard_of(ballot);
+        router.route(key, partitions, traffic, view);
+    }
+}

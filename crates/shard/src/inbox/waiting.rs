@@ -1,0 +1,44 @@
+//! Holds a partition's messages, in order, while the disk reads what the first of them needs.
+
+use std::collections::VecDeque;
+
+use edgeward_paxos::PartitionId;
+use edgeward_schema::{Header, PeerMessage};
+use rustc_hash::FxHashMap;
+
+/// Beyond this, peers' messages are dropped, which the protocol always allows.
+const MAX_BYTES: usize = 64 << 20;
+
+#[derive(Default)]
+pub(crate) struct Waiting {
+    /// This node's own votes have no header. Its windows of proposals bound them.
+    lines: FxHashMap<PartitionId, VecDeque<(Option<Header>, PeerMessage)>>,
+    bytes: usize,
+}
+
+impl Waiting {
+    #[inline]
+    pub(super) fn has_line(&self, id: PartitionId) -> bool {
+        !self.lines.is_empty() && self.lines.contains_key(&id)
+    }
+
+    pub(super) fn hold(&mut self, id: PartitionId, header: Option<&Header>, message: PeerMessage) {
+        if header.is_none() || self.bytes < MAX_BYTES {
+            self.bytes += size(&message);
+            self.lines.entry(id).or_default().push_back((header.copied(), message));
+        }
+    }
+
+    pub(super) fn take(&mut self, id: PartitionId) -> VecDeque<(Option<Header>, PeerMessage)> {
+        let line = self.lines.remove(&id).unwrap_or_default();
+        self.bytes -= line.iter().map(|(_, message)| size(message)).sum::<usize>();
+        if self.lines.is_empty() {
+            self.lines.shrink_to(64);
+        }
+        line
+    }
+}
+
+fn size(message: &PeerMessage) -> usize {
+    size_of::<(Header, PeerMessage)>() + message.size()
+}

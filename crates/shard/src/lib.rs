@@ -1,0 +1,36 @@
+//! Many partitions on one thread.
+//!
+//! A [`Shard`] takes requests and peers' messages, gives each to its partition, and acts on the
+//! effects. It reads the cluster through an immutable view, and touches a partition only through that
+//! partition's public methods.
+//!
+//! Each of these modules imports only those below it:
+//!
+//! - `replay` rebuilds a shard from its disk;
+//! - `shard` is the public face, and orders the work of a turn;
+//! - `inbox` admits requests, and gives each peer's message to the part that it is for;
+//! - `background` does what is due because time has passed: sweeps, checkpoints, scrubbing, balancing;
+//! - `routing` gets a request to its partition's leader, wherever that is;
+//! - `partitions` is the table of partitions. It runs them, and acts on their effects;
+//! - `traffic` is all that waits to be answered, sent or reported, and owns the next two;
+//! - `requests` is the only table of requests, and `links` batches the messages for each peer;
+//! - `disk` turns changes into log records and saves.
+
+mod background;
+mod disk;
+mod inbox;
+mod lag;
+mod links;
+mod pacer;
+mod partitions;
+mod replay;
+mod requests;
+mod routing;
+mod shard;
+mod traffic;
+
+pub use disk::{Disk, PageRead, PageReadResult};
+pub use replay::Replay;
+pub use routing::Listing;
+pub use shard::Shard;
+pub use traffic::{ForCluster, Traffic};

@@ -1,0 +1,203 @@
+//! Batches the messages for each peer into frames, and decides which way the frames go.
+//!
+//! Frames for strangers are relayed. Peers that go on watching each other open a connection of their
+//! own, but never wait for it.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use edgeward_cluster::{Instant, Totals, View, ms};
+use edgeward_schema::{Frame, Header, Lane, PeerMessage};
+use edgeward_topology::NodeId;
+
+/// Frames are cut at about this size.
+const FRAME_BYTES: usize = 1 << 20;
+/// A peer in another zone gets one frame in each period of this length at most. That is little
+/// beside the round trip, and frames cost far more than what is in them.
+const FAR_PERIOD_US: u64 = 2000;
+/// The same while nothing but confirmations of reads is waiting. Most then ride with a write.
+const PATIENT_PERIOD_US: u64 = 8000;
+/// How often a watched peer is sent an empty frame directly, to get a connection opened.
+const KNOCK_EVERY: Duration = ms(200);
+
+#[derive(Default)]
+pub(crate) struct Links {
+    /// By node number.
+    table: Vec<Option<Box<Link>>>,
+    /// The peers that are owed a frame.
+    owed: Vec<NodeId>,
+    frames: VecDeque<(NodeId, Lane, Frame)>,
+    /// The peers that frames were made for, which the failure detector has yet to be told of.
+    sent_to: Vec<NodeId>,
+}
+
+#[derive(Default)]
+struct Link {
+    /// One for each lane.
+    queues: [Vec<PeerMessage>; 2],
+    owed: Owed,
+    /// Whether others' frames are queued here, which must not be wrapped a second time.
+    carries_relays: bool,
+    /// How many frames have left in the commit lane, and when the last did.
+    sent: u64,
+    sent_at: Instant,
+    knock_at: Instant,
+}
+
+/// How soon a peer is owed a frame.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+enum Owed {
+    #[default]
+    Nothing,
+    /// All that is queued can wait a few milliseconds for company.
+    Patiently,
+    Promptly,
+}
+
+impl Links {
+    /// Drops the message if `to` is this node, or is not in the cluster.
+    #[inline]
+    pub(crate) fn send(&mut self, to: NodeId, lane: Lane, message: PeerMessage, view: View) {
+        if view.peers().is_peer(to) {
+            let link =
+                self.owe(to, if message.can_wait() { Owed::Patiently } else { Owed::Promptly });
+            link.carries_relays |= matches!(message, PeerMessage::Relay { .. });
+            link.queues[lane as usize].push(message);
+        }
+    }
+
+    /// Has `to` sent a frame, even if there is nothing to put in it.
+    pub(crate) fn heartbeat(&mut self, to: NodeId) {
+        self.owe(to, Owed::Promptly);
+    }
+
+    /// The catalog is the only thing that a removed node is sent.
+    pub(crate) fn tell_removed(&mut self, to: NodeId, view: View) {
+        let queue = &mut self.owe(to, Owed::Promptly).queues[Lane::Bulk as usize];
+        if queue.is_empty() {
+            queue.push(PeerMessage::Catalog(Box::new((**view.catalog()).clone())));
+        }
+    }
+
+    /// Turns everything that may leave into frames. `header` has the fields that are the same for all.
+    pub(crate) fn seal(&mut self, header: Header, totals: &mut Totals, view: View) {
+        self.owed.sort_unstable();
+        // Relayed frames go first, because they join their relays' queues.
+        for at in 0..self.owed.len() {
+            let to = self.owed[at];
+            if let Some(relay) =
+                view.relay_for(to).filter(|_| !link(&mut self.table, to).carries_relays)
+            {
+                self.relay(to, relay, header, view);
+            }
+        }
+        self.owed.retain(|&to| {
+            let link = link(&mut self.table, to);
+            let must_wait = link.owed != Owed::Nothing && view.now() < link.next_turn(to, view);
+            if link.owed != Owed::Nothing && !must_wait {
+                self.sent_to.push(to);
+                link.seal(to, header, view, |lane, frame| {
+                    totals.frames += 1;
+                    totals.heartbeats += u64::from(frame.is_heartbeat());
+                    self.frames.push_back((to, lane, frame));
+                });
+            }
+            must_wait
+        });
+    }
+
+    /// When the frames that [`Self::seal`] held back may leave.
+    pub(crate) fn next_deadline(&self, view: View) -> Option<Instant> {
+        let turn = |to: &NodeId| Some(self.table[to.index()].as_ref()?.next_turn(*to, view));
+        self.owed.iter().filter_map(turn).min()
+    }
+
+    pub(crate) fn poll_frame(&mut self) -> Option<(NodeId, Lane, Frame)> {
+        self.frames.pop_front()
+    }
+
+    pub(crate) fn poll_sent_to(&mut self) -> Option<NodeId> {
+        self.sent_to.pop()
+    }
+
+    #[inline]
+    fn owe(&mut self, to: NodeId, owed: Owed) -> &mut Link {
+        let link = link(&mut self.table, to);
+        if link.owed == Owed::Nothing {
+            self.owed.push(to);
+        }
+        link.owed = link.owed.max(owed);
+        link
+    }
+
+    fn relay(&mut self, to: NodeId, relay: NodeId, header: Header, view: View) {
+        let (link, now) = (link(&mut self.table, to), view.now());
+        let has_messages = link.queues.iter().any(|queue| !queue.is_empty());
+        let peer = view.peers().get(to).expect("frames go only to peers");
+        let must_knock = peer.deserves_connection(has_messages, now) && now >= link.knock_at;
+        let mut wrapped = Vec::new();
+        link.seal(to, header, view, |lane, frame| {
+            let mut bytes = Vec::new();
+            frame.encode(&mut bytes);
+            wrapped.push((lane, PeerMessage::Relay { to, lane, frame: bytes.into() }));
+        });
+        if must_knock {
+            link.knock_at = now + KNOCK_EVERY;
+            // This frame leaves at once. If it waited for its turn, it would be relayed like the rest.
+            link.seal(to, header, view, |lane, frame| self.frames.push_back((to, lane, frame)));
+        }
+        self.sent_to.push(to);
+        wrapped.into_iter().for_each(|(lane, message)| self.send(relay, lane, message, view));
+    }
+}
+
+impl Link {
+    /// When `to` may next be sent a frame.
+    fn next_turn(&self, to: NodeId, view: View) -> Instant {
+        if view.is_near(to) {
+            return self.sent_at;
+        }
+        let period_us =
+            if self.owed == Owed::Patiently { PATIENT_PERIOD_US } else { FAR_PERIOD_US };
+        Instant((self.sent_at.0 + 1).next_multiple_of(period_us))
+    }
+
+    /// Empties the queues into frames, of which there is at least one, in the commit lane.
+    fn seal(&mut self, to: NodeId, header: Header, view: View, mut emit: impl FnMut(Lane, Frame)) {
+        let peer = view.peers().get(to).expect("frames go only to peers");
+        let header = Header { link: peer.link_report(view.now()), ..header };
+        (self.owed, self.carries_relays, self.sent_at) = (Owed::Nothing, false, view.now());
+        for lane in [Lane::Commit, Lane::Bulk] {
+            // The next turn will most likely have about as many messages, unless it is a stranger.
+            let queue = &mut self.queues[lane as usize];
+            let room = if peer.is_in_touch() { queue.len().min(1024) } else { 0 };
+            let mut messages = std::mem::replace(queue, Vec::with_capacity(room));
+            let mut is_owed = lane == Lane::Commit;
+            while std::mem::take(&mut is_owed) || !messages.is_empty() {
+                let rest = messages.split_off(fitting(&messages));
+                self.sent += u64::from(lane == Lane::Commit);
+                let sequence = if lane == Lane::Commit { self.sent } else { 0 };
+                emit(lane, Frame { header: Header { sequence, ..header }, messages });
+                messages = rest;
+            }
+        }
+    }
+}
+
+#[inline]
+fn link(table: &mut Vec<Option<Box<Link>>>, to: NodeId) -> &mut Link {
+    if table.len() <= to.index() {
+        table.resize_with(to.index() + 1, || None);
+    }
+    table[to.index()].get_or_insert_default()
+}
+
+/// How many of the messages go in the next frame.
+fn fitting(messages: &[PeerMessage]) -> usize {
+    let mut bytes = 0;
+    let is_last = |message: &PeerMessage| {
+        bytes += message.size();
+        bytes >= FRAME_BYTES
+    };
+    messages.iter().position(is_last).map_or(messages.len(), |last| last + 1)
+}

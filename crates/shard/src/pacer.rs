@@ -1,0 +1,34 @@
+//! Spreads background work over time.
+
+use std::time::Duration;
+
+use edgeward_cluster::Instant;
+
+/// Hands out turns, one after another, allowing a short burst.
+#[derive(Clone, Debug)]
+pub(crate) struct Pacer {
+    burst: Duration,
+    busy_until: Instant,
+}
+
+impl Pacer {
+    pub(crate) fn new(burst: Duration) -> Self {
+        Self { burst, busy_until: Instant(0) }
+    }
+
+    pub(crate) fn set_burst(&mut self, burst: Duration) {
+        self.burst = burst;
+    }
+
+    /// When the next turn may begin.
+    pub(crate) fn next_turn(&self) -> Instant {
+        Instant(self.busy_until.0.saturating_sub(self.burst.as_micros() as u64))
+    }
+
+    /// Books a turn of this length, and says when it may begin.
+    pub(crate) fn book(&mut self, now: Instant, cost: Duration) -> Instant {
+        let turn = self.next_turn().max(now);
+        self.busy_until = self.busy_until.max(now) + cost;
+        turn
+    }
+}

@@ -1,0 +1,377 @@
+//! A shard's partitions: this runs each call to one of them, and acts on its effects.
+
+mod index;
+mod lines;
+mod queues;
+mod storm;
+mod surroundings;
+mod table;
+mod usage;
+
+use edgeward_cluster::{Instant, View};
+use edgeward_partition::{Effect, Effects, Env, Input, Partition, Priority};
+use edgeward_paxos::{Configuration, Floor, Intents, Member, Outbox, PartitionId, Reach, Replica};
+use edgeward_schema::{Pace, PeerMessage, Response};
+use edgeward_storage::{Error, Reader};
+use edgeward_topology::NodeId;
+use rustc_hash::FxHashSet;
+
+pub(crate) use index::Index;
+use queues::Queues;
+use storm::Storm;
+use surroundings::Surroundings;
+use table::Table;
+use usage::Usage;
+
+use crate::disk::Disk;
+use crate::requests::{PendingRequest, Place};
+use crate::traffic::Traffic;
+
+const MAX_SHARED_CONFIGURATIONS: usize = 4096;
+/// How many deletion notices each node is sent again in each round.
+const NOTICES_AT_ONCE: usize = 4096;
+
+/// Invariant: between calls there are no effects, and the outbox holds only messages.
+pub(crate) struct Partitions {
+    table: Table,
+    disk: Disk,
+    outbox: Outbox,
+    effects: Effects,
+    queues: Queues,
+    storm: Storm,
+    usage: Usage,
+    /// Most partitions have one of a few configurations, and share its memory.
+    configurations: FxHashSet<Configuration>,
+}
+
+impl Partitions {
+    /// Starts with the partitions that have a saved row.
+    pub(crate) fn load(me: Member, reader: Box<dyn Reader>) -> Result<Self, Error> {
+        let (effects, queues, storm, configurations) = Default::default();
+        let (table, outbox, usage) = (Table::load(&*reader)?, Outbox::new(me), Usage::new());
+        Ok(Self {
+            table,
+            disk: Disk::new(reader),
+            outbox,
+            effects,
+            queues,
+            storm,
+            usage,
+            configurations,
+        })
+    }
+
+    pub(crate) fn check_invariants(&self) {
+        self.table.iter().for_each(Partition::check_invariants);
+        assert_eq!(self.usage.cached_bytes(), self.table.iter().map(Partition::cached_bytes).sum());
+        assert_eq!(
+            self.usage.leading() as usize,
+            self.table.iter().filter(|it| it.is_leading()).count()
+        );
+    }
+
+    #[inline]
+    pub(crate) fn table(&self) -> &Table {
+        &self.table
+    }
+
+    #[inline]
+    pub(crate) fn disk(&self) -> &Disk {
+        &self.disk
+    }
+
+    pub(crate) fn disk_mut(&mut self) -> &mut Disk {
+        &mut self.disk
+    }
+
+    pub(crate) fn outbox_mut(&mut self) -> &mut Outbox {
+        &mut self.outbox
+    }
+
+    pub(crate) fn queues_mut(&mut self) -> &mut Queues {
+        &mut self.queues
+    }
+
+    pub(crate) fn storm(&self) -> &Storm {
+        &self.storm
+    }
+
+    pub(crate) fn storm_mut(&mut self) -> &mut Storm {
+        &mut self.storm
+    }
+
+    pub(crate) fn usage(&self) -> &Usage {
+        &self.usage
+    }
+
+    pub(crate) fn usage_mut(&mut self) -> &mut Usage {
+        &mut self.usage
+    }
+
+    /// Makes one call to a partition, and then acts on its effects in order.
+    #[inline]
+    pub(crate) fn run<T>(
+        &mut self,
+        index: Index,
+        traffic: &mut Traffic,
+        view: View,
+        call: impl FnOnce(&mut Partition, &mut Env) -> T,
+    ) -> T {
+        let (partition, _) = self.table.entry_mut(index);
+        let (id, cached_before) = (partition.replica().id(), partition.cached_bytes());
+        let (requests, rng) = traffic.lend();
+        let shard = Surroundings::new(requests, &self.storm, &self.usage, view);
+        let (disk, outbox) = (&mut self.disk.of(id), &mut self.outbox);
+        let result =
+            call(partition, &mut Env::new(id, view, &shard, disk, outbox, &mut self.effects, rng));
+        self.usage.on_resized(cached_before, partition.cached_bytes());
+        if !self.effects.is_empty() {
+            self.apply_effects(index, traffic, view);
+        }
+        result
+    }
+
+    #[inline]
+    pub(crate) fn handle(&mut self, index: Index, input: Input, traffic: &mut Traffic, view: View) {
+        self.run(index, traffic, view, |partition, env| partition.handle(input, env));
+    }
+
+    /// Adds a partition that a replay has found.
+    pub(crate) fn insert(&mut self, partition: Partition) -> Index {
+        self.table.insert(partition)
+    }
+
+    /// A node with no record of a partition takes part as an empty acceptor, if it is given a floor.
+    #[inline]
+    pub(crate) fn find_or_add(
+        &mut self,
+        id: PartitionId,
+        floor: Option<&Floor>,
+        traffic: &mut Traffic,
+        view: View,
+    ) -> Option<Index> {
+        self.table.find(id).or_else(|| {
+            let replica = Replica::new(id, floor?.clone(), &mut self.outbox);
+            let index = self.table.insert(Partition::new(replica));
+            self.run(index, traffic, view, Partition::start);
+            Some(index)
+        })
+    }
+
+    /// Takes a floor that came from outside the protocol.
+    pub(crate) fn learn(
+        &mut self,
+        id: PartitionId,
+        floor: &Floor,
+        traffic: &mut Traffic,
+        view: View,
+    ) -> Index {
+        let index = self.find_or_add(id, Some(floor), traffic, view).expect("there is a floor");
+        self.handle(index, Input::Intents(&Intents::new(floor.clone())), traffic, view);
+        index
+    }
+
+    /// Flushes the partitions that asked for it, and says whether there were any.
+    pub(crate) fn flush(&mut self, traffic: &mut Traffic, view: View) -> bool {
+        let mut has_flushed = false;
+        while let Some(index) = self.queues.pop_unflushed() {
+            self.table.entry_mut(index).1.leave_unflushed();
+            self.handle(index, Input::Flush, traffic, view);
+            has_flushed = true;
+        }
+        has_flushed
+    }
+
+    /// Fires a timer that was popped from the queue, unless it is void.
+    pub(crate) fn fire_timer(
+        &mut self,
+        at: Instant,
+        index: Index,
+        traffic: &mut Traffic,
+        view: View,
+    ) {
+        if self.table.entry_mut(index).1.take_timer(at) {
+            self.handle(index, Input::Timer, traffic, view);
+        }
+    }
+
+    /// Saves a partition that a checkpoint took from the queue.
+    pub(crate) fn checkpoint(&mut self, index: Index, traffic: &mut Traffic, view: View) {
+        self.handle(index, Input::Checkpoint, traffic, view);
+        self.table.entry_mut(index).1.leave_unsaved();
+    }
+
+    /// Gives one partition its turn at a pre-vote, and says whether any was waiting.
+    pub(crate) fn give_pre_vote_turn(&mut self, traffic: &mut Traffic, view: View) -> bool {
+        let next =
+            self.storm.next_in_line(view.now(), |index| self.table[index].awaits_pre_vote_turn());
+        next.inspect(|index| self.handle(*index, Input::PreVoteTurn, traffic, view)).is_some()
+    }
+
+    /// Gives one partition its turn at a repair of at least this priority, and returns its priority.
+    pub(crate) fn give_repair_turn(
+        &mut self,
+        least: Priority,
+        traffic: &mut Traffic,
+        view: View,
+    ) -> Option<Priority> {
+        let (line, index) =
+            self.queues.pop_repair(least, self.storm.is_on(view.now()), view.now())?;
+        self.table.entry_mut(index).1.leave_repairs(line);
+        self.handle(index, Input::RepairTurn, traffic, view);
+        Some(line)
+    }
+
+    /// Sends the snapshots that candidates fetch, as far as the node's rate allows. Clients wait for
+    /// these, so they go before all other snapshots, and in a storm too.
+    pub(crate) fn give_fetch_turns(&mut self, traffic: &mut Traffic, view: View) {
+        while self.usage.may_send_snapshot(view.now())
+            && let Some(index) = self.queues.pop_fetch()
+        {
+            self.table.entry_mut(index).1.leave_fetches();
+            self.handle(index, Input::FetchTurn, traffic, view);
+        }
+    }
+
+    /// Sends the other snapshots, as far as the node's rate allows.
+    pub(crate) fn give_snapshot_turns(&mut self, traffic: &mut Traffic, view: View) {
+        let now = view.now();
+        while self.usage.may_send_snapshot(now)
+            && let Some((line, index)) = self.queues.pop_snapshot(self.storm.is_on(now), now)
+        {
+            self.table.entry_mut(index).1.leave_snapshots(line);
+            self.handle(index, Input::SnapshotTurn, traffic, view);
+        }
+    }
+
+    /// Gives back the memory of a partition that has gone quiet.
+    pub(crate) fn tidy(
+        &mut self,
+        index: Index,
+        even_if_used: bool,
+        traffic: &mut Traffic,
+        view: View,
+    ) {
+        if self.run(index, traffic, view, |partition, env| partition.tidy(even_if_used, env)) {
+            self.table.entry_mut(index).0.compact(|it| share(it, &mut self.configurations));
+        }
+    }
+
+    /// Makes a configuration share its memory with equal ones that were seen lately.
+    pub(crate) fn share(&mut self, configuration: &mut Configuration) {
+        share(configuration, &mut self.configurations);
+    }
+
+    /// Sends the partition's floor to a node that knows an earlier generation, until it answers.
+    pub(crate) fn tell_of_deletion(
+        &mut self,
+        index: Index,
+        node: NodeId,
+        traffic: &mut Traffic,
+        view: View,
+    ) {
+        self.queues.deletion_notices().entry(node).or_default().insert(index);
+        traffic.send(node, deletion_notice(&self.table[index]), view);
+    }
+
+    pub(crate) fn on_deletion_noted(&mut self, id: PartitionId, node: NodeId) {
+        if let (Some(index), Some(untold)) =
+            (self.table.find(id), self.queues.deletion_notices().get_mut(&node))
+        {
+            untold.remove(&index);
+        }
+    }
+
+    /// Sends the deletion notices again that have not been answered.
+    pub(crate) fn repeat_deletion_notices(&mut self, traffic: &mut Traffic, view: View) {
+        let notices = self.queues.deletion_notices();
+        notices.retain(|node, untold| {
+            !untold.is_empty() && view.reach(view.peers().member(*node)) != Reach::Gone
+        });
+        for (node, untold) in notices {
+            traffic.watch(*node, Pace::Slow, view);
+            for index in
+                untold.iter().take(if view.peers().is_node_up(*node) { NOTICES_AT_ONCE } else { 0 })
+            {
+                traffic.send(*node, deletion_notice(&self.table[*index]), view);
+            }
+        }
+    }
+
+    /// Gives back the room that a busy time left in the queues.
+    pub(crate) fn shrink(&mut self) {
+        self.outbox.shrink();
+        self.effects.shrink();
+        self.queues.shrink();
+    }
+
+    fn apply_effects(&mut self, index: Index, traffic: &mut Traffic, view: View) {
+        let (mut effects, now) = (std::mem::take(&mut self.effects), view.now());
+        for effect in effects.drain() {
+            let effect = apply_to_traffic(effect, traffic, view)
+                .and_then(|effect| {
+                    self.queues.apply(effect, index, &mut self.table.entry_mut(index).1, now)
+                })
+                .and_then(|effect| self.usage.apply(effect, view));
+            match effect {
+                None => {}
+                Some(Effect::NeedsFailover) => self.storm.add_replica(now),
+                Some(Effect::WantsPreVoteTurn(need)) => self.storm.join_line(index, need),
+                Some(Effect::WonPreVote(leader, of)) => {
+                    self.storm.set_cohort_pre_vote(leader, &of, now);
+                }
+                Some(Effect::DeletionNotice(node)) => {
+                    self.tell_of_deletion(index, node, traffic, view);
+                }
+                Some(other) => unreachable!("nothing acts on {other:?}"),
+            }
+        }
+        self.effects = effects;
+    }
+}
+
+/// Acts on an effect that concerns a request, a peer or a report, and gives any other back.
+#[inline]
+fn apply_to_traffic(effect: Effect, traffic: &mut Traffic, view: View) -> Option<Effect> {
+    let requests = traffic.requests_mut();
+    match effect {
+        Effect::Answer(key, result) => {
+            traffic.finish(key, Response { leader: Some(view.me().node), result }, view);
+        }
+        Effect::Fail(key, failure) => traffic.fail(key, failure, view),
+        Effect::Proposed(key) => requests.update(key, |it| it.doubts_mut().on_proposed()),
+        Effect::Reroute(key) => requests.reroute(key),
+        Effect::Unparked(key) => {
+            requests.update(key, PendingRequest::note_waited);
+            requests.reroute(key);
+        }
+        Effect::RetryLater(key) => {
+            requests.update(key, |it| it.set_place(Place::Resting { until: view.now() }));
+        }
+        Effect::WriteServed => traffic.totals_mut().writes += 1,
+        Effect::ReadServed => traffic.totals_mut().reads += 1,
+        Effect::SnapshotSent(bytes) => traffic.totals_mut().snapshot_bytes += bytes as u64,
+        Effect::Send(to, lane, message) => traffic.send_in(lane, to, message, view),
+        Effect::Watch(node, pace) => traffic.watch(node, pace, view),
+        Effect::Catalog(catalog) => traffic.offer_catalog(catalog, view),
+        Effect::Event(event) => traffic.report(event),
+        Effect::Trace(trace) => traffic.trace(*trace),
+        other => return Some(other),
+    }
+    None
+}
+
+fn deletion_notice(partition: &Partition) -> PeerMessage {
+    let replica = partition.replica();
+    PeerMessage::Ended(replica.id(), Box::new(replica.acceptor().intents().floor().clone()))
+}
+
+fn share(configuration: &mut Configuration, shared: &mut FxHashSet<Configuration>) {
+    if let Some(equal) = shared.get(configuration) {
+        return configuration.clone_from(equal);
+    }
+    if shared.len() >= MAX_SHARED_CONFIGURATIONS {
+        shared.clear();
+    }
+    shared.insert(configuration.clone());
+}

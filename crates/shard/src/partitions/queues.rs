@@ -1,0 +1,194 @@
+//! The queues in which partitions wait for something from their shard.
+
+use std::cmp::Reverse;
+use std::collections::binary_heap::PeekMut;
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap, VecDeque};
+use std::time::Duration;
+
+use edgeward_cluster::Instant;
+use edgeward_partition::{DirectoryTask, Effect, Priority};
+use edgeward_topology::NodeId;
+
+use super::index::Index;
+use super::lines::{InLines, Lines};
+
+/// Any more stay outside their copysets, which costs only frames.
+const MAX_ARRIVALS: usize = 1 << 14;
+/// The time of a timer that is not set. An `Option` would cost eight bytes for every partition.
+const UNSET: Instant = Instant(u64::MAX);
+
+/// A partition is in most of these at most once, so the size of the table bounds them.
+#[derive(Default)]
+pub(crate) struct Queues {
+    /// Only partitions with something under way have a timer.
+    timers: BinaryHeap<Reverse<(Instant, Index)>>,
+    unflushed: Vec<Index>,
+    unsaved: Vec<Index>,
+    repairs: Lines,
+    snapshots: Lines,
+    /// Those whose snapshot a candidate is fetching.
+    fetches: VecDeque<Index>,
+    /// Those that were moved here lately, and when.
+    arrivals: VecDeque<(Instant, Index)>,
+    directory_tasks: VecDeque<(DirectoryTask, Index)>,
+    /// For each node, the partitions whose end it has yet to acknowledge.
+    ///
+    /// This need not be saved. A member that was not told takes this node for its leader. So if this
+    /// node restarts, the member holds a pre-vote, and learns of the floor that way.
+    deletion_notices: BTreeMap<NodeId, BTreeSet<Index>>,
+}
+
+/// One partition's places in the [`Queues`].
+pub(super) struct Places {
+    /// When its timer fires. Entries in the heap for any other time are void.
+    due: Instant,
+    in_unflushed: bool,
+    in_unsaved: bool,
+    in_fetches: bool,
+    in_repairs: InLines,
+    in_snapshots: InLines,
+}
+
+impl Default for Places {
+    fn default() -> Self {
+        let (in_unflushed, in_unsaved, in_fetches, in_repairs, in_snapshots) = Default::default();
+        Self { due: UNSET, in_unflushed, in_unsaved, in_fetches, in_repairs, in_snapshots }
+    }
+}
+
+impl Places {
+    /// Returns whether the timer that was set for `at` still stands.
+    pub(super) fn take_timer(&mut self, at: Instant) -> bool {
+        let stands = at == self.due;
+        if stands {
+            self.due = UNSET;
+        }
+        stands
+    }
+
+    pub(super) fn leave_unflushed(&mut self) {
+        self.in_unflushed = false;
+    }
+
+    pub(super) fn leave_unsaved(&mut self) {
+        self.in_unsaved = false;
+    }
+
+    pub(super) fn leave_fetches(&mut self) {
+        self.in_fetches = false;
+    }
+
+    pub(super) fn leave_repairs(&mut self, line: Priority) {
+        self.in_repairs.leave(line);
+    }
+
+    pub(super) fn leave_snapshots(&mut self, line: Priority) {
+        self.in_snapshots.leave(line);
+    }
+}
+
+impl Queues {
+    /// Acts on an effect that puts a partition in a queue, and gives any other back.
+    #[inline]
+    pub(super) fn apply(
+        &mut self,
+        effect: Effect,
+        index: Index,
+        places: &mut Places,
+        now: Instant,
+    ) -> Option<Effect> {
+        let joins = |is_in: &mut bool| !std::mem::replace(is_in, true);
+        match effect {
+            Effect::Wake(at) if at < places.due => {
+                places.due = at;
+                self.timers.push(Reverse((at, index)));
+            }
+            Effect::Flush if joins(&mut places.in_unflushed) => self.unflushed.push(index),
+            Effect::Unsaved if joins(&mut places.in_unsaved) => self.unsaved.push(index),
+            Effect::WantsFetchTurn if joins(&mut places.in_fetches) => {
+                self.fetches.push_back(index);
+            }
+            Effect::WantsRepairTurn(line) => {
+                self.repairs.join(line, index, &mut places.in_repairs, now);
+            }
+            Effect::SnapshotPriority(_) if !places.in_snapshots.is_waiting() => {}
+            Effect::WantsSnapshotTurn(line) | Effect::SnapshotPriority(line) => {
+                self.snapshots.join(line, index, &mut places.in_snapshots, now);
+            }
+            Effect::MovedHere if self.arrivals.len() < MAX_ARRIVALS => {
+                self.arrivals.push_back((now, index));
+            }
+            Effect::Directory(task) => self.directory_tasks.push_back((task, index)),
+            // The partition is in that queue already, or the queue is full.
+            Effect::Wake(_)
+            | Effect::Flush
+            | Effect::Unsaved
+            | Effect::WantsFetchTurn
+            | Effect::MovedHere => {}
+            other => return Some(other),
+        }
+        None
+    }
+
+    /// A timer that is due. It may be void.
+    pub(crate) fn pop_timer(&mut self, now: Instant) -> Option<(Instant, Index)> {
+        let first = self.timers.peek_mut().filter(|first| first.0.0 <= now)?;
+        Some(PeekMut::pop(first).0)
+    }
+
+    pub(super) fn pop_unflushed(&mut self) -> Option<Index> {
+        self.unflushed.pop()
+    }
+
+    pub(crate) fn has_unsaved(&self) -> bool {
+        !self.unsaved.is_empty()
+    }
+
+    /// The partitions that a checkpoint must save. Each keeps its place until it has been saved.
+    pub(crate) fn take_unsaved(&mut self) -> Vec<Index> {
+        std::mem::take(&mut self.unsaved)
+    }
+
+    pub(super) fn pop_repair(
+        &mut self,
+        least: Priority,
+        is_in_storm: bool,
+        now: Instant,
+    ) -> Option<(Priority, Index)> {
+        self.repairs.next(least, is_in_storm, now)
+    }
+
+    pub(super) fn pop_snapshot(
+        &mut self,
+        is_in_storm: bool,
+        now: Instant,
+    ) -> Option<(Priority, Index)> {
+        self.snapshots.next(Priority::Routine, is_in_storm, now)
+    }
+
+    pub(super) fn pop_fetch(&mut self) -> Option<Index> {
+        self.fetches.pop_front()
+    }
+
+    /// A partition that was moved here at least `stay` ago, and when.
+    pub(crate) fn pop_arrival(&mut self, stay: Duration, now: Instant) -> Option<(Instant, Index)> {
+        self.arrivals.pop_front_if(|(since, _)| now - *since >= stay)
+    }
+
+    pub(crate) fn push_directory_task(&mut self, task: DirectoryTask, index: Index) {
+        self.directory_tasks.push_back((task, index));
+    }
+
+    pub(crate) fn pop_directory_task(&mut self) -> Option<(DirectoryTask, Index)> {
+        self.directory_tasks.pop_front()
+    }
+
+    pub(super) fn deletion_notices(&mut self) -> &mut BTreeMap<NodeId, BTreeSet<Index>> {
+        &mut self.deletion_notices
+    }
+
+    pub(super) fn shrink(&mut self) {
+        self.timers.shrink_to_fit();
+        self.unsaved.shrink_to_fit();
+    }
+}

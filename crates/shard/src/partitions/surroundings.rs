@@ -1,0 +1,71 @@
+//! What a partition may read of its shard.
+
+use std::time::Duration;
+
+use edgeward_cluster::{Instant, View};
+use edgeward_partition::{RequestKey, ShardView};
+use edgeward_paxos::{Ballot, Configuration, Member};
+use edgeward_schema::Request;
+
+use super::storm::Storm;
+use super::usage::Usage;
+use crate::requests::{PendingRequest, Requests};
+
+pub(super) struct Surroundings<'a> {
+    requests: &'a Requests,
+    storm: &'a Storm,
+    usage: &'a Usage,
+    view: View<'a>,
+}
+
+impl<'a> Surroundings<'a> {
+    #[inline]
+    pub(super) fn new(
+        requests: &'a Requests,
+        storm: &'a Storm,
+        usage: &'a Usage,
+        view: View<'a>,
+    ) -> Self {
+        Self { requests, storm, usage, view }
+    }
+}
+
+impl ShardView for Surroundings<'_> {
+    fn request(&self, key: RequestKey) -> Option<&Request> {
+        self.requests.get(key).map(PendingRequest::request)
+    }
+
+    fn deadline(&self, key: RequestKey) -> Option<Instant> {
+        self.requests.get(key).map(PendingRequest::deadline)
+    }
+
+    fn ballot_heard_of(&self, key: RequestKey) -> Option<Ballot> {
+        self.requests.get(key).map(PendingRequest::heard_of)
+    }
+
+    fn is_untried(&self, key: RequestKey) -> bool {
+        self.requests
+            .get(key)
+            .is_some_and(|it| it.is_from_client() && it.misses() == 0 && it.searches() == 0)
+    }
+
+    fn retries_held_until(&self, due: Instant) -> Instant {
+        self.storm.holds_until(due)
+    }
+
+    fn has_cohort_pre_vote(&self, leader: Member, configuration: &Configuration) -> bool {
+        self.storm.has_cohort_pre_vote(leader, configuration, self.view.now())
+    }
+
+    fn cache_excess(&self) -> usize {
+        self.usage.cache_excess(self.view)
+    }
+
+    fn reserved_result_bytes(&self) -> usize {
+        self.usage.reserved_result_bytes()
+    }
+
+    fn is_out_of_answer_time(&self, more: Duration) -> bool {
+        self.usage.is_out_of_answer_time(more, self.view.now())
+    }
+}

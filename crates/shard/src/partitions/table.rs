@@ -1,0 +1,129 @@
+//! The table of every partition that a shard has a record of.
+
+use std::hash::BuildHasher;
+
+use edgeward_partition::Partition;
+use edgeward_paxos::PartitionId;
+use edgeward_prefetch::{self as prefetch, Step};
+use edgeward_schema::decode;
+use edgeward_storage::{self as storage, Error, Reader};
+use hashbrown::HashTable;
+use rustc_hash::FxBuildHasher;
+
+use super::index::Index;
+use super::queues::Places;
+
+/// Chunks keep the table from being copied as it grows, which would be a pause. Each fills one of
+/// the allocator's sizes, so that nothing is lost to rounding.
+const CHUNK: usize = (1 << 20) / size_of::<(Partition, Places)>();
+
+/// Each partition, with its places in the shard's queues.
+#[derive(Default)]
+pub(crate) struct Table {
+    chunks: Vec<Vec<(Partition, Places)>>,
+    /// Each with a short hash of its ID. That keeps this small, and lets it grow without a visit
+    /// to every record.
+    by_id: HashTable<(u32, Index)>,
+}
+
+impl Table {
+    pub(super) fn load(reader: &dyn Reader) -> Result<Self, Error> {
+        let (mut table, mut result) = (Self::default(), Ok(()));
+        reader.scan(storage::Table::Rows, &[], &mut |key, bytes| match (
+            key.try_into(),
+            decode(&bytes),
+        ) {
+            (Ok(key), Ok(row)) => {
+                _ = table.insert(Partition::from_row(PartitionId::from_bytes(key), row));
+            }
+            (_, Err(error)) => result = Err(error),
+            (Err(_), _) => result = Err(Error::Damaged("a row has a malformed key".into())),
+        })?;
+        result.map(|()| table)
+    }
+
+    pub(crate) fn len(&self) -> usize {
+        self.by_id.len()
+    }
+
+    pub(crate) fn iter(&self) -> impl Iterator<Item = &Partition> + Clone {
+        self.chunks.iter().flatten().map(|(partition, _)| partition)
+    }
+
+    #[inline]
+    pub(crate) fn find(&self, id: PartitionId) -> Option<Index> {
+        let short = short_hash(id);
+        let is_it = |it: &(u32, Index)| it.0 == short && self[it.1].replica().id() == id;
+        self.by_id.find(spread(short), is_it).map(|it| it.1)
+    }
+
+    /// Nearly always the same as `find`, and it reads no record.
+    #[inline]
+    pub(crate) fn guess(&self, id: PartitionId) -> Option<Index> {
+        let short = short_hash(id);
+        self.by_id.find(spread(short), |it| it.0 == short).map(|it| it.1)
+    }
+
+    pub(crate) fn get(&self, id: PartitionId) -> Option<&Partition> {
+        self.find(id).map(|index| &self[index])
+    }
+
+    /// Call it before working on the partition at `at` in `list`. `visit` is given later ones, by
+    /// their place in the list, to ask for the memory that they will need.
+    #[inline]
+    pub(crate) fn look_ahead(
+        &self,
+        list: &[Option<Index>],
+        at: usize,
+        visit: impl Fn(&Partition, usize, Step),
+    ) {
+        prefetch::ahead(at, |later, step| match (list.get(later), step) {
+            (Some(Some(index)), Step::Record) => prefetch::value(self.entry(*index)),
+            (Some(Some(index)), _) => visit(&self[*index], later, step),
+            _ => {}
+        });
+    }
+
+    pub(super) fn insert(&mut self, partition: Partition) -> Index {
+        let (id, index) = (partition.replica().id(), Index(self.len() as u32));
+        assert!(self.find(id).is_none(), "{id} was added twice");
+        if self.len().is_multiple_of(CHUNK) {
+            self.chunks.push(Vec::with_capacity(self.len().min(CHUNK)));
+        }
+        self.chunks
+            .last_mut()
+            .expect("a chunk was just added")
+            .push((partition, Places::default()));
+        let short = short_hash(id);
+        self.by_id.insert_unique(spread(short), (short, index), |it| spread(it.0));
+        index
+    }
+
+    #[inline]
+    pub(super) fn entry_mut(&mut self, Index(at): Index) -> &mut (Partition, Places) {
+        &mut self.chunks[at as usize / CHUNK][at as usize % CHUNK]
+    }
+
+    #[inline]
+    fn entry(&self, Index(at): Index) -> &(Partition, Places) {
+        &self.chunks[at as usize / CHUNK][at as usize % CHUNK]
+    }
+}
+
+impl std::ops::Index<Index> for Table {
+    type Output = Partition;
+
+    #[inline]
+    fn index(&self, index: Index) -> &Partition {
+        &self.entry(index).0
+    }
+}
+
+fn short_hash(id: PartitionId) -> u32 {
+    FxBuildHasher.hash_one(id) as u32
+}
+
+/// The table uses both ends of a hash.
+fn spread(short: u32) -> u64 {
+    u64::from(short) << 32 | u64::from(short)
+}

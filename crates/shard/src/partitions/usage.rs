@@ -1,0 +1,126 @@
+//! What a shard's partitions use between them.
+
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use edgeward_cluster::{Instant, View, ms};
+use edgeward_partition::Effect;
+
+use crate::pacer::Pacer;
+
+/// One turn may use the budget for snapshots that gathered since the last, within these bounds.
+const SNAPSHOT_BURST: RangeInclusive<Duration> = ms(20)..=ms(250);
+const LARGE_ANSWER_BURST: Duration = ms(50);
+
+/// Sums of the partitions' effects.
+pub(crate) struct Usage {
+    /// How many partitions are led here.
+    leading: u32,
+    /// How many of them are on a move or a repair that nobody is waiting for.
+    background_moves: u32,
+    cached_bytes: usize,
+    /// What leaders have reserved for the results of writes that are proposed and not yet applied.
+    reserved_result_bytes: usize,
+    snapshots: Pacer,
+    large_answers: Pacer,
+    /// Whether a snapshot has left pages that the next checkpoint would delete.
+    has_spare_pages: bool,
+    /// Whether some partition has changed its role since the last sweep began.
+    stats_are_stale: bool,
+}
+
+impl Usage {
+    pub(super) fn new() -> Self {
+        Self {
+            leading: 0,
+            background_moves: 0,
+            cached_bytes: 0,
+            reserved_result_bytes: 0,
+            snapshots: Pacer::new(*SNAPSHOT_BURST.start()),
+            large_answers: Pacer::new(LARGE_ANSWER_BURST),
+            has_spare_pages: false,
+            stats_are_stale: true,
+        }
+    }
+
+    /// Acts on an effect that changes a sum, and gives any other back.
+    #[inline]
+    pub(super) fn apply(&mut self, effect: Effect, view: View) -> Option<Effect> {
+        match effect {
+            Effect::BecameLeader => self.leading += 1,
+            Effect::SteppedDown => (self.leading, self.stats_are_stale) = (self.leading - 1, true),
+            Effect::StatsChanged => self.stats_are_stale = true,
+            Effect::BackgroundMoveBegan => self.background_moves += 1,
+            Effect::BackgroundMoveEnded => self.background_moves -= 1,
+            Effect::ResultsReserved(bytes) => self.reserved_result_bytes += bytes,
+            Effect::ResultsReleased(bytes) => self.reserved_result_bytes -= bytes,
+            Effect::SparePages => self.has_spare_pages = true,
+            Effect::LargeAnswer(cost) => _ = self.large_answers.book(view.now(), cost),
+            Effect::SnapshotCharge(bytes) => {
+                let micros = bytes as u64 * 1_000_000 / view.settings().snapshot_bytes_per_second;
+                self.snapshots.book(view.now(), Duration::from_micros(micros));
+            }
+            other => return Some(other),
+        }
+        None
+    }
+
+    pub(crate) fn leading(&self) -> u32 {
+        self.leading
+    }
+
+    pub(crate) fn background_moves(&self) -> u32 {
+        self.background_moves
+    }
+
+    pub(crate) fn cached_bytes(&self) -> usize {
+        self.cached_bytes
+    }
+
+    /// Changed state leaves memory only as fast as the engine takes it, which writes can outrun.
+    pub(crate) fn cache_excess(&self, view: View) -> usize {
+        self.cached_bytes.saturating_sub(view.settings().cache_bytes)
+    }
+
+    /// A partition's share of the cache has gone from `before` to `after`.
+    #[inline]
+    pub(super) fn on_resized(&mut self, before: usize, after: usize) {
+        self.cached_bytes = self.cached_bytes + after - before;
+    }
+
+    pub(super) fn reserved_result_bytes(&self) -> usize {
+        self.reserved_result_bytes
+    }
+
+    /// Whether large answers would have used up their share of the thread, if they took `more`.
+    pub(super) fn is_out_of_answer_time(&self, more: Duration, now: Instant) -> bool {
+        let mut pacer = self.large_answers.clone();
+        pacer.book(now, more);
+        pacer.next_turn() > now
+    }
+
+    /// `gap` is the time since the last turn.
+    pub(crate) fn on_turn(&mut self, gap: Duration) {
+        self.snapshots.set_burst(gap.clamp(*SNAPSHOT_BURST.start(), *SNAPSHOT_BURST.end()));
+    }
+
+    pub(super) fn may_send_snapshot(&self, now: Instant) -> bool {
+        self.snapshots.next_turn() <= now
+    }
+
+    pub(crate) fn has_spare_pages(&self) -> bool {
+        self.has_spare_pages
+    }
+
+    pub(crate) fn on_checkpoint_began(&mut self) {
+        self.has_spare_pages = false;
+    }
+
+    pub(crate) fn stats_are_stale(&self) -> bool {
+        self.stats_are_stale
+    }
+
+    pub(crate) fn set_stats_stale(&mut self, is_stale: bool) {
+        self.stats_are_stale = is_stale;
+    }
+}

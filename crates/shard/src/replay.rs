@@ -1,0 +1,144 @@
+//! Rebuilds a shard's memory from its disk, within the size of its cache.
+//!
+//! A node that ran out of memory has a long log, which touches more state than fits. So the log is
+//! taken a window at a time, and a state that does not fit is saved and evicted as soon as its share
+//! of the window is applied. Those saves cut nothing from the log and only restate what it holds. So
+//! they need not wait for the rollback check, and a start that is interrupted keeps most of its work.
+
+use edgeward_cluster::{View, founding_floors};
+use edgeward_partition::{Partition, StoredRecord};
+use edgeward_paxos::{Member, PartitionId, Replica};
+use edgeward_schema::{Facts, LogRecord, Position, decode};
+use edgeward_storage::{Error, Lsn, Reader, Save};
+use rand::rngs::SmallRng;
+
+use crate::disk::Key;
+use crate::partitions::{Index, Partitions};
+use crate::shard::Shard;
+use crate::traffic::Traffic;
+
+/// A window is an eighth of the usual log, and no more than this.
+const MOST_WINDOW_BYTES: usize = 16 << 20;
+
+/// A shard that is being rebuilt.
+pub struct Replay<S> {
+    partitions: Partitions,
+    traffic: Traffic,
+    /// Records that are read and not yet replayed, and their size in memory.
+    window: Vec<(Index, Lsn, StoredRecord)>,
+    window_bytes: usize,
+    /// Makes a save at once, since nothing else runs during a replay.
+    save: S,
+}
+
+impl<S: FnMut(Save) -> Result<(), Error>> Replay<S> {
+    /// Loads the saved rows, and what the last checkpoint saved about the node itself.
+    pub fn new(
+        me: Member,
+        reader: Box<dyn Reader>,
+        save: S,
+        rng: SmallRng,
+    ) -> Result<(Self, Facts), Error> {
+        let (table, key) = Key::Facts.encode();
+        let facts = reader.get(table, &key)?.map(|bytes| decode(&bytes)).transpose()?;
+        let partitions = Partitions::load(me, reader)?;
+        let traffic = Traffic::new(rng);
+        Ok((
+            Self { partitions, traffic, window: Vec::new(), window_bytes: 0, save },
+            facts.unwrap_or_default(),
+        ))
+    }
+
+    /// Takes the next record about a partition, which took `size` bytes in the log.
+    pub fn push(
+        &mut self,
+        lsn: Lsn,
+        record: LogRecord,
+        size: usize,
+        view: View,
+    ) -> Result<(), Error> {
+        let (id, record) = match record {
+            LogRecord::Paxos(id, record) => (id, StoredRecord::Paxos(record)),
+            LogRecord::Page(id, page) => (id, StoredRecord::Page(page)),
+            LogRecord::Following(id, leader) => (id, StoredRecord::Following(leader)),
+            other => unreachable!("{other:?} is about the node itself"),
+        };
+        let index = self.owner(id, &record)?;
+        if !self.partitions.table()[index].includes(lsn) {
+            self.window_bytes += size + size_of::<(Index, Lsn, LogRecord)>();
+            self.window.push((index, lsn, record));
+        }
+        if self.window_bytes > MOST_WINDOW_BYTES.min(view.settings().checkpoint_bytes / 8) {
+            self.replay_window(view)?;
+        }
+        Ok(())
+    }
+
+    /// Ends the replay of a log that held `replayed_bytes` and ends at `found`, and starts the
+    /// partitions, with those of the root and the directory that this node is a founding member of.
+    pub fn finish(
+        mut self,
+        found: Position,
+        replayed_bytes: u64,
+        run_id: u32,
+        view: View,
+    ) -> Result<Shard, Error> {
+        self.replay_window(view)?;
+        let Self { mut partitions, mut traffic, .. } = self;
+        partitions.disk_mut().continue_log(found, replayed_bytes);
+        for index in (0..partitions.table().len() as u32).map(Index) {
+            partitions.run(index, &mut traffic, view, Partition::start);
+        }
+        partitions.disk().error().map_or(Ok(()), Err)?;
+        for (id, floor) in founding_floors(view.topology(), |_| true) {
+            if floor.configuration.members().contains(&view.me()) {
+                partitions.learn(id, &floor, &mut traffic, view);
+            }
+        }
+        Ok(Shard::new(partitions, traffic, run_id, view.now()))
+    }
+
+    /// Goes partition by partition, so that none is loaded or saved twice for one window.
+    fn replay_window(&mut self, view: View) -> Result<(), Error> {
+        let Self { partitions, traffic, window, .. } = self;
+        self.window_bytes = 0;
+        window.sort_unstable_by_key(|(index, lsn, _)| (*index, *lsn));
+        let mut records = window.drain(..).peekable();
+        while let Some((index, lsn, record)) = records.next() {
+            partitions
+                .run(index, traffic, view, |partition, env| partition.replay(lsn, record, env));
+            if records.peek().is_some_and(|(next, ..)| *next == index) {
+                continue;
+            }
+            partitions.run(index, traffic, view, |partition, _| partition.pause_replay());
+            // The state that was used last is the one to go. The next window takes the partitions in
+            // the same order, so evicting the oldest would have every one of them miss.
+            if partitions.usage().cache_excess(view) > 0 {
+                partitions.run(index, traffic, view, Partition::evict);
+            }
+            partitions.disk().error().map_or(Ok(()), Err)?;
+            // Whatever the log held at the start is synced.
+            let engine = partitions.disk_mut().engine_mut();
+            engine.close(lsn, None);
+            if let Some(changes) = engine.poll_save(lsn) {
+                let id = changes.id;
+                (self.save)(changes)?;
+                engine.handle_saved(id);
+            }
+        }
+        Ok(())
+    }
+
+    /// The partition that a record is about, which is added if this is its first.
+    fn owner(&mut self, id: PartitionId, record: &StoredRecord) -> Result<Index, Error> {
+        match (self.partitions.table().find(id), record) {
+            (Some(index), _) => Ok(index),
+            (None, StoredRecord::Paxos(first))
+                if let Some(replica) = Replica::from_first_record(id, first) =>
+            {
+                Ok(self.partitions.insert(Partition::new(replica)))
+            }
+            (None, _) => Err(Error::Damaged(format!("the saved row of {id} is missing"))),
+        }
+    }
+}

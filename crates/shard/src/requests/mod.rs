@@ -1,0 +1,121 @@
+//! The table of requests that this node owes an answer to.
+
+mod doubts;
+mod pending;
+
+use std::collections::VecDeque;
+
+use edgeward_cluster::Instant;
+use edgeward_partition::RequestKey;
+use edgeward_schema::Request;
+use slotmap::DenseSlotMap;
+
+pub(crate) use pending::{DirectoryRequest, PendingRequest, Place, ReplyTo};
+
+/// More than this is refused as overload.
+const MAX_REQUESTS: usize = 100_000;
+const MAX_BYTES: usize = 256 << 20;
+
+/// Invariant: `bytes` is the size of the requests in the table.
+#[derive(Default)]
+pub(crate) struct Requests {
+    table: DenseSlotMap<RequestKey, PendingRequest>,
+    bytes: usize,
+    /// Requests that must be routed before this turn ends.
+    unrouted: VecDeque<RequestKey>,
+    /// Requests that were sent to a node that is gone. There may be thousands, so they take turns.
+    stranded: VecDeque<RequestKey>,
+}
+
+impl Requests {
+    pub(crate) fn check_invariants(&self) {
+        assert_eq!(self.bytes, self.table.values().map(|it| it.request().size()).sum::<usize>());
+    }
+
+    pub(crate) fn has_room(&self) -> bool {
+        self.table.len() < MAX_REQUESTS && self.bytes < MAX_BYTES
+    }
+
+    pub(crate) fn insert(
+        &mut self,
+        reply_to: ReplyTo,
+        request: Request,
+        now: Instant,
+    ) -> RequestKey {
+        self.bytes += request.size();
+        self.table.insert(PendingRequest::new(reply_to, request, now))
+    }
+
+    pub(crate) fn remove(&mut self, key: RequestKey) -> Option<PendingRequest> {
+        self.table.remove(key).inspect(|pending| self.bytes -= pending.request().size())
+    }
+
+    #[inline]
+    pub(crate) fn get(&self, key: RequestKey) -> Option<&PendingRequest> {
+        self.table.get(key)
+    }
+
+    #[inline]
+    pub(crate) fn get_mut(&mut self, key: RequestKey) -> Option<&mut PendingRequest> {
+        self.table.get_mut(key)
+    }
+
+    /// Changes a request, unless it has been answered.
+    #[inline]
+    pub(crate) fn update(&mut self, key: RequestKey, change: impl FnOnce(&mut PendingRequest)) {
+        if let Some(pending) = self.table.get_mut(key) {
+            change(pending);
+        }
+    }
+
+    /// The requests that pass `test`.
+    pub(crate) fn select(&self, test: impl Fn(&PendingRequest) -> bool) -> Vec<RequestKey> {
+        self.table.iter().filter(|(_, pending)| test(pending)).map(|(key, _)| key).collect()
+    }
+
+    /// Has the request routed before this turn ends.
+    pub(crate) fn reroute(&mut self, key: RequestKey) {
+        self.update(key, |pending| pending.set_place(Place::Held));
+        self.unrouted.push_back(key);
+    }
+
+    /// Has the request routed in this turn or a later one.
+    pub(crate) fn strand(&mut self, key: RequestKey) {
+        self.update(key, |pending| pending.set_place(Place::Held));
+        self.stranded.push_back(key);
+    }
+
+    pub(crate) fn has_stranded(&self) -> bool {
+        !self.stranded.is_empty()
+    }
+
+    /// Has up to `most` of the stranded requests routed in this turn.
+    pub(crate) fn release_stranded(&mut self, most: usize) {
+        self.unrouted.extend(self.stranded.drain(..most.min(self.stranded.len())));
+    }
+
+    pub(crate) fn poll_unrouted(&mut self) -> Option<RequestKey> {
+        self.unrouted.pop_front()
+    }
+
+    /// The table stays, since a new one would give out old keys again.
+    pub(crate) fn shrink(&mut self) {
+        self.unrouted.shrink_to_fit();
+        self.stranded.shrink_to_fit();
+    }
+}
+
+/// For a key that the caller has just seen to be alive.
+impl std::ops::Index<RequestKey> for Requests {
+    type Output = PendingRequest;
+
+    fn index(&self, key: RequestKey) -> &PendingRequest {
+        &self.table[key]
+    }
+}
+
+impl std::ops::IndexMut<RequestKey> for Requests {
+    fn index_mut(&mut self, key: RequestKey) -> &mut PendingRequest {
+        &mut self.table[key]
+    }
+}

@@ -1,0 +1,209 @@
+//! One request that this node owes an answer to, and how far its routing has come.
+
+use std::time::Duration;
+
+use edgeward_cluster::{Instant, ms};
+use edgeward_paxos::{Ballot, PartitionId};
+use edgeward_schema::{Operation, Request, Response, Ticket};
+use edgeward_topology::NodeId;
+
+use super::doubts::Doubts;
+
+const MAX_TIMEOUT_MS: u32 = 300_000;
+
+pub(crate) struct PendingRequest {
+    reply_to: ReplyTo,
+    request: Request,
+    deadline: Instant,
+    place: Place,
+    doubts: Doubts,
+    /// The ballot that the partition is said to have reached.
+    heard_of: Ballot,
+    /// Counts forwards that led nowhere, so that the next one tries another member.
+    misses: u32,
+    searches: u32,
+    /// Whether it has already waited here for a handoff.
+    has_waited: bool,
+}
+
+/// Who gets the answer.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum ReplyTo {
+    Client(Ticket),
+    /// Unless it asked for a relay, a peer is redirected rather than having its request passed on.
+    Peer {
+        node: NodeId,
+        run_id: u32,
+        request_key: u64,
+        relay: bool,
+    },
+    /// This node's own router, which has asked the directory about this partition.
+    Router(DirectoryRequest, PartitionId),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum DirectoryRequest {
+    Look,
+    /// A look that no request waits for.
+    Inquire,
+    /// Puts the entry that a search goes on with, if nobody else has been quicker.
+    Put,
+    Publish(Ballot),
+    /// Puts a directory tombstone that no request waits for.
+    PutTombstone,
+    /// A look made after the fence of this catalog version.
+    Vouch(u64),
+    /// Reads the catalog, which lacks something that a request names.
+    Recheck,
+    /// Writes the marker which says that somebody watches an absent name.
+    MarkWatched,
+}
+
+/// Who is to take the request's next step.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Place {
+    /// A partition, a search or the router's queue has it, and will hand it on.
+    Held,
+    /// It is routed again at `until`, unless `to` answers first.
+    Forwarded { to: NodeId, until: Instant },
+    /// It is routed again at `until`.
+    Resting { until: Instant },
+}
+
+impl PendingRequest {
+    pub(super) fn new(reply_to: ReplyTo, request: Request, now: Instant) -> Self {
+        Self {
+            reply_to,
+            deadline: now + timeout(&request),
+            request,
+            place: Place::Held,
+            doubts: Doubts::default(),
+            heard_of: Ballot::default(),
+            misses: 0,
+            searches: 0,
+            has_waited: false,
+        }
+    }
+
+    #[inline]
+    pub(crate) fn request(&self) -> &Request {
+        &self.request
+    }
+
+    pub(crate) fn operation(&self) -> &Operation {
+        &self.request.operation
+    }
+
+    #[inline]
+    pub(crate) fn partition(&self) -> PartitionId {
+        self.request.address.id()
+    }
+
+    pub(crate) fn reply_to(&self) -> ReplyTo {
+        self.reply_to
+    }
+
+    pub(crate) fn is_from_client(&self) -> bool {
+        matches!(self.reply_to, ReplyTo::Client(_))
+    }
+
+    /// The peer that forwarded it, if any.
+    pub(crate) fn forwarder(&self) -> Option<NodeId> {
+        if let ReplyTo::Peer { node, .. } = self.reply_to { Some(node) } else { None }
+    }
+
+    pub(crate) fn may_forward(&self) -> bool {
+        !matches!(self.reply_to, ReplyTo::Peer { relay: false, .. })
+    }
+
+    pub(crate) fn deadline(&self) -> Instant {
+        self.deadline
+    }
+
+    pub(crate) fn timeout(&self) -> Duration {
+        timeout(&self.request)
+    }
+
+    pub(crate) fn arrived_at(&self) -> Instant {
+        Instant(self.deadline.0 - self.timeout().as_micros() as u64)
+    }
+
+    pub(crate) fn place(&self) -> Place {
+        self.place
+    }
+
+    pub(crate) fn set_place(&mut self, place: Place) {
+        self.place = place;
+    }
+
+    /// The node that its latest forward went to, while that is unanswered.
+    pub(crate) fn forwarded_to(&self) -> Option<NodeId> {
+        if let Place::Forwarded { to, .. } = self.place { Some(to) } else { None }
+    }
+
+    pub(crate) fn doubts(&self) -> Doubts {
+        self.doubts
+    }
+
+    pub(crate) fn doubts_mut(&mut self) -> &mut Doubts {
+        &mut self.doubts
+    }
+
+    pub(crate) fn heard_of(&self) -> Ballot {
+        self.heard_of
+    }
+
+    pub(crate) fn set_heard_of(&mut self, ballot: Ballot) {
+        self.heard_of = ballot;
+    }
+
+    pub(crate) fn misses(&self) -> u32 {
+        self.misses
+    }
+
+    pub(crate) fn add_miss(&mut self) {
+        self.misses += 1;
+    }
+
+    /// It has a new hint to follow, whose members it has not tried.
+    pub(crate) fn clear_misses(&mut self) {
+        self.misses = 0;
+    }
+
+    pub(crate) fn searches(&self) -> u32 {
+        self.searches
+    }
+
+    pub(crate) fn add_search(&mut self) {
+        (self.searches, self.misses) = (self.searches + 1, 0);
+    }
+
+    pub(crate) fn has_waited(&self) -> bool {
+        self.has_waited
+    }
+
+    pub(crate) fn note_waited(&mut self) {
+        self.has_waited = true;
+    }
+
+    /// Has the router treat it as a new request at `until`.
+    pub(crate) fn start_over_at(&mut self, until: Instant) {
+        (self.place, self.heard_of) = (Place::Resting { until }, Ballot::default());
+        (self.misses, self.searches, self.has_waited) = (0, 0, false);
+    }
+
+    /// The response, as its asker may be given it.
+    #[inline]
+    pub(crate) fn qualify(&self, response: Response) -> Response {
+        match (self.operation(), response.result) {
+            (Operation::Write { .. }, Err(failure)) => {
+                Response { result: Err(self.doubts.qualify(failure)), ..response }
+            }
+            (_, result) => Response { result, ..response },
+        }
+    }
+}
+
+fn timeout(request: &Request) -> Duration {
+    ms(request.timeout_ms.min(MAX_TIMEOUT_MS).into())
+}

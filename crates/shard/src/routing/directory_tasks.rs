@@ -1,0 +1,106 @@
+//! What a replica asks of the directory, and what it learns from the answer.
+
+use edgeward_cluster::View;
+use edgeward_partition::{DirectoryNews, DirectoryTask, Input};
+use edgeward_paxos::{Intents, PartitionId};
+use edgeward_schema::{Answer, Descriptor};
+
+use super::directory::{self, Entry};
+use super::{abandoned, directory_tombstone};
+use crate::partitions::{Index, Partitions};
+use crate::requests::DirectoryRequest;
+use crate::traffic::Traffic;
+
+pub(super) fn start(
+    task: DirectoryTask,
+    index: Index,
+    partitions: &mut Partitions,
+    traffic: &mut Traffic,
+    view: View,
+) {
+    let partition = &partitions.table()[index];
+    let floor = partition.replica().acceptor().intents().floor();
+    let (address, ballot) = (Descriptor::of(floor).address(), floor.ballot);
+    match task {
+        DirectoryTask::Inquire => {
+            directory::look_up(DirectoryRequest::Inquire, &address, traffic, view);
+        }
+        DirectoryTask::Vouch(catalog_version) => {
+            directory::look_up(DirectoryRequest::Vouch(catalog_version), &address, traffic, view);
+        }
+        DirectoryTask::Publish if partition.is_leading() => {
+            // The floor goes with its leftovers, or a member that learned it would take them for told.
+            let entry = Entry { floor: floor.clone(), leader: view.me().node, created_ms: None };
+            directory::publish(&address, &entry, traffic, view);
+        }
+        DirectoryTask::Publish => {}
+        DirectoryTask::PutTombstone => {
+            let tombstone = partitions.run(index, traffic, view, |partition, env| {
+                partition.next_descriptor(env).map(|next| directory_tombstone::after(ballot, &next))
+            });
+            if let Some(entry) = tombstone {
+                directory::begin(
+                    DirectoryRequest::PutTombstone,
+                    &address,
+                    &entry,
+                    None,
+                    traffic,
+                    view,
+                );
+            }
+        }
+    }
+}
+
+/// Takes the directory's answer to a request that [`start`] made.
+pub(super) fn finish(
+    kind: DirectoryRequest,
+    id: PartitionId,
+    answer: Answer,
+    partitions: &mut Partitions,
+    traffic: &mut Traffic,
+    view: View,
+) {
+    if let Answer::Found(found) = answer {
+        return Entry::from_found(found)
+            .into_iter()
+            .for_each(|it| inform(kind, id, &it, partitions, traffic, view));
+    }
+    let Some(index) = partitions.table().find(id) else { return };
+    if let DirectoryRequest::Publish(ballot) = kind {
+        partitions.handle(index, Input::Directory(DirectoryNews::Published(ballot)), traffic, view);
+        if matches!(answer, Answer::Written(put) if put.failed_condition.is_none()) {
+            return partitions.handle(
+                index,
+                Input::Directory(DirectoryNews::Listed(ballot)),
+                traffic,
+                view,
+            );
+        }
+    }
+    // After a publication that failed, the directory knows better, perhaps of a later generation.
+    // After a tombstone, whoever wrote it, the floor to learn is the one that the directory has.
+    partitions.queues_mut().push_directory_task(DirectoryTask::Inquire, index);
+}
+
+/// Gives a replica the entry that it asked for.
+fn inform(
+    kind: DirectoryRequest,
+    id: PartitionId,
+    entry: &Entry,
+    partitions: &mut Partitions,
+    traffic: &mut Traffic,
+    view: View,
+) {
+    abandoned::tell_members(id, entry, partitions, traffic, view);
+    let (Some(index), ballot) = (partitions.table().find(id), entry.floor.ballot) else { return };
+    partitions.handle(index, Input::Intents(&Intents::new(entry.floor.clone())), traffic, view);
+    partitions.handle(index, Input::Directory(DirectoryNews::Listed(ballot)), traffic, view);
+    if let DirectoryRequest::Vouch(catalog_version) = kind {
+        let news = DirectoryNews::Vouched { generation: ballot.generation, catalog_version };
+        partitions.handle(index, Input::Directory(news), traffic, view);
+    } else if abandoned::is_overdue(entry, view) {
+        // The replica would go on looking for a quorum until some client asked for the name.
+        abandoned::cancel(DirectoryRequest::PutTombstone, entry, traffic, view);
+    }
+}

@@ -1,0 +1,125 @@
+//! The gap between two generations of a name, and what operators may do with the directory.
+//!
+//! A generation ends when the partition's entry becomes a **directory tombstone**: the first floor
+//! of the next generation, with no members. Every node that learns it drops its data and keeps a
+//! tombstone of its own. Nobody can be elected in that floor, so the directory answers reads from
+//! its descriptor, and the next write creates the generation after it, wherever the writer is.
+
+use bytes::Bytes;
+use edgeward_paxos::{Ballot, Configuration, Floor, Member, PartitionId};
+use edgeward_schema::{Address, Answer, Descriptor, Failure, Operation};
+use edgeward_store::{
+    Body, Changes, Compare, Finding, Found, Item, Read, Rejection, Retention, Test, Version,
+};
+use edgeward_topology::{NodeId, Topology};
+
+use super::directory::{self, Entry};
+
+/// What the directory says about one partition.
+#[derive(Clone, Debug)]
+pub struct Listing {
+    /// Which partition.
+    pub address: Address,
+    /// The version of the entry, which changes whenever the entry does.
+    pub entry_version: Version,
+    /// The last floor that was published.
+    pub floor: Ballot,
+    /// That floor's members. None for a name that has a directory tombstone.
+    pub members: Vec<Member>,
+    /// The zone with which the generation before was lost, if it was.
+    pub lost_with: Option<String>,
+    first_version: Version,
+}
+
+impl Listing {
+    /// The directory partition and the key that hold the entry of a client's partition.
+    pub fn place(address: &Address, topology: &Topology) -> Option<(Address, Bytes)> {
+        Some((directory::home(address, topology)?, directory::key(address.id())))
+    }
+
+    /// Whether this key of a directory partition is an entry. The others are watch markers.
+    pub fn is_entry(item: &Item) -> bool {
+        item.key.len() == size_of::<PartitionId>()
+    }
+
+    /// Reads one entry of a directory partition.
+    pub fn decode(item: &Item) -> Option<Self> {
+        let Entry { floor, .. } = Entry::decode(&item.value)?;
+        let members = floor.configuration.members().iter().copied();
+        let descriptor = Descriptor::of(&floor);
+        Some(Self {
+            address: descriptor.address(),
+            entry_version: item.version,
+            floor: floor.ballot,
+            members: members.filter(|member| member.node != NodeId::NOBODY).collect(),
+            lost_with: descriptor.lost_with.map(str::to_owned),
+            first_version: descriptor.version,
+        })
+    }
+
+    /// The write to the directory that gives the partition up as lost with `zone`, unless its entry
+    /// has changed. Its name then takes nothing but a restore.
+    pub fn write_off(&self, zone: &str, unix_ms: u64) -> Body {
+        // Nobody knows the last version that a client saw. No partition makes a million versions a
+        // second, though, so none has outrun the count of microseconds, even if it began there.
+        let version = Version(unix_ms.saturating_mul(1000).max(self.first_version.0 + 1));
+        let lost_with = Some(zone);
+        let retention = Retention::refusing_before(unix_ms);
+        let descriptor =
+            Descriptor { version, retention, lost_with, ..Descriptor::new(&self.address) };
+        let test = Test::Version(Compare::Equal, self.entry_version);
+        directory::put_if(&self.address, Some(test), &after(self.floor, &descriptor))
+    }
+}
+
+/// The directory tombstone that follows the generation of `ballot`.
+pub(super) fn after(ballot: Ballot, descriptor: &Descriptor<'_>) -> Entry {
+    let floor = Floor {
+        ballot: Ballot::origin(ballot.generation + 1),
+        configuration: Configuration::new(vec![vec![Member::founding(NodeId::NOBODY)]]),
+        leftovers: [].into(),
+        descriptor: descriptor.encode(),
+    };
+    Entry { floor, leader: NodeId::NOBODY, created_ms: None }
+}
+
+/// What a name that has a directory tombstone or is new answers, or `None` if the operation creates
+/// a partition.
+pub(super) fn answer(
+    operation: &Operation,
+    tombstone: Option<&Floor>,
+) -> Option<Result<Answer, Failure>> {
+    let descriptor = tombstone.map(Descriptor::of);
+    let version = descriptor.as_ref().map_or(Version(0), |descriptor| descriptor.version);
+    let finding = match operation {
+        Operation::Write { id, .. } | Operation::Read(Read::Outcome(id))
+            if descriptor
+                .as_ref()
+                .is_some_and(|descriptor| descriptor.retention.has_forgotten(*id)) =>
+        {
+            return Some(Err(Failure::Rejected(Rejection::RequestIdExpired)));
+        }
+        Operation::Write { body, .. } if body.is_restore() => return None,
+        _ if let Some(zone) = descriptor.and_then(|descriptor| descriptor.lost_with) => {
+            let why = format!("it was lost with zone {zone}, and has yet to be restored");
+            return Some(Err(Failure::Unavailable(why)));
+        }
+        Operation::Write { .. } | Operation::Create { .. } => return None,
+        Operation::Changes { after, .. } if *after < version => {
+            return Some(Err(Failure::Rejected(Rejection::ChangesGone { oldest: version })));
+        }
+        Operation::Changes { after, .. } => {
+            let through = if *after == Operation::FROM_NOW { version } else { *after };
+            return Some(Ok(Answer::Changes(Changes { changes: Vec::new(), through })));
+        }
+        Operation::Locate
+        | Operation::Move { .. }
+        | Operation::Pin { .. }
+        | Operation::Export { .. }
+        | Operation::Inspect => return Some(Err(Failure::NoSuchPartition)),
+        Operation::Read(Read::Get { .. }) => Finding::Item(None),
+        Operation::Read(Read::Scan { .. }) => Finding::Items { items: Vec::new(), next: None },
+        Operation::Read(Read::Outcome(_)) => Finding::Outcome(None),
+    };
+    Some(Ok(Answer::Found(Found { version, finding })))
+}

@@ -1,0 +1,467 @@
+//! Finds a partition for which there is no good hint, and creates it if it does not exist.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use edgeward_cluster::{Instant, View, founding_floors, ms, registrars};
+use edgeward_partition::RequestKey;
+use edgeward_paxos::{Floor, Mistake, PartitionId};
+use edgeward_schema::{
+    Address, Answer, Failure, Hint, Operation, PeerMessage, Response, SYSTEM_KEYSPACE,
+    is_directory_tombstone,
+};
+use edgeward_topology::NodeId;
+use rand::seq::IndexedRandom;
+
+use super::absent_watches::{self, AbsentWatches};
+use super::creation::{Creation, plan_creation};
+use super::directory::{self, Entry};
+use super::forward::forward;
+use super::hints::{Hints, is_defunct};
+use super::{abandoned, directory_tombstone};
+use crate::pacer::Pacer;
+use crate::partitions::Partitions;
+use crate::requests::{DirectoryRequest, PendingRequest, Requests};
+use crate::traffic::Traffic;
+
+const ZONE_WITHIN: Duration = ms(30);
+const HINT_CHECK_SPACING: Duration = ms(5);
+const RETRY_AFTER: Duration = ms(40);
+/// Nothing points to the root, so once its trail is lost, this many nodes are asked at random.
+const ROOT_ASKED: usize = 24;
+const ROOT_WITHIN: Duration = ms(400);
+
+/// What a shard knows of where partitions are, and its searches for the others.
+pub(crate) struct Locator {
+    hints: Hints,
+    hint_checks: Pacer,
+    searches: BTreeMap<PartitionId, Search>,
+    absent_watches: AbsentWatches,
+}
+
+struct Search {
+    address: Address,
+    stage: Stage,
+    /// The requests that were here when the directory was last asked. Only they may be told that the
+    /// partition does not exist, because it may have been created before a later one came.
+    asking: Vec<RequestKey>,
+    waiting: Vec<RequestKey>,
+    /// The best that is known, for when nothing newer is found.
+    pointer: Option<Hint>,
+    /// What the directory last held, if the name was used before and is free.
+    tombstone: Option<Floor>,
+    /// Whether the name's watch marker is known to have been there when the directory was last asked.
+    is_watched: bool,
+}
+
+enum Stage {
+    /// Some nodes were asked directly.
+    Zone {
+        unanswered: usize,
+        until: Instant,
+    },
+    Looking,
+    /// A first floor is being written, or the tombstone that takes an abandoned one back.
+    Putting(Box<Entry>),
+    /// The name is free, and its creation will be tried again.
+    Resting {
+        until: Instant,
+    },
+}
+
+impl Locator {
+    pub(super) fn new() -> Self {
+        let (hints, searches, absent_watches) = Default::default();
+        Self { hints, hint_checks: Pacer::new(ms(50)), searches, absent_watches }
+    }
+
+    pub(super) fn hints(&mut self) -> &mut Hints {
+        &mut self.hints
+    }
+
+    /// The newer of what it remembers and of what this node's `own` replica says.
+    pub(crate) fn best_hint(&mut self, id: PartitionId, own: Option<Hint>) -> Option<Hint> {
+        self.hints.get(id).cloned().into_iter().chain(own).max_by_key(|hint| hint.ballot)
+    }
+
+    /// A leader has told this node, as the partition's registrar, where it is.
+    pub(crate) fn on_register(&mut self, id: PartitionId, hint: Hint, view: View) {
+        let is_here = hint.leader.is_some_and(|leader| view.is_near(leader));
+        self.hints.register(id, hint, is_here);
+    }
+
+    /// Forgets where the generations before `floor` were.
+    pub(crate) fn on_ended(&mut self, id: PartitionId, floor: &Floor) {
+        let (ballot, configuration) = (floor.ballot, floor.configuration.clone());
+        self.hints.register(id, Hint { ballot, leader: None, configuration, fresh: false }, false);
+    }
+
+    /// A node has said where it believes the partition to be.
+    pub(crate) fn on_there(
+        &mut self,
+        id: PartitionId,
+        hint: Option<Hint>,
+        traffic: &mut Traffic,
+        view: View,
+    ) {
+        let Some(search) = self.searches.get_mut(&id) else {
+            return hint.into_iter().for_each(|hint| self.correct_hint(id, hint, traffic, view));
+        };
+        let Stage::Zone { unanswered, .. } = &mut search.stage else { return };
+        *unanswered = unanswered.saturating_sub(1);
+        let is_done = *unanswered == 0;
+        let known = search.pointer.as_ref().map(|pointer| pointer.ballot);
+        // The root has no directory to fall back on, so a quick answer that is no news must not
+        // keep a slower one from being heard.
+        let is_news = |hint: &Hint| Some(hint.ballot) > known || search.address != Address::root();
+        match hint.filter(|hint| Some(hint.ballot) >= known && !is_defunct(hint, view.topology())) {
+            Some(hint) if hint.fresh && hint.ballot.round > 0 && is_news(&hint) => {
+                return self.found(id, hint, traffic);
+            }
+            Some(pointer) => search.pointer = Some(pointer),
+            None => {}
+        }
+        if is_done {
+            self.ask_directory(id, traffic, view);
+        }
+    }
+
+    /// Holds the request until the partition is found, or known to be absent.
+    pub(super) fn search(
+        &mut self,
+        key: RequestKey,
+        pointer: Option<Hint>,
+        traffic: &mut Traffic,
+        view: View,
+    ) {
+        let pending = &mut traffic.requests_mut()[key];
+        pending.add_search();
+        let (address, id) = (pending.request().address.clone(), pending.partition());
+        if let Some(search) = self.searches.get_mut(&id) {
+            search.waiting.push(key);
+            let pointers = search.pointer.take().into_iter().chain(pointer);
+            search.pointer = pointers.max_by_key(|pointer| pointer.ballot);
+            return;
+        }
+        let (is_first, is_unknown) = (pending.searches() == 1, pointer.is_none());
+        let is_create = matches!(pending.operation(), Operation::Create { .. });
+        self.searches.insert(id, Search::new(address.clone(), key, pointer));
+        match is_first {
+            true if is_create && is_unknown => self.create(id, traffic, view),
+            // Every node can work out where the system's partitions began, and most are still there.
+            true if is_unknown && **address.keyspace() == *SYSTEM_KEYSPACE => {
+                self.give_up(id, traffic, view);
+            }
+            _ if address == Address::root() => {
+                let all: Vec<_> =
+                    view.topology().zones().iter().flat_map(|it| it.nodes.clone()).collect();
+                let nodes: Vec<_> =
+                    all.choose_multiple(traffic.rng(), ROOT_ASKED).copied().collect();
+                self.ask_nodes(id, &nodes, ROOT_WITHIN, traffic, view);
+            }
+            true => self.ask_nodes(
+                id,
+                &registrars(view.topology(), view.zone(), id),
+                ZONE_WITHIN,
+                traffic,
+                view,
+            ),
+            false => self.ask_directory(id, traffic, view),
+        }
+    }
+
+    pub(super) fn on_tick(&mut self, traffic: &mut Traffic, view: View) {
+        let due = self.searches.iter().filter_map(|(id, search)| match search.stage {
+            Stage::Zone { until, .. } if until <= view.now() => Some((*id, false)),
+            Stage::Resting { until } if until <= view.now() => Some((*id, true)),
+            _ => None,
+        });
+        for (id, is_absent) in due.collect::<Vec<_>>() {
+            if is_absent {
+                self.create(id, traffic, view);
+            } else {
+                self.ask_directory(id, traffic, view);
+            }
+        }
+    }
+
+    /// The directory has answered a search's lookup, or with `None` has failed to.
+    pub(super) fn on_looked_up(
+        &mut self,
+        id: PartitionId,
+        answer: Option<Answer>,
+        partitions: &mut Partitions,
+        traffic: &mut Traffic,
+        view: View,
+    ) {
+        let Some(Answer::Found(found)) = answer else { return self.give_up(id, traffic, view) };
+        match Entry::from_found(found) {
+            Some(entry) if abandoned::is_overdue(&entry, view) => {
+                let tombstone = abandoned::cancel(DirectoryRequest::Put, &entry, traffic, view);
+                self.set_stage(id, Stage::Putting(Box::new(tombstone)));
+            }
+            Some(entry) => self.on_entry(id, entry, partitions, traffic, view),
+            None => self.on_absent(id, None, partitions, traffic, view),
+        }
+    }
+
+    /// The directory has answered a search's write, or with `None` has failed to.
+    pub(super) fn on_put(
+        &mut self,
+        id: PartitionId,
+        answer: Option<Answer>,
+        partitions: &mut Partitions,
+        traffic: &mut Traffic,
+        view: View,
+    ) {
+        let Some(search) = self.searches.get_mut(&id) else { return };
+        match (std::mem::replace(&mut search.stage, Stage::Looking), answer) {
+            (Stage::Putting(entry), Some(Answer::Written(put)))
+                if put.failed_condition.is_none() =>
+            {
+                self.on_entry(id, *entry, partitions, traffic, view);
+            }
+            // The name is still free, but its partition must keep changes from the start.
+            (_, Some(Answer::Written(put)))
+                if put.failed_condition == Some(directory::UNWATCHED_CONDITION) =>
+            {
+                search.is_watched = true;
+                self.create(id, traffic, view);
+            }
+            (_, Some(_)) => self.ask_directory(id, traffic, view),
+            (_, None) => self.give_up(id, traffic, view),
+        }
+    }
+
+    pub(super) fn on_marker_written(
+        &mut self,
+        id: PartitionId,
+        is_ok: bool,
+        traffic: &mut Traffic,
+        view: View,
+    ) {
+        self.absent_watches.on_marker_written(id, is_ok, traffic, view);
+    }
+
+    /// Asks this zone's registrar about a hint that leads to another zone, while the request is on
+    /// its way. The registrar hears of moves between zones, and a wrong guess is a long detour.
+    pub(super) fn check_far_hint(
+        &mut self,
+        id: PartitionId,
+        hint: &Hint,
+        traffic: &mut Traffic,
+        view: View,
+    ) {
+        let is_far = hint.leader.is_some_and(|leader| !view.is_near(leader));
+        let is_member = hint.configuration.members().contains(&view.me());
+        if is_far && !is_member && self.hint_checks.next_turn() <= view.now() {
+            self.hint_checks.book(view.now(), HINT_CHECK_SPACING);
+            let [registrar, _] = registrars(view.topology(), view.zone(), id);
+            traffic.send(registrar, PeerMessage::Where(id), view);
+        }
+    }
+
+    /// Takes a registrar's answer to `check_far_hint`. If the partition has left the zone that
+    /// requests were sent to, they are sent again without waiting to be turned back.
+    fn correct_hint(&mut self, id: PartitionId, hint: Hint, traffic: &mut Traffic, view: View) {
+        let is_news = |known: &&Hint| hint.fresh && known.ballot < hint.ballot;
+        let Some(was_at) = self.hints.get(id).filter(is_news).and_then(|it| it.leader) else {
+            return;
+        };
+        let has_left = hint.leader.is_some_and(|it| view.zone_of(it) != view.zone_of(was_at));
+        self.hints.insert(id, hint);
+        if has_left {
+            let is_astray =
+                |it: &PendingRequest| it.forwarded_to() == Some(was_at) && it.partition() == id;
+            for key in traffic.requests().select(is_astray) {
+                traffic.requests_mut().reroute(key);
+            }
+        }
+    }
+
+    fn ask_nodes(
+        &mut self,
+        id: PartitionId,
+        nodes: &[NodeId],
+        within: Duration,
+        traffic: &mut Traffic,
+        view: View,
+    ) {
+        let mut unanswered = 0;
+        for node in
+            nodes.iter().filter(|node| **node != view.me().node && view.peers().is_node_up(**node))
+        {
+            traffic.send(*node, PeerMessage::Where(id), view);
+            unanswered += 1;
+        }
+        self.set_stage(id, Stage::Zone { unanswered, until: view.now() + within });
+        if unanswered == 0 {
+            self.ask_directory(id, traffic, view);
+        }
+    }
+
+    fn ask_directory(&mut self, id: PartitionId, traffic: &mut Traffic, view: View) {
+        let is_watched = self.absent_watches.is_marked(id, view);
+        let Some(search) = self.gather(id, traffic.requests()) else { return };
+        if directory::home(&search.address, view.topology()).is_none() {
+            return self.give_up(id, traffic, view);
+        }
+        (search.stage, search.is_watched) = (Stage::Looking, is_watched);
+        directory::look_up(DirectoryRequest::Look, &search.address, traffic, view);
+    }
+
+    fn on_entry(
+        &mut self,
+        id: PartitionId,
+        entry: Entry,
+        partitions: &mut Partitions,
+        traffic: &mut Traffic,
+        view: View,
+    ) {
+        abandoned::tell_members(id, &entry, partitions, traffic, view);
+        let (is_first, me) = (entry.floor.ballot.round == 0, view.me());
+        // If the first leader died before it reached this member, nobody else will bring the floor.
+        let stands_in =
+            entry.floor.configuration.holds_data(me) && !view.peers().is_node_up(entry.leader);
+        if partitions.table().find(id).is_some()
+            || is_first && (entry.leader == me.node || stands_in)
+        {
+            partitions.learn(id, &entry.floor, traffic, view);
+        }
+        if is_directory_tombstone(&entry.floor.configuration) {
+            self.hints.register(id, entry.hint(), false);
+            return self.on_absent(id, Some(entry.floor), partitions, traffic, view);
+        }
+        self.found(id, entry.hint(), traffic);
+        if is_first {
+            self.hints.set_first_floor(id, entry.floor);
+        }
+    }
+
+    fn found(&mut self, id: PartitionId, hint: Hint, traffic: &mut Traffic) {
+        self.hints.insert(id, hint);
+        let Some(search) = self.searches.remove(&id) else { return };
+        search.pointer.into_iter().for_each(|pointer| self.hints.insert(id, pointer));
+        search
+            .asking
+            .into_iter()
+            .chain(search.waiting)
+            .for_each(|key| traffic.requests_mut().reroute(key));
+    }
+
+    /// Makes do without the directory, by following a pointer. With none, the requests fail.
+    fn give_up(&mut self, id: PartitionId, traffic: &mut Traffic, view: View) {
+        let Some(search) = self.searches.get(&id) else { return };
+        let founding = || {
+            let is_system = **search.address.keyspace() == *SYSTEM_KEYSPACE;
+            let floors = is_system.then(|| founding_floors(view.topology(), |it| it == id));
+            let (_, Floor { ballot, configuration, .. }) = floors?.pop()?;
+            Some(Hint { ballot, leader: None, configuration, fresh: true })
+        };
+        if let Some(hint) = search.pointer.clone().or_else(founding) {
+            return self.found(id, hint, traffic);
+        }
+        let search = self.searches.remove(&id).expect("it was just seen");
+        for key in search.asking.into_iter().chain(search.waiting) {
+            traffic.fail(key, Failure::Unavailable(directory::UNREACHABLE.into()), view);
+        }
+    }
+
+    /// Answers the requests that need no partition, and creates one for the others.
+    fn on_absent(
+        &mut self,
+        id: PartitionId,
+        tombstone: Option<Floor>,
+        partitions: &mut Partitions,
+        traffic: &mut Traffic,
+        view: View,
+    ) {
+        let Some(search) = self.searches.get_mut(&id) else { return };
+        if **search.address.keyspace() == *SYSTEM_KEYSPACE {
+            return self.give_up(id, traffic, view);
+        }
+        search.tombstone = tombstone;
+        if partitions.outbox_mut().makes(Mistake::JoiningSentLookup) {
+            search.asking.append(&mut search.waiting);
+        }
+        search.asking.retain(|key| {
+            let Some(pending) = traffic.requests().get(*key) else { return false };
+            match directory_tombstone::answer(pending.operation(), search.tombstone.as_ref()) {
+                None => return true,
+                Some(Ok(progress @ Answer::Changes(_))) => {
+                    self.absent_watches.on_absent(*key, search.is_watched, progress, traffic, view);
+                }
+                Some(result) => traffic.finish(*key, Response { leader: None, result }, view),
+            }
+            false
+        });
+        if search.asking.is_empty() {
+            self.ask_directory(id, traffic, view);
+        } else {
+            self.create(id, traffic, view);
+        }
+    }
+
+    /// Creates the partition for the first request that wants it.
+    fn create(&mut self, id: PartitionId, traffic: &mut Traffic, view: View) {
+        let Some(search) = self.gather(id, traffic.requests()) else { return };
+        let creates = |key: &RequestKey| {
+            directory_tombstone::answer(
+                traffic.requests()[*key].operation(),
+                search.tombstone.as_ref(),
+            )
+            .is_none()
+        };
+        let Some(at) = search.asking.iter().position(creates) else {
+            return self.ask_directory(id, traffic, view);
+        };
+        let key = search.asking[at];
+        search.stage = Stage::Resting { until: view.now() + RETRY_AFTER };
+        match plan_creation(key, search.tombstone.as_ref(), search.is_watched, traffic, view) {
+            Ok(Creation::Here(entry)) => {
+                let unwatched = (!search.is_watched).then(|| absent_watches::is_unwatched(id));
+                directory::begin(
+                    DirectoryRequest::Put,
+                    &search.address,
+                    &entry,
+                    unwatched,
+                    traffic,
+                    view,
+                );
+                search.stage = Stage::Putting(entry);
+            }
+            Ok(Creation::Later) => {}
+            Ok(Creation::At(node)) => {
+                search.asking.remove(at);
+                forward(key, node, true, None, traffic, view);
+                self.gather(id, traffic.requests());
+            }
+            Err(failure) => {
+                traffic.fail(key, failure, view);
+                self.gather(id, traffic.requests());
+            }
+        }
+    }
+
+    /// Takes in the requests that came meanwhile, and ends the search if none is left.
+    fn gather(&mut self, id: PartitionId, requests: &Requests) -> Option<&mut Search> {
+        let search = self.searches.get_mut(&id)?;
+        search.asking.append(&mut search.waiting);
+        search.asking.retain(|key| requests.get(*key).is_some());
+        if search.asking.is_empty() {
+            self.searches.remove(&id);
+        }
+        self.searches.get_mut(&id)
+    }
+
+    fn set_stage(&mut self, id: PartitionId, stage: Stage) {
+        self.searches.entry(id).and_modify(|search| search.stage = stage);
+    }
+}
+
+impl Search {
+    fn new(address: Address, key: RequestKey, pointer: Option<Hint>) -> Self {
+        let (stage, asking, waiting) = (Stage::Looking, Vec::new(), vec![key]);
+        Self { address, stage, asking, waiting, pointer, tombstone: None, is_watched: false }
+    }
+}

@@ -1,0 +1,380 @@
+//! Gets each request to its partition's leader.
+//!
+//! The node that a client asked stays in charge. Other nodes either serve the request or send it back
+//! with a hint, so a stale hint costs one redirect and never a chain. With no good hint, the node
+//! searches: first its own zone's registrars, and then the directory, which may be far away.
+
+mod abandoned;
+mod absent_watches;
+mod creation;
+mod directory;
+mod directory_tasks;
+mod directory_tombstone;
+mod forward;
+mod hints;
+mod locator;
+mod recheck;
+
+use std::time::Duration;
+
+use edgeward_cluster::{Instant, TICK, View, ms, successors, unavailable};
+use edgeward_partition::{Input, Partition, RequestKey};
+use edgeward_paxos::PartitionId;
+use edgeward_schema::{Answer, Failure, Fate, Hint, Operation, Outcome, Pace, Reply, Response};
+use edgeward_topology::NodeId;
+use slotmap::KeyData;
+
+pub use directory_tombstone::Listing;
+use forward::forward;
+use hints::is_defunct;
+use locator::Locator;
+use recheck::Recheck;
+
+use crate::partitions::{Index, Partitions};
+use crate::requests::{DirectoryRequest, PendingRequest, Place};
+use crate::traffic::Traffic;
+
+/// The pause before going round the same nodes again.
+const REST: Duration = ms(40);
+
+pub(crate) struct Router {
+    run_id: u32,
+    locator: Locator,
+    recheck: Recheck,
+}
+
+impl Router {
+    pub(crate) fn new(run_id: u32) -> Self {
+        Self { run_id, locator: Locator::new(), recheck: Recheck::default() }
+    }
+
+    pub(crate) fn run_id(&self) -> u32 {
+        self.run_id
+    }
+
+    pub(crate) fn locator(&mut self) -> &mut Locator {
+        &mut self.locator
+    }
+
+    /// Serves the request here, holds it, passes it on, or hands it back.
+    pub(crate) fn route(
+        &mut self,
+        key: RequestKey,
+        partitions: &mut Partitions,
+        traffic: &mut Traffic,
+        view: View,
+    ) {
+        let Some(pending) = traffic.requests_mut().get_mut(key) else { return };
+        pending.set_place(Place::Held);
+        let index = partitions.table().find(pending.partition());
+        if let Operation::Inspect | Operation::Export { own_copy: true, .. } = pending.operation() {
+            let result =
+                answer_alone(&pending.operation().clone(), index, partitions, traffic, view);
+            return traffic.finish(key, Response { leader: None, result }, view);
+        }
+        let led = index.filter(|index| partitions.table()[*index].is_leading());
+        let needs_catalog = led.is_none() || recheck::site(pending.operation()).is_some();
+        if needs_catalog && recheck::unknown_name(pending.request(), view.catalog()).is_some() {
+            return self.recheck.hold(key, traffic, view);
+        }
+        match led {
+            Some(index) => partitions.handle(index, Input::Request(key), traffic, view),
+            None => self.route_elsewhere(key, index, partitions, traffic, view),
+        }
+    }
+
+    pub(crate) fn on_reply(
+        &mut self,
+        from: NodeId,
+        reply: Reply,
+        traffic: &mut Traffic,
+        view: View,
+    ) {
+        let key = RequestKey::from(KeyData::from_ffi(reply.request_key));
+        let pending = traffic.requests_mut().get_mut(key).filter(|_| reply.run_id == self.run_id);
+        let Some(pending) = pending else { return };
+        pending.doubts_mut().on_reply(&reply.outcome);
+        let (id, is_latest) = (pending.partition(), pending.forwarded_to() == Some(from));
+        match reply.outcome {
+            Outcome::Done(response) if response.result.as_ref().err().is_none_or(is_final) => {
+                response.leader.inspect(|leader| self.locator.hints().set_leader(id, *leader));
+                traffic.finish(key, response, view);
+            }
+            // A later attempt is under way.
+            _ if !is_latest => {}
+            // Another node may be in better shape, but nothing mends overload or a lost quorum.
+            Outcome::Done(Response {
+                result: Err(Failure::NotServing | Failure::TimedOut),
+                ..
+            }) => {
+                pending.add_miss();
+                traffic.requests_mut().reroute(key);
+            }
+            Outcome::Done(response) => traffic.finish(key, response, view),
+            Outcome::Redirect { hint, proposed } => {
+                traffic.totals_mut().redirects += 1;
+                self.on_redirect(key, hint, proposed, traffic, view);
+            }
+        }
+    }
+
+    /// Routes again all that waits for a node that has gone silent, or for its zone.
+    pub(crate) fn leave_peer(node: NodeId, traffic: &mut Traffic, view: View) {
+        let dark = view.zone_of(node).filter(|zone| view.is_dark(*zone));
+        let is_lost = |to| to == node || dark.is_some() && view.zone_of(to) == dark;
+        for key in traffic.requests().select(|pending| pending.forwarded_to().is_some_and(is_lost))
+        {
+            traffic.requests_mut().strand(key);
+        }
+    }
+
+    /// Fails the requests whose time would be up by the next tick, and moves on those that have
+    /// stalled. No forward counts as stalled before `storm_until`.
+    pub(crate) fn on_tick(&mut self, storm_until: Instant, traffic: &mut Traffic, view: View) {
+        let (now, is_late) =
+            (view.now(), |pending: &PendingRequest| pending.deadline() < view.now() + TICK);
+        let is_due = |pending: &PendingRequest| match pending.place() {
+            _ if is_late(pending) => true,
+            Place::Forwarded { until, .. } => until.max(storm_until) <= now,
+            Place::Resting { until } => until <= now,
+            Place::Held => false,
+        };
+        for key in traffic.requests().select(is_due) {
+            let pending = &mut traffic.requests_mut()[key];
+            if is_late(pending) {
+                traffic.fail(key, Failure::Unavailable("none was found in time".into()), view);
+                continue;
+            }
+            if let Some(to) = pending.forwarded_to() {
+                pending.add_miss();
+                // If that node is really gone, later requests should know better.
+                traffic.watch(to, Pace::Fast, view);
+            }
+            traffic.requests_mut().reroute(key);
+        }
+        self.locator.on_tick(traffic, view);
+    }
+
+    /// Routes the unrouted requests, and does the directory's business. Says whether there was any.
+    pub(crate) fn do_queued_work(
+        &mut self,
+        partitions: &mut Partitions,
+        traffic: &mut Traffic,
+        view: View,
+    ) -> bool {
+        let mut has_worked = false;
+        while !traffic.has_newer_catalog() {
+            if let Some(key) = traffic.requests_mut().poll_unrouted() {
+                self.route(key, partitions, traffic, view);
+            } else if let Some((kind, id, response)) = traffic.poll_directory_response() {
+                self.on_directory_response(
+                    kind,
+                    id,
+                    response.result.ok(),
+                    partitions,
+                    traffic,
+                    view,
+                );
+            } else if let Some((task, index)) = partitions.queues_mut().pop_directory_task() {
+                directory_tasks::start(task, index, partitions, traffic, view);
+            } else {
+                break;
+            }
+            has_worked = true;
+        }
+        has_worked
+    }
+
+    /// Forgets the hints that the node's own records have overtaken.
+    pub(crate) fn shrink(&mut self, partitions: &mut Partitions, view: View) {
+        let hints = self.locator.hints();
+        hints.forget(|id, hint| {
+            let own = partitions.table().get(id).map(|partition| partition.hint(view.me()));
+            own.is_some_and(|own| own.fresh && own.ballot > hint.ballot)
+        });
+        hints.all_mut().for_each(|hint| partitions.share(&mut hint.configuration));
+    }
+
+    /// For a partition that this node does not lead. `index` is this node's record of it, if any.
+    fn route_elsewhere(
+        &mut self,
+        key: RequestKey,
+        index: Option<Index>,
+        partitions: &mut Partitions,
+        traffic: &mut Traffic,
+        view: View,
+    ) {
+        let (pending, me) = (&mut traffic.requests_mut()[key], view.me());
+        let (id, has_searched) = (pending.partition(), pending.searches() > 0);
+        let cached = self.locator.hints().get(id).cloned();
+        if let Some(cached) = cached.as_ref().filter(|hint| hint.leader == Some(me.node)) {
+            pending.set_heard_of(pending.heard_of().max(cached.ballot));
+        }
+        let own = index.map(|index| partitions.table()[index].hint(me));
+        let own_ballot = own.as_ref().map(|hint| hint.ballot);
+        let is_elsewhere =
+            |hint: &Hint| Some(hint.ballot) > own_ballot && hint.leader != Some(me.node);
+        let elsewhere = cached.clone().filter(is_elsewhere);
+        let is_behind = Some(pending.heard_of()) > own_ballot && !pending.has_waited();
+        if let Some(index) = index.filter(|_| elsewhere.is_none())
+            && partitions
+                .run(index, traffic, view, |partition, env| partition.park(key, is_behind, env))
+        {
+            return;
+        }
+        let pending = &traffic.requests()[key];
+        let is_first_try = pending.misses() == 0 && pending.searches() <= 1;
+        // Sending a request back to another zone, only for it to come here again, costs far more
+        // than passing it on.
+        let is_from_afar = pending.forwarder().is_some_and(|node| !view.is_near(node));
+        let leader = elsewhere.as_ref().or(own.as_ref()).and_then(|hint| hint.leader);
+        let is_led_nearby = leader.is_some_and(|leader| view.is_near(leader));
+        if !(pending.may_forward() || is_from_afar && is_led_nearby && is_first_try) {
+            let hint = elsewhere.map(|hint| Hint { fresh: hint.fresh && has_searched, ..hint });
+            return traffic.redirect(key, hint.or(own), view);
+        }
+        // A tombstone is followed only once a search has found nothing newer, and has cached it.
+        let cached = cached.filter(|hint| Some(hint.ballot) >= own_ballot);
+        match elsewhere.or(own.clone().filter(|hint| hint.fresh)).or(cached) {
+            Some(hint) => {
+                if !has_searched && is_first_try && pending.is_from_client() {
+                    self.locator.check_far_hint(id, &hint, traffic, view);
+                }
+                self.follow(key, &hint, traffic, view);
+            }
+            None => self.locator.search(key, own, traffic, view),
+        }
+    }
+
+    fn on_redirect(
+        &mut self,
+        key: RequestKey,
+        hint: Option<Hint>,
+        proposed: bool,
+        traffic: &mut Traffic,
+        view: View,
+    ) {
+        // A node of this zone is quicker to ask than the directory, however old the pointer to it.
+        let is_near = |hint: &Hint| hint.leader.is_some_and(|leader| view.is_near(leader));
+        let (pending, hints) = (&mut traffic.requests_mut()[key], self.locator.hints());
+        let id = pending.partition();
+        match hint {
+            Some(hint) if (hint.fresh || is_near(&hint)) && hint.ballot > pending.heard_of() => {
+                pending.clear_misses();
+                hints.insert(id, hint);
+                traffic.requests_mut().reroute(key);
+            }
+            // The hint is nothing new, so the next member is tried.
+            Some(hint) if hint.ballot <= pending.heard_of() => {
+                pending.add_miss();
+                hint.leader.filter(|_| hint.fresh).inspect(|it| hints.set_leader(id, *it));
+                pending.set_place(Place::Resting { until: view.now() });
+            }
+            // A node that has restarted is asked again, now that its reply has shown its new run.
+            // After a rolling restart the next member would only say the same.
+            None => {
+                if !proposed {
+                    pending.add_miss();
+                }
+                traffic.requests_mut().reroute(key);
+            }
+            pointer => {
+                pending.set_place(Place::Held);
+                hints.remove(id);
+                self.locator.search(key, pointer, traffic, view);
+            }
+        }
+    }
+
+    /// Forwards to the hint's leader or, failing that, to one of its members after another.
+    fn follow(&mut self, key: RequestKey, hint: &Hint, traffic: &mut Traffic, view: View) {
+        let pending = &mut traffic.requests_mut()[key];
+        let (id, searches) = (pending.partition(), pending.searches());
+        let (targets, hints) = (targets(id, hint, view), self.locator.hints());
+        pending.set_heard_of(hint.ballot);
+        if let Some(to) = targets.get(pending.misses() as usize) {
+            // There is one relay at most, so that two nodes cannot pass a request to and fro.
+            let relay = Some(*to) != hint.leader && pending.forwarder().is_none();
+            let floor = hints.first_floor(id).filter(|floor| floor.ballot == hint.ballot);
+            return forward(key, *to, relay, floor.cloned(), traffic, view);
+        }
+        // The first search may have got no further than this zone, whose hint can be as stale.
+        if searches > 1 && targets.is_empty() && !is_defunct(hint, view.topology()) {
+            return traffic.fail(key, unavailable([&hint.configuration].into_iter(), view), view);
+        }
+        hints.remove(id);
+        if searches >= 2 && searches.is_multiple_of(2) {
+            pending.add_search();
+            pending.set_place(Place::Resting { until: view.now() + REST });
+        } else {
+            self.locator.search(key, Some(hint.clone()), traffic, view);
+        }
+    }
+
+    /// `answer` is `None` if the request failed.
+    fn on_directory_response(
+        &mut self,
+        kind: DirectoryRequest,
+        id: PartitionId,
+        answer: Option<Answer>,
+        partitions: &mut Partitions,
+        traffic: &mut Traffic,
+        view: View,
+    ) {
+        match kind {
+            DirectoryRequest::Look => {
+                self.locator.on_looked_up(id, answer, partitions, traffic, view);
+            }
+            DirectoryRequest::Put => self.locator.on_put(id, answer, partitions, traffic, view),
+            DirectoryRequest::MarkWatched => {
+                self.locator.on_marker_written(id, answer.is_some(), traffic, view);
+            }
+            DirectoryRequest::Recheck => self.recheck.on_answer(answer, traffic, view),
+            // These end no search, or a later search could take their answers for its own.
+            DirectoryRequest::Inquire
+            | DirectoryRequest::Publish(_)
+            | DirectoryRequest::PutTombstone
+            | DirectoryRequest::Vouch(_) => {
+                if let Some(answer) = answer {
+                    directory_tasks::finish(kind, id, answer, partitions, traffic, view);
+                }
+            }
+        }
+    }
+}
+
+/// The nodes to try for a partition, the best first. After the leader come the members in the order
+/// in which they would campaign, so that a request waits where it will be served.
+fn targets(id: PartitionId, hint: &Hint, view: View) -> Vec<NodeId> {
+    let members = successors(&hint.configuration, id, None).filter(|it| view.is_up(*it));
+    let mut targets: Vec<_> =
+        members.map(|it| it.node).filter(|it| Some(*it) != hint.leader).collect();
+    targets.sort_by_key(|node| view.peers().round_trip(*node));
+    targets.splice(..0, hint.leader.filter(|leader| view.peers().is_node_up(*leader)));
+    targets.retain(|node| *node != view.me().node);
+    targets.sort_by_cached_key(|node| view.zone_of(*node).is_none_or(|zone| view.is_dark(zone)));
+    targets
+}
+
+/// Answers from this node's own record, whoever leads.
+fn answer_alone(
+    operation: &Operation,
+    index: Option<Index>,
+    partitions: &mut Partitions,
+    traffic: &mut Traffic,
+    view: View,
+) -> Result<Answer, Failure> {
+    let Operation::Export { start, .. } = operation else {
+        return Ok(Answer::Inspected(
+            index.map(|it| partitions.run(it, traffic, view, Partition::inspect)),
+        ));
+    };
+    let export =
+        |index| partitions.run(index, traffic, view, |it, env| it.export_own_copy(start, env));
+    index.and_then(export).ok_or(Failure::NoSuchPartition)
+}
+
+/// Whether asking again could not change the answer.
+fn is_final(failure: &Failure) -> bool {
+    matches!(failure, Failure::Rejected(_)) || failure.fate() == Fate::Refused
+}

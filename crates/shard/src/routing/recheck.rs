@@ -1,0 +1,92 @@
+//! Reads the catalog afresh before a request is refused for naming what is not in it.
+//!
+//! A node's catalog may lag behind a change that has been acknowledged, and "there is no such
+//! keyspace" is final. So it is a read like any other, and only the root partition can answer it.
+
+use bytes::Bytes;
+use edgeward_cluster::View;
+use edgeward_partition::RequestKey;
+use edgeward_schema::{
+    Address, Answer, CATALOG_KEY, Catalog, Failure, Operation, Request, SYSTEM_KEYSPACE,
+};
+use edgeward_store::{Finding, Found, Read};
+
+use crate::requests::{DirectoryRequest, ReplyTo};
+use crate::traffic::Traffic;
+
+const READ_WITHIN_MS: u32 = 2000;
+
+/// One read is under way at a time, however many requests wait. They are pending requests, which
+/// bounds them.
+#[derive(Default)]
+pub(super) struct Recheck {
+    /// Those that were here when that read began. It may be too old for the later ones.
+    asking: Vec<RequestKey>,
+    waiting: Vec<RequestKey>,
+}
+
+/// The site that the operation names, if any.
+#[inline]
+pub(super) fn site(operation: &Operation) -> Option<&str> {
+    match operation {
+        Operation::Create { site } | Operation::Move { site } => Some(site),
+        Operation::Pin { site } => site.as_deref(),
+        _ => None,
+    }
+}
+
+/// What the request names that the catalog does not have.
+pub(super) fn unknown_name(request: &Request, catalog: &Catalog) -> Option<Failure> {
+    let keyspace = &**request.address.keyspace();
+    if !catalog.keyspaces.contains_key(keyspace) && keyspace != SYSTEM_KEYSPACE {
+        return Some(Failure::NoSuchKeyspace(keyspace.to_owned()));
+    }
+    let unknown = site(&request.operation).filter(|it| catalog.topology.site_named(it).is_none());
+    unknown.map(|site| Failure::NoSuchSite(site.to_owned()))
+}
+
+impl Recheck {
+    pub(super) fn hold(&mut self, key: RequestKey, traffic: &mut Traffic, view: View) {
+        self.waiting.push(key);
+        self.ask(traffic, view);
+    }
+
+    pub(super) fn on_answer(&mut self, answer: Option<Answer>, traffic: &mut Traffic, view: View) {
+        let read = match answer {
+            // Nobody has changed the catalog with which the cluster was founded.
+            Some(Answer::Found(Found { finding: Finding::Item(None), .. })) => Some(None),
+            Some(Answer::Found(Found { finding: Finding::Item(Some(item)), .. })) => {
+                Catalog::decode(&item.value).map(Some)
+            }
+            _ => None,
+        };
+        let was_read = read.is_some();
+        let newer = read.flatten().filter(|it| view.catalog().is_superseded_by(it, view.me().node));
+        for key in std::mem::take(&mut self.asking) {
+            let Some(pending) = traffic.requests().get(key) else { continue };
+            match unknown_name(pending.request(), newer.as_ref().unwrap_or(view.catalog())) {
+                None => traffic.requests_mut().reroute(key),
+                Some(failure) if was_read => traffic.fail(key, failure, view),
+                Some(failure) => {
+                    let why = format!("{failure} in this node's catalog, which may be old");
+                    traffic.fail(key, Failure::Unavailable(why), view);
+                }
+            }
+        }
+        newer.into_iter().for_each(|catalog| traffic.offer_catalog(Box::new(catalog), view));
+        self.ask(traffic, view);
+    }
+
+    fn ask(&mut self, traffic: &mut Traffic, view: View) {
+        if !self.asking.is_empty() || self.waiting.is_empty() {
+            return;
+        }
+        self.asking = std::mem::take(&mut self.waiting);
+        let (address, origin) = (Address::root(), view.me().node);
+        let reply_to = ReplyTo::Router(DirectoryRequest::Recheck, address.id());
+        let operation = Operation::Read(Read::Get { key: Bytes::from_static(CATALOG_KEY) });
+        let request = Request { address, origin, timeout_ms: READ_WITHIN_MS, operation };
+        let key = traffic.requests_mut().insert(reply_to, request, view.now());
+        traffic.requests_mut().reroute(key);
+    }
+}

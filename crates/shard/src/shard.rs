@@ -1,0 +1,300 @@
+//! A shard's input, and the phases of its turn.
+
+use std::time::Duration;
+
+use edgeward_cluster::{Arrival, Event, Instant, PeerChange, Stats, Totals, View};
+use edgeward_partition::{Input, Partition};
+use edgeward_paxos::{Accept, Envelope, Member, Message, PartitionId, Reach, Replica};
+use edgeward_schema::{Header, Health, Load, Operation, PeerMessage, Request, Ticket};
+use edgeward_storage::{Batch, Lsn};
+
+use crate::background::Background;
+use crate::disk::Disk;
+use crate::inbox::{Backlog, Inbox, Waiting};
+use crate::partitions::Partitions;
+use crate::requests::ReplyTo;
+use crate::routing::Router;
+use crate::traffic::Traffic;
+
+const PRE_VOTES_PER_TURN: usize = 16;
+
+/// Many partitions on one thread.
+///
+/// Its node gives it any amount of input, and then takes it through a turn: [`Self::begin_turn`],
+/// [`Self::on_tick`] if one is due, [`Self::sweep`], [`Self::run_background`], and [`Self::flush`]
+/// until that has nothing left. The node tells the cluster what the shard has for it after each call.
+pub struct Shard {
+    partitions: Partitions,
+    traffic: Traffic,
+    router: Router,
+    background: Background,
+    backlog: Backlog,
+    waiting: Waiting,
+}
+
+impl Shard {
+    pub(crate) fn new(partitions: Partitions, traffic: Traffic, run_id: u32, now: Instant) -> Self {
+        let (router, background) = (Router::new(run_id), Background::new(now));
+        Self {
+            partitions,
+            traffic,
+            router,
+            background,
+            backlog: Backlog::default(),
+            waiting: Waiting::default(),
+        }
+    }
+
+    /// Panics if the shard or one of its partitions is in a state that it should never be in.
+    pub fn check_invariants(&self) {
+        self.partitions.check_invariants();
+        self.traffic.requests().check_invariants();
+    }
+
+    /// What it has yet to answer, send or report.
+    #[inline]
+    pub fn traffic(&self) -> &Traffic {
+        &self.traffic
+    }
+
+    /// The same, for taking things out.
+    #[inline]
+    pub fn traffic_mut(&mut self) -> &mut Traffic {
+        &mut self.traffic
+    }
+
+    /// Its side of the disk.
+    #[inline]
+    pub fn disk(&self) -> &Disk {
+        self.partitions.disk()
+    }
+
+    /// The same, for taking work out and bringing results back.
+    #[inline]
+    pub fn disk_mut(&mut self) -> &mut Disk {
+        self.partitions.disk_mut()
+    }
+
+    /// Its part in one partition.
+    pub fn replica(&self, id: PartitionId) -> Option<&Replica> {
+        self.partitions.table().get(id).map(Partition::replica)
+    }
+
+    /// Its part in every partition that it has a record of.
+    pub fn replicas(&self) -> impl Iterator<Item = &Replica> + Clone {
+        self.partitions.table().iter().map(Partition::replica)
+    }
+
+    /// Takes clients' requests, each of which will be answered exactly once.
+    pub fn on_requests(&mut self, requests: Vec<(Ticket, Request)>, view: View) {
+        self.inbox(view).on_requests(requests);
+    }
+
+    /// Takes those messages of a frame that are not for the node itself.
+    pub fn on_frame(
+        &mut self,
+        header: &Header,
+        arrival: Arrival,
+        mut messages: Vec<PeerMessage>,
+        view: View,
+    ) {
+        let is_busy = self.partitions.storm().is_on(view.now()) || !self.backlog.is_empty();
+        let is_unsettled =
+            |id| is_busy && self.partitions.table().get(id).is_some_and(|it| !it.is_settled());
+        self.backlog.defer_surplus(header, &mut messages, is_unsettled, view.now());
+        while let Some(released) = self.backlog.take_overflow() {
+            self.inbox(view).on_released(released);
+        }
+        self.inbox(view).on_frame(header, arrival, messages);
+    }
+
+    /// Everything to append to the log. Calling this only while the log is idle is group commit.
+    pub fn poll_batch(&mut self, now: Instant) -> Option<Batch> {
+        let write = self.partitions.outbox_mut().polled();
+        self.disk_mut().wal_mut().take_batch(write, now)
+    }
+
+    /// The batches up to `through` are on disk, so the votes that rest on them may leave.
+    pub fn on_synced(&mut self, through: Lsn) {
+        if let Some(write) = self.disk_mut().wal_mut().handle_synced(through) {
+            self.partitions.outbox_mut().handle_synced(write);
+        }
+    }
+
+    /// Takes this turn's share of the messages and requests that were put off.
+    pub fn begin_turn(&mut self, view: View) {
+        self.traffic.requests_mut().release_stranded(self.backlog.share());
+        let has_work_left = self.has_deferred_work(view);
+        self.partitions.storm_mut().note_turn(view.now(), has_work_left);
+        let released = self.backlog.take_share(view.now());
+        self.inbox(view).on_released(released);
+    }
+
+    /// The view has a new catalog.
+    pub fn on_new_catalog(&mut self) {
+        self.background.sweeper().on_new_catalog();
+    }
+
+    /// This node's health has changed.
+    pub fn on_health_changed(&mut self, view: View) {
+        self.background.sweeper().hurry();
+        if view.health() == Health::Unwell {
+            // Clients do better to ask another node than to wait for this disk.
+            self.traffic.fail_all(view);
+        }
+    }
+
+    /// A peer has gone down, come up or restarted.
+    pub fn on_peer_changed(&mut self, change: PeerChange, view: View) {
+        self.traffic.report(Event::PeerChanged { peer: change.node, up: change.up });
+        self.background.sweeper().on_peer_changed(change, view);
+        if !change.up {
+            Router::leave_peer(change.node, &mut self.traffic, view);
+        }
+    }
+
+    /// Times out or retries requests, and takes the background's steps that go by the clock.
+    pub fn on_tick(&mut self, view: View) {
+        let Self { partitions, traffic, router, background, .. } = self;
+        traffic.lag_mut().forget_lost(view.now());
+        router.on_tick(partitions.storm().until(), traffic, view);
+        background.on_tick(router, partitions, traffic, view);
+    }
+
+    /// Takes a step of the sweep over all partitions. Returns whether that ended a pass, in which
+    /// every partition has asked again for the peers that it needs watched.
+    pub fn sweep(&mut self, view: View) -> bool {
+        self.background.sweep(&mut self.partitions, &mut self.traffic, view)
+    }
+
+    /// Runs timers, repairs, snapshots, checkpoints, eviction and pre-votes, a little of each. `gap`
+    /// is the time since the last turn.
+    pub fn run_background(&mut self, gap: Duration, view: View) {
+        self.background.run(gap, &mut self.partitions, &mut self.traffic, view);
+        // This comes after eviction, so that even with no cache a partition gets to use its pages.
+        self.inbox(view).resume_waiting();
+        // Elections that are under way are finished before many more begin, so that each is quick,
+        // and finds its partition still in the processor's cache.
+        let most = if self.backlog.is_empty() { PRE_VOTES_PER_TURN } else { 1 };
+        for _ in 0..if view.health() == Health::Unwell { 0 } else { most } {
+            if !self.partitions.give_pre_vote_turn(&mut self.traffic, view) {
+                break;
+            }
+        }
+    }
+
+    /// Routes what is unrouted, flushes the partitions, and sends what the outbox has released.
+    /// Returns whether it must be called again, since each of those may leave work for the others.
+    pub fn flush(&mut self, view: View) -> bool {
+        let has_worked = !self.disk().is_untrusted() && {
+            let has_routed =
+                self.router.do_queued_work(&mut self.partitions, &mut self.traffic, view);
+            self.traffic.has_newer_catalog()
+                || has_routed
+                    | self.partitions.flush(&mut self.traffic, view)
+                    | self.send_released(view)
+        };
+        if !has_worked {
+            self.disk_mut().close_save(None);
+        }
+        has_worked
+    }
+
+    /// When it next needs a turn, if that may be before the next tick.
+    pub fn next_deadline(&self, view: View) -> Option<Instant> {
+        let is_busy = self.has_deferred_work(view) || self.background.is_busy();
+        if is_busy { Some(view.now()) } else { self.traffic.next_deadline(view) }
+    }
+
+    /// For a node that is leaving: ends the watches, and returns whether it owes anybody an answer.
+    pub fn wind_down(&mut self, view: View) -> bool {
+        self.traffic.fail_where(|it| matches!(it.operation(), Operation::Changes { .. }), view);
+        !self
+            .traffic
+            .requests()
+            .select(|it| !matches!(it.reply_to(), ReplyTo::Router(..)))
+            .is_empty()
+    }
+
+    /// How busy it is, for peers.
+    pub fn load(&self) -> Load {
+        self.background.load(self.partitions.usage().leading())
+    }
+
+    /// What it holds.
+    pub fn stats(&self) -> Stats {
+        let (mut stats, usage) = (self.background.stats().clone(), self.partitions.usage());
+        (stats.leading, stats.cached_bytes) = (usage.leading().into(), usage.cached_bytes() as u64);
+        stats
+    }
+
+    /// What it has done since it started.
+    pub fn totals(&self) -> Totals {
+        let (engine, mut totals) = (self.disk().engine(), self.traffic.totals().clone());
+        (totals.page_reads, totals.blocking_reads) = engine.reads();
+        totals.saved_bytes = engine.bytes_written();
+        totals
+    }
+
+    /// Makes its replicas commit a mistake, to show that a check can fail.
+    #[cfg(feature = "mistakes")]
+    pub fn plant(&mut self, mistake: edgeward_paxos::Mistake) {
+        self.partitions.outbox_mut().plant(mistake);
+    }
+
+    fn inbox<'a>(&'a mut self, view: View<'a>) -> Inbox<'a> {
+        let Self { partitions, traffic, router, background, waiting, .. } = self;
+        Inbox::new(partitions, traffic, router, background, waiting, view)
+    }
+
+    fn has_deferred_work(&self, view: View) -> bool {
+        !self.backlog.is_empty()
+            || self.traffic.requests().has_stranded()
+            || self.partitions.storm().has_elections_waiting() && view.health() != Health::Unwell
+    }
+
+    /// Returns whether the outbox had released anything.
+    fn send_released(&mut self, view: View) -> bool {
+        let (mut own_votes, mut has_sent) = (Vec::new(), false);
+        while let Some(Envelope { to, partition: id, message }) =
+            self.partitions.outbox_mut().poll_send()
+        {
+            match message {
+                _ if to == view.me() => own_votes.push(PeerMessage::Paxos(id, message)),
+                _ if view.reach(to) == Reach::Gone || self.is_needless(to, id, &message, view) => {}
+                Message::Snapshot(snapshot) => {
+                    let index = self.partitions.table().find(id).expect("it sent a snapshot");
+                    self.partitions.handle(
+                        index,
+                        Input::SnapshotReleased(to, snapshot),
+                        &mut self.traffic,
+                        view,
+                    );
+                }
+                message => self.traffic.send_paxos(to, id, message, view),
+            }
+            has_sent = true;
+        }
+        self.inbox(view).on_own_votes(own_votes);
+        has_sent
+    }
+
+    /// Whether a message is better lost than sent, which the protocol always allows.
+    fn is_needless(&self, to: Member, id: PartitionId, message: &Message, view: View) -> bool {
+        let is_wasted = || self.partitions.storm().is_on(view.now()) && !view.is_up(to);
+        match message {
+            Message::Prepare { .. } | Message::Declare { .. } | Message::Collect(_) => is_wasted(),
+            Message::Accept(accept) if accept.introduction.is_some() => {
+                is_wasted()
+                    || accept.values.is_empty()
+                        && self.replica(id).is_some_and(|it| is_superseded(accept, it))
+            }
+            _ => false,
+        }
+    }
+}
+
+/// Whether a proposal is behind `accept` that introduces the same ballot.
+fn is_superseded(accept: &Accept, replica: &Replica) -> bool {
+    replica.acceptor().log().get(accept.first).is_some_and(|entry| entry.ballot == accept.ballot)
+}

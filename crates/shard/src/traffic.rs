@@ -1,0 +1,306 @@
+//! All that a shard has yet to answer, send or report.
+
+use std::collections::VecDeque;
+
+use edgeward_cluster::{Event, Instant, Totals, Trace, View};
+use edgeward_partition::RequestKey;
+use edgeward_paxos::{Member, Message, PartitionId};
+use edgeward_schema::{
+    Catalog, Failure, Frame, Header, Hint, Lane, Outcome, Pace, PeerMessage, Reply, Response,
+    Ticket,
+};
+use edgeward_topology::NodeId;
+use rand::rngs::SmallRng;
+
+use crate::lag::Lag;
+use crate::links::Links;
+use crate::requests::{DirectoryRequest, PendingRequest, ReplyTo, Requests};
+
+/// Events beyond this are dropped, if the driver does not take them.
+const MAX_EVENTS: usize = 1 << 18;
+
+/// The requests that a shard owes an answer to, and everything on its way out of the shard.
+pub struct Traffic {
+    requests: Requests,
+    responses: VecDeque<(Ticket, Response)>,
+    /// The answers to the router's own requests, and the partitions that they are about.
+    directory_responses: VecDeque<(DirectoryRequest, PartitionId, Response)>,
+    links: Links,
+    lag: Lag,
+    watches: Watches,
+    /// Catalogs that were read from the root partition, and are newer than the view's.
+    catalogs: VecDeque<Box<Catalog>>,
+    totals: Totals,
+    events: VecDeque<Event>,
+    traces: VecDeque<Trace>,
+    rng: SmallRng,
+}
+
+/// Something that a shard has for its cluster, which it can only read.
+pub enum ForCluster {
+    /// Watch this peer at least this closely.
+    Watch(NodeId, Pace),
+    /// A frame has been made for this peer.
+    Sent(NodeId),
+    /// Take up this catalog.
+    Catalog(Box<Catalog>),
+}
+
+/// The closest watch that was asked for on each peer. A sweep asks for the same few again and again.
+#[derive(Default)]
+struct Watches {
+    /// By node number.
+    paces: Vec<Pace>,
+    nodes: VecDeque<NodeId>,
+}
+
+impl Traffic {
+    /// Queues a message for a peer. It is dropped if `to` is this node, or is not in the cluster.
+    #[inline]
+    pub fn send_in(&mut self, lane: Lane, to: NodeId, message: PeerMessage, view: View) {
+        self.links.send(to, lane, message, view);
+    }
+
+    /// Has a peer sent a frame, even if there is nothing to put in it.
+    pub fn heartbeat(&mut self, to: NodeId) {
+        self.links.heartbeat(to);
+    }
+
+    /// Sends the catalog to a peer that has been removed.
+    pub fn tell_removed(&mut self, to: NodeId, view: View) {
+        self.links.tell_removed(to, view);
+    }
+
+    /// Queues an event for the driver.
+    pub fn report(&mut self, event: Event) {
+        if self.events.len() < MAX_EVENTS {
+            self.events.push_back(event);
+        }
+    }
+
+    /// Turns the messages that may leave into frames. `header` has the fields that are the same for all.
+    pub fn seal_frames(&mut self, header: Header, view: View) {
+        self.links.seal(header, &mut self.totals, view);
+    }
+
+    /// The next frame to send.
+    pub fn poll_frame(&mut self) -> Option<(NodeId, Lane, Frame)> {
+        self.links.poll_frame()
+    }
+
+    /// The next answer to a client.
+    pub fn poll_response(&mut self) -> Option<(Ticket, Response)> {
+        self.responses.pop_front()
+    }
+
+    /// The next thing worth logging or counting.
+    pub fn poll_event(&mut self) -> Option<Event> {
+        self.events.pop_front()
+    }
+
+    /// The next step that the simulator wants to see.
+    pub fn poll_trace(&mut self) -> Option<Trace> {
+        self.traces.pop_front()
+    }
+
+    /// The next thing that the cluster must be told.
+    #[inline]
+    pub fn poll_for_cluster(&mut self) -> Option<ForCluster> {
+        if let Some(node) = self.watches.nodes.pop_front() {
+            return Some(ForCluster::Watch(
+                node,
+                std::mem::take(&mut self.watches.paces[node.index()]),
+            ));
+        }
+        let sent = self.links.poll_sent_to().map(ForCluster::Sent);
+        sent.or_else(|| self.catalogs.pop_front().map(ForCluster::Catalog))
+    }
+
+    /// Fails every request, because this node can serve none of them.
+    pub fn fail_all(&mut self, view: View) {
+        self.fail_where(|_| true, view);
+    }
+
+    /// Answers a request that is not let in.
+    pub fn refuse(&mut self, ticket: Ticket, failure: Failure, view: View) {
+        self.respond(
+            ReplyTo::Client(ticket),
+            Response { leader: None, result: Err(failure) },
+            view,
+        );
+    }
+
+    /// Whether a follower in this zone is behind, so that whoever sends a lot should be held back.
+    pub fn has_late_follower(&self, now: Instant) -> bool {
+        self.lag.is_late(now)
+    }
+
+    pub(crate) fn new(rng: SmallRng) -> Self {
+        let (requests, responses, directory_responses, links, lag) = Default::default();
+        let (watches, catalogs, totals, events, traces) = Default::default();
+        Self {
+            requests,
+            responses,
+            directory_responses,
+            links,
+            lag,
+            watches,
+            catalogs,
+            totals,
+            events,
+            traces,
+            rng,
+        }
+    }
+
+    #[inline]
+    pub(crate) fn requests(&self) -> &Requests {
+        &self.requests
+    }
+
+    #[inline]
+    pub(crate) fn requests_mut(&mut self) -> &mut Requests {
+        &mut self.requests
+    }
+
+    /// The requests and the random numbers, for a partition's call.
+    #[inline]
+    pub(crate) fn lend(&mut self) -> (&Requests, &mut SmallRng) {
+        (&self.requests, &mut self.rng)
+    }
+
+    pub(crate) fn rng(&mut self) -> &mut SmallRng {
+        &mut self.rng
+    }
+
+    pub(crate) fn totals(&self) -> &Totals {
+        &self.totals
+    }
+
+    #[inline]
+    pub(crate) fn totals_mut(&mut self) -> &mut Totals {
+        &mut self.totals
+    }
+
+    pub(crate) fn lag_mut(&mut self) -> &mut Lag {
+        &mut self.lag
+    }
+
+    pub(crate) fn next_deadline(&self, view: View) -> Option<Instant> {
+        self.links.next_deadline(view)
+    }
+
+    #[inline]
+    pub(crate) fn send(&mut self, to: NodeId, message: PeerMessage, view: View) {
+        self.send_in(Lane::Commit, to, message, view);
+    }
+
+    /// Sends a message that the outbox has released.
+    #[inline]
+    pub(crate) fn send_paxos(
+        &mut self,
+        to: Member,
+        partition: PartitionId,
+        message: Message,
+        view: View,
+    ) {
+        if let Message::Accept(accept) = &message
+            && !self.lag.is_timing(to.node)
+            && !accept.values.is_empty()
+            && view.is_near(to.node)
+            && view.is_up(to)
+        {
+            self.lag.time(to.node, partition, accept.first, view.now());
+        }
+        self.send(to.node, PeerMessage::Paxos(partition, message), view);
+    }
+
+    /// Has the failure detector watch `node` at least this closely.
+    #[inline]
+    pub(crate) fn watch(&mut self, node: NodeId, pace: Pace, view: View) {
+        let Watches { paces, nodes } = &mut self.watches;
+        if view.peers().is_peer(node) {
+            paces.resize(paces.len().max(node.index() + 1), Pace::None);
+            if paces[node.index()] == Pace::None {
+                nodes.push_back(node);
+            }
+            paces[node.index()] = paces[node.index()].max(pace);
+        }
+    }
+
+    /// Passes a catalog on to the cluster, if it is newer.
+    pub(crate) fn offer_catalog(&mut self, catalog: Box<Catalog>, view: View) {
+        if view.catalog().is_superseded_by(&catalog, view.me().node) {
+            self.catalogs.push_back(catalog);
+        }
+    }
+
+    /// Whether the view's catalog is about to be replaced. Nothing is routed by it meanwhile.
+    pub(crate) fn has_newer_catalog(&self) -> bool {
+        !self.catalogs.is_empty()
+    }
+
+    pub(crate) fn trace(&mut self, trace: Trace) {
+        self.traces.push_back(trace);
+    }
+
+    /// Ends a request, unless it has ended already.
+    #[inline]
+    pub(crate) fn finish(&mut self, key: RequestKey, response: Response, view: View) {
+        if let Some(pending) = self.requests.remove(key) {
+            self.respond(pending.reply_to(), pending.qualify(response), view);
+        }
+    }
+
+    pub(crate) fn fail(&mut self, key: RequestKey, failure: Failure, view: View) {
+        self.finish(key, Response { leader: None, result: Err(failure) }, view);
+    }
+
+    /// Fails the requests that pass `test`, so that their clients try another node.
+    pub(crate) fn fail_where(&mut self, test: impl Fn(&PendingRequest) -> bool, view: View) {
+        self.requests
+            .select(test)
+            .into_iter()
+            .for_each(|key| self.fail(key, Failure::NotServing, view));
+    }
+
+    #[inline]
+    pub(crate) fn respond(&mut self, to: ReplyTo, response: Response, view: View) {
+        self.totals.overloads += u64::from(matches!(response.result, Err(Failure::Overloaded)));
+        match to {
+            ReplyTo::Client(ticket) => self.responses.push_back((ticket, response)),
+            ReplyTo::Router(kind, id) => self.directory_responses.push_back((kind, id, response)),
+            ReplyTo::Peer { .. } => self.reply(to, Outcome::Done(response), view),
+        }
+    }
+
+    /// Hands a peer's request back to it.
+    pub(crate) fn redirect(&mut self, key: RequestKey, hint: Option<Hint>, view: View) {
+        if let Some(pending) = self.requests.remove(key) {
+            let proposed = pending.doubts().count() > 0;
+            self.reply(pending.reply_to(), Outcome::Redirect { hint, proposed }, view);
+        }
+    }
+
+    /// Panics unless `to` is a peer.
+    pub(crate) fn reply(&mut self, to: ReplyTo, outcome: Outcome, view: View) {
+        let ReplyTo::Peer { node, run_id, request_key, .. } = to else {
+            unreachable!("only a peer is sent a reply");
+        };
+        self.send(node, PeerMessage::Reply(Box::new(Reply { run_id, request_key, outcome })), view);
+    }
+
+    pub(crate) fn poll_directory_response(
+        &mut self,
+    ) -> Option<(DirectoryRequest, PartitionId, Response)> {
+        self.directory_responses.pop_front()
+    }
+
+    /// Gives back the room that a busy time left in the queues.
+    pub(crate) fn shrink(&mut self) {
+        self.requests.shrink();
+        self.responses.shrink_to_fit();
+        self.directory_responses.shrink_to_fit();
+        self.events.shrink_to_fit();
+    }
+}
