@@ -46,6 +46,7 @@ pub(crate) struct Process {
     flush_at: Micros,
     /// When it last flushed, and how often at that time.
     flushes: (Micros, u32),
+    check_invariants_at: Micros,
     appending: Option<Batch>,
     saving: VecDeque<Save>,
     reading: Vec<PageRead>,
@@ -264,6 +265,7 @@ impl Cluster {
             has_served: false,
             flush_at: Micros::MAX,
             flushes: (started, 0),
+            check_invariants_at: started,
             appending: None,
             saving: VecDeque::new(),
             reading: Vec::new(),
@@ -286,6 +288,15 @@ impl Cluster {
         now
     }
 
+    /// The check looks at every partition, so a node with many is checked after only some flushes.
+    fn check_invariants(&mut self, id: NodeId) {
+        let (now, process) = (self.agenda.now(), self.running(id));
+        if now >= process.check_invariants_at {
+            process.node.check_invariants();
+            process.check_invariants_at = now + 20 * process.node.replicas().count() as Micros;
+        }
+    }
+
     fn flush(&mut self, id: NodeId) -> Result<(), Violation> {
         let now = self.take_inbox(id);
         let is_low = self.faults.any(id, |harm| matches!(harm, Harm::LowDisk | Harm::FullDisk));
@@ -296,6 +307,7 @@ impl Cluster {
             node.leave(now);
         }
         node.flush(now);
+        self.check_invariants(id);
         self.drain_reports(id)?;
         self.drain_disk_work(id);
         while let Some((ticket, response)) = self.running(id).node.poll_response() {
