@@ -78,6 +78,10 @@ Older entries use older words. [The usual names](usual-names.md) lists what each
 - [The console](console.md): a live map that the nodes do not feel.
 - [A health check that was wrong both ways](health-checks.md): a cluster that was never founded, and moves that looked like lost replicas.
 
+## The shape of the code
+
+- [Three owners in place of one context](three-owners.md): how `node` was split, and how we know that nothing changed.
+
 ## Checking and measuring
 
 - [Checking the protocol](checking-paxos.md): what models, walks and planted mistakes found.
