@@ -34,6 +34,11 @@ keeps serving. So its commands are marked as not agreed, and expire nothing. We 
 client's request ID act as a second witness for expiry, but a write without an ID gets one from the
 same wrong node. The ID is therefore used only where it makes things later.
 
+A review then found that this was not enough. If that zone's clocks were a week behind, a write without
+an ID got a deadline in the past, and its key expired as soon as the links returned. Now only an agreed
+time can set a partition's time back. Such a key still ends early by as long as the partition had gone
+without a write under a right clock. Only refusing these writes would close that gap.
+
 ## Forgetting results
 
 | option | verdict |

@@ -2,7 +2,7 @@
 
 use edgeward_node::{Answer, Failure, Operation, Phase};
 use edgeward_sim::{Cluster, Harm, Nodes, Plan, Violation};
-use edgeward_store::{Action, Finding, Found, Read, Rejection, Transaction, Write};
+use edgeward_store::{Action, Finding, Found, Read, Rejection, RequestId, Transaction, Write};
 use edgeward_topology::{NodeId, Tolerance, ZoneId};
 
 const WEEK_MS: i64 = 7 * 86_400_000;
@@ -108,6 +108,25 @@ fn nor_does_one_that_restarts_while_it_is_cut_off() -> Result<(), Violation> {
         cluster.isolate(zone);
         restart(cluster, zone).map(|()| &[LOCAL][..])
     })
+}
+
+/// A write that comes without a request ID gets one from the node's clock, so both times are wrong.
+#[test]
+fn a_key_from_a_zone_that_has_only_slow_clocks_outlives_their_correction() -> Result<(), Violation>
+{
+    let (mut cluster, zone) = start(plan(3))?;
+    cluster.inflict(Harm::ClockJump(-WEEK_MS).on(zone));
+    cluster.isolate(zone);
+    restart(&mut cluster, zone)?;
+    let Operation::Write { id, body } = put_expiring(&mut cluster, "k99") else { unreachable!() };
+    let id = RequestId::new(id.issued_ms().saturating_add_signed(-WEEK_MS), id.0);
+    assert!(cluster.ask(HOME, LOCAL, Operation::Write { id, body })?.is_ok());
+    cluster.heal();
+    cluster.wait(TTL_MS / 2)?;
+    assert!(has(&mut cluster, "k99")?, "the key expired early");
+    cluster.wait(TTL_MS)?;
+    assert!(!has(&mut cluster, "k99")?, "the key outlived its time");
+    cluster.finish()
 }
 
 /// A node here has connections to fewer than half of the zones, and asks the rest through relays.

@@ -104,7 +104,9 @@ impl Contents {
 
     /// Sets the clock, forgets old results, and takes one step of expiry if anything is due.
     fn advance(&mut self, clock: Clock, pager: &mut Pager) -> Result<(), Damage> {
-        let now_ms = clock.now_ms.min(NEVER - 1);
+        // A guess does not set the time back, or a time to live that counted from it would end early.
+        let earliest_ms = if clock.is_agreed { 0 } else { self.now_ms };
+        let now_ms = clock.now_ms.clamp(earliest_ms, NEVER - 1);
         (self.now_ms, self.latest_ms) = (now_ms, self.latest_ms.max(now_ms));
         self.retention.forget_before(clock.horizon_ms);
         self.read_budget.forget_before(clock.horizon_ms);

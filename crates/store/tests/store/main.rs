@@ -10,3 +10,4 @@ mod read_budget;
 mod replica;
 mod rules;
 mod stages;
+mod wrong_clocks;

@@ -1,7 +1,7 @@
 //! The plainest store that could be right: no pages, and nothing ever forgotten.
 
 use std::cmp::Ordering;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use edgeward_store::limits::*;
@@ -23,6 +23,9 @@ pub(crate) struct Model {
     pub(crate) changes: Vec<Change>,
     expires_at_ms: Option<u64>,
     results: BTreeMap<RequestId, (Body, Outcome)>,
+    /// The IDs of the results that no horizon has passed since they were recorded.
+    kept: BTreeSet<RequestId>,
+    highest_horizon_ms: u64,
 }
 
 impl Model {
@@ -64,7 +67,7 @@ impl Model {
                 }
                 Finding::Items { items, next: rest.next().map(|item| item.key.clone()) }
             }
-            Read::Outcome(id) if self.retention.has_forgotten(*id) => {
+            Read::Outcome(id) if self.has_forgotten(*id) => {
                 return Err(Rejection::RequestIdExpired);
             }
             Read::Outcome(id) => Finding::Outcome(self.results.get(id).map(|kept| kept.1.clone())),
@@ -72,9 +75,21 @@ impl Model {
         Ok(Found { version: self.version, finding })
     }
 
-    fn tick(&mut self, clock: Clock) {
+    /// [`Retention`] is under test too, so it decides only where the rules allow either answer.
+    fn has_forgotten(&self, id: RequestId) -> bool {
+        let must_refuse = self.results.contains_key(&id) && !self.kept.contains(&id);
+        let may_refuse = id.issued_ms() < self.highest_horizon_ms;
+        must_refuse || (may_refuse && self.retention.has_forgotten(id))
+    }
+
+    fn tick(&mut self, mut clock: Clock) {
+        if !clock.is_agreed {
+            clock.now_ms = clock.now_ms.max(self.clock.now_ms);
+        }
         (self.clock, self.latest_ms) = (clock, self.latest_ms.max(clock.now_ms));
         self.retention.forget_before(clock.horizon_ms);
+        self.kept = self.kept.split_off(&RequestId::new(clock.horizon_ms, 0));
+        self.highest_horizon_ms = self.highest_horizon_ms.max(clock.horizon_ms);
         if !clock.is_agreed {
             return;
         }
@@ -105,7 +120,7 @@ impl Model {
     }
 
     fn write_once(&mut self, id: RequestId, body: &Body) -> Outcome {
-        if self.retention.has_forgotten(id) {
+        if self.has_forgotten(id) {
             return Err(Rejection::RequestIdExpired);
         }
         if let Some((first, outcome)) = self.results.get(&id) {
@@ -117,6 +132,7 @@ impl Model {
             self.write(body.decode().expect("the body is valid"))
         };
         self.retention.record(id, self.clock.horizon_ms);
+        self.kept.insert(id);
         self.results.insert(id, (body.clone(), outcome.clone()));
         outcome
     }
