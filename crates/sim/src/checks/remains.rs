@@ -18,11 +18,11 @@ impl Cluster {
         self.wait(QUIET_MS - RECENT_MS)?;
         let held = self.held();
         self.wait(RECENT_MS)?;
-        // The balancer may have moved a partition a moment ago. Only what that move left gets a
-        // rest of its own, after which nothing is excused.
+        // The balancer may have moved a partition a moment ago. What that move left gets more
+        // time, but no more than `QUIET_MS` in all, and after that nothing is excused.
         let mut remains = self.remains();
         if !remains.is_empty() && remains.iter().all(|it| held.contains(it)) {
-            self.wait(QUIET_MS)?;
+            self.wait(QUIET_MS - RECENT_MS)?;
             remains = self.remains();
         } else {
             remains.retain(|it| !held.contains(it));
@@ -98,7 +98,7 @@ mod tests {
         let mut cluster = moving_after(QUIET_MS - 2000)?;
         let began = cluster.agenda.now();
         cluster.check_remains()?;
-        assert_eq!(cluster.agenda.now() - began, 2 * QUIET_MS * MS);
+        assert_eq!(cluster.agenda.now() - began, (2 * QUIET_MS - RECENT_MS) * MS);
         Ok(())
     }
 }
