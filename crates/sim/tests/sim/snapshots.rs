@@ -11,12 +11,16 @@ const NODES: [NodeId; 3] = [NodeId(0), NodeId(1), NodeId(2)];
 const SLOW: u64 = 300_000;
 
 fn three_nodes(partitions: usize, bytes_per_second: u64) -> Result<Cluster, Violation> {
+    Cluster::start(plan(partitions, bytes_per_second))
+}
+
+fn plan(partitions: usize, bytes_per_second: u64) -> Plan {
     let mut plan = Plan::calm([1, 3, 1], &vec![Tolerance::LOCAL; partitions]);
     plan.partitions.iter_mut().for_each(|partition| partition.is_large = true);
     (plan.settings.snapshot_bytes_per_second, plan.settings.follow) = (bytes_per_second, false);
     // Slots are dropped with the state, so a member that misses any needs a snapshot.
     plan.settings.cache_bytes = 0;
-    Cluster::start(plan)
+    plan
 }
 
 fn fill(cluster: &mut Cluster, partition: usize, leader: NodeId) -> Result<(), Violation> {
@@ -84,6 +88,28 @@ fn a_member_that_fell_behind_is_sent_only_the_pages_that_changed() -> Result<(),
     cluster.wait(1000)?;
     cluster.move_to(0, NODES[2])?;
     cluster.finish()
+}
+
+/// Without a checkpoint, the seed decides which pages a power cut spares, and so which are reused.
+#[test]
+fn reused_pages_that_no_checkpoint_covered_survive_a_power_cut() -> Result<(), Violation> {
+    for seed in 0..30 {
+        let mut plan = plan(1, SLOW);
+        plan.seed = seed;
+        let mut cluster = Cluster::start(plan)?;
+        fill(&mut cluster, 0, NODES[0])?;
+        cluster.wait(1000)?;
+        cluster.inflict(Harm::PowerCut.on(NODES[2]));
+        cluster.put(0)?;
+        cluster.wait(1000)?;
+        cluster.heal();
+        cluster.settle()?;
+        cluster.inflict_for(Harm::PowerCut.on(NODES[2]), 100);
+        cluster.wait(1000)?;
+        cluster.move_to(0, NODES[2])?;
+        cluster.finish()?;
+    }
+    Ok(())
 }
 
 #[test]
