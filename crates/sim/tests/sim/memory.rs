@@ -9,7 +9,15 @@ const PARTITIONS: usize = 16;
 const SLACK: usize = 6 << 20;
 
 fn three_nodes(cache_bytes: usize, checkpoint_bytes: usize) -> Result<Cluster, Violation> {
-    let mut plan = Plan::calm([1, 3, 1], &[Tolerance::LOCAL; PARTITIONS]);
+    three_nodes_with(PARTITIONS, cache_bytes, checkpoint_bytes)
+}
+
+fn three_nodes_with(
+    partitions: usize,
+    cache_bytes: usize,
+    checkpoint_bytes: usize,
+) -> Result<Cluster, Violation> {
+    let mut plan = Plan::calm([1, 3, 1], &vec![Tolerance::LOCAL; partitions]);
     plan.partitions.iter_mut().for_each(|partition| partition.is_large = true);
     let settings = &mut plan.settings;
     (settings.cache_bytes, settings.cache_slack_bytes) = (cache_bytes, SLACK);
@@ -22,11 +30,15 @@ fn cached(cluster: &Cluster, node: NodeId) -> usize {
     cluster.node(node).expect("it runs").status().stats.cached_bytes as usize
 }
 
+fn other_than(cluster: &Cluster, node: NodeId) -> NodeId {
+    (cluster.all() - node).iter().next().expect("there are three")
+}
+
 /// Stalls the saves of `node`, and has it follow large writes until it caches more than `bytes`.
 /// Returns how many partitions that took.
 fn swell(cluster: &mut Cluster, node: NodeId, bytes: usize) -> Result<usize, Violation> {
     cluster.inflict(Harm::StalledSaves.on(node));
-    let leader = (cluster.all() - node).iter().next().expect("there are three");
+    let leader = other_than(cluster, node);
     let mut filled = 0;
     while cached(cluster, node) <= bytes {
         cluster.fill(filled, cluster.site_of(leader))?;
@@ -102,16 +114,23 @@ fn a_cache_far_over_its_size_refuses_only_partitions_that_it_lacks() -> Result<(
 /// Each new partition needs its entry, so a refusal there would reach nodes that have memory to spare.
 #[test]
 fn it_never_refuses_the_directory() -> Result<(), Violation> {
+    const NEW_PARTITIONS: usize = 8;
     for excess in [SLACK / 2, SLACK] {
-        let mut cluster = three_nodes(0, 128 << 20)?;
+        let mut cluster = three_nodes_with(PARTITIONS + NEW_PARTITIONS, 0, 128 << 20)?;
         let leads = |cluster: &Cluster, node: NodeId| {
             let replica = cluster.node(node).and_then(|it| it.replica(Address::directory(0).id()));
             replica.is_some_and(|it| it.leader().is_some())
         };
         let node = cluster.all().iter().find(|it| leads(&cluster, *it)).expect("it has settled");
-        (0..PARTITIONS / 2).try_for_each(|partition| cluster.put(partition))?;
+        // Filling these then needs no directory, so its state is not in memory when it is asked.
+        for partition in 0..PARTITIONS {
+            cluster.put(partition)?;
+            cluster.move_to(partition, other_than(&cluster, node))?;
+        }
+        cluster.settle()?;
+        cluster.wait(10_000)?;
         swell(&mut cluster, node, excess)?;
-        (PARTITIONS / 2..PARTITIONS).try_for_each(|partition| cluster.put(partition))?;
+        (PARTITIONS..).take(NEW_PARTITIONS).try_for_each(|partition| cluster.put(partition))?;
         assert!(
             leads(&cluster, node) && cached(&cluster, node) > excess,
             "it had to recover first"
