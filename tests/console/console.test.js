@@ -32,16 +32,16 @@ test("the demo's link shows players, and partitions that follow them", () =>
 test("the buttons kill and revive a node, a site and a zone, and no write is lost", () =>
   withPage(browser, {}, async (page, sees) => {
     await page.goto(demo.link);
-    await page.locator("#labels").getByText("europe").click();
+    await page.locator("#labels").getByText("greater-paris").click();
     const press = (label) => page.locator("#panel").getByLabel(label).click();
     for (const [what, news] of [
-      ["node 1", /london is down/],
+      ["node 1", /nanterre is down/],
       ["site paris", /paris is down/],
-      ["zone europe", /europe is down\. All 8 regional players play on/],
+      ["zone greater-paris", /greater-paris is down\. All 8 regional players play on/],
     ]) {
       await press(`Kill ${what}`);
       await sees("#news", news);
-      const isZone = what === "zone europe";
+      const isZone = what === "zone greater-paris";
       await demo.checkPlayers((player) => !isZone || player.keyspace === "regional");
       if (isZone) await sees("#source", /from n[3-8]/);
       await press(`Revive ${what}`);
@@ -58,7 +58,7 @@ test("the demo's door needs its key, and a node has no buttons", () =>
     for (const path of ["/demo/state", "/v1/get-overview", "/v1/get-topology", "/v1/locate"]) {
       assert.equal((await fetch(demo.origin + path)).status, 401, path);
     }
-    const kill = "/demo/kill/zone/europe";
+    const kill = "/demo/kill/zone/greater-paris";
     assert.equal((await fetch(demo.origin + kill, { method: "POST", headers })).status, 401);
     assert.equal((await page.request.post(demo.node(0) + kill, { headers })).status(), 404);
   }));
@@ -92,7 +92,7 @@ test("a node's console asks for a token, shows names as text, and outlives the n
     await sees("#panel", "n6 in seattle");
 
     await demo.post("/demo/kill/node/4");
-    await sees("#news", "newark is unreachable");
+    await sees("#news", "somerville is unreachable");
     demo.run("move", awkward, "paris");
     await sees("#panel", /n0 in paris.*seattle → parisasked/);
     await demo.post("/demo/revive/node/4");

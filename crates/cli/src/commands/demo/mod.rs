@@ -23,10 +23,11 @@ const WATCH_PERIOD: Duration = Duration::from_millis(200);
 /// Long enough to see a killed node's partitions carry on without it.
 const RESTART_DELAY: Duration = Duration::from_secs(10);
 
+/// A zone is one metro area. Its sites are under 20 km apart, so 2 ms is a plausible round trip.
 const ZONES: [(&str, [&str; 3], [f32; 2]); 3] = [
-    ("europe", ["paris", "london", "berlin"], [0.52, 0.23]),
-    ("us-east", ["boston", "newark", "ashburn"], [0.3, 0.28]),
-    ("us-west", ["seattle", "portland", "fresno"], [0.155, 0.26]),
+    ("greater-paris", ["paris", "nanterre", "vitry"], [0.507, 0.229]),
+    ("greater-boston", ["boston", "somerville", "quincy"], [0.303, 0.265]),
+    ("greater-seattle", ["seattle", "bellevue", "tukwila"], [0.16, 0.236]),
 ];
 const ROUND_TRIPS_MS: [[u32; 3]; 3] = [[0, 80, 140], [80, 0, 60], [140, 60, 0]];
 /// Peer ports start this far above client ports.
@@ -145,16 +146,17 @@ fn write_environment(demo: &Demo, folder: &Path) -> Result<PathBuf> {
 fn describe(cluster: &Cluster, environment: &Path, link: &str) {
     let topology = cluster.topology();
     let pid = |node| cluster.pid(node).map_or("-".into(), |pid| pid.to_string());
-    println!("\n  zone     site      node  clients connect to  process");
+    println!("\n  zone             site        node  clients connect to  process");
     for node in topology.nodes() {
         let (zone, site) = (&topology.zone(node.zone).name, &topology.site(node.site).name);
         let (id, address) = (node.id.to_string(), &node.client_address);
-        println!("  {zone:<8} {site:<9} {id:<5} {address:<19} {}", pid(node.id));
+        println!("  {zone:<16} {site:<11} {id:<5} {address:<19} {}", pid(node.id));
     }
     let seattle = topology.site_named("seattle").expect("the demo has it").nodes[0];
     println!(
         "
-Sites of a zone are 2 ms apart, and zones 60 to 140 ms. In another terminal, try:
+Each zone is one metro area. Its sites are 2 ms apart, and the zones 60 to 140 ms.
+In another terminal, try:
 
   edgeward put local/alice gold 100 --site paris
   edgeward where local/alice
