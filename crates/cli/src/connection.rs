@@ -11,7 +11,7 @@ use edgeward_local::Demo;
 #[derive(clap::Args)]
 #[command(next_help_heading = "Connection")]
 pub(crate) struct Options {
-    /// One or more nodes [default: those of the running demo]
+    /// One or more nodes [default: those of the running `dev` or `demo`]
     #[arg(
         long,
         env = "EDGEWARD_ADDRESS",
@@ -54,8 +54,9 @@ impl Options {
         let (mut addresses, mut ca) = (self.address.clone(), self.ca.clone());
         // The demo's token must never go to an address that is not the demo's.
         if addresses.is_empty() {
-            let demo = Demo::find()
-                .context("no cluster is known: run `edgeward demo`, or give --address")?;
+            let demo = Demo::find().context(
+                "no cluster is known: run `edgeward dev` or `edgeward demo`, or give --address",
+            )?;
             (addresses, ca, token) =
                 (demo.addresses, ca.or(Some(demo.ca)), token.or(Some(demo.token)));
         }

@@ -30,6 +30,8 @@ struct Cli {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Run one unreplicated node, for development and tests
+    Dev(commands::dev::Args),
     /// Run a cluster of several zones on this machine, to try things on
     Demo(commands::demo::Args),
     #[command(flatten)]
@@ -62,6 +64,7 @@ fn main() -> ExitCode {
 fn run(command: Command) -> anyhow::Result<ExitCode> {
     let done = match command {
         Command::Remote(command) => return commands::remote::run(command),
+        Command::Dev(args) => return commands::dev::run(&args),
         Command::Demo(args) => commands::demo::run(&args),
         Command::Node(args) => commands::node::run(args),
         Command::Disk(args) => commands::disk::run(args),

@@ -22,6 +22,8 @@ pub struct Config {
     pub secrets: Secrets,
     /// Turns TLS off, for peers and clients alike.
     pub plaintext: bool,
+    /// Makes the founding keyspaces of a cluster of one node tolerate no failure, so that it can hold them.
+    pub unreplicated: bool,
     /// Where to listen, if not at the hosts that the topology gives.
     pub listen_host: Option<IpAddr>,
     /// Where to serve the monitoring routes in plain HTTP, besides the client address.
@@ -44,6 +46,8 @@ pub struct Config {
 pub enum ServerError {
     #[error("node {0} is not in the topology")]
     NoSuchNode(NodeId),
+    #[error("only a cluster of one node can be unreplicated")]
+    NotAlone,
     #[error("cannot listen on {address}: {cause}; is the node running already?")]
     Listen { address: String, cause: io::Error },
     #[error("cannot use the fault rules in {}: {why}", path.display())]

@@ -11,7 +11,7 @@ use tokio::task::JoinSet;
 
 use crate::clients::Clients;
 use crate::driver::{Control, Driver, Window};
-use crate::frontend::Frontend;
+use crate::frontend::{Frontend, drop_replication};
 use crate::listener::bind;
 use crate::peers::Peers;
 use crate::reload::{Reloader, read_rules};
@@ -55,6 +55,9 @@ async fn serve(config: Config, window: Window, connections: Handle) -> Result<()
     let config = Arc::new(config);
     let (me, cluster) = (config.settings.me, config.topology.cluster_id());
     config.topology.node(me).ok_or(ServerError::NoSuchNode(me))?;
+    if config.unreplicated && config.topology.nodes().count() > 1 {
+        return Err(ServerError::NotAlone);
+    }
     let (handle, port) = NodeHandle::new(me, Arc::new(Catalog::founding(config.topology.clone())));
     let tls = (!config.plaintext).then(|| Tls::load(&config.secrets, cluster, me)).transpose()?;
     let peers = Peers::new(handle.clone(), cluster, tls.clone(), connections.clone());
@@ -105,7 +108,15 @@ async fn listen(
         Frontend::with_tls(handle.clone(), &founding_key, config.max_connections, tls.clone());
     let clients = Clients { handle: handle.clone(), frontend, tls };
     let listener = bind(&entry.client_address, config.listen_host).await?;
-    services.spawn_on(clients.listen(listener), connections);
+    // Connections wait in the listener's backlog meanwhile, so no request sees the old keyspaces.
+    let preparation = config.unreplicated.then(|| drop_replication(handle.clone()));
+    let serving = async move {
+        if let Some(preparation) = preparation {
+            preparation.await;
+        }
+        clients.listen(listener).await;
+    };
+    services.spawn_on(serving, connections);
 
     if let Some(address) = &config.metrics_address {
         let listener = bind(address, None).await?;

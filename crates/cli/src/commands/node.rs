@@ -105,6 +105,9 @@ struct Testing {
     /// Use no TLS. Anyone on the network can then read tokens, and act as any node
     #[arg(long)]
     plaintext: bool,
+    /// Keep one copy of `local` and `regional` data, as `edgeward dev` does. The cluster must have one node
+    #[arg(long)]
+    unreplicated: bool,
     /// Inject the faults in this JSON file, which is read again on SIGHUP
     #[arg(long, value_name = "FILE")]
     faults: Option<PathBuf>,
@@ -134,6 +137,7 @@ pub(crate) fn run(args: Args) -> anyhow::Result<()> {
         data: args.data,
         secrets: Secrets::new(args.secrets),
         plaintext: testing.plaintext,
+        unreplicated: testing.unreplicated,
         listen_host: args.listen_host,
         metrics_address: args.metrics_address,
         io_threads: tuning.io_threads.into(),

@@ -7,6 +7,7 @@ mod clocks;
 mod cold;
 mod demo;
 mod deploy;
+mod dev;
 mod faults;
 mod health;
 mod idle_connections;

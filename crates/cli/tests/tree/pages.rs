@@ -47,7 +47,10 @@ fn every_command_and_flag_that_a_page_shows_exists() -> Result<()> {
                 !is_group || words[path.len()].starts_with('-'),
                 "{name}: there is no {words:?}"
             );
-            for flag in words.iter().filter(|word| word.starts_with("--")) {
+            // What follows `--` is another program's.
+            for flag in
+                words.iter().take_while(|word| **word != "--").filter(|word| word.starts_with("--"))
+            {
                 let is_known = help.split([' ', '\n']).any(|word| word == *flag);
                 ensure!(is_known, "{name}: `edgeward {}` has no {flag}", path.join(" "));
             }

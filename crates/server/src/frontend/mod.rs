@@ -46,6 +46,7 @@ use tonic_health::pb::health_server::HealthServer;
 use tower::ServiceExt;
 
 use self::backlog::{Backlog, Backlogs};
+pub(crate) use self::cluster::drop_replication;
 use self::connection::{Connection, ConnectionLimit};
 use self::gate::Gate;
 use self::keyring::Keyring;

@@ -3,8 +3,6 @@
 mod console;
 mod players;
 
-use std::fs;
-use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -71,14 +69,8 @@ pub(crate) fn run(args: &Args) -> Result<()> {
         })?;
         let console = Console::bind(args.host, args.port + CONSOLE_PORT_OFFSET).await?;
         let cluster = Arc::new(start(args, &folder)?);
-        let addresses = cluster.topology().nodes().map(|node| node.client_address.clone());
-        let demo = Demo {
-            addresses: addresses.collect(),
-            ca: cluster.ca_path(),
-            token: cluster.token()?,
-            signing_key: cluster.secrets().signing_key_path(),
-        };
-        let environment = write_environment(&demo, &folder)?;
+        let demo = Demo::of(&cluster)?;
+        let environment = demo.write_script(&folder)?;
         let town = Town::start(cluster.clone(), &demo, args.players).await?;
         let announced = demo.announce();
         if let Err(error) = &announced {
@@ -125,22 +117,6 @@ fn start(args: &Args, folder: &Path) -> Result<Cluster> {
         .wait_ready(START_TIMEOUT)
         .context("the demo did not start (--port picks other ports)")?;
     Ok(cluster)
-}
-
-/// A script with what other programs need to reach the demo. It holds a token, so it is private.
-fn write_environment(demo: &Demo, folder: &Path) -> Result<PathBuf> {
-    let variables = [
-        ("EDGEWARD_ADDRESS", demo.addresses.join(",")),
-        ("EDGEWARD_CA", demo.ca.display().to_string()),
-        ("EDGEWARD_TOKEN", demo.token.clone()),
-        ("EDGEWARD_SIGNING_KEY", demo.signing_key.display().to_string()),
-    ];
-    let export =
-        |(name, value): (_, String)| format!("export {name}='{}'\n", value.replace('\'', r"'\''"));
-    let path = folder.join("env.sh");
-    fs::File::create(&path)?.set_permissions(fs::Permissions::from_mode(0o600))?;
-    fs::write(&path, variables.map(export).concat())?;
-    Ok(path)
 }
 
 fn describe(cluster: &Cluster, environment: &Path, link: &str) {

@@ -6,6 +6,7 @@ mod recovery;
 mod reliance;
 mod signing_keys;
 mod status;
+mod unreplicated;
 
 use std::sync::Arc;
 
@@ -18,6 +19,7 @@ use tonic::{Request, Response, Status};
 use self::catalog::change_catalog;
 use self::recovery::Recovery;
 use self::status::status;
+pub(crate) use self::unreplicated::drop_replication;
 use super::answers::number;
 use super::caller::Caller;
 use super::data::timeout;
