@@ -42,10 +42,13 @@ const SWEEP_GAP: Duration = Duration::from_millis(10);
 const LONGEST_REPRIEVE: Duration = Duration::from_millis(250);
 
 const NO_ANSWER: &str = "no answer came in time";
+/// In the message of a call that went unanswered, the list of its attempts follows this.
+const ATTEMPTS: &str = "; sent to ";
 
-/// Whether a call failed with no word from any node, not even that its time was up.
+/// Whether a call failed with no word from any node, not even that its time was up. The message of
+/// such an error says to which nodes the call was sent, and when.
 pub fn went_unanswered(error: &Error) -> bool {
-    error.reason() == Reason::Unreachable || error.message == NO_ANSWER
+    error.reason() == Reason::Unreachable || error.message.split(ATTEMPTS).next() == Some(NO_ANSWER)
 }
 
 /// What a client has done since it connected.

@@ -344,6 +344,20 @@ fn a_deadline_is_unknown_only_if_something_was_sent() {
 }
 
 #[test]
+fn a_call_that_no_node_answers_lists_its_attempts() {
+    let mut world = World::new();
+    let outcome = world.put();
+    world.run(3100);
+    let error = outcome.lock().unwrap().take().unwrap().unwrap_err();
+    let [first, second] = [0, 1].map(|attempt| world.sent[attempt].0);
+    assert!(went_unanswered(&error), "{error}");
+    assert!(
+        error.message.contains(&format!("sent to n{first} at 0 ms, n{second} at 14")),
+        "{error}"
+    );
+}
+
+#[test]
 fn overload_is_not_multiplied() {
     let mut world = World::new();
     let outcomes: Vec<_> = (0..4000).map(|_| world.put()).collect();
