@@ -106,6 +106,24 @@ fn partitions_that_were_not_located_are_timed_all_the_same() {
     assert!(figures["recovery_p99_ms"].as_f64() > Some(0.0), "{figures}");
 }
 
+/// Speed is not asserted. A frozen leader and a stalled disk hold a write up on any machine.
+#[test]
+fn each_fault_strikes_a_leader_and_gets_its_own_phases() {
+    let _turn = MACHINE.lock().unwrap_or_else(PoisonError::into_inner);
+    let folder = tempfile::tempdir().unwrap();
+    let faults = "--set faults=[{kind='stall',name='stall',from=0.15,until=0.25},\
+        {kind={starve-node={loops=2}},from=0.4,until=0.5},{kind='pause',from=0.6,until=0.65},\
+        {kind={bad-link={between='zones',failure='one-way'}},from=0.8,until=0.9}]";
+    let flags = format!("{SMALL} {faults} --set warm_up_s=1 --duration 10s --seed 1 --out .");
+    expect_success(start(folder.path(), "run", "stall", &flags));
+    let figures = passed_figures(folder.path(), 150);
+    assert!(figures["struck_leaders_min"].as_u64() > Some(0), "{figures}");
+    assert!(figures["stall_write_p99_ms"].as_f64() > Some(500.0), "{figures}");
+    for name in ["healthy_write_p99_ms", "after_write_p99_ms", "host_steal_percent"] {
+        assert!(figures[name].is_number(), "{name} in {figures}");
+    }
+}
+
 #[test]
 fn three_machines_kill_every_node_and_merge_their_reports() {
     let _turn = MACHINE.lock().unwrap_or_else(PoisonError::into_inner);

@@ -6,6 +6,8 @@ use crate::plan::SECOND_US;
 
 const BINS_MAX: u64 = 120;
 pub(crate) const TENTHS: u8 = 10;
+/// The time after a fault is looked at in windows this long, to see when it is back to normal.
+pub(crate) const WINDOW_US: u64 = SECOND_US / 4;
 
 /// The second that a time falls in.
 pub(crate) fn second(at_us: u64) -> usize {

@@ -85,12 +85,15 @@ impl Experiment {
         let nodes = sites.iter().flat_map(|&site| &plan.topology.site(site).nodes);
         let nodes: Vec<_> = nodes.copied().collect();
         let cluster = &plan.scenario.cluster;
-        let cores = match cluster.cores_per_site {
-            0 => share_out(&nodes.chunks(1).collect::<Vec<_>>(), cluster.cores_per_node)?,
-            each => {
-                let nodes_of = |&site: &SiteId| &plan.topology.site(site).nodes[..];
-                share_out(&sites.iter().map(nodes_of).collect::<Vec<_>>(), each)?
-            }
+        let cores = if cluster.cores_per_zone > 0 {
+            let zone_of = |&node: &NodeId| plan.topology.node(node).map(|node| node.zone);
+            let zones = nodes.chunk_by(|a, b| zone_of(a) == zone_of(b));
+            share_out(&zones.collect::<Vec<_>>(), cluster.cores_per_zone)?
+        } else if cluster.cores_per_site > 0 {
+            let nodes_of = |&site: &SiteId| &plan.topology.site(site).nodes[..];
+            share_out(&sites.iter().map(nodes_of).collect::<Vec<_>>(), cluster.cores_per_site)?
+        } else {
+            share_out(&nodes.chunks(1).collect::<Vec<_>>(), cluster.cores_per_node)?
         };
         Ok(Spec {
             here: Some(nodes),

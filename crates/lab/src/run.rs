@@ -15,12 +15,12 @@ use crate::climb::Climb;
 use crate::clock::Clock;
 use crate::exchange::{Exchange, Round};
 use crate::experiment::{Experiment, first_rules};
-use crate::load::{self, Access, Crew};
-use crate::machine::{self, Injector};
+use crate::load::{self, Access, Crew, Pace, SATURATED_SECONDS};
+use crate::machine::{self, Injector, Leaders};
 use crate::plan::{Plan, SECOND_US};
 use crate::report::{self, Report, Summary};
 use crate::scenario::{Mix, Steps};
-use crate::tally::{Tally, Worst};
+use crate::tally::{Count, Tally, Worst};
 use crate::{bins, etcd, progress};
 
 const READY_PATIENCE: Duration = Duration::from_secs(120);
@@ -58,6 +58,8 @@ struct Run<'a> {
     archive: Arc<Archive>,
     cluster: Option<Cluster>,
     shaper: Option<Shaper>,
+    starving_core: Option<usize>,
+    leaders: Leaders,
     summary: Summary,
 }
 
@@ -88,7 +90,10 @@ impl<'a> Run<'a> {
             !shared || experiment.secrets.is_some(),
             "give --secrets: see `edgeward lab secrets`"
         );
-        ensure!(machines == 1 || plan.scenario.steps.is_none(), "steps need a single machine");
+        ensure!(
+            machines == 1 || plan.scenario.steps.is_none() && plan.spike().is_none(),
+            "steps and spikes need a single machine"
+        );
         ensure!(
             !options.external_nodes || (plan.scenario.faults.is_empty() && experiment.machine == 0),
             "with external nodes the lab does no faults, and has no index: add --set faults=[]"
@@ -101,7 +106,8 @@ impl<'a> Run<'a> {
         let archive = Archive::create(options.scratch.join("history"), shards(&plan, machines))?;
         let shaper = first_rules(&plan).map(|rules| Shaper::new(plan.topology.clone(), rules));
         let summary = Summary::new(&plan, run_key, experiment.machine, machines)?;
-        let cluster = None;
+        let starves = plan.scenario.faults.iter().any(|fault| fault.kind.starves());
+        let (cluster, starving_core) = (None, starves.then(machine::reserve_core).transpose()?);
         Ok(Self {
             options,
             plan,
@@ -111,6 +117,8 @@ impl<'a> Run<'a> {
             archive,
             cluster,
             shaper,
+            starving_core,
+            leaders: Leaders::default(),
             summary,
         })
     }
@@ -126,13 +134,16 @@ impl<'a> Run<'a> {
         }
         crew.tally(mem::take)?;
         let set_up_us = began.elapsed().as_micros() as u64;
+        let (pace, capacity) = self.find_pace(&crew, began)?;
+        self.cluster.iter().for_each(|cluster| machine::count_leaders(cluster, &self.leaders));
 
         say(began, "starting the load");
         let origin_us = self.agree_on_start()?;
         self.summary.tally = match &plan.scenario.steps {
             Some(steps) => self.climb(&crew, steps)?,
-            None => self.play(&crew, origin_us, 1.0)?,
+            None => self.play(&crew, origin_us, pace)?,
         };
+        capacity.inspect(|&it| self.summary.tally.note_worst(Worst::CapacityPerS, it as u64));
         self.summary.tally.note_worst(Worst::SetUpUs, set_up_us);
 
         say(began, "reading everything back");
@@ -191,6 +202,20 @@ impl<'a> Run<'a> {
         Ok((Crew::start(&access, &sites, threads)?, node_cores))
     }
 
+    /// For a spike, measures how many requests a second the cluster can serve, and gives that too.
+    fn find_pace(&self, crew: &Crew, began: Instant) -> Result<(Pace, Option<f64>)> {
+        let Some((during, times)) = self.plan.spike() else { return Ok((Pace::even(1.0), None)) };
+        say(began, "measuring what the cluster can serve");
+        crew.begin_at(self.clock.now_us())?;
+        crew.each(load::saturate)?;
+        let (tally, load) = (crew.tally(mem::take)?, &self.plan.scenario.load);
+        let capacity = tally.mean(Count::Writes, SATURATED_SECONDS)
+            + tally.mean(Count::Reads, SATURATED_SECONDS);
+        ensure!(capacity >= 1.0, "the cluster served nothing: {:?}", tally.errors);
+        let usual = load.writes_per_s * (1.0 + load.reads_per_write);
+        Ok((Pace::with_spike(during, times * capacity / usual), Some(capacity)))
+    }
+
     fn agree_on_start(&self) -> Result<u64> {
         // The last machine's word must reach all the others in time.
         let lead = Duration::from_millis(500) * (1 + 2 * self.summary.machines.ilog2());
@@ -199,20 +224,28 @@ impl<'a> Run<'a> {
         self.exchange.max(Round::Filled, self.clock.now_us() + wait_us)
     }
 
-    /// Plays the plan once: its load at `factor` times the rate, and its faults.
-    fn play(&mut self, crew: &Crew, origin_us: u64, factor: f64) -> Result<Tally> {
+    /// Plays the plan once: its load at `pace`, and its faults.
+    fn play(&mut self, crew: &Crew, origin_us: u64, pace: Pace) -> Result<Tally> {
         let (plan, cluster, clock) =
             (&*self.plan, self.cluster.as_ref(), self.clock.from(origin_us));
-        let injector =
-            cluster.map(|cluster| Injector { plan, cluster, shaper: self.shaper.as_ref(), clock });
+        let (shaper, starving_core) = (self.shaper.as_ref(), self.starving_core);
+        let leaders = &self.leaders;
+        let injector = cluster.map(|cluster| Injector {
+            plan,
+            cluster,
+            shaper,
+            clock,
+            leaders,
+            starving_core,
+        });
         crew.begin_at(origin_us)?;
         let (tally, incidents) = thread::scope(|scope| {
-            let sampler = scope.spawn(|| machine::sample(cluster, clock, plan.measured.end));
+            let sampler = scope.spawn(|| machine::sample(cluster, plan, clock, leaders));
             let injector = injector.map(|injector| scope.spawn(move || injector.run()));
             if plan.scenario.steps.is_none() {
                 scope.spawn(|| progress::show(plan, crew, clock));
             }
-            crew.each(move |driver| load::play(driver, factor))?;
+            crew.each(move |driver| load::play(driver, pace.clone()))?;
             let faults = injector.map(|injector| injector.join().expect("it does not panic"));
             let (tally, incidents) = faults.transpose()?.unwrap_or_default();
             anyhow::Ok((tally.merge(sampler.join().expect("it does not panic")), incidents))
@@ -224,7 +257,8 @@ impl<'a> Run<'a> {
     fn climb(&mut self, crew: &Crew, steps: &Steps) -> Result<Tally> {
         let (first, seconds) =
             (self.plan.scenario.load.writes_per_s, bins::whole_seconds(&self.plan.steady));
-        let offer = |rate| self.play(crew, self.clock.now_us() + SECOND_US / 2, rate / first);
+        let offer =
+            |rate| self.play(crew, self.clock.now_us() + SECOND_US / 2, Pace::even(rate / first));
         let (climb, best) = Climb::run(steps, first, &seconds, offer)?;
         self.summary.climb = Some(climb);
         Ok(best)

@@ -23,7 +23,9 @@ pub(crate) enum Measure {
     NearMove,
     /// In thousandths of the two zones' round trip.
     FarMoveRtts,
-    /// Moves of big or `regional` partitions.
+    /// Moves of small `regional` partitions inside a zone.
+    RegionalNearMove,
+    /// Moves of big partitions, and of `regional` ones between zones.
     OtherMove,
     RacingMove,
     Follow,
@@ -35,7 +37,11 @@ pub(crate) enum Measure {
     Recovery(u8),
     /// Partitions that may or may not have been stopped, since they were not located in time.
     UnlocatedRecovery(u8),
+    /// As a client in another zone sees it, less its round trip to the new leader.
+    RemoteRecovery(u8),
     DarkRecovery(u8),
+    /// `local` writes inside a zone that is cut off.
+    CutOffWrite,
     Repair(u8),
     Bystander(u8),
     Restart,
@@ -45,6 +51,12 @@ pub(crate) enum Measure {
     Lateness,
     /// `local` writes that were due in one tenth of the steady time.
     Tenth(u8),
+    /// Requests that were due in one phase, by its place in the plan.
+    Phase(u16, Series),
+    /// All writes of a phase, less the round trips between zones that each has to make.
+    PhaseOverPath(u16),
+    /// `local` writes and all failures, in one window of a phase that follows a fault.
+    AfterFault(u16, u16),
 }
 
 /// A kind of request.
@@ -69,7 +81,13 @@ pub(crate) enum Count {
     Moves,
     /// Due in that second, as are failed moves.
     FailedRequests,
+    /// Those of them whose client's own site was not lost before their deadline.
+    FailedElsewhere,
+    /// Those of them that the lab never sent, because it was later than their deadline.
+    FailedUnsent,
     FailedMoves,
+    /// Handed to the SDK in that second.
+    SentRequests,
     /// Failed requests to partitions that are being flooded, which count as nothing else.
     ShedRequests,
     /// Requests to those partitions that the lab gave up unsent, and so nobody refused.
@@ -79,6 +97,10 @@ pub(crate) enum Count {
     AbandonedTransfers,
     ServerCpuUs,
     LabCpuUs,
+    /// Of the cores that the run may use: all their time, their busy time, and the hypervisor's.
+    CoreUs,
+    BusyUs,
+    StolenUs,
     Elections,
     ElectionMessages,
     ElectionZones,
@@ -113,6 +135,8 @@ pub(crate) enum Worst {
     SetUpUs,
     ClockErrorUs,
     FaultLatenessUs,
+    /// Requests served in a second by the closed loop that precedes a spike.
+    CapacityPerS,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -125,7 +149,13 @@ pub(crate) struct Tally {
     pub(crate) broken_markets: Vec<String>,
     /// How many requests failed for each reason, and one of the messages.
     pub(crate) errors: BTreeMap<String, (u64, String)>,
+    /// How many requests got no word from any node, and the attempts of the first few.
+    pub(crate) unanswered: (u64, Vec<String>),
+    /// How many partitions were led by the nodes that each fault struck, by its time and label.
+    pub(crate) struck_leaders: BTreeMap<(u64, String), u64>,
 }
+
+const UNANSWERED_LISTED: usize = 100;
 
 /// A distribution, to within 1%, in which a failure counts as infinitely slow.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -152,6 +182,13 @@ impl Tally {
         *slot = value.max(*slot);
     }
 
+    pub(crate) fn note_unanswered(&mut self, describe: impl FnOnce() -> String) {
+        self.unanswered.0 += 1;
+        if self.unanswered.1.len() < UNANSWERED_LISTED {
+            self.unanswered.1.push(describe());
+        }
+    }
+
     pub(crate) fn merge(mut self, other: Self) -> Self {
         for (measure, theirs) in other.durations {
             let ours = self.durations.entry(measure).or_default();
@@ -165,6 +202,12 @@ impl Tally {
         for (reason, (count, message)) in other.errors {
             self.errors.entry(reason).or_insert((0, message)).0 += count;
         }
+        for (fault, leaders) in other.struck_leaders {
+            *self.struck_leaders.entry(fault).or_default() += leaders;
+        }
+        self.unanswered.0 += other.unanswered.0;
+        self.unanswered.1.extend(other.unanswered.1);
+        self.unanswered.1.truncate(UNANSWERED_LISTED);
         self.unavailable_after_heal += other.unavailable_after_heal;
         self.broken_markets.extend(other.broken_markets);
         self
@@ -200,6 +243,10 @@ impl Durations {
 
     pub(crate) fn len(&self) -> u64 {
         self.finite.len() + self.failures
+    }
+
+    pub(crate) fn failures(&self) -> u64 {
+        self.failures
     }
 
     /// Rounded up.

@@ -194,6 +194,10 @@ impl Driver {
             self.note_error(error);
             if went_unanswered(error) && timeout >= self.deadline() {
                 self.record(number, invoked_us, Operation::Silence);
+                let (site, at_s) = (self.site_name(), self.now_us() as f64 / 1e6);
+                self.desk.tally.borrow_mut().note_unanswered(|| {
+                    format!("area-{number} from {site}, given up at {at_s:.2} s: {}", error.message)
+                });
             }
         }
         result

@@ -1,9 +1,11 @@
 //! Which figures a request counts toward. That depends on the plan alone: where the workload put
 //! the players, and never where a leader happened to be.
 
+use edgeward_topology::SiteId;
+
 use super::driver::Driver;
-use crate::bins::{bin_us, second, tenth_of};
-use crate::plan::{Class, MoveKind, Plan, SECOND_US};
+use crate::bins::{WINDOW_US, bin_us, second, tenth_of};
+use crate::plan::{Class, MoveKind, Plan, SECOND_US, Stage, micros};
 use crate::tally::{Count, Measure, Series, Tally};
 
 /// How long after a move its partition's writes count toward the move's figures.
@@ -20,7 +22,13 @@ pub(super) struct Sent {
 }
 
 impl Driver {
-    pub(super) fn meter_lateness(&self, sent: &Sent) {
+    /// Counts a request that is being handed to the SDK.
+    pub(super) fn meter_sending(&self, sent: &Sent) {
+        self.desk.tally.borrow_mut().count(Count::SentRequests, second(self.now_us()), 1);
+        self.meter_lateness(sent);
+    }
+
+    fn meter_lateness(&self, sent: &Sent) {
         if self.plan.steady.contains(&sent.due_us) {
             let lateness_us = self.now_us() - sent.due_us;
             self.desk.tally.borrow_mut().time(Measure::Lateness, Some(lateness_us));
@@ -28,12 +36,15 @@ impl Driver {
     }
 
     /// Counts a request that the lab could not send. In a flood, a failure would pass for a refusal.
-    pub(super) fn meter_unsent(&self, sent: &Sent) {
+    /// Unless the lab `was_late`, it had too many requests waiting in the SDK, which is the cluster's doing.
+    pub(super) fn meter_unsent(&self, sent: &Sent, was_late: bool) {
         self.meter_lateness(sent);
         if self.floods(sent.number) {
             self.desk.tally.borrow_mut().count(Count::UnsentRequests, second(sent.due_us), 1);
         } else {
             self.meter(sent, false);
+            let (tally, second) = (&mut self.desk.tally.borrow_mut(), second(sent.due_us));
+            tally.count(Count::FailedUnsent, second, was_late.into());
         }
     }
 
@@ -50,14 +61,18 @@ impl Driver {
                 tally.count(Count::ShedRequests, second(sent.due_us), 1);
                 return tally.time(Measure::Refusal, Some(now_us - sent.due_us));
             }
-            (false, _) => tally.count(Count::FailedRequests, second(sent.due_us), 1),
+            (false, _) => meter_failure(plan, self.site, sent, tally),
         }
+        meter_phase(plan, self.site, sent, series, latency, tally);
         if matches!(series, Series::LocalWrite | Series::LocalRead | Series::RegionalWrite) {
             let bin = sent.due_us / bin_us(plan.measured.end);
             tally.time(Measure::Binned(series, bin as u16), latency);
         }
         if series == Series::LocalWrite {
             meter_bystander(plan, sent, latency, tally);
+            if plan.is_cut_off(self.site, sent.due_us) {
+                tally.time(Measure::CutOffWrite, latency);
+            }
         }
         if !plan.steady.contains(&sent.due_us) {
             return;
@@ -88,6 +103,42 @@ fn series(plan: &Plan, sent: &Sent) -> Series {
         (false, Class::Local, false) => Series::LocalRead,
         (false, Class::Regional, true) => Series::RegionalWrite,
         (false, Class::Regional, false) => Series::RegionalRead,
+    }
+}
+
+fn meter_failure(plan: &Plan, client: SiteId, sent: &Sent, tally: &mut Tally) {
+    let deadline_us = sent.due_us + micros(plan.scenario.load.deadline_s);
+    let client_was_lost = plan.outages.iter().any(|outage| {
+        outage.darkens(client, &plan.topology)
+            && outage.during.start <= deadline_us
+            && sent.due_us < outage.during.end
+    });
+    tally.count(Count::FailedRequests, second(sent.due_us), 1);
+    tally.count(Count::FailedElsewhere, second(sent.due_us), (!client_was_lost).into());
+}
+
+fn meter_phase(
+    plan: &Plan,
+    client: SiteId,
+    sent: &Sent,
+    series: Series,
+    latency: Option<u64>,
+    tally: &mut Tally,
+) {
+    let Some((index, phase)) = plan.phase_at(sent.due_us) else { return };
+    tally.time(Measure::Phase(index, series), latency);
+    if phase.stage == Stage::After && (series == Series::LocalWrite || latency.is_none()) {
+        let window = (sent.due_us - phase.during.start) / WINDOW_US;
+        tally.time(Measure::AfterFault(index, window.min(u16::MAX.into()) as u16), latency);
+    }
+    if sent.is_write {
+        let partition = plan.partition(sent.number);
+        let home = plan.zone_of(partition.home_at(sent.due_us));
+        let second_zone = plan.nearest_live_zone(home, sent.due_us);
+        let second_zone = second_zone.filter(|_| partition.class == Class::Regional);
+        let zones = [plan.zone_of(client)].into_iter().chain(second_zone);
+        let path_us = zones.map(|zone| plan.path_round_trip_us(home, zone, phase)).sum();
+        tally.time(Measure::PhaseOverPath(index), less(latency, path_us));
     }
 }
 

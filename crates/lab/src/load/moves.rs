@@ -7,7 +7,7 @@ use edgeward_api::{self as api, Reason};
 
 use super::driver::Driver;
 use crate::bins::second;
-use crate::plan::{FOLLOW_LIMIT_US, Move, MoveKind};
+use crate::plan::{Class, FOLLOW_LIMIT_US, Move, MoveKind};
 use crate::tally::{Count, Measure};
 
 /// Long enough to copy a big partition at a pace that spares its neighbours.
@@ -20,7 +20,7 @@ pub(super) async fn make(driver: Rc<Driver>, number: u32, step: Move) {
     if step.kind == MoveKind::Unasked {
         return await_follow(&driver, number, &step).await;
     }
-    let plan = &driver.plan;
+    let (plan, partition) = (&driver.plan, driver.plan.partition(number));
     let result = ask(&driver, number).await;
     let is_racing = matches!(step.kind, MoveKind::Racing { .. });
     let completed = match &result {
@@ -31,7 +31,10 @@ pub(super) async fn make(driver: Rc<Driver>, number: u32, step: Move) {
     let (from, to) = (plan.zone_of(step.from), plan.zone_of(step.to));
     let (measure, duration) = match duration {
         _ if is_racing => (Measure::RacingMove, duration),
-        _ if !plan.partition(number).is_small_and_local() => (Measure::OtherMove, duration),
+        _ if !partition.is_small() => (Measure::OtherMove, duration),
+        _ if partition.class == Class::Regional => {
+            (if from == to { Measure::RegionalNearMove } else { Measure::OtherMove }, duration)
+        }
         _ if from == to => (Measure::NearMove, duration),
         _ => (Measure::FarMoveRtts, duration.map(|us| us * 1000 / plan.round_trip_us(from, to))),
     };

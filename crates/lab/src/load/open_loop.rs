@@ -14,7 +14,7 @@ use tokio::task::JoinSet;
 
 use super::driver::{Driver, PendingWrite};
 use super::meter::Sent;
-use super::{moves, outage, trade, watch, workload};
+use super::{Pace, moves, outage, trade, watch, workload};
 use crate::plan::{HOT, MoveKind, micros};
 
 /// A request is failed unsent if a driver has this many tasks, so that memory stays bounded.
@@ -42,15 +42,16 @@ struct Agenda {
     driver: Rc<Driver>,
     events: BinaryHeap<Reverse<(u64, Event)>>,
     tasks: JoinSet<()>,
+    pace: Pace,
     /// The requests that a partition's players send for each write in the plan.
     requests_per_write: f64,
     /// Which partitions visitors choose, and how many of them come a second.
     visits: Option<(WeightedIndex<f64>, f64)>,
 }
 
-/// Plays a driver's part of the plan, at `factor` times its rate, and waits for every answer.
-pub(crate) async fn play(driver: Rc<Driver>, factor: f64) -> Result<()> {
-    let agenda = Agenda::new(&driver, factor);
+/// Plays a driver's part of the plan, and waits for every answer.
+pub(crate) async fn play(driver: Rc<Driver>, pace: Pace) -> Result<()> {
+    let agenda = Agenda::new(&driver, pace);
     // Apart, so that the driver's other requests are sent on time even if it cannot keep the flood up.
     let flood = driver.flood().map(|_| tokio::task::spawn_local(follow(Agenda::flood(&driver))));
     let probe = |index| tokio::task::spawn_local(outage::probe(Rc::clone(&driver), index));
@@ -94,11 +95,11 @@ pub(crate) fn poisson_gap_us(per_s: f64, rng: &mut SmallRng) -> u64 {
 }
 
 impl Agenda {
-    fn new(driver: &Rc<Driver>, factor: f64) -> Self {
+    fn new(driver: &Rc<Driver>, pace: Pace) -> Self {
         let (plan, load) = (&driver.plan, &driver.plan.scenario.load);
         let zones = plan.topology.zones().len() as f64;
         let visitor_share = if zones > 1.0 { load.visitor_share } else { 0.0 };
-        let requests_per_write = factor * (1.0 + load.reads_per_write);
+        let requests_per_write = pace.factor() * (1.0 + load.reads_per_write);
         // A visitor who draws a partition of its own zone is dropped, so more are drawn.
         let drivers = (plan.topology.sites().len() * load.clients_per_site) as f64;
         let visits_per_s = load.writes_per_s * requests_per_write * visitor_share / drivers * zones
@@ -109,6 +110,7 @@ impl Agenda {
             driver: Rc::clone(driver),
             events: BinaryHeap::new(),
             tasks: JoinSet::new(),
+            pace,
             requests_per_write: requests_per_write * (1.0 - visitor_share),
             visits: visits.map(|choice| (choice, visits_per_s)),
         };
@@ -141,7 +143,9 @@ impl Agenda {
 
     fn flood(driver: &Rc<Driver>) -> Self {
         let (driver, events, tasks) = (Rc::clone(driver), BinaryHeap::new(), JoinSet::new());
-        let mut agenda = Self { driver, events, tasks, requests_per_write: 0.0, visits: None };
+        let pace = Pace::even(1.0);
+        let mut agenda =
+            Self { driver, events, tasks, pace, requests_per_write: 0.0, visits: None };
         agenda.repeat(Event::Flood, 0);
         agenda
     }
@@ -161,8 +165,8 @@ impl Agenda {
             }
             _ => return,
         };
-        let due_us =
-            after_us.saturating_add(poisson_gap_us(per_s, &mut self.driver.rng.borrow_mut()));
+        let gap_us = poisson_gap_us(per_s, &mut self.driver.rng.borrow_mut());
+        let due_us = self.pace.gap_ends_us(after_us, gap_us);
         if per_s > 0.0 && due_us < end_us {
             self.events.push(Reverse((due_us, event)));
         }
@@ -207,8 +211,9 @@ impl Agenda {
         }
         let is_write = rng.random_bool(1.0 / (1.0 + load.reads_per_write));
         let sent = Sent { number, due_us, is_write, is_visit };
-        if self.tasks.len() >= TASKS_MAX || now_us - due_us > micros(load.deadline_s) {
-            return self.driver.meter_unsent(&sent);
+        let is_too_late = now_us - due_us > micros(load.deadline_s);
+        if is_too_late || self.tasks.len() >= TASKS_MAX {
+            return self.driver.meter_unsent(&sent, is_too_late);
         }
         let driver = Rc::clone(&self.driver);
         if is_write {
@@ -221,7 +226,7 @@ impl Agenda {
         } else {
             let query = workload::read(plan, number, rng);
             self.tasks.spawn_local(async move {
-                driver.meter_lateness(&sent);
+                driver.meter_sending(&sent);
                 let answer = driver.read(number, &query).await;
                 driver.meter(&sent, answer.is_some());
             });
@@ -230,7 +235,7 @@ impl Agenda {
 }
 
 async fn write(driver: Rc<Driver>, sent: Sent, mut pending: PendingWrite) {
-    driver.meter_lateness(&sent);
+    driver.meter_sending(&sent);
     let response = driver.write(&mut pending, driver.deadline()).await;
     driver.meter(&sent, response.is_some());
     match response {

@@ -9,6 +9,7 @@ use anyhow::{Context, Result};
 use edgeward_api::Location;
 use edgeward_link::Alarm;
 use edgeward_topology::NodeId;
+use futures_util::future::{join, join_all};
 use futures_util::{StreamExt, stream};
 use tokio::task::JoinSet;
 
@@ -26,6 +27,9 @@ const GRACE_US: u64 = 10_000;
 const PROBE_PATIENCE: Duration = Duration::from_secs(60);
 /// The lab looks at the repair this often, which keeps its own questions from slowing it.
 const REPAIR_POLL: Duration = Duration::from_secs(2);
+
+/// How many of a lost zone's partitions the client of each site in the other zones writes to.
+const REMOTE_PROBES: usize = 32;
 
 /// What an outage will do to one partition.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -47,7 +51,7 @@ pub(super) async fn probe(driver: Rc<Driver>, index: usize) -> Result<()> {
         let leader = location.context("cannot find the busiest node")?.leader;
         outage.busiest_node.get_or_init(|| NodeId(leader as u16));
     }
-    let hits = survey(&driver, outage).await;
+    let (hits, remote) = join(survey(&driver, outage), remote_sample(&driver, outage)).await;
 
     clock.wait(&mut alarm, outage.during.start + GRACE_US).await;
     let mut tasks = JoinSet::new();
@@ -59,9 +63,15 @@ pub(super) async fn probe(driver: Rc<Driver>, index: usize) -> Result<()> {
         };
         tasks.spawn_local(recover(Rc::clone(&driver), index, number, measure, outage.during.start));
     }
-    if matches!(outage.scope, Scope::Zone(_)) {
+    for number in remote {
+        let measure = Measure::RemoteRecovery(index as u8);
+        tasks.spawn_local(recover(Rc::clone(&driver), index, number, measure, outage.during.start));
+    }
+    if outage.scope.lost_zone().is_some() {
         let numbers = hits.into_iter().map(|(number, _)| number).collect();
         tasks.spawn_local(await_repair(Rc::clone(&driver), index, numbers));
+    }
+    if matches!(outage.scope, Scope::Zone(_)) {
         clock.wait(&mut alarm, outage.during.end).await;
         for number in plan.numbers().filter(|_| outage.darkens(driver.site, &plan.topology)) {
             let partition = plan.partition(number);
@@ -82,7 +92,7 @@ async fn survey(driver: &Driver, outage: &Outage) -> Vec<(u32, Hit)> {
         let partition = plan.partition(number);
         let was_there = |at_us| plan.zone_of(partition.home_at(at_us)) == outage.zone(plan);
         let exposed = match outage.scope {
-            Scope::Zone(_) => partition.class == Class::Regional,
+            Scope::Zone(_) | Scope::LinksOfZone(_) => partition.class == Class::Regional,
             _ => was_there(at_us) || was_there(at_us.saturating_sub(FOLLOW_LIMIT_US)),
         };
         exposed && driver.serves(number, plan.nearest_live_site(number, at_us))
@@ -100,6 +110,24 @@ async fn survey(driver: &Driver, outage: &Outage) -> Vec<(u32, Hit)> {
     };
     let looks = stream::iter(plan.numbers().filter(may_be_hit)).map(look);
     looks.buffer_unordered(LOCATES_AT_ONCE).filter_map(ready).collect().await
+}
+
+/// Chooses a few `regional` partitions of a zone that is about to be lost, different ones at each
+/// site, and locates them so that this client remembers their old leaders.
+async fn remote_sample(driver: &Driver, outage: &Outage) -> Vec<u32> {
+    let (plan, at_us) = (&driver.plan, outage.during.start);
+    if outage.scope.lost_zone().is_none() || driver.lane > 0 || plan.is_dark(driver.site, at_us) {
+        return Vec::new();
+    }
+    let is_stopped = |&number: &u32| {
+        let partition = plan.partition(number);
+        partition.class == Class::Regional && plan.is_dark(partition.home_at(at_us), at_us)
+    };
+    let ours = plan.numbers().filter(is_stopped).skip(driver.site.index());
+    let numbers: Vec<_> = ours.step_by(plan.topology.sites().len()).take(REMOTE_PROBES).collect();
+    let left = driver.desk.run_clock.get().until(at_us);
+    join_all(numbers.iter().map(|&number| driver.locate(number, left))).await;
+    numbers
 }
 
 fn hit(driver: &Driver, outage: &Outage, location: &Location) -> Option<Hit> {
@@ -122,10 +150,16 @@ async fn recover(driver: Rc<Driver>, index: usize, number: u32, measure: Measure
         let lost = |leader| outage.takes(NodeId(leader as u16), &driver.plan.topology);
         let slipped_through = response.as_ref().and_then(|it| it.leader).is_some_and(lost);
         if !slipped_through || driver.now_us() >= outage.during.end {
-            break response.is_some();
+            break response;
         }
     };
-    let duration = acknowledged.then(|| driver.now_us() - since_us);
+    let duration = acknowledged.map(|response| {
+        let leader = response.leader.and_then(|it| driver.plan.topology.node(NodeId(it as u16)));
+        let leader = leader.filter(|_| matches!(measure, Measure::RemoteRecovery(_)));
+        let zone = driver.plan.zone_of(driver.site);
+        let round_trip_us = leader.map_or(0, |leader| driver.plan.round_trip_us(zone, leader.zone));
+        (driver.now_us() - since_us).saturating_sub(round_trip_us)
+    });
     driver.desk.tally.borrow_mut().time(measure, duration);
 }
 

@@ -35,7 +35,7 @@ pub(crate) fn share_out(sets: &[&[NodeId]], each: usize) -> Result<BTreeMap<Node
     ensure!(
         allowed.len() > each * sets.len(),
         "{} times {each} cores leave none of this machine's {} for the load: \
-         lower cluster.cores_per_node or cluster.cores_per_site",
+         lower cluster.cores_per_node, cores_per_site or cores_per_zone",
         sets.len(),
         allowed.len()
     );
@@ -53,6 +53,16 @@ pub(crate) fn leave_the_disk_its_core(scratch: &Path) -> Result<()> {
         pin_thread(&cores)?;
     }
     Ok(())
+}
+
+/// Takes a core from this thread, and so from every thread and node that it starts. Nodes are
+/// starved on that core, where the busy loops slow nothing else.
+pub(crate) fn reserve_core() -> Result<usize> {
+    let mut cores = allowed_cores()?;
+    ensure!(cores.len() > 1, "starving a node takes a core of its own, and there is only one");
+    let core = cores.remove(cores.len() - 1);
+    pin_thread(&cores)?;
+    Ok(core)
 }
 
 /// The cores that the load is pinned to, if the nodes are pinned, and how many threads it has.

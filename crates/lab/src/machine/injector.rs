@@ -10,9 +10,10 @@ use edgeward_link::Shaper;
 use edgeward_local::Cluster;
 use edgeward_topology::NodeId;
 
-use super::disk;
+use super::starver::Starvation;
+use super::{Leaders, disk};
 use crate::clock::Clock;
-use crate::plan::{Episode, Harm, Meddling, Plan};
+use crate::plan::{Episode, Harm, Meddling, Plan, SECOND_US};
 use crate::tally::{Measure, Tally, Worst};
 
 const READY_PATIENCE: Duration = Duration::from_secs(60);
@@ -24,6 +25,8 @@ pub(crate) struct Injector<'a> {
     pub(crate) cluster: &'a Cluster,
     pub(crate) shaper: Option<&'a Shaper>,
     pub(crate) clock: Clock,
+    pub(crate) leaders: &'a Leaders,
+    pub(crate) starving_core: Option<usize>,
 }
 
 /// What the injector has seen so far.
@@ -31,6 +34,7 @@ pub(crate) struct Injector<'a> {
 struct Log<'scope> {
     tally: Tally,
     incidents: Vec<String>,
+    starvation: Option<Starvation>,
     restarts: Vec<thread::ScopedJoinHandle<'scope, Option<u64>>>,
 }
 
@@ -50,8 +54,8 @@ impl<'a> Injector<'a> {
                 thread::sleep(self.clock.until(at_us));
                 self.note_crashes(&mut log)?;
                 let result = match begins {
-                    true => self.begin(&episode.harm, &mut log),
-                    false => self.end(&episode.harm, scope, &mut log),
+                    true => self.begin(episode, &mut log),
+                    false => self.end(episode, scope, &mut log),
                 };
                 result.with_context(|| format!("cannot carry out: {}", episode.label))?;
             }
@@ -73,7 +77,7 @@ impl<'a> Injector<'a> {
 
     fn change_rules(self) -> Result<Tally> {
         let episodes = self.plan.episodes.iter();
-        let episodes = episodes.filter(|it| matches!(it.harm, Harm::Cuts(_) | Harm::Ailing(..)));
+        let episodes = episodes.filter(|it| matches!(it.harm, Harm::Cuts(_) | Harm::Ailing(_)));
         let spans =
             episodes.map(|it| &it.during).chain(self.plan.outages.iter().map(|it| &it.during));
         let mut times: Vec<_> = spans.flat_map(|during| [during.start, during.end]).collect();
@@ -82,10 +86,15 @@ impl<'a> Injector<'a> {
         let mut tally = Tally::default();
         for at_us in times {
             thread::sleep(self.clock.until(at_us));
-            let rules = self.plan.rules_at(at_us);
+            let rules = self.plan.rules_at(at_us, |node| self.leaders.get(node));
             self.shaper.inspect(|shaper| shaper.set_rules(rules.clone()));
             self.cluster.set_rules(&rules)?;
             tally.note_worst(Worst::FaultLatenessUs, self.clock.now_us().saturating_sub(at_us));
+            for outage in self.plan.outages.iter().filter(|it| it.during.start == at_us) {
+                let mut nodes = self.cluster.nodes().to_vec();
+                nodes.retain(|&node| outage.takes(node, &self.plan.topology));
+                self.note_struck(at_us, outage.scope.name(), &nodes, &mut tally);
+            }
         }
         Ok(tally)
     }
@@ -97,58 +106,83 @@ impl<'a> Injector<'a> {
         crashed.into_iter().try_for_each(|(node, _)| self.cluster.start(node))
     }
 
-    fn begin(self, harm: &Harm, log: &mut Log) -> Result<()> {
-        let cluster = self.cluster;
-        match *harm {
-            Harm::Down(ref nodes, meddling) => {
+    /// Records how many partitions the nodes of this machine lead that a fault is about to strike.
+    /// The steps of one fault, such as a power cut, have one label and count once.
+    fn note_struck(self, at_us: u64, label: &str, nodes: &[NodeId], tally: &mut Tally) {
+        let is_repeat =
+            |(since_us, other): &(u64, String)| other == label && at_us - since_us < SECOND_US;
+        if !tally.struck_leaders.keys().any(is_repeat) {
+            let leaders = nodes.iter().map(|&node| self.leaders.get(node)).sum();
+            tally.struck_leaders.insert((at_us, label.into()), leaders);
+        }
+    }
+
+    fn begin(self, episode: &Episode, log: &mut Log) -> Result<()> {
+        let (cluster, nodes) = (self.cluster, self.victims(episode));
+        self.note_struck(episode.during.start, &episode.label, &nodes, &mut log.tally);
+        match episode.harm {
+            Harm::Down(meddling) => {
                 // All are frozen first, so that none sees another die.
-                self.ours(nodes).for_each(|node| _ = cluster.pause(node));
-                self.ours(nodes).try_for_each(|node| cluster.kill(node))?;
-                self.ours(nodes).try_for_each(|node| self.meddle(node, meddling))?;
+                nodes.iter().for_each(|&node| _ = cluster.pause(node));
+                nodes.iter().try_for_each(|&node| cluster.kill(node))?;
+                nodes.iter().try_for_each(|&node| self.meddle(node, meddling))?;
             }
-            Harm::Paused(node) if self.is_ours(node) => cluster.pause(node)?,
-            Harm::Copied(node) if self.is_ours(node) => {
-                cluster.pause(node)?;
-                // The signal takes a moment to reach every thread.
-                thread::sleep(READY_POLL);
-                cluster.prune(node)?;
-                disk::copy(&cluster.data_folder(node), &self.copy_folder(node))?;
-                cluster.resume(node)?;
+            Harm::Paused => nodes.iter().try_for_each(|&node| cluster.pause(node))?,
+            Harm::Starved { loops } if !nodes.is_empty() => {
+                let core = self.starving_core.expect("a plan that starves has reserved a core");
+                let pids: Vec<_> = nodes.iter().filter_map(|&node| cluster.pid(node)).collect();
+                ensure!(log.starvation.is_none(), "nodes are being starved already");
+                log.starvation = Some(Starvation::begin(&pids, core, loops)?);
             }
-            Harm::Restarted(node) if self.is_ours(node) => {
-                let status = cluster.terminate(node)?;
-                if !status.success() {
-                    let tail = cluster.log_tail(node);
-                    log.incidents.push(format!("{node} did not stop cleanly ({status}):\n{tail}"));
-                }
-                cluster.start(node)?;
-                log.tally.time(Measure::Restart, self.await_ready(node, Instant::now()));
-            }
-            _ => {}
+            Harm::Copied => nodes.iter().try_for_each(|&node| self.copy_disk(node))?,
+            Harm::Restarted => nodes.iter().try_for_each(|&node| self.restart(node, log))?,
+            Harm::Starved { .. } | Harm::Cuts(_) | Harm::Ailing(_) => {}
         }
         Ok(())
     }
 
     fn end<'scope>(
         self,
-        harm: &Harm,
+        episode: &Episode,
         scope: &'scope Scope<'scope, '_>,
         log: &mut Log<'scope>,
     ) -> Result<()>
     where
         'a: 'scope,
     {
-        match *harm {
-            Harm::Down(ref nodes, _) => {
-                for node in self.ours(nodes).filter(|&node| self.cluster.pid(node).is_none()) {
+        let mut nodes = self.victims(episode).into_iter();
+        match episode.harm {
+            Harm::Down(_) => {
+                for node in nodes.filter(|&node| self.cluster.pid(node).is_none()) {
                     let started = Instant::now();
                     self.cluster.start(node)?;
                     log.restarts.push(scope.spawn(move || self.await_ready(node, started)));
                 }
             }
-            Harm::Paused(node) if self.is_ours(node) => self.cluster.resume(node)?,
-            _ => {}
+            Harm::Paused => nodes.try_for_each(|node| self.cluster.resume(node))?,
+            Harm::Starved { .. } => log.starvation = None,
+            Harm::Cuts(_) | Harm::Ailing(_) | Harm::Copied | Harm::Restarted => {}
         }
+        Ok(())
+    }
+
+    fn copy_disk(self, node: NodeId) -> Result<()> {
+        self.cluster.pause(node)?;
+        // The signal takes a moment to reach every thread.
+        thread::sleep(READY_POLL);
+        self.cluster.prune(node)?;
+        disk::copy(&self.cluster.data_folder(node), &self.copy_folder(node))?;
+        self.cluster.resume(node)
+    }
+
+    fn restart(self, node: NodeId, log: &mut Log) -> Result<()> {
+        let status = self.cluster.terminate(node)?;
+        if !status.success() {
+            let tail = self.cluster.log_tail(node);
+            log.incidents.push(format!("{node} did not stop cleanly ({status}):\n{tail}"));
+        }
+        self.cluster.start(node)?;
+        log.tally.time(Measure::Restart, self.await_ready(node, Instant::now()));
         Ok(())
     }
 
@@ -186,11 +220,9 @@ impl<'a> Injector<'a> {
         self.cluster.data_folder(node).with_file_name("older-data")
     }
 
-    fn is_ours(self, node: NodeId) -> bool {
-        self.cluster.nodes().contains(&node)
-    }
-
-    fn ours(self, nodes: &[NodeId]) -> impl Iterator<Item = NodeId> {
-        nodes.iter().copied().filter(move |&node| self.is_ours(node))
+    /// Those on this machine.
+    fn victims(self, episode: &Episode) -> Vec<NodeId> {
+        let nodes = episode.victims.choose(|node| self.leaders.get(node)).iter().copied();
+        nodes.filter(|node| self.cluster.nodes().contains(node)).collect()
     }
 }

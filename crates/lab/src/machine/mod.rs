@@ -4,10 +4,15 @@ mod cores;
 mod disk;
 mod injector;
 mod interrupts;
+mod leaders;
 mod process;
 mod sampler;
+mod starver;
 
-pub(crate) use cores::{allowed_cores, leave_the_disk_its_core, load_cores, pin_thread, share_out};
+pub(crate) use cores::{
+    allowed_cores, leave_the_disk_its_core, load_cores, pin_thread, reserve_core, share_out,
+};
 pub(crate) use injector::Injector;
+pub(crate) use leaders::Leaders;
 pub(crate) use process::{raise_file_limit, usage};
-pub(crate) use sampler::sample;
+pub(crate) use sampler::{count_leaders, sample};

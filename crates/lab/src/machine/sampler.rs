@@ -7,14 +7,17 @@ use std::thread;
 use edgeward_local::Cluster;
 use edgeward_topology::NodeId;
 
-use super::{disk, usage};
-use crate::bins::second;
+use super::process::core_time;
+use super::{Leaders, allowed_cores, disk, usage};
+use crate::bins::{second, whole_seconds};
 use crate::clock::Clock;
-use crate::plan::{SECOND_US, micros};
+use crate::plan::{Plan, SECOND_US, micros};
 use crate::tally::{Count, Measure, Tally};
 
 /// Nodes are asked for their metrics this far apart, so that asking makes no burst of its own.
 const STAGGER_US: u64 = 5000;
+
+const LEADING: &str = "edgeward_partitions_leading";
 
 const COUNTERS: [(Count, &str); 14] = [
     (Count::Elections, "edgeward_elections_total"),
@@ -36,7 +39,7 @@ const COUNTERS: [(Count, &str); 14] = [
 const LEVELS: [(Count, &str); 5] = [
     (Count::Connections, "edgeward_peer_connections"),
     (Count::Replicas, "edgeward_partitions_held"),
-    (Count::Leading, "edgeward_partitions_leading"),
+    (Count::Leading, LEADING),
     (Count::LiveIntents, "edgeward_live_intents"),
     (Count::ShortOfReplicas, "edgeward_partitions_short_of_replicas"),
 ];
@@ -47,14 +50,29 @@ const HISTOGRAMS: [(Measure, &str); 3] = [
     (Measure::Turn, "edgeward_turn_seconds"),
 ];
 
-/// Samples from zero on `clock` until `end_us`. Each node has a thread, since it may be frozen.
-pub(crate) fn sample(cluster: Option<&Cluster>, clock: Clock, end_us: u64) -> Tally {
+/// A first reading, for the faults that begin with the load.
+pub(crate) fn count_leaders(cluster: &Cluster, leaders: &Leaders) {
+    for &node in cluster.nodes() {
+        let partitions = cluster.metrics(node).ok().and_then(|text| total(&text, LEADING));
+        leaders.set(node, partitions.unwrap_or(0));
+    }
+}
+
+/// Samples from zero on `clock` until the load ends. Each node has a thread, since it may be frozen.
+pub(crate) fn sample(
+    cluster: Option<&Cluster>,
+    plan: &Plan,
+    clock: Clock,
+    leaders: &Leaders,
+) -> Tally {
+    let (end_us, steady) = (plan.measured.end, &whole_seconds(&plan.steady));
     thread::scope(|scope| {
         let nodes = cluster.iter().flat_map(|&it| it.nodes().iter().map(move |&node| (it, node)));
         let threads: Vec<_> = (nodes.zip(0..))
             .map(|((cluster, node), turn)| {
                 let clock = clock.from(turn * STAGGER_US % SECOND_US);
-                scope.spawn(move || each_second(clock, end_us, |it| it.read_node(cluster, node)))
+                let read = move |it: &mut Sampler| it.read_node(cluster, node, steady, leaders);
+                scope.spawn(move || each_second(clock, end_us, read))
             })
             .collect();
         let own = each_second(clock, end_us, Sampler::read_lab);
@@ -92,19 +110,35 @@ impl Sampler {
         if let Some(usage) = usage(std::process::id()) {
             self.counter(Count::LabCpuUs, usage.cpu_us);
         }
+        if let (Ok(stat), Ok(cores)) = (std::fs::read_to_string("/proc/stat"), allowed_cores()) {
+            let time = core_time(&stat, &cores);
+            self.counter(Count::CoreUs, time.all_us);
+            self.counter(Count::BusyUs, time.busy_us);
+            self.counter(Count::StolenUs, time.stolen_us);
+        }
     }
 
-    fn read_node(&mut self, cluster: &Cluster, node: NodeId) {
+    fn read_node(
+        &mut self,
+        cluster: &Cluster,
+        node: NodeId,
+        steady: &Range<usize>,
+        leaders: &Leaders,
+    ) {
         let pid = cluster.pid(node);
-        if std::mem::replace(&mut self.pid, pid) != pid {
+        let before = std::mem::replace(&mut self.pid, pid);
+        if before != pid {
             self.last.clear();
             self.timings.clear();
+            before.inspect(|_| leaders.set(node, 0));
         }
         let Some(usage) = pid.and_then(usage) else { return };
         self.counter(Count::ServerCpuUs, usage.cpu_us);
         self.level(Count::RssBytes, usage.rss_bytes);
         self.level(Count::DiskBytes, disk::used_bytes(&cluster.data_folder(node)));
         let Ok(text) = cluster.metrics(node) else { return };
+        leaders.set(node, total(&text, LEADING).unwrap_or(0));
+        let is_steady = self.seconds.clone().next_back().is_some_and(|it| steady.contains(&it));
         for (count, name) in COUNTERS {
             total(&text, name).inspect(|&value| self.counter(count, value));
         }
@@ -114,7 +148,7 @@ impl Sampler {
         for (measure, name) in HISTOGRAMS {
             for (duration, count) in buckets(&text, name) {
                 let seen = self.timings.insert((name, duration), count).unwrap_or(0);
-                for _ in (seen..count).filter(|_| !self.seconds.is_empty()) {
+                for _ in (seen..count).filter(|_| is_steady) {
                     self.tally.time(measure, duration);
                 }
             }

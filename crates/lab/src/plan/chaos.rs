@@ -11,7 +11,7 @@ use edgeward_link::{Cut, End, NodeFaults};
 use edgeward_topology::{Node, NodeId, Topology, ZoneId};
 use rand::prelude::*;
 
-use super::{Episode, Harm, Meddling, SECOND_US};
+use super::{Episode, Harm, Meddling, SECOND_US, Victims};
 
 const REPAIR_US: u64 = 60 * SECOND_US;
 const LASTS_US: Range<u64> = 300_000..4 * SECOND_US;
@@ -81,10 +81,12 @@ pub(super) fn draw(
         let until_us = (at_us + dealer.rng.random_range(LASTS_US)).min(during.end);
         if let Some(node) = dealer.victim(trouble, &(at_us..until_us)) {
             let label = format!("{trouble:?} at {}", node.id);
-            let harms = dealer.harms(trouble, node, at_us..until_us).into_iter();
+            let nodes = dealer.struck_with(trouble, node, &(at_us..until_us));
+            let harms = dealer.harms(trouble, node, &nodes, at_us..until_us).into_iter();
             episodes.extend(harms.map(|(during, harm)| Episode {
                 label: label.clone(),
                 during,
+                victims: Victims::exactly(nodes.clone()),
                 harm,
             }));
         }
@@ -110,28 +112,37 @@ impl<'a> Dealer<'a> {
         Some(node)
     }
 
-    fn harms(
-        &mut self,
-        trouble: Trouble,
-        node: &Node,
-        during: Range<u64>,
-    ) -> Vec<(Range<u64>, Harm)> {
-        let (id, zone, healthy) = (node.id, self.topology.zone(node.zone), NodeFaults::default());
-        let ailing = |faults| Harm::Ailing(vec![id], faults);
-        let harm = match trouble {
-            Trouble::Kill => Harm::Down(vec![id], None),
-            Trouble::Pause => Harm::Paused(id),
-            Trouble::PowerCut => return power_cut(vec![id], during),
+    /// The victim, and the other nodes that its trouble takes along.
+    fn struck_with(&mut self, trouble: Trouble, node: &Node, during: &Range<u64>) -> Vec<NodeId> {
+        let zone = self.topology.zone(node.zone);
+        match trouble {
             Trouble::ZonePowerCut => {
                 // Those that are in other trouble stay in it.
                 let is_free = |other: &NodeId| {
                     self.node_free_at_us.get(other).is_none_or(|&free| free <= during.start)
                 };
                 let nodes: Vec<_> =
-                    zone.nodes.iter().copied().filter(is_free).chain([id]).collect();
+                    zone.nodes.iter().copied().filter(is_free).chain([node.id]).collect();
                 self.node_free_at_us.extend(nodes.iter().map(|&n| (n, during.end + RESPITE_US)));
-                return power_cut(nodes, during);
+                nodes
             }
+            Trouble::ZoneCutOff => zone.nodes.clone(),
+            _ => vec![node.id],
+        }
+    }
+
+    fn harms(
+        &mut self,
+        trouble: Trouble,
+        node: &Node,
+        struck: &[NodeId],
+        during: Range<u64>,
+    ) -> Vec<(Range<u64>, Harm)> {
+        let (id, healthy, ailing) = (node.id, NodeFaults::default(), Harm::Ailing);
+        let harm = match trouble {
+            Trouble::Kill => Harm::Down(None),
+            Trouble::Pause => Harm::Paused,
+            Trouble::PowerCut | Trouble::ZonePowerCut => return power_cut(struck, during),
             Trouble::OneWayCut => {
                 let [from, to] = both_ways(vec![End::Node(id)], vec![End::All]);
                 Harm::Cuts(vec![if self.rng.random() { from } else { to }])
@@ -141,11 +152,7 @@ impl<'a> Dealer<'a> {
                 let others = others.map(|other| End::Node(other.id)).collect();
                 Harm::Cuts(both_ways(vec![End::Node(id)], others).into())
             }
-            Trouble::ZoneCutOff => {
-                let others = self.topology.zones().iter().filter(|other| other.id != zone.id);
-                let others = others.map(|other| End::Zone(other.name.clone())).collect();
-                Harm::Cuts(both_ways(vec![End::Zone(zone.name.clone())], others).into())
-            }
+            Trouble::ZoneCutOff => Harm::Cuts(isolate(self.topology, node.zone).into()),
             Trouble::SlowDisk => ailing(NodeFaults {
                 disk_delay_us: self.rng.random_range(5000..200_000),
                 ..healthy
@@ -157,14 +164,12 @@ impl<'a> Dealer<'a> {
                 let clock_offset_ms = self.rng.random_range(-reach_ms..=reach_ms);
                 ailing(NodeFaults { clock_offset_ms, ..healthy })
             }
-            Trouble::WipedDisk => Harm::Down(vec![id], Some(Meddling::Wipe)),
-            Trouble::CorruptDisk => {
-                Harm::Down(vec![id], Some(Meddling::Corrupt { seed: self.rng.random() }))
-            }
+            Trouble::WipedDisk => Harm::Down(Some(Meddling::Wipe)),
+            Trouble::CorruptDisk => Harm::Down(Some(Meddling::Corrupt { seed: self.rng.random() })),
             Trouble::OldDisk => {
                 let dies_us = during.end - (during.end - during.start) / 4;
-                let rolled_back = Harm::Down(vec![id], Some(Meddling::RollBack));
-                let copied = (during.start..dies_us, Harm::Copied(id));
+                let rolled_back = Harm::Down(Some(Meddling::RollBack));
+                let copied = (during.start..dies_us, Harm::Copied);
                 return vec![copied, (dies_us..during.end, rolled_back)];
             }
         };
@@ -173,17 +178,24 @@ impl<'a> Dealer<'a> {
 }
 
 /// Unlike a kill, it loses the last writes, and nobody is told that a connection has closed.
-fn power_cut(nodes: Vec<NodeId>, during: Range<u64>) -> Vec<(Range<u64>, Harm)> {
+fn power_cut(nodes: &[NodeId], during: Range<u64>) -> Vec<(Range<u64>, Harm)> {
     let dark = during.start + UNSYNCED_US..during.end;
     let stalled = NodeFaults { disk_stalled: true, ..NodeFaults::default() };
     let cuts = both_ways(nodes.iter().copied().map(End::Node).collect(), vec![End::All]);
     vec![
-        (during, Harm::Ailing(nodes.clone(), stalled)),
+        (during, Harm::Ailing(stalled)),
         (dark.clone(), Harm::Cuts(cuts.into())),
-        (dark, Harm::Down(nodes, None)),
+        (dark, Harm::Down(None)),
     ]
 }
 
-fn both_ways(a: Vec<End>, b: Vec<End>) -> [Cut; 2] {
+/// Cuts a zone off from every other.
+pub(super) fn isolate(topology: &Topology, zone: ZoneId) -> [Cut; 2] {
+    let others = topology.zones().iter().filter(|other| other.id != zone);
+    let others = others.map(|other| End::Zone(other.name.clone())).collect();
+    both_ways(vec![End::Zone(topology.zone(zone).name.clone())], others)
+}
+
+pub(super) fn both_ways(a: Vec<End>, b: Vec<End>) -> [Cut; 2] {
     [Cut { from: a.clone(), to: b.clone() }, Cut { from: b, to: a }]
 }

@@ -1,6 +1,7 @@
 //! A fault as the lab does it: to which nodes or links, and from when until when.
 
 use std::ops::Range;
+use std::sync::OnceLock;
 
 use edgeward_link::{Cut, NodeFaults};
 use edgeward_topology::NodeId;
@@ -10,20 +11,34 @@ use edgeward_topology::NodeId;
 pub(crate) struct Episode {
     pub(crate) label: String,
     pub(crate) during: Range<u64>,
+    pub(crate) victims: Victims,
     pub(crate) harm: Harm,
+}
+
+/// The nodes that an episode strikes.
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) struct Victims {
+    /// One node of each set is struck. A set is within one site, and so on one machine.
+    choices: Vec<Vec<NodeId>>,
+    chosen: OnceLock<Vec<NodeId>>,
 }
 
 #[derive(Clone, Debug, PartialEq)]
 pub(crate) enum Harm {
+    /// The victims are the nodes whose links these are.
     Cuts(Vec<Cut>),
-    Ailing(Vec<NodeId>, NodeFaults),
+    Ailing(NodeFaults),
     /// Killed at the start, and started at the end.
-    Down(Vec<NodeId>, Option<Meddling>),
-    Paused(NodeId),
+    Down(Option<Meddling>),
+    Paused,
+    /// Confined to one core, beside so many busy loops.
+    Starved {
+        loops: usize,
+    },
     /// Its disk is copied, for a later [`Meddling::RollBack`].
-    Copied(NodeId),
+    Copied,
     /// Stopped gently, and started as soon as it has gone.
-    Restarted(NodeId),
+    Restarted,
 }
 
 /// What is done to a dead node's disk.
@@ -32,4 +47,21 @@ pub(crate) enum Meddling {
     Wipe,
     RollBack,
     Corrupt { seed: u64 },
+}
+
+impl Victims {
+    pub(super) fn exactly(nodes: impl IntoIterator<Item = NodeId>) -> Self {
+        Self::top_leader_of_each(nodes.into_iter().map(|node| vec![node]))
+    }
+
+    /// The cluster chooses its leaders, so these victims are not known until the episode begins.
+    pub(super) fn top_leader_of_each(sets: impl IntoIterator<Item = Vec<NodeId>>) -> Self {
+        Self { choices: sets.into_iter().collect(), chosen: OnceLock::new() }
+    }
+
+    /// The first call chooses, by how many partitions each node leads. Later calls repeat that.
+    pub(crate) fn choose(&self, leading: impl Fn(NodeId) -> u64) -> &[NodeId] {
+        let top = |set: &Vec<NodeId>| set.iter().copied().max_by_key(|&node| leading(node));
+        self.chosen.get_or_init(|| self.choices.iter().filter_map(top).collect())
+    }
 }

@@ -3,13 +3,16 @@
 use std::ops::Range;
 use std::sync::OnceLock;
 
-use edgeward_link::{End, Rules};
+use edgeward_link::{End, NodeFaults, Rules};
 use edgeward_topology::{NodeId, SiteId, Topology, ZoneId};
 use rand::prelude::*;
 
 use super::population::doomed_zone;
-use super::{Episode, HOT, Harm, Plan, SECOND_US, chaos, micros};
-use crate::scenario::{FaultKind, Scenario};
+use super::{Episode, HOT, Harm, Plan, SECOND_US, Victims, chaos, micros};
+use crate::scenario::{Between, FaultKind, LinkFailure, Scenario};
+
+/// How much of each period a flapping link is down: 0.8 s of 2.5.
+const FLAP_PERCENT: u64 = 32;
 
 /// A silence from which recovery is timed.
 #[derive(Debug)]
@@ -25,6 +28,8 @@ pub(crate) enum Scope {
     BusiestNode,
     Site(SiteId),
     Zone(ZoneId),
+    /// The zone is lost to the others, but its own nodes and clients still reach each other.
+    LinksOfZone(ZoneId),
 }
 
 impl Scope {
@@ -32,7 +37,15 @@ impl Scope {
         match self {
             Self::BusiestNode => "node",
             Self::Site(_) => "site",
-            Self::Zone(_) => "zone",
+            Self::Zone(_) | Self::LinksOfZone(_) => "zone",
+        }
+    }
+
+    /// The zone that is lost as a whole.
+    pub(crate) fn lost_zone(self) -> Option<ZoneId> {
+        match self {
+            Self::BusiestNode | Self::Site(_) => None,
+            Self::Zone(zone) | Self::LinksOfZone(zone) => Some(zone),
         }
     }
 }
@@ -43,12 +56,12 @@ impl Outage {
         match self.scope {
             Scope::BusiestNode => plan.zone_of(plan.partition(HOT).first_home),
             Scope::Site(site) => plan.zone_of(site),
-            Scope::Zone(zone) => zone,
+            Scope::Zone(zone) | Scope::LinksOfZone(zone) => zone,
         }
     }
 
     pub(crate) fn darkens(&self, site: SiteId, topology: &Topology) -> bool {
-        self.scope == Scope::Site(site) || self.scope == Scope::Zone(topology.site(site).zone)
+        self.scope == Scope::Site(site) || self.scope.lost_zone() == Some(topology.site(site).zone)
     }
 
     pub(crate) fn takes(&self, node: NodeId, topology: &Topology) -> bool {
@@ -56,20 +69,16 @@ impl Outage {
             || topology.node(node).is_some_and(|node| self.darkens(node.site, topology))
     }
 
-    /// Cuts what is lost off from everything, itself included.
+    /// Cuts what is lost off from everything. Unless only its links are lost, that includes itself.
     pub(super) fn silence(&self, topology: &Topology, rules: &mut Rules) {
         let lost = match self.scope {
             Scope::BusiestNode => self.busiest_node.get().copied().map(End::Node),
             Scope::Site(site) => Some(End::Site(topology.site(site).name.clone())),
             Scope::Zone(zone) => Some(End::Zone(topology.zone(zone).name.clone())),
+            Scope::LinksOfZone(zone) => return rules.cuts.extend(chaos::isolate(topology, zone)),
         };
         rules.cut_between(lost.into_iter().collect(), vec![End::All]);
     }
-}
-
-pub(super) fn moment(share: f64, measured: &Range<u64>) -> u64 {
-    let offset = (share * (measured.end - measured.start) as f64) as u64;
-    if share > 0.0 { measured.start + offset } else { 0 }
 }
 
 pub(super) fn draw(
@@ -79,26 +88,50 @@ pub(super) fn draw(
     rng: &mut StdRng,
 ) -> (Vec<Episode>, Vec<Outage>) {
     let (mut episodes, mut outages) = (Vec::new(), Vec::new());
-    let doomed = doomed_zone(topology);
+    let (doomed, first_site) = (doomed_zone(topology), &topology.sites()[0]);
+    let top_leader = || Victims::top_leader_of_each([first_site.nodes.clone()]);
+    let healthy = NodeFaults::default();
     for fault in &scenario.faults {
-        let during = moment(fault.from, measured)..moment(fault.until, measured);
-        let outage =
-            |scope| Outage { during: during.clone(), scope, busiest_node: OnceLock::new() };
-        let gap_us = micros(fault.gap_s).max(2);
-        let mut one_of = |nodes: &[NodeId]| *nodes.choose(rng).expect("no place is empty");
+        let (during, gap_us) = (fault.during(measured), micros(fault.gap_s).max(2));
+        let mut lose = |scope| {
+            outages.push(Outage { during: during.clone(), scope, busiest_node: OnceLock::new() });
+        };
+        let mut strike = |victims, harm| {
+            let (label, during) = (fault.kind.to_string(), during.clone());
+            episodes.push(Episode { label, during, victims, harm });
+        };
         match fault.kind {
-            FaultKind::NodeOutage => outages.push(outage(Scope::BusiestNode)),
-            FaultKind::SiteOutage => outages.push(outage(Scope::Site(SiteId(0)))),
-            FaultKind::ZoneOutage => outages.push(outage(Scope::Zone(doomed))),
-            FaultKind::Kill => {
-                episodes.push(kill(vec![one_of(&topology.sites()[0].nodes)], during));
-            }
+            FaultKind::NodeOutage => lose(Scope::BusiestNode),
+            FaultKind::SiteOutage => lose(Scope::Site(first_site.id)),
+            FaultKind::ZoneOutage => lose(Scope::Zone(doomed)),
+            FaultKind::ZoneCut => lose(Scope::LinksOfZone(doomed)),
+            FaultKind::Kill => strike(top_leader(), Harm::Down(None)),
             FaultKind::KillOnePerOtherZone => {
                 let others = topology.zones().iter().filter(|zone| zone.id != doomed);
-                episodes.push(kill(others.map(|zone| one_of(&zone.nodes)).collect(), during));
+                let sites = others.filter_map(|zone| zone.sites.choose(rng));
+                let sets = sites.map(|&site| topology.site(site).nodes.clone());
+                strike(Victims::top_leader_of_each(sets), Harm::Down(None));
             }
             FaultKind::KillAll => {
-                episodes.push(kill(topology.nodes().map(|node| node.id).collect(), during));
+                strike(Victims::exactly(topology.nodes().map(|node| node.id)), Harm::Down(None));
+            }
+            FaultKind::Pause => strike(top_leader(), Harm::Paused),
+            FaultKind::StarveNode { loops } => strike(top_leader(), Harm::Starved { loops }),
+            FaultKind::StarveSite { loops } => {
+                strike(Victims::exactly(first_site.nodes.clone()), Harm::Starved { loops });
+            }
+            FaultKind::SlowDisk { delay_ms } => {
+                let faults = NodeFaults { disk_delay_us: 1000 * delay_ms, ..healthy };
+                strike(top_leader(), Harm::Ailing(faults));
+            }
+            FaultKind::Stall => {
+                let nodes = Victims::exactly(topology.zone(first_site.zone).nodes.clone());
+                strike(nodes, Harm::Ailing(NodeFaults { disk_stalled: true, ..healthy }));
+            }
+            // The load makes it.
+            FaultKind::Spike { .. } => {}
+            FaultKind::BadLink { between, failure } => {
+                episodes.extend(bad_link(topology, between, failure, &during, gap_us));
             }
             FaultKind::RollingRestart => episodes.extend(rolling_restart(topology, &during)),
             FaultKind::KillCandidates => {
@@ -112,12 +145,41 @@ pub(super) fn draw(
     (episodes, outages)
 }
 
-fn kill(nodes: Vec<NodeId>, during: Range<u64>) -> Episode {
-    let label = match nodes[..] {
-        [node] => format!("kill {node}"),
-        _ => format!("kill {} nodes", nodes.len()),
+/// The zones whose link fails: the busiest, and the one that its `regional` partitions commit with.
+pub(super) fn bad_zone_link(topology: &Topology) -> [ZoneId; 2] {
+    let zone = topology.zone(topology.sites()[0].zone);
+    let nearest = zone.neighbours.iter().find(|&&other| other != zone.id);
+    [zone.id, *nearest.expect("the scenario was checked to have three zones")]
+}
+
+fn bad_link(
+    topology: &Topology,
+    between: Between,
+    failure: LinkFailure,
+    during: &Range<u64>,
+    gap_us: u64,
+) -> Vec<Episode> {
+    let [(near, nodes), (far, _)] = match between {
+        Between::Sites => [0, 1]
+            .map(|index| &topology.sites()[index])
+            .map(|site| (End::Site(site.name.clone()), &site.nodes)),
+        Between::Zones => bad_zone_link(topology)
+            .map(|zone| topology.zone(zone))
+            .map(|zone| (End::Zone(zone.name.clone()), &zone.nodes)),
     };
-    Episode { label, during, harm: Harm::Down(nodes, None) }
+    let mut cuts = Vec::from(chaos::both_ways(vec![near], vec![far]));
+    cuts.truncate(if failure == LinkFailure::OneWay { 1 } else { 2 });
+    let episode = |during| Episode {
+        label: FaultKind::BadLink { between, failure }.to_string(),
+        during,
+        victims: Victims::exactly(nodes.clone()),
+        harm: Harm::Cuts(cuts.clone()),
+    };
+    if failure != LinkFailure::Flapping {
+        return vec![episode(during.clone())];
+    }
+    let flap = |at_us: u64| episode(at_us..(at_us + gap_us * FLAP_PERCENT / 100).min(during.end));
+    during.clone().step_by(gap_us as usize).map(flap).collect()
 }
 
 fn rolling_restart(topology: &Topology, during: &Range<u64>) -> Vec<Episode> {
@@ -125,7 +187,8 @@ fn rolling_restart(topology: &Topology, during: &Range<u64>) -> Vec<Episode> {
     let episode = |(turn, node): (u64, NodeId)| Episode {
         label: format!("restart {node}"),
         during: during.start + turn * turn_us..during.start + (turn + 1) * turn_us,
-        harm: Harm::Restarted(node),
+        victims: Victims::exactly([node]),
+        harm: Harm::Restarted,
     };
     (0..).zip(topology.nodes().map(|node| node.id)).map(episode).collect()
 }
@@ -136,6 +199,11 @@ fn kill_candidate(topology: &Topology, at_us: u64, end_us: u64, rng: &mut StdRng
     let zone = topology.zones().choose(rng).expect("there are zones");
     let back_us = (at_us + SECOND_US).min(end_us);
     let times = [at_us, (at_us + rng.random_range(20_000..300_000)).min(back_us)];
-    let victims = zone.nodes.choose_multiple(rng, 2).zip(times);
-    victims.map(|(&node, at_us)| kill(vec![node], at_us..back_us)).collect()
+    let kill = |(&node, at_us)| Episode {
+        label: format!("kill {node}"),
+        during: at_us..back_us,
+        victims: Victims::exactly([node]),
+        harm: Harm::Down(None),
+    };
+    zone.nodes.choose_multiple(rng, 2).zip(times).map(kill).collect()
 }

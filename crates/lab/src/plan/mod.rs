@@ -7,6 +7,7 @@ mod chaos;
 mod episode;
 mod faults;
 mod moves;
+mod phases;
 mod population;
 #[cfg(test)]
 mod tests;
@@ -14,16 +15,17 @@ mod tests;
 use std::ops::Range;
 
 use anyhow::Result;
-use edgeward_link::Rules;
-use edgeward_topology::{SiteId, Tolerance, Topology, ZoneId};
+use edgeward_link::{NodeFaults, Rules};
+use edgeward_topology::{NodeId, SiteId, Tolerance, Topology, ZoneId};
 use rand::prelude::*;
 
-pub(crate) use episode::{Episode, Harm, Meddling};
+pub(crate) use episode::{Episode, Harm, Meddling, Victims};
 pub(crate) use faults::{Outage, Scope};
 pub(crate) use moves::{FOLLOW_LIMIT_US, Move, MoveKind};
+pub(crate) use phases::{Phase, Stage};
 pub(crate) use population::{Class, Partition};
 
-use crate::scenario::{FaultKind, Scenario};
+use crate::scenario::{Between, FaultKind, Scenario};
 
 pub(crate) const SECOND_US: u64 = 1_000_000;
 
@@ -45,6 +47,8 @@ pub(crate) struct Plan {
     pub(crate) measured: Range<u64>,
     /// The part of that before the first fault whose own figures are reported apart.
     pub(crate) steady: Range<u64>,
+    /// The steady part, and then the phases of each such fault.
+    pub(crate) phases: Vec<Phase>,
 }
 
 /// A time during which a partition's players are at one site.
@@ -69,9 +73,19 @@ impl Plan {
         let measured = micros(scenario.warm_up_s)..micros(scenario.warm_up_s + scenario.duration_s);
         let (partitions, pull) = population::draw(&scenario, &topology, rng);
         let (episodes, outages) = faults::draw(&scenario, &topology, &measured, rng);
-        let steady = steady(&scenario, &measured);
-        let mut plan =
-            Self { scenario, seed, topology, partitions, episodes, outages, measured, steady };
+        let phases = phases::divide(&scenario, &measured);
+        let steady = phases[0].during.clone();
+        let mut plan = Self {
+            scenario,
+            seed,
+            topology,
+            partitions,
+            episodes,
+            outages,
+            measured,
+            steady,
+            phases,
+        };
         moves::draw(&mut plan, &pull, rng);
         Ok(plan)
     }
@@ -95,13 +109,47 @@ impl Plan {
     }
 
     pub(crate) fn nearest_live_zone(&self, zone: ZoneId, at_us: u64) -> Option<ZoneId> {
-        let is_dark = |zone| self.outages_at(at_us).any(|outage| outage.scope == Scope::Zone(zone));
+        let is_dark =
+            |zone| self.outages_at(at_us).any(|outage| outage.scope.lost_zone() == Some(zone));
         let mut neighbours = self.topology.zone(zone).neighbours.iter().copied();
         neighbours.find(|&other| other != zone && !is_dark(other))
     }
 
     pub(crate) fn is_dark(&self, site: SiteId, at_us: u64) -> bool {
         self.outages_at(at_us).any(|outage| outage.darkens(site, &self.topology))
+    }
+
+    /// Whether a site is alive in a zone that the others cannot reach.
+    pub(crate) fn is_cut_off(&self, site: SiteId, at_us: u64) -> bool {
+        self.outages_at(at_us).any(|outage| outage.scope == Scope::LinksOfZone(self.zone_of(site)))
+    }
+
+    /// The phase that a time falls in, with its place, unless the run has only one.
+    pub(crate) fn phase_at(&self, at_us: u64) -> Option<(u16, &Phase)> {
+        let index = self.phases.partition_point(|phase| phase.during.end <= at_us);
+        let phase = self.phases.get(index).filter(|phase| phase.during.start <= at_us)?;
+        (self.phases.len() > 1).then_some((index as u16, phase))
+    }
+
+    /// The shortest round trip between two zones that avoids the link which is bad in `phase`.
+    pub(crate) fn path_round_trip_us(&self, a: ZoneId, b: ZoneId, phase: &Phase) -> u64 {
+        let kind = phase.fault.map(|index| self.scenario.faults[index].kind);
+        let is_bad = matches!(kind, Some(FaultKind::BadLink { between: Between::Zones, .. }))
+            && [[a, b], [b, a]].contains(&faults::bad_zone_link(&self.topology));
+        if !is_bad {
+            return if a == b { 0 } else { self.round_trip_us(a, b) };
+        }
+        let thirds = self.topology.zones().iter().filter(|zone| zone.id != a && zone.id != b);
+        let detours = thirds.map(|it| self.round_trip_us(a, it.id) + self.round_trip_us(it.id, b));
+        detours.min().expect("the scenario was checked to have three zones")
+    }
+
+    /// The spike's time, and how many times the cluster's capacity it offers.
+    pub(crate) fn spike(&self) -> Option<(Range<u64>, f64)> {
+        self.scenario.faults.iter().find_map(|fault| match fault.kind {
+            FaultKind::Spike { times } => Some((fault.during(&self.measured), times)),
+            _ => None,
+        })
     }
 
     fn outages_at(&self, at_us: u64) -> impl Iterator<Item = &Outage> {
@@ -125,7 +173,8 @@ impl Plan {
     }
 
     /// Where a partition's requests come from, over the whole run. The players of a dark site turn
-    /// to the nearest live one, unless their partition is `local` to a dark zone: those wait.
+    /// to the nearest live one, unless their partition is `local` to a dark zone: those wait,
+    /// or stay where they are if the zone is only cut off.
     pub(crate) fn stays(&self, number: u32) -> Vec<Stay> {
         let partition = self.partition(number);
         let mut times = vec![0, self.measured.end];
@@ -135,8 +184,10 @@ impl Plan {
         times.dedup();
         let mut stays = Vec::<Stay>::new();
         for pair in times.windows(2) {
-            let site = self.nearest_live_site(number, pair[0]);
-            let abroad = self.zone_of(site) != self.zone_of(partition.home_at(pair[0]));
+            let home = partition.home_at(pair[0]);
+            let stays_home = partition.class == Class::Local && self.is_cut_off(home, pair[0]);
+            let site = if stays_home { home } else { self.nearest_live_site(number, pair[0]) };
+            let abroad = self.zone_of(site) != self.zone_of(home);
             match stays.last_mut() {
                 _ if abroad && partition.class == Class::Local => {}
                 Some(last) if last.site == site && last.during.end == pair[0] => {
@@ -148,16 +199,21 @@ impl Plan {
         stays
     }
 
-    /// The state of the links and the nodes' machines.
-    pub(crate) fn rules_at(&self, at_us: u64) -> Rules {
+    /// The state of the links and the nodes' machines. `leading` counts a node's partitions.
+    pub(crate) fn rules_at(&self, at_us: u64, leading: impl Fn(NodeId) -> u64) -> Rules {
         let mut rules = self.rules_without_faults();
         for episode in self.episodes.iter().filter(|episode| episode.during.contains(&at_us)) {
             match &episode.harm {
                 Harm::Cuts(cuts) => rules.cuts.extend_from_slice(cuts),
-                Harm::Ailing(nodes, faults) => {
-                    rules.nodes.extend(nodes.iter().map(|&n| (n, *faults)));
+                Harm::Ailing(faults) => {
+                    let nodes = episode.victims.choose(&leading);
+                    rules.nodes.extend(nodes.iter().map(|&node| (node, *faults)));
                 }
-                Harm::Down(..) | Harm::Paused(_) | Harm::Copied(_) | Harm::Restarted(_) => {}
+                Harm::Down(_)
+                | Harm::Paused
+                | Harm::Starved { .. }
+                | Harm::Copied
+                | Harm::Restarted => {}
             }
         }
         for outage in self.outages_at(at_us) {
@@ -168,7 +224,10 @@ impl Plan {
 
     pub(crate) fn rules_without_faults(&self) -> Rules {
         let network = &self.scenario.network;
+        let disk_delay_us = 1000 * self.scenario.cluster.slow_disk_ms;
+        let slow_disk = (NodeId(0), NodeFaults { disk_delay_us, ..NodeFaults::default() });
         Rules {
+            nodes: (disk_delay_us > 0).then_some(slow_disk).into_iter().collect(),
             delay_scale: network.delay_factor,
             zone_round_trip_us: micros(network.zone_round_trip_ms * network.delay_factor / 1e3),
             site_round_trip_us: micros(network.site_round_trip_ms / 1e3),
@@ -179,9 +238,11 @@ impl Plan {
         }
     }
 
-    /// The times at which no fault excuses a request's going unanswered.
+    /// The times at which no fault excuses a request's going unanswered. A spike or a starved node
+    /// is no excuse, since every node is still reachable.
     pub(crate) fn calm(&self) -> Vec<Range<u64>> {
-        let episodes = self.episodes.iter().map(|episode| episode.during.clone());
+        let episodes = self.episodes.iter().filter(|it| !matches!(it.harm, Harm::Starved { .. }));
+        let episodes = episodes.map(|episode| episode.during.clone());
         let mut faults: Vec<_> =
             episodes.chain(self.outages.iter().map(|outage| outage.during.clone())).collect();
         faults.sort_by_key(|during| during.start);
@@ -195,13 +256,4 @@ impl Plan {
         calm.push(since..u64::MAX);
         calm
     }
-}
-
-fn steady(scenario: &Scenario, measured: &Range<u64>) -> Range<u64> {
-    let recurring = [FaultKind::RollingRestart, FaultKind::KillCandidates, FaultKind::Chaos];
-    let apart = scenario.faults.iter().filter(|it| it.from > 0.0 && !recurring.contains(&it.kind));
-    // Requests that are in flight when a fault strikes belong to the fault.
-    let ends =
-        apart.map(|fault| faults::moment(fault.from, measured).saturating_sub(SECOND_US / 2));
-    measured.start..ends.fold(measured.end, u64::min).max(measured.start + 1)
 }

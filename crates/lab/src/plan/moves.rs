@@ -88,8 +88,8 @@ fn is_free(plan: &Plan, number: u32, step: &Move) -> bool {
     partition.moves.last().is_none_or(|last| last.free_at_us() <= step.at_us)
         && (step.kind != MoveKind::Unasked || requests_per_s >= 1.0)
         && [step.from, step.to, rival].iter().all(|&site| !plan.is_dark(site, step.at_us))
-        // An outage takes the busiest node or site, which the hot partition must not have left.
-        && (number != HOT || plan.outages.is_empty())
+        // Faults strike the busiest node or site, which the hot partition must not have left.
+        && (number != HOT || plan.outages.is_empty() && plan.phases.len() == 1)
 }
 
 /// Takes each partition through every other zone, in an order of its own, and back to its first.

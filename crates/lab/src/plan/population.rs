@@ -57,7 +57,11 @@ impl Partition {
 
     /// Whether the targets for moves apply to it.
     pub(crate) fn is_small_and_local(&self) -> bool {
-        self.class == Class::Local && self.keys <= SMALL_KEYS_MAX
+        self.class == Class::Local && self.is_small()
+    }
+
+    pub(crate) fn is_small(&self) -> bool {
+        self.keys <= SMALL_KEYS_MAX
     }
 }
 

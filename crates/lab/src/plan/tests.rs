@@ -3,6 +3,8 @@
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
+use edgeward_link::Place;
+
 use super::*;
 use crate::map;
 
@@ -33,7 +35,7 @@ fn every_scenario_gives_every_machine_the_same_plan() {
         assert_eq!(path.file_stem().unwrap(), ours.scenario.name.as_str());
         assert!(ours.partitions == theirs.partitions && ours.episodes == theirs.episodes);
         for episode in &ours.episodes {
-            ours.rules_at(episode.during.start).check(&ours.topology).unwrap();
+            ours.rules_at(episode.during.start, |_| 0).check(&ours.topology).unwrap();
         }
     }
 }
@@ -87,6 +89,44 @@ fn no_requests_come_from_a_dark_zone_and_regional_players_go_on() {
             partition.class == Class::Local && plan.is_dark(partition.home_at(at_us), at_us);
         assert_eq!(stay.map(|stay| plan.is_dark(stay.site, at_us)), (!waits).then_some(false));
     }
+}
+
+#[test]
+fn a_zone_that_is_cut_off_keeps_its_own_links_and_its_local_players() {
+    let plan = plan("zone-cut");
+    let at_us = plan.outages[0].during.start;
+    for number in plan.numbers() {
+        let (partition, stays) = (plan.partition(number), plan.stays(number));
+        let site = stays.iter().find(|stay| stay.during.contains(&at_us)).unwrap().site;
+        let stays_inside =
+            partition.class == Class::Local && plan.is_dark(partition.home_at(at_us), at_us);
+        assert_eq!(plan.is_dark(site, at_us), stays_inside);
+    }
+    let (rules, lost) = (plan.rules_at(at_us, |_| 0), plan.topology.zone(ZoneId(1)));
+    let is_cut = |to| rules.path(&plan.topology, Place::Node(lost.nodes[0]), Place::Node(to)).cut;
+    assert!(is_cut(NodeId(0)) && !is_cut(lost.nodes[8]));
+}
+
+#[test]
+fn a_bad_link_fails_in_its_directions_and_spares_every_other() {
+    let plan = plan("bad-link");
+    let cut_pairs = |at_us| {
+        let (rules, nodes) = (plan.rules_at(at_us, |_| 0), || plan.topology.nodes());
+        let pairs = nodes().flat_map(|a| nodes().map(move |b| [a.id, b.id].map(Place::Node)));
+        pairs.filter(|[a, b]| rules.path(&plan.topology, *a, *b).cut).count()
+    };
+    let starts = plan.scenario.faults.iter().map(|fault| fault.during(&plan.measured).start);
+    assert_eq!(starts.clone().map(cut_pairs).collect::<Vec<_>>(), [9, 18, 18, 1, 2, 2]);
+    let a_second_in = starts.map(|at_us| cut_pairs(at_us + SECOND_US));
+    assert_eq!(a_second_in.collect::<Vec<_>>(), [9, 18, 0, 1, 2, 0]);
+}
+
+#[test]
+fn a_fault_of_one_node_strikes_the_top_leader_as_it_begins() {
+    let plan = plan("slow-node");
+    let victims = &plan.episodes[0].victims;
+    assert_eq!(victims.choose(|node| u64::from(node == NodeId(1))), [NodeId(1)]);
+    assert_eq!(victims.choose(|node| u64::from(node == NodeId(2))), [NodeId(1)]);
 }
 
 #[test]

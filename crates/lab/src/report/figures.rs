@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use super::{Summary, Trend, shown};
+use super::{Phases, Summary, Trend, shown};
 use crate::bins::{second, whole_seconds};
 use crate::plan::SECOND_US;
 use crate::scenario::Scenario;
@@ -13,7 +13,7 @@ const MS: f64 = 1e3;
 const S: f64 = 1e6;
 
 /// Each figure's name, what it is a quantile of, and its unit.
-const QUANTILES: [(&str, Measure, f64, f64); 30] = [
+const QUANTILES: [(&str, Measure, f64, f64); 33] = [
     ("local_write_p50_ms", Measure::Steady(Series::LocalWrite), 0.5, MS),
     ("local_write_p99_ms", Measure::Steady(Series::LocalWrite), 0.99, MS),
     ("local_write_p999_ms", Measure::Steady(Series::LocalWrite), 0.999, MS),
@@ -31,6 +31,8 @@ const QUANTILES: [(&str, Measure, f64, f64); 30] = [
     ("near_move_p99_ms", Measure::NearMove, 0.99, MS),
     ("far_move_p50_rtts", Measure::FarMoveRtts, 0.5, 1e3),
     ("far_move_p99_rtts", Measure::FarMoveRtts, 0.99, 1e3),
+    ("regional_near_move_p50_ms", Measure::RegionalNearMove, 0.5, MS),
+    ("regional_near_move_p99_ms", Measure::RegionalNearMove, 0.99, MS),
     ("other_move_p99_ms", Measure::OtherMove, 0.99, MS),
     ("racing_move_p99_ms", Measure::RacingMove, 0.99, MS),
     ("follow_p50_s", Measure::Follow, 0.5, S),
@@ -40,6 +42,7 @@ const QUANTILES: [(&str, Measure, f64, f64); 30] = [
     ("sync_p99_ms", Measure::Sync, 0.99, MS),
     ("turn_p99_ms", Measure::Turn, 0.99, MS),
     ("watch_p99_ms", Measure::Watch, 0.99, MS),
+    ("cut_off_write_p99_ms", Measure::CutOffWrite, 0.99, MS),
     ("flooded_p99_ms", Measure::Steady(Series::Flooded), 0.99, MS),
     ("refusal_p99_ms", Measure::Refusal, 0.99, MS),
     ("restart_to_serving_s", Measure::Restart, 1.0, S),
@@ -63,6 +66,7 @@ pub(super) struct Judged<'a> {
     pub(super) name: &'a str,
     pub(super) target: &'a Target,
     pub(super) value: Option<f64>,
+    is_met: bool,
 }
 
 impl Figures {
@@ -76,6 +80,8 @@ impl Figures {
         figures
             .add("worst_site_p99_ms", sites.map(|(_, it)| it.quantile(0.99) / MS).reduce(f64::max));
         figures.add_outages(summary);
+        figures.0.extend(Phases::of(summary).figures());
+        figures.add_struck(summary);
         figures.add_capacity(summary);
         figures.add_costs(summary);
         figures.0.extend(Trend::of(summary).figures());
@@ -96,8 +102,11 @@ impl Figures {
     }
 
     pub(super) fn judge<'a>(&self, scenario: &'a Scenario) -> Vec<Judged<'a>> {
-        let judge =
-            |(name, target): (&'a String, _)| Judged { name, target, value: self.get(name) };
+        let judge = |(name, target): (&'a String, &'a Target)| {
+            let value = self.get(name);
+            let is_met = value.is_some_and(|value| target.is_met(value, |other| self.get(other)));
+            Judged { name, target, value, is_met }
+        };
         scenario.targets.iter().map(judge).collect()
     }
 
@@ -110,11 +119,16 @@ impl Figures {
         let measured = second(summary.measured.start)..usize::MAX;
         self.add("nodes", summary.nodes as f64);
         self.add("partitions", summary.verdict.partitions as f64);
+        self.add("steady_from_s", summary.steady.start as f64 / S);
+        self.add("steady_until_s", summary.steady.end as f64 / S);
         self.add("steady_s", steady.len() as f64);
         self.add("writes_per_s", tally.mean(Count::Writes, steady.clone()));
         self.add("reads_per_s", tally.mean(Count::Reads, steady.clone()));
         self.add("moves_per_min", 60.0 * tally.mean(Count::Moves, steady.clone()));
         self.add("failed_requests", tally.sum(Count::FailedRequests, measured.clone()));
+        self.add("failed_requests_elsewhere", tally.sum(Count::FailedElsewhere, measured.clone()));
+        self.add("failed_requests_unsent", tally.sum(Count::FailedUnsent, measured.clone()));
+        self.add("unanswered_requests", tally.unanswered.0 as f64);
         if summary.scenario.load.flood.is_some() {
             self.add("shed_per_s", tally.mean(Count::ShedRequests, steady.clone()));
             self.add("unsent_per_s", tally.mean(Count::UnsentRequests, steady.clone()));
@@ -122,6 +136,15 @@ impl Figures {
         self.add("failed_moves", tally.sum(Count::FailedMoves, measured));
         let elections = tally.sum(Count::Elections, 0..steady.end);
         self.add("elections", tally.has(Count::Elections).then_some(elections));
+        let elections = tally.sum(Count::Elections, 0..usize::MAX);
+        self.add("total_elections", tally.has(Count::Elections).then_some(elections));
+    }
+
+    fn add_struck(&mut self, summary: &Summary) {
+        let mut leaders: Vec<_> = summary.tally.struck_leaders.values().copied().collect();
+        leaders.sort_unstable();
+        self.add("struck_leaders_min", leaders.first().map(|&it| it as f64));
+        self.add("struck_leaders_p50", leaders.get(leaders.len() / 2).map(|&it| it as f64));
     }
 
     /// The last outage's figures have plain names, and earlier ones' begin with what was lost.
@@ -144,6 +167,7 @@ impl Figures {
             add("recovery_p50_ms", recovery(0.5));
             add("recovery_p99_ms", recovery(0.99));
             add("recovery_max_ms", recovery(1.0));
+            add("remote_recovery_p99_over_rtt_ms", time(Measure::RemoteRecovery(index), 0.99, MS));
             add("dark_partitions", size(Measure::DarkRecovery(index)));
             add("dark_recovery_p99_ms", time(Measure::DarkRecovery(index), 0.99, MS));
             add("bystander_p99_ms", time(Measure::Bystander(index), 0.99, MS));
@@ -177,6 +201,10 @@ impl Figures {
         let mean = |count| summary.tally.mean(count, whole_seconds(&summary.steady));
         let (cpu_us, writes) = (mean(Count::ServerCpuUs), mean(Count::Writes));
         self.add("lab_cores", mean(Count::LabCpuUs) / S);
+        let percent = |us: f64| ratio(100.0 * us, mean(Count::CoreUs));
+        self.add("host_steal_percent", percent(mean(Count::StolenUs)));
+        let others_us = mean(Count::BusyUs) - cpu_us - mean(Count::LabCpuUs);
+        self.add("host_other_cpu_percent", percent(others_us.max(0.0)));
         // Nodes that run elsewhere are not sampled, and a zero would meet every target.
         if !summary.tally.has(Count::ServerCpuUs) {
             return;
@@ -233,7 +261,7 @@ fn ratio(amount: f64, of: f64) -> Option<f64> {
 
 impl Judged<'_> {
     pub(super) fn is_met(&self) -> bool {
-        self.value.is_some_and(|value| self.target.is_met(value))
+        self.is_met
     }
 
     pub(super) fn shown_value(&self) -> String {
@@ -243,7 +271,7 @@ impl Judged<'_> {
 
 impl fmt::Display for Judged<'_> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let (word, target) = (if self.is_met() { "met" } else { "MISSED" }, self.target.clone());
-        write!(f, "{word:6}  {:34} {:>12}  {}", self.name, self.shown_value(), String::from(target))
+        let word = if self.is_met() { "met" } else { "MISSED" };
+        write!(f, "{word:6}  {:34} {:>12}  {}", self.name, self.shown_value(), self.target)
     }
 }

@@ -3,6 +3,7 @@
 
 mod figures;
 mod page;
+mod phases;
 mod plot;
 mod summary;
 mod trend;
@@ -15,6 +16,7 @@ use serde_json::{Map, Value, json};
 
 use crate::climb::Climb;
 use figures::Figures;
+use phases::{Phases, span};
 pub(crate) use summary::Summary;
 use trend::Trend;
 
@@ -22,6 +24,9 @@ const SUMMARY_FILE: &str = "summary.bin";
 
 /// Stands for an infinite time, which JSON lacks. `null` would compare as small in some tools.
 const INFINITE: f64 = 1e99;
+
+/// The files list more.
+const UNANSWERED_PRINTED: usize = 5;
 
 /// The figures that the last line always has, besides those with targets.
 const HEADLINE: [&str; 8] = [
@@ -40,7 +45,7 @@ const HEADLINE: [&str; 8] = [
 pub struct Report {
     /// Whether the checks passed. Targets may still have been missed.
     pub passed: bool,
-    /// A long run's trends, the targets, met or missed, and the violations, a line each.
+    /// What the figures cover, the trends and phases, the targets and the violations, a line each.
     pub details: Vec<String>,
     /// The main figures, on one line.
     pub headline: String,
@@ -73,7 +78,11 @@ fn render(summary: &Summary, out: &Path) -> Result<Report> {
     fs::write(out.join("report.html"), page::render(summary, &figures))?;
 
     let targets = figures.judge(&summary.scenario);
-    let mut details: Vec<_> = Trend::of(summary).lines().collect();
+    let mut details = vec![coverage(summary, &figures)];
+    details.extend(Trend::of(summary).lines());
+    details.extend(Phases::of(summary).lines());
+    let unanswered = summary.tally.unanswered.1.iter().take(UNANSWERED_PRINTED);
+    details.extend(unanswered.map(|request| format!("UNANSWERED {request}")));
     details.extend(targets.iter().map(ToString::to_string));
     details.extend(summary.violations().map(|violation| format!("VIOLATION {violation}")));
     if let count @ 1.. = summary.tally.unavailable_after_heal {
@@ -92,6 +101,17 @@ fn render(summary: &Summary, out: &Path) -> Result<Report> {
     Ok(Report { passed: summary.passed(), details, headline })
 }
 
+/// Which seconds the figures cover, and how much CPU the run did not get.
+fn coverage(summary: &Summary, figures: &Figures) -> String {
+    let (steady, measured) = (span(&summary.steady), span(&summary.measured));
+    let [stolen, other] = ["host_steal_percent", "host_other_cpu_percent"]
+        .map(|name| figures.get(name).map_or("?".into(), shown));
+    format!(
+        "Rates, latencies and costs cover {steady} of the load, and failures cover {measured}. In the \
+         former, the hypervisor took {stolen}% of the cores' time, and other programs and the kernel {other}%."
+    )
+}
+
 fn to_json(summary: &Summary, figures: &Figures) -> Value {
     let targets = figures.judge(&summary.scenario).into_iter().map(|judged| {
         let entry = json!({ "target": judged.target, "met": judged.is_met() });
@@ -106,6 +126,7 @@ fn to_json(summary: &Summary, figures: &Figures) -> Value {
     };
     let errors =
         summary.tally.errors.iter().map(|(reason, (count, _))| (reason.clone(), json!(count)));
+    let struck = |((at_us, fault), leaders): (&(u64, String), &u64)| json!({ "at_s": number(*at_us as f64 / 1e6), "fault": fault, "leaders": leaders });
     json!({
         "scenario": summary.scenario.name,
         "seed": summary.seed,
@@ -113,6 +134,9 @@ fn to_json(summary: &Summary, figures: &Figures) -> Value {
         "figures": figures.iter().map(|(name, value)| (name.into(), number(value))).collect::<Map<_, _>>(),
         "targets": targets.collect::<Map<_, _>>(),
         "tenths": Trend::of(summary).to_json(),
+        "phases": Phases::of(summary).to_json(),
+        "struck_leaders": summary.tally.struck_leaders.iter().map(struck).collect::<Vec<_>>(),
+        "unanswered": summary.tally.unanswered.1,
         "violations": summary.violations().collect::<Vec<_>>(),
         "errors": errors.collect::<Map<_, _>>(),
         "machines": summary.machines,

@@ -4,11 +4,12 @@ use std::ops::Range;
 
 use super::figures::Figures;
 use super::plot::{Plot, escape};
-use super::{Summary, Trend, shown};
+use super::{Phases, Summary, Trend, coverage, shown};
 use crate::bins::bin_us;
 use crate::climb::Climb;
 use crate::plan::SECOND_US;
 use crate::tally::{Count, Measure, Series};
+use crate::target::Target;
 
 type Line = (String, Vec<(f64, f64)>);
 
@@ -75,7 +76,8 @@ pub(super) fn render(summary: &Summary, figures: &Figures) -> String {
         figures.iter().map(|(name, value)| format!("<div>{name} <b>{}</b></div>", shown(value)));
     let (targets, all) = (targets(summary, figures), all.collect::<String>());
     let (climbs, plots, errors) = (climbs(summary), plots(summary), errors(summary));
-    let trend = Trend::of(summary).to_html();
+    let (trend, phases) = (Trend::of(summary).to_html(), Phases::of(summary).to_html());
+    let (coverage, unanswered) = (coverage(summary, figures), unanswered(summary));
     let settings = escape(&toml::to_string(scenario).expect("it was read from TOML"));
     format!(
         r#"<!doctype html>
@@ -83,12 +85,13 @@ pub(super) fn render(summary: &Summary, figures: &Figures) -> String {
 <title>Edgeward lab: {title}</title><style>{style}</style>
 <h1>{title}</h1>
 <p>{description}<br>Seed {seed}; {nodes} nodes on {machines} machine(s); {cores} cores of {processor}.
+<p>{coverage}
 <p>{verdict}{violations}
-<h2>Targets</h2><table>{targets}</table>{climbs}{trend}
+<h2>Targets</h2><table>{targets}</table>{climbs}{trend}{phases}
 <h2>Over time</h2>
 <p>Faults are shaded; point at one for its name. A dot on the top edge is a failure, which counts as infinitely slow.
 <div class="plots">{plots}</div>
-<h2>All figures</h2><div class="figures">{all}</div>{errors}
+<h2>All figures</h2><div class="figures">{all}</div>{errors}{unanswered}
 <h2>Settings</h2><details><summary>The scenario as it was run</summary><pre>{settings}</pre></details>
 </html>
 "#
@@ -98,7 +101,7 @@ pub(super) fn render(summary: &Summary, figures: &Figures) -> String {
 fn targets(summary: &Summary, figures: &Figures) -> String {
     let rows = figures.judge(&summary.scenario).into_iter().map(|judged| {
         let (class, word) = if judged.is_met() { ("good", "met") } else { ("bad", "missed") };
-        let (name, target) = (escape(judged.name), escape(&String::from(judged.target.clone())));
+        let (name, target) = (escape(judged.name), escape(&judged.target.to_string()));
         format!(
             r#"<tr><td>{name}<td>{}<td>{target}<td class="{class}">{word}"#,
             judged.shown_value()
@@ -116,6 +119,17 @@ fn errors(summary: &Summary) -> String {
         rows
     } else {
         format!("<h2>Errors that clients saw</h2><table>{rows}</table>")
+    }
+}
+
+fn unanswered(summary: &Summary) -> String {
+    match &summary.tally.unanswered {
+        (0, _) => String::new(),
+        (count, listed) => format!(
+            "<h2>Unanswered requests: {} of {count}</h2><pre>{}</pre>",
+            listed.len(),
+            escape(&listed.join("\n"))
+        ),
     }
 }
 
@@ -153,7 +167,7 @@ fn plots(summary: &Summary) -> String {
     let latency = |title, series, figure: &str| {
         let quantiles = [("p50", 0.5), ("p99", 0.99), ("p99.9", 0.999)];
         let lines = quantiles.map(|(name, it)| latency_line(summary, name, series, it)).into();
-        let target = summary.scenario.targets.get(figure).map(|target| target.bound);
+        let target = summary.scenario.targets.get(figure).and_then(Target::level);
         Plot { title, x_label, log: true, lines, bands: &bands, target }.render()
     };
     let latencies = [

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::climb::Climb;
 use crate::machine::allowed_cores;
-use crate::plan::Plan;
+use crate::plan::{Phase, Plan};
 use crate::scenario::Scenario;
 use crate::tally::Tally;
 
@@ -27,6 +27,7 @@ pub(crate) struct Summary {
     pub(crate) nodes: usize,
     pub(crate) measured: Range<u64>,
     pub(crate) steady: Range<u64>,
+    pub(crate) phases: Vec<Phase>,
     /// The faults, for the plots.
     pub(crate) marks: Vec<(String, Range<u64>)>,
     /// What each outage took: a node, a site or a zone.
@@ -59,6 +60,7 @@ impl Summary {
         }
         let outages = plan.outages.iter().map(|it| (it.scope.name().to_owned(), it.during.clone()));
         marks.extend(outages.clone().map(|(scope, during)| (format!("{scope} silent"), during)));
+        marks.extend(plan.spike().map(|(during, _)| ("spike".into(), during)));
         Ok(Self {
             run_key,
             scenario: plan.scenario.clone(),
@@ -71,6 +73,7 @@ impl Summary {
             nodes: plan.topology.nodes().count(),
             measured: plan.measured.clone(),
             steady: plan.steady.clone(),
+            phases: plan.phases.clone(),
             marks,
             outages: outages.collect(),
             tally: Tally::default(),

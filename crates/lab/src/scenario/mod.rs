@@ -1,11 +1,14 @@
 //! A scenario file: what to run, what to do to it, and what to expect.
 
+mod fault;
+
 use std::collections::BTreeMap;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::fault::{Between, Fault, FaultKind, LinkFailure};
 use crate::target::Target;
 
 /// The map has places for this many.
@@ -45,10 +48,14 @@ pub(crate) struct Cluster {
     pub(crate) cores_per_node: usize,
     /// Instead, pins all the nodes of a site to so many cores, as if they shared a machine.
     pub(crate) cores_per_site: usize,
+    /// Instead, pins all the nodes of a zone to so many cores.
+    pub(crate) cores_per_zone: usize,
     /// More flags for `edgeward node`.
     pub(crate) node_args: Vec<String>,
     /// What the kernel lets each node allocate. A node that needs more crashes, which fails the run.
     pub(crate) memory_limit_mb: Option<u64>,
+    /// Added to each write of the first node's disk for the whole run, set-up included.
+    pub(crate) slow_disk_ms: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -135,42 +142,6 @@ pub(crate) struct Moves {
     pub(crate) tour: bool,
 }
 
-/// Something that goes wrong between two points of the run, each given as a share of its duration
-/// so that a run can be shortened. Zero is the start of the warm-up.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub(crate) struct Fault {
-    pub(crate) kind: FaultKind,
-    pub(crate) from: f64,
-    pub(crate) until: f64,
-    /// For the kinds that repeat: the mean time between two.
-    #[serde(default = "default_gap_s")]
-    pub(crate) gap_s: f64,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "kebab-case")]
-pub(crate) enum FaultKind {
-    /// The node that leads the busiest partition goes silent.
-    NodeOutage,
-    /// The busiest site goes silent.
-    SiteOutage,
-    /// The zone of the doomed partitions goes silent.
-    ZoneOutage,
-    /// One node is killed, and started again.
-    Kill,
-    /// The same for one node in each zone but that of the doomed partitions.
-    KillOnePerOtherZone,
-    /// Every node is killed at once.
-    KillAll,
-    /// Every node in turn is stopped gently and started again.
-    RollingRestart,
-    /// Again and again, a node is killed, and then a neighbour that is campaigning to replace it.
-    KillCandidates,
-    /// Every kind of fault, at random and overlapping.
-    Chaos,
-}
-
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(crate) struct Steps {
@@ -204,13 +175,14 @@ impl Scenario {
         let Self { cluster, partitions, load, moves, .. } = self;
         ensure!((1..=MAX_ZONES).contains(&cluster.zones), "cluster.zones must be 1 to {MAX_ZONES}");
         let sizes = &cluster.nodes_per_site;
+        let pins = [cluster.cores_per_node, cluster.cores_per_site, cluster.cores_per_zone];
         ensure!(
             cluster.sites_per_zone > 0 && !sizes.is_empty() && !sizes.contains(&0),
             "every zone needs a site, and every site a node"
         );
         ensure!(
-            cluster.cores_per_node == 0 || cluster.cores_per_site == 0,
-            "give cluster.cores_per_node or cluster.cores_per_site, not both"
+            pins.iter().filter(|&&cores| cores > 0).count() <= 1,
+            "give only one of cluster.cores_per_node, cores_per_site and cores_per_zone"
         );
         ensure!(self.duration_s > 0.0 && self.warm_up_s >= 0.0, "the duration must be positive");
         ensure!(partitions.count > partitions.big, "partitions.count must exceed partitions.big");
@@ -232,18 +204,14 @@ impl Scenario {
             shares.chain([moves.unasked_share]).all(|share| (0.0..=1.0).contains(&share)),
             "shares must be between 0 and 1"
         );
-        for Fault { from, until, gap_s, kind } in &self.faults {
-            ensure!(
-                0.0 <= *from && from <= until && *until <= 1.0 && *gap_s > 0.0,
-                "a fault needs 0 <= from <= until <= 1, and a positive gap_s"
-            );
-            ensure!(
-                *kind != FaultKind::ZoneOutage || cluster.zones > 2,
-                "too few zones to lose one"
-            );
-            let alone = *kind == FaultKind::SiteOutage && cluster.sites_per_zone < 2;
-            ensure!(!alone, "too few sites to lose one");
-        }
+        self.faults
+            .iter()
+            .try_for_each(|fault| fault.validate(cluster.zones, cluster.sites_per_zone))?;
+        let spikes = self.faults.iter().filter(|it| matches!(it.kind, FaultKind::Spike { .. }));
+        ensure!(
+            spikes.count() <= usize::from(load.writes_per_s > 0.0),
+            "a scenario can have one spike, and only of a load"
+        );
         if let Some(steps) = &self.steps {
             ensure!(steps.factor > 1.0 && load.writes_per_s > 0.0, "the steps must rise");
             ensure!(self.faults.is_empty(), "a scenario with steps cannot have faults");
@@ -262,10 +230,6 @@ fn apply(mut table: &mut toml::Table, setting: &str) -> Result<()> {
     }
     table.insert(last.into(), text.trim().parse().unwrap_or_else(|_| text.into()));
     Ok(())
-}
-
-fn default_gap_s() -> f64 {
-    2.0
 }
 
 impl Default for Scenario {
@@ -296,8 +260,10 @@ impl Default for Cluster {
             nodes_per_site,
             cores_per_node: 0,
             cores_per_site: 0,
+            cores_per_zone: 0,
             node_args,
             memory_limit_mb: None,
+            slow_disk_ms: 0,
         }
     }
 }
