@@ -1,6 +1,7 @@
 //! Signing keys and player tokens, where they depend on real nodes: TLS, disks and placement.
 
 use std::fs;
+use std::time::Instant;
 
 use edgeward_client::{Client, Reason};
 use edgeward_topology::NodeId;
@@ -30,7 +31,10 @@ fn nodes_need_no_signing_key_and_a_lost_disk_does_not_revive_a_retired_one() {
         edgeward token create admin --access admin --signing-key new.key > new.token
         export EDGEWARD_TOKEN=$(cat new.token)
         old=$(edgeward token create a --access read --signing-key old.key | edgeward token show | awk '$1 == "key" { print $2 }')
-        until edgeward signing-key retire "$old"; do sleep 0.1; done
+        for node in ${EDGEWARD_ADDRESS//,/ }; do
+          for _ in {1..900}; do edgeward keyspace list --address "$node" && break; sleep 0.1; done
+        done
+        edgeward signing-key retire "$old"
         edgeward signing-key list"#;
     assert!(run(&cluster, 0, script).contains("(this node's signing.pub): retired"));
     let new_token = fs::read_to_string(cluster.folder().join("new.token")).unwrap();
@@ -71,6 +75,29 @@ fn nodes_need_no_signing_key_and_a_lost_disk_does_not_revive_a_retired_one() {
     );
 }
 
+/// The last resort of `docs/runbooks/access.md`.
+#[test]
+fn an_operator_who_has_lost_every_key_gets_back_in_through_one_node() {
+    let cluster = TestCluster::running(1, &[]);
+    run(
+        &cluster,
+        0,
+        r#"cd "$OUT/secrets"; rm signing.*; edgeward signing-key generate signing.key"#,
+    );
+    let get = "edgeward get local/a k --token $(edgeward token create me --access read) --address";
+    let (first, last) = ("${EDGEWARD_ADDRESS%%,*}", "${EDGEWARD_ADDRESS##*,}");
+    cluster.kill(NodeId(0)).unwrap();
+    cluster.start(NodeId(0)).unwrap();
+    cluster.wait_ready(PATIENCE).unwrap();
+    assert!(run(&cluster, 1, &format!("{get} {last}")).contains("not this cluster's"));
+
+    let add = r#"edgeward signing-key add "$OUT/secrets/signing.pub" --access admin --address"#;
+    run(&cluster, 0, &format!("{add} {first}"));
+    until("the key to spread", || {
+        shell(&cluster, &format!("{get} {last}")).status.code() == Some(3)
+    });
+}
+
 #[test]
 fn a_node_certificate_opens_only_the_overview_and_the_status() {
     let cluster = TestCluster::running(1, &[]);
@@ -109,17 +136,21 @@ async fn only_a_partitions_owner_creates_and_attracts_it() {
     at_home.partition("local", "player/ada").put("k", "v").await.unwrap();
     let visited = visitor.partition("local", "player/ada");
     assert_eq!(visited.locate().await.unwrap_err().reason(), Reason::Forbidden);
-    for _ in 0..30 {
-        visited.put("note", "hello").await.unwrap();
-        visited.get("note").await.unwrap();
+
+    // Bob's partition gets the same requests from the same site, but from its owner.
+    game.partition("local", "player/bob").put("k", "v").await.unwrap();
+    let abroad = player(&cluster, "z1-s0", "--access edit --partition player/bob").await;
+    let own = abroad.partition("local", "player/bob");
+    let (started, mut rounds) = (Instant::now(), 0);
+    while own.locate().await.unwrap().zone != "z1" {
+        assert!(started.elapsed() < PATIENCE, "it did not follow its owner");
+        for partition in [&visited, &own] {
+            partition.put("k", "v").await.unwrap();
+        }
+        rounds += 1;
+    }
+    for _ in 0..rounds {
+        visited.put("k", "v").await.unwrap();
     }
     assert_eq!(ada.locate().await.unwrap().zone, "z0");
-
-    let abroad = player(&cluster, "z1-s0", "--access edit --partition player/ada").await;
-    let (own, deadline) =
-        (abroad.partition("local", "player/ada"), std::time::Instant::now() + PATIENCE);
-    while own.locate().await.unwrap().zone != "z1" {
-        assert!(std::time::Instant::now() < deadline, "it did not follow its owner");
-        own.put("k", "v").await.unwrap();
-    }
 }
