@@ -28,6 +28,7 @@ string only where a double would round. The price is a field with two types, whi
 are signed, and only revocations are stored, in the catalog that every node already holds. The
 signature is a keyed hash rather than a public key's, because nodes issue tokens too, so they would
 hold the private key anyway. A token's ID contains its expiry, which lets old revocations be dropped.
+The keyed hash was a mistake, and [JWTs replaced it](player-tokens.md).
 
 **Fairness.** A fixed cap for each connection is too small for one big client or too large for twenty.
 We use the rule of switches' shared buffers (Choudhury and Hahne, 1998): a connection may hold twice

@@ -36,7 +36,8 @@ fn the_commands_work_and_print_what_they_say() -> Result<()> {
 #[test]
 fn the_code_comes_from_the_examples() -> Result<()> {
     let mut sources = String::new();
-    for folder in ["examples", "examples/go-tour", "examples/lanternfall", "examples/login"] {
+    for folder in ["", "go-tour", "lanternfall", "login", "player"] {
+        let folder = &format!("examples/{folder}");
         for file in [files(folder, "go")?, files(folder, "rs")?].concat() {
             sources += &unindented(&fs::read_to_string(file)?);
         }
