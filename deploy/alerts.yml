@@ -134,4 +134,4 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "The certificate of {{ $labels.instance }} expires within two weeks"
-          description: "Run `edgeward certs issue`, and copy the new files to the node."
+          description: "Run `edgeward certs issue`, and copy the new files to the node. If it has a public certificate, check that one too."

@@ -102,7 +102,7 @@ fn write_value(kind: &Kind, value: &Value) -> Json {
     }
 }
 
-fn short_name(value: &EnumValueDescriptor) -> String {
+pub(crate) fn short_name(value: &EnumValueDescriptor) -> String {
     let name = value.name();
     let words = value.parent_enum().name().matches(char::is_uppercase).count();
     name.splitn(words + 1, '_').last().unwrap_or(name).to_lowercase()

@@ -5,6 +5,7 @@ mod codec;
 mod error;
 pub mod json;
 mod request_id;
+pub mod schema;
 mod stream;
 
 #[allow(missing_docs, clippy::all, clippy::too_many_lines, reason = "generated")]

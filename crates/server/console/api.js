@@ -27,13 +27,19 @@ export const signOut = () => sessionStorage.removeItem("token");
 export const hasToken = () => sessionStorage.getItem("token") !== null;
 export const isDemo = () => sessionStorage.getItem("kind") === "demo";
 
+/** A page that came over TLS may not turn to a public URL that has none. */
+function addressOf(node) {
+  const isUsable = node.public_url?.startsWith(location.protocol);
+  return isUsable ? node.public_url : `${location.protocol}//${node.client_address}`;
+}
+
 /** Nodes to turn to, with neighbours in the list far apart, since a zone fails as one. */
 export function learnAddresses(zones) {
   // The demo outlives its nodes, and does the turning itself.
   if (isDemo()) return;
   const ranked = zones.flatMap((zone) => zone.nodes.map((node, rank) => ({ node, rank })));
   ranked.sort((a, b) => a.rank - b.rank);
-  const others = ranked.map(({ node }) => `${location.protocol}//${node.client_address}`);
+  const others = ranked.map(({ node }) => addressOf(node));
   origins = [...new Set([origins[current], location.origin, ...others])];
   current = 0;
 }

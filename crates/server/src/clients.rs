@@ -21,6 +21,8 @@ use crate::unauthenticated::{Permit, Pool};
 const KEEPALIVE: Duration = Duration::from_secs(60);
 /// Left to itself, rustls makes a system call for every 4 KiB.
 const READ_BYTES: usize = 32 << 10;
+/// The first byte of a TLS handshake, which begins no HTTP request.
+const TLS_HANDSHAKE: u8 = 0x16;
 
 static WARNINGS: Throttle = Throttle::new();
 
@@ -29,6 +31,7 @@ pub(crate) struct Clients {
     pub(crate) handle: NodeHandle,
     pub(crate) frontend: Frontend,
     pub(crate) tls: Option<Tls>,
+    pub(crate) loopback_plaintext: bool,
 }
 
 impl Clients {
@@ -53,7 +56,7 @@ impl Clients {
         edgeward_link::tune(&stream)?;
         let keepalive = TcpKeepalive::new().with_time(KEEPALIVE).with_interval(KEEPALIVE / 9);
         SockRef::from(&stream).set_tcp_keepalive(&keepalive)?;
-        let Some(tls) = &self.tls else {
+        let Some(tls) = self.tls_for(&stream, permit.remote()).await? else {
             self.frontend.clone().serve(stream, permit).await;
             return Ok(());
         };
@@ -75,6 +78,15 @@ impl Clients {
         let topology = &self.handle.catalog().topology;
         let mut nodes = topology.nodes().filter(|node| !topology.is_removed(node.id));
         nodes.any(|node| names_node(certificate, tls.cluster(), node.id))
+    }
+
+    /// `None` if this connection is served in plain text.
+    async fn tls_for(&self, stream: &TcpStream, remote: SocketAddr) -> io::Result<Option<&Tls>> {
+        let mut first = [TLS_HANDSHAKE];
+        if self.loopback_plaintext && remote.ip().to_canonical().is_loopback() {
+            stream.peek(&mut first).await?;
+        }
+        Ok(self.tls.as_ref().filter(|_| first == [TLS_HANDSHAKE]))
     }
 
     fn note_refusal(&self, remote: SocketAddr, error: &io::Error) {

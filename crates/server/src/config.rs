@@ -8,7 +8,7 @@ use std::time::Duration;
 use edgeward_node::Settings;
 use edgeward_topology::{NodeId, Topology};
 
-use crate::{Secrets, SecretsError};
+use crate::{AllowedOrigin, PublicCertificateFiles, Secrets, SecretsError};
 
 /// Everything that [`crate::run()`] needs.
 pub struct Config {
@@ -24,6 +24,8 @@ pub struct Config {
     pub plaintext: bool,
     /// Makes the founding keyspaces of a cluster of one node tolerate no failure, so that it can hold them.
     pub unreplicated: bool,
+    /// How browsers and players' devices reach it.
+    pub public: PublicAccess,
     /// Where to listen, if not at the hosts that the topology gives.
     pub listen_host: Option<IpAddr>,
     /// Where to serve the monitoring routes in plain HTTP, besides the client address.
@@ -38,6 +40,17 @@ pub struct Config {
     pub min_free_bytes: u64,
     /// A file of [`edgeward_link::Rules`]. Without one, no fault can be injected.
     pub faults: Option<PathBuf>,
+}
+
+/// What the client port offers to clients that do not trust the cluster's authority.
+#[derive(Default)]
+pub struct PublicAccess {
+    /// The web pages that may use the node.
+    pub origins: Vec<AllowedOrigin>,
+    /// It is shown to clients that ask for one of its names.
+    pub certificate: Option<PublicCertificateFiles>,
+    /// Lets connections from this machine, such as a proxy's, do without TLS.
+    pub loopback_plaintext: bool,
 }
 
 /// Why a node cannot start, or had to stop.

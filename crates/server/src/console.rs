@@ -2,10 +2,8 @@
 //! all that the page shows, it gets from the API.
 
 use axum::Router;
-use axum::extract::Request;
-use axum::http::{HeaderValue, Method, StatusCode, header};
-use axum::middleware::Next;
-use axum::response::{IntoResponse, Redirect, Response};
+use axum::http::header;
+use axum::response::Redirect;
 use axum::routing::get;
 
 /// The routes that the page calls. None of them changes anything, or shows a key or a value.
@@ -61,23 +59,8 @@ pub fn pages() -> Router {
 
 /// Lets a page that came from one node put its `QUESTIONS` to another. Any origin may, and gains
 /// nothing by it: a token is never a cookie, so a page can send only one that it was given.
-pub(crate) async fn allow_other_nodes_pages(request: Request, next: Next) -> Response {
-    if !QUESTIONS.contains(&request.uri().path()) {
-        return next.run(request).await;
-    }
-    let mut response = if request.method() == Method::OPTIONS {
-        let headers = [
-            (header::ACCESS_CONTROL_ALLOW_HEADERS, "authorization"),
-            (header::ACCESS_CONTROL_MAX_AGE, "3600"),
-        ];
-        (StatusCode::NO_CONTENT, headers).into_response()
-    } else {
-        next.run(request).await
-    };
-    response
-        .headers_mut()
-        .insert(header::ACCESS_CONTROL_ALLOW_ORIGIN, HeaderValue::from_static("*"));
-    response
+pub(crate) fn is_open_to_any_origin(path: &str) -> bool {
+    QUESTIONS.contains(&path)
 }
 
 fn content_type(name: &str) -> &'static str {

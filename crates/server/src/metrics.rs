@@ -208,7 +208,11 @@ impl Metrics {
             ),
             ("disk_free_bytes", "Room left on the data folder's disk", &self.disk_free_bytes),
             ("disk_low", "Whether that is too little", &self.disk_low),
-            ("certificate_expiry_seconds", "As a Unix time", &self.certificate_expiry),
+            (
+                "certificate_expiry_seconds",
+                "Of its own or the public one, whichever is sooner, as a Unix time",
+                &self.certificate_expiry,
+            ),
             (
                 "agreed_time_seconds",
                 "As a Unix time, or 0 if zones have not agreed",

@@ -30,17 +30,13 @@ impl Reloader {
     pub(crate) async fn run(self, mut hangup: Signal) {
         loop {
             if let Some(tls) = &self.tls {
-                self.handle.metrics().certificate_expiry.set(tls.current().expiry_unix_s);
+                self.handle.metrics().certificate_expiry.set(tls.expiry_unix_s());
             }
             if timeout(PERIOD, hangup.recv()).await.is_ok() {
                 self.reload_rules().await;
             }
             let Some(tls) = self.tls.clone() else { continue };
-            match rethrow(spawn_blocking(move || tls.reload()).await) {
-                Ok(true) => tracing::info!("reloaded the certificates"),
-                Ok(false) => {}
-                Err(error) => tracing::error!(%error, "keeping the old certificates"),
-            }
+            rethrow(spawn_blocking(move || reload_certificates(&tls)).await);
         }
     }
 
@@ -51,6 +47,18 @@ impl Reloader {
             Ok(None) => {}
             Err(error) => tracing::error!(%error, "keeping the old fault rules"),
         }
+    }
+}
+
+fn reload_certificates(tls: &Tls) {
+    let report = |what, reloaded| match reloaded {
+        Ok(true) => tracing::info!("reloaded the {what}"),
+        Ok(false) => {}
+        Err(error) => tracing::error!(%error, "keeping the old {what}"),
+    };
+    report("certificates", tls.reload());
+    if let Some(public) = tls.public() {
+        report("public certificate", public.reload());
     }
 }
 

@@ -14,6 +14,7 @@ use crate::driver::{Control, Driver, Window};
 use crate::frontend::{Frontend, drop_replication};
 use crate::listener::bind;
 use crate::peers::Peers;
+use crate::public_certificate::PublicCertificate;
 use crate::reload::{Reloader, read_rules};
 use crate::tasks::rethrow;
 use crate::tls::Tls;
@@ -59,7 +60,7 @@ async fn serve(config: Config, window: Window, connections: Handle) -> Result<()
         return Err(ServerError::NotAlone);
     }
     let (handle, port) = NodeHandle::new(me, Arc::new(Catalog::founding(config.topology.clone())));
-    let tls = (!config.plaintext).then(|| Tls::load(&config.secrets, cluster, me)).transpose()?;
+    let tls = (!config.plaintext).then(|| load_tls(&config)).transpose()?;
     let peers = Peers::new(handle.clone(), cluster, tls.clone(), connections.clone());
     let mut services = listen(&config, &handle, &peers, tls.clone(), &connections).await?;
     tracing::info!(node = %me, cluster = format_args!("{cluster:x}"), "starting");
@@ -85,6 +86,25 @@ async fn serve(config: Config, window: Window, connections: Handle) -> Result<()
     }
 }
 
+fn load_tls(config: &Config) -> Result<Tls, ServerError> {
+    let (me, cluster) = (config.settings.me, config.topology.cluster_id());
+    let public = config.public.certificate.as_ref().map(PublicCertificate::load).transpose()?;
+    let tls = Tls::load(&config.secrets, cluster, me, public)?;
+    let url = config.topology.node(me).and_then(|node| node.public_url.as_ref());
+    let url = url.and_then(|url| url.parse::<hyper::Uri>().ok());
+    if let Some(host) = url.as_ref().and_then(hyper::Uri::host)
+        && tls.public().is_some()
+        && !tls.is_public(host)
+    {
+        tracing::warn!(
+            host,
+            "clients of public_url will not be shown the public certificate: its host must be a \
+             DNS name that this certificate has, and that the node's own does not"
+        );
+    }
+    Ok(tls)
+}
+
 /// Binds every address, and serves each on the `connections` runtime.
 async fn listen(
     config: &Config,
@@ -106,7 +126,9 @@ async fn listen(
     let founding_key = config.secrets.founding_key()?;
     let frontend =
         Frontend::with_tls(handle.clone(), &founding_key, config.max_connections, tls.clone());
-    let clients = Clients { handle: handle.clone(), frontend, tls };
+    let frontend = frontend.with_origins(&config.public.origins);
+    let loopback_plaintext = config.public.loopback_plaintext;
+    let clients = Clients { handle: handle.clone(), frontend, tls, loopback_plaintext };
     let listener = bind(&entry.client_address, config.listen_host).await?;
     // Connections wait in the listener's backlog meanwhile, so no request sees the old keyspaces.
     let preparation = config.unreplicated.then(|| drop_replication(handle.clone()));

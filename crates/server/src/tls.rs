@@ -1,18 +1,18 @@
 //! A node's TLS settings, which follow the secrets folder as it changes.
 
-use std::fmt::Display;
-use std::path::Path;
 use std::sync::Arc;
 
 use edgeward_node::WIRE_VERSION;
 use edgeward_topology::NodeId;
-use rustls::crypto::{CryptoProvider, ring};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
-use rustls::server::{ClientHello, ParsedCertificate, WebPkiClientVerifier};
-use rustls::{CipherSuite, ClientConfig, RootCertStore, ServerConfig};
+use rustls::server::{ClientHello, WebPkiClientVerifier};
+use rustls::sign::CertifiedKey;
+use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use tokio::sync::watch;
 
+use crate::certificates::{blame, certificates, expiry_unix_s, has_name, provider};
+use crate::public_certificate::{PublicCertificate, Resolver};
 use crate::secrets::{node_name, read};
 use crate::{Secrets, SecretsError};
 
@@ -22,6 +22,7 @@ pub(crate) struct Tls {
     secrets: Secrets,
     cluster: u64,
     me: NodeId,
+    public: Option<PublicCertificate>,
     current: watch::Sender<Arc<Identity>>,
 }
 
@@ -29,7 +30,8 @@ pub(crate) struct Identity {
     pub(crate) dialling_peers: Arc<ClientConfig>,
     pub(crate) accepting_peers: Arc<ServerConfig>,
     accepting_clients: Arc<ServerConfig>,
-    pub(crate) expiry_unix_s: i64,
+    resolver: Arc<Resolver>,
+    expiry_unix_s: i64,
     texts: Texts,
 }
 
@@ -37,10 +39,16 @@ pub(crate) struct Identity {
 type Texts = [String; 3];
 
 impl Tls {
-    pub(crate) fn load(secrets: &Secrets, cluster: u64, me: NodeId) -> Result<Self, SecretsError> {
-        let identity = Identity::new(secrets, cluster, me, read_texts(secrets, me)?)?;
+    pub(crate) fn load(
+        secrets: &Secrets,
+        cluster: u64,
+        me: NodeId,
+        public: Option<PublicCertificate>,
+    ) -> Result<Self, SecretsError> {
+        let identity =
+            Identity::new(secrets, cluster, me, read_texts(secrets, me)?, public.clone())?;
         let current = watch::Sender::new(Arc::new(identity));
-        Ok(Self { secrets: secrets.clone(), cluster, me, current })
+        Ok(Self { secrets: secrets.clone(), cluster, me, public, current })
     }
 
     /// Tells whether anything changed. After an error the old settings stay in force.
@@ -49,9 +57,25 @@ impl Tls {
         if texts == self.current().texts {
             return Ok(false);
         }
-        let identity = Identity::new(&self.secrets, self.cluster, self.me, texts)?;
+        let identity =
+            Identity::new(&self.secrets, self.cluster, self.me, texts, self.public.clone())?;
         self.current.send_replace(Arc::new(identity));
         Ok(true)
+    }
+
+    pub(crate) fn public(&self) -> Option<&PublicCertificate> {
+        self.public.as_ref()
+    }
+
+    /// Whether a client that asks for this host is shown the public certificate.
+    pub(crate) fn is_public(&self, host: &str) -> bool {
+        self.current().resolver.public_for(host).is_some()
+    }
+
+    /// When the node's own certificate or the public one expires, whichever is sooner.
+    pub(crate) fn expiry_unix_s(&self) -> i64 {
+        let own = self.current().expiry_unix_s;
+        self.public().map_or(own, |public| own.min(public.expiry_unix_s()))
     }
 
     pub(crate) fn cluster(&self) -> u64 {
@@ -84,6 +108,7 @@ impl Identity {
         cluster: u64,
         me: NodeId,
         texts: Texts,
+        public: Option<PublicCertificate>,
     ) -> Result<Self, SecretsError> {
         let (ca_path, path) = (secrets.ca_path(), secrets.certificate_path(me));
         let mut roots = RootCertStore::empty();
@@ -105,8 +130,7 @@ impl Identity {
                  name and founding nodes must stay as they were, and new nodes need `added = true`"
             )));
         }
-        let (_, parsed) = x509_parser::parse_x509_certificate(&chain[0]).map_err(blame(&path))?;
-        let expiry_unix_s = parsed.validity().not_after.timestamp();
+        let expiry_unix_s = expiry_unix_s(&chain[0], &path)?;
 
         let configure = || -> Result<Self, rustls::Error> {
             let only_new = [&rustls::version::TLS13];
@@ -118,10 +142,12 @@ impl Identity {
                 .with_protocol_versions(&only_new)?
                 .with_client_cert_verifier(verifier)
                 .with_single_cert(chain.clone(), key.clone_key())?;
+            let own = CertifiedKey::from_der(chain, key, &provider)?;
+            let resolver = Arc::new(Resolver::new(own, public));
             let mut clients = ServerConfig::builder_with_provider(provider)
                 .with_safe_default_protocol_versions()?
                 .with_no_client_auth()
-                .with_single_cert(chain.clone(), key)?;
+                .with_cert_resolver(resolver.clone());
             // The hello travels in the clear, so its version is agreed again under TLS.
             dialling.alpn_protocols = vec![format!("edgeward-peer/{WIRE_VERSION}").into()];
             accepting.alpn_protocols.clone_from(&dialling.alpn_protocols);
@@ -133,6 +159,7 @@ impl Identity {
                 dialling_peers: dialling.into(),
                 accepting_peers: accepting.into(),
                 accepting_clients: clients.into(),
+                resolver,
                 expiry_unix_s,
                 texts,
             })
@@ -148,26 +175,5 @@ pub(crate) fn server_name(cluster: u64, node: NodeId) -> ServerName<'static> {
 
 /// Whether a certificate, whose signature is checked elsewhere, was issued to this very node.
 pub(crate) fn names_node(certificate: &CertificateDer<'_>, cluster: u64, node: NodeId) -> bool {
-    ParsedCertificate::try_from(certificate)
-        .and_then(|parsed| rustls::client::verify_server_name(&parsed, &server_name(cluster, node)))
-        .is_ok()
-}
-
-#[allow(deprecated, reason = "ring has no post-quantum key exchange, but builds in seconds")]
-pub(crate) fn provider() -> Arc<CryptoProvider> {
-    let mut provider = ring::default_provider();
-    // The cheapest suite, on processors with AES instructions.
-    let cheapest = CipherSuite::TLS13_AES_128_GCM_SHA256;
-    provider.cipher_suites.sort_by_key(|suite| suite.suite() != cheapest);
-    Arc::new(provider)
-}
-
-fn certificates(text: &str, path: &Path) -> Result<Vec<CertificateDer<'static>>, SecretsError> {
-    let parsed = CertificateDer::pem_slice_iter(text.as_bytes()).collect::<Result<Vec<_>, _>>();
-    let parsed = parsed.ok().filter(|certificates| !certificates.is_empty());
-    parsed.ok_or_else(|| blame(path)("it holds no certificate"))
-}
-
-fn blame<E: Display>(path: &Path) -> impl FnOnce(E) -> SecretsError {
-    |why| SecretsError::Unusable { path: path.to_owned(), why: why.to_string() }
+    has_name(certificate, &server_name(cluster, node))
 }

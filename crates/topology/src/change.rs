@@ -123,7 +123,8 @@ mod tests {
     fn site(id: u16) -> SiteEntry {
         let (peer_address, client_address) = (format!("new{id}:1"), format!("new{id}:2"));
         let (id, state) = (NodeId(id), NodeState::Active);
-        let node = NodeEntry { id, peer_address, client_address, added: true, state };
+        let node =
+            NodeEntry { id, peer_address, client_address, public_url: None, added: true, state };
         SiteEntry { name: format!("site-{id}"), nodes: vec![node] }
     }
 

@@ -56,6 +56,10 @@ pub struct NodeEntry {
     pub peer_address: String,
     /// Where clients reach it, as `host:port`.
     pub client_address: String,
+    /// Where browsers and players' devices reach it, if not at `client_address`, as
+    /// `https://host[:port]`. The node only passes it on, and does not listen there.
+    #[serde(default)]
+    pub public_url: Option<String>,
     /// Set for a node that was added after the cluster was founded.
     #[serde(default)]
     pub added: bool,
@@ -87,6 +91,10 @@ pub enum TopologyError {
     Duplicate(String),
     #[error("the number of {0} is reserved: give that node a lower one")]
     Reserved(NodeId),
+    #[error(
+        "the public_url of {0} must be https://HOST[:PORT] or http://HOST[:PORT], with no path"
+    )]
+    BadPublicUrl(NodeId),
     #[error("{0} is empty")]
     Empty(String),
     #[error("zone {from} gives a round trip to {to}, which is not a zone")]
@@ -138,7 +146,8 @@ impl TopologyFile {
         let mut node = || {
             let id = ids.next().expect("the range is endless");
             let (peer_address, client_address) = addresses(id);
-            NodeEntry { id, peer_address, client_address, added: false, state: NodeState::Active }
+            let (public_url, state) = (None, NodeState::Active);
+            NodeEntry { id, peer_address, client_address, public_url, added: false, state }
         };
         let zones = (0..zones).map(|zone| ZoneEntry {
             name: format!("z{zone}"),
@@ -162,6 +171,18 @@ impl TopologyFile {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_public_url_is_a_scheme_and_an_address() {
+        let is_valid = |url: &str| {
+            let mut file = TopologyFile::grid([1, 1, 2], |_, _| 0, |_| Default::default());
+            file.zones[0].sites[0].nodes[0].public_url = Some(url.into());
+            crate::Topology::parse(&file.to_toml()).is_ok()
+        };
+        assert_eq!(["https://n0.test", "http://[::1]:7400"].map(is_valid), [true; 2]);
+        let bad = ["n0.test:443", "wss://n0.test", "https://", "https://n0.test/"];
+        assert_eq!(bad.map(is_valid), [false; 4]);
+    }
 
     #[test]
     fn the_directory_is_sized_by_the_founding_nodes_unless_the_file_says() {

@@ -58,6 +58,7 @@ pub struct Node {
     pub zone: ZoneId,
     pub peer_address: String,
     pub client_address: String,
+    pub public_url: Option<String>,
     pub added: bool,
     pub state: NodeState,
 }
@@ -91,6 +92,7 @@ impl Topology {
                         zone: id,
                         peer_address: node.peer_address.clone(),
                         client_address: node.client_address.clone(),
+                        public_url: node.public_url.clone(),
                         added: node.added,
                         state: node.state,
                     });
@@ -234,10 +236,20 @@ fn check_names(file: &TopologyFile) -> Result<(), TopologyError> {
                 if node.id == NodeId::NOBODY {
                     return Err(TopologyError::Reserved(node.id));
                 }
+                if node.public_url.as_deref().is_some_and(|url| !is_origin(url)) {
+                    return Err(TopologyError::BadPublicUrl(node.id));
+                }
             }
         }
     }
     Ok(())
+}
+
+/// Clients add a path to a `public_url`, so it must end with its host or port.
+fn is_origin(url: &str) -> bool {
+    let address = url.strip_prefix("https://").or_else(|| url.strip_prefix("http://"));
+    let is_allowed = |it: char| it.is_ascii_alphanumeric() || "-._:[]".contains(it);
+    address.is_some_and(|address| !address.is_empty() && address.chars().all(is_allowed))
 }
 
 /// Founding sites in the order of the file, and then the others in the order in which they were

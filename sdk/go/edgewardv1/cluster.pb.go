@@ -2919,7 +2919,10 @@ type Topology_Node struct {
 	// As host:port.
 	ClientAddress string `protobuf:"bytes,2,opt,name=client_address,json=clientAddress,proto3" json:"client_address,omitempty"`
 	// Its partitions are being handed to others.
-	Draining      bool `protobuf:"varint,3,opt,name=draining,proto3" json:"draining,omitempty"`
+	Draining bool `protobuf:"varint,3,opt,name=draining,proto3" json:"draining,omitempty"`
+	// Where browsers and players' devices reach it, such as "https://n7.edge.example.com". If it is
+	// empty, they use `client_address`.
+	PublicUrl     string `protobuf:"bytes,4,opt,name=public_url,json=publicUrl,proto3" json:"public_url,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2973,6 +2976,13 @@ func (x *Topology_Node) GetDraining() bool {
 		return x.Draining
 	}
 	return false
+}
+
+func (x *Topology_Node) GetPublicUrl() string {
+	if x != nil {
+		return x.PublicUrl
+	}
+	return ""
 }
 
 // A node that this one keeps in touch with.
@@ -3186,7 +3196,7 @@ var File_edgeward_v1_cluster_proto protoreflect.FileDescriptor
 const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"\x19edgeward/v1/cluster.proto\x12\vedgeward.v1\x1a\x1aedgeward/v1/edgeward.proto\"\x14\n" +
-	"\x12GetTopologyRequest\"\xcd\x03\n" +
+	"\x12GetTopologyRequest\"\xec\x03\n" +
 	"\bTopology\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12'\n" +
 	"\x0fcatalog_version\x18\x02 \x01(\x04R\x0ecatalogVersion\x120\n" +
@@ -3199,11 +3209,13 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\bposition\x18\x04 \x03(\x02R\bposition\x1aL\n" +
 	"\x04Site\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x120\n" +
-	"\x05nodes\x18\x02 \x03(\v2\x1a.edgeward.v1.Topology.NodeR\x05nodes\x1aY\n" +
+	"\x05nodes\x18\x02 \x03(\v2\x1a.edgeward.v1.Topology.NodeR\x05nodes\x1ax\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12%\n" +
 	"\x0eclient_address\x18\x02 \x01(\tR\rclientAddress\x12\x1a\n" +
-	"\bdraining\x18\x03 \x01(\bR\bdraining\"\x16\n" +
+	"\bdraining\x18\x03 \x01(\bR\bdraining\x12\x1d\n" +
+	"\n" +
+	"public_url\x18\x04 \x01(\tR\tpublicUrl\"\x16\n" +
 	"\x14ListKeyspacesRequest\"L\n" +
 	"\x15ListKeyspacesResponse\x123\n" +
 	"\tkeyspaces\x18\x01 \x03(\v2\x15.edgeward.v1.KeyspaceR\tkeyspaces\"z\n" +

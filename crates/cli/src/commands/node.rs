@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use edgeward_node::Settings;
-use edgeward_server::{Config, Secrets};
+use edgeward_server::{AllowedOrigin, Config, PublicAccess, PublicCertificateFiles, Secrets};
 use edgeward_topology::NodeId;
 use tracing_appender::non_blocking::NonBlockingBuilder;
 use tracing_subscriber::EnvFilter;
@@ -41,10 +41,31 @@ pub(crate) struct Args {
     /// What to log, such as `edgeward=debug`
     #[arg(long, env = "EDGEWARD_LOG", value_name = "FILTER", default_value = "warn,edgeward=info")]
     log: String,
+    #[command(flatten, next_help_heading = "For browsers and players' devices")]
+    public: Public,
     #[command(flatten, next_help_heading = "Tuning")]
     tuning: Tuning,
     #[command(flatten, next_help_heading = "For tests only")]
     testing: Testing,
+}
+
+#[derive(clap::Args)]
+struct Public {
+    /// Let the web pages of these origins use the node, such as `https://game.example`,
+    /// `http://localhost:*` for any port, or `*` for all
+    #[arg(long, env = "EDGEWARD_ALLOW_ORIGIN", value_name = "ORIGIN,...", value_delimiter = ',')]
+    allow_origin: Vec<AllowedOrigin>,
+    /// A certificate chain, as PEM, for clients that ask for one of its names. It is reloaded
+    #[arg(long, env = "EDGEWARD_PUBLIC_CERTIFICATE", value_name = "FILE")]
+    #[arg(requires = "public_certificate_key", conflicts_with = "plaintext")]
+    public_certificate: Option<PathBuf>,
+    /// The private key of that certificate
+    #[arg(long, env = "EDGEWARD_PUBLIC_CERTIFICATE_KEY", value_name = "FILE")]
+    #[arg(requires = "public_certificate")]
+    public_certificate_key: Option<PathBuf>,
+    /// Let clients on this machine, such as a proxy that ends TLS, connect without TLS
+    #[arg(long, env = "EDGEWARD_LOOPBACK_PLAINTEXT")]
+    loopback_plaintext: bool,
 }
 
 #[derive(clap::Args)]
@@ -138,6 +159,7 @@ pub(crate) fn run(args: Args) -> anyhow::Result<()> {
         secrets: Secrets::new(args.secrets),
         plaintext: testing.plaintext,
         unreplicated: testing.unreplicated,
+        public: args.public.into(),
         listen_host: args.listen_host,
         metrics_address: args.metrics_address,
         io_threads: tuning.io_threads.into(),
@@ -146,6 +168,17 @@ pub(crate) fn run(args: Args) -> anyhow::Result<()> {
         min_free_bytes: bytes(tuning.min_free_mb) as u64,
         faults: testing.faults,
     })?)
+}
+
+impl From<Public> for PublicAccess {
+    fn from(args: Public) -> Self {
+        let files = args.public_certificate.zip(args.public_certificate_key);
+        Self {
+            origins: args.allow_origin,
+            certificate: files.map(|(chain, key)| PublicCertificateFiles { chain, key }),
+            loopback_plaintext: args.loopback_plaintext,
+        }
+    }
 }
 
 impl Tuning {

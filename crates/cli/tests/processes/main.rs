@@ -15,6 +15,7 @@ mod load;
 mod membership;
 mod players;
 mod power_cut;
+mod public;
 mod recovery;
 mod refusals;
 mod scrub;

@@ -15,7 +15,7 @@ type Outcome = Arc<Mutex<Option<Result<reply::Response, Error>>>>;
 /// Zones 0, 1 and 2 hold nodes 0-3, 4-7 and 8-11, two to a site. The client is at the site of
 /// nodes 0 and 1, and zone 2 is nearer to it than zone 1.
 fn topology() -> Topology {
-    let node = |id| topology::Node { id, client_address: format!("n{id}"), draining: false };
+    let node = |id| topology::Node { id, client_address: format!("n{id}"), ..Default::default() };
     let site = |id: u32| topology::Site {
         name: format!("s{id}"),
         nodes: vec![node(2 * id), node(2 * id + 1)],

@@ -219,16 +219,16 @@ impl Call {
     }
 }
 
-fn methods() -> impl Iterator<Item = MethodDescriptor> {
+pub(super) fn methods() -> impl Iterator<Item = MethodDescriptor> {
     let all = json::descriptors().services().flat_map(|it| it.methods().collect::<Vec<_>>());
     all.filter(|method| !method.is_client_streaming())
 }
 
-fn method_named(name: &str) -> Option<MethodDescriptor> {
+pub(super) fn method_named(name: &str) -> Option<MethodDescriptor> {
     methods().find(|method| method.name().to_kebab_case() == name)
 }
 
-fn is_question(method: &MethodDescriptor) -> bool {
+pub(super) fn is_question(method: &MethodDescriptor) -> bool {
     QUESTIONS.iter().any(|start| method.name().starts_with(start))
 }
 
@@ -236,7 +236,7 @@ fn unescape(text: &str) -> Json {
     json::write_bytes(&percent_decode_str(text).collect::<Vec<_>>())
 }
 
-fn parse(body: &[u8]) -> Result<Fields, Error> {
+pub(super) fn parse(body: &[u8]) -> Result<Fields, Error> {
     if body.trim_ascii().is_empty() {
         return Ok(Fields::new());
     }

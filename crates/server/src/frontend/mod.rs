@@ -12,12 +12,14 @@ mod body_quota;
 mod caller;
 mod cluster;
 mod connection;
+mod cors;
 mod data;
 mod gate;
 mod health;
 mod http;
 mod http_headers;
 mod keyring;
+mod openapi;
 mod other_nodes;
 mod overview;
 mod player;
@@ -43,7 +45,7 @@ use hyper_util::server::conn::auto;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tonic::service::Routes;
 use tonic_health::pb::health_server::HealthServer;
-use tower::ServiceExt;
+use tower::{Layer, ServiceExt};
 
 use self::backlog::{Backlog, Backlogs};
 pub(crate) use self::cluster::drop_replication;
@@ -54,7 +56,7 @@ use self::other_nodes::OtherNodes;
 use self::quota::{Pools, Quota};
 use crate::tls::Tls;
 use crate::unauthenticated::Permit;
-use crate::{NodeHandle, console, monitor};
+use crate::{AllowedOrigin, NodeHandle, console, monitor};
 
 /// How long a connection has to finish what it owes, once the node is stopping.
 const CLOSING_TIME: Duration = Duration::from_secs(5);
@@ -71,6 +73,7 @@ const MAX_FRAME_BYTES: u32 = 1 << 20;
 pub struct Frontend {
     handle: NodeHandle,
     router: Router,
+    origins: Arc<[AllowedOrigin]>,
     pools: Arc<Pools>,
     backlogs: Arc<Backlogs>,
     /// Whether the connections that it serves may ask what nodes ask each other.
@@ -116,11 +119,11 @@ impl Frontend {
         let health = HealthServer::new(health::Service(handle.clone()))
             .max_decoding_message_size(MAX_HEALTH_CHECK_BYTES);
         let open = monitor::routes(handle.clone()).route_service(health::PATHS, health);
-        let guarded = guarded.layer(axum::middleware::from_fn(console::allow_other_nodes_pages));
-        let router = open.merge(console::pages()).merge(guarded);
+        let router = open.merge(console::pages()).merge(openapi::routes()).merge(guarded);
         Self {
             handle,
             router,
+            origins: Arc::default(),
             pools: Arc::default(),
             backlogs: Arc::default(),
             admits_nodes: is_plaintext,
@@ -130,6 +133,11 @@ impl Frontend {
     /// For a connection that has shown the certificate of one of the cluster's nodes.
     pub(crate) fn for_node(&self) -> Self {
         Self { admits_nodes: true, ..self.clone() }
+    }
+
+    /// Lets the pages of these origins use the node. By default only its own console may.
+    pub fn with_origins(self, origins: &[AllowedOrigin]) -> Self {
+        Self { origins: origins.into(), ..self }
     }
 
     /// Serves one connection, in HTTP/2 or HTTP/1.1, until it ends or the node stops. Its first
@@ -144,9 +152,11 @@ impl Frontend {
             Arc::new(Connection::new(permit.clone(), self.admits_nodes, quota, backlog));
         let (connection, remote) =
             (scopeguard::guard(connection, |it| it.close()), permit.remote());
+        let check_origin = axum::middleware::from_fn_with_state(self.origins, cors::check_origin);
+        let routes = check_origin.layer(self.router.clone());
         let service = hyper::service::service_fn(|mut request: hyper::Request<Incoming>| {
             request.extensions_mut().insert(Arc::clone(&connection));
-            self.router.clone().oneshot(request)
+            routes.clone().oneshot(request.map(axum::body::Body::new))
         });
         let mut builder = auto::Builder::new(TokioExecutor::new());
         builder.http1().timer(TokioTimer::new());

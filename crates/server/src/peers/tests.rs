@@ -55,7 +55,7 @@ impl World {
     }
 
     fn tls(&self, secrets: &Secrets, node: u16) -> Option<Tls> {
-        Some(Tls::load(secrets, self.topology.cluster_id(), NodeId(node)).unwrap())
+        Some(Tls::load(secrets, self.topology.cluster_id(), NodeId(node), None).unwrap())
     }
 
     fn peers(&self, node: u16, cluster: u64, tls: Option<Tls>) -> Peers<Note> {
@@ -251,7 +251,7 @@ async fn a_client_which_has_no_certificate_cannot_pass_as_a_node() {
     tcp.read_exact(&mut [0; hello::HELLO_BYTES]).await.unwrap();
     let mut roots = rustls::RootCertStore::empty();
     roots.add(CertificateDer::from_pem_file(world.secrets.ca_path()).unwrap()).unwrap();
-    let config = rustls::ClientConfig::builder_with_provider(crate::tls::provider());
+    let config = rustls::ClientConfig::builder_with_provider(crate::certificates::provider());
     let config = config.with_safe_default_protocol_versions().unwrap();
     let config = config.with_root_certificates(roots).with_no_client_auth();
     let connector = tokio_rustls::TlsConnector::from(Arc::new(config));

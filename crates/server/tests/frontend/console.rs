@@ -132,12 +132,3 @@ async fn a_token_sees_every_node_but_only_its_own_partitions() {
     let moved: Vec<_> = overview.moves.iter().map(|it| &it.keyspace).collect();
     assert_eq!(moved, ["regional", "regional"]);
 }
-
-#[tokio::test]
-async fn other_origins_may_put_only_the_consoles_questions() {
-    let server = Server::start().await;
-    for (path, is_allowed) in [("/v1/get-overview", true), ("/v1/get", false), ("/v1/put", false)] {
-        let response = server.send("OPTIONS", path, "", "").await;
-        assert_eq!(response.headers().contains_key("access-control-allow-origin"), is_allowed);
-    }
-}

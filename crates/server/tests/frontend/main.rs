@@ -4,6 +4,7 @@
 
 mod access;
 mod bad_input;
+mod browsers;
 mod console;
 mod http;
 mod overload;

@@ -27,6 +27,7 @@ use tokio::sync::watch;
 
 pub(crate) static KEY: LazyLock<Signer> = LazyLock::new(Signer::generate);
 pub(crate) const HOUR: Duration = Duration::from_secs(3600);
+pub(crate) const LISTED_ORIGIN: &str = "https://game.test";
 
 pub(crate) struct Server {
     pub(crate) address: String,
@@ -59,6 +60,7 @@ impl Server {
         port.publish_time(handle.unix_ms(), edgeward_link::now_us());
         let (frontend, stalled) =
             (Frontend::new(handle.clone(), &KEY.public_key(), 10_000), watch::Sender::new(false));
+        let frontend = frontend.with_origins(&[LISTED_ORIGIN.parse().unwrap()]);
         let pool = Pool::new(&handle);
         let node = StandIn { handle, port, states: BTreeMap::new(), waiting: Vec::new() };
         let clock_lead = watch::Sender::default();

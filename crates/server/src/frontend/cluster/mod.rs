@@ -248,6 +248,7 @@ fn topology(catalog: &Catalog, me: NodeId) -> api::Topology {
     let node = |node: &edgeward_topology::Node| api::topology::Node {
         id: number(node.id),
         client_address: node.client_address.clone(),
+        public_url: node.public_url.clone().unwrap_or_default(),
         draining: node.state == NodeState::Draining,
     };
     let site = |site: &edgeward_topology::Site| api::topology::Site {

@@ -1,0 +1,46 @@
+//! Reads and examines certificates, for the node's own and for the public one.
+
+use std::fmt::Display;
+use std::path::Path;
+use std::sync::Arc;
+
+use rustls::CipherSuite;
+use rustls::crypto::{CryptoProvider, ring};
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, ServerName};
+use rustls::server::ParsedCertificate;
+
+use crate::SecretsError;
+
+pub(crate) fn has_name(certificate: &CertificateDer<'_>, name: &ServerName<'_>) -> bool {
+    ParsedCertificate::try_from(certificate)
+        .and_then(|parsed| rustls::client::verify_server_name(&parsed, name))
+        .is_ok()
+}
+
+#[allow(deprecated, reason = "ring has no post-quantum key exchange, but builds in seconds")]
+pub(crate) fn provider() -> Arc<CryptoProvider> {
+    let mut provider = ring::default_provider();
+    // The cheapest suite, on processors with AES instructions.
+    let cheapest = CipherSuite::TLS13_AES_128_GCM_SHA256;
+    provider.cipher_suites.sort_by_key(|suite| suite.suite() != cheapest);
+    Arc::new(provider)
+}
+
+pub(crate) fn expiry_unix_s(certificate: &[u8], path: &Path) -> Result<i64, SecretsError> {
+    let (_, parsed) = x509_parser::parse_x509_certificate(certificate).map_err(blame(path))?;
+    Ok(parsed.validity().not_after.timestamp())
+}
+
+pub(crate) fn certificates(
+    text: &str,
+    path: &Path,
+) -> Result<Vec<CertificateDer<'static>>, SecretsError> {
+    let parsed = CertificateDer::pem_slice_iter(text.as_bytes()).collect::<Result<Vec<_>, _>>();
+    let parsed = parsed.ok().filter(|certificates| !certificates.is_empty());
+    parsed.ok_or_else(|| blame(path)("it holds no certificate"))
+}
+
+pub(crate) fn blame<E: Display>(path: &Path) -> impl FnOnce(E) -> SecretsError {
+    |why| SecretsError::Unusable { path: path.to_owned(), why: why.to_string() }
+}
