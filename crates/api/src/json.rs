@@ -67,7 +67,8 @@ pub fn read_message(descriptor: &MessageDescriptor, json: &Json) -> Result<Dynam
     read_fields(descriptor, json).map_err(|problem| Error::new(Reason::Malformed, problem))
 }
 
-pub(crate) fn descriptor<M: Name>() -> MessageDescriptor {
+/// The descriptor of one of the API's messages.
+pub fn descriptor<M: Name>() -> MessageDescriptor {
     POOL.get_message_by_name(&M::full_name()).expect("only the API's messages have a JSON form")
 }
 

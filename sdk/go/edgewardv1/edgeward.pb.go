@@ -2756,6 +2756,61 @@ func (x *MoveRecord) GetCause() MoveRecord_Cause {
 	return MoveRecord_CAUSE_UNSPECIFIED
 }
 
+// The first message on a WebSocket, which stands in for gRPC's metadata: see docs/websocket.md.
+type StreamHello struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// What would follow "Bearer".
+	Token string `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
+	// Where the client is. If it is empty, at the site of the node.
+	Site          string `protobuf:"bytes,2,opt,name=site,proto3" json:"site,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StreamHello) Reset() {
+	*x = StreamHello{}
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StreamHello) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StreamHello) ProtoMessage() {}
+
+func (x *StreamHello) ProtoReflect() protoreflect.Message {
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StreamHello.ProtoReflect.Descriptor instead.
+func (*StreamHello) Descriptor() ([]byte, []int) {
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *StreamHello) GetToken() string {
+	if x != nil {
+		return x.Token
+	}
+	return ""
+}
+
+func (x *StreamHello) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
+}
+
 // What a client sends on a stream.
 type CallBatch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2768,7 +2823,7 @@ type CallBatch struct {
 
 func (x *CallBatch) Reset() {
 	*x = CallBatch{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[30]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2780,7 +2835,7 @@ func (x *CallBatch) String() string {
 func (*CallBatch) ProtoMessage() {}
 
 func (x *CallBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[30]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2793,7 +2848,7 @@ func (x *CallBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallBatch.ProtoReflect.Descriptor instead.
 func (*CallBatch) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{30}
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *CallBatch) GetCalls() []*Call {
@@ -2841,7 +2896,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[31]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2853,7 +2908,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[31]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2866,7 +2921,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{31}
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Call) GetTag() uint64 {
@@ -3099,14 +3154,16 @@ type ReplyBatch struct {
 	// The node is starting, stopping or unwell: send new calls elsewhere until a batch says otherwise.
 	Avoid bool `protobuf:"varint,3,opt,name=avoid,proto3" json:"avoid,omitempty"`
 	// Answers every `ping` so far.
-	Pong          bool `protobuf:"varint,4,opt,name=pong,proto3" json:"pong,omitempty"`
+	Pong bool `protobuf:"varint,4,opt,name=pong,proto3" json:"pong,omitempty"`
+	// Only on a WebSocket, alone in its last message: what gRPC would give as the stream's status.
+	Error         *Error `protobuf:"bytes,15,opt,name=error,proto3" json:"error,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplyBatch) Reset() {
 	*x = ReplyBatch{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[32]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3118,7 +3175,7 @@ func (x *ReplyBatch) String() string {
 func (*ReplyBatch) ProtoMessage() {}
 
 func (x *ReplyBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[32]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3131,7 +3188,7 @@ func (x *ReplyBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplyBatch.ProtoReflect.Descriptor instead.
 func (*ReplyBatch) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{32}
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ReplyBatch) GetReplies() []*Reply {
@@ -3162,6 +3219,13 @@ func (x *ReplyBatch) GetPong() bool {
 	return false
 }
 
+func (x *ReplyBatch) GetError() *Error {
+	if x != nil {
+		return x.Error
+	}
+	return nil
+}
+
 // The answer to one call.
 type Reply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -3184,7 +3248,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[33]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3196,7 +3260,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[33]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3209,7 +3273,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{33}
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Reply) GetTag() uint64 {
@@ -3353,7 +3417,7 @@ type TransferRecord struct {
 
 func (x *TransferRecord) Reset() {
 	*x = TransferRecord{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[34]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3365,7 +3429,7 @@ func (x *TransferRecord) String() string {
 func (*TransferRecord) ProtoMessage() {}
 
 func (x *TransferRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[34]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3378,7 +3442,7 @@ func (x *TransferRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferRecord.ProtoReflect.Descriptor instead.
 func (*TransferRecord) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{34}
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *TransferRecord) GetKeyspace() string {
@@ -3433,7 +3497,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[35]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3445,7 +3509,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[35]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3458,7 +3522,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{35}
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Error) GetReason() Reason {
@@ -3508,7 +3572,7 @@ type Action_Put struct {
 
 func (x *Action_Put) Reset() {
 	*x = Action_Put{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[36]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3520,7 +3584,7 @@ func (x *Action_Put) String() string {
 func (*Action_Put) ProtoMessage() {}
 
 func (x *Action_Put) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[36]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3567,7 +3631,7 @@ type Action_Delete struct {
 
 func (x *Action_Delete) Reset() {
 	*x = Action_Delete{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[37]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3579,7 +3643,7 @@ func (x *Action_Delete) String() string {
 func (*Action_Delete) ProtoMessage() {}
 
 func (x *Action_Delete) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[37]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3613,7 +3677,7 @@ type Action_Add struct {
 
 func (x *Action_Add) Reset() {
 	*x = Action_Add{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[38]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3625,7 +3689,7 @@ func (x *Action_Add) String() string {
 func (*Action_Add) ProtoMessage() {}
 
 func (x *Action_Add) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[38]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3665,7 +3729,7 @@ type Action_Get struct {
 
 func (x *Action_Get) Reset() {
 	*x = Action_Get{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[39]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3677,7 +3741,7 @@ func (x *Action_Get) String() string {
 func (*Action_Get) ProtoMessage() {}
 
 func (x *Action_Get) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[39]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3711,7 +3775,7 @@ type ActionResult_Got struct {
 
 func (x *ActionResult_Got) Reset() {
 	*x = ActionResult_Got{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[40]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3723,7 +3787,7 @@ func (x *ActionResult_Got) String() string {
 func (*ActionResult_Got) ProtoMessage() {}
 
 func (x *ActionResult_Got) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[40]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3759,7 +3823,7 @@ type CreatePartitionsResponse_Creation struct {
 
 func (x *CreatePartitionsResponse_Creation) Reset() {
 	*x = CreatePartitionsResponse_Creation{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[41]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3771,7 +3835,7 @@ func (x *CreatePartitionsResponse_Creation) String() string {
 func (*CreatePartitionsResponse_Creation) ProtoMessage() {}
 
 func (x *CreatePartitionsResponse_Creation) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[41]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3818,7 +3882,7 @@ type Intent_Group struct {
 
 func (x *Intent_Group) Reset() {
 	*x = Intent_Group{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[42]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3830,7 +3894,7 @@ func (x *Intent_Group) String() string {
 func (*Intent_Group) ProtoMessage() {}
 
 func (x *Intent_Group) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[42]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4076,7 +4140,10 @@ const file_edgeward_v1_edgeward_proto_rawDesc = "" +
 	"\x0eCAUSE_BALANCED\x10\x03\x12\x11\n" +
 	"\rCAUSE_DRAINED\x10\x04\x12\x12\n" +
 	"\x0eCAUSE_REPAIRED\x10\x05\x12\x11\n" +
-	"\rCAUSE_ELECTED\x10\x06\"H\n" +
+	"\rCAUSE_ELECTED\x10\x06\"7\n" +
+	"\vStreamHello\x12\x14\n" +
+	"\x05token\x18\x01 \x01(\tR\x05token\x12\x12\n" +
+	"\x04site\x18\x02 \x01(\tR\x04site\"H\n" +
 	"\tCallBatch\x12'\n" +
 	"\x05calls\x18\x01 \x03(\v2\x11.edgeward.v1.CallR\x05calls\x12\x12\n" +
 	"\x04ping\x18\x02 \x01(\bR\x04ping\"\xb3\x06\n" +
@@ -4098,13 +4165,14 @@ const file_edgeward_v1_edgeward_proto_rawDesc = "" +
 	"\x06locate\x18\r \x01(\v2\x1a.edgeward.v1.LocateRequestH\x00R\x06locate\x12.\n" +
 	"\x04move\x18\x0e \x01(\v2\x18.edgeward.v1.MoveRequestH\x00R\x04move\x12+\n" +
 	"\x03pin\x18\x0f \x01(\v2\x17.edgeward.v1.PinRequestH\x00R\x03pinB\t\n" +
-	"\arequest\"\x8d\x01\n" +
+	"\arequest\"\xb7\x01\n" +
 	"\n" +
 	"ReplyBatch\x12,\n" +
 	"\areplies\x18\x01 \x03(\v2\x12.edgeward.v1.ReplyR\areplies\x12'\n" +
 	"\x0fcatalog_version\x18\x02 \x01(\x04R\x0ecatalogVersion\x12\x14\n" +
 	"\x05avoid\x18\x03 \x01(\bR\x05avoid\x12\x12\n" +
-	"\x04pong\x18\x04 \x01(\bR\x04pong\"\x87\x03\n" +
+	"\x04pong\x18\x04 \x01(\bR\x04pong\x12(\n" +
+	"\x05error\x18\x0f \x01(\v2\x12.edgeward.v1.ErrorR\x05error\"\x87\x03\n" +
 	"\x05Reply\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12*\n" +
 	"\x05error\x18\x02 \x01(\v2\x12.edgeward.v1.ErrorH\x00R\x05error\x12,\n" +
@@ -4213,7 +4281,7 @@ func file_edgeward_v1_edgeward_proto_rawDescGZIP() []byte {
 }
 
 var file_edgeward_v1_edgeward_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_edgeward_v1_edgeward_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
+var file_edgeward_v1_edgeward_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
 var file_edgeward_v1_edgeward_proto_goTypes = []any{
 	(Compare)(0),                              // 0: edgeward.v1.Compare
 	(Fate)(0),                                 // 1: edgeward.v1.Fate
@@ -4250,46 +4318,47 @@ var file_edgeward_v1_edgeward_proto_goTypes = []any{
 	(*Ballot)(nil),                            // 32: edgeward.v1.Ballot
 	(*Intent)(nil),                            // 33: edgeward.v1.Intent
 	(*MoveRecord)(nil),                        // 34: edgeward.v1.MoveRecord
-	(*CallBatch)(nil),                         // 35: edgeward.v1.CallBatch
-	(*Call)(nil),                              // 36: edgeward.v1.Call
-	(*ReplyBatch)(nil),                        // 37: edgeward.v1.ReplyBatch
-	(*Reply)(nil),                             // 38: edgeward.v1.Reply
-	(*TransferRecord)(nil),                    // 39: edgeward.v1.TransferRecord
-	(*Error)(nil),                             // 40: edgeward.v1.Error
-	(*Action_Put)(nil),                        // 41: edgeward.v1.Action.Put
-	(*Action_Delete)(nil),                     // 42: edgeward.v1.Action.Delete
-	(*Action_Add)(nil),                        // 43: edgeward.v1.Action.Add
-	(*Action_Get)(nil),                        // 44: edgeward.v1.Action.Get
-	(*ActionResult_Got)(nil),                  // 45: edgeward.v1.ActionResult.Got
-	(*CreatePartitionsResponse_Creation)(nil), // 46: edgeward.v1.CreatePartitionsResponse.Creation
-	(*Intent_Group)(nil),                      // 47: edgeward.v1.Intent.Group
+	(*StreamHello)(nil),                       // 35: edgeward.v1.StreamHello
+	(*CallBatch)(nil),                         // 36: edgeward.v1.CallBatch
+	(*Call)(nil),                              // 37: edgeward.v1.Call
+	(*ReplyBatch)(nil),                        // 38: edgeward.v1.ReplyBatch
+	(*Reply)(nil),                             // 39: edgeward.v1.Reply
+	(*TransferRecord)(nil),                    // 40: edgeward.v1.TransferRecord
+	(*Error)(nil),                             // 41: edgeward.v1.Error
+	(*Action_Put)(nil),                        // 42: edgeward.v1.Action.Put
+	(*Action_Delete)(nil),                     // 43: edgeward.v1.Action.Delete
+	(*Action_Add)(nil),                        // 44: edgeward.v1.Action.Add
+	(*Action_Get)(nil),                        // 45: edgeward.v1.Action.Get
+	(*ActionResult_Got)(nil),                  // 46: edgeward.v1.ActionResult.Got
+	(*CreatePartitionsResponse_Creation)(nil), // 47: edgeward.v1.CreatePartitionsResponse.Creation
+	(*Intent_Group)(nil),                      // 48: edgeward.v1.Intent.Group
 }
 var file_edgeward_v1_edgeward_proto_depIdxs = []int32{
 	5,  // 0: edgeward.v1.GetResponse.item:type_name -> edgeward.v1.Item
 	5,  // 1: edgeward.v1.ScanResponse.items:type_name -> edgeward.v1.Item
 	19, // 2: edgeward.v1.OutcomeResponse.written:type_name -> edgeward.v1.WriteResponse
-	40, // 3: edgeward.v1.OutcomeResponse.rejected:type_name -> edgeward.v1.Error
+	41, // 3: edgeward.v1.OutcomeResponse.rejected:type_name -> edgeward.v1.Error
 	15, // 4: edgeward.v1.TransactRequest.conditions:type_name -> edgeward.v1.Condition
 	16, // 5: edgeward.v1.TransactRequest.actions:type_name -> edgeward.v1.Action
 	0,  // 6: edgeward.v1.Condition.compare:type_name -> edgeward.v1.Compare
-	41, // 7: edgeward.v1.Action.put:type_name -> edgeward.v1.Action.Put
-	42, // 8: edgeward.v1.Action.delete:type_name -> edgeward.v1.Action.Delete
-	43, // 9: edgeward.v1.Action.add:type_name -> edgeward.v1.Action.Add
-	44, // 10: edgeward.v1.Action.get:type_name -> edgeward.v1.Action.Get
+	42, // 7: edgeward.v1.Action.put:type_name -> edgeward.v1.Action.Put
+	43, // 8: edgeward.v1.Action.delete:type_name -> edgeward.v1.Action.Delete
+	44, // 9: edgeward.v1.Action.add:type_name -> edgeward.v1.Action.Add
+	45, // 10: edgeward.v1.Action.get:type_name -> edgeward.v1.Action.Get
 	20, // 11: edgeward.v1.WriteResponse.results:type_name -> edgeward.v1.ActionResult
-	45, // 12: edgeward.v1.ActionResult.got:type_name -> edgeward.v1.ActionResult.Got
+	46, // 12: edgeward.v1.ActionResult.got:type_name -> edgeward.v1.ActionResult.Got
 	23, // 13: edgeward.v1.WatchResponse.changes:type_name -> edgeward.v1.Change
 	24, // 14: edgeward.v1.Change.edits:type_name -> edgeward.v1.Edit
 	3,  // 15: edgeward.v1.Edit.kind:type_name -> edgeward.v1.Edit.Kind
-	46, // 16: edgeward.v1.CreatePartitionsResponse.creations:type_name -> edgeward.v1.CreatePartitionsResponse.Creation
+	47, // 16: edgeward.v1.CreatePartitionsResponse.creations:type_name -> edgeward.v1.CreatePartitionsResponse.Creation
 	32, // 17: edgeward.v1.Location.ballot:type_name -> edgeward.v1.Ballot
 	33, // 18: edgeward.v1.Location.live_intents:type_name -> edgeward.v1.Intent
 	34, // 19: edgeward.v1.Location.moves:type_name -> edgeward.v1.MoveRecord
 	32, // 20: edgeward.v1.Intent.ballot:type_name -> edgeward.v1.Ballot
-	47, // 21: edgeward.v1.Intent.data_groups:type_name -> edgeward.v1.Intent.Group
-	47, // 22: edgeward.v1.Intent.witness_groups:type_name -> edgeward.v1.Intent.Group
+	48, // 21: edgeward.v1.Intent.data_groups:type_name -> edgeward.v1.Intent.Group
+	48, // 22: edgeward.v1.Intent.witness_groups:type_name -> edgeward.v1.Intent.Group
 	4,  // 23: edgeward.v1.MoveRecord.cause:type_name -> edgeward.v1.MoveRecord.Cause
-	36, // 24: edgeward.v1.CallBatch.calls:type_name -> edgeward.v1.Call
+	37, // 24: edgeward.v1.CallBatch.calls:type_name -> edgeward.v1.Call
 	6,  // 25: edgeward.v1.Call.get:type_name -> edgeward.v1.GetRequest
 	12, // 26: edgeward.v1.Call.put:type_name -> edgeward.v1.PutRequest
 	13, // 27: edgeward.v1.Call.delete:type_name -> edgeward.v1.DeleteRequest
@@ -4303,51 +4372,52 @@ var file_edgeward_v1_edgeward_proto_depIdxs = []int32{
 	28, // 35: edgeward.v1.Call.locate:type_name -> edgeward.v1.LocateRequest
 	29, // 36: edgeward.v1.Call.move:type_name -> edgeward.v1.MoveRequest
 	30, // 37: edgeward.v1.Call.pin:type_name -> edgeward.v1.PinRequest
-	38, // 38: edgeward.v1.ReplyBatch.replies:type_name -> edgeward.v1.Reply
-	40, // 39: edgeward.v1.Reply.error:type_name -> edgeward.v1.Error
-	7,  // 40: edgeward.v1.Reply.get:type_name -> edgeward.v1.GetResponse
-	19, // 41: edgeward.v1.Reply.write:type_name -> edgeward.v1.WriteResponse
-	9,  // 42: edgeward.v1.Reply.scan:type_name -> edgeward.v1.ScanResponse
-	11, // 43: edgeward.v1.Reply.outcome:type_name -> edgeward.v1.OutcomeResponse
-	22, // 44: edgeward.v1.Reply.watch:type_name -> edgeward.v1.WatchResponse
-	31, // 45: edgeward.v1.Reply.location:type_name -> edgeward.v1.Location
-	2,  // 46: edgeward.v1.Error.reason:type_name -> edgeward.v1.Reason
-	1,  // 47: edgeward.v1.Error.fate:type_name -> edgeward.v1.Fate
-	5,  // 48: edgeward.v1.ActionResult.Got.item:type_name -> edgeward.v1.Item
-	40, // 49: edgeward.v1.CreatePartitionsResponse.Creation.error:type_name -> edgeward.v1.Error
-	6,  // 50: edgeward.v1.Data.Get:input_type -> edgeward.v1.GetRequest
-	8,  // 51: edgeward.v1.Data.Scan:input_type -> edgeward.v1.ScanRequest
-	10, // 52: edgeward.v1.Data.Outcome:input_type -> edgeward.v1.OutcomeRequest
-	28, // 53: edgeward.v1.Data.Locate:input_type -> edgeward.v1.LocateRequest
-	21, // 54: edgeward.v1.Data.Watch:input_type -> edgeward.v1.WatchRequest
-	12, // 55: edgeward.v1.Data.Put:input_type -> edgeward.v1.PutRequest
-	13, // 56: edgeward.v1.Data.Delete:input_type -> edgeward.v1.DeleteRequest
-	14, // 57: edgeward.v1.Data.Transact:input_type -> edgeward.v1.TransactRequest
-	17, // 58: edgeward.v1.Data.DeletePartition:input_type -> edgeward.v1.DeletePartitionRequest
-	18, // 59: edgeward.v1.Data.ExpirePartition:input_type -> edgeward.v1.ExpirePartitionRequest
-	25, // 60: edgeward.v1.Data.CreatePartitions:input_type -> edgeward.v1.CreatePartitionsRequest
-	29, // 61: edgeward.v1.Data.Move:input_type -> edgeward.v1.MoveRequest
-	30, // 62: edgeward.v1.Data.Pin:input_type -> edgeward.v1.PinRequest
-	35, // 63: edgeward.v1.Data.Stream:input_type -> edgeward.v1.CallBatch
-	7,  // 64: edgeward.v1.Data.Get:output_type -> edgeward.v1.GetResponse
-	9,  // 65: edgeward.v1.Data.Scan:output_type -> edgeward.v1.ScanResponse
-	11, // 66: edgeward.v1.Data.Outcome:output_type -> edgeward.v1.OutcomeResponse
-	31, // 67: edgeward.v1.Data.Locate:output_type -> edgeward.v1.Location
-	22, // 68: edgeward.v1.Data.Watch:output_type -> edgeward.v1.WatchResponse
-	19, // 69: edgeward.v1.Data.Put:output_type -> edgeward.v1.WriteResponse
-	19, // 70: edgeward.v1.Data.Delete:output_type -> edgeward.v1.WriteResponse
-	19, // 71: edgeward.v1.Data.Transact:output_type -> edgeward.v1.WriteResponse
-	19, // 72: edgeward.v1.Data.DeletePartition:output_type -> edgeward.v1.WriteResponse
-	19, // 73: edgeward.v1.Data.ExpirePartition:output_type -> edgeward.v1.WriteResponse
-	26, // 74: edgeward.v1.Data.CreatePartitions:output_type -> edgeward.v1.CreatePartitionsResponse
-	31, // 75: edgeward.v1.Data.Move:output_type -> edgeward.v1.Location
-	31, // 76: edgeward.v1.Data.Pin:output_type -> edgeward.v1.Location
-	37, // 77: edgeward.v1.Data.Stream:output_type -> edgeward.v1.ReplyBatch
-	64, // [64:78] is the sub-list for method output_type
-	50, // [50:64] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	39, // 38: edgeward.v1.ReplyBatch.replies:type_name -> edgeward.v1.Reply
+	41, // 39: edgeward.v1.ReplyBatch.error:type_name -> edgeward.v1.Error
+	41, // 40: edgeward.v1.Reply.error:type_name -> edgeward.v1.Error
+	7,  // 41: edgeward.v1.Reply.get:type_name -> edgeward.v1.GetResponse
+	19, // 42: edgeward.v1.Reply.write:type_name -> edgeward.v1.WriteResponse
+	9,  // 43: edgeward.v1.Reply.scan:type_name -> edgeward.v1.ScanResponse
+	11, // 44: edgeward.v1.Reply.outcome:type_name -> edgeward.v1.OutcomeResponse
+	22, // 45: edgeward.v1.Reply.watch:type_name -> edgeward.v1.WatchResponse
+	31, // 46: edgeward.v1.Reply.location:type_name -> edgeward.v1.Location
+	2,  // 47: edgeward.v1.Error.reason:type_name -> edgeward.v1.Reason
+	1,  // 48: edgeward.v1.Error.fate:type_name -> edgeward.v1.Fate
+	5,  // 49: edgeward.v1.ActionResult.Got.item:type_name -> edgeward.v1.Item
+	41, // 50: edgeward.v1.CreatePartitionsResponse.Creation.error:type_name -> edgeward.v1.Error
+	6,  // 51: edgeward.v1.Data.Get:input_type -> edgeward.v1.GetRequest
+	8,  // 52: edgeward.v1.Data.Scan:input_type -> edgeward.v1.ScanRequest
+	10, // 53: edgeward.v1.Data.Outcome:input_type -> edgeward.v1.OutcomeRequest
+	28, // 54: edgeward.v1.Data.Locate:input_type -> edgeward.v1.LocateRequest
+	21, // 55: edgeward.v1.Data.Watch:input_type -> edgeward.v1.WatchRequest
+	12, // 56: edgeward.v1.Data.Put:input_type -> edgeward.v1.PutRequest
+	13, // 57: edgeward.v1.Data.Delete:input_type -> edgeward.v1.DeleteRequest
+	14, // 58: edgeward.v1.Data.Transact:input_type -> edgeward.v1.TransactRequest
+	17, // 59: edgeward.v1.Data.DeletePartition:input_type -> edgeward.v1.DeletePartitionRequest
+	18, // 60: edgeward.v1.Data.ExpirePartition:input_type -> edgeward.v1.ExpirePartitionRequest
+	25, // 61: edgeward.v1.Data.CreatePartitions:input_type -> edgeward.v1.CreatePartitionsRequest
+	29, // 62: edgeward.v1.Data.Move:input_type -> edgeward.v1.MoveRequest
+	30, // 63: edgeward.v1.Data.Pin:input_type -> edgeward.v1.PinRequest
+	36, // 64: edgeward.v1.Data.Stream:input_type -> edgeward.v1.CallBatch
+	7,  // 65: edgeward.v1.Data.Get:output_type -> edgeward.v1.GetResponse
+	9,  // 66: edgeward.v1.Data.Scan:output_type -> edgeward.v1.ScanResponse
+	11, // 67: edgeward.v1.Data.Outcome:output_type -> edgeward.v1.OutcomeResponse
+	31, // 68: edgeward.v1.Data.Locate:output_type -> edgeward.v1.Location
+	22, // 69: edgeward.v1.Data.Watch:output_type -> edgeward.v1.WatchResponse
+	19, // 70: edgeward.v1.Data.Put:output_type -> edgeward.v1.WriteResponse
+	19, // 71: edgeward.v1.Data.Delete:output_type -> edgeward.v1.WriteResponse
+	19, // 72: edgeward.v1.Data.Transact:output_type -> edgeward.v1.WriteResponse
+	19, // 73: edgeward.v1.Data.DeletePartition:output_type -> edgeward.v1.WriteResponse
+	19, // 74: edgeward.v1.Data.ExpirePartition:output_type -> edgeward.v1.WriteResponse
+	26, // 75: edgeward.v1.Data.CreatePartitions:output_type -> edgeward.v1.CreatePartitionsResponse
+	31, // 76: edgeward.v1.Data.Move:output_type -> edgeward.v1.Location
+	31, // 77: edgeward.v1.Data.Pin:output_type -> edgeward.v1.Location
+	38, // 78: edgeward.v1.Data.Stream:output_type -> edgeward.v1.ReplyBatch
+	65, // [65:79] is the sub-list for method output_type
+	51, // [51:65] is the sub-list for method input_type
+	51, // [51:51] is the sub-list for extension type_name
+	51, // [51:51] is the sub-list for extension extendee
+	0,  // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_edgeward_v1_edgeward_proto_init() }
@@ -4388,7 +4458,7 @@ func file_edgeward_v1_edgeward_proto_init() {
 	file_edgeward_v1_edgeward_proto_msgTypes[19].OneofWrappers = []any{}
 	file_edgeward_v1_edgeward_proto_msgTypes[25].OneofWrappers = []any{}
 	file_edgeward_v1_edgeward_proto_msgTypes[26].OneofWrappers = []any{}
-	file_edgeward_v1_edgeward_proto_msgTypes[31].OneofWrappers = []any{
+	file_edgeward_v1_edgeward_proto_msgTypes[32].OneofWrappers = []any{
 		(*Call_Get)(nil),
 		(*Call_Put)(nil),
 		(*Call_Delete)(nil),
@@ -4403,7 +4473,7 @@ func file_edgeward_v1_edgeward_proto_init() {
 		(*Call_Move)(nil),
 		(*Call_Pin)(nil),
 	}
-	file_edgeward_v1_edgeward_proto_msgTypes[33].OneofWrappers = []any{
+	file_edgeward_v1_edgeward_proto_msgTypes[34].OneofWrappers = []any{
 		(*Reply_Error)(nil),
 		(*Reply_Get)(nil),
 		(*Reply_Write)(nil),
@@ -4412,16 +4482,16 @@ func file_edgeward_v1_edgeward_proto_init() {
 		(*Reply_Watch)(nil),
 		(*Reply_Location)(nil),
 	}
-	file_edgeward_v1_edgeward_proto_msgTypes[35].OneofWrappers = []any{}
 	file_edgeward_v1_edgeward_proto_msgTypes[36].OneofWrappers = []any{}
-	file_edgeward_v1_edgeward_proto_msgTypes[41].OneofWrappers = []any{}
+	file_edgeward_v1_edgeward_proto_msgTypes[37].OneofWrappers = []any{}
+	file_edgeward_v1_edgeward_proto_msgTypes[42].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_edgeward_v1_edgeward_proto_rawDesc), len(file_edgeward_v1_edgeward_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   43,
+			NumMessages:   44,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

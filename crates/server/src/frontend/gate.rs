@@ -107,12 +107,18 @@ pub(super) async fn admit(State(gate): State<Gate>, mut request: Request, next: 
         Ok(caller) => caller,
         Err(error) => return refuse(request.headers(), error),
     };
-    if let Some(allowance) = caller.allowance() {
+    let allowance = caller.allowance().cloned();
+    if let Some(allowance) = &allowance {
         request = request.map(|body| charge_intake(body, allowance.clone()));
     }
     request.extensions_mut().insert(Arc::new(caller));
     if request.uri().path() == stream::PATH {
-        return next.run(request).await.map(|body| body_quota::batches(body, connection));
+        let mut response = next.run(request).await;
+        // A WebSocket has input that never reaches the body, such as pings, and must charge for it.
+        if let Some(allowance) = allowance {
+            response.extensions_mut().insert(allowance);
+        }
+        return response.map(|body| body_quota::batches(body, connection));
     }
     let request = request.map(|body| body_quota::request(body, connection.clone()));
     next.run(request).await.map(|body| body_quota::response(body, connection))

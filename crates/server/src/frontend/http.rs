@@ -59,6 +59,7 @@ async fn index() -> Response {
     let mut routes: Fields = methods().map(route).collect();
     routes.insert("GET, PUT or DELETE /v1/kv/{keyspace}/{partition}/{key}".into(), json!([]));
     routes.insert("GET /v1/kv/{keyspace}/{partition}".into(), json!([]));
+    routes.insert("WebSocket /v1/stream".into(), json!([]));
     json_response(StatusCode::OK, &routes.into())
 }
 
@@ -241,14 +242,11 @@ pub(super) fn parse(body: &[u8]) -> Result<Fields, Error> {
         return Ok(Fields::new());
     }
     if count_entries(body) > MAX_REQUEST_ENTRIES {
-        let message = format!("the body has over {MAX_REQUEST_ENTRIES} fields and list entries");
+        let message = format!("the JSON has over {MAX_REQUEST_ENTRIES} fields and list entries");
         return Err(Error::new(Reason::RequestTooLarge, message));
     }
     serde_json::from_slice(body).map_err(|error| {
-        Error::new(
-            Reason::Malformed,
-            format!("the body is not a JSON object: {:.200}", error.to_string()),
-        )
+        Error::new(Reason::Malformed, format!("expected a JSON object: {:.200}", error.to_string()))
     })
 }
 

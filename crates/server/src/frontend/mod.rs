@@ -1,9 +1,10 @@
-//! What clients talk to: gRPC and HTTP/JSON on one port.
+//! What clients talk to: gRPC, HTTP/JSON and WebSocket on one port.
 //!
 //! Every request passes the `gate`, which checks its token and makes it a `Caller`. The
 //! `keyring` says which keys are trusted, and `player` confines the holders of narrow tokens. `data`,
 //! `stream`, `cluster` and `overview` are the gRPC services. `http` only translates JSON into calls to those,
 //! so a method that is added to the `.proto` gets its HTTP route, and its checks, by itself.
+//! `websocket` likewise turns a socket into a call of the stream. `cors` comes before all of them.
 
 mod allowance;
 mod answers;
@@ -28,6 +29,7 @@ mod refusal;
 mod requests;
 mod stream;
 mod token;
+mod websocket;
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -43,6 +45,7 @@ use hyper::body::Incoming;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::server::conn::auto;
 use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::sync::mpsc;
 use tonic::service::Routes;
 use tonic_health::pb::health_server::HealthServer;
 use tower::{Layer, ServiceExt};
@@ -119,6 +122,7 @@ impl Frontend {
         let health = HealthServer::new(health::Service(handle.clone()))
             .max_decoding_message_size(MAX_HEALTH_CHECK_BYTES);
         let open = monitor::routes(handle.clone()).route_service(health::PATHS, health);
+        let open = open.route(websocket::PATH, axum::routing::any(websocket::answer));
         let router = open.merge(console::pages()).merge(openapi::routes()).merge(guarded);
         Self {
             handle,
@@ -140,7 +144,7 @@ impl Frontend {
         Self { origins: origins.into(), ..self }
     }
 
-    /// Serves one connection, in HTTP/2 or HTTP/1.1, until it ends or the node stops. Its first
+    /// Serves one connection, in HTTP/2, HTTP/1.1 or WebSocket, until it ends or the node stops. Its first
     /// request with a valid token releases the `permit`.
     pub async fn serve(
         self,
@@ -154,8 +158,12 @@ impl Frontend {
             (scopeguard::guard(connection, |it| it.close()), permit.remote());
         let check_origin = axum::middleware::from_fn_with_state(self.origins, cors::check_origin);
         let routes = check_origin.layer(self.router.clone());
+        let (upgrades, mut upgraded) = mpsc::channel::<websocket::Upgrade>(1);
         let service = hyper::service::service_fn(|mut request: hyper::Request<Incoming>| {
             request.extensions_mut().insert(Arc::clone(&connection));
+            if request.uri().path() == websocket::PATH {
+                request.extensions_mut().insert(upgrades.clone());
+            }
             routes.clone().oneshot(request.map(axum::body::Body::new))
         });
         let mut builder = auto::Builder::new(TokioExecutor::new());
@@ -167,8 +175,9 @@ impl Frontend {
             .initial_stream_window_size(STREAM_WINDOW_BYTES)
             .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
             .max_frame_size(MAX_FRAME_BYTES);
-        let serving = async {
-            let mut serving = pin!(builder.serve_connection(TokioIo::new(stream), service));
+        let http = async {
+            let mut serving =
+                pin!(builder.serve_connection_with_upgrades(TokioIo::new(stream), service));
             tokio::select! {
                 biased;
                 ended = &mut serving => return ended,
@@ -177,6 +186,15 @@ impl Frontend {
             }
             serving.as_mut().graceful_shutdown();
             serving.await
+        };
+        let serving = async {
+            http.await.unwrap_or_else(|error| tracing::debug!(%remote, %error, "lost a client"));
+            if let Ok(upgrade) = upgraded.try_recv() {
+                let router = self.router.clone();
+                // Boxed, so that other connections do not carry its state.
+                Box::pin(websocket::serve(upgrade, router, &connection, &permit, &self.handle))
+                    .await;
+            }
         };
         let stopped = async {
             self.handle.stopping().await;
@@ -188,9 +206,7 @@ impl Frontend {
             () = connection.backlog.evicted() => {
                 tracing::warn!(%remote, "closed the connection with the most unread replies");
             }
-            ended = serving => {
-                ended.unwrap_or_else(|error| tracing::debug!(%remote, %error, "lost a client"));
-            }
+            () = serving => {}
             () = stopped => {}
             () = connection.outlived_token(&self.handle) => {}
         }

@@ -59,7 +59,7 @@ async fn the_openapi_document_has_every_route_and_needs_no_token() {
 
     let (_, index) = server.http("GET", "/v1", "").await;
     let routes = index.as_object().unwrap().keys().map(|it| it.rsplit(' ').next().unwrap());
-    let mut routes: Vec<_> = routes.collect();
+    let mut routes: Vec<_> = routes.filter(|route| *route != "/v1/stream").collect();
     let mut paths: Vec<_> = document["paths"].as_object().unwrap().keys().collect();
     routes.sort_unstable();
     paths.sort_unstable();

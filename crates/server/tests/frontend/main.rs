@@ -14,3 +14,4 @@ mod signing_keys;
 mod silence;
 mod stream;
 mod support;
+mod websocket;

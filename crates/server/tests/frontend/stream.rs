@@ -17,9 +17,9 @@ use tonic_prost::ProstCodec;
 
 use crate::support::{KEY, Server, sign, token};
 
-const PATIENCE: Duration = Duration::from_secs(90);
+pub(crate) const PATIENCE: Duration = Duration::from_secs(90);
 
-async fn connect(server: &Server) -> Channel {
+pub(crate) async fn connect(server: &Server) -> Channel {
     let endpoint = Endpoint::from_shared(format!("http://{}", server.address)).unwrap();
     // Streams that are not read must not use up the window that others' headers and replies need.
     let endpoint = endpoint.initial_stream_window_size(1 << 16);
@@ -27,7 +27,11 @@ async fn connect(server: &Server) -> Channel {
 }
 
 /// Sends one batch, whose tags count from zero, and leaves the stream open.
-async fn open(channel: Channel, token: &str, requests: Vec<Request>) -> Streaming<ReplyBatch> {
+pub(crate) async fn open(
+    channel: Channel,
+    token: &str,
+    requests: Vec<Request>,
+) -> Streaming<ReplyBatch> {
     let call = |(request, tag)| Call { tag, timeout_ms: u32::MAX, request: Some(request) };
     let batch = CallBatch { calls: requests.into_iter().zip(0..).map(call).collect(), ping: false };
     let mut request = tonic::Request::new(stream::iter([batch]).chain(stream::pending()));
@@ -37,7 +41,10 @@ async fn open(channel: Channel, token: &str, requests: Vec<Request>) -> Streamin
     grpc.streaming(request, path, ProstCodec::default()).await.unwrap().into_inner()
 }
 
-async fn read(stream: &mut Streaming<ReplyBatch>, count: usize) -> Result<Vec<Reply>, Status> {
+pub(crate) async fn read(
+    stream: &mut Streaming<ReplyBatch>,
+    count: usize,
+) -> Result<Vec<Reply>, Status> {
     let mut replies = Vec::new();
     while replies.len() < count {
         let batch = tokio::time::timeout(PATIENCE, stream.message()).await.expect("it is silent");
@@ -46,7 +53,7 @@ async fn read(stream: &mut Streaming<ReplyBatch>, count: usize) -> Result<Vec<Re
     Ok(replies)
 }
 
-fn get() -> Request {
+pub(crate) fn get() -> Request {
     let (keyspace, partition, key) = ("local".into(), "p".into(), "k".into());
     Request::Get(GetRequest { keyspace, partition, key })
 }

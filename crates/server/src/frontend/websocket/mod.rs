@@ -1,0 +1,147 @@
+//! The batched stream over WebSocket, as docs/websocket.md specifies it.
+//!
+//! A socket becomes one gRPC call of `Data/Stream` inside the process, as an HTTP request becomes a
+//! unary call. It therefore passes the same gate and reaches the same code, and nothing here knows
+//! about tokens, calls or their limits. `handshake` answers the HTTP request, `socket` reads and
+//! writes frames, and `grpc` makes the call.
+
+mod grpc;
+mod handshake;
+mod socket;
+
+use std::sync::Arc;
+
+use axum::Router;
+use bytes::Bytes;
+use edgeward_api::{CallBatch, Error, Fate, Reason, StreamHello};
+use hyper_util::rt::TokioIo;
+use tokio::sync::mpsc;
+
+use self::grpc::{Calls, Replies};
+pub(super) use self::handshake::{PATH, Upgrade, answer};
+use self::socket::{Ending, Input, Reader, Writer};
+use super::allowance::Allowance;
+use super::connection::Connection;
+use super::stream::paced;
+use crate::NodeHandle;
+use crate::unauthenticated::Permit;
+
+/// Serves a connection once its handshake has been answered. The future owns the socket, so the
+/// pool of unauthenticated connections and the backlog close it as they close any other.
+pub(super) async fn serve(
+    upgrade: Upgrade,
+    router: Router,
+    connection: &Arc<Connection>,
+    permit: &Permit,
+    handle: &NodeHandle,
+) {
+    let Ok((io, encoding)) = upgrade.finish().await else { return };
+    let (mut reader, mut writer) = socket::split(TokioIo::new(io), encoding);
+    let converse = async {
+        let hello = tokio::select! {
+            biased;
+            hello = read_hello(&mut reader, &mut writer) => hello?,
+            () = permit.overdue() => return Err(no_hello().into()),
+            () = handle.stopping() => return Err(Ending::NodeStopping),
+        };
+        let (calls, replies) = grpc::open(router, connection.clone(), &hello).await?;
+        reader.allow_full_size();
+        Ok(relay(&mut reader, &mut writer, calls, replies, connection).await)
+    };
+    let (Ok(ending) | Err(ending)) = converse.await;
+    socket::close(reader, writer, ending).await;
+}
+
+async fn read_hello(reader: &mut Reader, writer: &mut Writer) -> Result<StreamHello, Ending> {
+    loop {
+        match reader.next().await? {
+            Input::Ping(payload) => writer.pong(payload).await?,
+            Input::Pong => {}
+            Input::Message(message) => return Ok(reader.decode_hello(message)?),
+        }
+    }
+}
+
+fn no_hello() -> Error {
+    let mut error = Error::new(Reason::TimedOut, "no StreamHello came in time");
+    error.set_fate(Fate::Retry);
+    error
+}
+
+/// Carries both directions until the stream or the socket ends.
+async fn relay(
+    reader: &mut Reader,
+    writer: &mut Writer,
+    calls: Calls,
+    replies: Replies,
+    connection: &Connection,
+) -> Ending {
+    let allowance = replies.allowance().cloned();
+    let (pings, pending_pings) = mpsc::channel(1);
+    let mut writing = std::pin::pin!(write_replies(replies, pending_pings, writer, connection));
+    let read = tokio::select! {
+        ending = &mut writing => return ending,
+        read = read_calls(reader, calls, pings, allowance.as_ref()) => read,
+    };
+    match read {
+        // As over gRPC, the calls that came before a bad message get their replies first.
+        Err(failure @ Ending::Failed(_)) => match writing.await {
+            Ending::NodeStopping => failure,
+            ending => ending,
+        },
+        Err(ending) => ending,
+        Ok(()) => writing.await,
+    }
+}
+
+/// Reads a message only when the stream has taken the last, so that a stream which stops reading
+/// stops the client through TCP. Returns `Ok` once the stream takes no more.
+async fn read_calls(
+    reader: &mut Reader,
+    calls: Calls,
+    pings: mpsc::Sender<Bytes>,
+    allowance: Option<&Allowance>,
+) -> Result<(), Ending> {
+    // The stream charges a player for what reaches it. This is for the input that does not.
+    let charge = |frames, bytes| {
+        allowance.inspect(|it| it.charge_intake(frames, bytes, edgeward_link::now_us()));
+    };
+    while let Ok(slot) = calls.reserve().await {
+        match paced(allowance, reader.next()).await? {
+            Input::Message(message) => {
+                let size = message.len();
+                let batch = reader.to_protobuf::<CallBatch>(message)?;
+                charge(0, size.saturating_sub(batch.len()));
+                slot.send(batch);
+            }
+            Input::Ping(payload) => {
+                charge(1, 0);
+                pings.send(payload).await.map_err(|_| Ending::ClientLeft)?;
+            }
+            Input::Pong => charge(1, 0),
+        }
+    }
+    Ok(())
+}
+
+/// Takes a batch only when the socket has taken the last, so that replies gather in the stream.
+async fn write_replies(
+    mut replies: Replies,
+    mut pings: mpsc::Receiver<Bytes>,
+    writer: &mut Writer,
+    connection: &Connection,
+) -> Ending {
+    loop {
+        let written = tokio::select! {
+            Some(payload) = pings.recv() => writer.pong(payload).await,
+            batch = replies.next() => match batch {
+                Ok(Some(batch)) => writer.send(batch, &connection.backlog).await,
+                Ok(None) => Err(Ending::NodeStopping),
+                Err(error) => Err(error.into()),
+            },
+        };
+        if let Err(ending) = written {
+            return ending;
+        }
+    }
+}

@@ -1,0 +1,191 @@
+//! The two halves of a WebSocket, and the encodings of its messages.
+//!
+//! Each half has a protocol state of its own, and what the reading one writes is discarded. Left
+//! to itself, the library would queue a pong for every ping without bound, and after a bad frame
+//! it would close the socket before the replies and the error had been sent.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use edgeward_api::{Error, MAX_REQUEST_BYTES, Reason, ReplyBatch, StreamHello, json};
+use futures_util::{SinkExt, StreamExt};
+use hyper::upgrade::Upgraded;
+use hyper_util::rt::TokioIo;
+use prost::{Message as _, Name};
+use prost_reflect::DynamicMessage;
+use tokio::io::{self, AsyncWriteExt, Empty, Join, ReadHalf, Sink, WriteHalf};
+use tokio_websockets::{CloseCode, Limits, Message, ServerBuilder, WebSocketStream};
+
+use crate::frontend::backlog::Backlog;
+use crate::frontend::http::parse;
+use crate::frontend::refusal::too_large;
+
+/// All that a client without a token can make the node hold. It has room for the longest token.
+const MAX_HELLO_BYTES: usize = 16 << 10;
+/// How long the last messages have to reach the client.
+const LINGER: Duration = Duration::from_secs(5);
+/// A failure's close code is this plus its gRPC status code. RFC 6455 leaves 4000 on to applications.
+const FIRST_FAILURE_CODE: u16 = 4000;
+
+type Io = TokioIo<Upgraded>;
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Encoding {
+    /// In binary messages.
+    Protobuf,
+    /// In text messages.
+    Json,
+}
+
+pub(super) enum Input {
+    Message(Bytes),
+    Ping(Bytes),
+    Pong,
+}
+
+/// Why a socket is closed.
+pub(super) enum Ending {
+    ClientLeft,
+    NodeStopping,
+    Failed(Error),
+}
+
+impl From<Error> for Ending {
+    fn from(error: Error) -> Self {
+        Self::Failed(error)
+    }
+}
+
+pub(super) struct Reader {
+    frames: WebSocketStream<Join<ReadHalf<Io>, Sink>>,
+    encoding: Encoding,
+}
+
+pub(super) struct Writer {
+    frames: WebSocketStream<Join<Empty, WriteHalf<Io>>>,
+    encoding: Encoding,
+}
+
+pub(super) fn split(socket: Io, encoding: Encoding) -> (Reader, Writer) {
+    let (input, output) = io::split(socket);
+    let limits = Limits::default().max_payload_len(Some(MAX_HELLO_BYTES));
+    let builder = ServerBuilder::new().limits(limits);
+    let reader = Reader { frames: builder.serve(io::join(input, io::sink())), encoding };
+    (reader, Writer { frames: builder.serve(io::join(io::empty(), output)), encoding })
+}
+
+/// Tells the client why, and then discards its input until it hangs up. Closing a socket with
+/// unread input would reset the connection, and the client could lose the explanation.
+pub(super) async fn close(reader: Reader, mut writer: Writer, ending: Ending) {
+    let (mut input, _) = reader.frames.into_inner().into_inner();
+    let mut discarded = io::sink();
+    let closing =
+        async { tokio::join!(writer.close(ending), io::copy(&mut input, &mut discarded)) };
+    tokio::time::timeout(LINGER, closing).await.ok();
+}
+
+impl Reader {
+    /// Raises the limit on a message's size, once the client has authenticated.
+    pub(super) fn allow_full_size(&mut self) {
+        self.frames.limits_mut().set_max_payload_len(Some(MAX_REQUEST_BYTES));
+    }
+
+    pub(super) async fn next(&mut self) -> Result<Input, Ending> {
+        // The library reads ahead, and a buffer full of small frames must not keep the thread.
+        tokio::task::coop::consume_budget().await;
+        let message = self.frames.next().await.ok_or(Ending::ClientLeft)?.map_err(explain)?;
+        let malformed = |problem| Err(Error::new(Reason::Malformed, problem).into());
+        match self.encoding {
+            _ if message.is_close() => Err(Ending::ClientLeft),
+            _ if message.is_ping() => Ok(Input::Ping(message.into_payload().into())),
+            _ if message.is_pong() => Ok(Input::Pong),
+            Encoding::Protobuf if message.is_text() => {
+                malformed("edgeward.v1 takes binary messages: JSON needs edgeward.v1.json")
+            }
+            Encoding::Json if message.is_binary() => {
+                malformed("edgeward.v1.json takes text messages: protobuf needs edgeward.v1")
+            }
+            _ => Ok(Input::Message(message.into_payload().into())),
+        }
+    }
+
+    /// Protobuf passes unread, because the stream decodes it within its own limits.
+    pub(super) fn to_protobuf<M: Name>(&self, message: Bytes) -> Result<Bytes, Error> {
+        if self.encoding == Encoding::Protobuf {
+            return Ok(message);
+        }
+        let fields = parse(&message)?.into();
+        Ok(json::read_message(&json::descriptor::<M>(), &fields)?.encode_to_vec().into())
+    }
+
+    pub(super) fn decode_hello(&self, message: Bytes) -> Result<StreamHello, Error> {
+        let decode = |bytes| {
+            StreamHello::decode(bytes).map_err(|error| Error::new(Reason::Malformed, error))
+        };
+        self.to_protobuf::<StreamHello>(message).and_then(decode).map_err(|error| Error {
+            message: format!("the first message must be a StreamHello: {error}"),
+            ..error
+        })
+    }
+}
+
+fn explain(error: tokio_websockets::Error) -> Ending {
+    use tokio_websockets::Error::{PayloadTooLong, Protocol};
+    Ending::Failed(match error {
+        PayloadTooLong { max_len: MAX_HELLO_BYTES, .. } => {
+            let message = format!("a StreamHello may have at most {MAX_HELLO_BYTES} bytes");
+            Error::new(Reason::RequestTooLarge, message)
+        }
+        PayloadTooLong { .. } => too_large(),
+        Protocol(error) => Error::new(Reason::Malformed, format!("bad WebSocket frame: {error}")),
+        _ => return Ending::ClientLeft,
+    })
+}
+
+impl Writer {
+    /// Returns once the socket has taken this encoded `ReplyBatch`.
+    pub(super) async fn send(
+        &mut self,
+        batch: Bytes,
+        backlog: &Arc<Backlog>,
+    ) -> Result<(), Ending> {
+        let message = self.encode(batch);
+        // Protobuf is the stream's own bytes, which the backlog counts already.
+        let _charge = message.is_text().then(|| backlog.charge(message.as_payload().len()));
+        self.write(message).await
+    }
+
+    pub(super) async fn pong(&mut self, payload: Bytes) -> Result<(), Ending> {
+        self.write(Message::pong(payload)).await
+    }
+
+    async fn close(&mut self, ending: Ending) -> Result<(), Ending> {
+        let (code, reason) = match ending {
+            Ending::ClientLeft => (CloseCode::NORMAL_CLOSURE, ""),
+            Ending::NodeStopping => (CloseCode::GOING_AWAY, "the node is stopping"),
+            Ending::Failed(error) => {
+                let (code, name) = (error.reason().code(), error.reason().as_str_name());
+                let last = ReplyBatch { error: Some(error), ..ReplyBatch::default() };
+                self.write(self.encode(last.encode_to_vec().into())).await?;
+                let code = CloseCode::try_from(FIRST_FAILURE_CODE + code as u16);
+                (code.expect("gRPC has 17 codes"), name)
+            }
+        };
+        self.write(Message::close(Some(code), reason)).await?;
+        self.frames.get_mut().shutdown().await.map_err(|_| Ending::ClientLeft)
+    }
+
+    fn encode(&self, batch: Bytes) -> Message {
+        if self.encoding == Encoding::Protobuf {
+            return Message::binary(batch);
+        }
+        let batch = DynamicMessage::decode(json::descriptor::<ReplyBatch>(), batch);
+        let batch = batch.expect("this process has just encoded it");
+        Message::text(json::write_message(&batch).to_string())
+    }
+
+    async fn write(&mut self, message: Message) -> Result<(), Ending> {
+        self.frames.send(message).await.map_err(|_| Ending::ClientLeft)
+    }
+}
