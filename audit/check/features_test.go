@@ -240,6 +240,19 @@ func TestLimits(t *testing.T) {
 	})
 }
 
+func TestRetried(t *testing.T) {
+	type retry struct {
+		again  *pb.Reply
+		raised uint64
+	}
+	judge := func(v *Verdict, r *retry) { Retried(v, "a write", written(1), r.again, r.raised) }
+	plant(t, func() *retry { return &retry{written(1), 0} }, judge, []spoiled[retry]{
+		{"the result differs", Limits, func(r *retry) { r.again = written(2) }},
+		{"the retry is refused", Limits, func(r *retry) { r.again = &pb.Reply{Response: &pb.Reply_Error{Error: &pb.Error{}}} }},
+		{"it applies again", Limits, func(r *retry) { r.raised = 1 }},
+	})
+}
+
 // eavesdropper watches with a token that was revoked before version 2 was written.
 type eavesdropper struct {
 	told  uint64

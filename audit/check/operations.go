@@ -34,6 +34,12 @@ func Edge(verdict *Verdict, name string, reason pb.Reason, reply *pb.Reply, rais
 	verdict.Require(Limits, right, "%s should give %v, but gave %.300v and raised the version by %d", name, reason, reply, raised)
 }
 
+// Retried requires the retry of an applied write to give the first result, and to change nothing.
+func Retried(verdict *Verdict, name string, first, again *pb.Reply, raised uint64) {
+	right := again.GetWrite() != nil && proto.Equal(first.GetWrite(), again.GetWrite()) && raised == 0
+	verdict.Require(Limits, right, "%s gave %.300v, but its retry gave %.300v and raised the version by %d", name, first, again, raised)
+}
+
 // Revoked requires a watch to end, and to be told of no write that began after its node had turned its
 // token away.
 func Revoked(verdict *Verdict, partition string, secret, told uint64, ended bool) {

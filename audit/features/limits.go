@@ -26,7 +26,6 @@ func edges(used []byte) []edge {
 	const mib = 1 << 20
 	large := func(key string, size int) *pb.Action { return put(key, bytes.Repeat([]byte{'x'}, size)) }
 	read := &pb.Action{Kind: &pb.Action_Get_{Get: &pb.Action_Get{Key: []byte("large")}}}
-	issued := func(offset time.Duration) []byte { return fmt.Append(nil, time.Now().Add(offset).UnixMilli(), "-edge") }
 	one := func(actions ...*pb.Action) []*pb.Action { return actions }
 	return []edge{
 		{name: "the longest key", actions: one(large(strings.Repeat("k", 1024), 1))},
@@ -46,8 +45,11 @@ func edges(used []byte) []edge {
 		{"an ID of no form", pb.Reason_REASON_BAD_REQUEST_ID, []byte("order-42"), one(large("k", 1))},
 		{"another write's ID", pb.Reason_REASON_REQUEST_ID_REUSED, used, one(large("other", 1))},
 		{"an ID from the future", pb.Reason_REASON_REQUEST_ID_FROM_FUTURE, issued(time.Hour), one(large("k", 1))},
-		{"an expired ID", pb.Reason_REASON_REQUEST_ID_EXPIRED, issued(-time.Hour), one(large("k", 1))},
 	}
+}
+
+func issued(offset time.Duration) []byte {
+	return fmt.Append(nil, time.Now().Add(offset).UnixMilli(), "-edge")
 }
 
 // startLimits waits for the calm, since it needs right clocks and one answer to each request.
@@ -55,18 +57,38 @@ func startLimits(r *Run) (func(), error) {
 	return func() {
 		p, rng, used := load.Named("local", "edges"), rand.New(rand.NewPCG(r.Seed, 0)), r.NewID()
 		version := r.insist(p, transaction(p, used, nil, []*pb.Action{put("k", nil)}), rng).GetWrite().GetVersion()
-		for _, e := range edges(used) {
+		// send returns the final answer to a transaction, and by how much it raised the version.
+		send := func(id []byte, actions ...*pb.Action) (*pb.Reply, uint64) {
+			var attempt *record.Attempt
+			load.Eventually(func() bool {
+				attempt = load.Pick(rng, r.Nodes).Unary(transaction(p, id, nil, actions))
+				return attempt.Succeeded() || attempt.Reply.GetError().GetFate() == pb.Fate_FATE_REFUSED || attempt.Failed(pb.Reason_REASON_REQUEST_ID_EXPIRED)
+			})
+			before := version
+			version = r.insist(p, get(p, "absent"), rng).GetGet().GetVersion()
+			return attempt.Reply, version - before
+		}
+		try := func(e edge) *pb.Reply {
 			if e.id == nil {
 				e.id = r.NewID()
 			}
-			var attempt *record.Attempt
-			load.Eventually(func() bool {
-				attempt = load.Pick(rng, r.Nodes).Unary(transaction(p, e.id, nil, e.actions))
-				return attempt.Succeeded() || attempt.Reply.GetError().GetFate() == pb.Fate_FATE_REFUSED || attempt.Failed(pb.Reason_REASON_REQUEST_ID_EXPIRED)
-			})
-			after := r.insist(p, get(p, "absent"), rng).GetGet().GetVersion()
-			check.Edge(r.verdict, e.name, e.reason, attempt.Reply, after-version)
-			version = after
+			reply, raised := send(e.id, e.actions...)
+			check.Edge(r.verdict, e.name, e.reason, reply, raised)
+			return reply
+		}
+		for _, e := range edges(used) {
+			try(e)
+		}
+
+		// The partition has forgotten nothing from an hour ago, so it must apply this ID. It keeps the
+		// result until a write with a recent ID comes, and must refuse the ID from then on.
+		old, count := issued(-time.Hour), []*pb.Action{add("count")}
+		first := try(edge{name: "an old ID", id: old, actions: count})
+		again, raised := send(old, count...)
+		check.Retried(r.verdict, "an old ID", first, again, raised)
+		for range r.Nodes {
+			try(edge{name: "a recent ID", actions: count})
+			try(edge{"a forgotten ID", pb.Reason_REASON_REQUEST_ID_EXPIRED, old, count})
 		}
 	}, nil
 }
