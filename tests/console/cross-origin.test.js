@@ -118,6 +118,22 @@ test("a foreign origin can do nothing, even with a token", () =>
     assert.throws(() => demo.run("get", "local/ada", "stolen"), { status: 3 });
   }));
 
+test("a node that is stopped answers a waiting call, and closes its sockets with 1001", () =>
+  onPage(origins.local, async (page) => {
+    const wait = async ([url, token]) => {
+      globalThis.socket = game.connect(url, token);
+      const watch = { keyspace: "local", partition: "ada" };
+      watch.after = (await socket.call({ watch })).watch.through;
+      globalThis.waiting = socket.call({ watch });
+      // The node reads in order, so it holds the watch once it has answered this.
+      await socket.call({ get: { keyspace: "local", partition: "ada", key: "gold" } });
+    };
+    await page.evaluate(wait, [demo.node(4).replace("https", "http"), token]);
+    process.kill(demo.firstPid(4), "SIGTERM");
+    const ending = async () => [(await waiting).tag, (await socket.closed).code];
+    assert.deepEqual(await page.evaluate(ending), [2, 1001]);
+  }));
+
 test("/openapi.json is valid OpenAPI", async () => {
   const document = await (await fetch(`${seed}/openapi.json`)).json();
   assert.deepEqual(await new Validator().validate(document), { valid: true });

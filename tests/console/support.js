@@ -23,9 +23,12 @@ export async function startDemo(...flags) {
   const args = ["demo", "--host", host, "--keep", folder, ...flags];
   const demo = spawn(BINARY, args, { env, stdio: ["ignore", "pipe", "inherit"] });
   const exited = once(demo, "exit");
+  const pids = {};
   const link = await new Promise((resolve, reject) => {
     exited.then(() => reject(new Error("the demo ended")));
     createInterface(demo.stdout).on("line", (line) => {
+      const [, node, pid] = line.match(/ n(\d+) +\S+ +(\d+)$/) ?? [];
+      if (pid) pids[node] = Number(pid);
       const [link] = line.match(/http:\S+#demo=\w+/) ?? [];
       if (link) resolve(link);
     });
@@ -40,6 +43,7 @@ export async function startDemo(...flags) {
     origin,
     key,
     node: (id) => `https://${host}:${7700 + id}`,
+    firstPid: (id) => pids[id],
     run: (...args) => execFileSync(BINARY, args, { env, encoding: "utf8", stdio: "pipe" }),
     post: async (path) => assert((await fetch(origin + path, { method: "POST", headers })).ok),
     logs: () =>

@@ -13,6 +13,8 @@ use edgeward_local::{Cluster, Demo, Spec};
 use edgeward_topology::{NodeId, Topology, TopologyFile};
 use tokio::signal::unix::{SignalKind, signal};
 
+use super::local_pages::LocalPages;
+
 const NODE: NodeId = NodeId(0);
 const START_TIMEOUT: Duration = Duration::from_secs(60);
 const WATCH_PERIOD: Duration = Duration::from_millis(200);
@@ -34,6 +36,8 @@ pub(crate) struct Args {
     /// The name of the node's site, for programs that give one
     #[arg(long, default_value = "dev")]
     site: String,
+    #[command(flatten)]
+    pages: LocalPages,
     /// Run this with the EDGEWARD_* variables set, then stop the node, and exit as it did
     #[arg(last = true, value_name = "COMMAND")]
     command: Vec<OsString>,
@@ -81,6 +85,7 @@ fn start(args: &Args, folder: &Path) -> Result<Cluster> {
     (file.cluster, file.directory_partitions) = ("dev".into(), 1);
     file.zones[0].name = "laptop".into();
     file.zones[0].sites[0].name.clone_from(&args.site);
+    let node_args = args.pages.set_up(&mut file, &args.host);
     let topology = Topology::new(file)?;
     // The node would go by its saved catalog, and tell clients of an address that is not its own.
     if let Ok(earlier) = std::fs::read_to_string(folder.join("topology.toml")) {
@@ -90,7 +95,7 @@ fn start(args: &Args, folder: &Path) -> Result<Cluster> {
             folder.display()
         );
     }
-    let mut spec = Spec::new(std::env::current_exe()?, folder, topology);
+    let mut spec = Spec { node_args, ..Spec::new(std::env::current_exe()?, folder, topology) };
     spec.node_args.push("--unreplicated".into());
     spec.node_args.extend(args.listen_host.map(|host| format!("--listen-host={host}")));
     let cluster = Cluster::create(spec)?;

@@ -6,6 +6,7 @@ pub(crate) mod demo;
 pub(crate) mod dev;
 pub(crate) mod disk;
 pub(crate) mod lab;
+mod local_pages;
 pub(crate) mod node;
 pub(crate) mod remote;
 pub(crate) mod sim;

@@ -10,12 +10,12 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use edgeward_link::Rules;
 use edgeward_local::{Cluster, Demo, Spec};
-use edgeward_server::AllowedOrigin;
 use edgeward_topology::{NodeId, Topology, TopologyFile};
 use tokio::signal::unix::{SignalKind, signal};
 
 use self::console::Console;
 use self::players::Town;
+use super::local_pages::LocalPages;
 
 const START_TIMEOUT: Duration = Duration::from_secs(60);
 const WATCH_PERIOD: Duration = Duration::from_millis(200);
@@ -50,10 +50,8 @@ pub(crate) struct Args {
     /// How many nodes each of the nine sites has
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..=4))]
     nodes_per_site: u8,
-    /// Let the web pages of these origins use the nodes, besides the pages served on this machine
-    #[arg(long, value_name = "ORIGIN,...", value_delimiter = ',')]
-    #[arg(value_parser = |text: &str| text.parse::<AllowedOrigin>().map(|_| text.to_owned()))]
-    allow_origin: Vec<String>,
+    #[command(flatten)]
+    pages: LocalPages,
 }
 
 pub(crate) fn run(args: &Args) -> Result<()> {
@@ -114,17 +112,7 @@ fn start(args: &Args, folder: &Path) -> Result<Cluster> {
         zone.round_trip_ms = round_trips.map(|((to, ..), ms)| ((*to).into(), ms)).collect();
         zone.sites.iter_mut().zip(sites).for_each(|(site, name)| site.name = name.into());
     }
-    // No browser trusts the demo's authority, so pages on this machine connect without TLS.
-    if args.host.is_loopback() {
-        let sites = file.zones.iter_mut().flat_map(|zone| &mut zone.sites);
-        for node in sites.flat_map(|site| &mut site.nodes) {
-            node.public_url = Some(format!("http://{}", node.client_address));
-        }
-    }
-    let hosts = ["localhost", "127.0.0.1", "[::1]", &args.host.to_string()];
-    let origins = [hosts.map(|host| format!("http://{host}:*")).into(), args.allow_origin.clone()];
-    let node_args = ["--loopback-plaintext", "--allow-origin", &origins.concat().join(",")];
-    let node_args = node_args.map(String::from).into();
+    let node_args = args.pages.set_up(&mut file, &args.host.to_string());
     println!("Starting {} nodes in 3 zones...", 9 * args.nodes_per_site);
     let spec = Spec::new(std::env::current_exe()?, folder, Topology::new(file)?);
     let cluster = Cluster::create(Spec { rules: Some(Rules::default()), node_args, ..spec })?;
