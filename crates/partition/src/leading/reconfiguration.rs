@@ -203,9 +203,12 @@ impl Reconfigurer {
         let is_repair = transferee == view.me().node;
         let has_failed = now >= current.deadline || !view.peers().is_node_up(transferee);
         if core.leader().is_declaring() {
-            // Starting again would undo a repair that is only slow, and be no quicker itself.
-            let is_only_slow =
-                is_repair && now < current.deadline + REPAIR_OVERRUN && current.can_commit(view);
+            // Starting again would discard the votes that are on their way. That pays only if it
+            // gives a configuration that can commit, in place of one that cannot.
+            let present = core.leader().configuration();
+            let has_better =
+                !current.can_commit(view) && regroup(present, |it| view.is_up(it), view).is_some();
+            let is_only_slow = is_repair && now < current.deadline + REPAIR_OVERRUN && !has_better;
             if has_failed && !is_only_slow {
                 self.rescue(controls, core, env);
             }
