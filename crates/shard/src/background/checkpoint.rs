@@ -38,7 +38,7 @@ pub(crate) struct Checkpointer {
     began: (Instant, u64),
     /// How much it saved.
     last_size: u64,
-    /// The log's position, and since when it has stood there.
+    /// The log's last record, and since when it has been that. One that waits for a sync counts.
     still: (Lsn, Instant),
 }
 
@@ -71,7 +71,7 @@ impl Checkpointer {
         let threshold = self.threshold(view);
         let Some(round) = &mut self.round else { return false };
         let logged = partitions.disk().wal().bytes_written() - self.began.1;
-        let is_resting = partitions.disk().wal().position().synced == self.still.0;
+        let is_resting = partitions.disk().wal().last() == self.still.0;
         let is_resting = is_resting && view.now() - self.still.1 > STILL_FOR;
         let pace = if is_resting { RESTING_PACE } else { LEAST_PACE };
         // A busy node has no time to spare, so a round is spread over most of the gap to the next.
@@ -117,9 +117,9 @@ impl Checkpointer {
     }
 
     fn is_due(&mut self, partitions: &mut Partitions, view: View) -> bool {
-        let (now, synced) = (view.now(), partitions.disk().wal().position().synced);
-        if synced != self.still.0 {
-            self.still = (synced, now);
+        let (now, last) = (view.now(), partitions.disk().wal().last());
+        if last != self.still.0 {
+            self.still = (last, now);
         }
         let threshold = self.threshold(view);
         let logged = partitions.disk().wal().bytes_written() - self.began.1;
