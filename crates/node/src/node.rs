@@ -7,7 +7,7 @@ use edgeward_cluster::{
 };
 use edgeward_paxos::{PartitionId, Replica};
 use edgeward_schema::{Catalog, Failure, Frame, Lane, PeerMessage, Request, Response, Ticket};
-use edgeward_shard::{ForCluster, PageRead, PageReadResult, Shard};
+use edgeward_shard::{ForCluster, PageRead, PageReadResult, Shard, Stopwatch};
 use edgeward_storage::{Batch, Error, Lsn, Recovered, Save};
 use edgeward_topology::{NodeId, Topology};
 
@@ -111,12 +111,11 @@ impl Node {
         }
     }
 
-    /// Takes a turn: runs the timers that are due, and turns all that has gathered into frames.
-    pub fn flush(&mut self, now: Now) {
+    /// Takes a turn: does some background work, and turns all that has gathered into frames. The
+    /// `stopwatch` only measures that work. Everything in the turn happens at `now`.
+    pub fn flush(&mut self, now: Now, stopwatch: Stopwatch) {
         self.cluster.set_clock(now);
         self.cluster.advance_start(self.shard.replicas());
-        self.exchange();
-        self.shard.begin_turn(self.cluster.view());
         self.exchange();
         let gap = self.cluster.begin_turn();
         if self.cluster.take_new_catalog() {
@@ -129,12 +128,8 @@ impl Node {
         for change in self.cluster.take_peer_changes() {
             self.shard.on_peer_changed(change, self.cluster.view());
         }
-        if self.shard.sweep(self.cluster.view()) {
-            self.exchange();
-            self.cluster.on_sweep_ended();
-        }
         self.exchange();
-        self.shard.run_background(gap, self.cluster.view());
+        self.shard.run_background(gap, stopwatch, self.cluster.view());
         self.exchange();
         while self.shard.flush(self.cluster.view()) {
             self.exchange();
@@ -309,6 +304,7 @@ impl Node {
         while let Some(news) = shard.traffic_mut().poll_for_cluster() {
             match news {
                 ForCluster::Watch(node, pace) => cluster.watch(node, pace),
+                ForCluster::SweepEnded => cluster.on_sweep_ended(),
                 ForCluster::Sent(node) => cluster.on_sent(node),
                 ForCluster::Catalog(catalog) => cluster.adopt_catalog(*catalog),
             }

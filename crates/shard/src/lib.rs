@@ -14,6 +14,7 @@
 //! - `partitions` is the table of partitions. It runs them, and acts on their effects;
 //! - `traffic` is all that waits to be answered, sent or reported, and owns the next two;
 //! - `requests` is the only table of requests, and `links` batches the messages for each peer;
+//! - `scheduler` shares the thread's time between the kinds of background work;
 //! - `disk` turns changes into log records and saves.
 
 mod background;
@@ -26,11 +27,13 @@ mod partitions;
 mod replay;
 mod requests;
 mod routing;
+mod scheduler;
 mod shard;
 mod traffic;
 
 pub use disk::{Disk, PageRead, PageReadResult};
 pub use replay::Replay;
 pub use routing::Listing;
+pub use scheduler::Stopwatch;
 pub use shard::Shard;
 pub use traffic::{ForCluster, Traffic};

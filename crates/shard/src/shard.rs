@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use edgeward_cluster::{Arrival, Event, Instant, PeerChange, Stats, Totals, View};
+use edgeward_cluster::{Arrival, Event, Instant, PeerChange, Phase, Stats, Totals, View};
 use edgeward_partition::{Input, Partition};
 use edgeward_paxos::{Accept, Envelope, Member, Message, PartitionId, Reach, Replica};
 use edgeward_schema::{Header, Health, Load, Operation, PeerMessage, Request, Ticket};
@@ -14,15 +14,14 @@ use crate::inbox::{Backlog, Inbox, Waiting};
 use crate::partitions::Partitions;
 use crate::requests::ReplyTo;
 use crate::routing::Router;
+use crate::scheduler::{Class, STEP, Scheduler, Stopwatch};
 use crate::traffic::Traffic;
-
-const PRE_VOTES_PER_TURN: usize = 16;
 
 /// Many partitions on one thread.
 ///
-/// Its node gives it any amount of input, and then takes it through a turn: [`Self::begin_turn`],
-/// [`Self::on_tick`] if one is due, [`Self::sweep`], [`Self::run_background`], and [`Self::flush`]
-/// until that has nothing left. The node tells the cluster what the shard has for it after each call.
+/// Its node gives it any amount of input, and then takes it through a turn: [`Self::on_tick`] if one
+/// is due, [`Self::run_background`], and [`Self::flush`] until that has nothing left. The node tells
+/// the cluster what the shard has for it after each call.
 pub struct Shard {
     partitions: Partitions,
     traffic: Traffic,
@@ -30,6 +29,7 @@ pub struct Shard {
     background: Background,
     backlog: Backlog,
     waiting: Waiting,
+    scheduler: Scheduler,
 }
 
 impl Shard {
@@ -42,6 +42,7 @@ impl Shard {
             background,
             backlog: Backlog::default(),
             waiting: Waiting::default(),
+            scheduler: Scheduler::default(),
         }
     }
 
@@ -101,8 +102,9 @@ impl Shard {
         let is_busy = self.partitions.storm().is_on(view.now()) || !self.backlog.is_empty();
         let is_unsettled =
             |id| is_busy && self.partitions.table().get(id).is_some_and(|it| !it.is_settled());
-        self.backlog.defer_surplus(header, &mut messages, is_unsettled, view.now());
-        while let Some(released) = self.backlog.take_overflow() {
+        self.backlog.defer(header, &mut messages, is_unsettled);
+        while self.backlog.is_overfull() {
+            let released = self.backlog.take();
             self.inbox(view).on_released(released);
         }
         self.inbox(view).on_frame(header, arrival, messages);
@@ -119,15 +121,6 @@ impl Shard {
         if let Some(write) = self.disk_mut().wal_mut().handle_synced(through) {
             self.partitions.outbox_mut().handle_synced(write);
         }
-    }
-
-    /// Takes this turn's share of the messages and requests that were put off.
-    pub fn begin_turn(&mut self, view: View) {
-        self.traffic.requests_mut().release_stranded(self.backlog.share());
-        let has_work_left = self.has_deferred_work(view);
-        self.partitions.storm_mut().note_turn(view.now(), has_work_left);
-        let released = self.backlog.take_share(view.now());
-        self.inbox(view).on_released(released);
     }
 
     /// The view has a new catalog.
@@ -161,26 +154,16 @@ impl Shard {
         background.on_tick(router, partitions, traffic, view);
     }
 
-    /// Takes a step of the sweep over all partitions. Returns whether that ended a pass, in which
-    /// every partition has asked again for the peers that it needs watched.
-    pub fn sweep(&mut self, view: View) -> bool {
-        self.background.sweep(&mut self.partitions, &mut self.traffic, view)
-    }
-
-    /// Runs timers, repairs, snapshots, checkpoints, eviction and pre-votes, a little of each. `gap`
-    /// is the time since the last turn.
-    pub fn run_background(&mut self, gap: Duration, view: View) {
-        self.background.run(gap, &mut self.partitions, &mut self.traffic, view);
+    /// Gives each class of background work its share of time. `gap` is the time since the last turn.
+    pub fn run_background(&mut self, gap: Duration, stopwatch: Stopwatch, view: View) {
+        let has_work_left = self.has_failover_work(view);
+        self.partitions.storm_mut().note_turn(view.now(), has_work_left);
+        self.partitions.usage_mut().on_turn(gap);
+        let mut scheduler = std::mem::take(&mut self.scheduler);
+        scheduler.run(stopwatch, |class| self.step(class, view));
+        self.scheduler = scheduler;
         // This comes after eviction, so that even with no cache a partition gets to use its pages.
         self.inbox(view).resume_waiting();
-        // Elections that are under way are finished before many more begin, so that each is quick,
-        // and finds its partition still in the processor's cache.
-        let most = if self.backlog.is_empty() { PRE_VOTES_PER_TURN } else { 1 };
-        for _ in 0..if view.health() == Health::Unwell { 0 } else { most } {
-            if !self.partitions.give_pre_vote_turn(&mut self.traffic, view) {
-                break;
-            }
-        }
     }
 
     /// Routes what is unrouted, flushes the partitions, and sends what the outbox has released.
@@ -202,7 +185,7 @@ impl Shard {
 
     /// When it next needs a turn, if that may be before the next tick.
     pub fn next_deadline(&self, view: View) -> Option<Instant> {
-        let is_busy = self.has_deferred_work(view) || self.background.is_busy();
+        let is_busy = self.has_failover_work(view) || self.scheduler.is_behind();
         if is_busy { Some(view.now()) } else { self.traffic.next_deadline(view) }
     }
 
@@ -247,7 +230,41 @@ impl Shard {
         Inbox::new(partitions, traffic, router, background, waiting, view)
     }
 
-    fn has_deferred_work(&self, view: View) -> bool {
+    /// Does a little of one class's work, and returns whether there may be more.
+    fn step(&mut self, class: Class, view: View) -> bool {
+        // Saving goes on with a full disk too, since cutting the log is what makes room. But the
+        // record of a clean stop must stay in the log.
+        let may_save = *view.phase() != Phase::Checking && !view.is_stopped();
+        let Self { partitions, traffic, background, backlog, .. } = self;
+        match class {
+            Class::Backlog => self.take_backlog(view),
+            Class::Checkpoint => may_save && background.checkpoint(partitions, traffic, view),
+            Class::Eviction => may_save && background.evict(partitions, traffic, view),
+            _ if view.health() == Health::Unwell => false,
+            Class::Sweep => background.sweeper().step(partitions, traffic, view),
+            Class::Timers => partitions.fire_timers(traffic, view),
+            Class::Repairs => background.repair(partitions, traffic, view),
+            Class::Snapshots => partitions.give_snapshot_turn(traffic, view),
+            Class::Scrub => background.scrub(partitions, traffic, view),
+            // Elections that are under way are finished before many more begin, so that each is
+            // quick, and finds its partition still in the processor's cache.
+            Class::Elections => partitions.give_pre_vote_turn(traffic, view) && backlog.is_empty(),
+        }
+    }
+
+    fn take_backlog(&mut self, view: View) -> bool {
+        if self.traffic.requests().has_stranded() {
+            self.traffic.requests_mut().release_stranded(STEP);
+            self.router.do_queued_work(&mut self.partitions, &mut self.traffic, view);
+        }
+        if !self.backlog.is_empty() {
+            let released = self.backlog.take();
+            self.inbox(view).on_released(released);
+        }
+        !self.backlog.is_empty() || self.traffic.requests().has_stranded()
+    }
+
+    fn has_failover_work(&self, view: View) -> bool {
         !self.backlog.is_empty()
             || self.traffic.requests().has_stranded()
             || self.partitions.storm().has_elections_waiting() && view.health() != Health::Unwell

@@ -40,6 +40,8 @@ pub struct Traffic {
 pub enum ForCluster {
     /// Watch this peer at least this closely.
     Watch(NodeId, Pace),
+    /// Every partition has asked again for the peers that it needs watched.
+    SweepEnded,
     /// A frame has been made for this peer.
     Sent(NodeId),
     /// Take up this catalog.
@@ -52,6 +54,7 @@ struct Watches {
     /// By node number.
     paces: Vec<Pace>,
     nodes: VecDeque<NodeId>,
+    has_sweep_ended: bool,
 }
 
 impl Traffic {
@@ -112,8 +115,15 @@ impl Traffic {
                 std::mem::take(&mut self.watches.paces[node.index()]),
             ));
         }
+        if std::mem::take(&mut self.watches.has_sweep_ended) {
+            return Some(ForCluster::SweepEnded);
+        }
         let sent = self.links.poll_sent_to().map(ForCluster::Sent);
         sent.or_else(|| self.catalogs.pop_front().map(ForCluster::Catalog))
+    }
+
+    pub(crate) fn note_sweep_ended(&mut self) {
+        self.watches.has_sweep_ended = true;
     }
 
     /// Fails every request, because this node can serve none of them.
@@ -218,7 +228,7 @@ impl Traffic {
     /// Has the failure detector watch `node` at least this closely.
     #[inline]
     pub(crate) fn watch(&mut self, node: NodeId, pace: Pace, view: View) {
-        let Watches { paces, nodes } = &mut self.watches;
+        let Watches { paces, nodes, .. } = &mut self.watches;
         if view.peers().is_peer(node) {
             paces.resize(paces.len().max(node.index() + 1), Pace::None);
             if paces[node.index()] == Pace::None {

@@ -34,6 +34,7 @@ mod rare;
 mod run;
 mod script;
 mod seeds;
+mod stopwatch;
 mod traffic;
 mod transcript;
 mod writes;

@@ -13,6 +13,7 @@ use edgeward_topology::{NodeId, Topology};
 
 use crate::agenda::{Event, MS, Micros};
 use crate::dice::Dice;
+use crate::stopwatch::stopwatch;
 use crate::transcript::say;
 use crate::{Cluster, Harm, Plan, Rare, Violation};
 
@@ -301,12 +302,13 @@ impl Cluster {
         let now = self.take_inbox(id);
         let is_low = self.faults.any(id, |harm| matches!(harm, Harm::LowDisk | Harm::FullDisk));
         let is_leaving = self.faults.has(id, Harm::Leave);
+        let step_time = self.plan.step_time;
         let node = &mut self.running(id).node;
         node.set_disk_low(is_low);
         if is_leaving {
             node.leave(now);
         }
-        node.flush(now);
+        node.flush(now, &mut stopwatch(now, step_time));
         self.check_invariants(id);
         self.drain_reports(id)?;
         self.drain_disk_work(id);

@@ -8,6 +8,7 @@ use edgeward_topology::{NodeId, Tolerance, Topology, TopologyFile};
 
 use crate::agenda::{MS, Micros};
 use crate::dice::Dice;
+use crate::stopwatch::USUAL_STEP;
 
 /// Everything about a cluster that is fixed before it starts.
 #[derive(Clone, Debug)]
@@ -35,6 +36,8 @@ pub struct Plan {
     pub(crate) flush_window: Micros,
     /// The most by which a healthy clock is wrong.
     pub(crate) skew_ms: u64,
+    /// What a step of background work takes, by a node's stopwatch.
+    pub(crate) step_time: Micros,
 }
 
 /// One partition that clients use.
@@ -79,6 +82,7 @@ impl Plan {
             sync_time: MS,
             flush_window: 0,
             skew_ms: 0,
+            step_time: USUAL_STEP,
         }
     }
 
@@ -110,6 +114,7 @@ impl Plan {
             sync_time: dice.pick(&[200, 2 * MS, 20 * MS]),
             flush_window: dice.pick(&[0, 0, 300, 3 * MS]),
             skew_ms: dice.pick(&[0, 5, 500]),
+            step_time: dice.pick(&[2, USUAL_STEP, 5 * MS]),
             ..Self::calm(shape, &[])
         }
     }

@@ -6,7 +6,7 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use edgeward_link::now_us;
-use edgeward_node::{Event, Frame, Node, Now, Phase};
+use edgeward_node::{Event, Frame, Instant, Node, Now, Phase};
 
 use super::credit::HeldCredit;
 use super::disk::{DiskEvent, DiskThreads};
@@ -166,7 +166,7 @@ impl NodeRun {
         }
 
         self.check_room(driver);
-        self.node.flush(now);
+        self.node.flush(now, &mut || Instant(now_us()));
         if let Some(agreed_ms) = self.node.agreed_ms(now.instant) {
             driver.port.publish_time(agreed_ms, now.instant.0);
         }

@@ -24,10 +24,8 @@ const LEAST_PACE: u64 = 12;
 const RESTING_PACE: u64 = 60;
 /// A round begins once the log has grown by this many times what the last one saved.
 const LOG_PER_SAVED: u64 = 4;
-/// What one flush saves, which is little since requests wait meanwhile. One that has logged more
-/// saves more, up to a limit.
-const STEP_BYTES: u64 = 64 << 10;
-const LARGEST_STEP_BYTES: u64 = 1 << 20;
+/// Saving waits until this much is owed, which keeps saves few and large.
+const BATCH_BYTES: u64 = 64 << 10;
 /// Saving waits while the engine is this far behind.
 const MAX_UNSAVED_BYTES: usize = 32 << 20;
 
@@ -49,13 +47,13 @@ struct Round {
     /// pace of their own. If they counted, they could use up the round's budget, and keep the log
     /// uncut.
     saved: u64,
-    /// How much log had been written since it began, as of the last flush.
-    logged: u64,
+    /// How much it is to have saved at the end of the present batch.
+    until: u64,
 }
 
 impl Checkpointer {
-    /// Takes one step, and says whether it would like to take another at once.
-    pub(crate) fn advance(
+    /// Saves one partition if that is due, and says whether another may be.
+    pub(crate) fn step(
         &mut self,
         partitions: &mut Partitions,
         traffic: &mut Traffic,
@@ -66,7 +64,7 @@ impl Checkpointer {
             partitions.usage_mut().on_checkpoint_began();
             let (covers, remaining) =
                 (partitions.disk().wal().last(), partitions.queues_mut().take_unsaved());
-            self.round = Some(Round { covers, remaining, saved: 0, logged: 0 });
+            self.round = Some(Round { covers, remaining, saved: 0, until: 0 });
         }
         let threshold = self.threshold(view);
         let Some(round) = &mut self.round else { return false };
@@ -78,28 +76,24 @@ impl Checkpointer {
         // One that is not done by then keeps up with the log byte for byte.
         let owed = logged / (LOG_PER_SAVED - 1) + logged.saturating_sub(threshold);
         let allowed = (view.now() - self.began.0).as_micros() as u64 * pace + owed;
-        // With steps of a fixed size, the long turns of an overloaded node would never end a round.
-        let lately = logged - std::mem::replace(&mut round.logged, logged);
-        let step = lately.clamp(STEP_BYTES, LARGEST_STEP_BYTES);
-        let stop = allowed.min(round.saved + step);
-        // Waiting for a whole step's worth keeps saves few and large.
-        if allowed < round.saved + STEP_BYTES
+        if allowed >= round.saved + BATCH_BYTES {
+            round.until = allowed;
+        }
+        if round.saved >= round.until
             || partitions.disk().engine().unsaved_bytes() > MAX_UNSAVED_BYTES
         {
             return false;
         }
-        while round.saved < stop {
-            let Some(index) = round.remaining.pop() else {
-                self.last_size = round.saved;
-                finish(round.covers, partitions.disk_mut(), view);
-                traffic.totals_mut().checkpoints += 1;
-                self.round = None;
-                return false;
-            };
-            let before = partitions.disk().engine().bytes_written();
-            partitions.checkpoint(index, traffic, view);
-            round.saved += partitions.disk().engine().bytes_written() - before;
-        }
+        let Some(index) = round.remaining.pop() else {
+            self.last_size = round.saved;
+            finish(round.covers, partitions.disk_mut(), view);
+            traffic.totals_mut().checkpoints += 1;
+            self.round = None;
+            return false;
+        };
+        let before = partitions.disk().engine().bytes_written();
+        partitions.checkpoint(index, traffic, view);
+        round.saved += partitions.disk().engine().bytes_written() - before;
         true
     }
 

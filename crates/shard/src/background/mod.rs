@@ -1,7 +1,8 @@
-//! Everything that a shard does because time has passed, each in steps short enough not to be felt.
+//! Everything that a shard does because time has passed, in steps that the scheduler gives time to.
 
 mod balance;
 mod checkpoint;
+mod evict;
 mod idleness;
 mod off_copyset;
 mod repairs;
@@ -9,28 +10,22 @@ mod scrub;
 mod spread;
 mod sweep;
 
-use std::time::Duration;
-
-use edgeward_cluster::{Instant, Phase, Stats, View, ms};
-use edgeward_partition::Partition;
+use edgeward_cluster::{Instant, Stats, View, ms};
 use edgeward_paxos::{Member, PartitionId, Reach};
 use edgeward_schema::{Health, Load, Scrub};
 
 use balance::Balancer;
 use checkpoint::Checkpointer;
+use evict::Evictor;
 use idleness::Idleness;
 use repairs::Repairs;
 use scrub::Scrubber;
 use spread::Spreader;
-use sweep::{Sweeper, weight};
+use sweep::Sweeper;
 
 use crate::partitions::{Index, Partitions};
 use crate::routing::Router;
 use crate::traffic::Traffic;
-
-/// The timers of one turn, by their partitions' weight. They are taken in batches, to look ahead.
-const TIMER_WEIGHT_PER_TURN: usize = 256;
-const TIMER_BATCH: usize = 32;
 
 pub(crate) struct Background {
     sweeper: Sweeper,
@@ -40,16 +35,15 @@ pub(crate) struct Background {
     balancer: Balancer,
     spreader: Spreader,
     scrubber: Scrubber,
-    /// Whether work was left over for lack of time.
-    is_busy: bool,
+    evictor: Evictor,
     second_at: Instant,
-    /// Where the search for state to evict goes on.
-    eviction_hand: u32,
+    /// A tick has allowed the scrubber one step.
+    may_scrub: bool,
 }
 
 impl Background {
     pub(crate) fn new(now: Instant) -> Self {
-        let (sweeper, checkpointer, idleness, repairs, balancer, spreader, scrubber) =
+        let (sweeper, checkpointer, idleness, repairs, balancer, spreader, scrubber, evictor) =
             Default::default();
         Self {
             sweeper,
@@ -59,14 +53,10 @@ impl Background {
             balancer,
             spreader,
             scrubber,
-            is_busy: false,
+            evictor,
             second_at: now,
-            eviction_hand: 0,
+            may_scrub: false,
         }
-    }
-
-    pub(crate) fn is_busy(&self) -> bool {
-        self.is_busy
     }
 
     pub(crate) fn sweeper(&mut self) -> &mut Sweeper {
@@ -144,90 +134,46 @@ impl Background {
                 off_copyset::gather(partitions, traffic, view);
             }
         }
-        if has_time {
-            self.scrubber.step(self.sweeper.stats(), partitions, traffic, view);
-        }
+        self.may_scrub = has_time;
     }
 
-    /// Returns whether a pass has ended.
-    pub(crate) fn sweep(
+    pub(crate) fn repair(
         &mut self,
         partitions: &mut Partitions,
         traffic: &mut Traffic,
         view: View,
     ) -> bool {
-        let has_ended;
-        (has_ended, self.is_busy) = match view.health() {
-            Health::Unwell => (false, false),
-            Health::Well | Health::Leaving => self.sweeper.advance(partitions, traffic, view),
-        };
-        has_ended
+        self.repairs.step(partitions, traffic, view)
     }
 
-    /// `gap` is the time since the last turn.
-    pub(crate) fn run(
+    pub(crate) fn checkpoint(
         &mut self,
-        gap: Duration,
         partitions: &mut Partitions,
         traffic: &mut Traffic,
         view: View,
-    ) {
-        if view.health() != Health::Unwell {
-            self.is_busy |= run_timers(partitions, traffic, view);
-            partitions.usage_mut().on_turn(gap);
-            partitions.give_fetch_turns(traffic, view);
-            self.repairs.start(partitions, traffic, view);
-            partitions.give_snapshot_turns(traffic, view);
-        }
-        // This goes on with a full disk too, since cutting the log is what makes room. But the record
-        // of a clean stop must stay in the log.
-        if *view.phase() != Phase::Checking && !view.is_stopped() {
-            self.is_busy |= self.checkpointer.advance(partitions, traffic, view);
-            self.evict(partitions, traffic, view);
-        }
+    ) -> bool {
+        self.checkpointer.step(partitions, traffic, view)
     }
 
-    /// The clock algorithm: each visit takes a partition's mark of recent use, or its state if it has
-    /// no mark.
-    fn evict(&mut self, partitions: &mut Partitions, traffic: &mut Traffic, view: View) {
-        // One turn can load hundreds of states, so a cache that is far over its size must lose as many.
-        let is_far_over = partitions.usage().cache_excess(view) > 16 << 20;
-        let (mut evicted, most, count) =
-            (0, if is_far_over { 512 } else { 32 }, partitions.table().len());
-        for _ in 0..count.min(1024) {
-            let is_behind =
-                partitions.disk().engine().unsaved_bytes() > view.settings().cache_slack_bytes / 3;
-            if partitions.usage().cache_excess(view) == 0 || evicted >= most || is_behind {
-                return;
-            }
-            self.eviction_hand = (self.eviction_hand + 1) % count as u32;
-            evicted += usize::from(partitions.run(
-                Index(self.eviction_hand),
-                traffic,
-                view,
-                Partition::evict_if_unused,
-            ));
-        }
+    pub(crate) fn evict(
+        &mut self,
+        partitions: &mut Partitions,
+        traffic: &mut Traffic,
+        view: View,
+    ) -> bool {
+        self.evictor.step(partitions, traffic, view)
     }
-}
 
-/// Returns whether more are due.
-fn run_timers(partitions: &mut Partitions, traffic: &mut Traffic, view: View) -> bool {
-    let mut left = TIMER_WEIGHT_PER_TURN;
-    while left > 0 {
-        let pop =
-            || partitions.queues_mut().pop_timer(view.now()).map(|(at, index)| (at, Some(index)));
-        let (times, indexes): (Vec<_>, Vec<_>) = std::iter::from_fn(pop).take(TIMER_BATCH).unzip();
-        if times.is_empty() {
-            return false;
+    /// The scrubber keeps to a rate of its own, so it never has more to do at once.
+    pub(crate) fn scrub(
+        &mut self,
+        partitions: &mut Partitions,
+        traffic: &mut Traffic,
+        view: View,
+    ) -> bool {
+        if std::mem::take(&mut self.may_scrub) {
+            self.scrubber.step(self.sweeper.stats(), partitions, traffic, view);
         }
-        for (place, (at, index)) in times.into_iter().zip(indexes.iter().flatten()).enumerate() {
-            partitions
-                .table()
-                .look_ahead(&indexes, place, |partition, _, step| partition.prefetch(step));
-            left = left.saturating_sub(weight(&partitions.table()[*index]));
-            partitions.fire_timer(at, *index, traffic, view);
-        }
+        false
     }
-    true
 }

@@ -8,7 +8,6 @@ use edgeward_partition::Priority;
 use crate::partitions::Partitions;
 use crate::traffic::Traffic;
 
-const REPAIRS_PER_FLUSH: usize = 32;
 /// Routine repairs start while fewer reconfigurations than this are under way. Those that replace a
 /// lost disk have room beyond that, which the others cannot take.
 const MAX_ROUTINE_RECONFIGURATIONS: u32 = 64;
@@ -26,27 +25,29 @@ pub(crate) struct Repairs {
 }
 
 impl Repairs {
-    pub(crate) fn start(&mut self, partitions: &mut Partitions, traffic: &mut Traffic, view: View) {
+    /// Gives one partition its turn, and says whether any could have one.
+    pub(crate) fn step(
+        &mut self,
+        partitions: &mut Partitions,
+        traffic: &mut Traffic,
+        view: View,
+    ) -> bool {
         let is_staying =
             *view.phase() != Phase::Leaving && view.topology().is_active(view.me().node);
         let (now, is_sparing) = (view.now(), is_staying && view.is_overloaded(view.me().node));
-        for _ in 0..REPAIRS_PER_FLUSH {
-            let least = match partitions.usage().background_moves() {
-                ..MAX_ROUTINE_RECONFIGURATIONS if !is_sparing || now >= self.routine_at => {
-                    Priority::Routine
-                }
-                ..MAX_DISK_LOST_RECONFIGURATIONS => Priority::DiskLost,
-                MAX_DISK_LOST_RECONFIGURATIONS..MAX_BACKGROUND_RECONFIGURATIONS => {
-                    Priority::Critical
-                }
-                MAX_BACKGROUND_RECONFIGURATIONS.. => return,
-            };
-            let reconfigurations = partitions.usage().background_moves();
-            let Some(line) = partitions.give_repair_turn(least, traffic, view) else { return };
-            if line == Priority::Routine && partitions.usage().background_moves() > reconfigurations
-            {
-                self.routine_at = now + OVERLOADED_SPACING;
+        let least = match partitions.usage().background_moves() {
+            ..MAX_ROUTINE_RECONFIGURATIONS if !is_sparing || now >= self.routine_at => {
+                Priority::Routine
             }
+            ..MAX_DISK_LOST_RECONFIGURATIONS => Priority::DiskLost,
+            MAX_DISK_LOST_RECONFIGURATIONS..MAX_BACKGROUND_RECONFIGURATIONS => Priority::Critical,
+            MAX_BACKGROUND_RECONFIGURATIONS.. => return false,
+        };
+        let reconfigurations = partitions.usage().background_moves();
+        let Some(line) = partitions.give_repair_turn(least, traffic, view) else { return false };
+        if line == Priority::Routine && partitions.usage().background_moves() > reconfigurations {
+            self.routine_at = now + OVERLOADED_SPACING;
         }
+        true
     }
 }

@@ -14,12 +14,9 @@ use edgeward_schema::Descriptor;
 use edgeward_topology::NodeId;
 
 use crate::partitions::{Index, Partitions};
+use crate::scheduler::STEP;
 use crate::traffic::Traffic;
 
-/// The weight of the partitions that one step visits.
-const URGENT_STEP: usize = 512;
-const IDLE_STEP: usize = 2048;
-const LAZY_STEP: usize = 256;
 /// Lazy sweeps are at least this far apart, plus a little for each partition.
 const LAZY_GAP: Duration = ms(500);
 const LAZY_GAP_PER_PARTITION: Duration = Duration::from_micros(20);
@@ -50,7 +47,6 @@ struct Pass {
 /// What a pass does at each partition, besides counting it and letting it check its members.
 #[derive(Default)]
 struct Purpose {
-    is_urgent: bool,
     tidy: bool,
     /// Whether state leaves memory even if it was used since the last tidying.
     clear_out: bool,
@@ -68,7 +64,7 @@ impl Sweeper {
 
     /// Has a pass made as soon as possible.
     pub(crate) fn hurry(&mut self) {
-        self.next().is_urgent = true;
+        self.next();
     }
 
     pub(super) fn clear_out(&mut self) {
@@ -93,13 +89,13 @@ impl Sweeper {
         self.next().register_all = true;
     }
 
-    /// Takes one step. Returns whether that ended a pass, and whether it is in a hurry to go on.
-    pub(super) fn advance(
+    /// Visits a few partitions, and returns whether there are more to visit.
+    pub(crate) fn step(
         &mut self,
         partitions: &mut Partitions,
         traffic: &mut Traffic,
         view: View,
-    ) -> (bool, bool) {
+    ) -> bool {
         if self.reviews.first().is_some_and(|at| *at <= view.now()) {
             self.reviews.pop_first();
             self.next();
@@ -107,22 +103,15 @@ impl Sweeper {
         if self.pass.is_none() {
             self.begin(partitions, view);
         }
-        let Some(pass) = &mut self.pass else { return (false, false) };
-        // Whoever waits for the next pass must not wait long for this one.
-        let is_urgent = pass.purpose.is_urgent || self.next.as_ref().is_some_and(|it| it.is_urgent);
-        let is_idle = pass.purpose.clear_out || self.next.as_ref().is_some_and(|it| it.clear_out);
-        let mut left = match (is_idle, is_urgent) {
-            (true, _) => IDLE_STEP,
-            (false, true) => URGENT_STEP,
-            (false, false) => LAZY_STEP,
-        };
+        let Some(pass) = &mut self.pass else { return false };
         let end = partitions.table().len();
-        while left > 0 && pass.at < end {
-            left = left.saturating_sub(pass.visit_next(partitions, traffic, view));
+        for _ in 0..STEP.min(end - pass.at) {
+            pass.visit_next(partitions, traffic, view);
         }
-        let ended = self.pass.take_if(|pass| pass.at == end);
-        let has_ended = ended.map(|pass| self.end(pass.stats, partitions, view)).is_some();
-        (has_ended, is_urgent && (!has_ended || self.next.is_some()))
+        let Some(pass) = self.pass.take_if(|pass| pass.at == end) else { return true };
+        self.end(pass.stats, partitions, view);
+        traffic.note_sweep_ended();
+        self.next.is_some()
     }
 
     fn next(&mut self) -> &mut Purpose {
@@ -161,13 +150,7 @@ impl Sweeper {
 }
 
 impl Pass {
-    /// Returns the weight of the partition that it visited.
-    fn visit_next(
-        &mut self,
-        partitions: &mut Partitions,
-        traffic: &mut Traffic,
-        view: View,
-    ) -> usize {
+    fn visit_next(&mut self, partitions: &mut Partitions, traffic: &mut Traffic, view: View) {
         let (index, purpose) = (Index(self.at as u32), &self.purpose);
         self.at += 1;
         if count(&partitions.table()[index], &mut self.stats, view) {
@@ -182,13 +165,7 @@ impl Pass {
         if purpose.tidy || purpose.clear_out {
             partitions.tidy(index, purpose.clear_out, traffic, view);
         }
-        weight(&partitions.table()[index])
     }
-}
-
-/// Roughly what a timer or a sweep costs at a partition, where a settled one costs one.
-pub(super) fn weight(partition: &Partition) -> usize {
-    if partition.is_settled() { 1 } else { 6 }
 }
 
 /// Adds a partition to the statistics. Returns whether its count may change with no event to say so.

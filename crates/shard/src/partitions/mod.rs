@@ -8,7 +8,7 @@ mod surroundings;
 mod table;
 mod usage;
 
-use edgeward_cluster::{Instant, View};
+use edgeward_cluster::View;
 use edgeward_partition::{Effect, Effects, Env, Input, Partition, Priority};
 use edgeward_paxos::{Configuration, Floor, Intents, Member, Outbox, PartitionId, Reach, Replica};
 use edgeward_schema::{Pace, PeerMessage, Response};
@@ -25,6 +25,7 @@ use usage::Usage;
 
 use crate::disk::Disk;
 use crate::requests::{PendingRequest, Place};
+use crate::scheduler::STEP;
 use crate::traffic::Traffic;
 
 const MAX_SHARED_CONFIGURATIONS: usize = 4096;
@@ -182,17 +183,17 @@ impl Partitions {
         has_flushed
     }
 
-    /// Fires a timer that was popped from the queue, unless it is void.
-    pub(crate) fn fire_timer(
-        &mut self,
-        at: Instant,
-        index: Index,
-        traffic: &mut Traffic,
-        view: View,
-    ) {
-        if self.table.entry_mut(index).1.take_timer(at) {
-            self.handle(index, Input::Timer, traffic, view);
+    /// Fires one step's worth of the timers that are due, and says whether there may be more.
+    pub(crate) fn fire_timers(&mut self, traffic: &mut Traffic, view: View) -> bool {
+        let pop = || self.queues.pop_timer(view.now()).map(|(at, index)| (at, Some(index)));
+        let (times, indexes): (Vec<_>, Vec<_>) = std::iter::from_fn(pop).take(STEP).unzip();
+        for (place, (at, index)) in times.iter().zip(indexes.iter().flatten()).enumerate() {
+            self.table.look_ahead(&indexes, place, |partition, _, step| partition.prefetch(step));
+            if self.table.entry_mut(*index).1.take_timer(*at) {
+                self.handle(*index, Input::Timer, traffic, view);
+            }
         }
+        times.len() == STEP
     }
 
     /// Saves a partition that a checkpoint took from the queue.
@@ -222,26 +223,23 @@ impl Partitions {
         Some(line)
     }
 
-    /// Sends the snapshots that candidates fetch, as far as the node's rate allows. Clients wait for
-    /// these, so they go before all other snapshots, and in a storm too.
-    pub(crate) fn give_fetch_turns(&mut self, traffic: &mut Traffic, view: View) {
-        while self.usage.may_send_snapshot(view.now())
-            && let Some(index) = self.queues.pop_fetch()
-        {
+    /// Gives one partition its turn to send a snapshot if the node's rate allows, and says whether it
+    /// did. Clients wait for those that candidates fetch, so these go first, and in a storm too.
+    pub(crate) fn give_snapshot_turn(&mut self, traffic: &mut Traffic, view: View) -> bool {
+        let now = view.now();
+        if !self.usage.may_send_snapshot(now) {
+            return false;
+        }
+        if let Some(index) = self.queues.pop_fetch() {
             self.table.entry_mut(index).1.leave_fetches();
             self.handle(index, Input::FetchTurn, traffic, view);
-        }
-    }
-
-    /// Sends the other snapshots, as far as the node's rate allows.
-    pub(crate) fn give_snapshot_turns(&mut self, traffic: &mut Traffic, view: View) {
-        let now = view.now();
-        while self.usage.may_send_snapshot(now)
-            && let Some((line, index)) = self.queues.pop_snapshot(self.storm.is_on(now), now)
-        {
+        } else if let Some((line, index)) = self.queues.pop_snapshot(self.storm.is_on(now), now) {
             self.table.entry_mut(index).1.leave_snapshots(line);
             self.handle(index, Input::SnapshotTurn, traffic, view);
+        } else {
+            return false;
         }
+        true
     }
 
     /// Gives back the memory of a partition that has gone quiet.

@@ -131,7 +131,7 @@ impl Queues {
     }
 
     /// A timer that is due. It may be void.
-    pub(crate) fn pop_timer(&mut self, now: Instant) -> Option<(Instant, Index)> {
+    pub(super) fn pop_timer(&mut self, now: Instant) -> Option<(Instant, Index)> {
         let first = self.timers.peek_mut().filter(|first| first.0.0 <= now)?;
         Some(PeekMut::pop(first).0)
     }

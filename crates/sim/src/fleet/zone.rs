@@ -10,6 +10,7 @@ use edgeward_topology::{NodeId, Topology, ZoneId};
 use super::engine::Engine;
 use super::zone_of;
 use crate::machine::{EPOCH_MS, Input};
+use crate::stopwatch::{USUAL_STEP, stopwatch};
 
 /// An input on its way to a node.
 pub(super) struct Delivery {
@@ -105,7 +106,7 @@ impl Zone {
         if !std::mem::take(has_input) && node.next_deadline() > now.instant {
             return;
         }
-        node.flush(now);
+        node.flush(now, &mut stopwatch(now, USUAL_STEP));
         let soon = self.arrivals.entry(at_ms + 1).or_default();
         let mut pass = |to, input| soon.push(Delivery { at_ms: at_ms + 1, to, input });
         if let Some(batch) = node.poll_batch() {

@@ -1,0 +1,131 @@
+//! Shares a shard's thread between its input and its background work, as Seastar's scheduler does.
+//!
+//! Each class of work offers one small step at a time. In each turn a class may take steps for its
+//! share of a *quantum* of time, which is measured, so nothing here guesses how fast a machine is.
+//! While work is left over, the quantum is the time that went on everything else since the last turn.
+//! So each class keeps its share of the thread however heavy the load is, or however little CPU the
+//! node gets.
+
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use edgeward_cluster::{Instant, ms};
+
+/// At its least, a quantum keeps turns short. At its most, it is well under a heartbeat's timeout.
+const QUANTUM: RangeInclusive<Duration> = ms(1)..=ms(40);
+
+/// A step takes this many messages or partitions at most. Their memory is fetched together, and the
+/// clock is read once for all of them.
+pub(crate) const STEP: usize = 16;
+
+/// A monotonic clock that goes on during a turn. Only the driver has one.
+pub type Stopwatch<'a> = &'a mut dyn FnMut() -> Instant;
+
+/// A kind of background work.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Class {
+    /// The messages of elections, handoffs and snapshots, and the requests that lost their leader.
+    Backlog,
+    Sweep,
+    Timers,
+    Repairs,
+    Snapshots,
+    Checkpoint,
+    Eviction,
+    Scrub,
+    /// The start of pre-votes.
+    Elections,
+}
+
+/// The classes in the order in which they run, each with its share. The shard's input has 100.
+const SHARES: [(Class, u32); 9] = [
+    (Class::Backlog, 50),
+    (Class::Sweep, 20),
+    (Class::Timers, 25),
+    (Class::Repairs, 10),
+    (Class::Snapshots, 25),
+    (Class::Checkpoint, 25),
+    (Class::Eviction, 50),
+    (Class::Scrub, 5),
+    (Class::Elections, 25),
+];
+
+#[derive(Default)]
+pub(crate) struct Scheduler {
+    /// When the last turn's background work ended, if some class had run out of time.
+    behind_since: Option<Instant>,
+}
+
+impl Scheduler {
+    /// Whether work was left over, so that the next turn should come at once.
+    pub(crate) fn is_behind(&self) -> bool {
+        self.behind_since.is_some()
+    }
+
+    /// Gives each class its time, and at least one step. `step` does a little of a class's work, and
+    /// returns whether there may be more.
+    pub(crate) fn run(&mut self, stopwatch: Stopwatch, mut step: impl FnMut(Class) -> bool) {
+        let mut now = stopwatch();
+        let elsewhere = self.behind_since.map_or(Duration::ZERO, |since| now - since);
+        let quantum = elsewhere.clamp(*QUANTUM.start(), *QUANTUM.end());
+        let mut is_behind = false;
+        for (class, share) in SHARES {
+            let until = now + quantum * share / 100;
+            while step(class) {
+                now = stopwatch();
+                if now >= until {
+                    is_behind = true;
+                    break;
+                }
+            }
+        }
+        self.behind_since = is_behind.then_some(now);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use super::*;
+
+    const STEP_US: u64 = 10;
+
+    /// Takes `turns` turns, each after `input_us` of input, with no end of work in the `busy` classes.
+    /// Returns the time that each of those got.
+    fn run<const N: usize>(busy: [Class; N], input_us: u64, turns: u64) -> [u64; N] {
+        let (mut scheduler, clock, mut used) = (Scheduler::default(), Cell::new(0), [0; N]);
+        for _ in 0..turns {
+            clock.update(|now| now + input_us);
+            scheduler.run(&mut || Instant(clock.get()), |class| {
+                let Some(at) = busy.iter().position(|it| *it == class) else { return false };
+                clock.update(|now| now + STEP_US);
+                used[at] += STEP_US;
+                true
+            });
+            assert_eq!(scheduler.is_behind(), N > 0);
+        }
+        used
+    }
+
+    #[test]
+    fn a_shard_with_no_work_asks_for_no_turn() {
+        run([], 100, 3);
+    }
+
+    #[test]
+    fn a_turn_with_little_input_stays_short() {
+        assert_eq!(run([Class::Backlog, Class::Sweep], 50, 1), [500, 200]);
+    }
+
+    #[test]
+    fn no_load_starves_a_class() {
+        let used = run([Class::Backlog, Class::Checkpoint], 20_000, 101);
+        assert_eq!(used.map(|it| it / 20_000), [50, 25]);
+    }
+
+    #[test]
+    fn a_long_pause_does_not_make_a_long_turn() {
+        assert_eq!(run([Class::Backlog], 4_000_000, 2), [500 + 20_000]);
+    }
+}
