@@ -116,6 +116,15 @@ pub(crate) enum Count {
     Heartbeats,
     DirectoryRequests,
     SnapshotBytes,
+    /// What nodes handed to their state engines, what those wrote to their files for it, and all
+    /// that the kernel saw the nodes write.
+    SavedBytes,
+    EngineBytes,
+    WrittenBytes,
+    /// The keys and values of all partitions, as they were filled and as they were read back. Both
+    /// are counted under second 0.
+    LiveBytesBefore,
+    LiveBytesAfter,
     /// This and the rest are levels, summed over the nodes.
     RssBytes,
     DiskBytes,
@@ -137,6 +146,8 @@ pub(crate) enum Worst {
     FaultLatenessUs,
     /// Requests served in a second by the closed loop that precedes a spike.
     CapacityPerS,
+    /// The size of a node's folder in one second of the run.
+    DiskBytes(u32),
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

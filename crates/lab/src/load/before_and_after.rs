@@ -12,7 +12,7 @@ use super::driver::{Driver, PendingWrite, RETRY_PAUSE};
 use super::wire;
 use super::workload::{self, Draft, Query};
 use crate::plan::Class;
-use crate::tally::Worst;
+use crate::tally::{Count, Worst};
 
 /// How many partitions a client works on at once, if that takes a few bytes each, and if it takes
 /// all their data. With more, nodes fall so far behind that they take each other for dead.
@@ -68,6 +68,8 @@ fn is_passing(error: &Error) -> bool {
 
 async fn fill(driver: &Driver, number: u32) -> Result<()> {
     let drafts = workload::fill(&driver.plan, number, &mut driver.rng.borrow_mut());
+    let bytes = drafts.iter().map(Draft::put_bytes).sum::<usize>();
+    driver.desk.tally.borrow_mut().count(Count::LiveBytesBefore, 0, bytes as u64);
     let write = |draft| async move {
         let response = driver.insist(&mut PendingWrite::new(number, draft), SET_UP_PATIENCE).await;
         let errors = || driver.desk.tally.borrow().errors.clone();
@@ -101,7 +103,10 @@ pub(crate) async fn read_back(driver: Rc<Driver>) -> Result<()> {
         while start < Key::MAX {
             let query = Query::Scan { keys: start..Key::MAX, limit: PAGE_KEYS };
             match driver.read(number, &query).await {
-                Some(next) if next > start => start = next,
+                Some((next, bytes)) if next > start => {
+                    driver.desk.tally.borrow_mut().count(Count::LiveBytesAfter, 0, bytes as u64);
+                    start = next;
+                }
                 None if Instant::now() < give_up => tokio::time::sleep(RETRY_PAUSE).await,
                 _ => break,
             }

@@ -135,19 +135,21 @@ impl Driver {
         None
     }
 
-    /// Gives the key at which a scan goes on, as `Key::MAX` or the end asked for if it does not.
-    pub(super) async fn read(&self, number: u32, query: &Query) -> Option<u32> {
+    /// Gives the key at which a scan goes on, as `Key::MAX` or the end asked for if it does not,
+    /// and the size of the keys and values that the scan found.
+    pub(super) async fn read(&self, number: u32, query: &Query) -> Option<(u32, usize)> {
         let request = query.request(wire::address(&self.plan, number));
         let invoked_us = self.desk.clock.now_us();
         let (next, operation) =
             match (query, self.call(number, request, self.deadline()).await.ok()?) {
                 (&Query::Get(key), Response::Get(got)) => {
                     let item = got.item.as_ref().map(wire::item);
-                    (key, Operation::Get { key, version: got.version, item })
+                    ((key, 0), Operation::Get { key, version: got.version, item })
                 }
                 (Query::Scan { keys, .. }, Response::Scan(page)) => {
                     let scan = wire::scan(keys, &page);
-                    (scan.keys.end, Operation::Scan(scan))
+                    let bytes = page.items.iter().map(|it| it.key.len() + it.value.len()).sum();
+                    ((scan.keys.end, bytes), Operation::Scan(scan))
                 }
                 (_, other) => panic!("{query:?} was answered with {other:?}"),
             };

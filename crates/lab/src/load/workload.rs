@@ -31,6 +31,8 @@ const SMALLEST_VALUE_BYTES: usize = 24;
 const LARGEST_VALUE_BYTES: usize = 1 << 20;
 /// That distribution would never reach the limit, so this share of values is drawn up to it.
 const HUGE_VALUE_SHARE: f64 = 1e-5;
+/// How many keys a partition may gain beyond those that it was filled with.
+const NEW_KEYS: u32 = 256;
 const SCAN_KEYS: u32 = 10;
 const FILL_KEYS_PER_WRITE: usize = 128;
 
@@ -59,6 +61,12 @@ impl Draft {
         Self { conditions: Vec::new(), actions: vec![(action, Bytes::new())] }
     }
 
+    /// The size of the keys and values that it puts.
+    pub(super) fn put_bytes(&self) -> usize {
+        let puts = self.actions.iter().filter(|(action, _)| matches!(action, Action::Put(..)));
+        puts.map(|(action, value)| key_bytes(action.key()).len() + value.len()).sum()
+    }
+
     pub(super) fn probe() -> Self {
         Self::single(Action::Add(PROBE_KEY, 1))
     }
@@ -69,6 +77,9 @@ pub(super) fn write(plan: &Plan, number: u32, rng: &mut SmallRng) -> Draft {
     if plan.scenario.load.mix == Mix::Puts {
         let key = FIRST_KEY + rng.random_range(0..plan.partition(number).keys);
         return put_to(key, even_value(rng));
+    }
+    if happens(plan.scenario.load.largest_value_share, rng) {
+        return put_to(new_key(plan, number, rng), noise(LARGEST_VALUE_BYTES, rng));
     }
     if takes_hot_key(plan, number, rng) {
         return put_to(FIRST_KEY, game_value(rng));
@@ -143,7 +154,19 @@ fn takes_hot_key(plan: &Plan, number: u32, rng: &mut SmallRng) -> bool {
     number == HOT && plan.scenario.load.hot_writes_per_s > 0.0 && rng.random_bool(HOT_KEY_SHARE)
 }
 
+/// Draws no number for a share of zero, so that a scenario which leaves it out keeps its requests.
+fn happens(share: f64, rng: &mut SmallRng) -> bool {
+    share > 0.0 && rng.random_bool(share)
+}
+
+fn new_key(plan: &Plan, number: u32, rng: &mut SmallRng) -> Key {
+    FIRST_KEY + plan.partition(number).keys + rng.random_range(0..NEW_KEYS)
+}
+
 fn popular_key(plan: &Plan, number: u32, rng: &mut SmallRng) -> Key {
+    if happens(plan.scenario.load.new_key_share, rng) {
+        return new_key(plan, number, rng);
+    }
     let ranks =
         Zipf::new(f64::from(plan.partition(number).keys), KEY_SKEW).expect("there are keys");
     FIRST_KEY + ranks.sample(rng) as Key - 1

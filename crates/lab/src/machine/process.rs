@@ -8,6 +8,8 @@ pub(crate) struct Usage {
     /// Of all its threads, in the kernel too.
     pub(crate) cpu_us: u64,
     pub(crate) rss_bytes: u64,
+    /// What it has written to disks, if the kernel keeps count.
+    pub(crate) written_bytes: Option<u64>,
 }
 
 /// `None` if the process has gone.
@@ -17,7 +19,11 @@ pub(crate) fn usage(pid: u32) -> Option<Usage> {
     let fields: Vec<_> = stat.rsplit_once(") ")?.1.split(' ').collect();
     let field = |number: usize| fields.get(number - 3)?.parse::<u64>().ok();
     let cpu_us = (field(14)? + field(15)?) * 1_000_000 / rustix::param::clock_ticks_per_second();
-    Some(Usage { cpu_us, rss_bytes: field(24)? * rustix::param::page_size() as u64 })
+    let rss_bytes = field(24)? * rustix::param::page_size() as u64;
+    let io = fs::read_to_string(format!("/proc/{pid}/io")).unwrap_or_default();
+    let written_bytes =
+        io.lines().find_map(|line| line.strip_prefix("write_bytes: ")?.parse().ok());
+    Some(Usage { cpu_us, rss_bytes, written_bytes })
 }
 
 /// The time of some cores since the machine started.

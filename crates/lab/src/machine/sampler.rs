@@ -12,14 +12,14 @@ use super::{Leaders, allowed_cores, disk, usage};
 use crate::bins::{second, whole_seconds};
 use crate::clock::Clock;
 use crate::plan::{Plan, SECOND_US, micros};
-use crate::tally::{Count, Measure, Tally};
+use crate::tally::{Count, Measure, Tally, Worst};
 
 /// Nodes are asked for their metrics this far apart, so that asking makes no burst of its own.
 const STAGGER_US: u64 = 5000;
 
 const LEADING: &str = "edgeward_partitions_leading";
 
-const COUNTERS: [(Count, &str); 14] = [
+const COUNTERS: [(Count, &str); 16] = [
     (Count::Elections, "edgeward_elections_total"),
     (Count::ElectionMessages, "edgeward_election_messages_total"),
     (Count::ElectionZones, "edgeward_election_zones_sum"),
@@ -34,6 +34,8 @@ const COUNTERS: [(Count, &str); 14] = [
     (Count::Heartbeats, "edgeward_heartbeats_total"),
     (Count::DirectoryRequests, "edgeward_directory_requests_total"),
     (Count::SnapshotBytes, "edgeward_snapshot_bytes_total"),
+    (Count::SavedBytes, "edgeward_saved_bytes_total"),
+    (Count::EngineBytes, "edgeward_engine_written_bytes_total"),
 ];
 
 const LEVELS: [(Count, &str); 5] = [
@@ -135,7 +137,10 @@ impl Sampler {
         let Some(usage) = pid.and_then(usage) else { return };
         self.counter(Count::ServerCpuUs, usage.cpu_us);
         self.level(Count::RssBytes, usage.rss_bytes);
-        self.level(Count::DiskBytes, disk::used_bytes(&cluster.data_folder(node)));
+        usage.written_bytes.inspect(|&bytes| self.counter(Count::WrittenBytes, bytes));
+        let disk_bytes = disk::used_bytes(&cluster.data_folder(node));
+        self.level(Count::DiskBytes, disk_bytes);
+        self.tally.note_worst(Worst::DiskBytes(self.seconds.end as u32), disk_bytes);
         let Ok(text) = cluster.metrics(node) else { return };
         leaders.set(node, total(&text, LEADING).unwrap_or(0));
         let is_steady = self.seconds.clone().next_back().is_some_and(|it| steady.contains(&it));

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use super::{Phases, Summary, Trend, shown};
+use super::{Phases, Summary, Trend, disk, shown};
 use crate::bins::{second, whole_seconds};
 use crate::plan::SECOND_US;
 use crate::scenario::Scenario;
@@ -13,7 +13,7 @@ const MS: f64 = 1e3;
 const S: f64 = 1e6;
 
 /// Each figure's name, what it is a quantile of, and its unit.
-const QUANTILES: [(&str, Measure, f64, f64); 33] = [
+const QUANTILES: [(&str, Measure, f64, f64); 34] = [
     ("local_write_p50_ms", Measure::Steady(Series::LocalWrite), 0.5, MS),
     ("local_write_p99_ms", Measure::Steady(Series::LocalWrite), 0.99, MS),
     ("local_write_p999_ms", Measure::Steady(Series::LocalWrite), 0.999, MS),
@@ -40,6 +40,7 @@ const QUANTILES: [(&str, Measure, f64, f64); 33] = [
     ("collect_p99_ms", Measure::Collect, 0.99, MS),
     ("sync_p50_ms", Measure::Sync, 0.5, MS),
     ("sync_p99_ms", Measure::Sync, 0.99, MS),
+    ("sync_p999_ms", Measure::Sync, 0.999, MS),
     ("turn_p99_ms", Measure::Turn, 0.99, MS),
     ("watch_p99_ms", Measure::Watch, 0.99, MS),
     ("cut_off_write_p99_ms", Measure::CutOffWrite, 0.99, MS),
@@ -84,6 +85,7 @@ impl Figures {
         figures.add_struck(summary);
         figures.add_capacity(summary);
         figures.add_costs(summary);
+        figures.0.extend(disk::figures(summary));
         figures.0.extend(Trend::of(summary).figures());
         for (name, worst, unit) in WORSTS {
             let finite = |&value: &u64| if value < u64::MAX { value as f64 } else { f64::INFINITY };

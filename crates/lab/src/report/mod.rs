@@ -1,6 +1,7 @@
 //! What a run leaves behind: `report.html` for people, `report.json` for programs, and
 //! `summary.bin`, from which both can be made again, for one machine or for many.
 
+mod disk;
 mod figures;
 mod page;
 mod phases;

@@ -37,10 +37,11 @@ impl Trend {
         ])
     }
 
-    /// The two ends, under names that a target can use.
+    /// The two ends and the highest value, under names that a target can use.
     pub(super) fn figures(&self) -> impl Iterator<Item = (String, f64)> {
         self.0.iter().flat_map(|(name, values)| {
-            [("first", values[0]), ("last", values[values.len() - 1])]
+            let worst = values.iter().copied().fold(0.0, f64::max);
+            [("first", values[0]), ("last", values[values.len() - 1]), ("worst", worst)]
                 .map(|(end, value)| (format!("{end}_tenth_{name}"), value))
         })
     }

@@ -94,6 +94,11 @@ pub(crate) struct Load {
     /// The hot partition's part of `writes_per_s`.
     pub(crate) hot_writes_per_s: f64,
     pub(crate) visitor_share: f64,
+    /// The share of the game's requests for a key that go to one which the partition did not begin
+    /// with. Most of those are absent, so puts to them make the state grow.
+    pub(crate) new_key_share: f64,
+    /// The share of the game's writes that put a value of 1 MiB under such a key.
+    pub(crate) largest_value_share: f64,
     /// The load begins at this share of its rate, and reaches all of it half way through.
     pub(crate) ramp_from: f64,
     /// If present, one client sends these writes on top of the load.
@@ -199,7 +204,8 @@ impl Scenario {
             "a flood needs load.mix = \"puts\" and no moves"
         );
         let shares = [partitions.regional_share, load.visitor_share, load.ramp_from];
-        let shares = shares.into_iter().chain([moves.far_share, moves.racing_share]);
+        let shares = shares.into_iter().chain([load.new_key_share, load.largest_value_share]);
+        let shares = shares.chain([moves.far_share, moves.racing_share]);
         ensure!(
             shares.chain([moves.unasked_share]).all(|share| (0.0..=1.0).contains(&share)),
             "shares must be between 0 and 1"
@@ -295,6 +301,8 @@ impl Default for Load {
             reads_per_write: 1.0,
             hot_writes_per_s: 5000.0,
             visitor_share: 0.02,
+            new_key_share: 0.0,
+            largest_value_share: 0.0,
             ramp_from: 1.0,
             flood: None,
             watch: false,
