@@ -14,7 +14,8 @@ pub struct Settings {
     /// How far the cache may outgrow that before requests are refused. From half way there, those for
     /// partitions that are not in memory are. Evicted state that is still to be saved gets a third.
     pub cache_slack_bytes: usize,
-    /// How much log is written, at least, before it is cut.
+    /// How long the log may grow before it is cut. A node whose partitions are dear to save lets it
+    /// grow to eight times this.
     pub checkpoint_bytes: usize,
     /// After a restart, wait for every witness, however long it takes.
     pub strict: bool,

@@ -2,6 +2,7 @@
 
 mod balance;
 mod checkpoint;
+mod checkpoint_schedule;
 mod evict;
 mod idleness;
 mod off_copyset;

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use edgeward_storage::folder::{self, Options};
-use edgeward_storage::{Disk, Error, Label, Lsn, Save, Table};
+use edgeward_storage::{Disk, Error, FORMAT_VERSION, Label, Lsn, Save, Table};
 use tempfile::TempDir;
 
 use crate::model::{CLUSTER, FRESH, Model, NODE};
@@ -137,15 +137,17 @@ fn inspection_reports_what_was_saved() {
     let (home, _) = busy_folder(1, 0);
     let changes = vec![(Table::Pages, b"id".to_vec(), Some(Bytes::from(vec![1; 5000])))];
     open(home.path()).unwrap().saver.save(Save { id: 1, changes, covers: Some(Lsn(0)) }).unwrap();
-    let expected = "\
+    let expected = format!(
+        "\
 owner       node 3 of cluster 7, incarnation 99
-format      4
+format      {FORMAT_VERSION}
 files       original
 log         65536 bytes, up to record 0
 checkpoint  up to record 0
 rows        0 entries, 0 bytes
 pages       1 entries, 5002 bytes
-meta        0 entries, 0 bytes";
+meta        0 entries, 0 bytes"
+    );
     assert_eq!(folder::inspect(home.path()).unwrap().to_string(), expected);
     let space = folder::space(home.path()).unwrap();
     assert!(0 < space.free_bytes && space.free_bytes <= space.total_bytes);
