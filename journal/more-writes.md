@@ -1,5 +1,7 @@
 # More writes from the same cores
 
+**Partly overturned.** The window can no longer be set. See [batching by need](batching-by-need.md).
+
 ## The problem
 
 [Prefetching](waiting-for-memory.md) left a node at about 200,000 writes a second, half of what

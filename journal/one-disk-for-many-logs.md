@@ -1,5 +1,8 @@
 # One disk for 54 logs
 
+**Partly overturned.** The log no longer rests, and the figures on rests and windows here were measured with a bug that made a node miss
+turns. See [batching by need](batching-by-need.md).
+
 ## The problem
 
 On a quiet host `peak` had a write p99 of 16 to 18 ms, against a target of 15. We had blamed wake-ups

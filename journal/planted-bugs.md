@@ -21,7 +21,8 @@ We planted each bug again, and saw its test fail. The numbers are the reviewer's
 | 23 | Only a leader's floor in the directory [confirms a creation](confirmed-creations.md). Otherwise a leader acknowledges writes to a partition that can still be taken back. | A leader hears of its first floor only if it asked the directory while it had no quorum, and is elected before the answer comes. Its own confirmation must then be lost as well. | `creations::a_leader_does_not_take_its_first_floor_for_a_confirmation`: a write is acknowledged, and the name then starts empty elsewhere. |
 | 24 | A stream checks its token again for each batch. Otherwise a revoked token goes on writing for as long as its stream stays open. | The test tried only a read, which is checked a second time when it is answered. | `access::a_revoked_token_cannot_write_on_its_open_stream`, in `crates/server/tests/frontend`: the write is applied. |
 
-The tests named `saving::` and `creations::` are stories in `crates/sim/tests/sim`.
+The tests named `saving::` and `creations::` are stories in `crates/sim/tests/sim`. Numbers 8, 9 and 10 remove syncs, and have
+[an entry of their own](testing-syncs.md).
 
 ## Stories that do not depend on their seed
 

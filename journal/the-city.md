@@ -1,5 +1,7 @@
 # Fitting the city on 32 cores
 
+**Partly overturned.** The fixed flush window and the rests are gone. See [batching by need](batching-by-need.md).
+
 All figures are `peak`. Unless it says otherwise they are from an otherwise idle 32-core virtual machine
 whose host had other tenants. That matters more than most of our changes: one build gave a p99 of 15.9
 and of 30.0 ms within five minutes, as the time that its processors waited for the host's went from 0.5

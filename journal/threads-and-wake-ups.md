@@ -1,5 +1,8 @@
 # One thread, a log thread, and a short nap
 
+**Partly overturned.** The fixed window is gone, and its figures here were measured with a bug that made a node miss turns. See
+[batching by need](batching-by-need.md).
+
 **Problem.** At the fleet's load a node takes about 2,000 client operations a second, too few for batches to form by
 themselves. A profile of nine such nodes had 56% of the CPU in the kernel, a third of all of it in the scheduler's switch and
 wake-up paths, and no function of ours above 0.7%. The cost is waking up, not working.

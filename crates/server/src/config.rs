@@ -3,7 +3,6 @@
 use std::io;
 use std::net::IpAddr;
 use std::path::PathBuf;
-use std::time::Duration;
 
 use edgeward_node::Settings;
 use edgeward_topology::{NodeId, Topology};
@@ -32,8 +31,6 @@ pub struct Config {
     pub metrics_address: Option<String>,
     /// Threads for connections. With none, they share the node's thread.
     pub io_threads: usize,
-    /// How long a busy node gathers input between turns. Zero acts on each input at once.
-    pub flush_window: Duration,
     /// The most connections of clients that have shown a token.
     pub max_connections: u32,
     /// With less room than this on its disk, the node steps aside.

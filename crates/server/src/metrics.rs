@@ -76,6 +76,7 @@ pub(crate) struct Metrics {
     pub(crate) unauthenticated_connections: Gauge,
     pub(crate) disk_free_bytes: Gauge,
     pub(crate) disk_low: Gauge,
+    pub(crate) nap: Gauge,
     pub(crate) certificate_expiry: Gauge,
     agreed_time: Gauge,
     clock_error: Gauge,
@@ -208,6 +209,7 @@ impl Metrics {
             ),
             ("disk_free_bytes", "Room left on the data folder's disk", &self.disk_free_bytes),
             ("disk_low", "Whether that is too little", &self.disk_low),
+            ("nap_microseconds", "How long a busy node gathers input between turns", &self.nap),
             (
                 "certificate_expiry_seconds",
                 "Of its own or the public one, whichever is sooner, as a Unix time",

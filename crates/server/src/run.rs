@@ -10,7 +10,7 @@ use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
 use crate::clients::Clients;
-use crate::driver::{Control, Driver, Window};
+use crate::driver::{Control, Driver, Naps};
 use crate::frontend::{Frontend, drop_replication};
 use crate::listener::bind;
 use crate::peers::Peers;
@@ -27,14 +27,14 @@ pub fn run(config: Config) -> Result<(), ServerError> {
     if setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit }).is_err() {
         tracing::warn!(limit = limit.current, "cannot raise the limit on open files");
     }
-    let window = Window::new(config.flush_window);
+    let naps = Naps::default();
     // Either way one thread does the work. If that includes the connections, it takes the kind of
     // runtime that can pass them on when the thread must block.
     let mut home = match config.io_threads {
         0 => Builder::new_multi_thread(),
         _ => Builder::new_current_thread(),
     };
-    home.worker_threads(1).thread_name("node").enable_all().on_thread_park(window.nap());
+    home.worker_threads(1).thread_name("node").enable_all().on_thread_park(naps.park_hook());
     let home = home.build()?;
     let io = (config.io_threads > 0).then(|| {
         let mut builder = Builder::new_multi_thread();
@@ -42,13 +42,13 @@ pub fn run(config: Config) -> Result<(), ServerError> {
     });
     let io = io.transpose()?;
     let connections = io.as_ref().unwrap_or(&home).handle().clone();
-    let result = home.block_on(serve(config, window, connections));
+    let result = home.block_on(serve(config, naps, connections));
     // Waiting for every thread would mean waiting for a disk that may have stalled.
     io.into_iter().chain([home]).for_each(tokio::runtime::Runtime::shutdown_background);
     result
 }
 
-async fn serve(config: Config, window: Window, connections: Handle) -> Result<(), ServerError> {
+async fn serve(config: Config, naps: Naps, connections: Handle) -> Result<(), ServerError> {
     let mut terminate = signal(SignalKind::terminate())?;
     let mut interrupt = signal(SignalKind::interrupt())?;
     let hangup = signal(SignalKind::hangup())?;
@@ -73,7 +73,7 @@ async fn serve(config: Config, window: Window, connections: Handle) -> Result<()
     let reloader = Reloader { config: config.clone(), handle, tls, control: control.clone() };
     services.spawn(reloader.run(hangup));
     // A task, because waking the future that `block_on` runs costs a system call each time.
-    let mut driver = tokio::spawn(Driver::new(config, port, peers, orders, window, rules)?.run());
+    let mut driver = tokio::spawn(Driver::new(config, port, peers, orders, naps, rules)?.run());
     loop {
         tokio::select! {
             ended = &mut driver => return rethrow(ended),

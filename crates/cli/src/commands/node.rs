@@ -74,15 +74,6 @@ struct Tuning {
     /// which costs the least CPU; add some when that thread nears a full core
     #[arg(long, env = "EDGEWARD_IO_THREADS", value_name = "COUNT", default_value_t = 0)]
     io_threads: u8,
-    /// How long a busy node gathers input between turns, trading latency for CPU
-    #[arg(
-        long,
-        env = "EDGEWARD_FLUSH_WINDOW_US",
-        value_name = "MICROSECONDS",
-        default_value_t = 1000
-    )]
-    #[arg(value_parser = clap::value_parser!(u64).range(..=5000))]
-    flush_window_us: u64,
     /// Memory for partitions' cached state
     #[arg(long, env = "EDGEWARD_CACHE_MB", value_name = "MIB")]
     cache_mb: Option<u32>,
@@ -163,7 +154,6 @@ pub(crate) fn run(args: Args) -> anyhow::Result<()> {
         listen_host: args.listen_host,
         metrics_address: args.metrics_address,
         io_threads: tuning.io_threads.into(),
-        flush_window: Duration::from_micros(tuning.flush_window_us),
         max_connections: tuning.max_connections,
         min_free_bytes: bytes(tuning.min_free_mb) as u64,
         faults: testing.faults,

@@ -7,11 +7,11 @@
 mod credit;
 mod disk;
 mod faults;
+mod nap;
 mod node_run;
 mod reader;
-mod sync_pacer;
+mod thread_load;
 mod tickets;
-mod window;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -27,9 +27,9 @@ use tokio::time::{sleep, timeout};
 
 use self::disk::{DiskThreads, Surroundings};
 use self::faults::LinkFaults;
+pub(crate) use self::nap::Naps;
 use self::node_run::NodeRun;
 use self::reader::Considerate;
-pub(crate) use self::window::Window;
 use crate::handle::Shared;
 use crate::peers::Peers;
 use crate::tasks::{block, rethrow};
@@ -61,7 +61,7 @@ pub(crate) struct Driver {
     peers: Peers<Frame>,
     orders: mpsc::Receiver<Control>,
     alarm: Alarm,
-    window: Window,
+    naps: Naps,
     link_faults: Option<LinkFaults<Frame>>,
     disk_faults: watch::Sender<NodeFaults>,
 }
@@ -72,12 +72,12 @@ impl Driver {
         port: NodePort,
         peers: Peers<Frame>,
         orders: mpsc::Receiver<Control>,
-        window: Window,
+        naps: Naps,
         rules: Option<Rules>,
     ) -> std::io::Result<Self> {
         let (alarm, disk_faults) = (Alarm::new()?, watch::Sender::default());
         let mut driver =
-            Self { config, port, peers, orders, alarm, window, link_faults: None, disk_faults };
+            Self { config, port, peers, orders, alarm, naps, link_faults: None, disk_faults };
         if let Some(rules) = rules {
             tracing::warn!("fault injection is on");
             driver.set_rules(rules);
@@ -215,10 +215,10 @@ impl Driver {
     }
 
     /// Lets input gather. Delayed frames still leave on time.
-    async fn sit_out_window(&mut self) {
-        while let Some(end_us) = self.window.end_us(now_us()) {
+    async fn nap(&mut self) {
+        while let Some(end_us) = self.naps.end_us(now_us()) {
             let until_us = end_us.min(self.next_release_us().unwrap_or(u64::MAX));
-            self.window.nap_until(&mut self.alarm, until_us).await;
+            self.naps.nap_until(&mut self.alarm, until_us).await;
             self.release_frames(now_us());
         }
     }
@@ -264,7 +264,7 @@ fn open(config: &Config, around: &Surroundings) -> Result<NodeRun, Error> {
     around.measure_room();
     let disk = DiskThreads::start(log, saver, around)
         .map_err(|error| Error::Io(format!("cannot start the disk's threads: {error}")))?;
-    Ok(NodeRun::new(node, disk, original, config.flush_window))
+    Ok(NodeRun::new(node, disk, original))
 }
 
 fn set_aside(around: &Surroundings, why: &str) -> Result<(), Error> {

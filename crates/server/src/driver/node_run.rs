@@ -3,14 +3,12 @@
 use std::future::poll_fn;
 use std::iter::from_fn;
 use std::task::{Context, Poll};
-use std::time::Duration;
 
 use edgeward_link::now_us;
 use edgeward_node::{Event, Frame, Instant, Node, Now, Phase};
 
 use super::credit::HeldCredit;
 use super::disk::{DiskEvent, DiskThreads};
-use super::sync_pacer::SyncPacer;
 use super::tickets::Tickets;
 use super::{Control, Driver, Ending, now};
 use crate::Submission;
@@ -32,7 +30,6 @@ pub(super) struct NodeRun {
     disk: DiskThreads,
     tickets: Tickets,
     stage: Stage,
-    sync_pacer: SyncPacer,
     log_is_busy: bool,
     held_credit: HeldCredit,
     disk_is_low: bool,
@@ -60,18 +57,12 @@ enum Input {
 }
 
 impl NodeRun {
-    pub(super) fn new(
-        node: Node,
-        disk: DiskThreads,
-        files_are_original: bool,
-        window: Duration,
-    ) -> Self {
+    pub(super) fn new(node: Node, disk: DiskThreads, files_are_original: bool) -> Self {
         Self {
             node,
             disk,
             tickets: Tickets::new(),
             stage: Stage::Running,
-            sync_pacer: SyncPacer::new(window.as_micros() as u64),
             log_is_busy: false,
             held_credit: HeldCredit::default(),
             disk_is_low: false,
@@ -91,7 +82,7 @@ impl NodeRun {
                 // Work was left over, so there will be no wait in which the sockets are looked at.
                 tokio::task::yield_now().await;
             } else {
-                driver.sit_out_window().await;
+                driver.nap().await;
             }
             let due_us = self.due_us().min(driver.next_release_us().unwrap_or(u64::MAX));
             let first = poll_fn(|cx| self.poll_input(driver, cx, due_us)).await;
@@ -118,7 +109,7 @@ impl NodeRun {
     }
 
     fn due_us(&self) -> u64 {
-        self.node.next_deadline().0.min(self.report_at_us).min(self.sync_pacer.due_us())
+        self.node.next_deadline().0.min(self.report_at_us)
     }
 
     fn poll_input(
@@ -159,9 +150,7 @@ impl NodeRun {
         {
             inputs += self.take(driver, now, Input::Requests(submission))?;
         }
-        if inputs > 0 {
-            driver.window.note_turn(now.instant.0);
-        } else if now.instant.0 < self.due_us() {
+        if inputs == 0 && now.instant.0 < self.due_us() {
             return Ok(());
         }
 
@@ -174,7 +163,7 @@ impl NodeRun {
         let end_us = now_us();
         self.hand_out(driver, end_us);
         if inputs > 0 {
-            driver.window.note_turn_ended(end_us);
+            driver.naps.on_turn(now.instant.0, end_us);
         }
         driver.port.shared.metrics.turn.observe_us(end_us - now.instant.0);
         if self.report_at_us <= end_us || self.reported_phase.as_ref() != Some(self.node.phase()) {
@@ -186,8 +175,7 @@ impl NodeRun {
     /// Returns how many things the node was told.
     fn take(&mut self, driver: &mut Driver, now: Now, input: Input) -> Result<usize, Ending> {
         match input {
-            Input::Disk(DiskEvent::Synced { last, took_us }) => {
-                self.sync_pacer.note_sync(took_us);
+            Input::Disk(DiskEvent::Synced(last)) => {
                 self.log_is_busy = false;
                 self.held_credit.handle_synced();
                 self.node.handle_synced(now, last);
@@ -229,19 +217,16 @@ impl NodeRun {
     fn hand_out(&mut self, driver: &mut Driver, now_us: u64) {
         // What piles up during one sync makes the next batch: that is the group commit.
         if !self.log_is_busy
-            && self.sync_pacer.allows_batch(now_us)
             && let Some(batch) = self.node.poll_batch()
         {
             self.log_is_busy = true;
-            self.sync_pacer.note_batch(now_us);
             self.held_credit.handle_batch();
             self.disk.append(batch);
         }
         while let Some(read) = self.node.poll_page_read() {
             self.disk.read_page(read);
         }
-        let may_be_unwritten = self.log_is_busy || self.sync_pacer.is_holding_back();
-        self.held_credit.release(may_be_unwritten, self.node.has_late_follower(), now_us);
+        self.held_credit.release(self.log_is_busy, self.node.has_late_follower(), now_us);
         while let Some(frame) = self.node.poll_frame() {
             driver.send(frame, now_us);
         }
@@ -283,6 +268,7 @@ impl NodeRun {
             }
         }
         metrics.disk_low.set(self.disk_is_low.into());
+        metrics.nap.set(driver.naps.length_us() as i64);
         metrics.note_time(
             self.node.agreed_ms(edgeward_node::Instant(now_us)),
             driver.port.shared.wall_ms(),

@@ -1,0 +1,196 @@
+//! Batching by need: a busy node naps between turns, so that several inputs share one wake-up.
+//!
+//! A node with time to spare takes no naps, and acts on each input at once. While its thread is
+//! busy the naps grow, and otherwise they shrink, so they settle at the shortest that leaves it
+//! some slack. This is adaptive interrupt coalescing, as network cards do it.
+//!
+//! Merely putting the flush off would save little, since each packet would still wake the thread.
+//! So the whole thread sleeps, without polling its sockets, once it has nothing left to do.
+
+use std::future::poll_fn;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use edgeward_link::{Alarm, TICK_US, now_us};
+
+use super::thread_load::ThreadTimes;
+
+/// A write meets four naps, so longer ones cost more latency than a crowded machine does.
+const LONGEST_US: u64 = 1000;
+/// The naps' length changes by one step in each period. A single stall therefore moves it little.
+const STEP_US: u64 = 50;
+const PERIOD_US: u64 = 50_000;
+
+/// Decides when the node's thread sleeps, and puts it to sleep.
+#[derive(Default)]
+pub(crate) struct Naps {
+    length_us: u64,
+    /// When the nap after the last turn ends.
+    end_us: u64,
+    period: Period,
+    /// Tells the park hook until when to sleep. Zero means not at all.
+    until_us: Arc<AtomicU64>,
+}
+
+/// The time since the naps' length was last adjusted.
+#[derive(Default)]
+struct Period {
+    start_us: u64,
+    times_at_start: Option<ThreadTimes>,
+    turns: u64,
+}
+
+impl Naps {
+    /// What the node's thread must call before it waits for input.
+    pub(crate) fn park_hook(&self) -> impl Fn() + Send + Sync + use<> {
+        // By default the kernel may add 50 µs to a sleep. If it refuses, naps are that much longer.
+        rustix::thread::set_current_timer_slack(std::num::NonZero::new(1000)).ok();
+        let until_us = self.until_us.clone();
+        move || {
+            let until_us = until_us.swap(0, Relaxed);
+            if until_us > 0 {
+                std::thread::sleep(Duration::from_micros(until_us.saturating_sub(now_us())));
+            }
+        }
+    }
+
+    /// How long the node naps after a turn at present.
+    pub(super) fn length_us(&self) -> u64 {
+        self.length_us
+    }
+
+    /// Plans the nap that follows a turn which had input.
+    pub(super) fn on_turn(&mut self, start_us: u64, end_us: u64) {
+        self.period.turns += 1;
+        if end_us >= self.period.start_us + PERIOD_US {
+            self.end_period(end_us);
+        }
+        self.end_us = nap_end_us(start_us, end_us, self.length_us);
+    }
+
+    fn end_period(&mut self, now_us: u64) {
+        let times = ThreadTimes::of_this_thread();
+        let next = Period { start_us: now_us, times_at_start: times, turns: 0 };
+        let Period { start_us, times_at_start, turns } = std::mem::replace(&mut self.period, next);
+        let elapsed_us = now_us - start_us;
+        let was_busy = times
+            .zip(times_at_start)
+            .and_then(|(times, earlier)| times.was_busy_since(earlier, elapsed_us, turns));
+        self.length_us = next_length_us(self.length_us, was_busy == Some(true), elapsed_us);
+    }
+
+    /// When the next turn may come, if that is still ahead.
+    pub(super) fn end_us(&self, now_us: u64) -> Option<u64> {
+        (now_us < self.end_us).then_some(self.end_us)
+    }
+
+    /// Makes the thread sleep until then, as soon as it has nothing left to do. The sockets have
+    /// been polled when this returns.
+    pub(super) async fn nap_until(&self, alarm: &mut Alarm, until_us: u64) {
+        self.until_us.store(until_us, Relaxed);
+        poll_fn(|cx| alarm.poll_until(cx, until_us)).await;
+        // If another thread woke this task during the nap, tokio has skipped its poll of the
+        // sockets, and their input would wait through a second nap. A yield forces that poll.
+        tokio::task::yield_now().await;
+    }
+}
+
+/// An idle node ends no periods, so a long one counts for as many as would have fitted into it.
+fn next_length_us(length_us: u64, was_busy: bool, elapsed_us: u64) -> u64 {
+    if was_busy {
+        (length_us + STEP_US).min(LONGEST_US)
+    } else {
+        length_us.saturating_sub(elapsed_us / PERIOD_US * STEP_US)
+    }
+}
+
+/// A nap counts from the end of its turn, unless that turn was long and so gathered input itself.
+fn nap_end_us(turn_start_us: u64, turn_end_us: u64, length_us: u64) -> u64 {
+    if length_us == 0 {
+        return 0;
+    }
+    let end_us = turn_end_us.min(turn_start_us + length_us / 2) + length_us;
+    // Ending on a tick lines turns up with the ticks on which delayed frames leave.
+    (end_us + TICK_US / 2) / TICK_US * TICK_US
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Write;
+    use std::sync::OnceLock;
+    use std::task::Waker;
+
+    use super::*;
+
+    #[test]
+    fn naps_grow_to_a_limit_while_the_thread_is_busy_and_end_once_it_has_been_idle() {
+        let after_busy =
+            |periods| (0..periods).fold(0, |us, _| next_length_us(us, true, PERIOD_US));
+        assert_eq!([after_busy(1), after_busy(10), after_busy(100)], [50, 500, 1000]);
+        assert_eq!(next_length_us(1000, false, PERIOD_US), 950);
+        assert_eq!(next_length_us(1000, false, 1_000_000), 0);
+    }
+
+    #[test]
+    fn a_node_with_few_turns_takes_no_nap() {
+        let mut naps = Naps::default();
+        for start_us in (1..100).map(|turn| turn * 10_130) {
+            naps.on_turn(start_us, start_us + 10);
+            assert_eq!(naps.end_us(start_us + 10), None);
+        }
+    }
+
+    #[test]
+    fn a_thread_that_never_rests_is_made_to_nap() {
+        let (mut naps, deadline_us) = (Naps::default(), now_us() + 60_000_000);
+        // It either has a core all the time or waits for one, and both make it busy.
+        while naps.length_us() < 500 {
+            let start_us = now_us();
+            while now_us() < start_us + 100 {}
+            naps.on_turn(start_us, now_us());
+            assert!(start_us < deadline_us);
+        }
+    }
+
+    #[test]
+    fn a_long_turn_needs_no_nap_after_it() {
+        assert_eq!(nap_end_us(10_000, 10_250, 1000), 11_250);
+        assert!(nap_end_us(10_000, 12_000, 1000) < 12_000);
+    }
+
+    #[test]
+    fn input_from_during_a_nap_is_seen_after_it_even_if_the_disk_woke_the_task() {
+        let naps = Naps::default();
+        let (far, near) = std::os::unix::net::UnixStream::pair().unwrap();
+        let task = Arc::new(OnceLock::<Waker>::new());
+        let (nap, until_us, napper) = (naps.park_hook(), naps.until_us.clone(), task.clone());
+        let eventful_nap = move || {
+            if until_us.load(Relaxed) > 0 {
+                (&far).write_all(b"request").unwrap();
+                let waker = napper.get().unwrap().clone();
+                std::thread::spawn(|| waker.wake()).join().unwrap();
+            }
+            nap();
+        };
+        let mut runtime = tokio::runtime::Builder::new_multi_thread();
+        let runtime = runtime.worker_threads(1).enable_all().on_thread_park(eventful_nap).build();
+        let runtime = runtime.unwrap();
+        let driver = runtime.spawn(async move {
+            near.set_nonblocking(true).unwrap();
+            let socket = tokio::net::UnixStream::from_std(near).unwrap();
+            task.set(poll_fn(|cx| cx.waker().clone().into()).await).unwrap();
+            let mut alarm = Alarm::new().unwrap();
+            // On a busy host a nap may be over before it begins, and then nothing was sent.
+            loop {
+                naps.nap_until(&mut alarm, now_us() + 1000).await;
+                if naps.until_us.load(Relaxed) == 0 {
+                    // This reads only if the runtime has seen that the socket is ready.
+                    return socket.try_read(&mut [0; 16]).is_ok();
+                }
+            }
+        });
+        assert!(runtime.block_on(driver).unwrap());
+    }
+}

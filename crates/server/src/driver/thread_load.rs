@@ -1,0 +1,73 @@
+//! Tells whether the node's thread is busy, from the kernel's account of its time.
+//!
+//! The rate of requests cannot tell. The same rate is light work for a machine with cores to spare,
+//! and too much for one that dozens of nodes share.
+
+use std::thread::{self, ThreadId};
+
+/// A thread that runs for more of the time than this has too little slack for a burst.
+const MOST_RUNNING_PERCENT: u64 = 60;
+/// A thread that waits longer than this for a core in each turn is on a machine that is short of
+/// cores. Waking an idle core of a virtual machine takes up to 60 µs by itself.
+const MOST_WAIT_PER_TURN_US: u64 = 100;
+/// Turns that are further apart than this have no input to share, however crowded the machine is.
+const MOST_TURN_GAP_US: u64 = 3000;
+
+/// How one thread has spent its time since it started.
+#[derive(Clone, Copy)]
+pub(super) struct ThreadTimes {
+    thread: ThreadId,
+    running_us: u64,
+    /// Ready to run, but without a core.
+    waiting_us: u64,
+}
+
+impl ThreadTimes {
+    /// `None` if the kernel keeps no such account.
+    pub(super) fn of_this_thread() -> Option<Self> {
+        let text = std::fs::read_to_string("/proc/thread-self/schedstat").ok()?;
+        let mut times_us = text.split(' ').map(|ns| Some(ns.parse::<u64>().ok()? / 1000));
+        let (running_us, waiting_us) = (times_us.next()??, times_us.next()??);
+        Some(Self { thread: thread::current().id(), running_us, waiting_us })
+    }
+
+    /// Whether the thread was busy during the `turns` that it has made in the `elapsed_us` since
+    /// `earlier`. `None` if the node has moved to another thread, as it does when a read blocks.
+    pub(super) fn was_busy_since(self, earlier: Self, elapsed_us: u64, turns: u64) -> Option<bool> {
+        (self.thread == earlier.thread).then(|| {
+            let running_us = self.running_us.saturating_sub(earlier.running_us);
+            let waiting_us = self.waiting_us.saturating_sub(earlier.waiting_us);
+            let lacks_slack = 100 * running_us > MOST_RUNNING_PERCENT * elapsed_us;
+            let lacks_cores = waiting_us > MOST_WAIT_PER_TURN_US * turns;
+            elapsed_us < MOST_TURN_GAP_US * turns && (lacks_slack || lacks_cores)
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Judges one second.
+    fn is_busy(turns: u64, running_us: u64, waiting_us: u64) -> bool {
+        let start = ThreadTimes { thread: thread::current().id(), running_us: 0, waiting_us: 0 };
+        let end = ThreadTimes { running_us, waiting_us, ..start };
+        end.was_busy_since(start, 1_000_000, turns).unwrap()
+    }
+
+    #[test]
+    fn a_thread_is_busy_if_it_lacks_slack_or_cores_and_has_turns_to_merge() {
+        assert!(!is_busy(5000, 450_000, 100_000));
+        assert!(is_busy(5000, 720_000, 25_000));
+        assert!(is_busy(2250, 360_000, 420_000));
+        assert!(!is_busy(50, 10_000, 100_000));
+    }
+
+    #[test]
+    fn the_kernel_accounts_for_each_thread_apart() {
+        let start = ThreadTimes::of_this_thread().unwrap();
+        while ThreadTimes::of_this_thread().unwrap().running_us < start.running_us + 5000 {}
+        let other = thread::spawn(ThreadTimes::of_this_thread).join().unwrap().unwrap();
+        assert_eq!(other.was_busy_since(start, 1, 1), None);
+    }
+}
