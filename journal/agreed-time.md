@@ -32,12 +32,38 @@ A zone that restarts while it is cut off and wrong cannot know the time, and a t
 would not tell it how long it was down. Refusing writes would break the promise that a cut-off zone
 keeps serving. So its commands are marked as not agreed, and expire nothing. We meant to let the
 client's request ID act as a second witness for expiry, but a write without an ID gets one from the
-same wrong node. The ID is therefore used only where it makes things later.
+same wrong node. At first we therefore used the ID only where it made things later.
 
 A review then found that this was not enough. If that zone's clocks were a week behind, a write without
-an ID got a deadline in the past, and its key expired as soon as the links returned. Now only an agreed
-time can set a partition's time back. Such a key still ends early by as long as the partition had gone
-without a write under a right clock. Only refusing these writes would close that gap.
+an ID got a deadline in the past, and its key expired as soon as the links returned. Keeping a guess from
+setting the partition's time back narrowed the gap, but a key still ended early by as long as the
+partition had been idle. And one client's ID from far ahead postponed the expiry of everybody's new keys.
+
+| option | verdict |
+|---|---|
+| Refuse a write with a time to live, retryably, until the time is agreed | The least code. But presence and match keys have a time to live, and a zone whose clocks are right would refuse them too, for as long as it is cut off |
+| Hold back all expiry for the longest time to live that was given meanwhile | One key with a month to live would keep every other key for a month |
+| **Store the time to live beside the deadline, and start it again at the first agreed time** | Chosen. A provisional deadline counts as due, so the existing steps of expiry find it, and need no new timer or index. It costs 8 bytes on those keys only. The ID no longer has any say in the time |
+
+The price is that `expires_at_ms` can move later without a new version, even if the guess was right.
+
+## IDs from the future
+
+The review found two more wrong answers. A refusal as `request_id_from_future` was final, but was recorded
+only for IDs up to a day ahead, so a leader without an agreed time could later apply the write. The check
+for player tokens had the same flaw. And a backup kept one horizon, which a restore capped at a minute
+ahead so as not to block writes, so an ID from further ahead applied a second time.
+
+| option | verdict |
+|---|---|
+| Record every refusal | One wrong client could store results for years, and keep the partition from retiring |
+| Have a leader without an agreed time refuse such IDs too | If its own clock is the slow one, it refuses every right ID |
+| **Never record the refusal, and never call it final** | Chosen. The leader refuses before it proposes, with the fate `retry`, so the rule that covers overload also covers a copy that is still on its way. The store lost its check, the one-day threshold and its record of the latest time |
+| Refuse everything before the backup's horizon, uncapped | One ID from next year would block the restored partition for a year |
+| **Put the partition's ranges of issue times in the backup** | Chosen. Only the times that were really seen are refused |
+
+Deletion keeps a partition's results, retirement waits until they are forgotten and hands the ranges to the
+next generation, and data reaches another keyspace only by a restore, so those paths needed no change.
 
 ## Forgetting results
 

@@ -15,8 +15,7 @@ func (j *judge) answers(pauses []record.Pause) {
 			return p.Node == a.Node && p.Start < a.End && a.Start < p.End
 		})
 		placing := a.Call.GetMove() != nil || a.Call.GetPin() != nil || a.Call.GetLocate() != nil
-		final := a.Reply.GetError().GetFate() == pb.Fate_FATE_REFUSED && !placing &&
-			!a.Failed(pb.Reason_REASON_REQUEST_ID_FROM_FUTURE) // A node's clock may have been set back.
+		final := a.Reply.GetError().GetFate() == pb.Fate_FATE_REFUSED && !placing
 		j.require(Answered, (!a.Silent || excused) && a.Extra == 0 && !final,
 			"%v (silent: %v, extra replies: %d)", a, a.Silent, a.Extra)
 	}

@@ -62,7 +62,8 @@ func startLimits(r *Run) (func(), error) {
 			var attempt *record.Attempt
 			load.Eventually(func() bool {
 				attempt = load.Pick(rng, r.Nodes).Unary(transaction(p, id, nil, actions))
-				return attempt.Succeeded() || attempt.Reply.GetError().GetFate() == pb.Fate_FATE_REFUSED || attempt.Failed(pb.Reason_REASON_REQUEST_ID_EXPIRED)
+				return attempt.Succeeded() || attempt.Reply.GetError().GetFate() == pb.Fate_FATE_REFUSED ||
+					attempt.Failed(pb.Reason_REASON_REQUEST_ID_EXPIRED) || attempt.Failed(pb.Reason_REASON_REQUEST_ID_FROM_FUTURE)
 			})
 			before := version
 			version = r.insist(p, get(p, "absent"), rng).GetGet().GetVersion()

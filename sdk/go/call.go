@@ -254,7 +254,7 @@ func (c *call) hedge(around *stream) {
 
 // backOff waits after a node's error, and reports whether to try again.
 func (c *call) backOff(ctx context.Context) bool {
-	if c.verdict.Fate == ErrRefused || c.verdict.Reason == ErrRequestIDExpired {
+	if c.verdict.Fate == ErrRefused || c.verdict.Reason == ErrRequestIDExpired || c.verdict.Reason == ErrRequestIDFromFuture {
 		return false
 	}
 	least, overloaded := backoffMin, c.verdict.Reason == ErrOverloaded

@@ -21,7 +21,9 @@ impl Reason {
     pub fn fate(self) -> Fate {
         match (self, self.code()) {
             (Self::Unspecified | Self::TimedOut | Self::RequestIdExpired, _) => Fate::Unknown,
-            (_, Code::Unavailable | Code::ResourceExhausted) => Fate::Retry,
+            (Self::RequestIdFromFuture, _) | (_, Code::Unavailable | Code::ResourceExhausted) => {
+                Fate::Retry
+            }
             _ => Fate::Refused,
         }
     }

@@ -3,6 +3,8 @@
 //! The manifest is written last, so a backup that has one is complete. Nothing in the files depends
 //! on the cluster's shape, or on how nodes store their state.
 
+use std::ops::Range;
+
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use edgeward_client::api;
@@ -10,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Place;
 
-pub(crate) const FORMAT: u32 = 1;
+pub(crate) const FORMAT: u32 = 2;
 const MANIFEST: &str = "manifest.json";
 /// A segment ends with the partition that takes it past this.
 const SEGMENT_BYTES: usize = 16 << 20;
@@ -60,7 +62,7 @@ pub(crate) struct Image {
     pub(crate) read_at_ms: u64,
     pub(crate) version: u64,
     pub(crate) expires_at_ms: Option<u64>,
-    pub(crate) horizon_ms: u64,
+    pub(crate) issue_times: Vec<Range<u64>>,
     pub(crate) site: String,
     pub(crate) zone: String,
     pub(crate) pinned: Option<String>,
@@ -179,10 +181,11 @@ impl Image {
     /// From a page that holds the whole partition.
     pub(crate) fn of(name: Bytes, read_at_ms: u64, page: api::ExportPartitionResponse) -> Self {
         let api::ExportPartitionResponse { summary, items, site, zone, pinned, .. } = page;
-        let api::PartitionSummary { version, expires_at_ms, horizon_ms } =
+        let api::PartitionSummary { version, expires_at_ms, issue_times } =
             summary.unwrap_or_default();
+        let issue_times = issue_times.iter().map(|it| it.start_ms..it.end_ms).collect();
         let keys = items.into_iter().map(Held::of).collect();
-        Self { name, read_at_ms, version, expires_at_ms, horizon_ms, site, zone, pinned, keys }
+        Self { name, read_at_ms, version, expires_at_ms, issue_times, site, zone, pinned, keys }
     }
 }
 

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use edgeward_client::api::restore_partition_request::Replaces;
 use edgeward_client::api::restore_partition_response::Outcome;
 use edgeward_client::api::topology::{Site, Zone};
-use edgeward_client::api::{Item, Keyspace, PartitionSummary, RestorePartitionRequest};
+use edgeward_client::api::{Item, Keyspace, PartitionSummary, RestorePartitionRequest, TimeRange};
 use edgeward_client::{Error, Reason};
 use futures_util::{StreamExt, TryStreamExt, stream};
 
@@ -142,14 +142,17 @@ impl<'a> Loader<'a> {
 
     /// With no keys yet.
     fn first_part(&self, image: &Image) -> RestorePartitionRequest {
-        let Image { version, expires_at_ms, horizon_ms, .. } = *image;
+        let Image { version, expires_at_ms, .. } = *image;
+        let issue_times = image.issue_times.iter();
+        let issue_times =
+            issue_times.map(|it| TimeRange { start_ms: it.start, end_ms: it.end }).collect();
         RestorePartitionRequest {
             keyspace: self.keyspace.into(),
             partition: image.name.clone(),
             site: self.site_for(image),
             mark: self.mark,
             replaces: self.replaces.into(),
-            source: Some(PartitionSummary { version, expires_at_ms, horizon_ms }),
+            source: Some(PartitionSummary { version, expires_at_ms, issue_times }),
             ..RestorePartitionRequest::default()
         }
     }

@@ -44,7 +44,7 @@ async fn read(
         let request = ExportPartitionRequest { keyspace, partition, start, own_copy: true };
         let page = admin.client.in_time(async { Ok(cluster.export_partition(request).await?) });
         let mut page = page.await?;
-        let version = page.summary.unwrap_or_default().version;
+        let version = page.summary.as_ref().map_or(0, |it| it.version);
         ensure!(version == remnant.version, "it is changing, so it may not be lost");
         admin.pay_for(&page.items).await;
         items.append(&mut page.items);

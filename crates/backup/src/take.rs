@@ -144,7 +144,7 @@ impl Source<'_> {
         }
         let version = overlay.through;
         overlay.lay_over(&mut keys);
-        // Asked last, so that its horizon is past every write that the watch has brought.
+        // Asked last, so that its issue times cover every write that the watch has brought.
         let mut whole = self.page(Bytes::from_static(&[u8::MAX; 16])).await?;
         whole.summary.get_or_insert_default().version = version;
         let item = |(key, Held { value, expires_at_ms })| edgeward_client::api::Item {

@@ -239,6 +239,9 @@ pub enum Failure {
     Unavailable(String),
     #[error("no answer came in time, so the write may or may not apply: retry with the same ID")]
     TimedOut,
+    /// It is not final: the same ID is accepted once its time has come.
+    #[error("this request ID was issued in the future: check the client's clock")]
+    RequestIdFromFuture,
     #[error("there is no keyspace named {0:?}")]
     NoSuchKeyspace(String),
     #[error("the partition does not exist: write to it, or create it")]
@@ -261,9 +264,11 @@ impl Failure {
     /// What the caller may conclude.
     pub fn fate(&self) -> Fate {
         match self {
-            Self::Overloaded | Self::NotServing | Self::Unavailable(_) | Self::NotPlaced(_) => {
-                Fate::Retry
-            }
+            Self::Overloaded
+            | Self::NotServing
+            | Self::Unavailable(_)
+            | Self::NotPlaced(_)
+            | Self::RequestIdFromFuture => Fate::Retry,
             Self::TimedOut | Self::Rejected(Rejection::RequestIdExpired) => Fate::Unknown,
             Self::NoSuchKeyspace(_)
             | Self::NoSuchPartition

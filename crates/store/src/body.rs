@@ -4,6 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::limits::{MAX_STEPS, MAX_TRANSACTION_BYTES, check_key, check_value};
+use crate::retention::MAX_RANGES;
 use crate::{Compare, Rejection, Restore, Version, Write};
 
 /// A [`Write`], encoded once and then passed around as it is.
@@ -144,17 +145,6 @@ impl PutView<'_> {
         check_key(self.key)?;
         check_value(self.value)
     }
-
-    pub(crate) fn expires_at_ms(&self, now_ms: u64) -> Option<u64> {
-        self.ttl_ms.map(|ttl_ms| deadline_ms(now_ms, ttl_ms))
-    }
-}
-
-/// Stands for "no expiry" where the earliest of several is kept.
-pub(crate) const NEVER: u64 = u64::MAX;
-
-pub(crate) fn deadline_ms(now_ms: u64, ttl_ms: u64) -> u64 {
-    now_ms.saturating_add(ttl_ms).min(NEVER - 1)
 }
 
 fn check_steps(conditions: &[(&[u8], TestView)], actions: &[ActionView]) -> Result<(), Rejection> {
@@ -177,7 +167,7 @@ fn check_steps(conditions: &[(&[u8], TestView)], actions: &[ActionView]) -> Resu
 }
 
 fn check_restore(part: &Restore) -> Result<(), Rejection> {
-    if part.source.version > MAX_RESTORED_VERSION {
+    if part.source.version > MAX_RESTORED_VERSION || part.source.issue_times.len() > MAX_RANGES {
         return Err(Rejection::Malformed);
     }
     part.items.iter().try_for_each(|item| check_key(&item.key).and(check_value(&item.value)))

@@ -90,13 +90,10 @@ impl Clock {
     /// The stamp for the write `id`, from a leader whose time is `now_ms`.
     ///
     /// The ID shows what the client's clock reads. A result is forgotten only if it is old by both
-    /// clocks, so that leaders who are ahead do not forget what clients may still retry. A leader
-    /// that has no agreed time takes the later of the two, so that a time to live errs on the long
-    /// side and a right ID is not refused as from the future.
+    /// clocks, so that leaders who are ahead do not forget what clients may still retry.
     #[inline]
     pub fn for_write(id: RequestId, now_ms: u64, is_agreed: bool, result_ttl_ms: u64) -> Self {
         let horizon_ms = now_ms.min(id.issued_ms()).saturating_sub(result_ttl_ms);
-        let now_ms = if is_agreed { now_ms } else { now_ms.max(id.issued_ms()) };
         Self { now_ms, horizon_ms, is_agreed }
     }
 

@@ -4,8 +4,8 @@
 //! miss as seldom as it can: a key is found by its hash in one short array, not by a binary search
 //! through the keys, and is overwritten where it lies. Order is restored only when it is needed.
 
-use crate::body::NEVER;
 use crate::codec::Cursor;
+use crate::deadline::{Deadline, NEVER};
 use crate::limits::MAX_KEY_BYTES;
 use crate::paged::{Content, Kind};
 use crate::{PageId, Version};
@@ -21,16 +21,18 @@ const USUAL_RECORD_BYTES: usize = 256;
 /// Flags that share two bytes with the key's length.
 const EXPIRES: u16 = 1 << 15;
 const LARGE: u16 = 1 << 14;
-const _: () = assert!(MAX_KEY_BYTES < LARGE as usize);
+const PROVISIONAL: u16 = 1 << 13;
+const _: () = assert!(MAX_KEY_BYTES < PROVISIONAL as usize);
 
 /// One key. Encoded as the key's length and flags (2 bytes), the value's length (4), the version
-/// (8), any expiry (8), the key, and then the value or the name of its page.
+/// (8), any deadline (8, or 16 if it is provisional), the key, and then the value or the name of
+/// its page.
 #[derive(Clone, Copy)]
 pub(crate) struct Record<'a> {
     pub(crate) key: &'a [u8],
     pub(crate) value: Value<'a>,
     pub(crate) version: Version,
-    pub(crate) expires_at_ms: Option<u64>,
+    pub(crate) deadline: Option<Deadline>,
 }
 
 #[derive(Clone, Copy)]
@@ -52,7 +54,7 @@ impl Value<'_> {
 pub(crate) struct Displaced {
     pub(crate) value_size: usize,
     pub(crate) page: Option<PageId>,
-    pub(crate) expires_at_ms: Option<u64>,
+    pub(crate) due_ms: Option<u64>,
 }
 
 impl<'a> Record<'a> {
@@ -61,13 +63,15 @@ impl<'a> Record<'a> {
         let flags = u16::from_le_bytes(cursor.array()?);
         let size = u32::from_le_bytes(cursor.array()?);
         let version = Version(cursor.u64()?);
-        let expires_at_ms = if flags & EXPIRES == 0 { None } else { Some(cursor.u64()?) };
-        let key = cursor.take(usize::from(flags & (LARGE - 1)))?;
+        let at_ms = if flags & EXPIRES == 0 { None } else { Some(cursor.u64()?) };
+        let ttl_ms = if flags & PROVISIONAL == 0 { None } else { Some(cursor.u64()?) };
+        let deadline = at_ms.map(|at_ms| Deadline::new(at_ms, ttl_ms));
+        let key = cursor.take(usize::from(flags & (PROVISIONAL - 1)))?;
         let value = match flags & LARGE {
             0 => Value::Small(cursor.take(size as usize)?),
             _ => Value::Large { id: PageId(cursor.u128()?), size },
         };
-        Some(Self { key, value, version, expires_at_ms })
+        Some(Self { key, value, version, deadline })
     }
 
     #[inline]
@@ -76,7 +80,8 @@ impl<'a> Record<'a> {
             Value::Small(bytes) => bytes.len(),
             Value::Large { .. } => size_of::<PageId>(),
         };
-        14 + self.expires_at_ms.map_or(0, |_| 8) + self.key.len() + value
+        let deadline = self.deadline.map_or(0, |it| it.provisional_ttl_ms().map_or(8, |_| 16));
+        14 + deadline + self.key.len() + value
     }
 
     #[inline]
@@ -85,12 +90,17 @@ impl<'a> Record<'a> {
             out.split_off_mut(..bytes.len()).expect("room was made").copy_from_slice(bytes);
         };
         let large = if matches!(self.value, Value::Large { .. }) { LARGE } else { 0 };
-        let flags = self.key.len() as u16 | large | self.expires_at_ms.map_or(0, |_| EXPIRES);
+        let ttl_ms = self.deadline.and_then(Deadline::provisional_ttl_ms);
+        let expires = self.deadline.map_or(0, |_| EXPIRES) | ttl_ms.map_or(0, |_| PROVISIONAL);
+        let flags = self.key.len() as u16 | large | expires;
         put(&flags.to_le_bytes());
         put(&(self.value.size() as u32).to_le_bytes());
         put(&self.version.0.to_le_bytes());
-        if let Some(expires_at_ms) = self.expires_at_ms {
-            put(&expires_at_ms.to_le_bytes());
+        if let Some(deadline) = self.deadline {
+            put(&deadline.at_ms().to_le_bytes());
+        }
+        if let Some(ttl_ms) = ttl_ms {
+            put(&ttl_ms.to_le_bytes());
         }
         put(self.key);
         match self.value {
@@ -99,12 +109,16 @@ impl<'a> Record<'a> {
         }
     }
 
+    pub(crate) fn due_ms(&self) -> Option<u64> {
+        self.deadline.map(Deadline::due_ms)
+    }
+
     fn displaced(&self) -> Displaced {
         let page = match self.value {
             Value::Small(_) => None,
             Value::Large { id, .. } => Some(id),
         };
-        Displaced { value_size: self.value.size(), page, expires_at_ms: self.expires_at_ms }
+        Displaced { value_size: self.value.size(), page, due_ms: self.due_ms() }
     }
 }
 
@@ -185,6 +199,14 @@ impl Leaf {
         Some(displaced)
     }
 
+    /// Gives a key that is there another deadline.
+    pub(crate) fn set_deadline(&mut self, key: &[u8], deadline: Deadline) {
+        let (index, _) = self.find(key, tag(key)).expect("the key is there");
+        let old = self.encoded(self.pointers[index]).to_vec();
+        let old = Record::decode(&mut Cursor(&old)).expect("it is a record");
+        self.put(&Record { deadline: Some(deadline), ..old });
+    }
+
     pub(crate) fn remove(&mut self, key: &[u8]) -> Option<Displaced> {
         let (index, old) = self.find(key, tag(key))?;
         let (displaced, size) = (old.displaced(), old.encoded_size());
@@ -245,7 +267,7 @@ impl Leaf {
     }
 
     pub(crate) fn next_expiry_ms(&self) -> u64 {
-        let expiry = |pointer: &Pointer| pointer.record(&self.bytes).expires_at_ms;
+        let expiry = |pointer: &Pointer| pointer.record(&self.bytes).due_ms();
         self.pointers.iter().filter_map(expiry).min().unwrap_or(NEVER)
     }
 

@@ -27,7 +27,7 @@ pub const MAX_SCAN_BYTES: usize = MAX_KEY_BYTES + MAX_VALUE_BYTES;
 pub const MAX_PARTITION_BYTES: u64 = 256 << 20;
 /// What each key counts toward [`MAX_PARTITION_BYTES`], beyond its own bytes and its value's.
 pub const KEY_OVERHEAD_BYTES: u64 = 24;
-/// How far ahead of the partition's clock a request ID may have been issued.
+/// How far ahead of the agreed time a request ID may be. Leaders check this before they propose.
 pub const MAX_ID_LEAD_MS: u64 = 60_000;
 /// The most keys that one command expires. No command can add more, so a backlog never grows.
 pub const MAX_EXPIRED_PER_STEP: usize = MAX_STEPS;

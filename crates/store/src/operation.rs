@@ -1,5 +1,7 @@
 //! What can be asked of a partition.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -66,14 +68,14 @@ pub enum Replaces {
 }
 
 /// What a backup keeps of a partition besides its keys.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Summary {
     /// The version of its last change.
     pub version: Version,
     /// When the whole partition expires, in milliseconds since 1970.
     pub expires_at_ms: Option<u64>,
-    /// Every request that it has applied was issued before this.
-    pub horizon_ms: u64,
+    /// The ID of every request that it has applied has a time in one of these few ranges.
+    pub issue_times: Vec<Range<u64>>,
 }
 
 /// If every condition holds, the actions happen in order, all or none.

@@ -127,8 +127,6 @@ pub enum Rejection {
     Malformed,
     #[error("this request ID was already used for a different write")]
     RequestIdReused,
-    #[error("this request ID was issued in the future: check the client's clock")]
-    RequestIdFromFuture,
     /// The only rejection whose outcome is unknown: an earlier attempt may have been applied.
     #[error("this request ID is older than the results that are kept, so its outcome is unknown")]
     RequestIdExpired,

@@ -4,13 +4,15 @@
 //! clocks ran a week ahead would refuse every new ID for a week. So a partition keeps a few ranges
 //! of the issue times that it has really seen, and forgets only inside them.
 
+use std::ops;
+
 use serde::{Deserialize, Serialize};
 
 use crate::RequestId;
 use crate::codec::{Cursor, Encode};
 
 /// A further range makes two neighbours merge.
-const MAX_RANGES: usize = 4;
+pub(crate) const MAX_RANGES: usize = 4;
 /// An ID that is issued this soon after the end of a range extends that range.
 const MAX_PAUSE_MS: u64 = 10_000;
 
@@ -35,7 +37,7 @@ impl Retention {
     /// For a partition whose past is unknown: any ID from before `horizon_ms` may have been applied.
     pub fn refusing_before(horizon_ms: u64) -> Self {
         let mut retention = Self::default();
-        retention.refuse_before(horizon_ms);
+        retention.refuse(0..horizon_ms, horizon_ms);
         retention
     }
 
@@ -71,19 +73,26 @@ impl Retention {
         }
     }
 
-    /// Refuses every ID from before `horizon_ms`, including those that this partition never saw.
-    pub(crate) fn refuse_before(&mut self, horizon_ms: u64) {
-        if horizon_ms == 0 {
+    /// Refuses every ID with a time in `times`, including those that this partition never saw.
+    pub(crate) fn refuse(&mut self, times: ops::Range<u64>, now_ms: u64) {
+        if times.is_empty() {
             return;
         }
-        let mut first = Range { start_ms: 0, kept_ms: horizon_ms, end_ms: horizon_ms };
-        let merged = self.ranges.partition_point(|range| range.start_ms < horizon_ms);
-        for range in &self.ranges[..merged] {
-            first.kept_ms = first.kept_ms.max(range.kept_ms);
-            first.end_ms = first.end_ms.max(range.end_ms);
+        let from = self.ranges.partition_point(|range| range.end_ms <= times.start);
+        let to = self.ranges.partition_point(|range| range.start_ms < times.end);
+        let mut merged = Range { start_ms: times.start, kept_ms: times.end, end_ms: times.end };
+        for range in &self.ranges[from..to] {
+            merged.start_ms = merged.start_ms.min(range.start_ms);
+            merged.kept_ms = merged.kept_ms.max(range.kept_ms);
+            merged.end_ms = merged.end_ms.max(range.end_ms);
         }
-        self.ranges = self.ranges[merged..].into();
-        self.insert(0, first, horizon_ms);
+        self.ranges = [&self.ranges[..from], &self.ranges[to..]].concat().into();
+        self.insert(from, merged, now_ms);
+    }
+
+    /// These hold the time of every ID that was recorded or is refused.
+    pub(crate) fn issue_times(&self) -> Vec<ops::Range<u64>> {
+        self.ranges.iter().map(|range| range.start_ms..range.end_ms).collect()
     }
 
     /// No result that is kept has an ID from before this time, so older ones may be dropped.
@@ -94,12 +103,6 @@ impl Retention {
     /// The horizon that would forget every result, or `None` if none is kept.
     pub(crate) fn kept_until_ms(&self) -> Option<u64> {
         self.kept().last().map(|range| range.end_ms)
-    }
-
-    /// No ID from this time on is forgotten.
-    pub(crate) fn forgotten_until_ms(&self) -> u64 {
-        let latest = self.ranges.iter().rfind(|range| range.has_forgotten_any());
-        latest.map_or(0, |range| range.kept_ms)
     }
 
     pub(crate) fn memory(&self) -> usize {
@@ -221,7 +224,9 @@ mod tests {
                 let reach_ms = 1 << random.random_range(8..32);
                 let now_ms = NOW_MS - reach_ms + random.random_range(0..2 * reach_ms);
                 if random.random_ratio(1, 50) {
-                    retention.refuse_before(now_ms);
+                    let from_ms = if random.random() { 0 } else { now_ms - reach_ms };
+                    retention.refuse(from_ms..now_ms, now_ms);
+                    forgotten.extend([from_ms, now_ms - 1]);
                 } else if write(&mut retention, now_ms) {
                     kept.push(now_ms);
                 }
@@ -229,7 +234,10 @@ mod tests {
                 let span = retention.kept_from_ms()..retention.kept_until_ms().unwrap_or(0);
                 assert!(kept.iter().all(|ms| span.contains(ms)));
                 assert!(forgotten.iter().all(|ms| retention.has_forgotten(id(*ms))));
-                assert!(forgotten.iter().all(|ms| *ms < retention.forgotten_until_ms()));
+                let times = retention.issue_times();
+                assert!(
+                    kept.iter().chain(&forgotten).all(|ms| times.iter().any(|it| it.contains(ms)))
+                );
                 assert!(retention.ranges.len() <= MAX_RANGES);
                 assert!(retention.ranges.is_sorted_by(|a, b| a.end_ms <= b.start_ms));
             }

@@ -6,11 +6,12 @@ use std::borrow::Cow;
 use bytes::Bytes;
 
 use crate::body::{ActionView, TestView};
+use crate::deadline::Deadline;
 use crate::keys::{Keys, weight};
 use crate::leaf::Value;
 use crate::limits::{MAX_PARTITION_BYTES, MAX_REMEMBERED_READ_BYTES, MAX_TRANSACTION_READ_BYTES};
 use crate::paged::Pager;
-use crate::{ActionResult, Damage, Item, Rejection, Version};
+use crate::{ActionResult, Clock, Damage, Item, Rejection, Version};
 
 /// The longest text that counts as an integer: that of `i64::MIN`.
 const MAX_INTEGER_BYTES: usize = 20;
@@ -20,7 +21,7 @@ pub(crate) struct Effect<'a> {
     pub(crate) key: &'a [u8],
     /// `None` deletes.
     pub(crate) value: Option<Cow<'a, [u8]>>,
-    pub(crate) expires_at_ms: Option<u64>,
+    pub(crate) deadline: Option<Deadline>,
 }
 
 /// What a transaction's actions come to.
@@ -72,7 +73,7 @@ impl<'a> Plan<'a> {
     pub(crate) fn make(
         actions: &[ActionView<'a>],
         version: Version,
-        now_ms: u64,
+        clock: Clock,
         read_room: usize,
         keys: &mut Keys,
         pager: &mut Pager,
@@ -82,13 +83,13 @@ impl<'a> Plan<'a> {
         for (index, action) in (0..).zip(actions) {
             let result = match *action {
                 ActionView::Put(put) => {
-                    let (value, expires_at_ms) =
-                        (Some(put.value.into()), put.expires_at_ms(now_ms));
-                    plan.stage(Effect { key: put.key, value, expires_at_ms }, keys, pager)?;
+                    let (value, deadline) =
+                        (Some(put.value.into()), Deadline::after(put.ttl_ms, clock));
+                    plan.stage(Effect { key: put.key, value, deadline }, keys, pager)?;
                     Ok(ActionResult::Put)
                 }
                 ActionView::Delete { key } => {
-                    let effect = Effect { key, value: None, expires_at_ms: None };
+                    let effect = Effect { key, value: None, deadline: None };
                     Ok(ActionResult::Deleted { existed: plan.stage(effect, keys, pager)? })
                 }
                 ActionView::Add { key, delta } => plan.add(index, key, delta, keys, pager)?,
@@ -109,18 +110,18 @@ impl<'a> Plan<'a> {
         self.effects.iter().rfind(|effect| effect.key == key)
     }
 
-    /// A key's value and expiry after the actions so far.
+    /// A key's value and deadline after the actions so far.
     fn current<'b>(
         &'b self,
         key: &[u8],
         keys: &'b mut Keys,
         pager: &mut Pager,
-    ) -> Result<Option<(Value<'b>, Option<u64>)>, Damage> {
+    ) -> Result<Option<(Value<'b>, Option<Deadline>)>, Damage> {
         Ok(match self.staged(key) {
             Some(effect) => {
-                effect.value.as_deref().map(|value| (Value::Small(value), effect.expires_at_ms))
+                effect.value.as_deref().map(|value| (Value::Small(value), effect.deadline))
             }
-            None => keys.record(key, pager)?.map(|record| (record.value, record.expires_at_ms)),
+            None => keys.record(key, pager)?.map(|record| (record.value, record.deadline)),
         })
     }
 
@@ -147,15 +148,15 @@ impl<'a> Plan<'a> {
         keys: &mut Keys,
         pager: &mut Pager,
     ) -> Result<Result<ActionResult, Rejection>, Damage> {
-        let (old, expires_at_ms) = self
+        let (old, deadline) = self
             .current(key, keys, pager)?
-            .map_or((Some(0), None), |(value, expires_at_ms)| (integer(value), expires_at_ms));
+            .map_or((Some(0), None), |(value, deadline)| (integer(value), deadline));
         let Some(old) = old else { return Ok(Err(Rejection::NotAnInteger { action })) };
         let Some(sum) = old.checked_add(delta) else {
             return Ok(Err(Rejection::Overflow { action }));
         };
         let value = Some(sum.to_string().into_bytes().into());
-        self.stage(Effect { key, value, expires_at_ms }, keys, pager)?;
+        self.stage(Effect { key, value, deadline }, keys, pager)?;
         Ok(Ok(ActionResult::Added { sum }))
     }
 
@@ -181,7 +182,7 @@ impl<'a> Plan<'a> {
                 key: Bytes::copy_from_slice(key),
                 value: Bytes::copy_from_slice(value),
                 version,
-                expires_at_ms: effect.expires_at_ms,
+                expires_at_ms: effect.deadline.map(Deadline::at_ms),
             }),
             None => keys.get(key, pager)?,
         };

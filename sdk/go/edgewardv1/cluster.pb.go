@@ -252,7 +252,7 @@ func (x RestorePartitionRequest_Replaces) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RestorePartitionRequest_Replaces.Descriptor instead.
 func (RestorePartitionRequest_Replaces) EnumDescriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{29, 0}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{30, 0}
 }
 
 // One of these.
@@ -309,7 +309,7 @@ func (x RestorePartitionResponse_Outcome) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RestorePartitionResponse_Outcome.Descriptor instead.
 func (RestorePartitionResponse_Outcome) EnumDescriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{30, 0}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{31, 0}
 }
 
 // Asks for the topology.
@@ -2061,8 +2061,8 @@ type PartitionSummary struct {
 	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	// When the whole partition expires, in milliseconds since 1970.
 	ExpiresAtMs *uint64 `protobuf:"varint,2,opt,name=expires_at_ms,json=expiresAtMs,proto3,oneof" json:"expires_at_ms,omitempty"`
-	// Every request that it has applied was issued before this.
-	HorizonMs     uint64 `protobuf:"varint,3,opt,name=horizon_ms,json=horizonMs,proto3" json:"horizon_ms,omitempty"`
+	// The ID of every request that it has applied has a time in one of these. There are at most four.
+	IssueTimes    []*TimeRange `protobuf:"bytes,4,rep,name=issue_times,json=issueTimes,proto3" json:"issue_times,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2111,9 +2111,62 @@ func (x *PartitionSummary) GetExpiresAtMs() uint64 {
 	return 0
 }
 
-func (x *PartitionSummary) GetHorizonMs() uint64 {
+func (x *PartitionSummary) GetIssueTimes() []*TimeRange {
 	if x != nil {
-		return x.HorizonMs
+		return x.IssueTimes
+	}
+	return nil
+}
+
+// The times from the start up to but not including the end, in milliseconds since 1970.
+type TimeRange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	StartMs       uint64                 `protobuf:"varint,1,opt,name=start_ms,json=startMs,proto3" json:"start_ms,omitempty"`
+	EndMs         uint64                 `protobuf:"varint,2,opt,name=end_ms,json=endMs,proto3" json:"end_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TimeRange) Reset() {
+	*x = TimeRange{}
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TimeRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TimeRange) ProtoMessage() {}
+
+func (x *TimeRange) ProtoReflect() protoreflect.Message {
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TimeRange.ProtoReflect.Descriptor instead.
+func (*TimeRange) Descriptor() ([]byte, []int) {
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *TimeRange) GetStartMs() uint64 {
+	if x != nil {
+		return x.StartMs
+	}
+	return 0
+}
+
+func (x *TimeRange) GetEndMs() uint64 {
+	if x != nil {
+		return x.EndMs
 	}
 	return 0
 }
@@ -2133,7 +2186,7 @@ type ExportPartitionRequest struct {
 
 func (x *ExportPartitionRequest) Reset() {
 	*x = ExportPartitionRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[27]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2145,7 +2198,7 @@ func (x *ExportPartitionRequest) String() string {
 func (*ExportPartitionRequest) ProtoMessage() {}
 
 func (x *ExportPartitionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[27]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2158,7 +2211,7 @@ func (x *ExportPartitionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportPartitionRequest.ProtoReflect.Descriptor instead.
 func (*ExportPartitionRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{27}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ExportPartitionRequest) GetKeyspace() string {
@@ -2208,7 +2261,7 @@ type ExportPartitionResponse struct {
 
 func (x *ExportPartitionResponse) Reset() {
 	*x = ExportPartitionResponse{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[28]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2220,7 +2273,7 @@ func (x *ExportPartitionResponse) String() string {
 func (*ExportPartitionResponse) ProtoMessage() {}
 
 func (x *ExportPartitionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[28]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2233,7 +2286,7 @@ func (x *ExportPartitionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportPartitionResponse.ProtoReflect.Descriptor instead.
 func (*ExportPartitionResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{28}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ExportPartitionResponse) GetSummary() *PartitionSummary {
@@ -2307,7 +2360,7 @@ type RestorePartitionRequest struct {
 
 func (x *RestorePartitionRequest) Reset() {
 	*x = RestorePartitionRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[29]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2319,7 +2372,7 @@ func (x *RestorePartitionRequest) String() string {
 func (*RestorePartitionRequest) ProtoMessage() {}
 
 func (x *RestorePartitionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[29]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2332,7 +2385,7 @@ func (x *RestorePartitionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestorePartitionRequest.ProtoReflect.Descriptor instead.
 func (*RestorePartitionRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{29}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *RestorePartitionRequest) GetKeyspace() string {
@@ -2408,7 +2461,7 @@ type RestorePartitionResponse struct {
 
 func (x *RestorePartitionResponse) Reset() {
 	*x = RestorePartitionResponse{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[30]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2420,7 +2473,7 @@ func (x *RestorePartitionResponse) String() string {
 func (*RestorePartitionResponse) ProtoMessage() {}
 
 func (x *RestorePartitionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[30]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2433,7 +2486,7 @@ func (x *RestorePartitionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestorePartitionResponse.ProtoReflect.Descriptor instead.
 func (*RestorePartitionResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{30}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *RestorePartitionResponse) GetOutcome() RestorePartitionResponse_Outcome {
@@ -2455,7 +2508,7 @@ type InspectPartitionsRequest struct {
 
 func (x *InspectPartitionsRequest) Reset() {
 	*x = InspectPartitionsRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[31]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2467,7 +2520,7 @@ func (x *InspectPartitionsRequest) String() string {
 func (*InspectPartitionsRequest) ProtoMessage() {}
 
 func (x *InspectPartitionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[31]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2480,7 +2533,7 @@ func (x *InspectPartitionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectPartitionsRequest.ProtoReflect.Descriptor instead.
 func (*InspectPartitionsRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{31}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *InspectPartitionsRequest) GetKeyspace() string {
@@ -2512,7 +2565,7 @@ type InspectPartitionsResponse struct {
 
 func (x *InspectPartitionsResponse) Reset() {
 	*x = InspectPartitionsResponse{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[32]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2524,7 +2577,7 @@ func (x *InspectPartitionsResponse) String() string {
 func (*InspectPartitionsResponse) ProtoMessage() {}
 
 func (x *InspectPartitionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[32]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2537,7 +2590,7 @@ func (x *InspectPartitionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectPartitionsResponse.ProtoReflect.Descriptor instead.
 func (*InspectPartitionsResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{32}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *InspectPartitionsResponse) GetRecords() []*InspectPartitionsResponse_Record {
@@ -2575,7 +2628,7 @@ type FenceZoneRequest struct {
 
 func (x *FenceZoneRequest) Reset() {
 	*x = FenceZoneRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[33]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2587,7 +2640,7 @@ func (x *FenceZoneRequest) String() string {
 func (*FenceZoneRequest) ProtoMessage() {}
 
 func (x *FenceZoneRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[33]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2600,7 +2653,7 @@ func (x *FenceZoneRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FenceZoneRequest.ProtoReflect.Descriptor instead.
 func (*FenceZoneRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{33}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *FenceZoneRequest) GetKeyspace() string {
@@ -2635,7 +2688,7 @@ type FenceZoneResponse struct {
 
 func (x *FenceZoneResponse) Reset() {
 	*x = FenceZoneResponse{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[34]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2647,7 +2700,7 @@ func (x *FenceZoneResponse) String() string {
 func (*FenceZoneResponse) ProtoMessage() {}
 
 func (x *FenceZoneResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[34]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2660,7 +2713,7 @@ func (x *FenceZoneResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FenceZoneResponse.ProtoReflect.Descriptor instead.
 func (*FenceZoneResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{34}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *FenceZoneResponse) GetCatalogVersion() uint64 {
@@ -2685,7 +2738,7 @@ type WriteOffPartitionRequest struct {
 
 func (x *WriteOffPartitionRequest) Reset() {
 	*x = WriteOffPartitionRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[35]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2697,7 +2750,7 @@ func (x *WriteOffPartitionRequest) String() string {
 func (*WriteOffPartitionRequest) ProtoMessage() {}
 
 func (x *WriteOffPartitionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[35]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2710,7 +2763,7 @@ func (x *WriteOffPartitionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteOffPartitionRequest.ProtoReflect.Descriptor instead.
 func (*WriteOffPartitionRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{35}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *WriteOffPartitionRequest) GetKeyspace() string {
@@ -2752,7 +2805,7 @@ type WriteOffPartitionResponse struct {
 
 func (x *WriteOffPartitionResponse) Reset() {
 	*x = WriteOffPartitionResponse{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[36]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2764,7 +2817,7 @@ func (x *WriteOffPartitionResponse) String() string {
 func (*WriteOffPartitionResponse) ProtoMessage() {}
 
 func (x *WriteOffPartitionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[36]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2777,7 +2830,7 @@ func (x *WriteOffPartitionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteOffPartitionResponse.ProtoReflect.Descriptor instead.
 func (*WriteOffPartitionResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{36}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *WriteOffPartitionResponse) GetWrittenOff() bool {
@@ -2802,7 +2855,7 @@ type Topology_Zone struct {
 
 func (x *Topology_Zone) Reset() {
 	*x = Topology_Zone{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[37]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2814,7 +2867,7 @@ func (x *Topology_Zone) String() string {
 func (*Topology_Zone) ProtoMessage() {}
 
 func (x *Topology_Zone) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[37]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2870,7 +2923,7 @@ type Topology_Site struct {
 
 func (x *Topology_Site) Reset() {
 	*x = Topology_Site{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[38]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2882,7 +2935,7 @@ func (x *Topology_Site) String() string {
 func (*Topology_Site) ProtoMessage() {}
 
 func (x *Topology_Site) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[38]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2929,7 +2982,7 @@ type Topology_Node struct {
 
 func (x *Topology_Node) Reset() {
 	*x = Topology_Node{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[39]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2941,7 +2994,7 @@ func (x *Topology_Node) String() string {
 func (*Topology_Node) ProtoMessage() {}
 
 func (x *Topology_Node) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[39]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2996,7 +3049,7 @@ type NodeStatus_Peer struct {
 
 func (x *NodeStatus_Peer) Reset() {
 	*x = NodeStatus_Peer{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[40]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3008,7 +3061,7 @@ func (x *NodeStatus_Peer) String() string {
 func (*NodeStatus_Peer) ProtoMessage() {}
 
 func (x *NodeStatus_Peer) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[40]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3056,7 +3109,7 @@ type ListPartitionsResponse_Entry struct {
 
 func (x *ListPartitionsResponse_Entry) Reset() {
 	*x = ListPartitionsResponse_Entry{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[41]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3068,7 +3121,7 @@ func (x *ListPartitionsResponse_Entry) String() string {
 func (*ListPartitionsResponse_Entry) ProtoMessage() {}
 
 func (x *ListPartitionsResponse_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[41]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3135,7 +3188,7 @@ type InspectPartitionsResponse_Record struct {
 
 func (x *InspectPartitionsResponse_Record) Reset() {
 	*x = InspectPartitionsResponse_Record{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[42]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3147,7 +3200,7 @@ func (x *InspectPartitionsResponse_Record) String() string {
 func (*InspectPartitionsResponse_Record) ProtoMessage() {}
 
 func (x *InspectPartitionsResponse_Record) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[42]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3160,7 +3213,7 @@ func (x *InspectPartitionsResponse_Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectPartitionsResponse_Record.ProtoReflect.Descriptor instead.
 func (*InspectPartitionsResponse_Record) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{32, 0}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{33, 0}
 }
 
 func (x *InspectPartitionsResponse_Record) GetPartition() []byte {
@@ -3376,13 +3429,16 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\x05floor\x18\x05 \x01(\v2\x13.edgeward.v1.BallotR\x05floorB\f\n" +
 	"\n" +
 	"_lost_withB\x12\n" +
-	"\x10_next_page_token\"\x86\x01\n" +
+	"\x10_next_page_token\"\xa6\x01\n" +
 	"\x10PartitionSummary\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12'\n" +
-	"\rexpires_at_ms\x18\x02 \x01(\x04H\x00R\vexpiresAtMs\x88\x01\x01\x12\x1d\n" +
-	"\n" +
-	"horizon_ms\x18\x03 \x01(\x04R\thorizonMsB\x10\n" +
-	"\x0e_expires_at_ms\"\x83\x01\n" +
+	"\rexpires_at_ms\x18\x02 \x01(\x04H\x00R\vexpiresAtMs\x88\x01\x01\x127\n" +
+	"\vissue_times\x18\x04 \x03(\v2\x16.edgeward.v1.TimeRangeR\n" +
+	"issueTimesB\x10\n" +
+	"\x0e_expires_at_msJ\x04\b\x03\x10\x04\"=\n" +
+	"\tTimeRange\x12\x19\n" +
+	"\bstart_ms\x18\x01 \x01(\x04R\astartMs\x12\x15\n" +
+	"\x06end_ms\x18\x02 \x01(\x04R\x05endMs\"\x83\x01\n" +
 	"\x16ExportPartitionRequest\x12\x1a\n" +
 	"\bkeyspace\x18\x01 \x01(\tR\bkeyspace\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\fR\tpartition\x12\x14\n" +
@@ -3490,7 +3546,7 @@ func file_edgeward_v1_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_edgeward_v1_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_edgeward_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
+var file_edgeward_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
 var file_edgeward_v1_cluster_proto_goTypes = []any{
 	(Access)(0),                              // 0: edgeward.v1.Access
 	(NodeStatus_Phase)(0),                    // 1: edgeward.v1.NodeStatus.Phase
@@ -3524,95 +3580,97 @@ var file_edgeward_v1_cluster_proto_goTypes = []any{
 	(*ListPartitionsRequest)(nil),            // 29: edgeward.v1.ListPartitionsRequest
 	(*ListPartitionsResponse)(nil),           // 30: edgeward.v1.ListPartitionsResponse
 	(*PartitionSummary)(nil),                 // 31: edgeward.v1.PartitionSummary
-	(*ExportPartitionRequest)(nil),           // 32: edgeward.v1.ExportPartitionRequest
-	(*ExportPartitionResponse)(nil),          // 33: edgeward.v1.ExportPartitionResponse
-	(*RestorePartitionRequest)(nil),          // 34: edgeward.v1.RestorePartitionRequest
-	(*RestorePartitionResponse)(nil),         // 35: edgeward.v1.RestorePartitionResponse
-	(*InspectPartitionsRequest)(nil),         // 36: edgeward.v1.InspectPartitionsRequest
-	(*InspectPartitionsResponse)(nil),        // 37: edgeward.v1.InspectPartitionsResponse
-	(*FenceZoneRequest)(nil),                 // 38: edgeward.v1.FenceZoneRequest
-	(*FenceZoneResponse)(nil),                // 39: edgeward.v1.FenceZoneResponse
-	(*WriteOffPartitionRequest)(nil),         // 40: edgeward.v1.WriteOffPartitionRequest
-	(*WriteOffPartitionResponse)(nil),        // 41: edgeward.v1.WriteOffPartitionResponse
-	(*Topology_Zone)(nil),                    // 42: edgeward.v1.Topology.Zone
-	(*Topology_Site)(nil),                    // 43: edgeward.v1.Topology.Site
-	(*Topology_Node)(nil),                    // 44: edgeward.v1.Topology.Node
-	(*NodeStatus_Peer)(nil),                  // 45: edgeward.v1.NodeStatus.Peer
-	(*ListPartitionsResponse_Entry)(nil),     // 46: edgeward.v1.ListPartitionsResponse.Entry
-	(*InspectPartitionsResponse_Record)(nil), // 47: edgeward.v1.InspectPartitionsResponse.Record
-	nil,                                      // 48: edgeward.v1.InspectPartitionsResponse.ZonesEntry
-	(*Item)(nil),                             // 49: edgeward.v1.Item
-	(*Ballot)(nil),                           // 50: edgeward.v1.Ballot
-	(*Intent)(nil),                           // 51: edgeward.v1.Intent
+	(*TimeRange)(nil),                        // 32: edgeward.v1.TimeRange
+	(*ExportPartitionRequest)(nil),           // 33: edgeward.v1.ExportPartitionRequest
+	(*ExportPartitionResponse)(nil),          // 34: edgeward.v1.ExportPartitionResponse
+	(*RestorePartitionRequest)(nil),          // 35: edgeward.v1.RestorePartitionRequest
+	(*RestorePartitionResponse)(nil),         // 36: edgeward.v1.RestorePartitionResponse
+	(*InspectPartitionsRequest)(nil),         // 37: edgeward.v1.InspectPartitionsRequest
+	(*InspectPartitionsResponse)(nil),        // 38: edgeward.v1.InspectPartitionsResponse
+	(*FenceZoneRequest)(nil),                 // 39: edgeward.v1.FenceZoneRequest
+	(*FenceZoneResponse)(nil),                // 40: edgeward.v1.FenceZoneResponse
+	(*WriteOffPartitionRequest)(nil),         // 41: edgeward.v1.WriteOffPartitionRequest
+	(*WriteOffPartitionResponse)(nil),        // 42: edgeward.v1.WriteOffPartitionResponse
+	(*Topology_Zone)(nil),                    // 43: edgeward.v1.Topology.Zone
+	(*Topology_Site)(nil),                    // 44: edgeward.v1.Topology.Site
+	(*Topology_Node)(nil),                    // 45: edgeward.v1.Topology.Node
+	(*NodeStatus_Peer)(nil),                  // 46: edgeward.v1.NodeStatus.Peer
+	(*ListPartitionsResponse_Entry)(nil),     // 47: edgeward.v1.ListPartitionsResponse.Entry
+	(*InspectPartitionsResponse_Record)(nil), // 48: edgeward.v1.InspectPartitionsResponse.Record
+	nil,                                      // 49: edgeward.v1.InspectPartitionsResponse.ZonesEntry
+	(*Item)(nil),                             // 50: edgeward.v1.Item
+	(*Ballot)(nil),                           // 51: edgeward.v1.Ballot
+	(*Intent)(nil),                           // 52: edgeward.v1.Intent
 }
 var file_edgeward_v1_cluster_proto_depIdxs = []int32{
-	42, // 0: edgeward.v1.Topology.zones:type_name -> edgeward.v1.Topology.Zone
+	43, // 0: edgeward.v1.Topology.zones:type_name -> edgeward.v1.Topology.Zone
 	9,  // 1: edgeward.v1.ListKeyspacesResponse.keyspaces:type_name -> edgeward.v1.Keyspace
 	0,  // 2: edgeward.v1.Rule.access:type_name -> edgeward.v1.Access
 	10, // 3: edgeward.v1.Grant.rules:type_name -> edgeward.v1.Rule
 	10, // 4: edgeward.v1.SigningKey.rules:type_name -> edgeward.v1.Rule
 	12, // 5: edgeward.v1.ListSigningKeysResponse.keys:type_name -> edgeward.v1.SigningKey
 	1,  // 6: edgeward.v1.NodeStatus.phase:type_name -> edgeward.v1.NodeStatus.Phase
-	45, // 7: edgeward.v1.NodeStatus.peers:type_name -> edgeward.v1.NodeStatus.Peer
+	46, // 7: edgeward.v1.NodeStatus.peers:type_name -> edgeward.v1.NodeStatus.Peer
 	20, // 8: edgeward.v1.NodeStatus.stats:type_name -> edgeward.v1.Stats
 	22, // 9: edgeward.v1.NodeStatus.totals:type_name -> edgeward.v1.Totals
 	23, // 10: edgeward.v1.NodeStatus.events:type_name -> edgeward.v1.EventCounts
 	21, // 11: edgeward.v1.Stats.stranded:type_name -> edgeward.v1.Stranded
 	2,  // 12: edgeward.v1.SetNodeStateRequest.state:type_name -> edgeward.v1.SetNodeStateRequest.State
-	46, // 13: edgeward.v1.ListPartitionsResponse.entries:type_name -> edgeward.v1.ListPartitionsResponse.Entry
-	31, // 14: edgeward.v1.ExportPartitionResponse.summary:type_name -> edgeward.v1.PartitionSummary
-	49, // 15: edgeward.v1.ExportPartitionResponse.items:type_name -> edgeward.v1.Item
-	3,  // 16: edgeward.v1.RestorePartitionRequest.replaces:type_name -> edgeward.v1.RestorePartitionRequest.Replaces
-	31, // 17: edgeward.v1.RestorePartitionRequest.source:type_name -> edgeward.v1.PartitionSummary
-	49, // 18: edgeward.v1.RestorePartitionRequest.items:type_name -> edgeward.v1.Item
-	4,  // 19: edgeward.v1.RestorePartitionResponse.outcome:type_name -> edgeward.v1.RestorePartitionResponse.Outcome
-	47, // 20: edgeward.v1.InspectPartitionsResponse.records:type_name -> edgeward.v1.InspectPartitionsResponse.Record
-	48, // 21: edgeward.v1.InspectPartitionsResponse.zones:type_name -> edgeward.v1.InspectPartitionsResponse.ZonesEntry
-	43, // 22: edgeward.v1.Topology.Zone.sites:type_name -> edgeward.v1.Topology.Site
-	44, // 23: edgeward.v1.Topology.Site.nodes:type_name -> edgeward.v1.Topology.Node
-	50, // 24: edgeward.v1.ListPartitionsResponse.Entry.floor:type_name -> edgeward.v1.Ballot
-	51, // 25: edgeward.v1.InspectPartitionsResponse.Record.live_intents:type_name -> edgeward.v1.Intent
-	5,  // 26: edgeward.v1.Cluster.GetTopology:input_type -> edgeward.v1.GetTopologyRequest
-	18, // 27: edgeward.v1.Cluster.GetStatus:input_type -> edgeward.v1.GetStatusRequest
-	7,  // 28: edgeward.v1.Cluster.ListKeyspaces:input_type -> edgeward.v1.ListKeyspacesRequest
-	9,  // 29: edgeward.v1.Cluster.CreateKeyspace:input_type -> edgeward.v1.Keyspace
-	13, // 30: edgeward.v1.Cluster.ListSigningKeys:input_type -> edgeward.v1.ListSigningKeysRequest
-	12, // 31: edgeward.v1.Cluster.AddSigningKey:input_type -> edgeward.v1.SigningKey
-	15, // 32: edgeward.v1.Cluster.RetireSigningKey:input_type -> edgeward.v1.RetireSigningKeyRequest
-	16, // 33: edgeward.v1.Cluster.RevokeToken:input_type -> edgeward.v1.RevokeTokenRequest
-	24, // 34: edgeward.v1.Cluster.GetTopologyFile:input_type -> edgeward.v1.GetTopologyFileRequest
-	25, // 35: edgeward.v1.Cluster.ApplyTopologyFile:input_type -> edgeward.v1.TopologyFile
-	26, // 36: edgeward.v1.Cluster.SetNodeState:input_type -> edgeward.v1.SetNodeStateRequest
-	27, // 37: edgeward.v1.Cluster.GetReliance:input_type -> edgeward.v1.GetRelianceRequest
-	29, // 38: edgeward.v1.Cluster.ListPartitions:input_type -> edgeward.v1.ListPartitionsRequest
-	32, // 39: edgeward.v1.Cluster.ExportPartition:input_type -> edgeward.v1.ExportPartitionRequest
-	34, // 40: edgeward.v1.Cluster.RestorePartition:input_type -> edgeward.v1.RestorePartitionRequest
-	36, // 41: edgeward.v1.Cluster.InspectPartitions:input_type -> edgeward.v1.InspectPartitionsRequest
-	38, // 42: edgeward.v1.Cluster.FenceZone:input_type -> edgeward.v1.FenceZoneRequest
-	40, // 43: edgeward.v1.Cluster.WriteOffPartition:input_type -> edgeward.v1.WriteOffPartitionRequest
-	6,  // 44: edgeward.v1.Cluster.GetTopology:output_type -> edgeward.v1.Topology
-	19, // 45: edgeward.v1.Cluster.GetStatus:output_type -> edgeward.v1.NodeStatus
-	8,  // 46: edgeward.v1.Cluster.ListKeyspaces:output_type -> edgeward.v1.ListKeyspacesResponse
-	9,  // 47: edgeward.v1.Cluster.CreateKeyspace:output_type -> edgeward.v1.Keyspace
-	14, // 48: edgeward.v1.Cluster.ListSigningKeys:output_type -> edgeward.v1.ListSigningKeysResponse
-	12, // 49: edgeward.v1.Cluster.AddSigningKey:output_type -> edgeward.v1.SigningKey
-	12, // 50: edgeward.v1.Cluster.RetireSigningKey:output_type -> edgeward.v1.SigningKey
-	17, // 51: edgeward.v1.Cluster.RevokeToken:output_type -> edgeward.v1.RevokeTokenResponse
-	25, // 52: edgeward.v1.Cluster.GetTopologyFile:output_type -> edgeward.v1.TopologyFile
-	25, // 53: edgeward.v1.Cluster.ApplyTopologyFile:output_type -> edgeward.v1.TopologyFile
-	25, // 54: edgeward.v1.Cluster.SetNodeState:output_type -> edgeward.v1.TopologyFile
-	28, // 55: edgeward.v1.Cluster.GetReliance:output_type -> edgeward.v1.Reliance
-	30, // 56: edgeward.v1.Cluster.ListPartitions:output_type -> edgeward.v1.ListPartitionsResponse
-	33, // 57: edgeward.v1.Cluster.ExportPartition:output_type -> edgeward.v1.ExportPartitionResponse
-	35, // 58: edgeward.v1.Cluster.RestorePartition:output_type -> edgeward.v1.RestorePartitionResponse
-	37, // 59: edgeward.v1.Cluster.InspectPartitions:output_type -> edgeward.v1.InspectPartitionsResponse
-	39, // 60: edgeward.v1.Cluster.FenceZone:output_type -> edgeward.v1.FenceZoneResponse
-	41, // 61: edgeward.v1.Cluster.WriteOffPartition:output_type -> edgeward.v1.WriteOffPartitionResponse
-	44, // [44:62] is the sub-list for method output_type
-	26, // [26:44] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	47, // 13: edgeward.v1.ListPartitionsResponse.entries:type_name -> edgeward.v1.ListPartitionsResponse.Entry
+	32, // 14: edgeward.v1.PartitionSummary.issue_times:type_name -> edgeward.v1.TimeRange
+	31, // 15: edgeward.v1.ExportPartitionResponse.summary:type_name -> edgeward.v1.PartitionSummary
+	50, // 16: edgeward.v1.ExportPartitionResponse.items:type_name -> edgeward.v1.Item
+	3,  // 17: edgeward.v1.RestorePartitionRequest.replaces:type_name -> edgeward.v1.RestorePartitionRequest.Replaces
+	31, // 18: edgeward.v1.RestorePartitionRequest.source:type_name -> edgeward.v1.PartitionSummary
+	50, // 19: edgeward.v1.RestorePartitionRequest.items:type_name -> edgeward.v1.Item
+	4,  // 20: edgeward.v1.RestorePartitionResponse.outcome:type_name -> edgeward.v1.RestorePartitionResponse.Outcome
+	48, // 21: edgeward.v1.InspectPartitionsResponse.records:type_name -> edgeward.v1.InspectPartitionsResponse.Record
+	49, // 22: edgeward.v1.InspectPartitionsResponse.zones:type_name -> edgeward.v1.InspectPartitionsResponse.ZonesEntry
+	44, // 23: edgeward.v1.Topology.Zone.sites:type_name -> edgeward.v1.Topology.Site
+	45, // 24: edgeward.v1.Topology.Site.nodes:type_name -> edgeward.v1.Topology.Node
+	51, // 25: edgeward.v1.ListPartitionsResponse.Entry.floor:type_name -> edgeward.v1.Ballot
+	52, // 26: edgeward.v1.InspectPartitionsResponse.Record.live_intents:type_name -> edgeward.v1.Intent
+	5,  // 27: edgeward.v1.Cluster.GetTopology:input_type -> edgeward.v1.GetTopologyRequest
+	18, // 28: edgeward.v1.Cluster.GetStatus:input_type -> edgeward.v1.GetStatusRequest
+	7,  // 29: edgeward.v1.Cluster.ListKeyspaces:input_type -> edgeward.v1.ListKeyspacesRequest
+	9,  // 30: edgeward.v1.Cluster.CreateKeyspace:input_type -> edgeward.v1.Keyspace
+	13, // 31: edgeward.v1.Cluster.ListSigningKeys:input_type -> edgeward.v1.ListSigningKeysRequest
+	12, // 32: edgeward.v1.Cluster.AddSigningKey:input_type -> edgeward.v1.SigningKey
+	15, // 33: edgeward.v1.Cluster.RetireSigningKey:input_type -> edgeward.v1.RetireSigningKeyRequest
+	16, // 34: edgeward.v1.Cluster.RevokeToken:input_type -> edgeward.v1.RevokeTokenRequest
+	24, // 35: edgeward.v1.Cluster.GetTopologyFile:input_type -> edgeward.v1.GetTopologyFileRequest
+	25, // 36: edgeward.v1.Cluster.ApplyTopologyFile:input_type -> edgeward.v1.TopologyFile
+	26, // 37: edgeward.v1.Cluster.SetNodeState:input_type -> edgeward.v1.SetNodeStateRequest
+	27, // 38: edgeward.v1.Cluster.GetReliance:input_type -> edgeward.v1.GetRelianceRequest
+	29, // 39: edgeward.v1.Cluster.ListPartitions:input_type -> edgeward.v1.ListPartitionsRequest
+	33, // 40: edgeward.v1.Cluster.ExportPartition:input_type -> edgeward.v1.ExportPartitionRequest
+	35, // 41: edgeward.v1.Cluster.RestorePartition:input_type -> edgeward.v1.RestorePartitionRequest
+	37, // 42: edgeward.v1.Cluster.InspectPartitions:input_type -> edgeward.v1.InspectPartitionsRequest
+	39, // 43: edgeward.v1.Cluster.FenceZone:input_type -> edgeward.v1.FenceZoneRequest
+	41, // 44: edgeward.v1.Cluster.WriteOffPartition:input_type -> edgeward.v1.WriteOffPartitionRequest
+	6,  // 45: edgeward.v1.Cluster.GetTopology:output_type -> edgeward.v1.Topology
+	19, // 46: edgeward.v1.Cluster.GetStatus:output_type -> edgeward.v1.NodeStatus
+	8,  // 47: edgeward.v1.Cluster.ListKeyspaces:output_type -> edgeward.v1.ListKeyspacesResponse
+	9,  // 48: edgeward.v1.Cluster.CreateKeyspace:output_type -> edgeward.v1.Keyspace
+	14, // 49: edgeward.v1.Cluster.ListSigningKeys:output_type -> edgeward.v1.ListSigningKeysResponse
+	12, // 50: edgeward.v1.Cluster.AddSigningKey:output_type -> edgeward.v1.SigningKey
+	12, // 51: edgeward.v1.Cluster.RetireSigningKey:output_type -> edgeward.v1.SigningKey
+	17, // 52: edgeward.v1.Cluster.RevokeToken:output_type -> edgeward.v1.RevokeTokenResponse
+	25, // 53: edgeward.v1.Cluster.GetTopologyFile:output_type -> edgeward.v1.TopologyFile
+	25, // 54: edgeward.v1.Cluster.ApplyTopologyFile:output_type -> edgeward.v1.TopologyFile
+	25, // 55: edgeward.v1.Cluster.SetNodeState:output_type -> edgeward.v1.TopologyFile
+	28, // 56: edgeward.v1.Cluster.GetReliance:output_type -> edgeward.v1.Reliance
+	30, // 57: edgeward.v1.Cluster.ListPartitions:output_type -> edgeward.v1.ListPartitionsResponse
+	34, // 58: edgeward.v1.Cluster.ExportPartition:output_type -> edgeward.v1.ExportPartitionResponse
+	36, // 59: edgeward.v1.Cluster.RestorePartition:output_type -> edgeward.v1.RestorePartitionResponse
+	38, // 60: edgeward.v1.Cluster.InspectPartitions:output_type -> edgeward.v1.InspectPartitionsResponse
+	40, // 61: edgeward.v1.Cluster.FenceZone:output_type -> edgeward.v1.FenceZoneResponse
+	42, // 62: edgeward.v1.Cluster.WriteOffPartition:output_type -> edgeward.v1.WriteOffPartitionResponse
+	45, // [45:63] is the sub-list for method output_type
+	27, // [27:45] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_edgeward_v1_cluster_proto_init() }
@@ -3625,16 +3683,16 @@ func file_edgeward_v1_cluster_proto_init() {
 	file_edgeward_v1_cluster_proto_msgTypes[23].OneofWrappers = []any{}
 	file_edgeward_v1_cluster_proto_msgTypes[25].OneofWrappers = []any{}
 	file_edgeward_v1_cluster_proto_msgTypes[26].OneofWrappers = []any{}
-	file_edgeward_v1_cluster_proto_msgTypes[28].OneofWrappers = []any{}
-	file_edgeward_v1_cluster_proto_msgTypes[41].OneofWrappers = []any{}
+	file_edgeward_v1_cluster_proto_msgTypes[29].OneofWrappers = []any{}
 	file_edgeward_v1_cluster_proto_msgTypes[42].OneofWrappers = []any{}
+	file_edgeward_v1_cluster_proto_msgTypes[43].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_edgeward_v1_cluster_proto_rawDesc), len(file_edgeward_v1_cluster_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   44,
+			NumMessages:   45,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

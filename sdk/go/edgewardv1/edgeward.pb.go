@@ -238,9 +238,9 @@ const (
 	Reason_REASON_BAD_REQUEST_ID Reason = 50
 	// ALREADY_EXISTS. It was used for a different write.
 	Reason_REASON_REQUEST_ID_REUSED Reason = 51
-	// INVALID_ARGUMENT. The client's clock is ahead.
+	// INVALID_ARGUMENT. The client's clock is ahead. The fate is RETRY, since the ID's time will come.
 	Reason_REASON_REQUEST_ID_FROM_FUTURE Reason = 52
-	// OUT_OF_RANGE. It is older than the results that are kept, so its outcome is unknown for good.
+	// OUT_OF_RANGE. Results from its time have been forgotten, so its outcome is unknown for good.
 	Reason_REASON_REQUEST_ID_EXPIRED Reason = 53
 	// OUT_OF_RANGE. The watcher is too far behind: scan, then watch after the scan's version.
 	Reason_REASON_CHANGES_GONE Reason = 54
@@ -487,7 +487,7 @@ type Item struct {
 	Value []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
 	// The partition's version when the key was last written.
 	Version uint64 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
-	// In milliseconds since 1970.
+	// In milliseconds since 1970. If the leader had no agreed time, it moves later once: see docs/clocks.md.
 	ExpiresAtMs   *uint64 `protobuf:"varint,4,opt,name=expires_at_ms,json=expiresAtMs,proto3,oneof" json:"expires_at_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

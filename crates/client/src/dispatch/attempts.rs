@@ -127,7 +127,8 @@ impl Dispatcher {
         let is_avoided = self.links.get(node).is_some_and(|link| link.avoid);
         let call = &mut self.calls[index];
         let overloaded = error.reason() == Reason::Overloaded && !is_avoided;
-        let is_final = error.fate() == Fate::Refused || error.reason() == Reason::RequestIdExpired;
+        let is_final = error.fate() == Fate::Refused
+            || matches!(error.reason(), Reason::RequestIdExpired | Reason::RequestIdFromFuture);
         self.stats.overloads += u64::from(overloaded);
         call.handle_error(error);
         if call.is_live() {

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use edgeward_paxos::{Slot, Value};
 use edgeward_schema::{Answer, Failure, Operation, Request};
-use edgeward_store::limits::MAX_TRANSACTION_READ_BYTES;
+use edgeward_store::limits::{MAX_ID_LEAD_MS, MAX_TRANSACTION_READ_BYTES};
 use edgeward_store::{Body, Clock, Command, Rejection, RequestId, Written};
 
 use super::generation::Generation;
@@ -49,7 +49,8 @@ impl Writes {
         true
     }
 
-    /// Stamps a write with the agreed time and gives it a slot, unless its result could not be held.
+    /// Stamps a write with the agreed time and gives it a slot, unless its result could not be held
+    /// or, since its ID is from the future, would have to be kept for too long.
     pub(super) fn propose(
         &mut self,
         key: RequestKey,
@@ -59,6 +60,10 @@ impl Writes {
         env: &mut Env,
     ) -> Result<(), Failure> {
         let view = env.view();
+        // A leader that has no agreed time cannot tell whose clock is wrong.
+        if view.is_time_agreed() && id.issued_ms() > view.agreed_ms() + MAX_ID_LEAD_MS {
+            return Err(Failure::RequestIdFromFuture);
+        }
         let ttl_ms = view.catalog().result_ttl_ms(request.address.keyspace());
         let clock = Clock::for_write(id, view.agreed_ms(), view.is_time_agreed(), ttl_ms);
         let result_bytes = match core.content().cached() {

@@ -16,9 +16,8 @@ use super::token::Token;
 use crate::NodeHandle;
 use crate::handle::payload;
 
-/// A partition remembers its refusal of an ID from the future until that time has passed, which
-/// would let a player fill it for a day. Beyond this lead the ID is refused here instead. No copy
-/// of the request lives long enough to be applied after that refusal.
+/// A leader that has no agreed time accepts any ID, and keeps its result until the ID's time has
+/// passed. A player could fill the partition that way, so beyond this lead the ID is refused here.
 const MAX_ID_LEAD_MS: u64 = 10 * 60 * 1000;
 const MAX_KNOWN_PARTITIONS: usize = 16;
 

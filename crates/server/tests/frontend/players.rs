@@ -134,6 +134,7 @@ async fn a_player_cannot_store_results_for_a_day_with_ids_from_the_future() {
     let id = RequestId(RequestId::generate().0 + (3_600_000 << 80)).to_string();
     let refused = post(&server, &token, "put", json!({ "key": "ada/k", "request_id": id })).await;
     assert_eq!(refused["error"]["reason"], "request_id_from_future");
+    assert_eq!(refused["error"]["fate"], "retry");
     let outcome = post(&server, &token, "outcome", json!({ "request_id": id })).await;
     assert_eq!((outcome.get("rejected"), outcome.get("error")), (None, None));
 }

@@ -14,6 +14,7 @@ use edgeward_node::{
 use edgeward_server::frontend::Frontend;
 use edgeward_server::unauthenticated::Pool;
 use edgeward_server::{NodeHandle, NodePort, ReplySink};
+use edgeward_store::limits::MAX_ID_LEAD_MS;
 use edgeward_store::{
     Changes, Clock, Command, Finding, MemoryPages, Read, Retention, State, Version,
 };
@@ -228,6 +229,11 @@ impl StandIn {
             .or_insert_with(|| State::new(Version(0), Retention::default()));
         let pages = &mut MemoryPages::default();
         let answer = match request.operation.clone() {
+            Operation::Write { id, .. }
+                if id.issued_ms() > self.handle.unix_ms() + MAX_ID_LEAD_MS =>
+            {
+                return Some(Err(Failure::RequestIdFromFuture));
+            }
             Operation::Write { id, body } => {
                 let clock = Clock::agreed(self.handle.unix_ms(), u64::MAX);
                 let written = state.apply(&Command::Write { id, body, clock }.encode(), pages);

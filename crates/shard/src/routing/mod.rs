@@ -374,7 +374,8 @@ fn answer_alone(
     index.and_then(export).ok_or(Failure::NoSuchPartition)
 }
 
-/// Whether asking again could not change the answer.
+/// Whether asking again at once could not change the answer.
 fn is_final(failure: &Failure) -> bool {
-    matches!(failure, Failure::Rejected(_)) || failure.fate() == Fate::Refused
+    matches!(failure, Failure::Rejected(_) | Failure::RequestIdFromFuture)
+        || failure.fate() == Fate::Refused
 }

@@ -1,6 +1,6 @@
 //! Whole zones' clocks go wrong, while the clients' stay right.
 
-use edgeward_node::{Answer, Failure, Operation, Phase};
+use edgeward_node::{Answer, Failure, Fate, Operation, Phase};
 use edgeward_sim::{Cluster, Harm, Nodes, Plan, Violation};
 use edgeward_store::{Action, Finding, Found, Read, Rejection, RequestId, Transaction, Write};
 use edgeward_topology::{NodeId, Tolerance, ZoneId};
@@ -111,10 +111,7 @@ fn nor_does_one_that_restarts_while_it_is_cut_off() -> Result<(), Violation> {
 }
 
 /// A write that comes without a request ID gets one from the node's clock, so both times are wrong.
-#[test]
-fn a_key_from_a_zone_that_has_only_slow_clocks_outlives_their_correction() -> Result<(), Violation>
-{
-    let (mut cluster, zone) = start(plan(3))?;
+fn check_key_from_slow_clocks(mut cluster: Cluster, zone: Nodes) -> Result<(), Violation> {
     cluster.inflict(Harm::ClockJump(-WEEK_MS).on(zone));
     cluster.isolate(zone);
     restart(&mut cluster, zone)?;
@@ -127,6 +124,47 @@ fn a_key_from_a_zone_that_has_only_slow_clocks_outlives_their_correction() -> Re
     cluster.wait(TTL_MS)?;
     assert!(!has(&mut cluster, "k99")?, "the key outlived its time");
     cluster.finish()
+}
+
+#[test]
+fn a_key_from_a_zone_that_has_only_slow_clocks_outlives_their_correction() -> Result<(), Violation>
+{
+    let (cluster, zone) = start(plan(3))?;
+    check_key_from_slow_clocks(cluster, zone)
+}
+
+/// The partition's last write under a right clock is then no guide to the time either.
+#[test]
+fn so_does_one_in_a_partition_that_was_idle_for_longer_than_its_time_to_live()
+-> Result<(), Violation> {
+    let (mut cluster, zone) = start(plan(3))?;
+    cluster.wait(2 * TTL_MS)?;
+    check_key_from_slow_clocks(cluster, zone)
+}
+
+/// A leader that has no agreed time cannot tell such an ID from a right one, so no refusal is final.
+#[test]
+fn an_id_from_the_future_is_refused_for_now_and_leaves_no_result() -> Result<(), Violation> {
+    for lead_ms in [600_000, WEEK_MS as u64] {
+        let (mut cluster, zone) = start(plan(3))?;
+        let Operation::Write { id, body } = cluster.draw_put(LOCAL) else { unreachable!() };
+        let write = Operation::Write { id: RequestId::new(id.issued_ms() + lead_ms, id.0), body };
+        for node in [HOME, NodeId(1)] {
+            let failure = cluster.ask(node, LOCAL, write.clone())?.unwrap_err();
+            assert!(failure.to_string().contains("future"), "{failure}");
+            assert_eq!(failure.fate(), Fate::Retry);
+        }
+        cluster.isolate(zone);
+        restart(&mut cluster, zone)?;
+        let first = cluster.ask(HOME, LOCAL, write.clone())?;
+        assert!(first.is_ok(), "{first:?}");
+        assert_eq!(cluster.ask(HOME, LOCAL, write)?, first);
+        cluster.heal();
+        cluster.wait(10_000)?;
+        check_writes(&mut cluster, &[LOCAL])?;
+        cluster.finish()?;
+    }
+    Ok(())
 }
 
 /// A node here has connections to fewer than half of the zones, and asks the rest through relays.

@@ -5,8 +5,8 @@ mod preload;
 use bytes::Bytes;
 use smallvec::{SmallVec, smallvec};
 
-use crate::body::NEVER;
 use crate::codec::{Cursor, Encode};
+use crate::deadline::{Deadline, NEVER};
 use crate::large::LargeValues;
 use crate::leaf::{Displaced, Leaf, MAX_SMALL_VALUE_BYTES, Record, Value};
 use crate::limits::{KEY_OVERHEAD_BYTES, MAX_PARTITION_BYTES, MAX_SCAN_BYTES};
@@ -37,7 +37,7 @@ impl Default for Branch {
 pub(crate) struct Entry<'a> {
     pub(crate) value: &'a [u8],
     pub(crate) version: Version,
-    pub(crate) expires_at_ms: Option<u64>,
+    pub(crate) deadline: Option<Deadline>,
 }
 
 pub(crate) struct Keys {
@@ -161,7 +161,7 @@ impl Keys {
         let mut keys = Vec::new();
         for branch in self.branches.iter_mut().filter(|branch| branch.next_expiry_ms <= now_ms) {
             let records = branch.leaf.load(pager)?.range(&[]);
-            let due = records.filter(|record| record.expires_at_ms.is_some_and(|at| at <= now_ms));
+            let due = records.filter(|record| record.due_ms().is_some_and(|at| at <= now_ms));
             keys.extend(due.take(limit - keys.len()).map(|record| record.key.to_vec()));
             if keys.len() == limit {
                 break;
@@ -172,26 +172,45 @@ impl Keys {
 
     #[inline]
     pub(crate) fn put(&mut self, key: &[u8], new: Entry, pager: &mut Pager) -> Result<(), Damage> {
-        let Entry { value, version, expires_at_ms } = new;
+        let Entry { value, version, deadline } = new;
         self.size += (key.len() + value.len()) as u64;
         self.count += 1;
         let value = match value.len() {
             0..=MAX_SMALL_VALUE_BYTES => Value::Small(value),
             size => Value::Large { id: self.large.insert(value, pager.ledger), size: size as u32 },
         };
-        let record = Record { key, value, version, expires_at_ms };
+        let record = Record { key, value, version, deadline };
         let index = self.locate(key);
         let branch = &mut self.branches[index];
         let (old, overfull) =
             branch.leaf.edit(pager, |leaf| (leaf.put(&record), leaf.is_overfull()))?;
-        if let Some(expires_at_ms) = expires_at_ms {
-            branch.next_expiry_ms = branch.next_expiry_ms.min(expires_at_ms);
-            self.next_expiry_ms = self.next_expiry_ms.min(expires_at_ms);
+        if let Some(due_ms) = record.due_ms() {
+            branch.next_expiry_ms = branch.next_expiry_ms.min(due_ms);
+            self.next_expiry_ms = self.next_expiry_ms.min(due_ms);
         }
         if let Some(old) = old {
             self.forget(index, key, &old, pager)?;
         }
         if overfull { self.split(index, pager) } else { Ok(()) }
+    }
+
+    /// Makes a key's deadline final at the agreed time `now_ms`. Returns whether it was provisional.
+    pub(crate) fn confirm_deadline(
+        &mut self,
+        key: &[u8],
+        now_ms: u64,
+        pager: &mut Pager,
+    ) -> Result<bool, Damage> {
+        let deadline = self.record(key, pager)?.and_then(|record| record.deadline);
+        let Some(deadline) = deadline.and_then(|it| it.confirm(now_ms)) else { return Ok(false) };
+        let index = self.locate(key);
+        let branch = &mut self.branches[index];
+        branch.leaf.edit(pager, |leaf| leaf.set_deadline(key, deadline))?;
+        branch.next_expiry_ms = branch.leaf.load(pager)?.next_expiry_ms();
+        if branch.next_expiry_ms > self.next_expiry_ms {
+            self.next_expiry_ms = earliest_expiry_ms(&self.branches);
+        }
+        Ok(true)
     }
 
     /// Returns whether the key was there.
@@ -233,7 +252,7 @@ impl Keys {
             self.large.remove(id, pager.ledger);
         }
         let branch = &mut self.branches[index];
-        if let Some(old_ms) = old.expires_at_ms.filter(|&at| at == branch.next_expiry_ms) {
+        if let Some(old_ms) = old.due_ms.filter(|&at| at == branch.next_expiry_ms) {
             branch.next_expiry_ms = branch.leaf.load(pager)?.next_expiry_ms();
             if old_ms == self.next_expiry_ms && old_ms != branch.next_expiry_ms {
                 self.next_expiry_ms = earliest_expiry_ms(&self.branches);
@@ -329,6 +348,7 @@ fn item(record: &Record, large: &LargeValues, pager: &mut Pager) -> Result<Item,
         Value::Small(bytes) => Bytes::copy_from_slice(bytes),
         Value::Large { id, .. } => large.get(id, pager)?,
     };
-    let Record { key, version, expires_at_ms, .. } = *record;
+    let Record { key, version, deadline, .. } = *record;
+    let expires_at_ms = deadline.map(Deadline::at_ms);
     Ok(Item { key: Bytes::copy_from_slice(key), value, version, expires_at_ms })
 }

@@ -4,23 +4,16 @@ use bytes::Bytes;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Contents, Stage, State};
-use crate::body::{
-    ActionView, NEVER, PutView, TestView, WriteView, deadline_ms, is_restore, plain_put_key,
-};
+use crate::body::{ActionView, PutView, TestView, WriteView, is_restore, plain_put_key};
 use crate::command::CommandView;
+use crate::deadline::{Deadline, NEVER};
 use crate::history::{Edits, History};
 use crate::keys::{Entry, weight};
-use crate::limits::{MAX_EXPIRED_PER_STEP, MAX_ID_LEAD_MS};
+use crate::limits::MAX_EXPIRED_PER_STEP;
 use crate::paged::Pager;
 use crate::result_run::Outcome;
 use crate::transaction::{self, Effect, Plan};
 use crate::{Clock, Damage, Pages, Rejection, RequestId, Version, Written};
-
-/// An ID from the future is refused, and the refusal is recorded like any result: otherwise a copy
-/// of the request that is still on its way could be applied once the clock has caught up, after the
-/// client was told that it was not. A record stays until the horizon passes it, so beyond this lead,
-/// which no copy outlives, none is made.
-const MAX_RECORDED_LEAD_MS: u64 = 24 * 60 * 60 * 1000;
 
 impl State {
     /// Applies the next command of the log, and returns its result if it is a write. Bytes that
@@ -72,9 +65,10 @@ impl Contents {
             }
             Some(CommandView::Write { id, body, clock }) => {
                 self.advance(clock, pager)?;
+                let clock = Clock { now_ms: self.now_ms, ..clock };
                 // The body is most of the command, and is hashed only once.
                 let fingerprint = xxh3_64(body);
-                let outcome = self.write_once(id, body, fingerprint, clock.horizon_ms, pager)?;
+                let outcome = self.write_once(id, body, fingerprint, clock, pager)?;
                 self.fold(fingerprint ^ xxh3_64(&command[..command.len() - body.len()]));
                 return Ok(Some(outcome));
             }
@@ -104,10 +98,10 @@ impl Contents {
 
     /// Sets the clock, forgets old results, and takes one step of expiry if anything is due.
     fn advance(&mut self, clock: Clock, pager: &mut Pager) -> Result<(), Damage> {
-        // A guess does not set the time back, or a time to live that counted from it would end early.
+        // A guess does not set the time back, since the last command's time is then a better one.
         let earliest_ms = if clock.is_agreed { 0 } else { self.now_ms };
         let now_ms = clock.now_ms.clamp(earliest_ms, NEVER - 1);
-        (self.now_ms, self.latest_ms) = (now_ms, self.latest_ms.max(now_ms));
+        self.now_ms = now_ms;
         self.retention.forget_before(clock.horizon_ms);
         self.read_budget.forget_before(clock.horizon_ms);
         if !clock.is_agreed {
@@ -116,28 +110,33 @@ impl Contents {
         if let Some(history) = self.history.take_if(|history| history.until_ms <= now_ms) {
             history.discard(pager.ledger);
         }
-        if self.next_expiry_ms() > now_ms {
-            Ok(())
-        } else if self.expires_at_ms <= now_ms {
-            self.delete_partition(true, pager)
-        } else {
-            self.expire_keys(pager)
-        }
+        if self.next_expiry_ms() > now_ms { Ok(()) } else { self.expire(pager) }
     }
 
+    /// Deletes what is due, except that a provisional deadline is only made final.
     #[cold]
-    fn expire_keys(&mut self, pager: &mut Pager) -> Result<(), Damage> {
-        let due = self.keys.due(self.now_ms, MAX_EXPIRED_PER_STEP, pager)?;
-        for key in &due {
-            self.keys.remove(key, pager)?;
+    fn expire(&mut self, pager: &mut Pager) -> Result<(), Damage> {
+        self.deadline = self.deadline.map(|it| it.confirm(self.now_ms).unwrap_or(it));
+        if self.deadline.is_some_and(|it| it.due_ms() <= self.now_ms) {
+            return self.delete_partition(true, pager);
         }
-        self.finish_change(pager, |edits| due.iter().for_each(|key| edits.delete(key, true)))
+        let mut expired = Vec::new();
+        for key in self.keys.due(self.now_ms, MAX_EXPIRED_PER_STEP, pager)? {
+            if !self.keys.confirm_deadline(&key, self.now_ms, pager)? {
+                self.keys.remove(&key, pager)?;
+                expired.push(key);
+            }
+        }
+        if expired.is_empty() {
+            return Ok(());
+        }
+        self.finish_change(pager, |edits| expired.iter().for_each(|key| edits.delete(key, true)))
     }
 
     fn delete_partition(&mut self, expired: bool, pager: &mut Pager) -> Result<(), Damage> {
         self.keys.clear(pager.ledger);
         self.finish_change(pager, |edits| edits.delete_partition(expired))?;
-        (self.deleted, self.expires_at_ms) = (true, NEVER);
+        (self.deleted, self.deadline) = (true, None);
         Ok(())
     }
 
@@ -164,7 +163,7 @@ impl Contents {
         id: RequestId,
         body: &[u8],
         fingerprint: u64,
-        horizon_ms: u64,
+        clock: Clock,
         pager: &mut Pager,
     ) -> Result<Outcome, Damage> {
         // A forgotten ID is refused even if its result happens to be still here, because another
@@ -183,16 +182,11 @@ impl Contents {
         if self.stage != Stage::Open && !is_restore(body) {
             return Ok(Err(Rejection::Closed));
         }
-        // The latest time counts, so that a leader whose clock is behind refuses no more than others.
-        let outcome = match id.issued_ms().saturating_sub(self.latest_ms) {
-            0..=MAX_ID_LEAD_MS => self.write(body, pager)?,
-            lead_ms if lead_ms <= MAX_RECORDED_LEAD_MS => Err(Rejection::RequestIdFromFuture),
-            _ => return Ok(Err(Rejection::RequestIdFromFuture)),
-        };
+        let outcome = self.write(body, clock, pager)?;
         // A restore may just have forgotten the ID of its own request.
         if !self.retention.has_forgotten(id) {
             self.results.insert(id, fingerprint, &outcome, pager)?;
-            self.retention.record(id, horizon_ms);
+            self.retention.record(id, clock.horizon_ms);
         }
         if let Ok(written) = &outcome {
             self.read_budget.charge(id, written);
@@ -200,29 +194,30 @@ impl Contents {
         Ok(outcome)
     }
 
-    fn write(&mut self, body: &[u8], pager: &mut Pager) -> Result<Outcome, Damage> {
+    fn write(&mut self, body: &[u8], clock: Clock, pager: &mut Pager) -> Result<Outcome, Damage> {
         match WriteView::parse(body) {
             Err(rejection) => return Ok(Err(rejection)),
-            Ok(WriteView::Put(put)) => return self.put(put, pager),
+            Ok(WriteView::Put(put)) => return self.put(put, clock, pager),
             Ok(WriteView::Transaction { conditions, actions }) => {
-                return self.transact(&conditions, &actions, pager);
+                return self.transact(&conditions, &actions, clock, pager);
             }
             Ok(WriteView::Restore(part)) => return self.restore(&part, pager),
             Ok(WriteView::DeletePartition) => self.delete_partition(false, pager)?,
             Ok(WriteView::ExpirePartition(ttl_ms)) => {
-                self.expires_at_ms = ttl_ms.map_or(NEVER, |ttl| deadline_ms(self.now_ms, ttl));
+                self.deadline = Deadline::after(ttl_ms, clock);
             }
         }
         Ok(Ok(Written { version: self.version, failed_condition: None, results: Vec::new() }))
     }
 
     /// A lone put cannot fail while there is room for all of it, so it needs no plan.
-    fn put(&mut self, put: PutView, pager: &mut Pager) -> Result<Outcome, Damage> {
+    fn put(&mut self, put: PutView, clock: Clock, pager: &mut Pager) -> Result<Outcome, Damage> {
         if weight(put.key, put.value.len()) > self.keys.room() {
-            return self.transact(&[], &[ActionView::Put(put)], pager);
+            return self.transact(&[], &[ActionView::Put(put)], clock, pager);
         }
-        let (version, expires_at_ms) = (self.next_version(), put.expires_at_ms(self.now_ms));
-        self.keys.put(put.key, Entry { value: put.value, version, expires_at_ms }, pager)?;
+        let (version, deadline) = (self.next_version(), Deadline::after(put.ttl_ms, clock));
+        self.keys.put(put.key, Entry { value: put.value, version, deadline }, pager)?;
+        let expires_at_ms = deadline.map(Deadline::at_ms);
         self.finish_change(pager, |edits| edits.put(put.key, put.value, expires_at_ms))?;
         Ok(Ok(Written::put(version)))
     }
@@ -231,6 +226,7 @@ impl Contents {
         &mut self,
         conditions: &[(&[u8], TestView)],
         actions: &[ActionView],
+        clock: Clock,
         pager: &mut Pager,
     ) -> Result<Outcome, Damage> {
         let failed_condition = transaction::failed_condition(conditions, &mut self.keys, pager)?;
@@ -241,9 +237,8 @@ impl Contents {
                 results: Vec::new(),
             }));
         }
-        let (version, now_ms) = (self.next_version(), self.now_ms);
-        let read_room = self.read_budget.room();
-        let plan = match Plan::make(actions, version, now_ms, read_room, &mut self.keys, pager)? {
+        let (version, read_room) = (self.next_version(), self.read_budget.room());
+        let plan = match Plan::make(actions, version, clock, read_room, &mut self.keys, pager)? {
             Ok(plan) => plan,
             Err(rejection) => return Ok(Err(rejection)),
         };
@@ -256,9 +251,10 @@ impl Contents {
     fn carry_out(&mut self, effects: &[Effect], pager: &mut Pager) -> Result<(), Damage> {
         let version = self.next_version();
         let mut watched = self.history.is_some().then(Edits::default);
-        for &Effect { key, ref value, expires_at_ms } in effects {
+        for &Effect { key, ref value, deadline } in effects {
             if let Some(value) = value {
-                self.keys.put(key, Entry { value, version, expires_at_ms }, pager)?;
+                self.keys.put(key, Entry { value, version, deadline }, pager)?;
+                let expires_at_ms = deadline.map(Deadline::at_ms);
                 watched.iter_mut().for_each(|edits| edits.put(key, value, expires_at_ms));
             } else if self.keys.remove(key, pager)? {
                 watched.iter_mut().for_each(|edits| edits.delete(key, false));

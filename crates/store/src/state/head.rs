@@ -5,6 +5,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Contents, Progress, Stage, State};
 use crate::codec::{Cursor, Encode};
+use crate::deadline::Deadline;
 use crate::history::History;
 use crate::keys::Keys;
 use crate::paged::{Ledger, Sealer};
@@ -13,7 +14,7 @@ use crate::results::Results;
 use crate::{Damage, Retention, Sealed, Version};
 
 /// Covers the pages that a head names as well.
-const FORMAT: u8 = 2;
+const FORMAT: u8 = 3;
 
 impl State {
     /// Writes out what has changed since the last seal or open. From then on, `Pages` must serve
@@ -58,10 +59,9 @@ impl Contents {
         let head = &mut sealer.head;
         head.number(self.version.0);
         head.number(self.now_ms);
-        head.number(self.latest_ms - self.now_ms);
         self.retention.seal(head);
         head.extend_from_slice(&self.digest.to_le_bytes());
-        head.number(self.expires_at_ms.wrapping_add(1)); // "Never" takes one byte.
+        Deadline::seal(self.deadline, head);
         head.push(self.deleted.into());
         head.push(self.stage as u8);
         head.number(self.progress.mark);
@@ -77,14 +77,12 @@ impl Contents {
     }
 
     fn open(head: &mut Cursor, ledger: &mut Ledger) -> Option<Self> {
-        let (version, now_ms) = (Version(head.number()?), head.number()?);
         Some(Self {
-            version,
-            now_ms,
-            latest_ms: now_ms.checked_add(head.number()?)?,
+            version: Version(head.number()?),
+            now_ms: head.number()?,
             retention: Retention::open(head)?,
             digest: head.u64()?,
-            expires_at_ms: head.number()?.wrapping_sub(1),
+            deadline: Deadline::open(head)?,
             deleted: head.byte()? != 0,
             stage: *[Stage::Open, Stage::Restoring, Stage::Retired]
                 .get(usize::from(head.byte()?))?,

@@ -9,7 +9,7 @@ use bytes::Bytes;
 
 use self::stages::Progress;
 pub use self::stages::{Export, Stage};
-use crate::body::NEVER;
+use crate::deadline::{Deadline, NEVER};
 use crate::history::History;
 use crate::keys::Keys;
 use crate::limits::MAX_TRANSACTION_READ_BYTES;
@@ -35,13 +35,12 @@ pub struct State {
 /// What all replicas agree on.
 struct Contents {
     version: Version,
-    /// The time of the last command that carried one, and the latest time of any command.
+    /// The time of the last command that carried one.
     now_ms: u64,
-    latest_ms: u64,
     retention: Retention,
     digest: u64,
     /// When the whole partition expires.
-    expires_at_ms: u64,
+    deadline: Option<Deadline>,
     deleted: bool,
     stage: Stage,
     progress: Progress,
@@ -61,10 +60,9 @@ impl State {
         let contents = Contents {
             version,
             now_ms: 0,
-            latest_ms: 0,
             retention,
             digest: 0,
-            expires_at_ms: NEVER,
+            deadline: None,
             deleted: false,
             stage: Stage::Open,
             progress: Progress::default(),
@@ -231,6 +229,7 @@ impl State {
     }
 
     /// When a key or the partition is next due to expire, which takes a command with that time.
+    /// It is zero while a deadline that was set without an agreed time waits for one.
     pub fn next_expiry_ms(&self) -> Option<u64> {
         Some(self.contents.next_expiry_ms()).filter(|&at| at != NEVER)
     }
@@ -259,7 +258,9 @@ impl State {
 impl Contents {
     fn next_expiry_ms(&self) -> u64 {
         match self.stage {
-            Stage::Open => self.expires_at_ms.min(self.keys.next_expiry_ms()),
+            Stage::Open => {
+                self.deadline.map_or(NEVER, Deadline::due_ms).min(self.keys.next_expiry_ms())
+            }
             Stage::Restoring | Stage::Retired => NEVER,
         }
     }

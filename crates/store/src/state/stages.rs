@@ -4,9 +4,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::{Contents, State};
-use crate::body::NEVER;
+use crate::deadline::Deadline;
 use crate::keys::{Entry, weight};
-use crate::limits::{MAX_ID_LEAD_MS, MAX_PARTITION_BYTES, MAX_SCAN_ITEMS};
+use crate::limits::{MAX_PARTITION_BYTES, MAX_SCAN_ITEMS};
 use crate::paged::Pager;
 use crate::result_run::Outcome;
 use crate::{
@@ -79,11 +79,15 @@ impl State {
             return Ok(Err(Rejection::Closed));
         }
         let page = contents.keys.scan(start, None, MAX_SCAN_ITEMS, &mut pager)?;
-        let Finding::Items { items, next } = page else { unreachable!("a scan gives items") };
+        let Finding::Items { mut items, next } = page else { unreachable!("a scan gives items") };
+        for item in items.iter_mut().filter(|item| item.expires_at_ms.is_some()) {
+            let deadline = contents.keys.record(&item.key, &mut pager)?.and_then(|it| it.deadline);
+            item.expires_at_ms = deadline.and_then(Deadline::final_ms);
+        }
         let summary = Summary {
             version: contents.version,
-            expires_at_ms: Some(contents.expires_at_ms).filter(|at| *at != NEVER),
-            horizon_ms: contents.horizon_past_results(),
+            expires_at_ms: contents.deadline.and_then(Deadline::final_ms),
+            issue_times: contents.retention.issue_times(),
         };
         Ok(Ok(Export { summary, deleted: contents.deleted, items, next }))
     }
@@ -141,8 +145,8 @@ impl Contents {
         // Every key gets this version. Keeping their old ones would make those go back.
         self.version = Version(self.version.max(part.source.version).0 + 1);
         // What the requests so far did is being undone, so their results would mislead.
-        self.retention.refuse_before(self.now_ms);
-        (self.stage, self.deleted, self.expires_at_ms) = (Stage::Restoring, false, NEVER);
+        self.retention.refuse(0..self.now_ms, self.now_ms);
+        (self.stage, self.deleted, self.deadline) = (Stage::Restoring, false, None);
         self.progress = Progress { mark: part.mark, parts: 0 };
     }
 
@@ -152,32 +156,23 @@ impl Contents {
             history.discard(pager.ledger);
         }
         for Item { key, value, expires_at_ms, .. } in &part.items {
-            let expires_at_ms = expires_at_ms.map(|at| at.min(NEVER - 1));
-            self.keys.put(key, Entry { value, version: self.version, expires_at_ms }, pager)?;
+            let deadline = expires_at_ms.map(|at_ms| Deadline::new(at_ms, None));
+            self.keys.put(key, Entry { value, version: self.version, deadline }, pager)?;
         }
         self.progress.parts += 1;
         if part.is_last {
             self.stage = Stage::Open;
-            self.expires_at_ms = part.source.expires_at_ms.unwrap_or(NEVER);
-            // The keys may show a write whose ID is from a clock that was ahead.
-            self.retention.refuse_before(part.source.horizon_ms.min(too_new_ms(self.now_ms)));
+            self.deadline = part.source.expires_at_ms.map(|at_ms| Deadline::new(at_ms, None));
+            // The keys may show writes whose IDs are from clocks that were ahead, by any amount.
+            for times in &part.source.issue_times {
+                self.retention.refuse(times.clone(), self.now_ms);
+            }
         }
         Ok(())
     }
 
-    /// A horizon that refuses every request that has been applied.
-    fn horizon_past_results(&self) -> u64 {
-        let kept_until_ms = self.retention.kept_until_ms().unwrap_or(0);
-        self.retention.forgotten_until_ms().max(kept_until_ms.min(too_new_ms(self.latest_ms)))
-    }
-
     /// Deleted, with no restore or expiry under way: only a new write could change it.
     fn is_deleted_and_still(&self) -> bool {
-        self.deleted && self.stage == Stage::Open && self.expires_at_ms == NEVER
+        self.deleted && self.stage == Stage::Open && self.deadline.is_none()
     }
-}
-
-/// The earliest issue time of an ID that is refused as from the future at `now_ms`.
-fn too_new_ms(now_ms: u64) -> u64 {
-    now_ms.saturating_add(MAX_ID_LEAD_MS + 1)
 }

@@ -13,7 +13,6 @@ use crate::replica::Outcome;
 pub(crate) struct Model {
     pub(crate) version: Version,
     pub(crate) clock: Clock,
-    latest_ms: u64,
     pub(crate) retention: Retention,
     pub(crate) keys: BTreeMap<Bytes, Item>,
     pub(crate) deleted: bool,
@@ -22,6 +21,9 @@ pub(crate) struct Model {
     pub(crate) watched: Option<(Version, u64)>,
     pub(crate) changes: Vec<Change>,
     expires_at_ms: Option<u64>,
+    /// The times to live that were given without an agreed time: the partition's, and the keys'.
+    provisional_ttl_ms: Option<u64>,
+    provisional: BTreeMap<Bytes, u64>,
     results: BTreeMap<RequestId, (Body, Outcome)>,
     /// The IDs of the results that no horizon has passed since they were recorded.
     kept: BTreeSet<RequestId>,
@@ -48,6 +50,9 @@ impl Model {
     }
 
     pub(crate) fn next_expiry_ms(&self) -> Option<u64> {
+        if self.provisional_ttl_ms.is_some() || !self.provisional.is_empty() {
+            return Some(0);
+        }
         self.keys.values().filter_map(|item| item.expires_at_ms).chain(self.expires_at_ms).min()
     }
 
@@ -86,7 +91,7 @@ impl Model {
         if !clock.is_agreed {
             clock.now_ms = clock.now_ms.max(self.clock.now_ms);
         }
-        (self.clock, self.latest_ms) = (clock, self.latest_ms.max(clock.now_ms));
+        self.clock = clock;
         self.retention.forget_before(clock.horizon_ms);
         self.kept = self.kept.split_off(&RequestId::new(clock.horizon_ms, 0));
         self.highest_horizon_ms = self.highest_horizon_ms.max(clock.horizon_ms);
@@ -96,13 +101,25 @@ impl Model {
         let now_ms = self.clock.now_ms;
         self.watched = self.watched.filter(|&(_, until_ms)| until_ms > now_ms);
         let is_due = |at_ms: Option<u64>| at_ms.is_some_and(|at_ms| at_ms <= now_ms);
+        if let Some(ttl_ms) = self.provisional_ttl_ms.take() {
+            self.expires_at_ms = self.expires_at_ms.max(Some(now_ms + ttl_ms));
+        }
         if is_due(self.expires_at_ms) {
             return self.delete_partition(true);
         }
-        let due = self.keys.extract_if(.., |_, item| is_due(item.expires_at_ms));
-        let edits: Vec<_> = (due.take(MAX_EXPIRED_PER_STEP))
-            .map(|(key, _)| Edit::Deleted { key, expired: true })
-            .collect();
+        let due = (self.keys.values())
+            .filter(|item| self.provisional.contains_key(&item.key) || is_due(item.expires_at_ms));
+        let due: Vec<_> = due.take(MAX_EXPIRED_PER_STEP).cloned().collect();
+        let mut edits = Vec::new();
+        for item in due {
+            if let Some(ttl_ms) = self.provisional.remove(&item.key) {
+                let expires_at_ms = item.expires_at_ms.max(Some(now_ms + ttl_ms));
+                self.keys.insert(item.key.clone(), Item { expires_at_ms, ..item });
+            } else {
+                self.keys.remove(&item.key);
+                edits.push(Edit::Deleted { key: item.key, expired: true });
+            }
+        }
         if !edits.is_empty() {
             self.change(edits);
         }
@@ -115,8 +132,9 @@ impl Model {
 
     fn delete_partition(&mut self, expired: bool) {
         self.keys.clear();
+        self.provisional.clear();
         self.change(vec![Edit::PartitionDeleted { expired }]);
-        (self.deleted, self.expires_at_ms) = (true, None);
+        (self.deleted, self.expires_at_ms, self.provisional_ttl_ms) = (true, None, None);
     }
 
     fn write_once(&mut self, id: RequestId, body: &Body) -> Outcome {
@@ -126,11 +144,7 @@ impl Model {
         if let Some((first, outcome)) = self.results.get(&id) {
             return if first == body { outcome.clone() } else { Err(Rejection::RequestIdReused) };
         }
-        let outcome = if id.issued_ms() > self.latest_ms + MAX_ID_LEAD_MS {
-            Err(Rejection::RequestIdFromFuture)
-        } else {
-            self.write(body.decode().expect("the body is valid"))
-        };
+        let outcome = self.write(body.decode().expect("the body is valid"));
         self.retention.record(id, self.clock.horizon_ms);
         self.kept.insert(id);
         self.results.insert(id, (body.clone(), outcome.clone()));
@@ -144,6 +158,7 @@ impl Model {
             Write::DeletePartition => self.delete_partition(false),
             Write::ExpirePartition(ttl) => {
                 self.expires_at_ms = ttl.map(|ttl| self.clock.now_ms + ttl);
+                self.provisional_ttl_ms = ttl.filter(|_| !self.clock.is_agreed);
             }
             Write::Transaction(Transaction { conditions, actions }) => {
                 let failed = conditions.iter().position(|condition| !self.holds(condition));
@@ -213,6 +228,16 @@ impl Model {
                 }
                 Action::Get { .. } => ActionResult::Got(slot.clone()),
             });
+        }
+        for action in actions {
+            if let Action::Put { key, .. } | Action::Delete { key } = action {
+                self.provisional.remove(key);
+            }
+            if let Action::Put { key, ttl_ms: Some(ttl_ms), .. } = action
+                && !self.clock.is_agreed
+            {
+                self.provisional.insert(key.clone(), *ttl_ms);
+            }
         }
         for (key, item) in copy {
             self.keys.remove(key);

@@ -54,6 +54,12 @@ impl Replica {
         self.send(id, Body::encode(write)?)
     }
 
+    pub(crate) fn write_without_agreed_time(&mut self, id: RequestId, write: &Write) -> Outcome {
+        let clock = Clock::for_write(id, self.now_ms, false, RETENTION_MS);
+        self.apply(&Command::Write { id, body: Body::encode(write)?, clock })
+            .expect("it is a write")
+    }
+
     pub(crate) fn next_id(&mut self) -> RequestId {
         self.issued += 1;
         RequestId::new(self.now_ms, self.issued)

@@ -85,19 +85,41 @@ fn a_successor_goes_on_from_its_version_and_horizon() {
 }
 
 #[test]
-fn an_id_refused_as_from_the_future_stays_refused() {
-    let mut replica = Replica::new();
-    let write = actions_only([add("gold", 5)]);
-    let ahead = |lead_ms| RequestId::new(START_MS + lead_ms, 0);
-    assert!(replica.write_as(ahead(MAX_ID_LEAD_MS), &write).is_ok());
-    let refused = Err(Rejection::RequestIdFromFuture);
-    assert_eq!(replica.write_as(ahead(MAX_ID_LEAD_MS + 1), &write), refused);
-    replica.tick(MAX_ID_LEAD_MS);
-    assert_eq!(replica.write_as(ahead(MAX_ID_LEAD_MS + 1), &write), refused);
+fn a_time_to_live_from_a_guessed_time_starts_when_the_time_is_agreed() {
+    let large = Action::Put { key: text("a"), value: vec![7; 100_000].into(), ttl_ms: Some(1000) };
+    for writes in [
+        vec![actions_only([large])],
+        vec![actions_only([put_for("a", 1000)]), actions_only([add("a", 1)])],
+        vec![actions_only([put("a", "1")]), Write::ExpirePartition(Some(1000))],
+    ] {
+        let mut replica = Replica::new();
+        for write in &writes {
+            let id = replica.next_id();
+            replica.write_without_agreed_time(id, write).unwrap();
+        }
+        replica.reopen();
+        let (version, value) = (replica.state.version(), replica.value("a"));
+        for elapsed_ms in [600_000, 999] {
+            replica.tick(elapsed_ms);
+            replica.reopen();
+            assert!(replica.value("a") == value, "it expired early");
+        }
+        assert_eq!(replica.state.version(), version);
+        replica.tick(1);
+        assert_eq!(replica.value("a"), None);
+    }
+}
 
+#[test]
+fn an_id_from_far_ahead_delays_no_other_writes_expiry() {
+    let mut replica = Replica::new();
     let absurd = RequestId(u128::MAX);
-    assert_eq!(replica.write_as(absurd, &write), refused);
-    assert_eq!(replica.read(&Read::Outcome(absurd)).unwrap().finding, Finding::Outcome(None));
+    replica.write_without_agreed_time(absurd, &actions_only([put("a", "1")])).unwrap();
+    let id = replica.next_id();
+    replica.write_without_agreed_time(id, &actions_only([put_for("b", 1000)])).unwrap();
+    replica.tick(0);
+    replica.tick(1000);
+    assert_eq!(replica.value("b"), None);
 }
 
 #[test]

@@ -4,7 +4,8 @@ use edgeward_store::*;
 
 use crate::replica::*;
 
-const SOURCE: Summary = Summary { version: Version(70), expires_at_ms: None, horizon_ms: 0 };
+const SOURCE: Summary =
+    Summary { version: Version(70), expires_at_ms: None, issue_times: Vec::new() };
 
 fn part(mark: u64, number: u32, is_last: bool, replaces: Replaces) -> Write {
     let key = text(&format!("{mark}/{number}"));
@@ -16,6 +17,14 @@ fn part(mark: u64, number: u32, is_last: bool, replaces: Replaces) -> Write {
 
 fn obstacle(obstacle: Obstacle) -> Outcome {
     Err(Rejection::NotRestored(obstacle))
+}
+
+fn restore_backup(original: &mut Replica, copy: &mut Replica) {
+    let export = original.state.export(b"", &mut original.pages).expect("no page is damaged");
+    let export = export.expect("it is open");
+    let (source, items, replaces) = (export.summary, export.items, Replaces::Empty);
+    let part = Restore { mark: 1, number: 0, is_last: true, replaces, source, items };
+    copy.write(&Write::Restore(Box::new(part))).expect("the copy is empty");
 }
 
 fn retire(replica: &mut Replica, elapsed_ms: u64) -> Stage {
@@ -70,10 +79,7 @@ fn a_write_from_a_fast_clock_is_not_applied_again_on_top_of_its_backup() {
     let (mut original, mut copy) = (Replica::new(), Replica::new());
     let (id, write) = (RequestId::new(START_MS + 30_000, 1), actions_only([add("gold", 1)]));
     original.write_as(id, &write).unwrap();
-    let export = original.state.export(b"", &mut original.pages).unwrap().unwrap();
-    let (source, items, replaces) = (export.summary, export.items, Replaces::Empty);
-    let part = Restore { mark: 1, number: 0, is_last: true, replaces, source, items };
-    copy.write(&Write::Restore(Box::new(part))).unwrap();
+    restore_backup(&mut original, &mut copy);
     assert_eq!(copy.write_as(id, &write), Err(Rejection::RequestIdExpired));
 }
 
@@ -96,4 +102,35 @@ fn only_a_deleted_unwatched_partition_with_no_results_retires() {
     assert_eq!(replica.write(&part(1, 0, true, Replaces::Anything)), Err(Rejection::Closed));
     assert_eq!(replica.read(&scan_all()), Err(Rejection::Closed));
     assert_eq!((replica.state.version(), replica.state.retention().clone()), last);
+}
+
+#[test]
+fn an_id_from_far_ahead_is_not_applied_again_on_its_backup_and_blocks_no_other() {
+    let (mut original, mut copy) = (Replica::new(), Replica::new());
+    let (id, write) = (RequestId::new(START_MS + 600_000, 1), actions_only([add("gold", 1)]));
+    original.write_without_agreed_time(id, &write).unwrap();
+    restore_backup(&mut original, &mut copy);
+    assert_eq!(copy.write_without_agreed_time(id, &write), Err(Rejection::RequestIdExpired));
+    copy.tick(1);
+    copy.write(&write).unwrap();
+
+    // The next backup still knows of it, when its time has come.
+    let mut second = Replica::new();
+    restore_backup(&mut copy, &mut second);
+    second.tick(600_000);
+    assert_eq!(second.write_as(id, &write), Err(Rejection::RequestIdExpired));
+    assert_eq!(second.value("gold"), Some(text("2")));
+}
+
+#[test]
+fn a_backup_takes_no_deadline_from_a_guessed_time() {
+    let (mut original, mut copy) = (Replica::new(), Replica::new());
+    original.now_ms -= 600_000;
+    for write in [actions_only([put_for("a", 1000)]), Write::ExpirePartition(Some(1000))] {
+        let id = original.next_id();
+        original.write_without_agreed_time(id, &write).unwrap();
+    }
+    restore_backup(&mut original, &mut copy);
+    copy.tick(1);
+    assert!(copy.value("a").is_some());
 }

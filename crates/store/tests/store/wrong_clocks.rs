@@ -106,7 +106,7 @@ fn check_history(seed: u64, counts: &mut Counts) {
             }
             (Ok(written), None) => _ = applied.insert(id, written.version),
             (Err(Rejection::ResultsFull { .. }), None) => counts.full += 1,
-            (Err(other), None) => assert_eq!(other, Rejection::RequestIdFromFuture),
+            (Err(other), None) => panic!("seed {seed}, step {step}: {other}"),
         }
     }
 }

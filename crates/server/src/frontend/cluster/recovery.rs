@@ -3,6 +3,8 @@
 //! Each is short and can be repeated. The caller strings them together, so a node keeps no state
 //! for a backup, and any node can take the next step.
 
+use std::ops::Range;
+
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -84,9 +86,11 @@ impl Recovery {
         let leader = response.leader.unwrap_or(self.caller.handle.me());
         let Answer::Exported(exported) = answer(response)? else { unreachable!("it exported") };
         let (page, (site, zone)) = (exported.page, answers::place(leader, self.topology()));
-        let Summary { version, expires_at_ms, horizon_ms } = page.summary;
+        let Summary { version, expires_at_ms, issue_times } = page.summary;
+        let range = |it: Range<u64>| api::TimeRange { start_ms: it.start, end_ms: it.end };
+        let issue_times = issue_times.into_iter().map(range).collect();
         Ok(api::ExportPartitionResponse {
-            summary: Some(api::PartitionSummary { version: version.0, expires_at_ms, horizon_ms }),
+            summary: Some(api::PartitionSummary { version: version.0, expires_at_ms, issue_times }),
             deleted: page.deleted,
             items: page.items.into_iter().map(answers::item).collect(),
             next: page.next,
@@ -294,8 +298,9 @@ fn part(request: api::RestorePartitionRequest) -> Restore {
         Allowed::Anything => Replaces::Anything,
     };
     let api::RestorePartitionRequest { mark, number, last, source, items, .. } = request;
-    let api::PartitionSummary { version, expires_at_ms, horizon_ms } = source.unwrap_or_default();
-    let source = Summary { version: Version(version), expires_at_ms, horizon_ms };
+    let api::PartitionSummary { version, expires_at_ms, issue_times } = source.unwrap_or_default();
+    let issue_times = issue_times.iter().map(|it| it.start_ms..it.end_ms).collect();
+    let source = Summary { version: Version(version), expires_at_ms, issue_times };
     let item = |api::Item { key, value, version, expires_at_ms }| Item {
         key,
         value,

@@ -1,0 +1,76 @@
+//! When a key or a partition expires.
+//!
+//! A leader that has no agreed time may be wrong by any amount, so a deadline that it sets could
+//! already lie in the past. Such a deadline is provisional: it keeps its time to live, which starts
+//! again at the first agreed time.
+
+use std::num::NonZeroU64;
+
+use crate::Clock;
+use crate::codec::{Cursor, Encode};
+
+/// Stands for "no expiry" where the earliest of several is kept.
+pub(crate) const NEVER: u64 = u64::MAX;
+
+/// Every partition has room for one, so its fields are chosen to keep an `Option` of it at 16 bytes.
+#[derive(Clone, Copy)]
+pub(crate) struct Deadline {
+    /// What clients are shown. Nothing expires before it.
+    at_ms: NonZeroU64,
+    /// [`NEVER`] unless the deadline is provisional.
+    ttl_ms: u64,
+}
+
+impl Deadline {
+    #[inline]
+    pub(crate) fn new(at_ms: u64, provisional_ttl_ms: Option<u64>) -> Self {
+        let at_ms = NonZeroU64::new(at_ms.min(NEVER - 1)).unwrap_or(NonZeroU64::MIN);
+        Self { at_ms, ttl_ms: provisional_ttl_ms.unwrap_or(NEVER) }
+    }
+
+    /// For a write that may have a time to live.
+    #[inline]
+    pub(crate) fn after(ttl_ms: Option<u64>, clock: Clock) -> Option<Self> {
+        Some(Self::new(clock.now_ms.saturating_add(ttl_ms?), ttl_ms.filter(|_| !clock.is_agreed)))
+    }
+
+    pub(crate) fn at_ms(self) -> u64 {
+        self.at_ms.get()
+    }
+
+    pub(crate) fn provisional_ttl_ms(self) -> Option<u64> {
+        (self.ttl_ms != NEVER).then_some(self.ttl_ms)
+    }
+
+    /// When expiry must look at it, which for a provisional deadline is as soon as it can.
+    pub(crate) fn due_ms(self) -> u64 {
+        self.final_ms().unwrap_or(0)
+    }
+
+    /// What a provisional deadline becomes at the agreed time `now_ms`, or `None` if it was final.
+    pub(crate) fn confirm(self, now_ms: u64) -> Option<Self> {
+        Some(Self::new(now_ms.saturating_add(self.provisional_ttl_ms()?).max(self.at_ms()), None))
+    }
+
+    /// What a backup may keep. It has no room for a provisional deadline, and errs on the long side.
+    pub(crate) fn final_ms(self) -> Option<u64> {
+        (self.ttl_ms == NEVER).then_some(self.at_ms())
+    }
+
+    /// It takes one byte if there is no deadline.
+    pub(crate) fn seal(deadline: Option<Self>, head: &mut Vec<u8>) {
+        let numbers =
+            deadline.iter().flat_map(|it| [Some(it.at_ms()), it.provisional_ttl_ms()]).flatten();
+        head.push(numbers.clone().count() as u8);
+        numbers.for_each(|number| head.number(number));
+    }
+
+    pub(crate) fn open(head: &mut Cursor) -> Option<Option<Self>> {
+        match head.byte()? {
+            0 => Some(None),
+            1 => Some(Some(Self::new(head.number()?, None))),
+            2 => Some(Some(Self::new(head.number()?, Some(head.number()?)))),
+            _ => None,
+        }
+    }
+}
