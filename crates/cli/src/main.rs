@@ -8,12 +8,14 @@ use std::process::ExitCode;
 
 use clap::{CommandFactory, Parser, Subcommand};
 
+#[cfg(feature = "jemalloc")]
 #[global_allocator]
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 /// Freed memory goes back to the system within seconds, even from threads that have gone to sleep.
 /// The record of each slab never does, so the sizes that a full cache is made of get larger slabs.
 /// There are no huge pages, since the first touch of one can stop a node for milliseconds.
+#[cfg(feature = "jemalloc")]
 #[allow(unsafe_code, reason = "the allocator looks for its settings under this name")]
 #[unsafe(export_name = "_rjem_malloc_conf")]
 static ALLOCATOR_SETTINGS: &[u8; 131] =
@@ -43,8 +45,10 @@ enum Command {
     /// Make a certificate authority, a signing key and node certificates
     Certs(commands::certs::Args),
     /// Run experiments on clusters of real processes, and check what clients saw
+    #[cfg(feature = "lab")]
     Lab(commands::lab::Args),
     /// Run whole clusters in a deterministic simulator, and check every promise
+    #[cfg(feature = "lab")]
     Sim(commands::sim::Args),
     /// Print completions for a shell
     Completions(commands::completions::Args),
@@ -69,7 +73,9 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Node(args) => commands::node::run(args),
         Command::Disk(args) => commands::disk::run(args),
         Command::Certs(args) => commands::certs::run(args),
+        #[cfg(feature = "lab")]
         Command::Lab(args) => commands::lab::run(args),
+        #[cfg(feature = "lab")]
         Command::Sim(args) => commands::sim::run(&args),
         Command::Completions(args) => commands::completions::run(&args, Cli::command()),
     };

@@ -21,7 +21,6 @@ mod progress;
 mod report;
 mod run;
 mod scenario;
-mod shaped;
 mod tally;
 mod target;
 
@@ -29,4 +28,3 @@ pub use experiment::{Experiment, make_secrets, serve_nodes};
 pub use map::Host;
 pub use report::{Report, merge};
 pub use run::{RunOptions, run};
-pub use shaped::Shaped;

@@ -8,9 +8,11 @@ mod cluster;
 mod demo;
 mod launcher;
 mod secrets;
+mod shaped;
 
 pub use addresses::loopback_addresses;
 pub use cluster::{Cluster, Spec};
 pub use demo::Demo;
 pub use launcher::Launcher;
 pub use secrets::{credentials, make_secrets};
+pub use shaped::Shaped;

@@ -5,10 +5,12 @@ pub(crate) mod completions;
 pub(crate) mod demo;
 pub(crate) mod dev;
 pub(crate) mod disk;
+#[cfg(feature = "lab")]
 pub(crate) mod lab;
 mod local_pages;
 pub(crate) mod node;
 pub(crate) mod remote;
+#[cfg(feature = "lab")]
 pub(crate) mod sim;
 
 /// For the commands that mostly wait, which need no thread but their own.

@@ -11,6 +11,7 @@ use anyhow::{Context, Result};
 use edgeward_client::Client;
 use edgeward_history::Archive;
 use edgeward_link::Shaper;
+use edgeward_local::Shaped;
 use edgeward_topology::SiteId;
 use futures_util::future::{LocalBoxFuture, try_join_all};
 use rand::prelude::*;
@@ -20,7 +21,6 @@ use super::driver::{Desk, Driver, lane_of};
 use crate::clock::Clock;
 use crate::machine::pin_thread;
 use crate::plan::{HOT, Plan, Stay};
-use crate::shaped::Shaped;
 use crate::tally::Tally;
 
 const CONNECT_PATIENCE: Duration = Duration::from_secs(60);
