@@ -38,7 +38,7 @@ var (
 	folder     = flag.String("folder", "", "for the cluster's files (default: a new one, kept only if something is wrong)")
 	keep       = flag.Bool("keep", false, "keep the logs and every history, even if nothing is wrong")
 	hosts      = flag.String("hosts", "", "check nodes that you start, and break, on these machines; needs -folder")
-	prepare    = flag.Bool("prepare", false, "with -hosts: only write the topology and secrets to the folder")
+	prepare    = flag.Bool("prepare", false, "with -hosts: only write the topology to the folder")
 )
 
 // Below the range that the kernel gives to outgoing connections.
@@ -85,7 +85,7 @@ func run() (kept bool, err error) {
 	if *hosts != "" {
 		layout := cluster.NewLayout(*binary, *folder, sizes, list(*hosts), firstPort)
 		if *prepare {
-			return true, layout.Prepare()
+			return true, layout.WriteTopology()
 		}
 		return audit(layout, nil)
 	}

@@ -22,7 +22,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "The cluster was never founded, and can take no write"
-          description: "If it is new, stop every node, empty its data folder, run `edgeward disk found` for it, and start it again. If it has held data, start the nodes on their old disks."
+          description: "If it is new, stop every node, empty its data and secrets folders, and begin again with `edgeward init`. If it has held data, start the nodes on their old disks."
       - alert: EdgewardPartitionsLeaderless
         expr: edgeward_partitions_leaderless > 0
         for: 2m

@@ -73,6 +73,8 @@ Older entries use older words. [The usual names](usual-names.md) lists what each
 
 ## Operating
 
+- [Founding and joining](founding-and-joining.md): a join token, and why no restart can found a wiped node.
+- [The demo's build time](demo-build-time.md): which optimisations a first look can do without.
 - [Backup snapshots](backup-snapshots.md): one version of a large, busy partition.
 - [The runbooks, taken literally](runbooks-taken-literally.md): a mistyped number that could delete a last copy, and what counts as a repeat.
 - [Safe removal](safe-removal.md): when a node may be removed, or an old disk deleted.

@@ -62,15 +62,20 @@ func (l *Layout) Path(parts ...string) string {
 	return filepath.Join(append([]string{l.Folder}, parts...)...)
 }
 
-// Prepare writes the topology and makes the secrets.
-func (l *Layout) Prepare() error {
+// WriteTopology leaves the rest to an operator, who runs `edgeward init` and joins the nodes.
+func (l *Layout) WriteTopology() error {
 	if err := os.MkdirAll(l.Folder, 0o755); err != nil {
 		return err
 	}
-	if err := os.WriteFile(l.Path("topology.toml"), []byte(l.topology()), 0o644); err != nil {
+	return os.WriteFile(l.Path("topology.toml"), []byte(l.topology()), 0o644)
+}
+
+// Prepare writes the topology, and makes the secrets and every node's first disk.
+func (l *Layout) Prepare() error {
+	if err := l.WriteTopology(); err != nil {
 		return err
 	}
-	_, err := l.Command("certs", "init", "--topology", l.Path("topology.toml"), "--secrets", l.Path("secrets"))
+	_, err := l.Command("init", "--topology", l.Path("topology.toml"), "--secrets", l.Path("secrets"), "--here", l.Path("{node}"))
 	return err
 }
 

@@ -78,15 +78,13 @@ func Must(err error) {
 	}
 }
 
-// Found makes every node's first disk, and starts them.
+// Found keeps a copy of every node's first disk, and starts them.
 func (p *Processes) Found() {
 	// Nodes inherit this. Otherwise a SIGHUP would end one that has yet to set its handlers up.
 	signal.Ignore(syscall.SIGHUP)
 	p.running = map[int]*process{}
 	p.SetRules(Healthy())
 	for id := range p.Nodes {
-		_, err := p.Command(append([]string{"disk", "found"}, p.identity(id)...)...)
-		Must(err)
 		Copy(p.Data(id), p.Founding(id))
 	}
 	p.StartStopped()

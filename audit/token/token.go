@@ -55,7 +55,7 @@ type Key struct {
 	private crypto.Signer
 }
 
-// Founding reads the key that `edgeward certs init` wrote.
+// Founding reads the key that `edgeward init` wrote.
 func Founding(path string) (*Key, error) {
 	text, err := os.ReadFile(path)
 	if err != nil {

@@ -8,7 +8,7 @@ use anyhow::{Context, Result, bail};
 use edgeward_client::{Client, Error, Fate, Reason};
 use edgeward_local::Demo;
 
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 #[command(next_help_heading = "Connection")]
 pub(crate) struct Options {
     /// One or more nodes [default: those of the running `dev` or `demo`]
@@ -43,6 +43,11 @@ pub(crate) struct Options {
 impl Options {
     pub(crate) async fn connect(&self) -> Result<Client> {
         self.connect_with(self.token.clone()).await
+    }
+
+    /// Connects only to a cluster whose certificates this authority has signed.
+    pub(crate) async fn connect_trusting(&self, ca: PathBuf) -> Result<Client> {
+        Self { ca: Some(ca), ..self.clone() }.connect().await
     }
 
     /// The running demo, unless the command was pointed at a cluster.

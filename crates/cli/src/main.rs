@@ -2,6 +2,8 @@
 
 mod commands;
 mod connection;
+mod identity;
+mod invitation;
 mod topology_file;
 
 use std::process::ExitCode;
@@ -38,11 +40,13 @@ enum Command {
     Demo(commands::demo::Args),
     #[command(flatten)]
     Remote(commands::remote::Command),
-    /// Run one node
+    /// Found a new cluster: make its keys, and admit its first nodes
+    Init(commands::init::Args),
+    /// Run one node, and join it to a cluster first if it is new
     Node(commands::node::Args),
-    /// Found, inspect, adopt or prune a node's disk
+    /// Inspect, adopt or prune a node's disk
     Disk(commands::disk::Args),
-    /// Make a certificate authority, a signing key and node certificates
+    /// Renew the nodes' certificates, or make another certificate authority
     Certs(commands::certs::Args),
     /// Run experiments on clusters of real processes, and check what clients saw
     #[cfg(feature = "lab")]
@@ -70,6 +74,7 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Remote(command) => return commands::remote::run(command),
         Command::Dev(args) => return commands::dev::run(&args),
         Command::Demo(args) => commands::demo::run(&args),
+        Command::Init(args) => commands::init::run(&args),
         Command::Node(args) => commands::node::run(args),
         Command::Disk(args) => commands::disk::run(args),
         Command::Certs(args) => commands::certs::run(args),

@@ -1,6 +1,6 @@
 //! The `--topology` flag, for the commands that work without a running cluster.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use edgeward_topology::Topology;
@@ -14,8 +14,11 @@ pub(crate) struct TopologyArg {
 
 impl TopologyArg {
     pub(crate) fn read(&self) -> anyhow::Result<Topology> {
-        let context = || format!("cannot use the topology in {}", self.topology.display());
-        let text = std::fs::read_to_string(&self.topology).with_context(context)?;
-        Topology::parse(&text).with_context(context)
+        read(&self.topology)
     }
+}
+
+pub(crate) fn read(path: &Path) -> anyhow::Result<Topology> {
+    let context = || format!("cannot use the topology in {}", path.display());
+    Topology::parse(&std::fs::read_to_string(path).with_context(context)?).with_context(context)
 }

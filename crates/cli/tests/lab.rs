@@ -150,7 +150,8 @@ fn the_load_can_run_apart_from_its_nodes() {
     let folder = tempfile::tempdir().unwrap();
     let shared = format!("{SMALL} {} --set faults=[]", hosts(1));
     expect_success(start(folder.path(), "secrets", "chaos", &shared));
-    let mut nodes = start(folder.path(), "nodes", "chaos", &format!("{shared} --data disks"));
+    let mut nodes =
+        start(folder.path(), "nodes", "chaos", &format!("{shared} --data disks --found"));
     let flags = format!("{shared} --external-nodes --duration 2s --seed 1 --out .");
     let load =
         std::panic::catch_unwind(|| expect_success(start(folder.path(), "run", "chaos", &flags)));
@@ -161,4 +162,14 @@ fn the_load_can_run_apart_from_its_nodes() {
     for name in ["elections", "server_cpu_us_per_write", "rss_mb_per_node"] {
         assert!(figures[name].is_null(), "{name} was never measured, and must meet no target");
     }
+
+    // The machine comes back empty, and its nodes are started as after any power cut.
+    let mut nodes = start(folder.path(), "nodes", "chaos", &format!("{shared} --data wiped"));
+    let label = (0..4500).find_map(|_| {
+        std::thread::sleep(std::time::Duration::from_millis(20));
+        edgeward_storage::folder::label(&folder.path().join("wiped/n0/data")).ok()
+    });
+    nodes.kill().unwrap();
+    nodes.wait().unwrap();
+    assert_ne!(label.unwrap().incarnation, 0, "a wiped node was founded again");
 }

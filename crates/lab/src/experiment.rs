@@ -36,12 +36,12 @@ pub fn make_secrets(experiment: &Experiment, folder: &Path) -> Result<()> {
     edgeward_local::make_secrets(&topology, folder)
 }
 
-/// Runs this machine's nodes in `folder` until they end, for a load that runs elsewhere. The first
-/// start in a folder founds their disks, and later ones take them up again.
-pub fn serve_nodes(experiment: &Experiment, folder: &Path) -> Result<()> {
+/// Runs this machine's nodes in `folder` until they end, for a load that runs elsewhere. Only an
+/// experiment's first start may be `is_first`: a machine that was wiped cannot tell by itself.
+pub fn serve_nodes(experiment: &Experiment, folder: &Path, is_first: bool) -> Result<()> {
     ensure!(experiment.secrets.is_some(), "give --hosts and --secrets, as for the load");
     let plan = experiment.plan(0)?;
-    let cluster = Cluster::create(experiment.spec(&plan, folder)?)?;
+    let cluster = Cluster::create(Spec { may_found: is_first, ..experiment.spec(&plan, folder)? })?;
     cluster.start_all()?;
     eprintln!("Running {} node(s) in {}.", cluster.nodes().len(), folder.display());
     loop {

@@ -1,6 +1,7 @@
 //! Sets a cluster's folder up, and starts, signals and watches its processes.
 
 use std::collections::BTreeMap;
+use std::ffi::{OsStr, OsString};
 use std::fs::{self, File};
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
@@ -34,6 +35,8 @@ pub struct Spec {
     pub here: Option<Vec<NodeId>>,
     /// A folder from `edgeward certs init`, if several machines must share one.
     pub secrets: Option<PathBuf>,
+    /// Whether a new `folder` begins a new cluster. If not, its nodes start on empty disks.
+    pub may_found: bool,
     /// The faults to start with. Without any, none can be injected later.
     pub rules: Option<Rules>,
     /// More flags for `edgeward node`.
@@ -55,6 +58,7 @@ impl Spec {
             topology,
             here: None,
             secrets,
+            may_found: true,
             rules,
             node_args,
             memory_bytes,
@@ -78,7 +82,7 @@ pub struct Cluster {
 }
 
 impl Cluster {
-    /// Makes whatever the folder lacks: secrets, certificates, founding disks. Starts nothing.
+    /// Founds the cluster if its folder is new, and issues any missing certificates. Starts nothing.
     pub fn create(spec: Spec) -> Result<Self> {
         let http = ureq::Agent::config_builder()
             .proxy(None)
@@ -106,31 +110,39 @@ impl Cluster {
         if let Some(rules) = &self.spec.rules {
             self.set_rules(rules)?;
         }
-        if self.spec.secrets.is_none() && !self.ca_path().exists() {
-            let topology = self.topology_path();
-            let init =
-                ["certs".as_ref(), "init".as_ref(), "--topology".as_ref(), topology.as_ref()];
-            crate::secrets::run(&self.spec.binary, &init, &self.secrets)?;
+        self.nodes.iter().try_for_each(|node| fs::create_dir_all(self.node_folder(*node)))?;
+        // `init` leaves its authority here, so a folder is founded once, whatever is wiped later.
+        let own_secrets = self.folder().join("secrets");
+        if self.spec.may_found && !Secrets::new(&own_secrets).ca_path().exists() {
+            self.found(&own_secrets)?;
         }
-        thread::scope(|scope| {
-            let start = |&node| scope.spawn(move || self.set_up_node(node));
-            let threads: Vec<_> = self.nodes.iter().map(start).collect();
-            threads.into_iter().try_for_each(|thread| thread.join().expect("it does not panic"))
-        })
+        for node in &self.nodes {
+            if !self.secrets().certificate_path(*node).exists() {
+                self.secrets().issue(self.topology(), *node, CERTIFICATE_DAYS)?;
+            }
+        }
+        Ok(())
     }
 
-    fn set_up_node(&self, node: NodeId) -> Result<()> {
-        let entry = self.topology().node(node).with_context(|| format!("there is no {node}"))?;
-        if !self.secrets().certificate_path(node).exists() {
-            self.secrets().issue(self.topology(), node, CERTIFICATE_DAYS)?;
+    /// Machines that share secrets each found their own nodes, and never use the authority that this makes.
+    fn found(&self, secrets: &Path) -> Result<()> {
+        let run = |args: &[&OsStr]| crate::secrets::run(&self.spec.binary, args, secrets);
+        let (topology, data) = (self.topology_path(), self.folder().join("{node}/data"));
+        let topology = ["--topology".as_ref(), topology.as_os_str()];
+        if run(&["init", "--help"].map(OsStr::new)).is_ok() {
+            let ids: Vec<_> = self.nodes.iter().map(|node| node.0.to_string()).collect();
+            let ids = OsString::from(format!("--id={}", ids.join(",")));
+            let init = ["init".as_ref(), "--here".as_ref(), data.as_os_str(), &ids];
+            return run(&[&init[..], &topology].concat()).map(drop);
         }
-        fs::create_dir_all(self.node_folder(node))?;
-        // A node that has ever run may have voted, and must never get a founding disk again.
-        if entry.added || self.log_path(node).exists() || self.data_folder(node).exists() {
-            return Ok(());
+        // The lab also measures builds from before `init`.
+        run(&[["certs", "init"].map(OsStr::new), topology].concat())?;
+        let founders =
+            self.topology().nodes().filter(|it| !it.added && self.nodes.contains(&it.id));
+        for node in founders {
+            let output = self.command(&["disk", "found"], node.id).output()?;
+            ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
         }
-        let output = self.command(&["disk", "found"], node).output()?;
-        ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
         Ok(())
     }
 

@@ -53,7 +53,7 @@ async fn readiness(State(handle): State<NodeHandle>) -> (StatusCode, &'static st
         Some(status) => match status.phase {
             Phase::Serving if status.disk_stalled => "the disk has stalled\n",
             Phase::Serving if status.is_unfounded => {
-                "the cluster was never founded: its nodes were started without `edgeward disk found`\n"
+                "the cluster was never founded, or its nodes have lost their disks\n"
             }
             Phase::Serving if status.lacks_catalog => "waiting for the newest catalog\n",
             Phase::Serving => return (StatusCode::OK, "ready\n"),

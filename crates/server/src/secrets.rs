@@ -4,7 +4,8 @@
 //! |---|---|
 //! | `ca.pem` | every node and client. It may hold several authorities, while one replaces another |
 //! | `ca.key` | only whoever issues certificates |
-//! | `n7.pem`, `n7.key` | node 7 |
+//! | `n7.pem`, `n7.key` | node 7. The issuer keeps a copy of `n7.pem`, to renew it |
+//! | `node-id`, `topology.toml` | a node that has joined. `node-id` is written last, so it means that the rest is there |
 //! | `signing.key` | only whoever issues tokens |
 //! | `signing.pub` | every node |
 
@@ -13,15 +14,18 @@ use std::io::{self, Write};
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
+use edgeward_join::Grant;
 use edgeward_token::{PublicKey, Signer};
 use edgeward_topology::{NodeId, Topology};
 use rcgen::{
     BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa,
-    Issuer, KeyPair, KeyUsagePurpose,
+    Issuer, KeyPair, KeyUsagePurpose, SubjectPublicKeyInfo,
 };
 use time::{Duration, OffsetDateTime};
 
 const AUTHORITY_DAYS: u32 = 3650;
+const NODE_DOMAIN: &str = ".edgeward.internal";
+const NODE_ID: &str = "node-id";
 const PUBLIC: u32 = 0o644;
 const PRIVATE: u32 = 0o600;
 
@@ -35,12 +39,16 @@ pub struct Secrets {
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages say it")]
 pub enum SecretsError {
-    #[error("{0}; `edgeward certs` makes the secrets folder's files")]
+    #[error("{0}; `edgeward init`, `node --join` and `certs` make the secrets folder's files")]
     File(io::Error),
     #[error("{} exists already, and replacing it would lock every node and client out", .0.display())]
     Exists(PathBuf),
     #[error("node {0} is not in the topology")]
     NoSuchNode(NodeId),
+    #[error(
+        "the host of {0} is a wildcard or ends in {NODE_DOMAIN}, so it could pass as another node"
+    )]
+    ReservedHost(NodeId),
     #[error("cannot make a certificate: {0}")]
     Issue(#[from] rcgen::Error),
     #[error("{} cannot be used: {why}", path.display())]
@@ -111,7 +119,7 @@ impl Secrets {
 
     /// Makes the folder, a certificate authority and a signing key.
     pub fn create(&self, cluster: &str) -> Result<(), SecretsError> {
-        let paths = ["ca.key", "ca.pem"].map(|name| self.folder.join(name));
+        let paths = [self.ca_key_path(), self.ca_path()];
         if let Some(path) = paths.iter().find(|path| path.exists()) {
             return Err(SecretsError::Exists(path.clone()));
         }
@@ -126,29 +134,159 @@ impl Secrets {
         Ok(write(&ca_path, &params.self_signed(&key)?.pem(), PUBLIC)?)
     }
 
-    /// Issues a node's certificate, or renews it. Peers know the node by its cluster and number.
-    /// Clients may call it by the host of its client address, `localhost` or `edgeward`.
+    /// Reads the certificate authority, with its key.
+    pub fn authority(&self) -> Result<Authority, SecretsError> {
+        let (ca, key) = (read(&self.ca_path())?, KeyPair::from_pem(&read(&self.ca_key_path())?)?);
+        let (issuer, founding_key) = (Issuer::from_ca_cert_pem(&ca, key)?, self.founding_key()?);
+        Ok(Authority { secrets: self.clone(), issuer, ca, founding_key })
+    }
+
+    /// Issues a node's certificate, or renews it. A node that has joined keeps its key, which is
+    /// not here. Any other is given a new one.
     pub fn issue(&self, topology: &Topology, node: NodeId, days: u32) -> Result<(), SecretsError> {
+        let (authority, path) = (self.authority()?, self.certificate_path(node));
+        if path.exists() && !self.key_path(node).exists() {
+            let certificate = authority.certify(topology, node, &certified_key(&path)?, days)?;
+            return Ok(write(&path, &certificate, PUBLIC)?);
+        }
+        let key = NodeKey::generate()?;
+        let grant = authority.grant(topology, node, &key.public_pem(), days)?;
+        write(&self.key_path(node), &key.0.serialize_pem(), PRIVATE)?;
+        authority.record(&grant)
+    }
+
+    /// The number that this folder's node was given, or `None` if it has not joined.
+    pub fn joined_as(&self) -> Result<Option<NodeId>, SecretsError> {
+        let path = self.folder.join(NODE_ID);
+        match read(&path) {
+            Ok(text) => match text.trim().parse() {
+                Ok(number) => Ok(Some(NodeId(number))),
+                Err(_) => Err(SecretsError::Unusable { path, why: "it holds no number".into() }),
+            },
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    /// The topology as it was when this folder's node joined.
+    pub fn topology_path(&self) -> PathBuf {
+        self.folder.join("topology.toml")
+    }
+
+    /// Makes the folder of a node that is about to join, and checks that it can be written, so
+    /// that the join token is not spent in vain.
+    pub fn prepare_to_join(&self) -> Result<(), SecretsError> {
+        let mut private = [self.ca_key_path(), self.signing_key_path()].into_iter();
+        if let Some(path) = private.find(|path| path.exists()) {
+            let why = "no node may hold it, so give the node a secrets folder of its own".into();
+            return Err(SecretsError::Unusable { path, why });
+        }
+        let create = DirBuilder::new().recursive(true).mode(0o700).create(&self.folder);
+        create.map_err(|error| about(&self.folder, &error))?;
+        Ok(write(&self.topology_path(), "", PUBLIC)?)
+    }
+
+    /// Saves a joining node's identity. Whether it is a founder is left out on purpose.
+    pub fn save_grant(&self, grant: &Grant, key: &NodeKey) -> Result<(), SecretsError> {
+        write(&self.key_path(grant.node), &key.0.serialize_pem(), PRIVATE)?;
+        write(&self.certificate_path(grant.node), &grant.certificate, PUBLIC)?;
+        write(&self.ca_path(), &grant.ca, PUBLIC)?;
+        write(&self.folder.join("signing.pub"), &grant.signing_key, PUBLIC)?;
+        write(&self.topology_path(), &grant.topology, PUBLIC)?;
+        Ok(write(&self.folder.join(NODE_ID), &format!("{}\n", grant.node.0), PUBLIC)?)
+    }
+
+    fn ca_key_path(&self) -> PathBuf {
+        self.folder.join("ca.key")
+    }
+}
+
+/// A node's private key, before it is saved. Only its public half can be read from outside.
+pub struct NodeKey(KeyPair);
+
+impl NodeKey {
+    /// Makes a new one.
+    pub fn generate() -> Result<Self, SecretsError> {
+        Ok(Self(KeyPair::generate()?))
+    }
+
+    /// What the authority is asked to certify.
+    pub fn public_pem(&self) -> String {
+        self.0.public_key_pem()
+    }
+}
+
+/// The certificate authority, which is on the operator's machine and never on a node.
+pub struct Authority {
+    secrets: Secrets,
+    issuer: Issuer<'static, KeyPair>,
+    ca: String,
+    founding_key: PublicKey,
+}
+
+impl Authority {
+    /// Certifies a joining node's key, and adds what else it needs. The grant founds no disk.
+    pub fn grant(
+        &self,
+        topology: &Topology,
+        node: NodeId,
+        public_key: &str,
+        days: u32,
+    ) -> Result<Grant, SecretsError> {
+        let key = SubjectPublicKeyInfo::from_pem(public_key)?;
+        Ok(Grant {
+            node,
+            is_founder: false,
+            topology: topology.file().to_toml(),
+            certificate: self.certify(topology, node, &key, days)?,
+            ca: self.ca.clone(),
+            signing_key: self.founding_key.to_pem(),
+        })
+    }
+
+    /// Keeps the certificate of a node that is admitted, so that it can be renewed.
+    pub fn record(&self, grant: &Grant) -> Result<(), SecretsError> {
+        Ok(write(&self.secrets.certificate_path(grant.node), &grant.certificate, PUBLIC)?)
+    }
+
+    /// Peers know the node by its cluster and number. Clients may
+    /// call it by the host of its client address, `localhost` or `edgeward`.
+    fn certify(
+        &self,
+        topology: &Topology,
+        node: NodeId,
+        key: &SubjectPublicKeyInfo,
+        days: u32,
+    ) -> Result<String, SecretsError> {
         let entry = topology.node(node).ok_or(SecretsError::NoSuchNode(node))?;
-        let ca_key = KeyPair::from_pem(&read(&self.folder.join("ca.key"))?)?;
-        let issuer = Issuer::from_ca_cert_pem(&read(&self.ca_path())?, ca_key)?;
         let name = node_name(topology.cluster_id(), node);
-        let names = [&name, host(&entry.client_address), "localhost", "edgeward"];
+        let host = host(&entry.client_address);
+        if host.to_ascii_lowercase().trim_end_matches('.').ends_with(NODE_DOMAIN)
+            || host.contains('*')
+        {
+            return Err(SecretsError::ReservedHost(node));
+        }
+        let names = [&name, host, "localhost", "edgeward"];
         let mut params = params(names.map(String::from).into(), &name, days)?;
         params.use_authority_key_identifier_extension = true;
         params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
         params.extended_key_usages =
             vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
-        let key = KeyPair::generate()?;
-        let certificate = params.signed_by(&key, &issuer)?;
-        write(&self.key_path(node), &key.serialize_pem(), PRIVATE)?;
-        Ok(write(&self.certificate_path(node), &certificate.pem(), PUBLIC)?)
+        Ok(params.signed_by(key, &self.issuer)?.pem())
     }
+}
+
+fn certified_key(path: &Path) -> Result<SubjectPublicKeyInfo, SecretsError> {
+    let why = "it holds no certificate".into();
+    let unusable = SecretsError::Unusable { path: path.to_owned(), why };
+    let pem = x509_parser::pem::parse_x509_pem(read(path)?.as_bytes()).ok().map(|(_, pem)| pem);
+    let certificate = pem.as_ref().and_then(|pem| pem.parse_x509().ok()).ok_or(unusable)?;
+    Ok(SubjectPublicKeyInfo::from_der(certificate.public_key().raw)?)
 }
 
 /// The name that a certificate must carry to speak as this node of this cluster.
 pub(crate) fn node_name(cluster: u64, node: NodeId) -> String {
-    format!("{node}.c{cluster:016x}.edgeward.internal")
+    format!("{node}.c{cluster:016x}{NODE_DOMAIN}")
 }
 
 fn host(address: &str) -> &str {
@@ -177,7 +315,8 @@ fn write(path: &Path, text: &str, mode: u32) -> io::Result<()> {
             File::options().write(true).create(true).truncate(true).mode(mode).open(&draft)?;
         file.write_all(text.as_bytes())?;
         file.sync_all()?;
-        fs::rename(&draft, path)
+        fs::rename(&draft, path)?;
+        File::open(std::path::absolute(path)?.with_file_name("."))?.sync_all()
     };
     replace().map_err(|error| about(path, &error))
 }

@@ -31,7 +31,7 @@ pub enum Error {
     Foreign(String),
     /// A founding disk was asked for where there is or was a disk already.
     #[error(
-        "{0} holds or once held a disk, so it cannot found a cluster; start the node on it as it is"
+        "{0} holds or once held a disk, so it cannot found or join a cluster; start its node on it as it is"
     )]
     Used(String),
     /// There is no disk to look at.

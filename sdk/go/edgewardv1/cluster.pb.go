@@ -1717,7 +1717,7 @@ type TopologyFile struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Every node that the cluster has ever had. Their states are ignored when it is applied.
 	Toml string `protobuf:"bytes,1,opt,name=toml,proto3" json:"toml,omitempty"`
-	// Ignored when it is applied.
+	// Unless it is 0, applying the file is refused if the catalog has another version by then.
 	CatalogVersion uint64 `protobuf:"varint,2,opt,name=catalog_version,json=catalogVersion,proto3" json:"catalog_version,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache

@@ -15,9 +15,9 @@ pub(crate) struct Args {
 
 #[derive(clap::Subcommand)]
 enum Action {
-    /// Make a new cluster's authority and signing key, and a certificate for every node
+    /// Make another authority and signing key, and a key and certificate for every node. It founds nothing
     Init(Common),
-    /// Issue or renew certificates. Running nodes pick theirs up without a restart
+    /// Issue or renew certificates. A node that has joined keeps its key. Running nodes pick theirs up without a restart
     Issue {
         #[command(flatten)]
         common: Common,
@@ -57,7 +57,7 @@ pub(crate) fn run(args: Args) -> anyhow::Result<()> {
         secrets.issue(&topology, *node, common.days)?;
     }
     println!("Issued {} certificate(s) in {}.", nodes.len(), common.secrets.display());
-    println!("Give each node ca.pem, signing.pub, and its own .pem and .key. Clients need ca.pem.");
+    println!("Give each node its own .pem, and its .key if there is one here.");
     println!("Keep ca.key and signing.key off the nodes.");
     Ok(())
 }

@@ -100,7 +100,7 @@ fn start(args: &Args, folder: &Path) -> Result<Cluster> {
     spec.node_args.extend(args.listen_host.map(|host| format!("--listen-host={host}")));
     let cluster = Cluster::create(spec)?;
     ensure!(
-        cluster.data_folder(NODE).exists(),
+        edgeward_storage::folder::label(&cluster.data_folder(NODE)).is_ok(),
         "the node's data is gone, and it had no replica: delete {} to begin again",
         folder.display()
     );

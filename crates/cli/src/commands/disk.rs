@@ -2,13 +2,12 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{bail, ensure};
 use edgeward_storage::folder;
 use edgeward_topology::{NodeId, Topology};
 
 use super::remote::{reliance, topology_file};
 use crate::connection::Options;
-use crate::topology_file::TopologyArg;
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
@@ -18,19 +17,6 @@ pub(crate) struct Args {
 
 #[derive(clap::Subcommand)]
 enum Action {
-    /// Make a node's first disk, once, before a NEW cluster's first start
-    ///
-    /// A founding disk votes although it is empty. So never use this to replace a lost disk, nor put
-    /// it in a start-up script: start the node on an empty folder, and it is filled from its peers.
-    Found {
-        /// The node's number in the topology
-        #[arg(long, env = "EDGEWARD_ID", value_name = "NUMBER")]
-        id: u16,
-        #[command(flatten)]
-        topology: TopologyArg,
-        #[command(flatten)]
-        data: Data,
-    },
     /// Check every record and value on a stopped node's disk, and say what it holds
     Inspect {
         #[command(flatten)]
@@ -79,19 +65,10 @@ struct Data {
 
 pub(crate) fn run(args: Args) -> anyhow::Result<()> {
     match args.action {
-        Action::Found { id, topology, data } => found(&data.path, &topology.read()?, NodeId(id)),
         Action::Inspect { data, json } => inspect(&data.path, json),
         Action::Adopt { data } => adopt(&data.path),
         Action::Prune(args) => prune(&args),
     }
-}
-
-fn found(data: &Path, topology: &Topology, node: NodeId) -> anyhow::Result<()> {
-    let entry = topology.node(node).with_context(|| format!("{node} is not in the topology"))?;
-    ensure!(!entry.added, "{node} was added after the founding: start it on an empty folder");
-    folder::found(data, topology.cluster_id(), node.0)?;
-    println!("Made a founding disk for {node} in {}.", data.display());
-    Ok(())
 }
 
 fn inspect(data: &Path, json: bool) -> anyhow::Result<()> {

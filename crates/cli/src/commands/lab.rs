@@ -35,6 +35,9 @@ enum Action {
         /// Where the nodes keep their disks. A folder that was used before is taken up again
         #[arg(long, value_name = "DIR")]
         data: PathBuf,
+        /// Found the nodes. Give this at the start of an experiment, and never at a restart
+        #[arg(long)]
+        found: bool,
     },
 }
 
@@ -96,8 +99,8 @@ pub(crate) fn run(args: Args) -> Result<()> {
             let folder = args.secrets.clone().context("give --secrets, the folder to make")?;
             edgeward_lab::make_secrets(&args.resolve()?, &folder)
         }
-        Action::Nodes { experiment, data } => {
-            edgeward_lab::serve_nodes(&experiment.resolve()?, &data)
+        Action::Nodes { experiment, data, found } => {
+            edgeward_lab::serve_nodes(&experiment.resolve()?, &data, found)
         }
     }
 }

@@ -5,6 +5,7 @@ pub(crate) mod completions;
 pub(crate) mod demo;
 pub(crate) mod dev;
 pub(crate) mod disk;
+pub(crate) mod init;
 #[cfg(feature = "lab")]
 pub(crate) mod lab;
 mod local_pages;

@@ -6,26 +6,17 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use edgeward_node::Settings;
-use edgeward_server::{AllowedOrigin, Config, PublicAccess, PublicCertificateFiles, Secrets};
+use edgeward_server::{AllowedOrigin, Config, PublicAccess, PublicCertificateFiles};
 use edgeward_topology::NodeId;
 use tracing_appender::non_blocking::NonBlockingBuilder;
 use tracing_subscriber::EnvFilter;
 
-use crate::topology_file::TopologyArg;
+use crate::identity::IdentityArgs;
 
 #[derive(clap::Args)]
 pub(crate) struct Args {
-    /// This node's number in the topology
-    #[arg(long, env = "EDGEWARD_ID", value_name = "NUMBER")]
-    id: u16,
     #[command(flatten)]
-    topology: TopologyArg,
-    /// The folder that is this node's disk
-    #[arg(long, env = "EDGEWARD_DATA", value_name = "DIR")]
-    data: PathBuf,
-    /// The folder with ca.pem, signing.pub, and this node's certificate and key
-    #[arg(long, env = "EDGEWARD_SECRETS", value_name = "DIR")]
-    secrets: PathBuf,
+    identity: IdentityArgs,
     /// Listen at this address, and not at the hosts that the topology gives
     #[arg(long, env = "EDGEWARD_LISTEN_HOST", value_name = "IP")]
     listen_host: Option<IpAddr>,
@@ -140,14 +131,15 @@ pub(crate) fn run(args: Args) -> anyhow::Result<()> {
         logger.with_ansi(stderr().is_terminal()).init();
     }
 
+    let (me, topology) = crate::commands::runtime()?.block_on(args.identity.resolve())?;
     let (tuning, testing) = (args.tuning, args.testing);
     let (strict, collect) = (args.strict, !testing.no_collect);
-    let settings = Settings { strict, collect, ..tuning.settings(NodeId(args.id)) };
+    let settings = Settings { strict, collect, ..tuning.settings(me) };
     Ok(edgeward_server::run(Config {
         settings,
-        topology: args.topology.read()?,
-        data: args.data,
-        secrets: Secrets::new(args.secrets),
+        topology,
+        data: args.identity.data().to_owned(),
+        secrets: args.identity.secrets(),
         plaintext: testing.plaintext,
         unreplicated: testing.unreplicated,
         public: args.public.into(),

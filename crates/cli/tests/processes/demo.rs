@@ -77,7 +77,12 @@ fn the_demo_works_as_it_says_and_keeps_its_data() {
     assert!(first.follow_advice(|_| true).contains("seattle"));
     assert!(first.check_leaves_nothing_after(Signal::INT));
 
+    // Not even its log says that this node has run before.
+    std::fs::remove_dir_all(folder.path().join("n4")).unwrap();
     let second = Demo::start(folder.path(), host);
+    let log = || std::fs::read_to_string(folder.path().join("n4/log")).unwrap();
+    until("the wiped node to log its disk", || log().contains("original="));
+    assert!(!log().contains("incarnation=0 "), "a wiped node was founded again");
     assert!(second.follow_advice(|line| line.contains(" get ")).contains("100"));
     assert!(!second.check_leaves_nothing_after(Signal::KILL));
 }

@@ -29,6 +29,7 @@ fn the_sample_configuration_is_one_that_a_node_takes() {
     let help = Command::new(BINARY).args(["node", "--help"]).output().unwrap().stdout;
     let help = String::from_utf8(help).unwrap();
     for name in words_starting(include_str!("../../../../deploy/node.env"), "EDGEWARD_") {
-        assert!(help.contains(&format!("{name}=")), "{name}");
+        // The help hides the value of a secret.
+        assert!(["=", "]"].iter().any(|end| help.contains(&format!("{name}{end}"))), "{name}");
     }
 }

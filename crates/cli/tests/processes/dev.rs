@@ -64,7 +64,7 @@ fn other_commands_find_it_and_its_folder_keeps_the_data() {
 
     let get = || laptop.run_beside_dev(&["--keep", "kept"], "edgeward get regional/a k");
     assert_eq!(String::from_utf8(get().stdout).unwrap().trim(), "v");
-    fs::remove_dir_all(laptop.folder.path().join("kept/n0/data")).unwrap();
+    fs::remove_dir_all(laptop.folder.path().join("kept/n0")).unwrap();
     assert!(String::from_utf8(get().stderr).unwrap().contains("data is gone"));
 }
 

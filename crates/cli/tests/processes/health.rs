@@ -7,7 +7,7 @@ use edgeward_topology::{NodeId, TopologyFile};
 use crate::clients::{run, shell};
 use crate::support::{TestCluster, grid, until};
 
-/// Starts a cluster in which nobody has run `disk found` for these nodes.
+/// Starts a cluster in which these nodes have no founding disk.
 fn start_without_founding(file: TopologyFile, nodes: impl Iterator<Item = u16>) -> TestCluster {
     let cluster = TestCluster::create(file, &[]);
     nodes.for_each(|node| fs::remove_dir_all(cluster.data_folder(NodeId(node))).unwrap());
@@ -26,26 +26,25 @@ fn until_the_check_fails(cluster: &TestCluster, saying: &str) {
 fn an_unfounded_cluster_fails_every_check_and_names_a_cure_that_works() {
     let cluster = start_without_founding(grid(1), 0..3);
     until_the_check_fails(&cluster, "n0, n1, n2: the cluster was never founded");
-    assert!(run(&cluster, 3, "edgeward status --check").contains("`edgeward disk found`"));
+    assert!(run(&cluster, 3, "edgeward status --check").contains("`edgeward init`"));
     for node in cluster.nodes() {
         cluster.until_metric(*node, "unfounded", |it| it == 1.0);
         assert!(!cluster.is_ready(*node));
     }
 
     cluster.kill_all().unwrap();
-    for node in cluster.nodes() {
-        let (data, topology) = (cluster.data_folder(*node), cluster.topology_path());
-        fs::remove_dir_all(&data).unwrap();
-        let (id, data, topology) = (node.0, data.display(), topology.display());
-        run(
-            &cluster,
-            0,
-            &format!("edgeward disk found --id {id} --topology {topology} --data {data}"),
-        );
-    }
+    run(&cluster, 0, "rm -r $OUT/n*/data $OUT/secrets");
+    run(
+        &cluster,
+        0,
+        "cd $OUT; edgeward init --topology topology.toml --secrets secrets --here {node}/data",
+    );
     cluster.start_and_wait();
-    until("a healthy status", || shell(&cluster, "edgeward status --check").status.success());
-    run(&cluster, 0, "edgeward put local/a k v");
+    let log_in = "export EDGEWARD_TOKEN=$(edgeward token create admin --access admin); edgeward";
+    until("a healthy status", || {
+        shell(&cluster, &format!("{log_in} status --check")).status.success()
+    });
+    run(&cluster, 0, &format!("{log_in} put local/a k v"));
 }
 
 /// The root is founded on the first three nodes, and half of the directory on the other three.

@@ -11,6 +11,7 @@ mod dev;
 mod faults;
 mod health;
 mod idle_connections;
+mod joining;
 mod load;
 mod membership;
 mod players;

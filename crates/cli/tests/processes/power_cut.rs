@@ -42,7 +42,7 @@ fn cutting_the_power_of_every_node_at_once_loses_nothing() {
 fn check_power_cuts(folder: TempDir, disks: &[LoopDisk]) {
     let cluster = TestCluster::create_in(folder, BINARY, grid(1), &["--checkpoint-mb", "1"]);
     let _unmount = scopeguard::guard((), |()| disks.iter().for_each(LoopDisk::detach));
-    // The first cut comes right after `disk found`.
+    // The first cut comes right after `edgeward init`.
     disks.iter().for_each(LoopDisk::cut_power);
     cluster.start_and_wait();
     let runtime =

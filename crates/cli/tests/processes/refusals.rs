@@ -67,7 +67,6 @@ fn a_folder_serves_one_process_one_node_and_one_founding() {
     let disk = |action| {
         let mut command = Command::new(BINARY);
         command.args(["disk", action]).env("EDGEWARD_DATA", owner.data_folder(FIRST));
-        command.env("EDGEWARD_ID", "0").env("EDGEWARD_TOPOLOGY", owner.topology_path());
         command
     };
     check_fails(&mut twin.node_command(FIRST), "in use by another process");
@@ -77,7 +76,15 @@ fn a_folder_serves_one_process_one_node_and_one_founding() {
 
     owner.kill(FIRST).unwrap();
     check_fails(&mut twin.node_command(NodeId(1)), "belongs to node 0");
-    check_fails(&mut disk("found"), "once held a disk");
+    let mut init = Command::new(BINARY);
+    init.args([
+        "init",
+        "--topology=topology.toml",
+        "--secrets=new",
+        "--here={node}/data",
+        "--id=0",
+    ]);
+    check_fails(init.current_dir(owner.folder()), "once held a disk");
     assert!(disk("inspect").output().unwrap().status.success());
 }
 

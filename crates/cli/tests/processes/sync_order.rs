@@ -14,7 +14,7 @@ use tempfile::TempDir;
 
 use crate::support::{BINARY, TestCluster, grid};
 
-/// These fill the segments that `disk found` made, and several that the running node makes.
+/// These fill the segments that `edgeward init` made, and several that the running node makes.
 const WRITES: usize = 40;
 const PADDING_BYTES: usize = 64 << 10;
 const MARK: &str = "marked-write-";
@@ -24,12 +24,16 @@ async fn a_write_is_synced_on_a_majority_before_it_is_acknowledged() {
     let scripts = TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
     let binary = traced_binary(scripts.path());
     let cluster = TestCluster::create_in(TempDir::new().unwrap(), binary, grid(1), &[]);
-    cluster.start_and_wait();
     let traces: Vec<_> = cluster
         .nodes()
         .iter()
         .map(|node| cluster.data_folder(*node).with_extension("trace"))
         .collect();
+    // A name that `init` left unsynced counts against its node.
+    for trace in &traces {
+        fs::copy(cluster.folder().join("init.trace"), trace).unwrap();
+    }
+    cluster.start_and_wait();
 
     let partition = cluster.client().await.partition("local", "traced");
     let mut trace_lengths = Vec::new();
@@ -56,7 +60,8 @@ async fn a_write_is_synced_on_a_majority_before_it_is_acknowledged() {
     }
 }
 
-/// Makes a script that runs the binary under `strace`, which appends to a file beside `--data`.
+/// Makes a script that runs the binary under `strace`, which appends to a file beside `--data`,
+/// or to `init.trace`.
 ///
 /// Each write and sync of the log is held up, so that an answer that does not wait for it overtakes
 /// it. With `-D` the node keeps the script's process ID, and the tracer ends when the node does.
@@ -65,7 +70,10 @@ fn traced_binary(folder: &Path) -> PathBuf {
     let (source, script) = (folder.join("source"), folder.join("traced"));
     let text = format!(
         r#"#!/bin/sh
-for argument; do [ "$previous" = --data ] && data=$argument; previous=$argument; done
+for argument; do
+  case $previous in --data) data=$argument;; --here) data=${{argument%/*/data}}/init;; esac
+  previous=$argument
+done
 [ -n "$data" ] || exec '{BINARY}' "$@"
 exec strace -D -f -qq -y -s 16777216 -A -o "$data.trace" -e signal=none \
   -e 'trace=/^(openat|mkdir(at)?|rename(at2?)?|pwrite(64|v)|f(data)?sync)$' \

@@ -255,7 +255,7 @@ fn open(config: &Config, around: &Surroundings) -> Result<NodeRun, Error> {
     if incarnation == fresh {
         tracing::warn!(
             "the disk is new, so this node is nobody's member until leaders add it; \
-             the nodes of a new cluster need `edgeward disk found` before their first start"
+             that is as it should be for a node that was added, or that has lost its disk"
         );
     }
     let (settings, topology) = (config.settings.clone(), config.topology.clone());

@@ -6,15 +6,15 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use edgeward_client::api::set_node_state_request::State;
-use edgeward_client::api::{
-    GetRelianceRequest, GetTopologyFileRequest, Reliance, SetNodeStateRequest, TopologyFile,
-};
+use edgeward_client::api::{GetRelianceRequest, Reliance, SetNodeStateRequest, TopologyFile};
 use edgeward_client::{Client, Error, Fate};
 use edgeward_topology::{NodeId, Topology};
 use serde_json::json;
 
 use super::Run;
+use super::invite::Invite;
 use super::output::Output;
+use super::topology::{apply_topology_file, topology_file};
 use crate::connection::Options;
 
 const POLL: Duration = Duration::from_secs(1);
@@ -29,6 +29,8 @@ pub(crate) struct Args {
 
 #[derive(clap::Subcommand)]
 enum Action {
+    /// Print a join token for one node, and wait to admit it. Run this where the authority's key is
+    Invite(Invite),
     /// Print the cluster's topology file, to edit or to start a node from
     Topology,
     /// Add the nodes, sites and zones that a file has more, and take its addresses and round trips
@@ -61,10 +63,16 @@ struct Nodes {
 
 impl Run for Args {
     async fn run(self, options: &Options, output: &mut Output) -> Result<bool> {
-        let client = options.connect().await?;
+        let client = match &self.action {
+            Action::Invite(invite) => options.connect_trusting(invite.ca_path()).await?,
+            _ => options.connect().await?,
+        };
         let file = topology_file(&client).await?;
         let topology = Topology::parse(&file.toml)?;
         let (nodes, state, news) = match &self.action {
+            Action::Invite(invite) => {
+                return invite.run(&client, &topology, output).await.map(|()| true);
+            }
             Action::Topology if output.is_json => return output.show(&file, "").map(|()| true),
             Action::Topology => return output.raw(file.toml.as_bytes()).map(|()| true),
             Action::Apply { file } => {
@@ -94,13 +102,6 @@ impl Run for Args {
     }
 }
 
-pub(crate) async fn topology_file(client: &Client) -> Result<TopologyFile, Error> {
-    let request = GetTopologyFileRequest {};
-    client
-        .in_time(async { Ok(client.cluster(None).await?.get_topology_file(request).await?) })
-        .await
-}
-
 /// Asks what still relies on some nodes, or on the disks that they have set aside.
 pub(crate) async fn reliance(
     client: &Client,
@@ -112,16 +113,13 @@ pub(crate) async fn reliance(
 }
 
 async fn apply(client: &Client, old: &Topology, toml: String, output: &mut Output) -> Result<()> {
-    let file = TopologyFile { toml, catalog_version: 0 };
-    let apply = async { Ok(client.cluster(None).await?.apply_topology_file(file).await?) };
-    let file = client.in_time(apply).await?;
+    let file = apply_topology_file(client, TopologyFile { toml, catalog_version: 0 }).await?;
     let new = Topology::parse(&file.toml)?;
     let added: Vec<_> = new.nodes().map(|it| it.id).filter(|it| old.node(*it).is_none()).collect();
     let news = match added[..] {
         [] => "Applied. No node is new.".to_owned(),
         _ => format!(
-            "Added {}. Give each a certificate (`edgeward certs issue`) and this file, and start \
-             it on an empty folder.",
+            "Added {}. Admit each with `edgeward cluster invite --replace NUMBER`.",
             names(&added)
         ),
     };

@@ -3,6 +3,7 @@
 mod backup;
 mod cluster;
 mod grant;
+mod invite;
 mod keys;
 mod keyspace;
 mod lost;
@@ -11,6 +12,7 @@ mod placement;
 mod signing_key;
 mod status;
 mod token;
+mod topology;
 mod txn;
 
 use std::ffi::OsString;
@@ -22,8 +24,9 @@ use bytes::Bytes;
 use edgeward_client::{Error, Fate, Partition};
 use serde_json::json;
 
-pub(crate) use self::cluster::{reliance, topology_file};
+pub(crate) use self::cluster::reliance;
 use self::output::Output;
+pub(crate) use self::topology::topology_file;
 use crate::connection::{Options, advice};
 
 /// The key is absent, a condition failed, or `status --check` found a problem.

@@ -130,9 +130,9 @@ impl Report<'_> {
                 "asking peers whether the disk is current. Start those that are down."
             }
             Phase::Unfounded => {
-                "the cluster was never founded, so it can take no write. If it is new, stop every \
-                 node, empty its data folder, run `edgeward disk found` for it, and start it again. \
-                 If the cluster has held data, start the nodes on their old disks instead."
+                "the cluster was never founded, so it can take no write. If it has held data, start \
+                 the nodes on their old disks. If it is new, stop every node, empty its data and \
+                 secrets folders, and begin again with `edgeward init`."
             }
             Phase::Leaving | Phase::Left => "stopping, as asked.",
             Phase::Untrusted => {
@@ -228,7 +228,7 @@ fn unled_system_partitions(reports: &[Report]) -> Option<String> {
     (all_serve && count > 0).then(|| {
         format!(
             "{count} of the cluster's own {expected} partitions have no leader. If that lasts in a \
-             new cluster, some nodes were started without `edgeward disk found`: found it again."
+             new cluster, some nodes were not founded by `edgeward init`: begin again."
         )
     })
 }

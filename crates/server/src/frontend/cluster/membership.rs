@@ -21,12 +21,19 @@ pub(super) async fn read(caller: &Caller, timeout: Duration) -> Result<api::Topo
 pub(super) async fn apply(
     caller: &Caller,
     timeout: Duration,
-    toml: &str,
+    request: &api::TopologyFile,
 ) -> Result<api::TopologyFile, Error> {
     caller.admin(None, "apply a topology file")?;
-    let edited = TopologyFile::parse(toml).map_err(|it| Error::new(Reason::Malformed, it))?;
+    let edited =
+        TopologyFile::parse(&request.toml).map_err(|it| Error::new(Reason::Malformed, it))?;
     let amend = |catalog: &mut Catalog| {
-        catalog.topology = catalog.topology.amended(edited.clone()).map_err(refusal)?;
+        let new = catalog.topology.amended(edited.clone()).map_err(refusal)?;
+        // Otherwise two invitations could each give the next number to a different host.
+        if new != catalog.topology && ![0, catalog.version].contains(&request.catalog_version) {
+            let message = "the catalog has changed since the topology was read: try again";
+            return Err(Error::new(Reason::UnsafeChange, message));
+        }
+        catalog.topology = new;
         Ok(())
     };
     let catalog = change_catalog(&caller.handle, timeout, amend).await?;

@@ -124,8 +124,8 @@ impl Cluster for Service {
         &self,
         request: Request<api::TopologyFile>,
     ) -> Answer<api::TopologyFile> {
-        let (caller, toml) = (Caller::of(&request), &request.get_ref().toml);
-        Ok(Response::new(membership::apply(&caller, timeout(&request), toml).await?))
+        let (caller, file) = (Caller::of(&request), request.get_ref());
+        Ok(Response::new(membership::apply(&caller, timeout(&request), file).await?))
     }
 
     async fn set_node_state(

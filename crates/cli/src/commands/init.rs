@@ -1,0 +1,187 @@
+//! `edgeward init`, which is the only source of founding disks.
+//!
+//! A founding disk votes although it is empty, so a node that has ever voted must never get one.
+//! The rule is: **only the process that has just created a cluster's certificate authority may found
+//! disks under it, and it founds each node at most once.** The right to do so is [`Founding`], which
+//! exists only in that process's memory. No file, token or restart can bring it back. Another run
+//! needs another authority, whose nodes the first cluster refuses.
+
+use std::collections::BTreeSet;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, bail, ensure};
+use edgeward_join::{Grant, Listener, Request};
+use edgeward_server::{Authority, Secrets};
+use edgeward_storage::folder;
+use edgeward_topology::{Node, NodeId, Topology};
+
+use crate::invitation::{InvitationArgs, unconfirmed};
+use crate::topology_file::TopologyArg;
+
+const NODE_IN_PATH: &str = "{node}";
+
+#[derive(clap::Args)]
+pub(crate) struct Args {
+    #[command(flatten)]
+    topology: TopologyArg,
+    /// A new folder for the certificate authority and the signing key. Keep it off the nodes
+    #[arg(long, env = "EDGEWARD_SECRETS", value_name = "DIR")]
+    secrets: PathBuf,
+    /// For a test cluster on this machine: wait for no node, make the data folders here, as in
+    /// `data/{node}`, and put the nodes' keys in --secrets
+    #[arg(long, value_name = "DIR")]
+    here: Option<String>,
+    /// With --here, found only these nodes
+    #[arg(long = "id", value_name = "NUMBER", value_delimiter = ',', requires = "here")]
+    ids: Vec<u16>,
+    #[command(flatten)]
+    invitation: InvitationArgs,
+}
+
+pub(crate) fn run(args: &Args) -> Result<()> {
+    let (topology, secrets) = (args.topology.read()?, Secrets::new(&args.secrets));
+    let days = args.invitation.certificate_days();
+    if let Some(pattern) = &args.here {
+        return found_here(topology, &secrets, pattern, &args.ids, days);
+    }
+    crate::commands::runtime()?.block_on(async {
+        // Listen first, so that a port that is taken does not leave an authority behind.
+        let listener = args.invitation.listen().await?;
+        let mut founding = Founding::begin(topology, &secrets)?;
+        let hosts =
+            format!("each of the {} hosts, with the name of its site", founding.waiting.len());
+        args.invitation.print(&listener, &hosts)?;
+        admit_founders(&mut founding, listener, days).await?;
+        let first = founding.topology.nodes().next().expect("a topology has nodes");
+        eprintln!(
+            "
+The cluster is founded. Back {folder} up, and keep it off the nodes. To use the cluster:
+
+  export EDGEWARD_ADDRESS={} EDGEWARD_CA={} EDGEWARD_SECRETS={folder}
+  export EDGEWARD_TOKEN=$(edgeward token create admin --access admin --secrets {folder})
+  edgeward status",
+            first.client_address,
+            std::path::absolute(secrets.ca_path())?.display(),
+            folder = std::path::absolute(&args.secrets)?.display(),
+        );
+        Ok(())
+    })
+}
+
+async fn admit_founders(founding: &mut Founding, mut listener: Listener, days: u32) -> Result<()> {
+    let mut confirmations = Vec::new();
+    while !founding.waiting.is_empty() {
+        let Some(applicant) = listener.next().await? else { break };
+        match founding.grant(applicant.request(), days) {
+            Ok(grant) => {
+                let (node, left) = (grant.node, founding.waiting.len());
+                eprintln!("Admitted {node} at {}; {left} to go.", applicant.request().site);
+                confirmations.push((node, tokio::spawn(applicant.admit(grant))));
+            }
+            Err(why) => {
+                eprintln!("Refused a node: {why:#}.");
+                applicant.refuse(format!("{why:#}")).await;
+            }
+        }
+    }
+    drop(listener);
+    let mut troubles = Vec::new();
+    for (node, confirmation) in confirmations {
+        troubles.extend(confirmation.await?.err().map(|_| unconfirmed(node)));
+    }
+    if !founding.waiting.is_empty() {
+        let missing: Vec<_> = founding.waiting.iter().map(NodeId::to_string).collect();
+        troubles.push(format!(
+            "the token expired before {} had joined. If `edgeward status` shows a working cluster, \
+             admit each with `edgeward cluster invite --replace`. If not, empty every node's \
+             folders, and begin again with a new secrets folder",
+            missing.join(", ")
+        ));
+    }
+    ensure!(troubles.is_empty(), "{}", troubles.join("\n"));
+    Ok(())
+}
+
+fn found_here(
+    topology: Topology,
+    secrets: &Secrets,
+    pattern: &str,
+    ids: &[u16],
+    days: u32,
+) -> Result<()> {
+    ensure!(pattern.contains(NODE_IN_PATH), "--here must contain {NODE_IN_PATH}");
+    let is_here = |node: &NodeId| ids.is_empty() || ids.contains(&node.0);
+    let data = |node: NodeId| PathBuf::from(pattern.replace(NODE_IN_PATH, &node.to_string()));
+    founders(&topology).filter(is_here).try_for_each(|node| folder::check_unused(&data(node)))?;
+    let Founding { topology, waiting, .. } = Founding::begin(topology, secrets)?;
+    let found = |node: NodeId| {
+        secrets.issue(&topology, node, days)?;
+        anyhow::Ok(folder::found(&data(node), topology.cluster_id(), node.0)?)
+    };
+    // Each disk costs a dozen syncs, which overlap well.
+    std::thread::scope(|scope| {
+        let start = |node| scope.spawn(move || found(node));
+        let threads: Vec<_> = waiting.into_iter().filter(is_here).map(start).collect();
+        threads.into_iter().try_for_each(|thread| thread.join().expect("it does not panic"))
+    })?;
+    eprintln!(
+        "The cluster is founded. Start each node with --id, --topology, --secrets and --data."
+    );
+    Ok(())
+}
+
+fn founders(topology: &Topology) -> impl Iterator<Item = NodeId> {
+    topology.nodes().filter(|node| !node.added).map(|node| node.id)
+}
+
+/// The right to found a cluster's nodes. Invariant: nodes only ever leave `waiting`.
+struct Founding {
+    topology: Topology,
+    authority: Authority,
+    waiting: BTreeSet<NodeId>,
+}
+
+impl Founding {
+    /// Fails if `secrets` already has an authority.
+    fn begin(topology: Topology, secrets: &Secrets) -> Result<Self> {
+        secrets.create(&topology.file().cluster).context(
+            "`init` founds a cluster once, in a new secrets folder. To add or replace a node, use \
+             `edgeward cluster invite`",
+        )?;
+        let waiting = founders(&topology).collect();
+        Ok(Self { topology, authority: secrets.authority()?, waiting })
+    }
+
+    /// The node stops waiting before its grant is sent, so a grant that is lost is never repeated.
+    fn grant(&mut self, request: &Request, days: u32) -> Result<Grant> {
+        let node = identify(&self.topology, request)?;
+        ensure!(
+            self.waiting.contains(&node),
+            "{node} has used this token already, or is no founder. If it has lost its files, \
+             admit it with `edgeward cluster invite --replace {}`",
+            node.0
+        );
+        let grant = self.authority.grant(&self.topology, node, &request.public_key, days)?;
+        self.authority.record(&grant)?;
+        self.waiting.remove(&node);
+        Ok(Grant { is_founder: true, ..grant })
+    }
+}
+
+/// Finds the topology's entry for a node: by its number, as its site's only node, or by its address.
+fn identify(topology: &Topology, request: &Request) -> Result<NodeId> {
+    let (name, address) = (request.site.escape_debug(), request.client_address.escape_debug());
+    let site = topology.site_named(&request.site);
+    let site = site.with_context(|| format!("the topology has no site {name}"))?;
+    let has_address = |node: &&Node| node.client_address == request.client_address;
+    match (request.node, &site.nodes[..]) {
+        (Some(node), nodes) if nodes.contains(&node) => Ok(node),
+        (Some(node), _) => bail!("{node} is not at {name} in the topology"),
+        (None, [only]) => Ok(*only),
+        (None, nodes) => {
+            let node = nodes.iter().filter_map(|node| topology.node(*node)).find(has_address);
+            let advice = "give the node --id or --advertise";
+            Ok(node.with_context(|| format!("no node of {name} is at {address}: {advice}"))?.id)
+        }
+    }
+}

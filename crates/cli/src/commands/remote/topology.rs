@@ -1,0 +1,18 @@
+//! Reads and changes a running cluster's topology.
+
+use edgeward_client::api::{GetTopologyFileRequest, TopologyFile};
+use edgeward_client::{Client, Error};
+
+pub(crate) async fn topology_file(client: &Client) -> Result<TopologyFile, Error> {
+    let request = GetTopologyFileRequest {};
+    client
+        .in_time(async { Ok(client.cluster(None).await?.get_topology_file(request).await?) })
+        .await
+}
+
+pub(super) async fn apply_topology_file(
+    client: &Client,
+    file: TopologyFile,
+) -> Result<TopologyFile, Error> {
+    client.in_time(async { Ok(client.cluster(None).await?.apply_topology_file(file).await?) }).await
+}
