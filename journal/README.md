@@ -102,4 +102,6 @@ Older entries use older words. [The usual names](usual-names.md) lists what each
 - [An audit from the outside](independent-audit.md): a client and checker that share no code with the rest.
 - [Reading for faults](reading-for-faults.md): those that no seed could draw.
 - [How the lab measures](measuring.md): the choices that keep it honest.
+- [Tracing a request](tracing.md): durations that travel with the answer, and how a leader tells a slow disk from a slow link.
+- [Measuring slow nodes, spikes and bad links](measuring-faults.md): figures that a collapse cannot flatter.
 - [Injecting delay](injecting-delay.md): accurately, and without paying for it in CPU.

@@ -27,6 +27,8 @@ test("the demo's link shows players, and partitions that follow them", () =>
     await page.getByText("Whole cluster").click();
     await page.getByText("Busiest partitions").click();
     await sees("#panel li", /\d\/s/);
+    await page.getByText("Slow requests").click();
+    await sees("#panel li", /(write|read) at n\d+\s*[a-z]+\s*[\d,]+ ms/);
   }));
 
 test("the buttons kill and revive a node, a site and a zone, and no write is lost", () =>

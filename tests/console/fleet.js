@@ -56,6 +56,7 @@ function overview(round) {
     near_writes: peak(20),
     far_writes: peak(36),
     moves: range(64).map((index) => move(64 * round + index)),
+    slowest: [],
     busiest: range(24).map((index) => ({
       ...name(index),
       leader: 37 * index,

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use edgeward_client::{Client, Error, Fate, Reason};
+use edgeward_client::{Client, Error, Fate, Reason, Trace};
 use edgeward_local::Demo;
 
 #[derive(Clone, clap::Args)]
@@ -38,6 +38,9 @@ pub(crate) struct Options {
     /// Print JSON, as the HTTP API would
     #[arg(long, global = true)]
     pub(crate) json: bool,
+    /// Say on standard error where the time of each read, write or move went
+    #[arg(long, global = true)]
+    trace: bool,
 }
 
 impl Options {
@@ -79,8 +82,24 @@ impl Options {
         }
         // Nothing has been asked for yet, so nothing is in doubt.
         let harmless = |error| Error { fate: Fate::Refused.into(), ..error };
-        Ok(builder.connect().await.map_err(harmless)?)
+        let client = builder.connect().await.map_err(harmless)?;
+        Ok(if self.trace { client.traced(|trace| eprint!("{}", explain(&trace))) } else { client })
     }
+}
+
+/// A heading that names the longest stage, and then a line for each.
+fn explain(Trace { node, spans }: &Trace) -> String {
+    let total_us: f64 = spans.iter().map(|span| f64::from(span.micros)).sum();
+    let Some(longest) = spans.iter().max_by_key(|span| span.micros) else { return String::new() };
+    let (total_ms, longest) = (total_us / 1e3, longest.stage().name());
+    let mut text =
+        format!("trace: {total_ms:.1} ms through n{node}; the longest stage was {longest}\n");
+    for span in spans {
+        let (stage, micros) = (span.stage(), f64::from(span.micros));
+        let (name, ms, percent) = (stage.name(), micros / 1e3, 100.0 * micros / total_us);
+        text += &format!("  {name:12}{ms:8.2} ms {percent:3.0}%  {}\n", stage.meaning());
+    }
+    text
 }
 
 /// What to do about an error, beyond what its message says.

@@ -10,9 +10,9 @@ use edgeward_api::{
     Overview, Reason, Topology, call, reply,
 };
 
-use crate::dispatch::Pending;
+use crate::dispatch::{Observer, Pending, Tracer};
 use crate::driver::Driver;
-use crate::{Builder, ClusterClient, Partition, Stats};
+use crate::{Builder, ClusterClient, Partition, Stats, Trace};
 
 /// A longer timeout is cut to this, so that adding it to the time cannot overflow.
 const MAX_TIMEOUT: Duration = Duration::from_secs(24 * 60 * 60);
@@ -23,6 +23,7 @@ const MAX_TIMEOUT: Duration = Duration::from_secs(24 * 60 * 60);
 pub struct Client {
     driver: Arc<Driver>,
     timeout: Duration,
+    observer: Option<Observer>,
 }
 
 impl Client {
@@ -32,7 +33,14 @@ impl Client {
     }
 
     pub(crate) fn new(driver: Driver, timeout: Duration) -> Self {
-        Self { driver: Arc::new(driver), timeout }
+        Self { driver: Arc::new(driver), timeout, observer: None }
+    }
+
+    /// A clone, on the same connections, that asks where the time of each of its operations went.
+    /// `observer` is told just before the operation ends, if any node has answered. It runs on one
+    /// of the client's tasks, and must not block.
+    pub fn traced(&self, observer: impl Fn(Trace) + Send + Sync + 'static) -> Self {
+        Self { observer: Some(Arc::new(observer)), ..self.clone() }
     }
 
     /// Names a partition, which need not exist.
@@ -50,7 +58,10 @@ impl Client {
         done: impl FnOnce(Result<reply::Response, Error>) + Send + 'static,
     ) {
         let now = Instant::now();
-        let call = Pending::new(request, now + timeout.min(MAX_TIMEOUT), Box::new(done));
+        let mut call = Pending::new(request, now + timeout.min(MAX_TIMEOUT), Box::new(done));
+        if let Some(observer) = &self.observer {
+            call.trace(Tracer::new(observer.clone(), now));
+        }
         self.driver.shared.start(now, call);
     }
 

@@ -8,6 +8,7 @@
 //! The lab knows nothing of a node but its API, its metrics and its process.
 
 mod bins;
+mod breakdown;
 mod climb;
 mod clock;
 mod etcd;

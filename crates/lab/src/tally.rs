@@ -7,6 +7,8 @@ use hdrhistogram::Histogram;
 use hdrhistogram::serialization::{Serializer as _, V2Serializer};
 use serde::{Deserialize, Serialize};
 
+use crate::breakdown::Breakdown;
+
 /// A kind of duration, in microseconds unless it says otherwise.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Measure {
@@ -154,6 +156,8 @@ pub(crate) enum Worst {
 pub(crate) struct Tally {
     pub(crate) durations: BTreeMap<Measure, Durations>,
     pub(crate) counts: BTreeMap<Count, Vec<u64>>,
+    /// The traced requests of each phase, by its place in the plan.
+    pub(crate) breakdowns: BTreeMap<(u16, Series), Breakdown>,
     pub(crate) worst: BTreeMap<Worst, u64>,
     pub(crate) unavailable_after_heal: u64,
     /// What is wrong with each market whose items do not add up. Each is a violation.
@@ -212,6 +216,9 @@ impl Tally {
         other.worst.into_iter().for_each(|(worst, value)| self.note_worst(worst, value));
         for (reason, (count, message)) in other.errors {
             self.errors.entry(reason).or_insert((0, message)).0 += count;
+        }
+        for (of, breakdown) in other.breakdowns {
+            self.breakdowns.entry(of).or_default().merge(breakdown);
         }
         for (fault, leaders) in other.struck_leaders {
             *self.struck_leaders.entry(fault).or_default() += leaders;

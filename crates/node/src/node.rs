@@ -6,7 +6,9 @@ use edgeward_cluster::{
     Arrival, Cluster, Event, Instant, Now, Output, Phase, Route, Settings, Status, Trace,
 };
 use edgeward_paxos::{PartitionId, Replica};
-use edgeward_schema::{Catalog, Failure, Frame, Lane, PeerMessage, Request, Response, Ticket};
+use edgeward_schema::{
+    Catalog, Failure, Frame, Lane, PeerMessage, Request, Response, Ticket, Timing,
+};
 use edgeward_shard::{ForCluster, PageRead, PageReadResult, Shard, Stopwatch};
 use edgeward_storage::{Batch, Error, Lsn, Recovered, Save};
 use edgeward_topology::{NodeId, Topology};
@@ -73,7 +75,7 @@ impl Node {
     /// Says that the batches up to `through` are on disk.
     pub fn handle_synced(&mut self, now: Now, through: Lsn) {
         self.cluster.set_clock(now);
-        self.shard.on_synced(through);
+        self.shard.on_synced(through, now.instant);
         self.cluster.on_synced(self.shard.disk().position());
     }
 
@@ -156,8 +158,8 @@ impl Node {
         self.shard.traffic_mut().poll_frame().filter(|_| !self.is_untrusted())
     }
 
-    /// The next answer to a client.
-    pub fn poll_response(&mut self) -> Option<(Ticket, Response)> {
+    /// The next answer to a client, and where its time went.
+    pub fn poll_response(&mut self) -> Option<(Ticket, Response, Timing)> {
         let response = self.shard.traffic_mut().poll_response();
         if response.is_none() && self.is_untrusted() {
             self.shard.traffic_mut().fail_all(self.cluster.view());

@@ -12,7 +12,7 @@ use edgeward_topology::NodeId;
 use serde::{Deserialize, Serialize};
 
 use crate::descriptor::Descriptor;
-use crate::{Catalog, Reason, Request, Response};
+use crate::{Catalog, Reason, Request, Response, SyncWait, Timing};
 
 /// Raised whenever a frame's encoding changes.
 pub const WIRE_VERSION: u16 = 6;
@@ -124,6 +124,9 @@ pub struct Load {
     pub partitions: u32,
     pub replicas: u32,
     pub requests_per_second: u32,
+    /// The votes in this frame waited about this long, which is how a leader can tell a slow disk
+    /// from a slow link.
+    pub sync_wait: SyncWait,
 }
 
 /// One thing inside a frame.
@@ -286,6 +289,8 @@ pub struct Reply {
     pub run_id: u32,
     pub request_key: u64,
     pub outcome: Outcome,
+    /// The time that the request spent at the node that replies, and beyond.
+    pub timing: Timing,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

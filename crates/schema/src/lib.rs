@@ -10,6 +10,7 @@ mod descriptor;
 mod frame;
 mod record;
 mod request;
+mod timing;
 
 pub use catalog::{CATALOG_KEY, Catalog, Fence, Keyspace, SYSTEM_KEYSPACE, best_tolerance};
 pub use descriptor::{Descriptor, is_directory_tombstone};
@@ -23,3 +24,4 @@ pub use request::{
     Address, Answer, Exported, Failure, Fate, Inspection, IntentView, Location, MoveRecord,
     Operation, Reason, Request, Response, Ticket,
 };
+pub use timing::{Stage, SyncWait, Timing};

@@ -3,7 +3,7 @@
 import { isDemo } from "./api.js";
 import { tint } from "./cluster.js";
 import { h } from "./dom.js";
-import { brief, count, plural, sum } from "./numbers.js";
+import { brief, count, millis, plural, sum } from "./numbers.js";
 import { escapeName, partitionPage, readable } from "./pages.js";
 
 export function figures(cluster) {
@@ -52,16 +52,28 @@ function fortunes(players, keyspace) {
 
 export function homePanel(cluster, tab) {
   const link = (name, title) => h("a", { href: `#/${name}`, "aria-current": name === tab }, title);
-  const rows = tab === "busiest" ? busyRows(cluster, cluster.overview.busiest) : moveRows(cluster);
-  const none = tab === "busiest" ? "No partition is busy." : "No leader has moved lately.";
+  const [rows, none] = feed(cluster, tab);
   return [
     isDemo() ? story() : summary(cluster),
     h(
       "section",
-      h("nav.tabs", link("", "Latest moves"), link("busiest", "Busiest partitions")),
+      h(
+        "nav.tabs",
+        link("", "Latest moves"),
+        link("busiest", "Busiest partitions"),
+        link("slow", "Slow requests"),
+      ),
       rows.length ? h("ol.feed", { "data-tab": tab }, rows) : h("p.muted", none),
     ),
   ];
+}
+
+/** A tab's rows, and what it says when it has none. */
+function feed(cluster, tab) {
+  const { busiest, slowest } = cluster.overview;
+  if (tab === "busiest") return [busyRows(cluster, busiest), "No partition is busy."];
+  if (tab === "slow") return [slowest.map(slowRow), "No request took 15 ms in the last minute."];
+  return [moveRows(cluster), "No leader has moved lately."];
 }
 
 function story() {
@@ -137,6 +149,21 @@ function moveRows(cluster) {
       h(move.record.cause === "elected" ? "small.bad" : "small", move.record.cause),
     );
   return cluster.moves.map(row);
+}
+
+/** The row names the longest stage, and its tooltip lists them all. */
+function slowRow(request) {
+  const { trace, node, is_write } = request;
+  const longest = trace.reduce((a, b) => (b.micros > a.micros ? b : a));
+  const title = trace.map(({ stage, micros }) => `${stage}: ${millis(micros / 1000)}`).join("\n");
+  return h(
+    "li.row",
+    { title },
+    partitionLink(request),
+    h("span", `${is_write ? "write" : "read"} at n${node}`),
+    h("b", longest.stage),
+    h("small", millis(sum(trace, (span) => span.micros) / 1000)),
+  );
 }
 
 export function busyRows(cluster, busiest) {

@@ -6,6 +6,7 @@
 use std::collections::VecDeque;
 use std::sync::{Mutex, MutexGuard};
 
+use edgeward_api::overview::Slow;
 use edgeward_node::{Address, MoveRecord, Totals};
 use edgeward_topology::Tolerance;
 
@@ -16,6 +17,9 @@ const MOVE_SECONDS: usize = 60;
 /// Four to each doubling from 100 µs, so up to 6.5 s.
 const BUCKETS: usize = 64;
 pub(crate) const MOVES_KEPT: usize = 64;
+/// A request is slow if it misses the target for the p99 of `local` writes.
+const SLOW_US: u64 = 15_000;
+const SLOW_SECONDS: u64 = 60;
 
 #[derive(Default)]
 pub(crate) struct Activity(Mutex<Records>);
@@ -28,6 +32,7 @@ pub(crate) struct Recent {
     pub(crate) far_writes: Vec<u32>,
     pub(crate) moves_per_min: u32,
     pub(crate) moves: Vec<(Address, MoveRecord)>,
+    pub(crate) slow: Vec<Slow>,
 }
 
 #[derive(Default)]
@@ -39,6 +44,8 @@ struct Records {
     far_writes: Counts<LATENCY_SECONDS, BUCKETS>,
     move_counts: Counts<MOVE_SECONDS, 1>,
     moves: VecDeque<(Address, MoveRecord)>,
+    /// The slowest request of each second, with that second and its time. The newest is first.
+    slow: VecDeque<(u64, u64, Slow)>,
 }
 
 /// A row of counters for each of the last few seconds.
@@ -71,10 +78,26 @@ impl Activity {
         records.moves.push_front((address, record));
     }
 
+    /// `describe` is called only if the request is slow, and the slowest of its second so far.
+    #[inline]
+    pub(crate) fn note_request(&self, took_us: u64, now_us: u64, describe: impl FnOnce() -> Slow) {
+        if took_us < SLOW_US {
+            return;
+        }
+        let (slow, second) = (&mut self.records().slow, now_us / SECOND_US);
+        slow.pop_front_if(|other| other.0 == second && other.1 < took_us);
+        if slow.front().is_none_or(|other| other.0 != second) {
+            slow.truncate(SLOW_SECONDS as usize - 1);
+            slow.push_front((second, took_us, describe()));
+        }
+    }
+
     pub(crate) fn recent(&self, now_us: u64) -> Recent {
         let records = self.records();
         let moves_per_min = records.move_counts.sum(now_us)[0];
+        let slow = records.slow.iter().filter(|it| it.0 + SLOW_SECONDS > now_us / SECOND_US);
         Recent {
+            slow: slow.map(|it| it.2.clone()).collect(),
             writes_per_s: records.rates[0],
             reads_per_s: records.rates[1],
             near_writes: records.near_writes.sum(now_us),
@@ -114,6 +137,19 @@ impl<const SECONDS: usize, const WIDTH: usize> Default for Counts<SECONDS, WIDTH
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_slowest_request_of_each_second_is_kept_for_a_minute() {
+        let activity = Activity::default();
+        for (node, took_ms, second) in [(1, 20, 0), (2, 90, 0), (3, 30, 0), (4, 5, 1), (5, 16, 2)] {
+            let describe = || Slow { node, ..Slow::default() };
+            activity.note_request(took_ms * 1000, second * SECOND_US, describe);
+        }
+        let kept = |second| {
+            Vec::from_iter(activity.recent(second * SECOND_US).slow.iter().map(|it| it.node))
+        };
+        assert_eq!((kept(2), kept(60)), (vec![5, 2], vec![5]));
+    }
 
     #[test]
     fn a_write_lands_in_the_documented_bucket_and_is_forgotten() {

@@ -10,6 +10,7 @@ use edgeward_store::Read;
 use edgeward_topology::NodeId;
 use tokio::sync::{OwnedSemaphorePermit, mpsc, watch};
 
+use crate::Trace;
 use crate::activity::Activity;
 use crate::metrics::{EventCounts, Metrics};
 
@@ -20,9 +21,9 @@ const BASE_WEIGHT: usize = 1024;
 /// How long after a request's timeout the node's own verdict, which says more, is waited for.
 pub(crate) const VERDICT_GRACE: Duration = Duration::from_millis(50);
 
-/// Where responses go, each with its request's tag. They travel in batches, since whatever is done
+/// Where responses go, each with its request's tag and trace. They travel in batches, since whatever is done
 /// once a request across two threads is dear. Its owner bounds it, by bounding what it submits.
-pub type ReplySink = mpsc::UnboundedSender<Vec<(u64, Response)>>;
+pub type ReplySink = mpsc::UnboundedSender<Vec<(u64, Response, Trace)>>;
 
 /// What connections see of the node. It outlives restarts of the node inside the process.
 #[derive(Clone)]
@@ -46,6 +47,7 @@ pub struct Submission {
     pub sink: ReplySink,
     /// The room that they take, if their sender counts it.
     pub(crate) credit: Option<Credit>,
+    pub(crate) submitted_us: u64,
 }
 
 /// A submission's part of its stream's share of the node.
@@ -94,7 +96,8 @@ impl NodeHandle {
 
     /// Passes tagged requests to the node, and never waits. Each is answered exactly once.
     pub fn submit(&self, requests: Vec<(u64, Request)>, sink: &ReplySink) {
-        self.pass_on(Submission { requests, sink: sink.clone(), credit: None });
+        let submitted_us = edgeward_link::now_us();
+        self.pass_on(Submission { requests, sink: sink.clone(), credit: None, submitted_us });
     }
 
     pub(crate) fn pass_on(&self, submission: Submission) {
@@ -111,13 +114,20 @@ impl NodeHandle {
 
     /// Submits one request and waits for its response, though not for a node that is far behind.
     pub async fn call(&self, request: Request) -> Response {
+        self.call_traced(request).await.0
+    }
+
+    /// Like [`Self::call`], and says where the time went.
+    pub(crate) async fn call_traced(&self, request: Request) -> (Response, Trace) {
         let (sink, mut replies) = mpsc::unbounded_channel();
         let patience = Duration::from_millis(request.timeout_ms.into()) + VERDICT_GRACE;
         self.submit(vec![(0, request)], &sink);
         drop(sink);
-        let lost = Response { leader: None, result: Err(Failure::TimedOut) };
+        let lost = (Response { leader: None, result: Err(Failure::TimedOut) }, Trace::default());
         let batch = tokio::time::timeout(patience, replies.recv()).await.ok().flatten();
-        batch.and_then(|mut batch| batch.pop()).map_or(lost, |(_, response)| response)
+        batch
+            .and_then(|mut batch| batch.pop())
+            .map_or(lost, |(_, response, trace)| (response, trace))
     }
 
     /// Which node this is.
@@ -270,7 +280,9 @@ impl Submission {
     }
 
     fn refuse(self, failure: &Failure) {
-        let refuse = |(tag, _)| (tag, Response { leader: None, result: Err(failure.clone()) });
+        let refuse = |(tag, _)| {
+            (tag, Response { leader: None, result: Err(failure.clone()) }, Trace::default())
+        };
         // A client that has hung up needs no answer.
         let _ = self.sink.send(self.requests.into_iter().map(refuse).collect());
     }
@@ -310,7 +322,7 @@ mod tests {
             Request { address: Address::root(), origin: NodeId(0), timeout_ms: 1, operation };
         let (sink, mut replies) = mpsc::unbounded_channel();
         (0..5).for_each(|tag| handle.submit(vec![(tag, request.clone())], &sink));
-        let (tag, response) = replies.try_recv().unwrap().remove(0);
+        let (tag, response, _) = replies.try_recv().unwrap().remove(0);
         assert_eq!((tag, response.result), (4, Err(Failure::Overloaded)));
 
         let first = port.submissions.try_recv().unwrap();

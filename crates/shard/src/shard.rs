@@ -117,8 +117,8 @@ impl Shard {
     }
 
     /// The batches up to `through` are on disk, so the votes that rest on them may leave.
-    pub fn on_synced(&mut self, through: Lsn) {
-        if let Some(write) = self.disk_mut().wal_mut().handle_synced(through) {
+    pub fn on_synced(&mut self, through: Lsn, now: Instant) {
+        if let Some(write) = self.disk_mut().wal_mut().handle_synced(through, now) {
             self.partitions.outbox_mut().handle_synced(write);
         }
     }
@@ -179,6 +179,7 @@ impl Shard {
         };
         if !has_worked {
             self.disk_mut().close_save(None);
+            self.disk_mut().wal_mut().date_records(view.now());
         }
         has_worked
     }
@@ -201,7 +202,8 @@ impl Shard {
 
     /// How busy it is, for peers.
     pub fn load(&self) -> Load {
-        self.background.load(self.partitions.usage().leading())
+        let sync_wait = self.disk().wal().sync_wait();
+        Load { sync_wait, ..self.background.load(self.partitions.usage().leading()) }
     }
 
     /// What it holds.

@@ -7,7 +7,7 @@ use edgeward_partition::RequestKey;
 use edgeward_paxos::{Member, Message, PartitionId};
 use edgeward_schema::{
     Catalog, Failure, Frame, Header, Hint, Lane, Outcome, Pace, PeerMessage, Reply, Response,
-    Ticket,
+    Ticket, Timing,
 };
 use edgeward_topology::NodeId;
 use rand::rngs::SmallRng;
@@ -22,7 +22,7 @@ const MAX_EVENTS: usize = 1 << 18;
 /// The requests that a shard owes an answer to, and everything on its way out of the shard.
 pub struct Traffic {
     requests: Requests,
-    responses: VecDeque<(Ticket, Response)>,
+    responses: VecDeque<(Ticket, Response, Timing)>,
     /// The answers to the router's own requests, and the partitions that they are about.
     directory_responses: VecDeque<(DirectoryRequest, PartitionId, Response)>,
     links: Links,
@@ -91,8 +91,8 @@ impl Traffic {
         self.links.poll_frame()
     }
 
-    /// The next answer to a client.
-    pub fn poll_response(&mut self) -> Option<(Ticket, Response)> {
+    /// The next answer to a client, and where its time went.
+    pub fn poll_response(&mut self) -> Option<(Ticket, Response, Timing)> {
         self.responses.pop_front()
     }
 
@@ -136,6 +136,7 @@ impl Traffic {
         self.respond(
             ReplyTo::Client(ticket),
             Response { leader: None, result: Err(failure) },
+            Timing::default(),
             view,
         );
     }
@@ -258,7 +259,9 @@ impl Traffic {
     #[inline]
     pub(crate) fn finish(&mut self, key: RequestKey, response: Response, view: View) {
         if let Some(pending) = self.requests.remove(key) {
-            self.respond(pending.reply_to(), pending.qualify(response), view);
+            let (to, response) = (pending.reply_to(), pending.qualify(response));
+            let vote = response.result.is_ok().then(|| self.requests.last_vote());
+            self.respond(to, response, pending.into_timing(vote, view.now()), view);
         }
     }
 
@@ -275,29 +278,31 @@ impl Traffic {
     }
 
     #[inline]
-    pub(crate) fn respond(&mut self, to: ReplyTo, response: Response, view: View) {
+    pub(crate) fn respond(&mut self, to: ReplyTo, response: Response, timing: Timing, view: View) {
         self.totals.overloads += u64::from(matches!(response.result, Err(Failure::Overloaded)));
         match to {
-            ReplyTo::Client(ticket) => self.responses.push_back((ticket, response)),
+            ReplyTo::Client(ticket) => self.responses.push_back((ticket, response, timing)),
             ReplyTo::Router(kind, id) => self.directory_responses.push_back((kind, id, response)),
-            ReplyTo::Peer { .. } => self.reply(to, Outcome::Done(response), view),
+            ReplyTo::Peer { .. } => self.reply(to, Outcome::Done(response), timing, view),
         }
     }
 
     /// Hands a peer's request back to it.
     pub(crate) fn redirect(&mut self, key: RequestKey, hint: Option<Hint>, view: View) {
         if let Some(pending) = self.requests.remove(key) {
-            let proposed = pending.doubts().count() > 0;
-            self.reply(pending.reply_to(), Outcome::Redirect { hint, proposed }, view);
+            let (to, proposed) = (pending.reply_to(), pending.doubts().count() > 0);
+            let timing = pending.into_timing(None, view.now());
+            self.reply(to, Outcome::Redirect { hint, proposed }, timing, view);
         }
     }
 
     /// Panics unless `to` is a peer.
-    pub(crate) fn reply(&mut self, to: ReplyTo, outcome: Outcome, view: View) {
+    pub(crate) fn reply(&mut self, to: ReplyTo, outcome: Outcome, timing: Timing, view: View) {
         let ReplyTo::Peer { node, run_id, request_key, .. } = to else {
             unreachable!("only a peer is sent a reply");
         };
-        self.send(node, PeerMessage::Reply(Box::new(Reply { run_id, request_key, outcome })), view);
+        let reply = Reply { run_id, request_key, outcome, timing };
+        self.send(node, PeerMessage::Reply(Box::new(reply)), view);
     }
 
     pub(crate) fn poll_directory_response(

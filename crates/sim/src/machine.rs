@@ -312,7 +312,7 @@ impl Cluster {
         self.check_invariants(id);
         self.drain_reports(id)?;
         self.drain_disk_work(id);
-        while let Some((ticket, response)) = self.running(id).node.poll_response() {
+        while let Some((ticket, response, _)) = self.running(id).node.poll_response() {
             self.handle_response(id, ticket, response)?;
         }
         while let Some((to, lane, frame)) = self.running(id).node.poll_frame() {

@@ -11,6 +11,8 @@
 //
 // A unary call is tried until its gRPC deadline, or for 5 s if it has none.
 //
+// The response to a unary call has `server-timing` metadata, which says where its time went.
+//
 // A call that fails has a standard status code, and an encoded `Error` in its `edgeward-error-bin`
 // trailer. A write that fails with no such trailer (a lost connection, say) has an unknown outcome.
 //
@@ -478,6 +480,102 @@ func (x MoveRecord_Cause) Number() protoreflect.EnumNumber {
 // Deprecated: Use MoveRecord_Cause.Descriptor instead.
 func (MoveRecord_Cause) EnumDescriptor() ([]byte, []int) {
 	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{29, 0}
+}
+
+// What the request was waiting for. SDKs add the first two, and nodes report the others.
+type Span_Stage int32
+
+const (
+	Span_STAGE_UNSPECIFIED Span_Stage = 0
+	// The SDK's pauses between attempts, and its attempts that got no answer.
+	Span_STAGE_RETRY Span_Stage = 1
+	// The way from the SDK to the node and back, including the wait until the node reads its socket.
+	Span_STAGE_LINK Span_Stage = 2
+	// The node's checks, and its stream's admission queue.
+	Span_STAGE_ADMISSION Span_Stage = 3
+	// The node's next turn.
+	Span_STAGE_TURN Span_Stage = 4
+	// The search for the partition's leader.
+	Span_STAGE_LOOKUP Span_Stage = 5
+	// The creation of the partition.
+	Span_STAGE_CREATION Span_Stage = 6
+	// The way to nodes that no longer led the partition, or did not answer, and back.
+	Span_STAGE_REDIRECT Span_Stage = 7
+	// The way to the leader on another node, and back.
+	Span_STAGE_FORWARD Span_Stage = 8
+	// A move of the partition.
+	Span_STAGE_HANDOFF Span_Stage = 9
+	// The election of a leader.
+	Span_STAGE_ELECTION Span_Stage = 10
+	// The sync of the log, at the replica whose vote committed the write.
+	Span_STAGE_SYNC Span_Stage = 11
+	// The rest of the leader's wait for a quorum, for a write or a read.
+	Span_STAGE_REPLICATION Span_Stage = 12
+	// The rest of the turn that answered, and the way from it to the connection.
+	Span_STAGE_REPLY Span_Stage = 13
+)
+
+// Enum value maps for Span_Stage.
+var (
+	Span_Stage_name = map[int32]string{
+		0:  "STAGE_UNSPECIFIED",
+		1:  "STAGE_RETRY",
+		2:  "STAGE_LINK",
+		3:  "STAGE_ADMISSION",
+		4:  "STAGE_TURN",
+		5:  "STAGE_LOOKUP",
+		6:  "STAGE_CREATION",
+		7:  "STAGE_REDIRECT",
+		8:  "STAGE_FORWARD",
+		9:  "STAGE_HANDOFF",
+		10: "STAGE_ELECTION",
+		11: "STAGE_SYNC",
+		12: "STAGE_REPLICATION",
+		13: "STAGE_REPLY",
+	}
+	Span_Stage_value = map[string]int32{
+		"STAGE_UNSPECIFIED": 0,
+		"STAGE_RETRY":       1,
+		"STAGE_LINK":        2,
+		"STAGE_ADMISSION":   3,
+		"STAGE_TURN":        4,
+		"STAGE_LOOKUP":      5,
+		"STAGE_CREATION":    6,
+		"STAGE_REDIRECT":    7,
+		"STAGE_FORWARD":     8,
+		"STAGE_HANDOFF":     9,
+		"STAGE_ELECTION":    10,
+		"STAGE_SYNC":        11,
+		"STAGE_REPLICATION": 12,
+		"STAGE_REPLY":       13,
+	}
+)
+
+func (x Span_Stage) Enum() *Span_Stage {
+	p := new(Span_Stage)
+	*p = x
+	return p
+}
+
+func (x Span_Stage) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Span_Stage) Descriptor() protoreflect.EnumDescriptor {
+	return file_edgeward_v1_edgeward_proto_enumTypes[5].Descriptor()
+}
+
+func (Span_Stage) Type() protoreflect.EnumType {
+	return &file_edgeward_v1_edgeward_proto_enumTypes[5]
+}
+
+func (x Span_Stage) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Span_Stage.Descriptor instead.
+func (Span_Stage) EnumDescriptor() ([]byte, []int) {
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{35, 0}
 }
 
 // A key as it is stored.
@@ -2889,7 +2987,9 @@ type Call struct {
 	//	*Call_Locate
 	//	*Call_Move
 	//	*Call_Pin
-	Request       isCall_Request `protobuf_oneof:"request"`
+	Request isCall_Request `protobuf_oneof:"request"`
+	// Asks for `Reply.trace`.
+	Trace         bool `protobuf:"varint,16,opt,name=trace,proto3" json:"trace,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3060,6 +3160,13 @@ func (x *Call) GetPin() *PinRequest {
 		}
 	}
 	return nil
+}
+
+func (x *Call) GetTrace() bool {
+	if x != nil {
+		return x.Trace
+	}
+	return false
 }
 
 type isCall_Request interface {
@@ -3241,7 +3348,10 @@ type Reply struct {
 	//	*Reply_Outcome
 	//	*Reply_Watch
 	//	*Reply_Location
-	Response      isReply_Response `protobuf_oneof:"response"`
+	Response isReply_Response `protobuf_oneof:"response"`
+	// If the call asked: where its time went, from when the node read it until the reply was queued.
+	// It is empty if the call was refused on arrival, or if the node was too far behind to take it.
+	Trace         []*Span `protobuf:"bytes,15,rep,name=trace,proto3" json:"trace,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3353,6 +3463,13 @@ func (x *Reply) GetLocation() *Location {
 	return nil
 }
 
+func (x *Reply) GetTrace() []*Span {
+	if x != nil {
+		return x.Trace
+	}
+	return nil
+}
+
 type isReply_Response interface {
 	isReply_Response()
 }
@@ -3399,6 +3516,59 @@ func (*Reply_Watch) isReply_Response() {}
 
 func (*Reply_Location) isReply_Response() {}
 
+// The time that a request spent in one stage. docs/tracing.md says what to do about each.
+type Span struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Stage         Span_Stage             `protobuf:"varint,1,opt,name=stage,proto3,enum=edgeward.v1.Span_Stage" json:"stage,omitempty"`
+	Micros        uint32                 `protobuf:"varint,2,opt,name=micros,proto3" json:"micros,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Span) Reset() {
+	*x = Span{}
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Span) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Span) ProtoMessage() {}
+
+func (x *Span) ProtoReflect() protoreflect.Message {
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Span.ProtoReflect.Descriptor instead.
+func (*Span) Descriptor() ([]byte, []int) {
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{35}
+}
+
+func (x *Span) GetStage() Span_Stage {
+	if x != nil {
+		return x.Stage
+	}
+	return Span_STAGE_UNSPECIFIED
+}
+
+func (x *Span) GetMicros() uint32 {
+	if x != nil {
+		return x.Micros
+	}
+	return 0
+}
+
 // What SDKs store while they move an item between partitions: see docs/transfers.md. To nodes it
 // is a value like any other.
 type TransferRecord struct {
@@ -3417,7 +3587,7 @@ type TransferRecord struct {
 
 func (x *TransferRecord) Reset() {
 	*x = TransferRecord{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[35]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3429,7 +3599,7 @@ func (x *TransferRecord) String() string {
 func (*TransferRecord) ProtoMessage() {}
 
 func (x *TransferRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[35]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3442,7 +3612,7 @@ func (x *TransferRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferRecord.ProtoReflect.Descriptor instead.
 func (*TransferRecord) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{35}
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *TransferRecord) GetKeyspace() string {
@@ -3497,7 +3667,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[36]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3509,7 +3679,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[36]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3522,7 +3692,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{36}
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Error) GetReason() Reason {
@@ -3572,7 +3742,7 @@ type Action_Put struct {
 
 func (x *Action_Put) Reset() {
 	*x = Action_Put{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[37]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3584,7 +3754,7 @@ func (x *Action_Put) String() string {
 func (*Action_Put) ProtoMessage() {}
 
 func (x *Action_Put) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[37]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3631,7 +3801,7 @@ type Action_Delete struct {
 
 func (x *Action_Delete) Reset() {
 	*x = Action_Delete{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[38]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3643,7 +3813,7 @@ func (x *Action_Delete) String() string {
 func (*Action_Delete) ProtoMessage() {}
 
 func (x *Action_Delete) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[38]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3677,7 +3847,7 @@ type Action_Add struct {
 
 func (x *Action_Add) Reset() {
 	*x = Action_Add{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[39]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3689,7 +3859,7 @@ func (x *Action_Add) String() string {
 func (*Action_Add) ProtoMessage() {}
 
 func (x *Action_Add) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[39]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3729,7 +3899,7 @@ type Action_Get struct {
 
 func (x *Action_Get) Reset() {
 	*x = Action_Get{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[40]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3741,7 +3911,7 @@ func (x *Action_Get) String() string {
 func (*Action_Get) ProtoMessage() {}
 
 func (x *Action_Get) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[40]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3775,7 +3945,7 @@ type ActionResult_Got struct {
 
 func (x *ActionResult_Got) Reset() {
 	*x = ActionResult_Got{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[41]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3787,7 +3957,7 @@ func (x *ActionResult_Got) String() string {
 func (*ActionResult_Got) ProtoMessage() {}
 
 func (x *ActionResult_Got) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[41]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3823,7 +3993,7 @@ type CreatePartitionsResponse_Creation struct {
 
 func (x *CreatePartitionsResponse_Creation) Reset() {
 	*x = CreatePartitionsResponse_Creation{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[42]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3835,7 +4005,7 @@ func (x *CreatePartitionsResponse_Creation) String() string {
 func (*CreatePartitionsResponse_Creation) ProtoMessage() {}
 
 func (x *CreatePartitionsResponse_Creation) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[42]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3882,7 +4052,7 @@ type Intent_Group struct {
 
 func (x *Intent_Group) Reset() {
 	*x = Intent_Group{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[43]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3894,7 +4064,7 @@ func (x *Intent_Group) String() string {
 func (*Intent_Group) ProtoMessage() {}
 
 func (x *Intent_Group) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[43]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4146,7 +4316,7 @@ const file_edgeward_v1_edgeward_proto_rawDesc = "" +
 	"\x04site\x18\x02 \x01(\tR\x04site\"H\n" +
 	"\tCallBatch\x12'\n" +
 	"\x05calls\x18\x01 \x03(\v2\x11.edgeward.v1.CallR\x05calls\x12\x12\n" +
-	"\x04ping\x18\x02 \x01(\bR\x04ping\"\xb3\x06\n" +
+	"\x04ping\x18\x02 \x01(\bR\x04ping\"\xc9\x06\n" +
 	"\x04Call\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x1d\n" +
 	"\n" +
@@ -4164,7 +4334,8 @@ const file_edgeward_v1_edgeward_proto_rawDesc = "" +
 	"\x10expire_partition\x18\f \x01(\v2#.edgeward.v1.ExpirePartitionRequestH\x00R\x0fexpirePartition\x124\n" +
 	"\x06locate\x18\r \x01(\v2\x1a.edgeward.v1.LocateRequestH\x00R\x06locate\x12.\n" +
 	"\x04move\x18\x0e \x01(\v2\x18.edgeward.v1.MoveRequestH\x00R\x04move\x12+\n" +
-	"\x03pin\x18\x0f \x01(\v2\x17.edgeward.v1.PinRequestH\x00R\x03pinB\t\n" +
+	"\x03pin\x18\x0f \x01(\v2\x17.edgeward.v1.PinRequestH\x00R\x03pin\x12\x14\n" +
+	"\x05trace\x18\x10 \x01(\bR\x05traceB\t\n" +
 	"\arequest\"\xb7\x01\n" +
 	"\n" +
 	"ReplyBatch\x12,\n" +
@@ -4172,7 +4343,7 @@ const file_edgeward_v1_edgeward_proto_rawDesc = "" +
 	"\x0fcatalog_version\x18\x02 \x01(\x04R\x0ecatalogVersion\x12\x14\n" +
 	"\x05avoid\x18\x03 \x01(\bR\x05avoid\x12\x12\n" +
 	"\x04pong\x18\x04 \x01(\bR\x04pong\x12(\n" +
-	"\x05error\x18\x0f \x01(\v2\x12.edgeward.v1.ErrorR\x05error\"\x87\x03\n" +
+	"\x05error\x18\x0f \x01(\v2\x12.edgeward.v1.ErrorR\x05error\"\xb0\x03\n" +
 	"\x05Reply\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12*\n" +
 	"\x05error\x18\x02 \x01(\v2\x12.edgeward.v1.ErrorH\x00R\x05error\x12,\n" +
@@ -4181,9 +4352,32 @@ const file_edgeward_v1_edgeward_proto_rawDesc = "" +
 	"\x04scan\x18\x05 \x01(\v2\x19.edgeward.v1.ScanResponseH\x00R\x04scan\x128\n" +
 	"\aoutcome\x18\x06 \x01(\v2\x1c.edgeward.v1.OutcomeResponseH\x00R\aoutcome\x122\n" +
 	"\x05watch\x18\a \x01(\v2\x1a.edgeward.v1.WatchResponseH\x00R\x05watch\x123\n" +
-	"\blocation\x18\b \x01(\v2\x15.edgeward.v1.LocationH\x00R\blocationB\n" +
+	"\blocation\x18\b \x01(\v2\x15.edgeward.v1.LocationH\x00R\blocation\x12'\n" +
+	"\x05trace\x18\x0f \x03(\v2\x11.edgeward.v1.SpanR\x05traceB\n" +
 	"\n" +
-	"\bresponse\"\x8c\x01\n" +
+	"\bresponse\"\xe0\x02\n" +
+	"\x04Span\x12-\n" +
+	"\x05stage\x18\x01 \x01(\x0e2\x17.edgeward.v1.Span.StageR\x05stage\x12\x16\n" +
+	"\x06micros\x18\x02 \x01(\rR\x06micros\"\x90\x02\n" +
+	"\x05Stage\x12\x15\n" +
+	"\x11STAGE_UNSPECIFIED\x10\x00\x12\x0f\n" +
+	"\vSTAGE_RETRY\x10\x01\x12\x0e\n" +
+	"\n" +
+	"STAGE_LINK\x10\x02\x12\x13\n" +
+	"\x0fSTAGE_ADMISSION\x10\x03\x12\x0e\n" +
+	"\n" +
+	"STAGE_TURN\x10\x04\x12\x10\n" +
+	"\fSTAGE_LOOKUP\x10\x05\x12\x12\n" +
+	"\x0eSTAGE_CREATION\x10\x06\x12\x12\n" +
+	"\x0eSTAGE_REDIRECT\x10\a\x12\x11\n" +
+	"\rSTAGE_FORWARD\x10\b\x12\x11\n" +
+	"\rSTAGE_HANDOFF\x10\t\x12\x12\n" +
+	"\x0eSTAGE_ELECTION\x10\n" +
+	"\x12\x0e\n" +
+	"\n" +
+	"STAGE_SYNC\x10\v\x12\x15\n" +
+	"\x11STAGE_REPLICATION\x10\f\x12\x0f\n" +
+	"\vSTAGE_REPLY\x10\r\"\x8c\x01\n" +
 	"\x0eTransferRecord\x12\x1a\n" +
 	"\bkeyspace\x18\x01 \x01(\tR\bkeyspace\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\fR\tpartition\x12\x10\n" +
@@ -4280,144 +4474,148 @@ func file_edgeward_v1_edgeward_proto_rawDescGZIP() []byte {
 	return file_edgeward_v1_edgeward_proto_rawDescData
 }
 
-var file_edgeward_v1_edgeward_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_edgeward_v1_edgeward_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
+var file_edgeward_v1_edgeward_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
+var file_edgeward_v1_edgeward_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
 var file_edgeward_v1_edgeward_proto_goTypes = []any{
 	(Compare)(0),                              // 0: edgeward.v1.Compare
 	(Fate)(0),                                 // 1: edgeward.v1.Fate
 	(Reason)(0),                               // 2: edgeward.v1.Reason
 	(Edit_Kind)(0),                            // 3: edgeward.v1.Edit.Kind
 	(MoveRecord_Cause)(0),                     // 4: edgeward.v1.MoveRecord.Cause
-	(*Item)(nil),                              // 5: edgeward.v1.Item
-	(*GetRequest)(nil),                        // 6: edgeward.v1.GetRequest
-	(*GetResponse)(nil),                       // 7: edgeward.v1.GetResponse
-	(*ScanRequest)(nil),                       // 8: edgeward.v1.ScanRequest
-	(*ScanResponse)(nil),                      // 9: edgeward.v1.ScanResponse
-	(*OutcomeRequest)(nil),                    // 10: edgeward.v1.OutcomeRequest
-	(*OutcomeResponse)(nil),                   // 11: edgeward.v1.OutcomeResponse
-	(*PutRequest)(nil),                        // 12: edgeward.v1.PutRequest
-	(*DeleteRequest)(nil),                     // 13: edgeward.v1.DeleteRequest
-	(*TransactRequest)(nil),                   // 14: edgeward.v1.TransactRequest
-	(*Condition)(nil),                         // 15: edgeward.v1.Condition
-	(*Action)(nil),                            // 16: edgeward.v1.Action
-	(*DeletePartitionRequest)(nil),            // 17: edgeward.v1.DeletePartitionRequest
-	(*ExpirePartitionRequest)(nil),            // 18: edgeward.v1.ExpirePartitionRequest
-	(*WriteResponse)(nil),                     // 19: edgeward.v1.WriteResponse
-	(*ActionResult)(nil),                      // 20: edgeward.v1.ActionResult
-	(*WatchRequest)(nil),                      // 21: edgeward.v1.WatchRequest
-	(*WatchResponse)(nil),                     // 22: edgeward.v1.WatchResponse
-	(*Change)(nil),                            // 23: edgeward.v1.Change
-	(*Edit)(nil),                              // 24: edgeward.v1.Edit
-	(*CreatePartitionsRequest)(nil),           // 25: edgeward.v1.CreatePartitionsRequest
-	(*CreatePartitionsResponse)(nil),          // 26: edgeward.v1.CreatePartitionsResponse
-	(*CreatePartitionRequest)(nil),            // 27: edgeward.v1.CreatePartitionRequest
-	(*LocateRequest)(nil),                     // 28: edgeward.v1.LocateRequest
-	(*MoveRequest)(nil),                       // 29: edgeward.v1.MoveRequest
-	(*PinRequest)(nil),                        // 30: edgeward.v1.PinRequest
-	(*Location)(nil),                          // 31: edgeward.v1.Location
-	(*Ballot)(nil),                            // 32: edgeward.v1.Ballot
-	(*Intent)(nil),                            // 33: edgeward.v1.Intent
-	(*MoveRecord)(nil),                        // 34: edgeward.v1.MoveRecord
-	(*StreamHello)(nil),                       // 35: edgeward.v1.StreamHello
-	(*CallBatch)(nil),                         // 36: edgeward.v1.CallBatch
-	(*Call)(nil),                              // 37: edgeward.v1.Call
-	(*ReplyBatch)(nil),                        // 38: edgeward.v1.ReplyBatch
-	(*Reply)(nil),                             // 39: edgeward.v1.Reply
-	(*TransferRecord)(nil),                    // 40: edgeward.v1.TransferRecord
-	(*Error)(nil),                             // 41: edgeward.v1.Error
-	(*Action_Put)(nil),                        // 42: edgeward.v1.Action.Put
-	(*Action_Delete)(nil),                     // 43: edgeward.v1.Action.Delete
-	(*Action_Add)(nil),                        // 44: edgeward.v1.Action.Add
-	(*Action_Get)(nil),                        // 45: edgeward.v1.Action.Get
-	(*ActionResult_Got)(nil),                  // 46: edgeward.v1.ActionResult.Got
-	(*CreatePartitionsResponse_Creation)(nil), // 47: edgeward.v1.CreatePartitionsResponse.Creation
-	(*Intent_Group)(nil),                      // 48: edgeward.v1.Intent.Group
+	(Span_Stage)(0),                           // 5: edgeward.v1.Span.Stage
+	(*Item)(nil),                              // 6: edgeward.v1.Item
+	(*GetRequest)(nil),                        // 7: edgeward.v1.GetRequest
+	(*GetResponse)(nil),                       // 8: edgeward.v1.GetResponse
+	(*ScanRequest)(nil),                       // 9: edgeward.v1.ScanRequest
+	(*ScanResponse)(nil),                      // 10: edgeward.v1.ScanResponse
+	(*OutcomeRequest)(nil),                    // 11: edgeward.v1.OutcomeRequest
+	(*OutcomeResponse)(nil),                   // 12: edgeward.v1.OutcomeResponse
+	(*PutRequest)(nil),                        // 13: edgeward.v1.PutRequest
+	(*DeleteRequest)(nil),                     // 14: edgeward.v1.DeleteRequest
+	(*TransactRequest)(nil),                   // 15: edgeward.v1.TransactRequest
+	(*Condition)(nil),                         // 16: edgeward.v1.Condition
+	(*Action)(nil),                            // 17: edgeward.v1.Action
+	(*DeletePartitionRequest)(nil),            // 18: edgeward.v1.DeletePartitionRequest
+	(*ExpirePartitionRequest)(nil),            // 19: edgeward.v1.ExpirePartitionRequest
+	(*WriteResponse)(nil),                     // 20: edgeward.v1.WriteResponse
+	(*ActionResult)(nil),                      // 21: edgeward.v1.ActionResult
+	(*WatchRequest)(nil),                      // 22: edgeward.v1.WatchRequest
+	(*WatchResponse)(nil),                     // 23: edgeward.v1.WatchResponse
+	(*Change)(nil),                            // 24: edgeward.v1.Change
+	(*Edit)(nil),                              // 25: edgeward.v1.Edit
+	(*CreatePartitionsRequest)(nil),           // 26: edgeward.v1.CreatePartitionsRequest
+	(*CreatePartitionsResponse)(nil),          // 27: edgeward.v1.CreatePartitionsResponse
+	(*CreatePartitionRequest)(nil),            // 28: edgeward.v1.CreatePartitionRequest
+	(*LocateRequest)(nil),                     // 29: edgeward.v1.LocateRequest
+	(*MoveRequest)(nil),                       // 30: edgeward.v1.MoveRequest
+	(*PinRequest)(nil),                        // 31: edgeward.v1.PinRequest
+	(*Location)(nil),                          // 32: edgeward.v1.Location
+	(*Ballot)(nil),                            // 33: edgeward.v1.Ballot
+	(*Intent)(nil),                            // 34: edgeward.v1.Intent
+	(*MoveRecord)(nil),                        // 35: edgeward.v1.MoveRecord
+	(*StreamHello)(nil),                       // 36: edgeward.v1.StreamHello
+	(*CallBatch)(nil),                         // 37: edgeward.v1.CallBatch
+	(*Call)(nil),                              // 38: edgeward.v1.Call
+	(*ReplyBatch)(nil),                        // 39: edgeward.v1.ReplyBatch
+	(*Reply)(nil),                             // 40: edgeward.v1.Reply
+	(*Span)(nil),                              // 41: edgeward.v1.Span
+	(*TransferRecord)(nil),                    // 42: edgeward.v1.TransferRecord
+	(*Error)(nil),                             // 43: edgeward.v1.Error
+	(*Action_Put)(nil),                        // 44: edgeward.v1.Action.Put
+	(*Action_Delete)(nil),                     // 45: edgeward.v1.Action.Delete
+	(*Action_Add)(nil),                        // 46: edgeward.v1.Action.Add
+	(*Action_Get)(nil),                        // 47: edgeward.v1.Action.Get
+	(*ActionResult_Got)(nil),                  // 48: edgeward.v1.ActionResult.Got
+	(*CreatePartitionsResponse_Creation)(nil), // 49: edgeward.v1.CreatePartitionsResponse.Creation
+	(*Intent_Group)(nil),                      // 50: edgeward.v1.Intent.Group
 }
 var file_edgeward_v1_edgeward_proto_depIdxs = []int32{
-	5,  // 0: edgeward.v1.GetResponse.item:type_name -> edgeward.v1.Item
-	5,  // 1: edgeward.v1.ScanResponse.items:type_name -> edgeward.v1.Item
-	19, // 2: edgeward.v1.OutcomeResponse.written:type_name -> edgeward.v1.WriteResponse
-	41, // 3: edgeward.v1.OutcomeResponse.rejected:type_name -> edgeward.v1.Error
-	15, // 4: edgeward.v1.TransactRequest.conditions:type_name -> edgeward.v1.Condition
-	16, // 5: edgeward.v1.TransactRequest.actions:type_name -> edgeward.v1.Action
+	6,  // 0: edgeward.v1.GetResponse.item:type_name -> edgeward.v1.Item
+	6,  // 1: edgeward.v1.ScanResponse.items:type_name -> edgeward.v1.Item
+	20, // 2: edgeward.v1.OutcomeResponse.written:type_name -> edgeward.v1.WriteResponse
+	43, // 3: edgeward.v1.OutcomeResponse.rejected:type_name -> edgeward.v1.Error
+	16, // 4: edgeward.v1.TransactRequest.conditions:type_name -> edgeward.v1.Condition
+	17, // 5: edgeward.v1.TransactRequest.actions:type_name -> edgeward.v1.Action
 	0,  // 6: edgeward.v1.Condition.compare:type_name -> edgeward.v1.Compare
-	42, // 7: edgeward.v1.Action.put:type_name -> edgeward.v1.Action.Put
-	43, // 8: edgeward.v1.Action.delete:type_name -> edgeward.v1.Action.Delete
-	44, // 9: edgeward.v1.Action.add:type_name -> edgeward.v1.Action.Add
-	45, // 10: edgeward.v1.Action.get:type_name -> edgeward.v1.Action.Get
-	20, // 11: edgeward.v1.WriteResponse.results:type_name -> edgeward.v1.ActionResult
-	46, // 12: edgeward.v1.ActionResult.got:type_name -> edgeward.v1.ActionResult.Got
-	23, // 13: edgeward.v1.WatchResponse.changes:type_name -> edgeward.v1.Change
-	24, // 14: edgeward.v1.Change.edits:type_name -> edgeward.v1.Edit
+	44, // 7: edgeward.v1.Action.put:type_name -> edgeward.v1.Action.Put
+	45, // 8: edgeward.v1.Action.delete:type_name -> edgeward.v1.Action.Delete
+	46, // 9: edgeward.v1.Action.add:type_name -> edgeward.v1.Action.Add
+	47, // 10: edgeward.v1.Action.get:type_name -> edgeward.v1.Action.Get
+	21, // 11: edgeward.v1.WriteResponse.results:type_name -> edgeward.v1.ActionResult
+	48, // 12: edgeward.v1.ActionResult.got:type_name -> edgeward.v1.ActionResult.Got
+	24, // 13: edgeward.v1.WatchResponse.changes:type_name -> edgeward.v1.Change
+	25, // 14: edgeward.v1.Change.edits:type_name -> edgeward.v1.Edit
 	3,  // 15: edgeward.v1.Edit.kind:type_name -> edgeward.v1.Edit.Kind
-	47, // 16: edgeward.v1.CreatePartitionsResponse.creations:type_name -> edgeward.v1.CreatePartitionsResponse.Creation
-	32, // 17: edgeward.v1.Location.ballot:type_name -> edgeward.v1.Ballot
-	33, // 18: edgeward.v1.Location.live_intents:type_name -> edgeward.v1.Intent
-	34, // 19: edgeward.v1.Location.moves:type_name -> edgeward.v1.MoveRecord
-	32, // 20: edgeward.v1.Intent.ballot:type_name -> edgeward.v1.Ballot
-	48, // 21: edgeward.v1.Intent.data_groups:type_name -> edgeward.v1.Intent.Group
-	48, // 22: edgeward.v1.Intent.witness_groups:type_name -> edgeward.v1.Intent.Group
+	49, // 16: edgeward.v1.CreatePartitionsResponse.creations:type_name -> edgeward.v1.CreatePartitionsResponse.Creation
+	33, // 17: edgeward.v1.Location.ballot:type_name -> edgeward.v1.Ballot
+	34, // 18: edgeward.v1.Location.live_intents:type_name -> edgeward.v1.Intent
+	35, // 19: edgeward.v1.Location.moves:type_name -> edgeward.v1.MoveRecord
+	33, // 20: edgeward.v1.Intent.ballot:type_name -> edgeward.v1.Ballot
+	50, // 21: edgeward.v1.Intent.data_groups:type_name -> edgeward.v1.Intent.Group
+	50, // 22: edgeward.v1.Intent.witness_groups:type_name -> edgeward.v1.Intent.Group
 	4,  // 23: edgeward.v1.MoveRecord.cause:type_name -> edgeward.v1.MoveRecord.Cause
-	37, // 24: edgeward.v1.CallBatch.calls:type_name -> edgeward.v1.Call
-	6,  // 25: edgeward.v1.Call.get:type_name -> edgeward.v1.GetRequest
-	12, // 26: edgeward.v1.Call.put:type_name -> edgeward.v1.PutRequest
-	13, // 27: edgeward.v1.Call.delete:type_name -> edgeward.v1.DeleteRequest
-	8,  // 28: edgeward.v1.Call.scan:type_name -> edgeward.v1.ScanRequest
-	14, // 29: edgeward.v1.Call.transact:type_name -> edgeward.v1.TransactRequest
-	10, // 30: edgeward.v1.Call.outcome:type_name -> edgeward.v1.OutcomeRequest
-	21, // 31: edgeward.v1.Call.watch:type_name -> edgeward.v1.WatchRequest
-	27, // 32: edgeward.v1.Call.create_partition:type_name -> edgeward.v1.CreatePartitionRequest
-	17, // 33: edgeward.v1.Call.delete_partition:type_name -> edgeward.v1.DeletePartitionRequest
-	18, // 34: edgeward.v1.Call.expire_partition:type_name -> edgeward.v1.ExpirePartitionRequest
-	28, // 35: edgeward.v1.Call.locate:type_name -> edgeward.v1.LocateRequest
-	29, // 36: edgeward.v1.Call.move:type_name -> edgeward.v1.MoveRequest
-	30, // 37: edgeward.v1.Call.pin:type_name -> edgeward.v1.PinRequest
-	39, // 38: edgeward.v1.ReplyBatch.replies:type_name -> edgeward.v1.Reply
-	41, // 39: edgeward.v1.ReplyBatch.error:type_name -> edgeward.v1.Error
-	41, // 40: edgeward.v1.Reply.error:type_name -> edgeward.v1.Error
-	7,  // 41: edgeward.v1.Reply.get:type_name -> edgeward.v1.GetResponse
-	19, // 42: edgeward.v1.Reply.write:type_name -> edgeward.v1.WriteResponse
-	9,  // 43: edgeward.v1.Reply.scan:type_name -> edgeward.v1.ScanResponse
-	11, // 44: edgeward.v1.Reply.outcome:type_name -> edgeward.v1.OutcomeResponse
-	22, // 45: edgeward.v1.Reply.watch:type_name -> edgeward.v1.WatchResponse
-	31, // 46: edgeward.v1.Reply.location:type_name -> edgeward.v1.Location
-	2,  // 47: edgeward.v1.Error.reason:type_name -> edgeward.v1.Reason
-	1,  // 48: edgeward.v1.Error.fate:type_name -> edgeward.v1.Fate
-	5,  // 49: edgeward.v1.ActionResult.Got.item:type_name -> edgeward.v1.Item
-	41, // 50: edgeward.v1.CreatePartitionsResponse.Creation.error:type_name -> edgeward.v1.Error
-	6,  // 51: edgeward.v1.Data.Get:input_type -> edgeward.v1.GetRequest
-	8,  // 52: edgeward.v1.Data.Scan:input_type -> edgeward.v1.ScanRequest
-	10, // 53: edgeward.v1.Data.Outcome:input_type -> edgeward.v1.OutcomeRequest
-	28, // 54: edgeward.v1.Data.Locate:input_type -> edgeward.v1.LocateRequest
-	21, // 55: edgeward.v1.Data.Watch:input_type -> edgeward.v1.WatchRequest
-	12, // 56: edgeward.v1.Data.Put:input_type -> edgeward.v1.PutRequest
-	13, // 57: edgeward.v1.Data.Delete:input_type -> edgeward.v1.DeleteRequest
-	14, // 58: edgeward.v1.Data.Transact:input_type -> edgeward.v1.TransactRequest
-	17, // 59: edgeward.v1.Data.DeletePartition:input_type -> edgeward.v1.DeletePartitionRequest
-	18, // 60: edgeward.v1.Data.ExpirePartition:input_type -> edgeward.v1.ExpirePartitionRequest
-	25, // 61: edgeward.v1.Data.CreatePartitions:input_type -> edgeward.v1.CreatePartitionsRequest
-	29, // 62: edgeward.v1.Data.Move:input_type -> edgeward.v1.MoveRequest
-	30, // 63: edgeward.v1.Data.Pin:input_type -> edgeward.v1.PinRequest
-	36, // 64: edgeward.v1.Data.Stream:input_type -> edgeward.v1.CallBatch
-	7,  // 65: edgeward.v1.Data.Get:output_type -> edgeward.v1.GetResponse
-	9,  // 66: edgeward.v1.Data.Scan:output_type -> edgeward.v1.ScanResponse
-	11, // 67: edgeward.v1.Data.Outcome:output_type -> edgeward.v1.OutcomeResponse
-	31, // 68: edgeward.v1.Data.Locate:output_type -> edgeward.v1.Location
-	22, // 69: edgeward.v1.Data.Watch:output_type -> edgeward.v1.WatchResponse
-	19, // 70: edgeward.v1.Data.Put:output_type -> edgeward.v1.WriteResponse
-	19, // 71: edgeward.v1.Data.Delete:output_type -> edgeward.v1.WriteResponse
-	19, // 72: edgeward.v1.Data.Transact:output_type -> edgeward.v1.WriteResponse
-	19, // 73: edgeward.v1.Data.DeletePartition:output_type -> edgeward.v1.WriteResponse
-	19, // 74: edgeward.v1.Data.ExpirePartition:output_type -> edgeward.v1.WriteResponse
-	26, // 75: edgeward.v1.Data.CreatePartitions:output_type -> edgeward.v1.CreatePartitionsResponse
-	31, // 76: edgeward.v1.Data.Move:output_type -> edgeward.v1.Location
-	31, // 77: edgeward.v1.Data.Pin:output_type -> edgeward.v1.Location
-	38, // 78: edgeward.v1.Data.Stream:output_type -> edgeward.v1.ReplyBatch
-	65, // [65:79] is the sub-list for method output_type
-	51, // [51:65] is the sub-list for method input_type
-	51, // [51:51] is the sub-list for extension type_name
-	51, // [51:51] is the sub-list for extension extendee
-	0,  // [0:51] is the sub-list for field type_name
+	38, // 24: edgeward.v1.CallBatch.calls:type_name -> edgeward.v1.Call
+	7,  // 25: edgeward.v1.Call.get:type_name -> edgeward.v1.GetRequest
+	13, // 26: edgeward.v1.Call.put:type_name -> edgeward.v1.PutRequest
+	14, // 27: edgeward.v1.Call.delete:type_name -> edgeward.v1.DeleteRequest
+	9,  // 28: edgeward.v1.Call.scan:type_name -> edgeward.v1.ScanRequest
+	15, // 29: edgeward.v1.Call.transact:type_name -> edgeward.v1.TransactRequest
+	11, // 30: edgeward.v1.Call.outcome:type_name -> edgeward.v1.OutcomeRequest
+	22, // 31: edgeward.v1.Call.watch:type_name -> edgeward.v1.WatchRequest
+	28, // 32: edgeward.v1.Call.create_partition:type_name -> edgeward.v1.CreatePartitionRequest
+	18, // 33: edgeward.v1.Call.delete_partition:type_name -> edgeward.v1.DeletePartitionRequest
+	19, // 34: edgeward.v1.Call.expire_partition:type_name -> edgeward.v1.ExpirePartitionRequest
+	29, // 35: edgeward.v1.Call.locate:type_name -> edgeward.v1.LocateRequest
+	30, // 36: edgeward.v1.Call.move:type_name -> edgeward.v1.MoveRequest
+	31, // 37: edgeward.v1.Call.pin:type_name -> edgeward.v1.PinRequest
+	40, // 38: edgeward.v1.ReplyBatch.replies:type_name -> edgeward.v1.Reply
+	43, // 39: edgeward.v1.ReplyBatch.error:type_name -> edgeward.v1.Error
+	43, // 40: edgeward.v1.Reply.error:type_name -> edgeward.v1.Error
+	8,  // 41: edgeward.v1.Reply.get:type_name -> edgeward.v1.GetResponse
+	20, // 42: edgeward.v1.Reply.write:type_name -> edgeward.v1.WriteResponse
+	10, // 43: edgeward.v1.Reply.scan:type_name -> edgeward.v1.ScanResponse
+	12, // 44: edgeward.v1.Reply.outcome:type_name -> edgeward.v1.OutcomeResponse
+	23, // 45: edgeward.v1.Reply.watch:type_name -> edgeward.v1.WatchResponse
+	32, // 46: edgeward.v1.Reply.location:type_name -> edgeward.v1.Location
+	41, // 47: edgeward.v1.Reply.trace:type_name -> edgeward.v1.Span
+	5,  // 48: edgeward.v1.Span.stage:type_name -> edgeward.v1.Span.Stage
+	2,  // 49: edgeward.v1.Error.reason:type_name -> edgeward.v1.Reason
+	1,  // 50: edgeward.v1.Error.fate:type_name -> edgeward.v1.Fate
+	6,  // 51: edgeward.v1.ActionResult.Got.item:type_name -> edgeward.v1.Item
+	43, // 52: edgeward.v1.CreatePartitionsResponse.Creation.error:type_name -> edgeward.v1.Error
+	7,  // 53: edgeward.v1.Data.Get:input_type -> edgeward.v1.GetRequest
+	9,  // 54: edgeward.v1.Data.Scan:input_type -> edgeward.v1.ScanRequest
+	11, // 55: edgeward.v1.Data.Outcome:input_type -> edgeward.v1.OutcomeRequest
+	29, // 56: edgeward.v1.Data.Locate:input_type -> edgeward.v1.LocateRequest
+	22, // 57: edgeward.v1.Data.Watch:input_type -> edgeward.v1.WatchRequest
+	13, // 58: edgeward.v1.Data.Put:input_type -> edgeward.v1.PutRequest
+	14, // 59: edgeward.v1.Data.Delete:input_type -> edgeward.v1.DeleteRequest
+	15, // 60: edgeward.v1.Data.Transact:input_type -> edgeward.v1.TransactRequest
+	18, // 61: edgeward.v1.Data.DeletePartition:input_type -> edgeward.v1.DeletePartitionRequest
+	19, // 62: edgeward.v1.Data.ExpirePartition:input_type -> edgeward.v1.ExpirePartitionRequest
+	26, // 63: edgeward.v1.Data.CreatePartitions:input_type -> edgeward.v1.CreatePartitionsRequest
+	30, // 64: edgeward.v1.Data.Move:input_type -> edgeward.v1.MoveRequest
+	31, // 65: edgeward.v1.Data.Pin:input_type -> edgeward.v1.PinRequest
+	37, // 66: edgeward.v1.Data.Stream:input_type -> edgeward.v1.CallBatch
+	8,  // 67: edgeward.v1.Data.Get:output_type -> edgeward.v1.GetResponse
+	10, // 68: edgeward.v1.Data.Scan:output_type -> edgeward.v1.ScanResponse
+	12, // 69: edgeward.v1.Data.Outcome:output_type -> edgeward.v1.OutcomeResponse
+	32, // 70: edgeward.v1.Data.Locate:output_type -> edgeward.v1.Location
+	23, // 71: edgeward.v1.Data.Watch:output_type -> edgeward.v1.WatchResponse
+	20, // 72: edgeward.v1.Data.Put:output_type -> edgeward.v1.WriteResponse
+	20, // 73: edgeward.v1.Data.Delete:output_type -> edgeward.v1.WriteResponse
+	20, // 74: edgeward.v1.Data.Transact:output_type -> edgeward.v1.WriteResponse
+	20, // 75: edgeward.v1.Data.DeletePartition:output_type -> edgeward.v1.WriteResponse
+	20, // 76: edgeward.v1.Data.ExpirePartition:output_type -> edgeward.v1.WriteResponse
+	27, // 77: edgeward.v1.Data.CreatePartitions:output_type -> edgeward.v1.CreatePartitionsResponse
+	32, // 78: edgeward.v1.Data.Move:output_type -> edgeward.v1.Location
+	32, // 79: edgeward.v1.Data.Pin:output_type -> edgeward.v1.Location
+	39, // 80: edgeward.v1.Data.Stream:output_type -> edgeward.v1.ReplyBatch
+	67, // [67:81] is the sub-list for method output_type
+	53, // [53:67] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_edgeward_v1_edgeward_proto_init() }
@@ -4482,16 +4680,16 @@ func file_edgeward_v1_edgeward_proto_init() {
 		(*Reply_Watch)(nil),
 		(*Reply_Location)(nil),
 	}
-	file_edgeward_v1_edgeward_proto_msgTypes[36].OneofWrappers = []any{}
 	file_edgeward_v1_edgeward_proto_msgTypes[37].OneofWrappers = []any{}
-	file_edgeward_v1_edgeward_proto_msgTypes[42].OneofWrappers = []any{}
+	file_edgeward_v1_edgeward_proto_msgTypes[38].OneofWrappers = []any{}
+	file_edgeward_v1_edgeward_proto_msgTypes[43].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_edgeward_v1_edgeward_proto_rawDesc), len(file_edgeward_v1_edgeward_proto_rawDesc)),
-			NumEnums:      5,
-			NumMessages:   44,
+			NumEnums:      6,
+			NumMessages:   45,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

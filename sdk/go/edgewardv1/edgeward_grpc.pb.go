@@ -11,6 +11,8 @@
 //
 // A unary call is tried until its gRPC deadline, or for 5 s if it has none.
 //
+// The response to a unary call has `server-timing` metadata, which says where its time went.
+//
 // A call that fails has a standard status code, and an encoded `Error` in its `edgeward-error-bin`
 // trailer. A write that fails with no such trailer (a lost connection, say) has an unknown outcome.
 //

@@ -24,3 +24,4 @@ mod sdk;
 mod support;
 mod sync_order;
 mod tokens;
+mod tracing;

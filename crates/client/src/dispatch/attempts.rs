@@ -84,6 +84,9 @@ impl Dispatcher {
         let Some(call) = self.calls.get_mut(index).filter(|call| call.serial == serial) else {
             return;
         };
+        if let Some(tracer) = &mut call.tracer {
+            tracer.on_reply(node, attempt, &reply.trace, now);
+        }
         let response = reply.response.unwrap_or_else(|| {
             reply::Response::Error(Error::new(Reason::Unspecified, "the node's reply is empty"))
         });

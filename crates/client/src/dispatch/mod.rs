@@ -11,6 +11,7 @@ mod pending;
 #[cfg(test)]
 mod tests;
 mod throttle;
+mod tracer;
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -30,6 +31,8 @@ pub(crate) use self::outbox::FRAME_HEADER_BYTES;
 pub(crate) use self::pending::{Done, Pending};
 use self::pending::{Kind, MAX_PENDING};
 use self::throttle::Throttled;
+pub use self::tracer::Trace;
+pub(crate) use self::tracer::{Observer, Tracer};
 
 /// Ticks are frequent while calls are under way, so that no call needs a timer of its own.
 const BUSY_TICK: Duration = Duration::from_millis(2);

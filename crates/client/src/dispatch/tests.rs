@@ -116,7 +116,7 @@ impl World {
             }
             Err(reason) => reply::Response::Error(Error::new(reason, "scripted")),
         });
-        let replies = vec![Reply { tag: call.tag, response }];
+        let replies = vec![Reply { tag: call.tag, response, trace: Vec::new() }];
         self.say(*node, ReplyBatch { replies, ..Default::default() });
     }
 

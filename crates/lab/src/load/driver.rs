@@ -95,15 +95,16 @@ impl Driver {
         self.flood().is_some_and(|flood| !flood.one_partition || number == HOT)
     }
 
-    /// One attempt, within which the SDK may retry.
+    /// One attempt, within which the SDK may retry. `traced` stands in for this driver's client.
     pub(super) async fn write(
         &self,
+        traced: Option<&Client>,
         pending: &mut PendingWrite,
         timeout: Duration,
     ) -> Option<api::WriteResponse> {
         let request = pending.draft.request(wire::address(&self.plan, pending.number), pending.id);
         let invoked_us = self.desk.clock.now_us();
-        let (outcome, response) = match self.call(pending.number, request, timeout).await {
+        let (outcome, response) = match self.call(traced, pending.number, request, timeout).await {
             Ok(Response::Write(done)) => (Outcome::Written(wire::written(&done)), Some(done)),
             Ok(other) => panic!("a write was answered with {other:?}"),
             Err(error) => {
@@ -127,7 +128,7 @@ impl Driver {
     ) -> Option<api::WriteResponse> {
         let end = Instant::now() + patience;
         while pending.hopeful && Instant::now() < end {
-            if let Some(response) = self.write(pending, self.deadline()).await {
+            if let Some(response) = self.write(None, pending, self.deadline()).await {
                 return Some(response);
             }
             tokio::time::sleep(RETRY_PAUSE).await;
@@ -138,10 +139,20 @@ impl Driver {
     /// Gives the key at which a scan goes on, as `Key::MAX` or the end asked for if it does not,
     /// and the size of the keys and values that the scan found.
     pub(super) async fn read(&self, number: u32, query: &Query) -> Option<(u32, usize)> {
+        self.read_with(None, number, query).await
+    }
+
+    /// `traced` stands in for this driver's client.
+    pub(super) async fn read_with(
+        &self,
+        traced: Option<&Client>,
+        number: u32,
+        query: &Query,
+    ) -> Option<(u32, usize)> {
         let request = query.request(wire::address(&self.plan, number));
         let invoked_us = self.desk.clock.now_us();
         let (next, operation) =
-            match (query, self.call(number, request, self.deadline()).await.ok()?) {
+            match (query, self.call(traced, number, request, self.deadline()).await.ok()?) {
                 (&Query::Get(key), Response::Get(got)) => {
                     let item = got.item.as_ref().map(wire::item);
                     ((key, 0), Operation::Get { key, version: got.version, item })
@@ -176,7 +187,7 @@ impl Driver {
         request: Request,
         timeout: Duration,
     ) -> Result<api::Location, api::Error> {
-        match self.call(number, request, timeout).await? {
+        match self.call(None, number, request, timeout).await? {
             Response::Location(location) => Ok(*location),
             other => panic!("expected a location, and got {other:?}"),
         }
@@ -184,13 +195,14 @@ impl Driver {
 
     async fn call(
         &self,
+        traced: Option<&Client>,
         number: u32,
         request: Request,
         timeout: Duration,
     ) -> Result<Response, api::Error> {
         let invoked_us = self.desk.clock.now_us();
         let (done, answer) = tokio::sync::oneshot::channel();
-        self.client.start(request, timeout, |result| _ = done.send(result));
+        traced.unwrap_or(&self.client).start(request, timeout, |result| _ = done.send(result));
         let result = answer.await.expect("the SDK answers every call");
         if let Err(error) = &result {
             self.note_error(error);

@@ -1,6 +1,9 @@
 //! Which figures a request counts toward. That depends on the plan alone: where the workload put
 //! the players, and never where a leader happened to be.
 
+use std::sync::{Arc, OnceLock};
+
+use edgeward_client::{Client, Trace};
 use edgeward_topology::SiteId;
 
 use super::driver::Driver;
@@ -19,6 +22,15 @@ pub(super) struct Sent {
     pub(super) due_us: u64,
     pub(super) is_write: bool,
     pub(super) is_visit: bool,
+    /// Where the SDK leaves the trace, if this request is one of those that are traced.
+    pub(super) trace: Option<Arc<OnceLock<Trace>>>,
+}
+
+impl Sent {
+    /// The client to send it with, if it is traced.
+    pub(super) fn traced_client(&self, client: &Client) -> Option<Client> {
+        self.trace.clone().map(|slot| client.traced(move |trace| _ = slot.set(trace)))
+    }
 }
 
 impl Driver {
@@ -64,6 +76,11 @@ impl Driver {
             (false, _) => meter_failure(plan, self.site, sent, tally),
         }
         meter_phase(plan, self.site, sent, series, latency, tally);
+        if let Some((latency, trace)) = latency.zip(sent.trace.as_ref().and_then(|it| it.get()))
+            && let Some((index, _)) = plan.phase_at(sent.due_us)
+        {
+            tally.breakdowns.entry((index, series)).or_default().add(latency, &trace.spans);
+        }
         if matches!(series, Series::LocalWrite | Series::LocalRead | Series::RegionalWrite) {
             let bin = sent.due_us / bin_us(plan.measured.end);
             tally.time(Measure::Binned(series, bin as u16), latency);
@@ -125,7 +142,8 @@ fn meter_phase(
     latency: Option<u64>,
     tally: &mut Tally,
 ) {
-    let Some((index, phase)) = plan.phase_at(sent.due_us) else { return };
+    let phase = plan.phase_at(sent.due_us).filter(|_| plan.phases.len() > 1);
+    let Some((index, phase)) = phase else { return };
     tally.time(Measure::Phase(index, series), latency);
     if phase.stage == Stage::After && (series == Series::LocalWrite || latency.is_none()) {
         let window = (sent.due_us - phase.during.start) / WINDOW_US;

@@ -3,6 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -23,6 +24,8 @@ const TASKS_MAX: usize = 100_000;
 const BURST_MAX: usize = 256;
 /// How long a write with an unknown outcome is sent again. Its result is kept for twice as long.
 const RESOLVE_PATIENCE: Duration = Duration::from_secs(60);
+/// One request in this many is traced.
+const TRACED_ONE_IN: u64 = 8;
 /// A racing move is asked for this long after its rival.
 const RIVAL_LEAD_US: u64 = 1000;
 
@@ -210,7 +213,9 @@ impl Agenda {
             return;
         }
         let is_write = rng.random_bool(1.0 / (1.0 + load.reads_per_write));
-        let sent = Sent { number, due_us, is_write, is_visit };
+        // The time is as good as random, and using it leaves the seed's workload as it is.
+        let trace = due_us.is_multiple_of(TRACED_ONE_IN).then(Arc::default);
+        let sent = Sent { number, due_us, is_write, is_visit, trace };
         let is_too_late = now_us - due_us > micros(load.deadline_s);
         if is_too_late || self.tasks.len() >= TASKS_MAX {
             return self.driver.meter_unsent(&sent, is_too_late);
@@ -227,7 +232,8 @@ impl Agenda {
             let query = workload::read(plan, number, rng);
             self.tasks.spawn_local(async move {
                 driver.meter_sending(&sent);
-                let answer = driver.read(number, &query).await;
+                let traced = sent.traced_client(&driver.client);
+                let answer = driver.read_with(traced.as_ref(), number, &query).await;
                 driver.meter(&sent, answer.is_some());
             });
         }
@@ -236,7 +242,8 @@ impl Agenda {
 
 async fn write(driver: Rc<Driver>, sent: Sent, mut pending: PendingWrite) {
     driver.meter_sending(&sent);
-    let response = driver.write(&mut pending, driver.deadline()).await;
+    let traced = sent.traced_client(&driver.client);
+    let response = driver.write(traced.as_ref(), &mut pending, driver.deadline()).await;
     driver.meter(&sent, response.is_some());
     match response {
         Some(response) => watch::expect(&driver, &sent, &response),

@@ -124,11 +124,11 @@ impl Plan {
         self.outages_at(at_us).any(|outage| outage.scope == Scope::LinksOfZone(self.zone_of(site)))
     }
 
-    /// The phase that a time falls in, with its place, unless the run has only one.
+    /// The phase that a time falls in, with its place. The warm-up is in none.
     pub(crate) fn phase_at(&self, at_us: u64) -> Option<(u16, &Phase)> {
         let index = self.phases.partition_point(|phase| phase.during.end <= at_us);
         let phase = self.phases.get(index).filter(|phase| phase.during.start <= at_us)?;
-        (self.phases.len() > 1).then_some((index as u16, phase))
+        Some((index as u16, phase))
     }
 
     /// The shortest round trip between two zones that avoids the link which is bad in `phase`.

@@ -7,6 +7,7 @@ mod page;
 mod phases;
 mod plot;
 mod summary;
+mod traces;
 mod trend;
 
 use std::fs;
@@ -19,6 +20,7 @@ use crate::climb::Climb;
 use figures::Figures;
 use phases::{Phases, span};
 pub(crate) use summary::Summary;
+use traces::Traces;
 use trend::Trend;
 
 const SUMMARY_FILE: &str = "summary.bin";
@@ -46,7 +48,7 @@ const HEADLINE: [&str; 8] = [
 pub struct Report {
     /// Whether the checks passed. Targets may still have been missed.
     pub passed: bool,
-    /// What the figures cover, the trends and phases, the targets and the violations, a line each.
+    /// What the figures cover, the trends, phases and traces, the targets and the violations, a line each.
     pub details: Vec<String>,
     /// The main figures, on one line.
     pub headline: String,
@@ -82,6 +84,7 @@ fn render(summary: &Summary, out: &Path) -> Result<Report> {
     let mut details = vec![coverage(summary, &figures)];
     details.extend(Trend::of(summary).lines());
     details.extend(Phases::of(summary).lines());
+    details.extend(Traces::of(summary).lines());
     let unanswered = summary.tally.unanswered.1.iter().take(UNANSWERED_PRINTED);
     details.extend(unanswered.map(|request| format!("UNANSWERED {request}")));
     details.extend(targets.iter().map(ToString::to_string));
@@ -136,6 +139,7 @@ fn to_json(summary: &Summary, figures: &Figures) -> Value {
         "targets": targets.collect::<Map<_, _>>(),
         "tenths": Trend::of(summary).to_json(),
         "phases": Phases::of(summary).to_json(),
+        "traces": Traces::of(summary).to_json(),
         "struck_leaders": summary.tally.struck_leaders.iter().map(struck).collect::<Vec<_>>(),
         "unanswered": summary.tally.unanswered.1,
         "violations": summary.violations().collect::<Vec<_>>(),

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use super::figures::Figures;
 use super::plot::{Plot, escape};
-use super::{Phases, Summary, Trend, coverage, shown};
+use super::{Phases, Summary, Traces, Trend, coverage, shown};
 use crate::bins::bin_us;
 use crate::climb::Climb;
 use crate::plan::SECOND_US;
@@ -77,6 +77,7 @@ pub(super) fn render(summary: &Summary, figures: &Figures) -> String {
     let (targets, all) = (targets(summary, figures), all.collect::<String>());
     let (climbs, plots, errors) = (climbs(summary), plots(summary), errors(summary));
     let (trend, phases) = (Trend::of(summary).to_html(), Phases::of(summary).to_html());
+    let traces = Traces::of(summary).to_html();
     let (coverage, unanswered) = (coverage(summary, figures), unanswered(summary));
     let settings = escape(&toml::to_string(scenario).expect("it was read from TOML"));
     format!(
@@ -87,7 +88,7 @@ pub(super) fn render(summary: &Summary, figures: &Figures) -> String {
 <p>{description}<br>Seed {seed}; {nodes} nodes on {machines} machine(s); {cores} cores of {processor}.
 <p>{coverage}
 <p>{verdict}{violations}
-<h2>Targets</h2><table>{targets}</table>{climbs}{trend}{phases}
+<h2>Targets</h2><table>{targets}</table>{climbs}{trend}{phases}{traces}
 <h2>Over time</h2>
 <p>Faults are shaded; point at one for its name. A dot on the top edge is a failure, which counts as infinitely slow.
 <div class="plots">{plots}</div>

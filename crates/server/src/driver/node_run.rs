@@ -193,10 +193,10 @@ impl NodeRun {
                 return Ok(count);
             }
             Input::Requests(Submission { requests, .. }) if requests.is_empty() => {}
-            Input::Requests(Submission { requests, sink, credit }) => {
+            Input::Requests(Submission { requests, sink, credit, submitted_us }) => {
                 credit.into_iter().for_each(|credit| self.held_credit.take(credit));
                 let count = requests.len();
-                let group = self.tickets.open_group(sink, count);
+                let group = self.tickets.open_group(sink, count, submitted_us);
                 let issue = |(tag, request)| {
                     (self.tickets.issue(&request, group, tag, now.instant.0), request)
                 };

@@ -1,16 +1,15 @@
 //! Remembers where the response to each request in the node must go.
 
-use std::sync::Arc;
-
-use edgeward_node::{Failure, Operation, Request, Response, Ticket};
+use edgeward_api::overview::Slow;
+use edgeward_node::{Address, Failure, Operation, Request, Response, Ticket, Timing};
 use slab::Slab;
 
-use crate::ReplySink;
 use crate::handle::{Shared, weight};
+use crate::{ReplySink, Trace};
 
 const PLACE_BITS: u32 = 22;
 const SERIAL_BITS: u32 = 63 - PLACE_BITS;
-/// One request in this many is timed.
+/// One request in this many counts in the histograms of latency.
 const SAMPLE: u64 = 8;
 
 /// A ticket is a place in a table, under a serial number. Tickets travel with forwarded requests,
@@ -28,7 +27,8 @@ pub(super) struct Tickets {
 struct Group {
     sink: ReplySink,
     unanswered: usize,
-    responses: Vec<(u64, Response)>,
+    responses: Vec<(u64, Response, Trace)>,
+    submitted_us: u64,
 }
 
 struct Open {
@@ -38,8 +38,9 @@ struct Open {
     weight: usize,
     kind: Kind,
     arrived_us: u64,
-    /// Kept only for the requests that are timed.
-    keyspace: Option<Arc<str>>,
+    address: Address,
+    /// Whether it counts in the histograms of latency.
+    is_sampled: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -57,8 +58,8 @@ impl Tickets {
     }
 
     /// Exactly `count` tickets, and at least one, must then be issued in the group.
-    pub(super) fn open_group(&mut self, sink: ReplySink, count: usize) -> usize {
-        self.groups.insert(Group { sink, unanswered: count, responses: Vec::new() })
+    pub(super) fn open_group(&mut self, sink: ReplySink, count: usize, submitted_us: u64) -> usize {
+        self.groups.insert(Group { sink, unanswered: count, responses: Vec::new(), submitted_us })
     }
 
     pub(super) fn issue(
@@ -90,22 +91,24 @@ impl Tickets {
             weight: weight(request),
             kind,
             arrived_us: now_us,
-            keyspace: is_sampled(self.serial).then(|| request.address.keyspace().clone()),
+            address: request.address.clone(),
+            is_sampled: is_sampled(self.serial),
         });
         ticket
     }
 
     pub(super) fn answer(
         &mut self,
-        responses: impl Iterator<Item = (Ticket, Response)>,
+        responses: impl Iterator<Item = (Ticket, Response, Timing)>,
         shared: &Shared,
         now_us: u64,
     ) {
         let mut weight = 0;
-        for (ticket, response) in responses {
+        for (ticket, response, timing) in responses {
             let open = self.open.try_remove((ticket.0 % (1 << PLACE_BITS)) as usize);
             let open = open.filter(|open| open.ticket == ticket).expect("a request has one answer");
-            if let Some(keyspace) = open.keyspace.as_ref().filter(|_| response.result.is_ok()) {
+            if open.is_sampled && response.result.is_ok() {
+                let keyspace = open.address.keyspace();
                 match open.kind {
                     Kind::Write => shared.time_write(keyspace, now_us - open.arrived_us, now_us),
                     Kind::Read => shared.metrics.read.observe_us(now_us - open.arrived_us),
@@ -118,7 +121,18 @@ impl Tickets {
                 group.responses.reserve_exact(group.unanswered.min(64));
                 self.answered.push(open.group);
             }
-            group.responses.push((open.tag, response));
+            let trace = Trace::new(group.submitted_us, open.arrived_us, timing);
+            if let Kind::Write | Kind::Read = open.kind {
+                let took_us = now_us.saturating_sub(group.submitted_us);
+                shared.activity.note_request(took_us, now_us, || Slow {
+                    keyspace: open.address.keyspace().to_string(),
+                    partition: open.address.name().clone(),
+                    node: shared.me.0.into(),
+                    is_write: matches!(open.kind, Kind::Write),
+                    trace: trace.spans(group.submitted_us, now_us),
+                });
+            }
+            group.responses.push((open.tag, response, trace));
             group.unanswered -= 1;
         }
         for index in self.answered.drain(..) {
@@ -139,7 +153,7 @@ impl Tickets {
                 Kind::Write | Kind::OtherChange => Failure::TimedOut,
                 Kind::Read | Kind::OtherQuestion => Failure::NotServing,
             };
-            (open.ticket, Response { leader: None, result: Err(failure) })
+            (open.ticket, Response { leader: None, result: Err(failure) }, Timing::default())
         };
         let responses: Vec<_> = self.open.iter().map(fail).collect();
         self.answer(responses.into_iter(), shared, 0);

@@ -1,9 +1,9 @@
 //! A client whose token has been verified, and the way from its requests to the node's.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use edgeward_api::{Access, Error, Reason, call, reply};
+use edgeward_api::{Access, Error, Reason, Span, call, reply};
 use edgeward_link::now_us;
 use edgeward_node::{Address, Catalog, Failure, Request, Response};
 use edgeward_topology::NodeId;
@@ -15,8 +15,8 @@ use super::player::Player;
 use super::quota::{Pool, Room};
 use super::requests;
 use super::token::Token;
-use crate::NodeHandle;
 use crate::handle::payload;
+use crate::{NodeHandle, Trace};
 
 pub(super) const DEFAULT_TIMEOUT: Duration = Duration::from_secs(5);
 /// Bounds how long a request can hold its room.
@@ -28,6 +28,8 @@ pub(super) struct Caller {
     pub(super) connection: Arc<Connection>,
     identity: Identity,
     origin: NodeId,
+    /// Where the time went of the first request that was served by itself.
+    spans: OnceLock<Vec<Span>>,
 }
 
 pub(super) enum Identity {
@@ -58,7 +60,7 @@ impl Caller {
         site: Option<&str>,
     ) -> Result<Self, Error> {
         let (catalog, origin) = (handle.catalog(), handle.me());
-        let mut caller = Self { handle, connection, identity, origin };
+        let mut caller = Self { handle, connection, identity, origin, spans: OnceLock::new() };
         if let Some(name) = site {
             let site = catalog.topology.site_named(name).ok_or_else(|| {
                 Error::new(Reason::NoSuchSite, format!("there is no site named {name:.64}"))
@@ -160,10 +162,10 @@ impl Caller {
     }
 
     /// Passes one admitted request to the node. A stream must use this if [`Admitted::must_exist`].
-    pub(super) async fn send(&self, admitted: Admitted, request: Request) -> Response {
+    pub(super) async fn send(&self, admitted: Admitted, request: Request) -> (Response, Trace) {
         match self.player().filter(|_| admitted.must_exist) {
             Some(player) => player.call_if_partition_exists(&self.handle, request).await,
-            None => self.handle.call(request).await,
+            None => self.handle.call_traced(request).await,
         }
     }
 
@@ -197,6 +199,11 @@ impl Caller {
         self.connection.quota.give_back(admitted.room);
     }
 
+    /// Empty unless [`Self::call`] has had an answer from the node.
+    pub(super) fn spans(&self) -> &[Span] {
+        self.spans.get().map_or(&[], Vec::as_slice)
+    }
+
     /// Serves one request by itself.
     pub(super) async fn call<T>(
         &self,
@@ -206,10 +213,12 @@ impl Caller {
     where
         T: TryFrom<reply::Response, Error = Error>,
     {
+        let arrived_us = now_us();
         let (admitted, request) = self.admit(request, timeout, &mut Keyspaces::default())?;
         // The client may hang up, which drops this future.
         let guard = scopeguard::guard(admitted, |admitted| self.forget(admitted));
-        let response = self.send(admitted, request).await;
+        let (response, trace) = self.send(admitted, request).await;
+        self.spans.get_or_init(|| trace.spans(arrived_us, now_us()));
         let admitted = scopeguard::ScopeGuard::into_inner(guard);
         self.finish(admitted, response, &self.handle.catalog()).try_into()
     }

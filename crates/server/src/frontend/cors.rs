@@ -51,7 +51,10 @@ pub(super) async fn check_origin(
     };
     let headers = response.headers_mut();
     headers.insert(header::ACCESS_CONTROL_ALLOW_ORIGIN, origin);
-    headers.insert(header::ACCESS_CONTROL_EXPOSE_HEADERS, HeaderValue::from_static("etag"));
+    headers.insert(
+        header::ACCESS_CONTROL_EXPOSE_HEADERS,
+        HeaderValue::from_static("etag, server-timing"),
+    );
     headers.append(header::VARY, HeaderValue::from_static("origin"));
     response
 }

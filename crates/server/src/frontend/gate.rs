@@ -21,6 +21,7 @@ use super::refusal::refuse;
 use super::token::Token;
 use super::{body_quota, stream};
 use crate::NodeHandle;
+use crate::trace::server_timing;
 
 /// The `authorization` of a node's request. Its connection's certificate is the proof.
 pub(super) const NODE_AUTHORIZATION: &str = "Node";
@@ -111,7 +112,8 @@ pub(super) async fn admit(State(gate): State<Gate>, mut request: Request, next: 
     if let Some(allowance) = &allowance {
         request = request.map(|body| charge_intake(body, allowance.clone()));
     }
-    request.extensions_mut().insert(Arc::new(caller));
+    let caller = Arc::new(caller);
+    request.extensions_mut().insert(caller.clone());
     if request.uri().path() == stream::PATH {
         let mut response = next.run(request).await;
         // A WebSocket has input that never reaches the body, such as pings, and must charge for it.
@@ -121,7 +123,12 @@ pub(super) async fn admit(State(gate): State<Gate>, mut request: Request, next: 
         return response.map(|body| body_quota::batches(body, connection));
     }
     let request = request.map(|body| body_quota::request(body, connection.clone()));
-    next.run(request).await.map(|body| body_quota::response(body, connection))
+    let mut response = next.run(request).await;
+    if !caller.spans().is_empty() {
+        let value = server_timing(caller.spans()).try_into().expect("it is printable ASCII");
+        response.headers_mut().insert("server-timing", value);
+    }
+    response.map(|body| body_quota::response(body, connection))
 }
 
 /// Wraps the gRPC services, through which HTTP requests pass too. A method that is added later is

@@ -13,8 +13,8 @@ use edgeward_topology::NodeId;
 use super::allowance::{Allowance, Resource};
 use super::connection::{Connection, Lease};
 use super::token::Token;
-use crate::NodeHandle;
 use crate::handle::payload;
+use crate::{NodeHandle, Trace};
 
 /// A leader that has no agreed time accepts any ID, and keeps its result until the ID's time has
 /// passed. A player could fill the partition that way, so beyond this lead the ID is refused here.
@@ -96,10 +96,11 @@ impl Player {
         &self,
         handle: &NodeHandle,
         mut write: Request,
-    ) -> Response {
+    ) -> (Response, Trace) {
         let started = tokio::time::Instant::now();
-        let located = handle.call(Request { operation: Operation::Locate, ..write.clone() }).await;
-        if located.result.is_err() {
+        let located =
+            handle.call_traced(Request { operation: Operation::Locate, ..write.clone() }).await;
+        if located.0.result.is_err() {
             return located;
         }
         {
@@ -109,7 +110,7 @@ impl Player {
             existing.push_front(write.address.id());
         }
         write.timeout_ms = write.timeout_ms.saturating_sub(started.elapsed().as_millis() as u32);
-        handle.call(write).await
+        handle.call_traced(write).await
     }
 }
 

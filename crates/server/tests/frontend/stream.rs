@@ -32,7 +32,8 @@ pub(crate) async fn open(
     token: &str,
     requests: Vec<Request>,
 ) -> Streaming<ReplyBatch> {
-    let call = |(request, tag)| Call { tag, timeout_ms: u32::MAX, request: Some(request) };
+    let call =
+        |(request, tag)| Call { tag, timeout_ms: u32::MAX, request: Some(request), trace: false };
     let batch = CallBatch { calls: requests.into_iter().zip(0..).map(call).collect(), ping: false };
     let mut request = tonic::Request::new(stream::iter([batch]).chain(stream::pending()));
     request.metadata_mut().insert("authorization", format!("Bearer {token}").parse().unwrap());
@@ -121,7 +122,7 @@ async fn a_watch_that_waits_through_its_revocation_is_refused_what_another_is_to
         let mut stream = open(connect(&server).await, &token.secret, requests).await;
         // The node takes calls in order. It has answered the second, so it holds the first.
         let replies = read(&mut stream, 1).await.unwrap();
-        assert!(matches!(replies[..], [Reply { tag: 1, response: Some(Response::Get(_)) }]));
+        assert!(matches!(replies[..], [Reply { tag: 1, response: Some(Response::Get(_)), .. }]));
         streams.push(stream);
     }
 
@@ -143,7 +144,7 @@ fn player_token(rate: u32) -> String {
 #[tokio::test]
 async fn a_player_who_floods_a_stream_is_refused_and_then_left_unread() {
     let server = Server::start().await;
-    let call = |tag| Call { tag, timeout_ms: 0, request: Some(get()) };
+    let call = |tag| Call { tag, timeout_ms: 0, request: Some(get()), trace: false };
     let batch = CallBatch { calls: (0..10_000).map(call).collect(), ping: false };
     let mut request = tonic::Request::new(stream::repeat(batch));
     let authorization = format!("Bearer {}", player_token(1));

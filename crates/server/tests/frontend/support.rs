@@ -13,7 +13,7 @@ use edgeward_node::{
 };
 use edgeward_server::frontend::Frontend;
 use edgeward_server::unauthenticated::Pool;
-use edgeward_server::{NodeHandle, NodePort, ReplySink};
+use edgeward_server::{NodeHandle, NodePort, ReplySink, Trace};
 use edgeward_store::limits::MAX_ID_LEAD_MS;
 use edgeward_store::{
     Changes, Clock, Command, Finding, MemoryPages, Read, Retention, State, Version,
@@ -214,7 +214,8 @@ impl StandIn {
             for (tag, request, sink) in new.chain(std::mem::take(&mut self.waiting)) {
                 match self.answer(&request) {
                     Some(result) => {
-                        drop(sink.send(vec![(tag, Response { leader: Some(NodeId(0)), result })]));
+                        let response = Response { leader: Some(NodeId(0)), result };
+                        drop(sink.send(vec![(tag, response, Trace::default())]));
                     }
                     None => self.waiting.push((tag, request, sink)),
                 }

@@ -116,7 +116,8 @@ impl Socket {
 }
 
 fn batch(requests: impl IntoIterator<Item = Request>) -> CallBatch {
-    let call = |(request, tag)| Call { tag, timeout_ms: u32::MAX, request: Some(request) };
+    let call =
+        |(request, tag)| Call { tag, timeout_ms: u32::MAX, request: Some(request), trace: false };
     CallBatch { calls: requests.into_iter().zip(0..).map(call).collect(), ..CallBatch::default() }
 }
 

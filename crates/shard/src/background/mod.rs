@@ -72,7 +72,7 @@ impl Background {
     pub(crate) fn load(&self, leading: u32) -> Load {
         let (replicas, requests_per_second) =
             (self.stats().replicas as u32, self.balancer.rate() as u32);
-        Load { partitions: leading, replicas, requests_per_second }
+        Load { partitions: leading, replicas, requests_per_second, ..Load::default() }
     }
 
     /// Whether clients are turned away, because the node is starved and its partitions have lost a

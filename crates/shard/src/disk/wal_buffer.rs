@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use edgeward_cluster::Instant;
 use edgeward_paxos::WriteId;
-use edgeward_schema::{LogRecord, Position};
+use edgeward_schema::{LogRecord, Position, SyncWait};
 use edgeward_storage::{Batch, Lsn};
 
 /// A batch starts with room for as much as the last one held, up to this.
@@ -20,6 +20,18 @@ pub(crate) struct WalBuffer {
     pushed: Position,
     position: Position,
     bytes_written: u64,
+    /// When the records of `batch` were pushed.
+    push_times: PushTimes,
+    sync_wait: SyncWait,
+}
+
+/// Records are pushed with no time at hand, so those of one turn are dated together at its end.
+#[derive(Default)]
+struct PushTimes {
+    undated: u64,
+    dated: u64,
+    sum_us: u128,
+    first: Option<Instant>,
 }
 
 struct InFlight {
@@ -27,6 +39,8 @@ struct InFlight {
     write: WriteId,
     position: Position,
     since: Instant,
+    /// When its records were pushed: the mean, and the first.
+    push_times: [Instant; 2],
 }
 
 impl WalBuffer {
@@ -39,6 +53,8 @@ impl WalBuffer {
             pushed: found,
             position: found,
             bytes_written: replayed_bytes,
+            push_times: PushTimes::default(),
+            sync_wait: SyncWait::default(),
         }
     }
 
@@ -46,6 +62,7 @@ impl WalBuffer {
         let lsn = self.batch.push(|out| {
             postcard::to_io(record, out).expect("writing to memory cannot fail");
         });
+        self.push_times.undated += 1;
         // Peers log the position that they see. If that record moved their own position, two idle
         // nodes would keep each other writing for ever.
         if !matches!(record, LogRecord::Witnessed(_)) {
@@ -57,25 +74,48 @@ impl WalBuffer {
         lsn
     }
 
+    /// The records that were pushed since the last call were pushed at `now`.
+    pub(crate) fn date_records(&mut self, now: Instant) {
+        let count = std::mem::take(&mut self.push_times.undated);
+        if count > 0 {
+            self.push_times.first.get_or_insert(now);
+        }
+        self.push_times.dated += count;
+        self.push_times.sum_us += u128::from(count) * u128::from(now.0);
+    }
+
     /// `write` is the last of the protocol's records that has been pushed.
     pub(crate) fn take_batch(&mut self, write: WriteId, now: Instant) -> Option<Batch> {
         if self.batch.is_empty() {
             return None;
         }
         let last = self.batch.last();
-        self.in_flight.push_back(InFlight { last, write, position: self.pushed, since: now });
+        self.date_records(now);
+        let PushTimes { dated, sum_us, first, .. } = std::mem::take(&mut self.push_times);
+        let push_times = [Instant((sum_us / u128::from(dated)) as u64), first.unwrap_or(now)];
+        let position = self.pushed;
+        self.in_flight.push_back(InFlight { last, write, position, since: now, push_times });
         self.bytes_written += self.batch.size_on_disk() as u64;
         let next = Batch::after(last).with_room(self.batch.size().min(MOST_ROOM));
         Some(std::mem::replace(&mut self.batch, next))
     }
 
     /// Returns the last of the protocol's records that is now synced.
-    pub(crate) fn handle_synced(&mut self, through: Lsn) -> Option<WriteId> {
+    pub(crate) fn handle_synced(&mut self, through: Lsn, now: Instant) -> Option<WriteId> {
         let mut write = None;
         while let Some(done) = self.in_flight.pop_front_if(|batch| batch.last <= through) {
             (self.synced, self.position, write) = (done.last, done.position, Some(done.write));
+            let wait_us =
+                |since: Instant| now.0.saturating_sub(since.0).try_into().unwrap_or(u32::MAX);
+            let [mean_us, longest_us] = done.push_times.map(wait_us);
+            self.sync_wait = SyncWait { mean_us, longest_us };
         }
         write
+    }
+
+    #[inline]
+    pub(crate) fn sync_wait(&self) -> SyncWait {
+        self.sync_wait
     }
 
     /// The last record pushed.

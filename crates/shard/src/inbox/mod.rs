@@ -9,7 +9,7 @@ use edgeward_partition::{Env, Input, Partition};
 use edgeward_paxos::{Member, Message, PartitionId};
 use edgeward_schema::{
     Failure, Forward, Header, Health, Operation, Outcome, PeerMessage, PreVote, PreVoteReply,
-    Request, Response, Scrub, SnapshotStep, Ticket,
+    Request, Response, Scrub, SnapshotStep, Ticket, Timing,
 };
 
 pub(crate) use backlog::{Backlog, Released};
@@ -17,7 +17,7 @@ pub(crate) use waiting::Waiting;
 
 use crate::background::Background;
 use crate::partitions::Partitions;
-use crate::requests::ReplyTo;
+use crate::requests::{ReplyTo, Vote};
 use crate::routing::Router;
 use crate::traffic::Traffic;
 
@@ -175,7 +175,13 @@ impl<'a> Inbox<'a> {
         let Self { partitions, traffic, view, .. } = self;
         let from = header.map_or(view.me(), |header| header.from);
         match message {
-            Message::Accepted { end, .. } => traffic.lag_mut().handle_accepted(from.node, id, end),
+            Message::Accepted { end, .. } => {
+                traffic.lag_mut().handle_accepted(from.node, id, end);
+                let own = || partitions.disk().wal().sync_wait();
+                let sync_wait = header.map_or_else(own, |it| it.load.sync_wait);
+                let round_trip = view.peers().round_trip(from.node);
+                traffic.requests_mut().on_vote(Vote::new(sync_wait, round_trip));
+            }
             // A snapshot counts only once its pages are here, so it must come as an offer.
             Message::Snapshot(_) => return,
             _ => {}
@@ -285,7 +291,8 @@ impl<'a> Inbox<'a> {
         if matches!(request.operation, Operation::Write { .. })
             && run_id.is_some_and(|it| it != router.run_id())
         {
-            return traffic.reply(reply_to, Outcome::Redirect { hint: None, proposed: true }, view);
+            let redirect = Outcome::Redirect { hint: None, proposed: true };
+            return traffic.reply(reply_to, redirect, Timing::default(), view);
         }
         let refusal = admission::refusal(&request, partitions, traffic.requests(), view)
             .or_else(|| (fence > view.catalog().version).then_some(Failure::NotServing));
@@ -293,6 +300,7 @@ impl<'a> Inbox<'a> {
             return traffic.respond(
                 reply_to,
                 Response { leader: None, result: Err(failure) },
+                Timing::default(),
                 view,
             );
         }

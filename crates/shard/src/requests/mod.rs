@@ -2,6 +2,7 @@
 
 mod doubts;
 mod pending;
+mod stage_timer;
 
 use std::collections::VecDeque;
 
@@ -11,6 +12,7 @@ use edgeward_schema::Request;
 use slotmap::DenseSlotMap;
 
 pub(crate) use pending::{DirectoryRequest, PendingRequest, Place, ReplyTo};
+pub(crate) use stage_timer::Vote;
 
 /// More than this is refused as overload.
 const MAX_REQUESTS: usize = 100_000;
@@ -25,6 +27,8 @@ pub(crate) struct Requests {
     unrouted: VecDeque<RequestKey>,
     /// Requests that were sent to a node that is gone. There may be thousands, so they take turns.
     stranded: VecDeque<RequestKey>,
+    /// The vote that is being handled, or the last one that was.
+    vote: Vote,
 }
 
 impl Requests {
@@ -66,6 +70,17 @@ impl Requests {
         if let Some(pending) = self.table.get_mut(key) {
             change(pending);
         }
+    }
+
+    /// A vote is about to be handled. Any write that is answered before the next was committed by it.
+    #[inline]
+    pub(crate) fn on_vote(&mut self, vote: Vote) {
+        self.vote = vote;
+    }
+
+    #[inline]
+    pub(crate) fn last_vote(&self) -> Vote {
+        self.vote
     }
 
     /// The requests that pass `test`.

@@ -4,10 +4,11 @@ use std::time::Duration;
 
 use edgeward_cluster::{Instant, ms};
 use edgeward_paxos::{Ballot, PartitionId};
-use edgeward_schema::{Operation, Request, Response, Ticket};
+use edgeward_schema::{Operation, Request, Response, Ticket, Timing};
 use edgeward_topology::NodeId;
 
 use super::doubts::Doubts;
+use super::stage_timer::{StageTimer, Vote};
 
 const MAX_TIMEOUT_MS: u32 = 300_000;
 
@@ -24,6 +25,7 @@ pub(crate) struct PendingRequest {
     searches: u32,
     /// Whether it has already waited here for a handoff.
     has_waited: bool,
+    stage_timer: StageTimer,
 }
 
 /// Who gets the answer.
@@ -82,6 +84,7 @@ impl PendingRequest {
             misses: 0,
             searches: 0,
             has_waited: false,
+            stage_timer: StageTimer::start(now),
         }
     }
 
@@ -184,6 +187,18 @@ impl PendingRequest {
 
     pub(crate) fn note_waited(&mut self) {
         self.has_waited = true;
+    }
+
+    #[inline]
+    pub(crate) fn stage_timer(&mut self) -> &mut StageTimer {
+        &mut self.stage_timer
+    }
+
+    /// Where its time went. `vote` is the one that ended it, if one did.
+    #[inline]
+    pub(crate) fn into_timing(self, vote: Option<Vote>, now: Instant) -> Timing {
+        let is_write = matches!(self.operation(), Operation::Write { .. });
+        self.stage_timer.stop(vote.filter(|_| is_write), now)
     }
 
     /// Has the router treat it as a new request at `until`.

@@ -5,7 +5,7 @@ use std::time::Duration;
 use edgeward_cluster::{View, ms};
 use edgeward_partition::{RequestKey, WATCH_WAIT};
 use edgeward_paxos::Floor;
-use edgeward_schema::{Forward, Operation, PeerMessage};
+use edgeward_schema::{Forward, Operation, PeerMessage, Stage};
 use edgeward_topology::NodeId;
 use slotmap::Key;
 
@@ -40,6 +40,7 @@ pub(super) fn forward(
     let wait =
         (stall + peers.margin([to], now) + round_trip * 3) * (1 + pending.doubts().count().min(8));
     pending.set_place(Place::Forwarded { to, until: now + wait });
+    pending.stage_timer().enter(Stage::Forward, now);
     pending.doubts_mut().on_forwarded(run_id.is_some());
     let mut request = pending.request().clone();
     request.timeout_ms = (pending.deadline() - now).saturating_sub(round_trip).as_millis() as u32;

@@ -416,6 +416,9 @@ impl Locator {
             return self.ask_directory(id, traffic, view);
         };
         let key = search.asking[at];
+        for &waiting in &search.asking {
+            traffic.requests_mut().update(waiting, |it| it.stage_timer().on_creating());
+        }
         search.stage = Stage::Resting { until: view.now() + RETRY_AFTER };
         match plan_creation(key, search.tombstone.as_ref(), search.is_watched, traffic, view) {
             Ok(Creation::Here(entry)) => {

@@ -20,7 +20,9 @@ use std::time::Duration;
 use edgeward_cluster::{Instant, TICK, View, ms, successors, unavailable};
 use edgeward_partition::{Input, Partition, RequestKey};
 use edgeward_paxos::PartitionId;
-use edgeward_schema::{Answer, Failure, Fate, Hint, Operation, Outcome, Pace, Reply, Response};
+use edgeward_schema::{
+    Answer, Failure, Fate, Hint, Operation, Outcome, Pace, Reply, Response, Stage,
+};
 use edgeward_topology::NodeId;
 use slotmap::KeyData;
 
@@ -66,6 +68,7 @@ impl Router {
     ) {
         let Some(pending) = traffic.requests_mut().get_mut(key) else { return };
         pending.set_place(Place::Held);
+        pending.stage_timer().on_routed(view.now());
         let index = partitions.table().find(pending.partition());
         if let Operation::Inspect | Operation::Export { own_copy: true, .. } = pending.operation() {
             let result =
@@ -78,7 +81,11 @@ impl Router {
             return self.recheck.hold(key, traffic, view);
         }
         match led {
-            Some(index) => partitions.handle(index, Input::Request(key), traffic, view),
+            Some(index) => {
+                let stage = stage_at_leader(pending.operation());
+                pending.stage_timer().enter(stage, view.now());
+                partitions.handle(index, Input::Request(key), traffic, view);
+            }
             None => self.route_elsewhere(key, index, partitions, traffic, view),
         }
     }
@@ -95,8 +102,12 @@ impl Router {
         let Some(pending) = pending else { return };
         pending.doubts_mut().on_reply(&reply.outcome);
         let (id, is_latest) = (pending.partition(), pending.forwarded_to() == Some(from));
+        let is_answer = matches!(&reply.outcome, Outcome::Done(it) if it.result.as_ref().err().is_none_or(is_final));
+        if is_latest || is_answer {
+            pending.stage_timer().on_reply(&reply.timing, is_answer, view.now());
+        }
         match reply.outcome {
-            Outcome::Done(response) if response.result.as_ref().err().is_none_or(is_final) => {
+            Outcome::Done(response) if is_answer => {
                 response.leader.inspect(|leader| self.locator.hints().set_leader(id, *leader));
                 traffic.finish(key, response, view);
             }
@@ -220,7 +231,11 @@ impl Router {
             && partitions
                 .run(index, traffic, view, |partition, env| partition.park(key, is_behind, env))
         {
-            return;
+            // The sender knows of a later ballot if the old leader has just handed off to this node.
+            let stage = if is_behind { Stage::Handoff } else { Stage::Election };
+            return traffic
+                .requests_mut()
+                .update(key, |it| it.stage_timer().enter(stage, view.now()));
         }
         let pending = &traffic.requests()[key];
         let is_first_try = pending.misses() == 0 && pending.searches() <= 1;
@@ -372,6 +387,15 @@ fn answer_alone(
     let export =
         |index| partitions.run(index, traffic, view, |it, env| it.export_own_copy(start, env));
     index.and_then(export).ok_or(Failure::NoSuchPartition)
+}
+
+/// What a request waits for once its partition's leader has it.
+fn stage_at_leader(operation: &Operation) -> Stage {
+    match operation {
+        Operation::Create { .. } => Stage::Creation,
+        Operation::Move { .. } | Operation::Pin { .. } => Stage::Handoff,
+        _ => Stage::Replication,
+    }
 }
 
 /// Whether asking again at once could not change the answer.

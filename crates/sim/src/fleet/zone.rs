@@ -130,7 +130,7 @@ impl Zone {
             }
         }
         let responses = std::iter::from_fn(|| node.poll_response());
-        self.answers.extend(responses.map(|(ticket, response)| (at_ms + 1, ticket, response)));
+        self.answers.extend(responses.map(|(ticket, response, _)| (at_ms + 1, ticket, response)));
         while node.poll_event().is_some() {}
     }
 }

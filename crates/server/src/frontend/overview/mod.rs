@@ -61,6 +61,7 @@ impl Console for Service {
         let may_read = |keyspace: &str| caller.check_keyspace(Access::Read, Some(keyspace)).is_ok();
         overview.moves.retain(|it| may_read(&it.keyspace));
         overview.busiest.retain(|it| may_read(&it.keyspace));
+        overview.slowest.retain(|it| may_read(&it.keyspace));
         Ok(Response::new(overview))
     }
 }

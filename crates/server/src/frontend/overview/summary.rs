@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 
 use edgeward_api::Overview;
-use edgeward_api::overview::{Busy, Move, Nodes};
+use edgeward_api::overview::{Busy, Move, Nodes, Slow};
 use edgeward_link::now_us;
 use edgeward_node::{Address, MoveRecord};
 
@@ -12,6 +12,7 @@ use crate::activity::MOVES_KEPT;
 use crate::frontend::answers::{move_record, number};
 
 const BUSIEST_KEPT: usize = 24;
+const SLOWEST_KEPT: usize = 24;
 
 pub(super) fn of_node(handle: &NodeHandle) -> Overview {
     let (id, recent) = (number(handle.me()), handle.activity().recent(now_us()));
@@ -43,6 +44,7 @@ pub(super) fn of_node(handle: &NodeHandle) -> Overview {
         moves_per_min: recent.moves_per_min,
         moves: recent.moves.iter().map(moved).collect(),
         busiest: stats.busiest.iter().map(busy).collect(),
+        slowest: slowest(recent.slow),
         ..empty(handle)
     }
 }
@@ -56,12 +58,20 @@ pub(super) fn merge(handle: &NodeHandle, parts: impl Iterator<Item = Overview>) 
         append(all.nodes.get_or_insert_default(), part.nodes.unwrap_or_default());
         all.moves.extend(part.moves);
         all.busiest.extend(part.busiest);
+        all.slowest.extend(part.slowest);
     }
     all.moves.sort_by_key(|it| Reverse(it.record.map(|record| record.unix_ms)));
     all.moves.truncate(MOVES_KEPT);
     all.busiest.sort_by(|a, b| b.requests_per_s.total_cmp(&a.requests_per_s));
     all.busiest.truncate(BUSIEST_KEPT);
-    all
+    Overview { slowest: slowest(all.slowest), ..all }
+}
+
+fn slowest(mut requests: Vec<Slow>) -> Vec<Slow> {
+    let total_us = |it: &Slow| it.trace.iter().map(|span| u64::from(span.micros)).sum::<u64>();
+    requests.sort_by_cached_key(|it| Reverse(total_us(it)));
+    requests.truncate(SLOWEST_KEPT);
+    requests
 }
 
 fn empty(handle: &NodeHandle) -> Overview {

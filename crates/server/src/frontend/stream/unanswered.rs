@@ -29,6 +29,8 @@ struct Call {
     tag: Option<u64>,
     admitted: Admitted,
     due_us: u64,
+    /// When it arrived, if its client asked for a trace.
+    traced_since_us: Option<u64>,
 }
 
 impl Unanswered {
@@ -41,18 +43,25 @@ impl Unanswered {
     }
 
     /// Returns the tag for the node.
-    pub(super) fn insert(&mut self, tag: u64, admitted: Admitted, deadline_us: u64) -> u64 {
+    pub(super) fn insert(
+        &mut self,
+        tag: u64,
+        admitted: Admitted,
+        deadline_us: u64,
+        traced_since_us: Option<u64>,
+    ) -> u64 {
         let due_us = deadline_us + VERDICT_GRACE.as_micros() as u64;
         if due_us < self.alarm_us {
             self.set_alarm(due_us);
         }
-        self.calls.insert(Call { tag: Some(tag), admitted, due_us }) as u64
+        self.calls.insert(Call { tag: Some(tag), admitted, due_us, traced_since_us }) as u64
     }
 
-    /// Takes a call that the node has answered, with the client's tag if the client still waits.
-    pub(super) fn remove(&mut self, tag: u64) -> (Option<u64>, Admitted) {
+    /// Takes a call that the node has answered, with the client's tag if the client still waits,
+    /// and its arrival if it is traced.
+    pub(super) fn remove(&mut self, tag: u64) -> (Option<u64>, Admitted, Option<u64>) {
         let call = self.calls.remove(tag as usize);
-        (call.tag, call.admitted)
+        (call.tag, call.admitted, call.traced_since_us)
     }
 
     /// Waits until some calls may be overdue, and gives those. The caller must answer them.
