@@ -324,3 +324,28 @@ fn write(path: &Path, text: &str, mode: u32) -> io::Result<()> {
 fn about(path: &Path, error: &io::Error) -> io::Error {
     io::Error::new(error.kind(), format!("{}: {error}", path.display()))
 }
+
+#[cfg(test)]
+mod tests {
+    use edgeward_topology::TopologyFile;
+
+    use super::*;
+
+    /// A joining node chooses its own host, and that goes into its certificate.
+    #[test]
+    fn no_host_gets_a_certificate_that_would_pass_as_another_node() {
+        let topology = |host: &str| {
+            let addresses = |_| (format!("{host}:1"), format!("{host}:2"));
+            Topology::new(TopologyFile::grid([1, 1, 2], |_, _| 0, addresses)).unwrap()
+        };
+        let folder = tempfile::tempdir().unwrap();
+        let secrets = Secrets::new(folder.path());
+        secrets.create("test").unwrap();
+        let victim = node_name(topology("honest").cluster_id(), NodeId(0));
+        for host in [victim.to_uppercase(), victim.replace("n0", "*"), victim] {
+            let issued = secrets.issue(&topology(&host), NodeId(1), 1);
+            assert!(matches!(issued, Err(SecretsError::ReservedHost(_))), "{host}");
+        }
+        secrets.issue(&topology("honest"), NodeId(1), 1).unwrap();
+    }
+}
