@@ -129,6 +129,8 @@ func (in *Intruder) Haunt() (stop func(), err error) {
 
 // badTokens are those that must open nothing, by what is wrong with them.
 func (in *Intruder) badTokens(rng *rand.Rand) (map[string]string, error) {
+	// The expiry is recent, so that a node which grants some leeway is caught.
+	justNow := time.Now().Add(-time.Second).Unix()
 	foreign, foreignErr := in.foreign.AdminToken()
 	stranger := token.Generate(jwt.SigningMethodEdDSA)
 	revoked, retired, endedErr := in.ended(stranger)
@@ -147,7 +149,7 @@ func (in *Intruder) badTokens(rng *rand.Rand) (map[string]string, error) {
 	stranger.ID = key.ID
 	tokens := map[string]string{"absent": "", "nonsense": "letmein", "foreign": foreign,
 		"revoked": revoked, "of a retired key": retired, "short": in.admin[:len(in.admin)-8], "long": in.admin + "AAAA",
-		"expired":                    key.Sign(with("exp", time.Now().Add(-time.Hour).Unix())),
+		"expired":                    key.Sign(with("exp", justNow)),
 		"early":                      key.Sign(with("nbf", time.Now().Add(time.Hour).Unix())),
 		"without an expiry":          key.Sign(with("exp", nil)),
 		"for another cluster":        key.Sign(with("aud", "staging")),
