@@ -13,7 +13,7 @@ every later one. So the socket's messages get gRPC's five-byte prefix and go thr
 stream's own code gained no case for WebSockets. The price is one more channel on the way in, and that input is copied once more.
 
 One thing did not come by itself. A player is charged for the bytes that reach the call, and pings and the whitespace of JSON never do, so the
-socket charges for those.
+socket charges for its input itself.
 
 ## The token is in the first message
 
@@ -50,9 +50,21 @@ JSON is offered beside protobuf because the HTTP API's JSON form already existed
   code that no real cluster runs, whereas this flag also serves a proxy that ends TLS on the node's machine.
 - **`/openapi.json` is built at run time** from the descriptors that the routes come from. The usual generators describe protobuf's own JSON mapping, which ours is not.
 
+## An attack by somebody who did not write it
+
+Origins held: `null`, suffixes, other ports and other schemes are refused. [The other findings](player-tokens.md#an-attack-by-somebody-who-did-not-write-it) include
+one way in for a foreign page. Three concerned the socket.
+
+- **Charging by message missed whatever never became one.** Empty fragments were free, and so was a large message that failed to parse or was never finished, which a
+  player could send again on a new socket. Bytes are now charged as they leave the socket, in place of the gate's charge and the socket's correction to it.
+- **The hello's limit did not bound a stranger's input.** Empty fragments and pongs could come at full speed until the deadline. The same meter now ends the socket
+  after 64 KiB, and a socket that is closing discards at most 16 MiB.
+- **The new route had broken the audit,** which sends bad tokens to every route and takes status 400 to mean that the body was read. A request that asks for no upgrade now gets 426, which also says more.
+
 ## What remains
 
 - A socket cannot change its token. A client opens a new one, as it does over gRPC.
-- Empty fragments of an unfinished message are not charged to a player, just as HTTP/2's control frames are not.
+- After DNS rebinding, a page counts as the node's own origin wherever the node takes plain text. It still needs a token for all but the monitoring routes. We do
+  not check `Host`, because a proxy on the node's machine passes on names that the node does not know.
 - WebSockets over HTTP/2 (RFC 8441) are not offered. Chromium opens an HTTP/1.1 connection instead.
 - We have not measured the throughput of either encoding. The SDKs' benchmark will.

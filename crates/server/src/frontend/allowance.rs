@@ -4,8 +4,8 @@
 //! more connections or by logging in again. Nodes do not share allowances.
 
 use std::collections::HashMap;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::sync::{Arc, Mutex};
 
 use edgeward_api::{Error, Reason};
@@ -17,6 +17,8 @@ const BURST_US: u64 = 2_000_000;
 const UNIT_BYTES: usize = 1024;
 /// Refusing is work too. Beyond this multiple of the rate, the node stops reading.
 const INTAKE_FACTOR: u64 = 10;
+/// How much of the node's pools for uploads and replies one player may fill. The largest request fits.
+const MAX_BUFFERED_BYTES: usize = 12 << 20;
 const MIN_SWEEP: usize = 1024;
 
 /// What a player can hold open.
@@ -56,6 +58,7 @@ struct Account {
     served: Bucket,
     intake: Bucket,
     open: [Arc<Semaphore>; 3],
+    buffered_bytes: AtomicUsize,
 }
 
 /// A subject's account, spent at the rate of one of its tokens.
@@ -69,6 +72,12 @@ pub(super) struct Allowance {
 pub(super) struct Held {
     _permit: OwnedSemaphorePermit,
     _account: Arc<Account>,
+}
+
+/// Part of a request that is still arriving, or a reply that has not been read, until it is dropped.
+pub(super) struct Buffered {
+    account: Arc<Account>,
+    bytes: usize,
 }
 
 /// A token bucket, kept as the time by which all that was spent is paid for (GCRA). It can go into
@@ -88,7 +97,8 @@ impl Allowances {
         }
         let account = table.accounts.entry((key_id.into(), subject.into())).or_insert_with(|| {
             let open = Resource::ALL.map(|it| Arc::new(Semaphore::new(it.limit().0)));
-            Arc::new(Account { served: Bucket::default(), intake: Bucket::default(), open })
+            let (served, intake, buffered_bytes) = Default::default();
+            Arc::new(Account { served, intake, open, buffered_bytes })
         });
         Allowance { account: account.clone(), rate: rate.into() }
     }
@@ -132,10 +142,29 @@ impl Allowance {
         })
     }
 
+    /// A rate does not bound what a player keeps the node holding, and the pools are shared by
+    /// connection, of which a player has several. The last buffer may go over the limit.
+    pub(super) fn buffer(&self, bytes: usize) -> Result<Buffered, Error> {
+        if self.account.buffered_bytes.load(Relaxed) >= MAX_BUFFERED_BYTES {
+            let message = "this player has too many unfinished requests or unread replies";
+            return Err(Error::new(Reason::Overloaded, message));
+        }
+        // The pools round up too, so tiny parts must not be cheaper here than there.
+        let bytes = (1 + bytes / UNIT_BYTES) * UNIT_BYTES;
+        self.account.buffered_bytes.fetch_add(bytes, Relaxed);
+        Ok(Buffered { account: self.account.clone(), bytes })
+    }
+
     pub(super) fn refusal(&self) -> Error {
         let message =
             format!("the token is over its rate of {} requests or KiB a second", self.rate);
         Error::new(Reason::Overloaded, message)
+    }
+}
+
+impl Drop for Buffered {
+    fn drop(&mut self) {
+        self.account.buffered_bytes.fetch_sub(self.bytes, Relaxed);
     }
 }
 

@@ -9,6 +9,7 @@ use edgeward_api::Error;
 use hyper::body::Frame;
 use tonic::Status;
 
+use super::allowance::{Allowance, Buffered};
 use super::connection::Connection;
 use super::quota::{LARGE_REPLY_BYTES, Pool, Room};
 
@@ -16,13 +17,13 @@ use super::quota::{LARGE_REPLY_BYTES, Pool, Room};
 const PART_OVERHEAD_BYTES: usize = 512;
 
 /// Holds room for what has been read of a request, until the reader drops it.
-pub(super) fn request(body: Body, connection: Arc<Connection>) -> Body {
-    let mut held = Held { connection, rooms: Vec::new() };
+pub(super) fn request(body: Body, connection: Arc<Connection>, player: Option<Allowance>) -> Body {
+    let mut held = Held { connection, player, rooms: Vec::new() };
     meter(body, move |data| held.take(Pool::Uploads, data.len()).map(|()| data))
 }
 
 /// Counts the parts of a response, each until it has been written to the socket.
-pub(super) fn response(body: Body, connection: Arc<Connection>) -> Body {
+pub(super) fn response(body: Body, connection: Arc<Connection>, player: Option<Allowance>) -> Body {
     let mut is_first = true;
     meter(body, move |data| {
         let is_first = std::mem::take(&mut is_first);
@@ -30,7 +31,8 @@ pub(super) fn response(body: Body, connection: Arc<Connection>) -> Body {
             // One is no more than its request held. Only a watch goes on to send more.
             return Ok(if is_first { data } else { in_backlog(data, &connection) });
         }
-        let mut held = Held { connection: connection.clone(), rooms: Vec::new() };
+        let mut held =
+            Held { connection: connection.clone(), player: player.clone(), rooms: Vec::new() };
         held.take(Pool::Replies, data.len())?;
         Ok(in_backlog(Bytes::from_owner(Unread { data, _held: held }), &connection))
     })
@@ -65,19 +67,21 @@ fn meter(body: Body, mut pass: impl FnMut(Bytes) -> Result<Bytes, Error> + Send 
 
 struct Held {
     connection: Arc<Connection>,
-    rooms: Vec<Room>,
+    player: Option<Allowance>,
+    rooms: Vec<(Room, Option<Buffered>)>,
 }
 
 impl Held {
     fn take(&mut self, pool: Pool, bytes: usize) -> Result<(), Error> {
-        self.rooms.push(self.connection.quota.take(pool, bytes)?);
+        let buffered = self.player.as_ref().map(|player| player.buffer(bytes)).transpose()?;
+        self.rooms.push((self.connection.quota.take(pool, bytes)?, buffered));
         Ok(())
     }
 }
 
 impl Drop for Held {
     fn drop(&mut self) {
-        self.rooms.drain(..).for_each(|room| self.connection.quota.give_back(room));
+        self.rooms.drain(..).for_each(|(room, _)| self.connection.quota.give_back(room));
     }
 }
 

@@ -5,6 +5,7 @@ use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 
 use edgeward_api::{Error, Reason};
+use edgeward_node::Catalog;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::allowance::{Allowance, Held, Resource};
@@ -15,9 +16,11 @@ use crate::NodeHandle;
 use crate::listener::{Counted, Throttle};
 use crate::unauthenticated::Permit;
 
-/// A connection is closed between one and two of these after a player's token on it has ended.
+/// A connection is closed between one and two of these after its token has ended.
 /// Until then its calls are refused, so that the client learns why.
 const TOKEN_CHECK_PERIOD: Duration = Duration::from_secs(5);
+/// See [`Connection::in_turn`].
+const REQUESTS_PER_TURN: usize = 8;
 
 /// What the requests of one connection share.
 pub(super) struct Connection {
@@ -29,6 +32,15 @@ pub(super) struct Connection {
     /// The last token that was verified here, with the hash of its text.
     verified: Mutex<Option<(blake3::Hash, Arc<Token>)>>,
     leases: Mutex<Vec<Weak<Lease>>>,
+    turns: Semaphore,
+}
+
+/// What a request was admitted with.
+#[derive(Clone, Copy)]
+pub(super) enum Shown<'a> {
+    Certificate,
+    ServerToken(&'a Arc<Token>),
+    PlayerToken(&'a Arc<Token>, &'a Allowance),
 }
 
 /// Part of a player's allowance that is in use on a connection, and the token that it was taken with.
@@ -39,8 +51,16 @@ pub(super) struct Lease {
 
 enum State {
     Unauthenticated(Permit),
-    Authenticated { _place: Place, of_player: Option<Arc<Lease>> },
+    Authenticated { _place: Place, holder: Holder },
     Closed,
+}
+
+/// Whose connection it is, which its first valid request decides.
+enum Holder {
+    Node,
+    /// The newest token, after the older ones that open requests were still using when it came.
+    Server(Vec<Arc<Token>>),
+    Player(Arc<Lease>),
 }
 
 /// `--max-connections`, which counts only connections that have shown a valid token.
@@ -71,6 +91,7 @@ impl Connection {
             may_be_node,
             verified: Mutex::default(),
             leases: Mutex::default(),
+            turns: Semaphore::new(REQUESTS_PER_TURN),
         }
     }
 
@@ -98,31 +119,60 @@ impl Connection {
     /// Notes that a request had a valid token. If the node has no place for the connection, it
     /// stays unauthenticated, and its deadline still applies. If that token is a player's, the
     /// connection counts against the player's allowance too.
-    pub(super) fn authenticate(
-        &self,
-        limit: &ConnectionLimit,
-        player: Option<(&Arc<Token>, &Allowance)>,
-    ) -> Result<(), Error> {
+    pub(super) fn authenticate(&self, limit: &ConnectionLimit, shown: Shown) -> Result<(), Error> {
         let mut state = self.state.lock().expect("no holder panics");
-        match (&mut *state, player) {
+        match (&mut *state, shown) {
             (State::Unauthenticated(permit), _) => {
-                let lease = |(token, allowance)| self.lease(token, allowance, Resource::Connection);
-                let of_player = player.map(lease).transpose()?;
+                let holder = match shown {
+                    Shown::Certificate => Holder::Node,
+                    Shown::ServerToken(token) => Holder::Server(vec![token.clone()]),
+                    Shown::PlayerToken(token, allowance) => {
+                        Holder::Player(self.lease(token, allowance, Resource::Connection)?)
+                    }
+                };
                 let _place = limit.take(self.remote)?;
                 permit.release();
-                *state = State::Authenticated { _place, of_player };
+                *state = State::Authenticated { _place, holder };
             }
             // The connection passes to the newest token, and so outlives one that was renewed.
-            (State::Authenticated { of_player: Some(lease), .. }, Some((token, allowance)))
-                if !Arc::ptr_eq(&lease.token, token) =>
-            {
+            (
+                State::Authenticated { holder: Holder::Player(lease), .. },
+                Shown::PlayerToken(token, allowance),
+            ) if !Arc::ptr_eq(&lease.token, token) => {
                 if let Ok(renewed) = self.lease(token, allowance, Resource::Connection) {
                     *lease = renewed;
                 }
             }
+            (
+                State::Authenticated { holder: Holder::Server(tokens), .. },
+                Shown::ServerToken(token),
+            ) if !tokens.last().is_some_and(|last| Arc::ptr_eq(last, token)) => {
+                tokens.retain(|token| Arc::strong_count(token) > 1);
+                tokens.push(token.clone());
+            }
             _ => {}
         }
         Ok(())
+    }
+
+    /// Runs the handler of one request. Anybody can send a thousand requests at once that each cost
+    /// a signature check or a page of metrics, and the node's own work would wait for all of them.
+    /// So unless the connection is a server's or a node's, only a few start in each round of the
+    /// scheduler. A request that comes alone does not wait.
+    pub(super) async fn in_turn<T>(&self, handler: impl Future<Output = T>) -> T {
+        let is_trusted = matches!(
+            *self.state.lock().expect("no holder panics"),
+            State::Authenticated { holder: Holder::Node | Holder::Server(_), .. }
+        );
+        if is_trusted {
+            return handler.await;
+        }
+        let turn = self.turns.acquire().await;
+        let end_turn = async move {
+            tokio::task::yield_now().await;
+            drop(turn);
+        };
+        tokio::join!(handler, end_turn).0
     }
 
     /// Takes part of a player's allowance, until the result is dropped.
@@ -139,12 +189,17 @@ impl Connection {
         Ok(lease)
     }
 
-    /// Resolves once a lease has outlived its token. The connection must then be closed, or a stolen
-    /// token could go on holding the allowance of its subject, and the node's places, for ever.
+    /// Resolves once a lease has outlived its token, or a server's connection all of its tokens. The
+    /// connection must then be closed, or a stolen token could go on holding the allowance of its
+    /// subject, and the node's places, for ever.
     pub(super) async fn outlived_token(&self, handle: &NodeHandle) {
-        let mut ended = Weak::new();
+        let (mut ended, mut had_none_left) = (Weak::new(), false);
         while ended.strong_count() == 0 {
             let catalog = handle.catalog();
+            let has_none_left = self.server_tokens_have_ended(handle, &catalog);
+            if std::mem::replace(&mut had_none_left, has_none_left) && has_none_left {
+                return;
+            }
             let has_ended = |lease: &Arc<Lease>| lease.token.check(handle, &catalog).is_err();
             ended = {
                 let leases = self.leases.lock().expect("no holder panics");
@@ -152,6 +207,19 @@ impl Connection {
                 found.as_ref().map(Arc::downgrade).unwrap_or_default()
             };
             tokio::time::sleep(TOKEN_CHECK_PERIOD).await;
+        }
+    }
+
+    fn server_tokens_have_ended(&self, handle: &NodeHandle, catalog: &Catalog) -> bool {
+        // `NotServing` says only that this node cannot trust its clock yet.
+        let has_ended = |token: &Arc<Token>| {
+            token.check(handle, catalog).is_err_and(|error| error.reason() != Reason::NotServing)
+        };
+        match &*self.state.lock().expect("no holder panics") {
+            State::Authenticated { holder: Holder::Server(tokens), .. } => {
+                tokens.iter().all(has_ended)
+            }
+            _ => false,
         }
     }
 

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use axum::body::Body;
 use axum::extract::{Request, State};
-use axum::http::HeaderMap;
-use axum::http::header::AUTHORIZATION;
+use axum::http::Version;
+use axum::http::header::{AUTHORIZATION, ORIGIN};
 use axum::middleware::Next;
 use axum::response::Response;
 use edgeward_api::{Error, Reason, SITE_HEADER};
@@ -14,7 +14,7 @@ use http_body_util::BodyExt;
 
 use super::allowance::{Allowance, Allowances};
 use super::caller::{Caller, Identity};
-use super::connection::{Connection, ConnectionLimit};
+use super::connection::{Connection, ConnectionLimit, Shown};
 use super::keyring::Keyring;
 use super::player::Player;
 use super::refusal::refuse;
@@ -32,20 +32,38 @@ const PLAYER_METHODS: [&str; 2] =
     ["/edgeward.v1.Cluster/GetTopology", "/edgeward.v1.Cluster/ListKeyspaces"];
 const DATA_SERVICE: &str = "/edgeward.v1.Data/";
 
+/// Marks a request whose transport charges a player for its bytes, so that the gate does not.
+#[derive(Clone)]
+pub(super) struct AlreadyMetered;
+
 #[derive(Clone)]
 pub(super) struct Gate {
     handle: NodeHandle,
     keys: Arc<Keyring>,
     allowances: Arc<Allowances>,
     limit: ConnectionLimit,
+    /// Whether the cluster has no TLS, so that a node has no certificate to show.
+    is_plaintext: bool,
 }
 
 impl Gate {
-    pub(super) fn new(handle: NodeHandle, keys: Arc<Keyring>, limit: ConnectionLimit) -> Self {
-        Self { handle, keys, allowances: Arc::default(), limit }
+    pub(super) fn new(
+        handle: NodeHandle,
+        keys: Arc<Keyring>,
+        limit: ConnectionLimit,
+        is_plaintext: bool,
+    ) -> Self {
+        Self { handle, keys, allowances: Arc::default(), limit, is_plaintext }
     }
 
-    fn identify(&self, connection: Arc<Connection>, headers: &HeaderMap) -> Result<Caller, Error> {
+    fn identify(&self, connection: Arc<Connection>, request: &Request) -> Result<Caller, Error> {
+        let headers = request.headers();
+        // A cluster without TLS trusts its network, but not the pages that browsers there visit.
+        // Browsers speak HTTP/2 only over TLS, and a proxy that adds TLS passes their `Origin` on.
+        let may_be_node = || {
+            let may_be_page = request.version() != Version::HTTP_2 || headers.contains_key(ORIGIN);
+            connection.may_be_node() && !(self.is_plaintext && may_be_page)
+        };
         let header = |name| headers.get(name).map(|it| String::from_utf8_lossy(it.as_bytes()));
         let authorization = header(AUTHORIZATION.as_str()).unwrap_or_default();
         let identity = match authorization.split_once(' ') {
@@ -53,9 +71,7 @@ impl Gate {
                 let text = text.trim();
                 self.holder_of(connection.verify_once(text, || self.verify(text))?, &connection)?
             }
-            None if authorization == NODE_AUTHORIZATION && connection.may_be_node() => {
-                Identity::Node
-            }
+            None if authorization == NODE_AUTHORIZATION && may_be_node() => Identity::Node,
             _ => {
                 let message = "a token is needed: send `authorization: Bearer TOKEN`";
                 return Err(Error::new(Reason::BadToken, message));
@@ -63,8 +79,12 @@ impl Gate {
         };
         let caller =
             Caller::new(self.handle.clone(), connection, identity, header(SITE_HEADER).as_deref())?;
-        let player = caller.player().map(|player| (player.token(), player.allowance()));
-        caller.connection.authenticate(&self.limit, player)?;
+        let shown = match caller.identity() {
+            Identity::Node => Shown::Certificate,
+            Identity::Server(token) => Shown::ServerToken(token),
+            Identity::Player(player) => Shown::PlayerToken(player.token(), player.allowance()),
+        };
+        caller.connection.authenticate(&self.limit, shown)?;
         Ok(caller)
     }
 
@@ -104,31 +124,34 @@ impl Gate {
 pub(super) async fn admit(State(gate): State<Gate>, mut request: Request, next: Next) -> Response {
     let connection: Arc<Connection> =
         request.extensions_mut().remove().expect("`serve` gives every request one");
-    let caller = match gate.identify(connection.clone(), request.headers()) {
+    let caller = match gate.identify(connection.clone(), &request) {
         Ok(caller) => caller,
         Err(error) => return refuse(request.headers(), error),
     };
     let allowance = caller.allowance().cloned();
-    if let Some(allowance) = &allowance {
+    if let Some(allowance) = &allowance
+        && request.extensions().get::<AlreadyMetered>().is_none()
+    {
         request = request.map(|body| charge_intake(body, allowance.clone()));
     }
     let caller = Arc::new(caller);
     request.extensions_mut().insert(caller.clone());
     if request.uri().path() == stream::PATH {
         let mut response = next.run(request).await;
-        // A WebSocket has input that never reaches the body, such as pings, and must charge for it.
+        // A WebSocket has input that never reaches the body, so it charges for all input itself.
         if let Some(allowance) = allowance {
             response.extensions_mut().insert(allowance);
         }
         return response.map(|body| body_quota::batches(body, connection));
     }
-    let request = request.map(|body| body_quota::request(body, connection.clone()));
+    let request =
+        request.map(|body| body_quota::request(body, connection.clone(), allowance.clone()));
     let mut response = next.run(request).await;
     if !caller.spans().is_empty() {
         let value = server_timing(caller.spans()).try_into().expect("it is printable ASCII");
         response.headers_mut().insert("server-timing", value);
     }
-    response.map(|body| body_quota::response(body, connection))
+    response.map(|body| body_quota::response(body, connection, allowance))
 }
 
 /// Wraps the gRPC services, through which HTTP requests pass too. A method that is added later is
@@ -147,10 +170,22 @@ pub(super) async fn restrict_methods(request: Request, next: Next) -> Response {
         }
         Identity::Player(_) => forbid("a player token"),
     };
+    // The data service charges for its own replies. A large cluster's topology is not small either.
+    let payer = caller.allowance().filter(|_| PLAYER_METHODS.contains(&path)).cloned();
     match verdict {
-        Ok(()) => next.run(request).await,
+        Ok(()) => match (next.run(request).await, payer) {
+            (response, Some(payer)) => response.map(|body| charge_reply(body, payer)),
+            (response, None) => response,
+        },
         Err(error) => refuse(request.headers(), error),
     }
+}
+
+fn charge_reply(body: Body, allowance: Allowance) -> Body {
+    Body::new(body.map_frame(move |frame| {
+        allowance.charge_bytes(frame.data_ref().map_or(0, |data| data.len()), now_us());
+        frame
+    }))
 }
 
 fn charge_intake(body: Body, allowance: Allowance) -> Body {

@@ -116,7 +116,7 @@ impl Frontend {
             .layer(axum::middleware::map_response(refusal::explain_status));
         let guarded = http::routes(grpc.clone()).merge(grpc).fallback(refusal::no_such_route);
         let limit = ConnectionLimit::new(handle.clone(), max_connections);
-        let gate = Gate::new(handle.clone(), keys, limit);
+        let gate = Gate::new(handle.clone(), keys, limit, is_plaintext);
         let guarded = guarded.layer(axum::middleware::from_fn_with_state(gate, gate::admit));
         // Load balancers and monitoring have no token, and these tell them nothing about the data.
         let health = HealthServer::new(health::Service(handle.clone()))
@@ -164,7 +164,9 @@ impl Frontend {
             if request.uri().path() == websocket::PATH {
                 request.extensions_mut().insert(upgrades.clone());
             }
-            routes.clone().oneshot(request.map(axum::body::Body::new))
+            let handler = routes.clone().oneshot(request.map(axum::body::Body::new));
+            let connection = Arc::clone(&connection);
+            async move { connection.in_turn(handler).await }
         });
         let mut builder = auto::Builder::new(TokioExecutor::new());
         builder.http1().timer(TokioTimer::new());

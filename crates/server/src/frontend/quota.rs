@@ -1,8 +1,9 @@
 //! Shares a node's room for unfinished work among its connections.
 //!
 //! A connection may hold twice what is left free, as ports do in a switch's shared buffer. One
-//! alone gets two thirds of a pool. Greedy ones squeeze each other, and always leave room for a
-//! modest one, with nobody counting them.
+//! alone gets two thirds of a pool. Greedy ones squeeze each other, and leave room for a modest one,
+//! with nobody counting them. That relies on room being given back. A client can keep uploads and
+//! replies for ever, so in those pools each connection also has a little room of its own.
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
@@ -33,6 +34,14 @@ impl Pool {
         match self {
             Self::Calls | Self::Watches => 48 << 10,
             Self::Replies | Self::Uploads => 192 << 10,
+        }
+    }
+
+    /// What a connection may hold even if the pool is full.
+    fn reserve(self) -> usize {
+        match self {
+            Self::Calls | Self::Watches => 0,
+            Self::Replies | Self::Uploads => 8,
         }
     }
 
@@ -76,7 +85,7 @@ impl Quota {
         let (all, own) = (&self.all.0[pool as usize], &self.own.0[pool as usize]);
         let (free, units) =
             (pool.capacity().saturating_sub(all.load(Relaxed)), 1 + bytes / UNIT_BYTES);
-        if own.load(Relaxed) + units > SHARE * free {
+        if own.load(Relaxed) + units > pool.reserve().max(SHARE * free) {
             return Err(pool.refusal());
         }
         all.fetch_add(units, Relaxed);

@@ -190,7 +190,7 @@ async fn a_bad_handshake_is_told_why() {
         }
         assert!(response.starts_with(format!("HTTP/1.1 {}", expected[0]).as_bytes()));
     }
-    assert_eq!(server.http("GET", "/v1/stream", "").await.0, 400);
+    assert_eq!(server.http("GET", "/v1/stream", "").await.0, 426);
 }
 
 #[tokio::test]
@@ -347,6 +347,38 @@ async fn a_player_pays_for_input_that_never_becomes_a_call() {
         }
         assert_eq!(player.call(get()).await, Ok(()));
         assert!(started.elapsed() > Duration::from_millis(1500));
+    }
+}
+
+/// As above. Each of these is 300 KiB or more, and none becomes a message that the stream sees.
+#[tokio::test]
+async fn a_player_pays_for_fragments_and_for_a_message_that_is_refused() {
+    let empty = [frame(0x01, 0, b""), frame(0x00, 0, b"").repeat(70_000), frame(0x80, 0, b"")];
+    let (server, started) = (Server::start().await, Instant::now());
+    let mut player = Socket::open(&server, JSON, &player_token(10)).await;
+    player.batch().await.unwrap();
+    player.frames.get_mut().write_all(&empty.concat()).await.unwrap();
+    assert_eq!(player.call(get()).await, Ok(()));
+    assert!(started.elapsed() > Duration::from_millis(1500), "empty fragments were free");
+
+    let (server, started) = (Server::start().await, Instant::now());
+    let mut player = Socket::open(&server, JSON, &player_token(10)).await;
+    player.batch().await.unwrap();
+    player.frames.send(Message::text(format!("{{{}", " ".repeat(420_000)))).await.unwrap();
+    assert_eq!(player.failure().await, (0, Reason::Malformed));
+    let mut again = Socket::open(&server, JSON, &player_token(10)).await;
+    let is_refused = again.batch().await.unwrap().error.is_some();
+    assert!(is_refused || started.elapsed() > Duration::from_millis(1500), "bad JSON was free");
+}
+
+#[tokio::test]
+async fn a_stranger_cannot_send_frames_without_end_before_its_hello() {
+    let server = Server::start().await;
+    let fragments = [frame(0x02, 0, b""), frame(0x00, 0, b"").repeat(50_000)].concat();
+    for bytes in [fragments, frame(0x8a, 0, b"").repeat(50_000)] {
+        let mut socket = Socket::connect(&server, PROTOBUF).await;
+        socket.frames.get_mut().write_all(&bytes).await.unwrap();
+        assert_eq!(socket.failure().await, (0, Reason::RequestTooLarge));
     }
 }
 

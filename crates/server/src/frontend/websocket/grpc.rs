@@ -21,6 +21,7 @@ use tower::ServiceExt;
 
 use crate::frontend::allowance::Allowance;
 use crate::frontend::connection::Connection;
+use crate::frontend::gate::AlreadyMetered;
 use crate::frontend::stream;
 
 /// Takes encoded `CallBatch`es. The stream answers what it has read, and ends, once this is dropped.
@@ -51,6 +52,7 @@ pub(super) async fn open(
         .header(header::CONTENT_TYPE, "application/grpc")
         .header(header::AUTHORIZATION, authorization.map_err(|_| bad_token())?)
         .extension(connection)
+        .extension(AlreadyMetered)
         .body(Body::from_stream(ReceiverStream::new(batches).flat_map(frame)))
         .expect("its parts are valid");
     if !hello.site.is_empty() {
@@ -66,7 +68,7 @@ pub(super) async fn open(
 }
 
 impl Replies {
-    /// What the gate charges the caller's input to, if the caller is a player.
+    /// What the caller's input must be charged to, if the caller is a player.
     pub(super) fn allowance(&self) -> Option<&Allowance> {
         self.allowance.as_ref()
     }

@@ -36,7 +36,10 @@ pub(in crate::frontend) async fn answer(mut request: Request) -> Response {
     let (subprotocol, encoding, accept) = match check(&request) {
         Ok(accepted) => accepted,
         Err(problem) => {
-            let refusal = failure(&Error::new(Reason::Malformed, problem));
+            let mut refusal = failure(&Error::new(Reason::Malformed, problem));
+            if !request.headers().contains_key(header::UPGRADE) {
+                *refusal.status_mut() = StatusCode::UPGRADE_REQUIRED;
+            }
             return ([(header::SEC_WEBSOCKET_VERSION, "13")], refusal).into_response();
         }
     };

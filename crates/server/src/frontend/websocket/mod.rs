@@ -3,10 +3,11 @@
 //! A socket becomes one gRPC call of `Data/Stream` inside the process, as an HTTP request becomes a
 //! unary call. It therefore passes the same gate and reaches the same code, and nothing here knows
 //! about tokens, calls or their limits. `handshake` answers the HTTP request, `socket` reads and
-//! writes frames, and `grpc` makes the call.
+//! writes frames, `meter` counts the bytes that come in, and `grpc` makes the call.
 
 mod grpc;
 mod handshake;
+mod meter;
 mod socket;
 
 use std::sync::Arc;
@@ -45,7 +46,7 @@ pub(super) async fn serve(
             () = handle.stopping() => return Err(Ending::NodeStopping),
         };
         let (calls, replies) = grpc::open(router, connection.clone(), &hello).await?;
-        reader.allow_full_size();
+        reader.authenticate(replies.allowance().cloned());
         Ok(relay(&mut reader, &mut writer, calls, replies, connection).await)
     };
     let (Ok(ending) | Err(ending)) = converse.await;
@@ -102,23 +103,17 @@ async fn read_calls(
     pings: mpsc::Sender<Bytes>,
     allowance: Option<&Allowance>,
 ) -> Result<(), Ending> {
-    // The stream charges a player for what reaches it. This is for the input that does not.
-    let charge = |frames, bytes| {
-        allowance.inspect(|it| it.charge_intake(frames, bytes, edgeward_link::now_us()));
-    };
+    // The meter charges a player for bytes, and the stream for calls.
+    let charge_frame =
+        || _ = allowance.inspect(|it| it.charge_intake(1, 0, edgeward_link::now_us()));
     while let Ok(slot) = calls.reserve().await {
         match paced(allowance, reader.next()).await? {
-            Input::Message(message) => {
-                let size = message.len();
-                let batch = reader.to_protobuf::<CallBatch>(message)?;
-                charge(0, size.saturating_sub(batch.len()));
-                slot.send(batch);
-            }
+            Input::Message(message) => slot.send(reader.to_protobuf::<CallBatch>(message)?),
             Input::Ping(payload) => {
-                charge(1, 0);
+                charge_frame();
                 pings.send(payload).await.map_err(|_| Ending::ClientLeft)?;
             }
-            Input::Pong => charge(1, 0),
+            Input::Pong => charge_frame(),
         }
     }
     Ok(())

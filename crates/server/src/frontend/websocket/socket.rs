@@ -14,9 +14,11 @@ use hyper::upgrade::Upgraded;
 use hyper_util::rt::TokioIo;
 use prost::{Message as _, Name};
 use prost_reflect::DynamicMessage;
-use tokio::io::{self, AsyncWriteExt, Empty, Join, ReadHalf, Sink, WriteHalf};
+use tokio::io::{self, AsyncReadExt, AsyncWriteExt, Empty, Join, ReadHalf, Sink, WriteHalf};
 use tokio_websockets::{CloseCode, Limits, Message, ServerBuilder, WebSocketStream};
 
+use super::meter::{MAX_BYTES_BEFORE_HELLO, Meter};
+use crate::frontend::allowance::Allowance;
 use crate::frontend::backlog::Backlog;
 use crate::frontend::http::parse;
 use crate::frontend::refusal::too_large;
@@ -25,6 +27,8 @@ use crate::frontend::refusal::too_large;
 const MAX_HELLO_BYTES: usize = 16 << 10;
 /// How long the last messages have to reach the client.
 const LINGER: Duration = Duration::from_secs(5);
+/// How much input is read and discarded meanwhile.
+const MAX_DISCARDED_BYTES: u64 = 2 * MAX_REQUEST_BYTES as u64;
 /// A failure's close code is this plus its gRPC status code. RFC 6455 leaves 4000 on to applications.
 const FIRST_FAILURE_CODE: u16 = 4000;
 
@@ -58,7 +62,7 @@ impl From<Error> for Ending {
 }
 
 pub(super) struct Reader {
-    frames: WebSocketStream<Join<ReadHalf<Io>, Sink>>,
+    frames: WebSocketStream<Join<Meter<ReadHalf<Io>>, Sink>>,
     encoding: Encoding,
 }
 
@@ -71,23 +75,30 @@ pub(super) fn split(socket: Io, encoding: Encoding) -> (Reader, Writer) {
     let (input, output) = io::split(socket);
     let limits = Limits::default().max_payload_len(Some(MAX_HELLO_BYTES));
     let builder = ServerBuilder::new().limits(limits);
-    let reader = Reader { frames: builder.serve(io::join(input, io::sink())), encoding };
+    let reader =
+        Reader { frames: builder.serve(io::join(Meter::new(input), io::sink())), encoding };
     (reader, Writer { frames: builder.serve(io::join(io::empty(), output)), encoding })
 }
 
 /// Tells the client why, and then discards its input until it hangs up. Closing a socket with
 /// unread input would reset the connection, and the client could lose the explanation.
 pub(super) async fn close(reader: Reader, mut writer: Writer, ending: Ending) {
-    let (mut input, _) = reader.frames.into_inner().into_inner();
-    let mut discarded = io::sink();
-    let closing =
-        async { tokio::join!(writer.close(ending), io::copy(&mut input, &mut discarded)) };
+    let (meter, _) = reader.frames.into_inner().into_inner();
+    let discard = async {
+        let mut input = meter.into_inner().take(MAX_DISCARDED_BYTES);
+        io::copy(&mut input, &mut io::sink()).await.ok();
+        if input.limit() == 0 {
+            std::future::pending::<()>().await;
+        }
+    };
+    let closing = async { tokio::join!(writer.close(ending), discard) };
     tokio::time::timeout(LINGER, closing).await.ok();
 }
 
 impl Reader {
-    /// Raises the limit on a message's size, once the client has authenticated.
-    pub(super) fn allow_full_size(&mut self) {
+    /// Lifts the limits on a client that has no token. A player's input is charged from now on.
+    pub(super) fn authenticate(&mut self, player: Option<Allowance>) {
+        self.frames.get_mut().reader_mut().authenticate(player);
         self.frames.limits_mut().set_max_payload_len(Some(MAX_REQUEST_BYTES));
     }
 
@@ -131,10 +142,15 @@ impl Reader {
 }
 
 fn explain(error: tokio_websockets::Error) -> Ending {
-    use tokio_websockets::Error::{PayloadTooLong, Protocol};
+    use tokio_websockets::Error::{Io, PayloadTooLong, Protocol};
     Ending::Failed(match error {
         PayloadTooLong { max_len: MAX_HELLO_BYTES, .. } => {
             let message = format!("a StreamHello may have at most {MAX_HELLO_BYTES} bytes");
+            Error::new(Reason::RequestTooLarge, message)
+        }
+        Io(error) if error.kind() == io::ErrorKind::QuotaExceeded => {
+            let message =
+                format!("{MAX_BYTES_BEFORE_HELLO} bytes came without a whole StreamHello");
             Error::new(Reason::RequestTooLarge, message)
         }
         PayloadTooLong { .. } => too_large(),

@@ -1,0 +1,187 @@
+//! What one hostile player, thief or web page must not be able to take from everybody else.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use bytes::Bytes;
+use edgeward_api::reply::Response;
+use edgeward_api::{Access, Reason, RevokeTokenRequest};
+use futures_util::stream::FuturesUnordered;
+use futures_util::{StreamExt, stream};
+use http_body_util::{Empty, StreamBody};
+use hyper::body::Frame;
+use hyper::client::conn::http2::SendRequest;
+use serde_json::json;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::time::{sleep, timeout};
+
+use crate::stream::{self as batched, PATIENCE, get};
+use crate::support::{KEY, Server, error_of, frame, sign, token};
+
+fn player_token(name: &str, rate: u32) -> String {
+    let rule =
+        json!({ "access": "edit", "keyspaces": ["*"], "partitions": ["p"], "key_prefixes": [""] });
+    sign(&KEY, name, &json!({ "rules": [rule], "rate": rate }))
+}
+
+async fn ask(sender: &SendRequest<Empty<Bytes>>, path: &str, token: &str) -> Option<Reason> {
+    let request = hyper::Request::get(format!("http://node{path}"))
+        .header("authorization", format!("Bearer {token}"));
+    let response = sender.clone().send_request(request.body(Empty::new()).unwrap()).await;
+    error_of(response.unwrap()).await.map(|error| error.reason())
+}
+
+/// Each connection takes two thirds of what the last one left, so a dozen leave nothing.
+async fn stall_uploads(server: &Server, token: &str, most: usize) -> impl Sized + use<> {
+    let (mut bytes, mut held) = (7 << 20, Vec::new());
+    let data = Bytes::from(vec![b' '; bytes]);
+    for _ in 0..16 {
+        let sender = server.connect().await;
+        let held_before = held.len();
+        while held.len() < most && bytes > 0 {
+            let start = stream::iter([Ok::<_, Infallible>(Frame::data(data.slice(..bytes)))]);
+            let request = hyper::Request::post("http://node/v1/put")
+                .header("authorization", format!("Bearer {token}"));
+            let request = request.body(StreamBody::new(start.chain(stream::pending())));
+            let mut response = Box::pin(sender.clone().send_request(request.unwrap()));
+            if timeout(Duration::from_millis(100), &mut response).await.is_err() {
+                held.push((sender.clone(), response));
+            } else if held.len() > held_before {
+                break;
+            } else {
+                bytes /= 2;
+            }
+        }
+    }
+    held
+}
+
+#[tokio::test]
+async fn a_players_stalled_uploads_leave_room_for_others() {
+    let server = Server::start().await;
+    let _held = stall_uploads(&server, &player_token("eve", 1_000_000), 63).await;
+    let (status, body) = server.http("PUT", "/v1/kv/local/p/k", vec![b'x'; 900_000]).await;
+    assert_eq!(status, 200, "{body}");
+}
+
+#[tokio::test]
+async fn a_small_request_is_served_however_many_have_stalled_their_uploads() {
+    let server = Server::start().await;
+    let mut held = Vec::new();
+    for _ in 0..2 {
+        held.push(stall_uploads(&server, &server.token, 60).await);
+    }
+    let (status, body) = server.http("PUT", "/v1/kv/local/p/k", vec![b'x'; 3000]).await;
+    assert_eq!(status, 200, "{body}");
+}
+
+#[tokio::test]
+async fn a_player_cannot_have_hundreds_of_large_replies_waiting() {
+    let server = Server::start().await;
+    server.client().await.partition("local", "p").put("k", vec![0; 1_000_000]).await.unwrap();
+    // The burst admits all of these before the first reply is charged for.
+    let (channel, token) = (batched::connect(&server).await, player_token("eve", 100));
+    let mut stream = batched::open(channel, &token, vec![get(); 100]).await;
+    let replies = batched::read(&mut stream, 100).await.unwrap();
+    let served = replies.iter().filter(|it| matches!(it.response, Some(Response::Get(_)))).count();
+    assert!((1..20).contains(&served), "{served} were served");
+}
+
+#[tokio::test]
+async fn a_player_pays_for_the_size_of_the_clusters_description() {
+    let server = Server::start().await;
+    for index in 0..400 {
+        let keyspace = json!({ "name": format!("k{index:063}") }).to_string();
+        let (status, body) = server.http("POST", "/v1/create-keyspace", keyspace).await;
+        assert_eq!(status, 200, "{body}");
+    }
+    // At a rate of one, the first answer leaves a debt of half a minute.
+    let (sender, token) = (server.connect().await, player_token("eve", 1));
+    assert_eq!(ask(&sender, "/v1/list-keyspaces", &token).await, None);
+    assert_eq!(ask(&sender, "/v1/list-keyspaces", &token).await, Some(Reason::Overloaded));
+}
+
+#[tokio::test]
+async fn a_connection_is_closed_once_all_its_server_tokens_have_ended() {
+    let server = Server::start().await;
+    let [stolen, good] = [(); 2].map(|()| token(Access::Read, &[]));
+    // This one shows the stolen token last, but has a stream open with a good one.
+    let shared = batched::connect(&server).await;
+    let mut stream = batched::open(shared.clone(), &good.secret, vec![get()]).await;
+    batched::read(&mut stream, 1).await.unwrap();
+    let _ended = batched::open(shared, &stolen.secret, vec![]).await;
+    let (renewed, thief) = (server.connect().await, server.connect().await);
+    for (sender, token) in [(&renewed, &stolen), (&renewed, &good), (&thief, &stolen)] {
+        assert_eq!(ask(sender, "/v1/get-topology", &token.secret).await, None);
+    }
+
+    let mut cluster = server.client().await.cluster(None).await.unwrap();
+    cluster.revoke_token(RevokeTokenRequest { id: stolen.id }).await.unwrap();
+    let closed = async {
+        while !thief.is_closed() {
+            sleep(Duration::from_millis(50)).await;
+        }
+    };
+    timeout(PATIENCE, closed).await.expect("the thief keeps its place");
+    assert_eq!(ask(&renewed, "/v1/get-topology", &good.secret).await, None);
+    let more = timeout(Duration::from_millis(200), stream.message()).await;
+    assert!(more.is_err(), "the good token's stream has ended");
+}
+
+/// This cluster has no TLS, so it takes a caller's word that it is a node. Browsers speak HTTP/2
+/// only over TLS, and a proxy that adds TLS passes their `Origin` on.
+#[tokio::test]
+async fn a_web_page_cannot_pose_as_a_node() {
+    let server = Server::start().await;
+    let (json, grpc) = ("/v1/get-overview", "/edgeward.v1.Console/GetOverview");
+    for (path, headers) in [
+        (json, "host: node\r\norigin: https://evil.test"),
+        // After DNS rebinding, the page is of the node's own origin.
+        (json, "host: evil.test"),
+        (grpc, "host: evil.test\r\ncontent-type: application/grpc"),
+    ] {
+        let request = format!(
+            "POST {path} HTTP/1.1\r\n{headers}\r\nauthorization: Node\r\nconnection: close\r\n\
+             content-length: 0\r\n\r\n"
+        );
+        let (mut stream, mut response) =
+            (TcpStream::connect(&server.address).await.unwrap(), Vec::new());
+        stream.write_all(request.as_bytes()).await.unwrap();
+        stream.read_to_end(&mut response).await.unwrap();
+        let response = String::from_utf8_lossy(&response).replace("%20", " ");
+        assert!(response.contains("a token is needed"), "{headers}: {response:.300}");
+    }
+    for (origin, expected) in [(None, None), (Some("http://node"), Some(Reason::BadToken))] {
+        let request = hyper::Request::post(format!("http://node{grpc}"))
+            .header("content-type", "application/grpc")
+            .header("authorization", "Node");
+        let request = origin.into_iter().fold(request, |it, origin| it.header("origin", origin));
+        let request = request.body(http_body_util::Full::from(frame(&[]))).unwrap();
+        let response = server.connect().await.send_request(request).await.unwrap();
+        assert_eq!(error_of(response).await.map(|error| error.reason()), expected);
+    }
+}
+
+/// The test and the node share one thread, so this counts turns and does not measure time.
+#[tokio::test]
+async fn a_flood_of_forged_tokens_takes_turns_with_other_connections() {
+    let server = Server::start().await;
+    let (forger, honest) = (server.connect().await, server.connect().await);
+    let (signed, _) = server.token.rsplit_once('.').unwrap();
+    let other = token(Access::Read, &[]).secret;
+    let forged = format!("{signed}.{}", other.rsplit_once('.').unwrap().1);
+    assert_eq!(ask(&honest, "/v1", &server.token).await, None);
+    // A player's token makes a connection last, and must not let it jump the queue.
+    assert_eq!(ask(&forger, "/v1", &player_token("eve", 100)).await, None);
+
+    let refuse = |_| {
+        let (forger, forged) = (forger.clone(), forged.clone());
+        tokio::spawn(async move { ask(&forger, "/v1", &forged).await })
+    };
+    let mut flood: FuturesUnordered<_> = (0..1000).map(refuse).collect();
+    assert_eq!(flood.next().await.unwrap().unwrap(), Some(Reason::BadToken));
+    assert_eq!(ask(&honest, "/v1", &server.token).await, None);
+    let waiting = flood.iter().filter(|request| !request.is_finished()).count();
+    assert!(waiting > 700, "{} forged tokens were checked first", 1000 - waiting);
+}
