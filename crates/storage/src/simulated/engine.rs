@@ -77,4 +77,9 @@ impl Engine for Process {
         }
         Ok(())
     }
+
+    /// It has no files.
+    fn written_bytes(&self) -> u64 {
+        0
+    }
 }

@@ -55,4 +55,7 @@ pub(crate) trait Engine: Send + Sync {
     /// Sets or deletes distinct keys. A crash keeps a prefix of the writes, each whole, that
     /// includes the last `durable` one.
     fn write(&self, changes: Vec<(Vec<u8>, Option<Bytes>)>, durable: bool) -> Result<(), Error>;
+
+    /// How much it has written to its files since it was opened, compactions included.
+    fn written_bytes(&self) -> u64;
 }

@@ -57,6 +57,12 @@ impl Saver {
         Ok(checkpoint)
     }
 
+    /// How much the engine has written to its files since the disk was opened. Divided by the
+    /// size of the saves, this is the engine's write amplification.
+    pub fn written_bytes(&self) -> u64 {
+        self.tables.engine.written_bytes()
+    }
+
     fn write(&mut self, save: Save) -> Result<(), Error> {
         let mut stamp = Stamp { synced: self.progress.synced(), ..self.stamp };
         if let Some(covers) = save.covers {

@@ -232,3 +232,16 @@ fn deleted_pages_give_their_space_back() {
     drop(disk);
     assert_eq!(folder::inspect(home.path()).unwrap().pages.entries, 50);
 }
+
+/// The bound on the time is a lower one, which no busy machine can break.
+#[test]
+fn a_flush_keeps_to_the_engines_rate_and_is_counted() {
+    let home = TempDir::new().unwrap();
+    let mut disk = folder::open(home.path(), CLUSTER, NODE, FRESH, Options::default()).unwrap();
+    let page = Bytes::from(vec![7; 16 << 10]);
+    let change = |key: u32| (Table::Pages, key.to_be_bytes().to_vec(), Some(page.clone()));
+    let (changes, started) = ((0..768).map(change).collect(), Instant::now());
+    disk.saver.save(Save { id: 0, changes, covers: Some(Lsn(0)) }).unwrap();
+    assert!(started.elapsed() > Duration::from_millis(350), "12 MiB take 375 ms at 32 MiB/s");
+    assert!((12 << 20..13 << 20).contains(&disk.saver.written_bytes()));
+}
