@@ -1,7 +1,7 @@
 //! Measures the log and the engine on the disk that holds a scratch folder.
 //!
 //! `cargo run --release -p edgeward-storage --example measure -- FOLDER WHAT`, where `WHAT` is
-//! `log`, `nodes`, `rows`, `pages`, `reads` or `simulated`.
+//! `log`, `nodes`, `rows`, `pages`, `reads`, `churn` or `simulated`.
 
 use std::collections::VecDeque;
 use std::error::Error;
@@ -12,7 +12,7 @@ use std::{fs, thread};
 use bytes::Bytes;
 use edgeward_storage::folder::{self, Options};
 use edgeward_storage::simulated::Drive;
-use edgeward_storage::{Batch, Disk, Lsn, Save, Table};
+use edgeward_storage::{Batch, Disk, Lsn, Save, Saver, Table};
 use rustix::time::{ClockId, clock_gettime};
 
 type Result<T = ()> = std::result::Result<T, Box<dyn Error + Send + Sync>>;
@@ -29,8 +29,9 @@ fn main() -> Result {
         "rows" => [300, 1_500].into_iter().try_for_each(|size| rows(home.path(), size)),
         "pages" => pages(home.path()),
         "reads" => reads(home.path()),
+        "churn" => churn(home.path()),
         "simulated" => simulated(),
-        _ => Err("measure one of: log, nodes, rows, pages, reads, simulated".into()),
+        _ => Err("measure one of: log, nodes, rows, pages, reads, churn, simulated".into()),
     }
 }
 
@@ -198,6 +199,60 @@ fn reads(home: &Path) -> Result {
     let [p50, p99, max] = [50, 99, 100].map(|percent| times[(times.len() - 1) * percent / 100]);
     println!("{} reads: p50 {p50:.1?}, p99 {p99:.1?}, max {max:.1?}", times.len());
     Ok(())
+}
+
+/// Three nodes share the disk for 40 s. Each appends every millisecond, and saves 7 MB a second.
+fn churn(home: &Path) -> Result {
+    const PARTITIONS: u64 = 12_000;
+    let mut disks = Vec::new();
+    for node in 0..3 {
+        let mut disk = open(&home.join(node.to_string()), Options::default())?;
+        (0..PARTITIONS).try_for_each(|partition| save_partition(&mut disk.saver, partition))?;
+        disks.push(disk);
+    }
+    thread::sleep(Duration::from_secs(2));
+    let (started, written) = (Instant::now(), own("io", "write_bytes:")?);
+    let every = move |period_us: u64, work: &mut dyn FnMut(u64) -> Result| {
+        let time = |turn| {
+            let due = started + Duration::from_micros(turn * period_us);
+            thread::sleep(due.saturating_duration_since(Instant::now()));
+            work(turn).map(|()| due.elapsed())
+        };
+        (0..40_000_000 / period_us).map(time).collect::<Result<Vec<_>>>()
+    };
+    let mut times = thread::scope(|scope| {
+        let mut logs = Vec::new();
+        for Disk { log, saver, .. } in &mut disks {
+            let mut save = |_| save_partition(saver, rand::random_range(0..PARTITIONS));
+            scope.spawn(move || every(2400, &mut save).expect("saving failed"));
+            let mut append = |lsn| {
+                let mut batch = Batch::after(Lsn(lsn));
+                batch.push(|out| out.extend_from_slice(&[1; 1000]));
+                Ok(log.append(batch).map(drop)?)
+            };
+            logs.push(scope.spawn(move || every(1000, &mut append)));
+        }
+        let results = logs.into_iter().map(|log| log.join().expect("no writer panics"));
+        results.collect::<Result<Vec<_>>>().map(|times| times.concat())
+    })?;
+    times.sort();
+    let [p50, p99, p999] = [500, 990, 999].map(|permille| times[times.len() * permille / 1000]);
+    let mb = (own("io", "write_bytes:")? - written) / 1_000_000;
+    println!(
+        "appends, from when they were due: p50 {p50:.1?}, p99 {p99:.1?}, p99.9 {p999:.1?}; {mb} MB"
+    );
+    Ok(())
+}
+
+/// Replaces a partition's row, its head and its one page.
+fn save_partition(saver: &mut Saver, partition: u64) -> Result {
+    let key = partition.wrapping_mul(0x9e37_79b9_7f4a_7c15).to_be_bytes();
+    let changes = vec![
+        (Table::Rows, key.to_vec(), Some(noise(200))),
+        (Table::Pages, key.to_vec(), Some(noise(500))),
+        (Table::Pages, key.repeat(2), Some(noise(16_000))),
+    ];
+    Ok(saver.save(Save { changes, ..Save::default() }).map(drop)?)
 }
 
 fn simulated() -> Result {
