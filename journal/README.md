@@ -86,6 +86,7 @@ Older entries use older words. [The usual names](usual-names.md) lists what each
 ## The shape of the code
 
 - [Three owners in place of one context](three-owners.md): how `node` was split, and how we know that nothing changed.
+- [One scheduler for background work](one-scheduler.md): shares of a measured time, in place of counts that guessed how fast a machine is.
 
 ## Checking and measuring
 

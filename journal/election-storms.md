@@ -48,6 +48,8 @@ and meanwhile they refused other requests as overload.
 
 ## Doing less, in slices
 
+[One scheduler](one-scheduler.md) has since replaced the counts in this section.
+
 The machine was too full to time real processes: with no fault, a write's p50 was 55 ms. So we wrote a
 throwaway *model*: 27 real nodes in one thread on a simulated clock, where each turn takes 1.5 times the CPU
 time that it really used. It has the city's load per node, frames encoded and lost, and no sockets or engine.
