@@ -92,7 +92,13 @@ impl Fleet {
 
         world.players.read_all();
         world.finish_calls("reading back")?;
-        figures.push(("checked_writes", world.players.acknowledged() as f64));
+        let handoffs: usize = world.zones.iter().map(|zone| zone.handoffs).sum();
+        let snapshot_bytes: u64 = world.totals().iter().map(|totals| totals.snapshot_bytes).sum();
+        figures.extend([
+            ("handoffs", handoffs as f64),
+            ("snapshot_mb", snapshot_bytes as f64 / 1e6),
+            ("checked_writes", world.players.acknowledged() as f64),
+        ]);
         Ok(figures)
     }
 

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use edgeward_node::{Instant, Node, Now, Response, Settings, Status, Ticket};
+use edgeward_node::{Event, Instant, Node, Now, Response, Settings, Status, Ticket};
 use edgeward_storage::{Label, Lsn, Records, Recovered};
 use edgeward_topology::{NodeId, Topology, ZoneId};
 
@@ -22,6 +22,8 @@ pub(super) struct Delivery {
 pub(super) struct Zone {
     /// While it is, its nodes stand still, and all that is sent to them is lost.
     pub(super) is_dark: bool,
+    /// How many handoffs its nodes have taken up.
+    pub(super) handoffs: usize,
     id: ZoneId,
     /// A grid numbers a zone's nodes without gaps.
     first: usize,
@@ -59,7 +61,7 @@ impl Zone {
         let nodes = &topology.zone(id).nodes;
         let (first, machines) = (nodes[0].index(), nodes.iter().map(found).collect());
         let (is_dark, arrivals, departures, answers) = Default::default();
-        Self { is_dark, id, first, machines, arrivals, departures, answers }
+        Self { is_dark, handoffs: 0, id, first, machines, arrivals, departures, answers }
     }
 
     pub(super) fn expect(&mut self, delivery: Delivery) {
@@ -131,7 +133,8 @@ impl Zone {
         }
         let responses = std::iter::from_fn(|| node.poll_response());
         self.answers.extend(responses.map(|(ticket, response, _)| (at_ms + 1, ticket, response)));
-        while node.poll_event().is_some() {}
+        let events = std::iter::from_fn(|| node.poll_event());
+        self.handoffs += events.filter(|event| matches!(event, Event::TookOver { .. })).count();
     }
 }
 
