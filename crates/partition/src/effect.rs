@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use edgeward_cluster::{Event, Instant, Trace};
+use edgeward_cluster::{Event, Instant, Rule, Trace};
 use edgeward_paxos::{Configuration, Member};
 use edgeward_schema::{Answer, Catalog, Failure, Lane, Pace, PeerMessage};
 use edgeward_topology::NodeId;
@@ -58,8 +58,8 @@ pub enum Effect {
     Unsaved,
     /// A snapshot has left pages that the next checkpoint would delete.
     SparePages,
-    /// Queue it for [`crate::Input::RepairTurn`].
-    WantsRepairTurn(Priority),
+    /// Queue it for [`crate::Input::PlacementTurn`].
+    WantsPlacementTurn(Priority),
     /// Queue it for [`crate::Input::SnapshotTurn`].
     WantsSnapshotTurn(Priority),
     /// If it is queued for a snapshot turn, that turn now has this priority.
@@ -79,8 +79,8 @@ pub enum Effect {
     SteppedDown,
     /// Its role or its members may have changed, so the node's statistics are out of date.
     StatsChanged,
-    /// A planned move has brought it here, with followers that may be outside this node's copyset.
-    MovedHere,
+    /// It has begun a handoff for this rule, and serves so many requests a second.
+    Placed(Rule, f32),
     /// It has begun a reconfiguration that no client waits for.
     BackgroundMoveBegan,
     /// That reconfiguration has finished or was given up.

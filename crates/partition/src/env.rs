@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use edgeward_cluster::{Instant, Trace, View};
+use edgeward_cluster::{Instant, Quota, Trace, View};
 use edgeward_paxos::{Ballot, Configuration, Member, Outbox, PartitionId, Record};
 use edgeward_schema::{
     Answer, Failure, KnownLeader, Lane, Pace, PeerMessage, PreVote, Request, SnapshotStep,
@@ -35,6 +35,9 @@ pub trait ShardView {
 
     /// Whether another partition with this configuration has just won a pre-vote against `leader`.
     fn has_cohort_pre_vote(&self, leader: Member, configuration: &Configuration) -> bool;
+
+    /// The moves that the shard may still start in this second to even out load.
+    fn quota(&self) -> &Quota;
 
     /// By how many bytes the cache is over its size.
     fn cache_excess(&self) -> usize;

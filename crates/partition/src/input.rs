@@ -1,6 +1,5 @@
 //! Everything that can happen to a partition.
 
-use edgeward_cluster::{Instant, Swap};
 use edgeward_paxos::{Ballot, Intents, Member, Message, Snapshot};
 use edgeward_schema::{PreVote, Reason, SnapshotStep, Stretch};
 use edgeward_topology::NodeId;
@@ -41,14 +40,12 @@ pub enum Input<'a> {
     Checkpoint,
     /// It may start a pre-vote.
     PreVoteTurn,
-    /// It may start a repair.
-    RepairTurn,
+    /// It may start a handoff, if it should be placed differently.
+    PlacementTurn,
     /// It may send one piece of a snapshot.
     SnapshotTurn,
     /// It may send one piece of the snapshot that a candidate is fetching.
     FetchTurn,
-    /// The shard wants it placed differently, although nothing is wrong with it.
-    Rebalance(Rebalance),
 }
 
 /// What the directory said about a partition.
@@ -72,15 +69,4 @@ pub struct Visit<'a> {
     pub register_with: &'a [NodeId],
     /// Whether that is true of all registrars, because the topology has changed.
     pub register_all: bool,
-}
-
-/// A change of placement that evens out load.
-#[derive(Clone, Copy)]
-pub enum Rebalance {
-    /// Hand the leadership to this node.
-    Leader(NodeId),
-    /// Replace one follower.
-    Follower(Swap),
-    /// Take this node's copyset for followers, if the partition has been led here since this time.
-    Copyset(Instant),
 }

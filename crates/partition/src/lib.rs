@@ -34,7 +34,7 @@ mod snapshots;
 pub use describe::Shortfall;
 pub use effect::{DirectoryTask, Effect, Effects, Need, RequestKey};
 pub use env::{Disk, Env, Item, ShardView, StoredRecord};
-pub use input::{DirectoryNews, Input, Rebalance, Visit};
+pub use input::{DirectoryNews, Input, Visit};
 pub use leading::{KEEP_CHANGES_MS, LeaderSummary, WATCH_WAIT};
 pub use partition::Partition;
 pub use priority::Priority;

@@ -92,15 +92,9 @@ impl Partition {
                 leading.on_directory(news, core, env);
             }
             (Input::PagesRead, Role::Leading(leading)) => leading.on_pages_read(core, env),
-            (Input::RepairTurn, Role::Leading(leading)) => leading.on_repair_turn(core, env),
-            (Input::Rebalance(change), Role::Leading(leading)) => {
-                leading.rebalance(change, core, env);
-            }
+            (Input::PlacementTurn, Role::Leading(leading)) => leading.on_placement_turn(core, env),
             // These concern only a leader.
-            (
-                Input::Directory(_) | Input::PagesRead | Input::RepairTurn | Input::Rebalance(_),
-                _,
-            ) => {}
+            (Input::Directory(_) | Input::PagesRead | Input::PlacementTurn, _) => {}
         }
     }
 
@@ -129,11 +123,6 @@ impl Partition {
     /// `None` unless this node leads it.
     pub fn leader_summary(&self, now: Instant) -> Option<LeaderSummary> {
         self.role.leading().map(|leading| leading.summary(now))
-    }
-
-    /// Whether this node leads it, every member is up, and none lacks what the leader inherited.
-    pub fn is_fully_replicated(&self, view: View) -> bool {
-        self.is_leading() && describe::is_fully_replicated(&self.core, view)
     }
 
     /// `None` unless it is led here and lacks a member, or has data here and no live leader.

@@ -28,7 +28,8 @@ pub(crate) enum Class {
     Backlog,
     Sweep,
     Timers,
-    Repairs,
+    /// The start of repairs, drains and the moves that even out load.
+    Placement,
     Snapshots,
     Checkpoint,
     Eviction,
@@ -42,7 +43,7 @@ const SHARES: [(Class, u32); 9] = [
     (Class::Backlog, 50),
     (Class::Sweep, 20),
     (Class::Timers, 25),
-    (Class::Repairs, 10),
+    (Class::Placement, 10),
     (Class::Snapshots, 25),
     (Class::Checkpoint, 25),
     (Class::Eviction, 50),

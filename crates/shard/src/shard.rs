@@ -245,7 +245,7 @@ impl Shard {
             _ if view.health() == Health::Unwell => false,
             Class::Sweep => background.sweeper().step(partitions, traffic, view),
             Class::Timers => partitions.fire_timers(traffic, view),
-            Class::Repairs => background.repair(partitions, traffic, view),
+            Class::Placement => background.place(partitions, traffic, view),
             Class::Snapshots => partitions.give_snapshot_turn(traffic, view),
             Class::Scrub => background.scrub(partitions, traffic, view),
             // Elections that are under way are finished before many more begin, so that each is

@@ -40,8 +40,8 @@ impl<'a> Placer<'a> {
     }
 
     /// Makes it choose members as for a new partition, whatever must then be copied.
-    pub fn by_copysets(self) -> Self {
-        Self { keeps_members: false, ..self }
+    pub(super) fn by_copysets(&self) -> Self {
+        Self { keeps_members: false, keyspace: self.keyspace.clone(), ..*self }
     }
 
     /// The node that should lead at `site`: a member if there is one, so that nothing is copied.
@@ -81,14 +81,14 @@ impl<'a> Placer<'a> {
     }
 
     /// Whether this node should no longer lead the partition.
-    pub fn must_leave(&self) -> bool {
+    pub(super) fn must_leave(&self) -> bool {
         *self.view.phase() == Phase::Leaving
             || !self.topology.is_active(self.view.me().node)
             || !self.allows(self.view.zone())
     }
 
     /// Who should take over from this node.
-    pub fn successor(&self) -> Option<NodeId> {
+    pub(super) fn successor(&self) -> Option<NodeId> {
         let members =
             successors(self.current?, self.id, Some(self.view.me())).map(|member| member.node);
         let mut near = members.filter(|node| self.view.zone_of(*node) == Some(self.view.zone()));
@@ -99,7 +99,7 @@ impl<'a> Placer<'a> {
     }
 
     /// A quick test that is true whenever `configure` might find something better.
-    pub fn may_improve(&self) -> bool {
+    pub(super) fn may_improve(&self) -> bool {
         let Some(current) = self.current else { return true };
         let home = self.topology.zone(self.view.zone());
         let nearest = home.neighbours.iter().filter(|zone| self.allows(**zone));
@@ -217,7 +217,7 @@ impl<'a> Placer<'a> {
         self.topology.is_active(member.node) && !is_lost(member, self.view)
     }
 
-    fn is_usable(&self, node: NodeId) -> bool {
+    pub(super) fn is_usable(&self, node: NodeId) -> bool {
         let is_leaving = node == self.view.me().node && *self.view.phase() == Phase::Leaving;
         self.topology.is_active(node)
             && self.view.peers().is_node_up(node)
@@ -266,7 +266,7 @@ pub fn is_lost(member: Member, view: View) -> bool {
 }
 
 /// Whether load may be shifted to another node: it takes partitions, and has been up for a while.
-pub fn may_be_given_more(node: NodeId, view: View) -> bool {
+pub(super) fn may_be_given_more(node: NodeId, view: View) -> bool {
     node != view.me().node
         && view.topology().is_active(node)
         && view.peers().is_confirmed(view.peers().member(node))
@@ -274,7 +274,7 @@ pub fn may_be_given_more(node: NodeId, view: View) -> bool {
 }
 
 /// Whether a node is too near its limit to be given more.
-pub fn is_full(node: NodeId, view: View) -> bool {
+pub(super) fn is_full(node: NodeId, view: View) -> bool {
     view.peers().load(node).requests_per_second > view.settings().full_rate / 4 * 3
 }
 

@@ -5,7 +5,7 @@
 
 use edgeward_cluster::View;
 use edgeward_schema::{MoveRecord, Note, Reason};
-use edgeward_topology::{NodeId, SiteId};
+use edgeward_topology::NodeId;
 use thin_vec::ThinVec;
 
 use crate::core::Core;
@@ -21,7 +21,6 @@ pub(super) struct Controls {
     arrival: Option<(NodeId, Reason)>,
     /// Whether the leader has read the note since it became current.
     has_read_note: bool,
-    pinned: Option<SiteId>,
 }
 
 impl Controls {
@@ -42,18 +41,12 @@ impl Controls {
         (!self.waiting.is_empty()).then(|| self.waiting.remove(0))
     }
 
-    pub(super) fn pinned(&self) -> Option<SiteId> {
-        self.pinned
-    }
-
     pub(super) fn has_read_note(&self) -> bool {
         self.has_read_note
     }
 
     /// Returns whether this is the first time.
-    pub(super) fn read_note(&mut self, note: &Note, view: View) -> bool {
-        let site = note.pinned.as_ref().and_then(|name| view.topology().site_named(name));
-        self.pinned = site.map(|site| site.id);
+    pub(super) fn on_note_read(&mut self) -> bool {
         !std::mem::replace(&mut self.has_read_note, true)
     }
 

@@ -15,14 +15,13 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use edgeward_cluster::{Instant, View, ms, registrars};
+use edgeward_cluster::{Instant, Placer, View, ms, registrars};
 use edgeward_paxos::{Ballot, Configuration, Member, Slot};
 use edgeward_schema::{Answer, Failure, Fence, SYSTEM_KEYSPACE};
 use edgeward_store::{Command, Rejection, Stage};
 use edgeward_topology::NodeId;
 use thin_vec::ThinVec;
 
-use super::placer;
 use crate::core::Core;
 use crate::effect::{DirectoryTask, Effect, RequestKey};
 use crate::env::Env;
@@ -240,9 +239,11 @@ impl Generation {
     /// No node counts an abandoned creation as short of replicas, so it may have lost any number of
     /// disks unnoticed. It replaces them first, or its writes would survive less than was promised.
     fn may_confirm(&self, core: &Core, view: View) -> bool {
+        let (keyspace, present) = (|| core.descriptor().keyspace, core.leader().configuration());
         !self.is_confirmed
             && core.leader().has_collected()
-            && !placer(core, view).is_ok_and(|placer| placer.mend().is_some())
+            && !Placer::new(view, core.id(), keyspace(), Some(present))
+                .is_ok_and(|it| it.mend().is_some())
     }
 
     /// The latest fence that concerns the partition, unless it has been vouched for since.

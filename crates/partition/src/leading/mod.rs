@@ -18,7 +18,7 @@ mod writes;
 
 use std::time::Duration;
 
-use edgeward_cluster::{Event, Instant, Placer, SETTLING_GRACE, View, ms, unavailable};
+use edgeward_cluster::{Event, Instant, SETTLING_GRACE, View, ms, unavailable};
 use edgeward_paxos::{Configuration, Member, Origin, Slot};
 use edgeward_schema::{Answer, Failure, Note, Operation, Pace, Reason, Request};
 use edgeward_store::{Command, Rejection, Stage, Written};
@@ -33,7 +33,6 @@ pub(crate) use placement::StepDown;
 use publication::Publication;
 pub(crate) use publication::deregister;
 use reads::Reads;
-use reconfiguration::Progress;
 use resend::Resend;
 use watchers::Watchers;
 pub use watchers::{KEEP_CHANGES_MS, WATCH_WAIT};
@@ -43,7 +42,7 @@ use crate::core::Core;
 use crate::describe::{self, Shortfall};
 use crate::effect::{Effect, RequestKey};
 use crate::env::Env;
-use crate::input::{DirectoryNews, Rebalance, Visit};
+use crate::input::{DirectoryNews, Visit};
 use crate::residency;
 
 /// One partition may not take more than its share of a node's requests.
@@ -67,19 +66,13 @@ pub(crate) struct Leading {
     filled_by: Instant,
 }
 
-/// What a shard needs to know of a leader, to count it and to balance load.
+/// What a shard needs to know of a leader, to count it.
 #[derive(Clone, Copy, Debug)]
 pub struct LeaderSummary {
-    /// Since when this node has led.
-    pub since: Instant,
     /// Recent requests a second.
     pub rate: f32,
     /// Whether it is the root or a directory partition.
     pub is_system: bool,
-    /// Whether it is pinned to a site.
-    pub is_pinned: bool,
-    /// Whether a move or a repair is under way.
-    pub is_reconfiguring: bool,
 }
 
 impl Leading {
@@ -110,13 +103,7 @@ impl Leading {
     }
 
     pub(crate) fn summary(&self, now: Instant) -> LeaderSummary {
-        LeaderSummary {
-            since: self.placement.led_since(),
-            rate: self.placement.rate(now),
-            is_system: self.generation.is_system(),
-            is_pinned: self.controls.pinned().is_some(),
-            is_reconfiguring: !self.placement.reconfigurer().is_idle(),
-        }
+        LeaderSummary { rate: self.placement.rate(now), is_system: self.generation.is_system() }
     }
 
     /// `None` unless a member is down, or lacks what the leader inherited.
@@ -181,7 +168,7 @@ impl Leading {
                 self.generation.on_new_ballot(core, None, view);
                 (from != view.me().node).then(|| {
                     self.controls.set_arrival(Some((from, reason)));
-                    self.placement.on_moved_here(from, reason, env);
+                    self.placement.on_moved_here(from, reason, core, env);
                     (from, reason)
                 })
             }
@@ -261,7 +248,7 @@ impl Leading {
     pub(crate) fn on_collected(&mut self, core: &Core, env: &mut Env) {
         let (led_since, is_system) = (self.placement.led_since(), self.generation.is_system());
         self.publication.on_collected(led_since, is_system, core, env);
-        self.placement.ask_for_repair(self.controls.pinned(), core, env);
+        self.placement.ask_for_turn(core, env);
     }
 
     pub(crate) fn on_directory(&mut self, news: DirectoryNews, core: &mut Core, env: &mut Env) {
@@ -313,10 +300,7 @@ impl Leading {
         self.generation.resolve_doubt(core, env);
         self.watchers.on_timer(&mut self.generation, &mut self.large_answers, core, env);
         self.expiry.on_timer(&mut self.generation, core, env);
-        let reconfigurer = self.placement.reconfigurer_mut();
-        if reconfigurer.on_timer(&mut self.controls, core, env) == Progress::Cancelled {
-            self.placement.ask_for_repair(self.controls.pinned(), core, env);
-        }
+        self.placement.on_timer(&mut self.controls, core, env);
         let step_down = self.placement.stuck_since().and_then(|_| self.review(core, env));
         let next = self.resend.next_at().into_iter().chain(self.publication.next_at()).min();
         next.filter(|_| step_down.is_none()).inspect(|at| env.wake(*at));
@@ -356,12 +340,8 @@ impl Leading {
         self.placement.review(&mut self.controls, core, env)
     }
 
-    pub(crate) fn on_repair_turn(&mut self, core: &mut Core, env: &mut Env) {
-        self.placement.on_repair_turn(self.controls.pinned(), core, env);
-    }
-
-    pub(crate) fn rebalance(&mut self, change: Rebalance, core: &mut Core, env: &mut Env) {
-        self.placement.rebalance(change, core, env);
+    pub(crate) fn on_placement_turn(&mut self, core: &mut Core, env: &mut Env) {
+        self.placement.on_turn(core, env);
     }
 
     /// Tells the followers of the last commit, if no later message has.
@@ -399,11 +379,11 @@ impl Leading {
                     return Err(being_restored());
                 }
                 self.writes.propose(key, request, (*id, body), core, env)?;
-                self.count_request(request.origin, core, env);
+                self.placement.on_request(request.origin, self.controls.has_read_note(), core, env);
             }
             Operation::Read(_) => {
                 self.reads.begin(key, core, env);
-                self.count_request(request.origin, core, env);
+                self.placement.on_request(request.origin, self.controls.has_read_note(), core, env);
             }
             // These are confirmed like a read, so that a deposed leader does not describe itself.
             Operation::Locate | Operation::Export { .. } => self.reads.begin(key, core, env),
@@ -420,11 +400,6 @@ impl Leading {
         Ok(())
     }
 
-    fn count_request(&mut self, origin: NodeId, core: &mut Core, env: &mut Env) {
-        let is_free = self.controls.has_read_note() && self.controls.pinned().is_none();
-        self.placement.on_request(origin, is_free && !self.generation.is_system(), core, env);
-    }
-
     /// Brings the note up to date, and then runs the waiting controls until one needs a commit.
     fn run_controls(&mut self, core: &mut Core, env: &mut Env) {
         let view = env.view();
@@ -434,9 +409,10 @@ impl Leading {
                 return;
             }
             let Some(mut note) = describe::note(core, env) else { return };
-            if self.controls.read_note(&note, view) {
+            self.placement.set_pinned(note.pinned.as_deref(), view);
+            if self.controls.on_note_read() {
                 self.expiry.on_change(&mut self.generation, core, env);
-                self.placement.ask_for_repair(self.controls.pinned(), core, env);
+                self.placement.ask_for_turn(core, env);
             }
             let vouched = self.generation.merge_vouched(note.vouched);
             if !view.catalog().fences.is_empty() {
@@ -479,7 +455,7 @@ impl Leading {
             let site = env.view().topology().site_named(name);
             let site = site.ok_or_else(|| Failure::NoSuchSite(name.clone()))?.id;
             if site != env.view().site() {
-                return self.placement.reconfigurer_mut().move_as_asked(site, key, core, env);
+                return self.placement.move_as_asked(site, key, core, env);
             }
             self.placement.reconfigurer_mut().overtake(site, core, env);
         }
@@ -496,11 +472,6 @@ impl Leading {
         }
         Ok(())
     }
-}
-
-/// Places the partition, starting from its leader's configuration.
-fn placer<'a>(core: &'a Core, view: View<'a>) -> Result<Placer<'a>, Failure> {
-    Placer::new(view, core.id(), core.descriptor().keyspace, Some(core.leader().configuration()))
 }
 
 /// For a leader that has no quorum. It does not propose a write, which is then known not to apply.

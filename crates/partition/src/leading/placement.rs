@@ -1,21 +1,21 @@
-//! Decides when a leader reconfigures: to follow its requests, to repair or rescue its configuration,
-//! or because the shard asks it to.
+//! Asks [`place`] where the partition should be and starts the handoff, or rescues a configuration
+//! that can no longer commit.
 
 use std::time::Duration;
 
-use edgeward_cluster::{Demand, Instant, View, is_full, ms, regroup};
-use edgeward_paxos::{Ballot, Configuration};
-use edgeward_schema::Reason;
+use edgeward_cluster::{
+    Demand, Instant, Profile, Quota, Target, View, Wish, ms, place, regroup, too_few_nodes,
+};
+use edgeward_paxos::Ballot;
+use edgeward_schema::{Failure, Reason};
 use edgeward_topology::{NodeId, SiteId};
 
 use super::controls::Controls;
-use super::placer;
-use super::reconfiguration::{Goal, Reconfigurer, has_abandoned_hop};
+use super::reconfiguration::Reconfigurer;
 use crate::core::Core;
 use crate::describe;
-use crate::effect::Effect;
+use crate::effect::{Effect, RequestKey};
 use crate::env::Env;
-use crate::input::Rebalance;
 use crate::priority::Priority;
 
 /// A leader that cannot commit for this long makes way, in case another node can.
@@ -39,12 +39,21 @@ pub(super) struct Placement {
     reconfigurer: Reconfigurer,
     /// Since when the leader has had no way to commit.
     stuck_since: Option<Instant>,
+    pinned: Option<SiteId>,
+    awaits_copyset: bool,
 }
 
 impl Placement {
     pub(super) fn new(now: Instant) -> Self {
         let (demand, reconfigurer) = (Demand::new(now), Reconfigurer::default());
-        Self { led_since: now, demand, reconfigurer, stuck_since: None }
+        Self {
+            led_since: now,
+            demand,
+            reconfigurer,
+            stuck_since: None,
+            pinned: None,
+            awaits_copyset: false,
+        }
     }
 
     pub(super) fn led_since(&self) -> Instant {
@@ -68,35 +77,62 @@ impl Placement {
         self.demand.rate(now)
     }
 
+    pub(super) fn set_pinned(&mut self, site: Option<&str>, view: View) {
+        self.pinned = site.and_then(|name| view.topology().site_named(name)).map(|site| site.id);
+    }
+
     /// Another node has handed off to this one.
-    pub(super) fn on_moved_here(&mut self, from: NodeId, reason: Reason, env: &mut Env) {
-        if matches!(reason, Reason::Asked | Reason::Followed | Reason::Balanced) {
-            env.push(Effect::MovedHere);
-        }
+    pub(super) fn on_moved_here(
+        &mut self,
+        from: NodeId,
+        reason: Reason,
+        core: &mut Core,
+        env: &mut Env,
+    ) {
+        self.awaits_copyset = matches!(reason, Reason::Asked | Reason::Followed | Reason::Balanced)
+            && core
+                .with_state(env, |state, _| Ok(state.snapshot_bytes()))
+                .is_some_and(|bytes| bytes <= MAX_COPYSET_SNAPSHOT_BYTES);
         self.demand.set_drawn_from(env.view().site_of(from).filter(|_| reason == Reason::Followed));
     }
 
-    /// Counts a request. If the requests have gone elsewhere and the partition `may_follow`, it does.
+    /// Counts a request. If the requests have gone elsewhere, the partition follows them at once,
+    /// because its clients would feel a wait in the queue.
     #[inline]
     pub(super) fn on_request(
         &mut self,
         origin: NodeId,
-        may_follow: bool,
+        knows_pin: bool,
         core: &mut Core,
         env: &mut Env,
     ) {
         let view = env.view();
         let Some(site) = view.site_of(origin).filter(|_| view.settings().follow) else { return };
         if let Some(better) = self.demand.record(site, view)
-            && may_follow
+            && knows_pin
             && self.reconfigurer.is_idle()
-            && let Ok(transferee) = placer(core, view).and_then(|it| it.transferee_at(better))
-            // A node that lost its partitions for being slow would only lose them again.
-            && !is_full(transferee, view)
-            && !view.is_overloaded(transferee)
+            && let Ok(Some(target)) = self.ask(Wish::Drawn(better), core, view)
         {
-            self.reconfigurer.start_move(transferee, Reason::Followed, core, env);
+            self.reconfigurer.start(target, core, env);
         }
+    }
+
+    /// Moves the partition to `site` at once, in place of any move to another site. The request is
+    /// given back when the reconfiguration ends.
+    pub(super) fn move_as_asked(
+        &mut self,
+        site: SiteId,
+        key: RequestKey,
+        core: &mut Core,
+        env: &mut Env,
+    ) -> Result<(), Failure> {
+        self.reconfigurer.overtake(site, core, env);
+        if self.reconfigurer.is_idle() {
+            let target = self.ask(Wish::Asked(site), core, env.view())?;
+            self.reconfigurer.start(target.ok_or_else(too_few_nodes)?, core, env);
+        }
+        self.reconfigurer.add_asker(key, site);
+        Ok(())
     }
 
     /// Checks that the configuration can still commit, and rescues it if it cannot.
@@ -115,7 +151,7 @@ impl Placement {
         let (configuration, is_up) = (core.leader().configuration(), |member| view.is_up(member));
         if configuration.is_replication_quorum(is_up) {
             self.stuck_since = None;
-            self.ask_for_repair(controls.pinned(), core, env);
+            self.ask_for_turn(core, env);
         } else if core.intents().below(own.next_hop()).all(|it| it.is_election_quorum(is_up))
             && regroup(configuration, is_up, view).is_some()
         {
@@ -134,72 +170,53 @@ impl Placement {
         None
     }
 
-    /// Asks for a turn at being repaired, if a quick test finds anything to improve.
-    pub(super) fn ask_for_repair(&self, pinned: Option<SiteId>, core: &Core, env: &mut Env) {
+    /// Joins the shard's queue, if a quick test finds that the partition may be misplaced.
+    pub(super) fn ask_for_turn(&self, core: &Core, env: &mut Env) {
         let view = env.view();
-        if self.reconfigurer.is_idle()
-            && (pinned.is_some_and(|site| site != view.site())
-                || has_abandoned_hop(core)
-                || placer(core, view).is_ok_and(|placer| placer.may_improve()))
-        {
-            env.push(Effect::WantsRepairTurn(Priority::of(core.intents(), view)));
+        if self.reconfigurer.is_idle() && self.profile(None, core, view).may_be_misplaced(view) {
+            env.push(Effect::WantsPlacementTurn(Priority::of(core.intents(), view)));
         }
     }
 
-    pub(super) fn on_repair_turn(
-        &mut self,
-        pinned: Option<SiteId>,
-        core: &mut Core,
-        env: &mut Env,
-    ) {
-        if self.reconfigurer.is_idle()
-            && self.stuck_since.is_none()
-            && let Some((transferee, reason)) = choose_repair(pinned, core, env.view())
-        {
-            self.reconfigurer.start_move(transferee, reason, core, env);
+    pub(super) fn on_turn(&mut self, core: &mut Core, env: &mut Env) {
+        if !self.reconfigurer.is_idle() || self.stuck_since.is_some() {
+            return;
+        }
+        let (view, quota) = (env.view(), env.shard().quota());
+        let profile = self.profile(None, core, view);
+        self.awaits_copyset &= !profile.is_due_for_copyset(quota, view);
+        if let Ok(Some(target)) = place(&profile, quota, view) {
+            env.push(Effect::Placed(target.rule, profile.rate));
+            self.reconfigurer.start(target, core, env);
         }
     }
 
-    pub(super) fn rebalance(&mut self, change: Rebalance, core: &mut Core, env: &mut Env) {
-        match change {
-            Rebalance::Leader(node) => {
-                self.reconfigurer.start_move(node, Reason::Balanced, core, env);
-            }
-            Rebalance::Follower(swap) => {
-                self.reconfigurer.start(Goal::Swap(swap), Reason::Balanced, core, env);
-            }
-            Rebalance::Copyset(since) => {
-                if self.led_since <= since && self.should_join_copyset(core, env) {
-                    self.reconfigurer.start(Goal::Copyset, Reason::Balanced, core, env);
-                }
-            }
+    /// Checks the handoff that is under way against what is known of the peers now.
+    pub(super) fn on_timer(&mut self, controls: &mut Controls, core: &mut Core, env: &mut Env) {
+        let Some(target) = self.reconfigurer.on_timer(controls, core, env) else { return };
+        let revised = self.ask(Wish::Begun(&target), core, env.view()).ok().flatten();
+        self.reconfigurer.retarget(revised, controls, core, env);
+        self.ask_for_turn(core, env);
+    }
+
+    fn ask(&self, wish: Wish, core: &Core, view: View) -> Result<Option<Target>, Failure> {
+        place(&self.profile(Some(wish), core, view), &Quota::default(), view)
+    }
+
+    fn profile<'a>(&self, wish: Option<Wish<'a>>, core: &'a Core, view: View) -> Profile<'a> {
+        let leader = core.leader();
+        Profile {
+            id: core.id(),
+            keyspace: core.descriptor().keyspace,
+            configuration: leader.configuration(),
+            wish,
+            pinned: self.pinned,
+            led_for: view.now() - self.led_since,
+            rate: self.rate(view.now()),
+            is_fully_replicated: describe::is_fully_replicated(core, view),
+            awaits_copyset: self.awaits_copyset,
+            has_abandoned_hop: !leader.is_declaring()
+                && core.intents().newest().0 > leader.ballot(),
         }
-    }
-
-    fn should_join_copyset(&self, core: &mut Core, env: &mut Env) -> bool {
-        let (view, present) = (env.view(), core.leader().configuration().members());
-        let has_new_members =
-            |it: Configuration| !it.members().iter().all(|it| present.contains(it));
-        self.reconfigurer.is_idle()
-            && describe::is_fully_replicated(core, view)
-            && Goal::Copyset.configure(core, view).is_some_and(has_new_members)
-            && core
-                .with_state(env, |state, _| Ok(state.snapshot_bytes()))
-                .is_some_and(|bytes| bytes <= MAX_COPYSET_SNAPSHOT_BYTES)
-    }
-}
-
-/// The transferee of the most pressing change, and the reason for it.
-fn choose_repair(pinned: Option<SiteId>, core: &Core, view: View) -> Option<(NodeId, Reason)> {
-    let (placer, me) = (placer(core, view).ok()?, view.me().node);
-    let pinned = pinned.filter(|site| *site != view.site());
-    if placer.must_leave() {
-        placer.successor().map(|transferee| (transferee, Reason::Drained))
-    } else if let Some(transferee) = pinned.and_then(|site| placer.transferee_at(site).ok()) {
-        Some((transferee, Reason::Asked))
-    } else {
-        let better = placer.mend().or_else(|| placer.configure(me));
-        let is_better = better.is_some_and(|it| it != *core.leader().configuration());
-        (is_better || has_abandoned_hop(core)).then_some((me, Reason::Repaired))
     }
 }

@@ -6,14 +6,13 @@
 
 use std::time::Duration;
 
-use edgeward_cluster::{Instant, Phase, Swap, View, ms, regroup, too_few_nodes};
+use edgeward_cluster::{Instant, Phase, Rule, Target, View, ms, regroup};
 use edgeward_paxos::{Configuration, Member, Reach, Slot};
 use edgeward_schema::{Failure, Pace, Reason};
-use edgeward_topology::{NodeId, SiteId};
+use edgeward_topology::SiteId;
 
 use super::controls::Controls;
 use super::generation::Generation;
-use super::placer;
 use crate::core::Core;
 use crate::effect::{Effect, RequestKey};
 use crate::env::Env;
@@ -28,17 +27,6 @@ const DECLARE_WITHIN: Duration = ms(1000);
 /// A handoff to the leader itself may be this much later.
 const REPAIR_OVERRUN: Duration = ms(10_000);
 
-/// Who is to lead, and how the followers are chosen.
-#[derive(Clone, Copy)]
-pub(super) enum Goal {
-    /// This node, which may be the present leader, with as many of the present members as can stay.
-    Leader(NodeId),
-    /// The present leader, with one follower replaced.
-    Swap(Swap),
-    /// The present leader, with its copyset for followers.
-    Copyset,
-}
-
 /// Runs one reconfiguration at a time.
 #[derive(Default)]
 pub(super) struct Reconfigurer {
@@ -46,11 +34,9 @@ pub(super) struct Reconfigurer {
 }
 
 struct Reconfiguration {
-    goal: Goal,
-    reason: Reason,
-    configuration: Configuration,
+    target: Target,
     /// What a learner must hold to count as caught up. It is sent the rest as it comes.
-    target: Slot,
+    through: Slot,
     askers: Vec<RequestKey>,
     /// Where they want it. That is the transferee's site, unless a lost disk is replaced first.
     asked_for: Option<SiteId>,
@@ -61,21 +47,13 @@ struct Reconfiguration {
     deadline: Instant,
 }
 
-/// What became of a reconfiguration when its timer fired.
-#[derive(PartialEq, Eq)]
-pub(super) enum Progress {
-    Continuing,
-    /// The leader should look for another way to improve the placement.
-    Cancelled,
-}
-
 impl Reconfigurer {
     pub(super) fn is_idle(&self) -> bool {
         self.current.is_none()
     }
 
     pub(super) fn reason(&self) -> Option<Reason> {
-        self.current.as_ref().map(|current| current.reason)
+        self.current.as_ref().map(|current| current.target.rule.reason())
     }
 
     /// Whether a client waits for the snapshots that are being sent.
@@ -89,28 +67,12 @@ impl Reconfigurer {
         core.leader().is_declaring() && self.current.as_deref().is_some_and(can_commit)
     }
 
-    /// Starts a handoff to `transferee`, or replaces a lost disk first.
-    pub(super) fn start_move(
-        &mut self,
-        transferee: NodeId,
-        reason: Reason,
-        core: &mut Core,
-        env: &mut Env,
-    ) {
-        match must_mend_first(core, env.view()) {
-            true => self.start(Goal::Leader(env.view().me().node), Reason::Repaired, core, env),
-            false => self.start(Goal::Leader(transferee), reason, core, env),
-        }
-    }
-
-    /// Does nothing if no configuration meets the goal.
-    pub(super) fn start(&mut self, goal: Goal, reason: Reason, core: &mut Core, env: &mut Env) {
-        let Some(configuration) = goal.configure(core, env.view()) else { return };
+    pub(super) fn start(&mut self, target: Target, core: &mut Core, env: &mut Env) {
         let bytes = core.with_state(env, |state, _| Ok(state.snapshot_bytes())).unwrap_or(0);
         // A node that is stopping hands off to members, with no snapshot, and has no time to lose.
-        let is_background = !matches!(reason, Reason::Asked | Reason::Followed)
+        let is_background = !matches!(target.rule.reason(), Reason::Asked | Reason::Followed)
             && *env.view().phase() != Phase::Leaving;
-        let new = self.begin(goal, reason, configuration, core, env);
+        let new = self.begin(target, core, env);
         new.deadline = env.now() + CATCH_UP_WITHIN + Duration::from_secs(bytes >> 20);
         new.is_background = is_background;
         if is_background {
@@ -119,24 +81,11 @@ impl Reconfigurer {
         self.catch_up_learners(core, env);
     }
 
-    /// Moves the partition to `site`, in place of any move to another site. The request is given
-    /// back when the reconfiguration ends.
-    pub(super) fn move_as_asked(
-        &mut self,
-        site: SiteId,
-        key: RequestKey,
-        core: &mut Core,
-        env: &mut Env,
-    ) -> Result<(), Failure> {
-        self.overtake(site, core, env);
-        if self.is_idle() {
-            let transferee = placer(core, env.view())?.transferee_at(site)?;
-            self.start_move(transferee, Reason::Asked, core, env);
-        }
-        let current = self.current.as_mut().ok_or_else(too_few_nodes)?;
+    /// Holds a request for a move to `site` until the reconfiguration ends.
+    pub(super) fn add_asker(&mut self, key: RequestKey, site: SiteId) {
+        let current = self.current.as_mut().expect("one is under way");
         current.askers.push(key);
         current.asked_for = Some(site);
-        Ok(())
     }
 
     /// Turns away those who asked for another site than `site`. Cancels the reconfiguration too,
@@ -147,9 +96,9 @@ impl Reconfigurer {
         if current.asked_for != Some(site) {
             current.turn_askers_away(&failure, env);
         }
-        let transferee = current.goal.transferee(view);
-        let is_mending = || transferee == view.me().node && can_mend(core, view);
-        if view.site_of(transferee) != Some(site) && !is_mending() {
+        if view.site_of(current.target.leader) != Some(site)
+            && current.target.rule != Rule::ReplaceDisk
+        {
             self.cancel(&failure, core, env);
         }
     }
@@ -176,54 +125,68 @@ impl Reconfigurer {
         // Waiting for the floor keeps a partition at two live intents, however fast it is moved.
         if !core.leader().is_declaring()
             && has_settled(core, view)
-            && !generation.would_escape_fence(current.goal.transferee(view), core, view)
+            && !generation.would_escape_fence(current.target.leader, core, view)
             && current.is_ready(core, view)
         {
             self.declare(core, env);
         }
     }
 
-    /// Checks the reconfiguration against what is known of the peers now.
+    /// Abandons a declared handoff that has failed. Returns the target of one that is not yet declared,
+    /// if it is due to be revised.
     pub(super) fn on_timer(
         &mut self,
         controls: &mut Controls,
         core: &mut Core,
         env: &mut Env,
-    ) -> Progress {
-        let (view, now) = (env.view(), env.now());
-        let Some(current) = &mut self.current else { return Progress::Continuing };
+    ) -> Option<Target> {
+        let (view, now, current) = (env.view(), env.now(), self.current.as_mut()?);
         if now < current.replan_at {
             env.wake(current.replan_at);
-            return Progress::Continuing;
+            return None;
         }
         current.replan_at = now + REPLAN_EVERY;
         current.askers.retain(|key| env.shard().request(*key).is_some());
         env.wake(current.replan_at);
-        let (transferee, reason) = (current.goal.transferee(view), current.reason);
-        let is_repair = transferee == view.me().node;
-        let has_failed = now >= current.deadline || !view.peers().is_node_up(transferee);
-        if core.leader().is_declaring() {
-            // Starting again would discard the votes that are on their way. That pays only if it
-            // gives a configuration that can commit, in place of one that cannot.
-            let present = core.leader().configuration();
-            let has_better =
-                !current.can_commit(view) && regroup(present, |it| view.is_up(it), view).is_some();
-            let is_only_slow = is_repair && now < current.deadline + REPAIR_OVERRUN && !has_better;
-            if has_failed && !is_only_slow {
-                self.rescue(controls, core, env);
-            }
-        } else if !is_repair && must_mend_first(core, view) {
-            controls.put_back(self.end(env));
-            self.start_move(transferee, reason, core, env);
-        } else if let Some(configuration) = current.replan(core, view).filter(|_| !has_failed) {
-            current.configuration = configuration;
-            self.catch_up_learners(core, env);
-        } else {
-            let failure = Failure::NotPlaced("its nodes do not answer, or are draining".into());
-            self.cancel(&failure, core, env);
-            return Progress::Cancelled;
+        if !core.leader().is_declaring() {
+            return Some(current.target.clone());
         }
-        Progress::Continuing
+        // Starting again would discard the votes that are on their way. That pays only if it gives a
+        // configuration that can commit, in place of one that cannot.
+        let present = core.leader().configuration();
+        let has_better =
+            !current.can_commit(view) && regroup(present, |it| view.is_up(it), view).is_some();
+        let is_repair = current.target.leader == view.me().node;
+        let is_only_slow = is_repair && now < current.deadline + REPAIR_OVERRUN && !has_better;
+        if current.has_failed(view) && !is_only_slow {
+            self.rescue(controls, core, env);
+        }
+        None
+    }
+
+    /// Aims for `revised` from now on, or cancels the reconfiguration if there is nothing to aim for.
+    pub(super) fn retarget(
+        &mut self,
+        revised: Option<Target>,
+        controls: &mut Controls,
+        core: &mut Core,
+        env: &mut Env,
+    ) {
+        let current = self.current.as_mut().expect("one is under way");
+        match revised {
+            Some(target) if target.leader != current.target.leader => {
+                controls.put_back(self.end(env));
+                self.start(target, core, env);
+            }
+            Some(target) if !current.has_failed(env.view()) => {
+                current.target = target;
+                self.catch_up_learners(core, env);
+            }
+            _ => {
+                let failure = Failure::NotPlaced("its nodes do not answer, or are draining".into());
+                self.cancel(&failure, core, env);
+            }
+        }
     }
 
     /// Hands off to this node itself at once, with the groups that are alive as the data groups.
@@ -234,26 +197,17 @@ impl Reconfigurer {
         let configuration = regrouped.unwrap_or_else(|| present.clone());
         core.leave_holes_to_snapshots(&configuration);
         controls.put_back(self.end(env));
-        self.begin(Goal::Leader(view.me().node), Reason::Repaired, configuration, core, env);
+        self.begin(Target { leader: view.me().node, configuration, rule: Rule::Repair }, core, env);
         self.declare(core, env);
     }
 
-    fn begin(
-        &mut self,
-        goal: Goal,
-        reason: Reason,
-        configuration: Configuration,
-        core: &Core,
-        env: &mut Env,
-    ) -> &mut Reconfiguration {
+    fn begin(&mut self, target: Target, core: &Core, env: &mut Env) -> &mut Reconfiguration {
         assert!(self.is_idle(), "one reconfiguration at a time");
         let now = env.now();
         env.wake(now + REPLAN_EVERY);
         self.current.insert(Box::new(Reconfiguration {
-            goal,
-            reason,
-            configuration,
-            target: core.log().commit(),
+            target,
+            through: core.log().commit(),
             askers: Vec::new(),
             asked_for: None,
             is_background: false,
@@ -270,7 +224,7 @@ impl Reconfigurer {
 
     fn catch_up_learners(&self, core: &mut Core, env: &mut Env) {
         let view = env.view();
-        let configuration = &self.current.as_ref().expect("one is under way").configuration;
+        let configuration = &self.current.as_ref().expect("one is under way").target.configuration;
         for member in configuration.members() {
             let is_awaited =
                 configuration.holds_data(*member) || view.peers().is_undecided(member.node);
@@ -290,8 +244,8 @@ impl Reconfigurer {
         let wait = DECLARE_WITHIN + view.margin(members) * 2 + view.peers().furthest(members) * 4;
         let current = self.current.as_mut().expect("one is under way");
         current.deadline = env.now() + wait;
-        let transferee = view.peers().member(current.goal.transferee(view));
-        core.replica_mut().declare(transferee, current.configuration.clone(), env.outbox());
+        let transferee = view.peers().member(current.target.leader);
+        core.replica_mut().declare(transferee, current.target.configuration.clone(), env.outbox());
         core.take_output(self.is_awaited(), env);
         env.push(Effect::Flush);
     }
@@ -299,45 +253,38 @@ impl Reconfigurer {
 
 impl Reconfiguration {
     fn can_commit(&self, view: View) -> bool {
-        self.configuration.is_replication_quorum(|member| view.is_up(member))
+        self.target.configuration.is_replication_quorum(|member| view.is_up(member))
     }
 
-    /// The configuration to aim for now, or `None` if the goal is impossible or has been met.
-    fn replan(&self, core: &Core, view: View) -> Option<Configuration> {
-        let (transferee, configuration) =
-            (self.goal.transferee(view), self.goal.configure(core, view)?);
-        let is_wanted = match transferee == view.me().node {
-            true => configuration != *core.leader().configuration() || has_abandoned_hop(core),
-            false => view.topology().is_active(transferee),
-        };
-        is_wanted.then_some(configuration)
+    fn has_failed(&self, view: View) -> bool {
+        view.now() >= self.deadline || !view.peers().is_node_up(self.target.leader)
     }
 
     /// An intent blocks elections if its nodes vanish. So each new member must have answered, or be
     /// known to be in a silent minority, before the intent is declared.
     fn is_ready(&self, core: &Core, view: View) -> bool {
         let (leader, peers) = (core.leader(), view.peers());
-        let is_caught_up = |member| leader.holds(member, self.target) && view.is_up(member);
+        let is_caught_up = |member| leader.holds(member, self.through) && view.is_up(member);
         let waits_for_all = self.waits_for_all(leader.configuration(), view);
         let is_decided = |member: &Member| {
-            let must_catch_up = waits_for_all && self.configuration.holds_data(*member);
+            let must_catch_up = waits_for_all && self.target.configuration.holds_data(*member);
             // A node that has answered with another disk is replaced when the timer next fires.
             view.reach(*member) != Reach::Gone
                 && !peers.is_undecided(member.node)
                 && (!must_catch_up || is_caught_up(*member) || !view.is_up(*member))
         };
-        let transferee = peers.member(self.goal.transferee(view));
+        let transferee = peers.member(self.target.leader);
         is_caught_up(transferee)
-            && self.configuration.holds_data(transferee)
-            && self.configuration.is_replication_quorum(is_caught_up)
-            && self.configuration.members().iter().all(is_decided)
-            && peers.knows_disks(&self.configuration, leader.configuration().members())
+            && self.target.configuration.holds_data(transferee)
+            && self.target.configuration.is_replication_quorum(is_caught_up)
+            && self.target.configuration.members().iter().all(is_decided)
+            && peers.knows_disks(&self.target.configuration, leader.configuration().members())
     }
 
     /// Whether every data member that is up must have caught up, and not only a quorum.
     fn waits_for_all(&self, present: &Configuration, view: View) -> bool {
         let waited = view.now() - self.since;
-        if self.goal.transferee(view) != view.me().node {
+        if self.target.leader != view.me().node {
             // If nobody waits for a move, it should not leave the partition a replica short.
             let has_time = waited < (self.deadline - self.since) / 2;
             return self.is_background && has_time && *view.phase() != Phase::Leaving;
@@ -348,7 +295,7 @@ impl Reconfiguration {
             let is_gone = |member: &&Member| view.reach(**member) == Reach::Gone;
             let mut kept = present.data_members().iter().filter(|member| !is_gone(member));
             present.members().iter().any(|member| is_gone(&member))
-                && kept.all(|member| self.configuration.holds_data(*member))
+                && kept.all(|member| self.target.configuration.holds_data(*member))
         };
         waited < WAIT_FOR_ALL || !gives_up_nothing()
     }
@@ -356,32 +303,6 @@ impl Reconfiguration {
     fn turn_askers_away(&mut self, failure: &Failure, env: &mut Env) {
         self.askers.drain(..).for_each(|key| env.answer(key, Err(failure.clone())));
     }
-}
-
-impl Goal {
-    pub(super) fn configure(self, core: &Core, view: View) -> Option<Configuration> {
-        let (placer, transferee) = (placer(core, view).ok()?, self.transferee(view));
-        // A lost disk is replaced with no other change. Any other would have the repair wait for
-        // more nodes, and start again whenever one of them falters.
-        let mended = (transferee == view.me().node).then(|| placer.mend()).flatten();
-        mended.or_else(|| match self {
-            Self::Leader(_) => placer.configure(transferee),
-            Self::Swap(swap) => Some(swap.apply(placer.configure(transferee)?, view)),
-            Self::Copyset => placer.by_copysets().configure(transferee),
-        })
-    }
-
-    fn transferee(self, view: View) -> NodeId {
-        match self {
-            Self::Leader(node) => node,
-            Self::Swap(_) | Self::Copyset => view.me().node,
-        }
-    }
-}
-
-/// Whether a handoff was declared and then given up. Only a later one can collect its intent.
-pub(super) fn has_abandoned_hop(core: &Core) -> bool {
-    !core.leader().is_declaring() && core.intents().newest().0 > core.leader().ballot()
 }
 
 fn set_learners(learners: &[Member], core: &mut Core, env: &mut Env) {
@@ -393,14 +314,4 @@ fn set_learners(learners: &[Member], core: &mut Core, env: &mut Env) {
 /// Whether the last change of leader or members is complete.
 fn has_settled(core: &Core, view: View) -> bool {
     if view.settings().collect { core.leader().has_collected() } else { core.leader().is_current() }
-}
-
-/// A move depends on more nodes than a repair does, and may wait long for them, while the next disk
-/// could be lost. But a node that is stopping has no time for both.
-fn must_mend_first(core: &Core, view: View) -> bool {
-    *view.phase() != Phase::Leaving && can_mend(core, view)
-}
-
-fn can_mend(core: &Core, view: View) -> bool {
-    placer(core, view).is_ok_and(|placer| placer.mend().is_some())
 }

@@ -1,27 +1,22 @@
 //! Everything that a shard does because time has passed, in steps that the scheduler gives time to.
 
-mod balance;
 mod checkpoint;
 mod checkpoint_schedule;
 mod evict;
 mod idleness;
-mod off_copyset;
-mod repairs;
+mod placements;
 mod scrub;
-mod spread;
 mod sweep;
 
 use edgeward_cluster::{Instant, Stats, View, ms};
 use edgeward_paxos::{Member, PartitionId, Reach};
 use edgeward_schema::{Health, Load, Scrub};
 
-use balance::Balancer;
 use checkpoint::Checkpointer;
 use evict::Evictor;
 use idleness::Idleness;
-use repairs::Repairs;
+use placements::Placements;
 use scrub::Scrubber;
-use spread::Spreader;
 use sweep::Sweeper;
 
 use crate::partitions::{Index, Partitions};
@@ -32,9 +27,7 @@ pub(crate) struct Background {
     sweeper: Sweeper,
     checkpointer: Checkpointer,
     idleness: Idleness,
-    repairs: Repairs,
-    balancer: Balancer,
-    spreader: Spreader,
+    placements: Placements,
     scrubber: Scrubber,
     evictor: Evictor,
     second_at: Instant,
@@ -44,15 +37,12 @@ pub(crate) struct Background {
 
 impl Background {
     pub(crate) fn new(now: Instant) -> Self {
-        let (sweeper, checkpointer, idleness, repairs, balancer, spreader, scrubber, evictor) =
-            Default::default();
+        let (sweeper, checkpointer, idleness, placements, scrubber, evictor) = Default::default();
         Self {
             sweeper,
             checkpointer,
             idleness,
-            repairs,
-            balancer,
-            spreader,
+            placements,
             scrubber,
             evictor,
             second_at: now,
@@ -70,9 +60,7 @@ impl Background {
     }
 
     pub(crate) fn load(&self, leading: u32) -> Load {
-        let (replicas, requests_per_second) =
-            (self.stats().replicas as u32, self.balancer.rate() as u32);
-        Load { partitions: leading, replicas, requests_per_second, ..Load::default() }
+        self.placements.load(leading, self.stats())
     }
 
     /// Whether clients are turned away, because the node is starved and its partitions have lost a
@@ -118,7 +106,7 @@ impl Background {
         if now >= self.second_at {
             self.second_at = now + ms(1000);
             partitions.repeat_deletion_notices(traffic, view);
-            self.balancer.measure(traffic.totals(), now);
+            self.placements.on_second(self.sweeper.stats(), traffic.totals(), partitions, view);
             self.idleness.observe(partitions.disk(), traffic.totals(), now);
             // Only what has been saved can leave memory.
             if self.checkpointer.is_idle() && self.idleness.take(partitions.disk(), now) {
@@ -127,24 +115,17 @@ impl Background {
                 partitions.shrink();
                 traffic.shrink();
             }
-            if is_well {
-                self.balancer.shed(partitions, traffic, view);
-            }
-            if has_time {
-                self.spreader.spread(partitions, traffic, view);
-                off_copyset::gather(partitions, traffic, view);
-            }
         }
         self.may_scrub = has_time;
     }
 
-    pub(crate) fn repair(
+    pub(crate) fn place(
         &mut self,
         partitions: &mut Partitions,
         traffic: &mut Traffic,
         view: View,
     ) -> bool {
-        self.repairs.step(partitions, traffic, view)
+        self.placements.step(partitions, traffic, view)
     }
 
     pub(crate) fn checkpoint(

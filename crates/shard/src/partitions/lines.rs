@@ -1,4 +1,4 @@
-//! The order in which repairs and snapshots take their turns.
+//! The order in which handoffs and snapshots take their turns.
 
 use std::collections::VecDeque;
 use std::time::Duration;

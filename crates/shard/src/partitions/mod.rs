@@ -209,17 +209,17 @@ impl Partitions {
         next.inspect(|index| self.handle(*index, Input::PreVoteTurn, traffic, view)).is_some()
     }
 
-    /// Gives one partition its turn at a repair of at least this priority, and returns its priority.
-    pub(crate) fn give_repair_turn(
+    /// Gives one partition of at least this priority its placement turn, and returns its priority.
+    pub(crate) fn give_placement_turn(
         &mut self,
         least: Priority,
         traffic: &mut Traffic,
         view: View,
     ) -> Option<Priority> {
         let (line, index) =
-            self.queues.pop_repair(least, self.storm.is_on(view.now()), view.now())?;
-        self.table.entry_mut(index).1.leave_repairs(line);
-        self.handle(index, Input::RepairTurn, traffic, view);
+            self.queues.pop_placement(least, self.storm.is_on(view.now()), view.now())?;
+        self.table.entry_mut(index).1.leave_placements(line);
+        self.handle(index, Input::PlacementTurn, traffic, view);
         Some(line)
     }
 

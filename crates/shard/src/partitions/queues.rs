@@ -3,7 +3,6 @@
 use std::cmp::Reverse;
 use std::collections::binary_heap::PeekMut;
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap, VecDeque};
-use std::time::Duration;
 
 use edgeward_cluster::Instant;
 use edgeward_partition::{DirectoryTask, Effect, Priority};
@@ -12,8 +11,6 @@ use edgeward_topology::NodeId;
 use super::index::Index;
 use super::lines::{InLines, Lines};
 
-/// Any more stay outside their copysets, which costs only frames.
-const MAX_ARRIVALS: usize = 1 << 14;
 /// The time of a timer that is not set. An `Option` would cost eight bytes for every partition.
 const UNSET: Instant = Instant(u64::MAX);
 
@@ -24,12 +21,10 @@ pub(crate) struct Queues {
     timers: BinaryHeap<Reverse<(Instant, Index)>>,
     unflushed: Vec<Index>,
     unsaved: Vec<Index>,
-    repairs: Lines,
+    placements: Lines,
     snapshots: Lines,
     /// Those whose snapshot a candidate is fetching.
     fetches: VecDeque<Index>,
-    /// Those that were moved here lately, and when.
-    arrivals: VecDeque<(Instant, Index)>,
     directory_tasks: VecDeque<(DirectoryTask, Index)>,
     /// For each node, the partitions whose end it has yet to acknowledge.
     ///
@@ -45,14 +40,15 @@ pub(super) struct Places {
     in_unflushed: bool,
     in_unsaved: bool,
     in_fetches: bool,
-    in_repairs: InLines,
+    in_placements: InLines,
     in_snapshots: InLines,
 }
 
 impl Default for Places {
     fn default() -> Self {
-        let (in_unflushed, in_unsaved, in_fetches, in_repairs, in_snapshots) = Default::default();
-        Self { due: UNSET, in_unflushed, in_unsaved, in_fetches, in_repairs, in_snapshots }
+        let (in_unflushed, in_unsaved, in_fetches, in_placements, in_snapshots) =
+            Default::default();
+        Self { due: UNSET, in_unflushed, in_unsaved, in_fetches, in_placements, in_snapshots }
     }
 }
 
@@ -78,8 +74,8 @@ impl Places {
         self.in_fetches = false;
     }
 
-    pub(super) fn leave_repairs(&mut self, line: Priority) {
-        self.in_repairs.leave(line);
+    pub(super) fn leave_placements(&mut self, line: Priority) {
+        self.in_placements.leave(line);
     }
 
     pub(super) fn leave_snapshots(&mut self, line: Priority) {
@@ -108,23 +104,16 @@ impl Queues {
             Effect::WantsFetchTurn if joins(&mut places.in_fetches) => {
                 self.fetches.push_back(index);
             }
-            Effect::WantsRepairTurn(line) => {
-                self.repairs.join(line, index, &mut places.in_repairs, now);
+            Effect::WantsPlacementTurn(line) => {
+                self.placements.join(line, index, &mut places.in_placements, now);
             }
             Effect::SnapshotPriority(_) if !places.in_snapshots.is_waiting() => {}
             Effect::WantsSnapshotTurn(line) | Effect::SnapshotPriority(line) => {
                 self.snapshots.join(line, index, &mut places.in_snapshots, now);
             }
-            Effect::MovedHere if self.arrivals.len() < MAX_ARRIVALS => {
-                self.arrivals.push_back((now, index));
-            }
             Effect::Directory(task) => self.directory_tasks.push_back((task, index)),
-            // The partition is in that queue already, or the queue is full.
-            Effect::Wake(_)
-            | Effect::Flush
-            | Effect::Unsaved
-            | Effect::WantsFetchTurn
-            | Effect::MovedHere => {}
+            // The partition is in that queue already.
+            Effect::Wake(_) | Effect::Flush | Effect::Unsaved | Effect::WantsFetchTurn => {}
             other => return Some(other),
         }
         None
@@ -149,13 +138,13 @@ impl Queues {
         std::mem::take(&mut self.unsaved)
     }
 
-    pub(super) fn pop_repair(
+    pub(super) fn pop_placement(
         &mut self,
         least: Priority,
         is_in_storm: bool,
         now: Instant,
     ) -> Option<(Priority, Index)> {
-        self.repairs.next(least, is_in_storm, now)
+        self.placements.next(least, is_in_storm, now)
     }
 
     pub(super) fn pop_snapshot(
@@ -168,11 +157,6 @@ impl Queues {
 
     pub(super) fn pop_fetch(&mut self) -> Option<Index> {
         self.fetches.pop_front()
-    }
-
-    /// A partition that was moved here at least `stay` ago, and when.
-    pub(crate) fn pop_arrival(&mut self, stay: Duration, now: Instant) -> Option<(Instant, Index)> {
-        self.arrivals.pop_front_if(|(since, _)| now - *since >= stay)
     }
 
     pub(crate) fn push_directory_task(&mut self, task: DirectoryTask, index: Index) {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use edgeward_cluster::{Instant, View};
+use edgeward_cluster::{Instant, Quota, View};
 use edgeward_partition::{RequestKey, ShardView};
 use edgeward_paxos::{Ballot, Configuration, Member};
 use edgeward_schema::Request;
@@ -55,6 +55,10 @@ impl ShardView for Surroundings<'_> {
 
     fn has_cohort_pre_vote(&self, leader: Member, configuration: &Configuration) -> bool {
         self.storm.has_cohort_pre_vote(leader, configuration, self.view.now())
+    }
+
+    fn quota(&self) -> &Quota {
+        self.usage.quota()
     }
 
     fn cache_excess(&self) -> usize {

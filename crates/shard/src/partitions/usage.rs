@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use edgeward_cluster::{Instant, View, ms};
+use edgeward_cluster::{Instant, Quota, View, ms};
 use edgeward_partition::Effect;
 
 use crate::pacer::Pacer;
@@ -18,6 +18,7 @@ pub(crate) struct Usage {
     leading: u32,
     /// How many of them are on a move or a repair that nobody is waiting for.
     background_moves: u32,
+    quota: Quota,
     cached_bytes: usize,
     /// What leaders have reserved for the results of writes that are proposed and not yet applied.
     reserved_result_bytes: usize,
@@ -34,6 +35,7 @@ impl Usage {
         Self {
             leading: 0,
             background_moves: 0,
+            quota: Quota::default(),
             cached_bytes: 0,
             reserved_result_bytes: 0,
             snapshots: Pacer::new(*SNAPSHOT_BURST.start()),
@@ -50,6 +52,7 @@ impl Usage {
             Effect::BecameLeader => self.leading += 1,
             Effect::SteppedDown => (self.leading, self.stats_are_stale) = (self.leading - 1, true),
             Effect::StatsChanged => self.stats_are_stale = true,
+            Effect::Placed(rule, rate) => self.quota.spend(rule, rate),
             Effect::BackgroundMoveBegan => self.background_moves += 1,
             Effect::BackgroundMoveEnded => self.background_moves -= 1,
             Effect::ResultsReserved(bytes) => self.reserved_result_bytes += bytes,
@@ -71,6 +74,14 @@ impl Usage {
 
     pub(crate) fn background_moves(&self) -> u32 {
         self.background_moves
+    }
+
+    pub(crate) fn quota(&self) -> &Quota {
+        &self.quota
+    }
+
+    pub(crate) fn set_quota(&mut self, quota: Quota) {
+        self.quota = quota;
     }
 
     pub(crate) fn cached_bytes(&self) -> usize {

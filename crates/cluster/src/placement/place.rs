@@ -1,0 +1,164 @@
+//! The one function that says where a partition should be.
+//!
+//! [`place`] tries each [`Rule`] in order, and the first that applies gives the [`Target`] of a
+//! handoff. It is stable: while the view stays the same, no rule undoes what another has done.
+
+use std::time::Duration;
+
+use edgeward_paxos::{Configuration, PartitionId};
+use edgeward_schema::{Failure, SYSTEM_KEYSPACE};
+use edgeward_topology::{NodeId, SiteId};
+
+use super::groups::{Placer, is_full};
+use super::quota::Quota;
+use super::rule::Rule;
+use crate::report::Phase;
+use crate::time::ms;
+use crate::view::View;
+
+/// No leader is moved for balance until it has led for this long.
+const DWELL: Duration = ms(10_000);
+
+/// What a leader tells [`place`] about its partition.
+#[derive(Clone, Copy)]
+pub struct Profile<'a> {
+    /// Which partition it is.
+    pub id: PartitionId,
+    /// Its keyspace's name.
+    pub keyspace: &'a str,
+    /// Its present members.
+    pub configuration: &'a Configuration,
+    /// What it is being asked about, if that is more than a routine check.
+    pub wish: Option<Wish<'a>>,
+    /// The site that it is pinned to.
+    pub pinned: Option<SiteId>,
+    /// How long this node has led it.
+    pub led_for: Duration,
+    /// Its recent requests a second.
+    pub rate: f32,
+    /// Whether every member is up, and none lacks what the leader inherited.
+    pub is_fully_replicated: bool,
+    /// Whether it was moved here, is small, and has yet to be offered its leader's copyset.
+    pub awaits_copyset: bool,
+    /// Whether a handoff was declared and then given up. Only another handoff can collect its intent.
+    pub has_abandoned_hop: bool,
+}
+
+/// Where somebody wants a partition to be.
+#[derive(Clone, Copy, Debug)]
+pub enum Wish<'a> {
+    /// A client has asked for this site.
+    Asked(SiteId),
+    /// [`super::Demand`] shows that the requests come from this site.
+    Drawn(SiteId),
+    /// A handoff to this target is under way, and is being checked against the latest view.
+    Begun(&'a Target),
+}
+
+/// Where a partition should be.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Target {
+    /// Who should lead, which may be the present leader.
+    pub leader: NodeId,
+    /// Who the members should be.
+    pub configuration: Configuration,
+    /// Why.
+    pub rule: Rule,
+}
+
+/// Where a partition that this node leads should be, or `None` if it should stay as it is. The rules
+/// that only even out load apply as far as `quota` allows. An error says why a site that a client
+/// asked for cannot have the partition.
+pub fn place(partition: &Profile, quota: &Quota, view: View) -> Result<Option<Target>, Failure> {
+    let (me, present) = (view.me().node, partition.configuration);
+    let placer = Placer::new(view, partition.id, partition.keyspace, Some(present))?;
+    let is_free = partition.pinned.is_none() && partition.keyspace != SYSTEM_KEYSPACE;
+    let led_by =
+        |leader, rule| Some(Target { leader, configuration: placer.configure(leader)?, rule });
+    // The outer `Option` says whether the wish decides the matter, and the inner one what comes of it.
+    let wished = match partition.wish {
+        Some(Wish::Asked(site)) => Some(led_by(placer.transferee_at(site)?, Rule::Move)),
+        Some(Wish::Drawn(site)) => {
+            // A node that has shed its leaders, or lost them for being slow, would only do so again.
+            let has_room = |node: &NodeId| !is_full(*node, view) && !view.is_overloaded(*node);
+            let leader = placer.transferee_at(site).ok().filter(|it| is_free && has_room(it));
+            Some(leader.and_then(|leader| led_by(leader, Rule::Follow)))
+        }
+        Some(Wish::Begun(begun)) if begun.leader != me => {
+            Some(led_by(begun.leader, begun.rule).filter(|it| view.topology().is_active(it.leader)))
+        }
+        Some(Wish::Begun(begun)) if matches!(begun.rule, Rule::JoinCopyset | Rule::Fill) => {
+            let mut members = begun.configuration.members().iter();
+            Some(
+                members
+                    .all(|it| view.is_up(*it) && placer.is_usable(it.node))
+                    .then(|| begun.clone()),
+            )
+        }
+        Some(Wish::Begun(_)) | None => None,
+    };
+
+    // A node that is stopping has no time for both a repair and a move.
+    if let Some(configuration) = placer.mend().filter(|_| *view.phase() != Phase::Leaving) {
+        return Ok(Some(Target { leader: me, configuration, rule: Rule::ReplaceDisk }));
+    }
+    if let Some(target) = wished {
+        return Ok(target);
+    }
+    if placer.must_leave() {
+        return Ok(placer.successor().and_then(|leader| led_by(leader, Rule::Drain)));
+    }
+    let pinned = partition.pinned.filter(|site| *site != view.site());
+    let pin = || led_by(placer.transferee_at(pinned?).ok()?, Rule::Pin);
+    let repair = || {
+        let target = partition.needs_repair(&placer).then(|| led_by(me, Rule::Repair))??;
+        (target.configuration != *present || partition.has_abandoned_hop).then_some(target)
+    };
+    let shed = || {
+        let leader = quota.shed_to(partition.rate).filter(|_| is_free && partition.led_for > DWELL);
+        led_by(leader?, Rule::Shed)
+    };
+    let followers = || improve_followers(partition, &placer, quota, view);
+    Ok(pin().or_else(repair).or_else(shed).or_else(followers))
+}
+
+/// The copyset is offered once for each move, and before any added node is. So it cannot take away
+/// the place that `Fill` gave.
+fn improve_followers(
+    partition: &Profile,
+    placer: &Placer,
+    quota: &Quota,
+    view: View,
+) -> Option<Target> {
+    let (leader, present) = (view.me().node, partition.configuration);
+    let (configuration, rule) = if partition.is_due_for_copyset(quota, view) {
+        (placer.by_copysets().configure(leader)?, Rule::JoinCopyset)
+    } else if partition.is_fully_replicated && !partition.awaits_copyset {
+        (quota.with_newcomer(present, view)?, Rule::Fill)
+    } else {
+        return None;
+    };
+    let has_new_members = configuration.members().iter().any(|it| !present.members().contains(it));
+    has_new_members.then_some(Target { leader, configuration, rule })
+}
+
+impl Profile<'_> {
+    /// A quick test that is true whenever a rule up to [`Rule::Repair`] may apply with no wish.
+    pub fn may_be_misplaced(&self, view: View) -> bool {
+        let placer = Placer::new(view, self.id, self.keyspace, Some(self.configuration));
+        self.pinned.is_some_and(|site| site != view.site())
+            || placer.is_ok_and(|placer| self.needs_repair(&placer))
+    }
+
+    /// Whether [`place`] would offer it its leader's copyset now.
+    pub fn is_due_for_copyset(&self, quota: &Quota, view: View) -> bool {
+        self.awaits_copyset
+            && self.is_fully_replicated
+            && self.led_for >= view.settings().copyset_after
+            && quota.allows_new_followers()
+    }
+
+    fn needs_repair(&self, placer: &Placer) -> bool {
+        self.has_abandoned_hop || placer.may_improve()
+    }
+}

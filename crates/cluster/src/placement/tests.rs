@@ -1,0 +1,353 @@
+//! What [`place`] answers in each situation, and that it comes to rest.
+
+use std::time::Duration;
+
+use edgeward_paxos::{Configuration, Incarnation, Member};
+use edgeward_schema::{
+    Address, Catalog, Failure, Header, Health, IncarnationRecord, LinkReport, Load, Pace,
+};
+use edgeward_topology::{NodeId, NodeState, SiteId, Topology, TopologyFile};
+use rand::prelude::*;
+
+use super::{Profile, Quota, Rule, Target, Wish, place};
+use crate::peers::Route;
+use crate::settings::Settings;
+use crate::time::{Instant, Now};
+use crate::view::{Knowledge, View};
+
+/// One zone of four sites with three nodes each. Node `n` is at site `n / 3`, and node 0's copyset is
+/// 0, 3 and 6.
+const NODES: u16 = 12;
+const LONG: Duration = Duration::from_secs(60);
+
+/// One way in which a situation differs from a healthy, idle zone with a settled partition.
+#[derive(Clone, Copy, Debug)]
+enum Given {
+    /// The node has been down for this many seconds.
+    Down(u16, u64),
+    Wiped(u16),
+    Draining(u16),
+    Added(u16),
+    Stopping(u16),
+    /// Requests a second.
+    Serves(u16, u32),
+    Leads(u16, u32),
+    Holds(u16, u32),
+    Members([u16; 3]),
+    Asked(u16),
+    Drawn(u16),
+    Pinned(u16),
+    /// The partition's own requests a second.
+    Rate(f32),
+    /// It was moved here this many seconds ago.
+    Moved(u64),
+    Unfilled,
+    AbandonedHop,
+}
+
+/// A `local` partition.
+#[derive(Clone)]
+struct Placed {
+    leader: NodeId,
+    configuration: Configuration,
+    awaits_copyset: bool,
+    has_handed_off: bool,
+}
+
+impl Placed {
+    fn new(members: [u16; 3], awaits_copyset: bool) -> Self {
+        let group = members.map(|node| Member::founding(NodeId(node)));
+        let (leader, configuration) = (group[0].node, Configuration::new(vec![group.into()]));
+        Self { leader, configuration, awaits_copyset, has_handed_off: false }
+    }
+
+    fn given(givens: &[Given]) -> Self {
+        let members = givens.iter().find_map(|it| match it {
+            Given::Members(members) => Some(*members),
+            _ => None,
+        });
+        Self::new(
+            members.unwrap_or([0, 3, 6]),
+            givens.iter().any(|it| matches!(it, Given::Moved(_))),
+        )
+    }
+
+    fn profile(&self, givens: &[Given]) -> Profile<'_> {
+        let mut profile = Profile {
+            id: Address::root().id(),
+            keyspace: "local",
+            configuration: &self.configuration,
+            wish: None,
+            pinned: None,
+            led_for: LONG,
+            rate: 1.0,
+            is_fully_replicated: true,
+            awaits_copyset: self.awaits_copyset,
+            has_abandoned_hop: false,
+        };
+        let is_away = |site| self.leader.0 / 3 != site;
+        for given in givens {
+            match *given {
+                Given::Asked(site) if is_away(site) => {
+                    profile.wish = Some(Wish::Asked(SiteId(site)));
+                }
+                Given::Drawn(site) if is_away(site) => {
+                    profile.wish = Some(Wish::Drawn(SiteId(site)));
+                }
+                Given::Pinned(site) => profile.pinned = Some(SiteId(site)),
+                Given::Rate(rate) => profile.rate = rate,
+                Given::Moved(seconds) => profile.led_for = Duration::from_secs(seconds),
+                Given::Unfilled => profile.is_fully_replicated = false,
+                Given::AbandonedHop => profile.has_abandoned_hop = !self.has_handed_off,
+                _ => {}
+            }
+        }
+        profile
+    }
+
+    /// Asks where it should be, and goes there, as a leader does.
+    fn take_turn(&mut self, givens: &[Given], quota: &mut Quota, view: View) -> Option<Target> {
+        let profile = self.profile(givens);
+        let (target, rate) = (place(&profile, quota, view).unwrap(), profile.rate);
+        self.awaits_copyset &= !profile.is_due_for_copyset(quota, view);
+        let target = target?;
+        quota.spend(target.rule, rate);
+        self.awaits_copyset |= target.leader != self.leader && target.rule != Rule::Drain;
+        (self.leader, self.configuration) = (target.leader, target.configuration.clone());
+        self.has_handed_off = true;
+        Some(target)
+    }
+
+    fn nodes(&self) -> Vec<u16> {
+        self.configuration.members().iter().map(|member| member.node.0).collect()
+    }
+}
+
+fn load(node: NodeId, givens: &[Given]) -> Load {
+    let mut load = Load::default();
+    for given in givens {
+        match *given {
+            Given::Serves(it, rate) if it == node.0 => load.requests_per_second = rate,
+            Given::Leads(it, count) if it == node.0 => load.partitions = count,
+            Given::Holds(it, count) if it == node.0 => load.replicas = count,
+            _ => {}
+        }
+    }
+    load
+}
+
+/// What `me` knows at the time [`LONG`].
+fn knowledge(me: NodeId, givens: &[Given]) -> Knowledge {
+    let addresses = |node| (format!("{node}:1"), format!("{node}:2"));
+    let mut file = TopologyFile::grid([1, 4, 3], |_, _| 0, addresses);
+    for node in file.zones[0].sites.iter_mut().flat_map(|site| &mut site.nodes) {
+        for given in givens {
+            match *given {
+                Given::Draining(it) if it == node.id.0 => node.state = NodeState::Draining,
+                Given::Added(it) if it == node.id.0 => node.added = true,
+                _ => {}
+            }
+        }
+    }
+    let catalog = Catalog::founding(Topology::new(file).unwrap());
+    let (position, watermarks, now): (_, _, Now) = Default::default();
+    let mut known =
+        Knowledge::new(Settings::new(me), Member::founding(me), position, catalog, watermarks, now);
+    known.lifecycle_mut().begin_serving();
+    if givens.iter().any(|it| matches!(it, Given::Stopping(node) if *node == me.0)) {
+        known.lifecycle_mut().leave(now.instant);
+    }
+    for node in (0..NODES).map(NodeId).filter(|node| *node != me) {
+        let (mut header, mut at) = (Header::default(), Instant(0));
+        (header.from, header.load) = (Member::founding(node), load(node, givens));
+        (header.sequence, header.link) = (1, LinkReport { hears: true, ..LinkReport::default() });
+        for given in givens {
+            match *given {
+                Given::Down(it, seconds) if it == node.0 => {
+                    (header.health, at) =
+                        (Health::Unwell, at + (LONG - Duration::from_secs(seconds)));
+                }
+                Given::Stopping(it) if it == node.0 => header.health = Health::Leaving,
+                Given::Wiped(it) if it == node.0 => header.from.incarnation = Incarnation(7),
+                _ => {}
+            }
+        }
+        let peers = known.peers_mut();
+        peers.record_incarnations(&[IncarnationRecord { number: 1, member: header.from }]);
+        peers.watch(node, Pace::Fast, at);
+        peers.on_header(&header, Route::Direct, at);
+    }
+    known
+}
+
+/// Runs `action` with the view and the quota of `node`.
+fn at<T>(node: NodeId, givens: &[Given], action: impl FnOnce(&mut Quota, View) -> T) -> T {
+    let known = knowledge(node, givens);
+    let view = known.view(Instant(0) + LONG);
+    action(&mut Quota::new(load(node, givens), view), view)
+}
+
+/// A rule, a leader and the members.
+type Handoff = (Rule, u16, [u16; 3]);
+
+/// Each situation, with every handoff that follows from it. The last answer is always to stay.
+#[rustfmt::skip]
+const CASES: &[(&[Given], &[Handoff])] = {
+    use Given::*;
+    use Rule::*;
+    &[
+        (&[], &[]),
+        (&[Wiped(3)], &[(ReplaceDisk, 0, [0, 3, 6])]),
+        (&[Down(3, 5)], &[]),
+        (&[Down(3, 25)], &[(Repair, 0, [0, 6, 9])]),
+        (&[Draining(6)], &[(Repair, 0, [0, 3, 9])]),
+        (&[Members([0, 1, 3])], &[(Repair, 0, [0, 3, 6])]),
+        (&[AbandonedHop], &[(Repair, 0, [0, 3, 6])]),
+        (&[Asked(1)], &[(Move, 3, [0, 3, 6])]),
+        (&[Drawn(1)], &[(Follow, 3, [0, 3, 6])]),
+        (&[Drawn(1), Pinned(0)], &[]),
+        (&[Drawn(1), Serves(3, 80_000), Serves(4, 80_000), Serves(5, 80_000)], &[]),
+        (&[Pinned(2)], &[(Pin, 6, [0, 3, 6])]),
+        (&[Pinned(3), Down(9, 1), Down(10, 1), Down(11, 1)], &[]),
+        (&[Draining(0), Down(2, 1)], &[(Drain, 1, [1, 3, 6])]),
+        // A lost disk goes before everything, unless the leader is stopping.
+        (&[Wiped(3), Asked(2)], &[(ReplaceDisk, 0, [0, 3, 6]), (Move, 6, [0, 3, 6])]),
+        (&[Wiped(3), Drawn(2)], &[(ReplaceDisk, 0, [0, 3, 6]), (Follow, 6, [0, 3, 6])]),
+        (&[Wiped(3), Pinned(2)], &[(ReplaceDisk, 0, [0, 3, 6]), (Pin, 6, [0, 3, 6])]),
+        (&[Wiped(3), Draining(0), Down(2, 1)], &[(ReplaceDisk, 0, [0, 3, 6]), (Drain, 1, [1, 3, 6])]),
+        (&[Wiped(3), Leads(0, 99), Moved(11)], &[(ReplaceDisk, 0, [0, 3, 6]), (Shed, 1, [1, 3, 6])]),
+        (&[Wiped(3), Stopping(0)], &[(Drain, 6, [0, 3, 6])]),
+        // Load.
+        (&[Serves(0, 30_000), Moved(11)], &[(Shed, 1, [1, 3, 6])]),
+        (&[Serves(0, 30_000), Moved(9)], &[]),
+        (&[Serves(0, 30_000), Pinned(0)], &[]),
+        (&[Serves(0, 30_000), Rate(25_000.0)], &[]),
+        (&[Serves(0, 30_000), Serves(1, 25_000), Serves(2, 25_000)], &[]),
+        (&[Serves(0, 15_000)], &[]),
+        (&[Serves(0, 110_000), Serves(1, 90_000), Serves(2, 90_000), Moved(11)], &[(Shed, 3, [0, 3, 6])]),
+        (&[Leads(0, 30)], &[]),
+        (&[Leads(0, 99), Serves(1, 10), Serves(2, 10)], &[]),
+        // Followers.
+        (&[Members([0, 4, 7])], &[]),
+        (&[Members([0, 4, 7]), Moved(20)], &[]),
+        (&[Members([0, 4, 7]), Moved(30)], &[(JoinCopyset, 0, [0, 3, 6])]),
+        (&[Members([0, 4, 7]), Moved(30), Unfilled], &[]),
+        (&[Added(9), Holds(3, 200)], &[(Fill, 0, [0, 6, 9])]),
+        (&[Added(7), Holds(3, 200), Holds(6, 100)], &[(Fill, 0, [0, 3, 7])]),
+        (&[Added(9), Holds(3, 200), Holds(9, 180)], &[]),
+        (&[Added(9), Holds(3, 200), Unfilled], &[]),
+        (&[Holds(3, 200)], &[]),
+        (
+            &[Members([0, 4, 7]), Moved(30), Added(9), Holds(3, 200), Holds(4, 200)],
+            &[(JoinCopyset, 0, [0, 3, 6]), (Fill, 0, [0, 6, 9])],
+        ),
+    ]
+};
+
+#[test]
+fn each_situation_leads_to_its_handoffs_and_then_to_no_more() {
+    for (givens, expected) in CASES {
+        let mut partition = Placed::given(givens);
+        let mut turn = || {
+            let target =
+                at(partition.leader, givens, |it, view| partition.take_turn(givens, it, view))?;
+            Some((target.rule, target.leader.0, partition.nodes().try_into().unwrap()))
+        };
+        // A turn in which nothing moves may still use up the offer of a copyset.
+        let handoffs: Vec<Handoff> = (0..6).filter_map(|_| turn()).collect();
+        assert_eq!(handoffs, *expected, "given {givens:?}");
+    }
+}
+
+#[test]
+fn a_handoff_keeps_its_target_while_nothing_changes() {
+    for (givens, _) in CASES {
+        let partition = Placed::given(givens);
+        at(partition.leader, givens, |quota, view| {
+            let profile = partition.profile(givens);
+            let Some(target) = place(&profile, quota, view).unwrap() else { return };
+            let begun = Profile { wish: Some(Wish::Begun(&target)), ..profile };
+            let again = place(&begun, &Quota::default(), view).unwrap();
+            assert_eq!(again.as_ref(), Some(&target), "given {givens:?}");
+            let is_queued =
+                matches!(target.rule, Rule::ReplaceDisk | Rule::Drain | Rule::Pin | Rule::Repair);
+            assert!(!is_queued || profile.may_be_misplaced(view), "given {givens:?}");
+        });
+    }
+}
+
+#[test]
+fn a_handoff_gives_way_to_a_lost_disk_and_ends_when_it_is_needless() {
+    use Given::*;
+    let fill = &[Added(9), Holds(3, 200)][..];
+    for (before, after, expected) in [
+        (&[Asked(3)][..], &[Wiped(3)][..], Some(Rule::ReplaceDisk)),
+        (fill, &[Wiped(6)], Some(Rule::ReplaceDisk)),
+        (&[Stopping(0)], &[Stopping(0), Wiped(3)], Some(Rule::Drain)),
+        (fill, &[Down(9, 1)], None),
+        (&[Down(3, 25)], &[], None),
+        (&[Asked(1)], &[Draining(3)], None),
+    ] {
+        let partition = Placed::given(before);
+        let target = at(NodeId(0), before, |it, view| place(&partition.profile(before), it, view));
+        let target = target.unwrap().unwrap();
+        let begun = Profile { wish: Some(Wish::Begun(&target)), ..partition.profile(after) };
+        let revised =
+            at(NodeId(0), after, |_, view| place(&begun, &Quota::default(), view).unwrap());
+        assert_eq!(revised.map(|it| it.rule), expected, "{before:?} and then {after:?}");
+    }
+}
+
+#[test]
+fn a_move_to_a_site_that_is_down_is_refused_even_if_a_repair_would_go_first() {
+    use Given::*;
+    let givens = [Asked(3), Wiped(3), Down(9, 1), Down(10, 1), Down(11, 1)];
+    let partition = Placed::given(&givens);
+    let answer = at(NodeId(0), &givens, |it, view| place(&partition.profile(&givens), it, view));
+    assert!(matches!(answer, Err(Failure::NotPlaced(_))), "{answer:?}");
+}
+
+/// Here the loads follow from the placement, so each move changes what every rule sees next.
+#[test]
+fn a_zone_comes_to_rest_from_any_placement() {
+    for seed in 0..12 {
+        let mut rng = SmallRng::seed_from_u64(seed);
+        let (crowded, busiest) = (rng.random_range(1..=NODES), [10, 500, 5000][seed as usize % 3]);
+        let mut draw = |_| {
+            let leader = rng.random_range(0..crowded);
+            let members =
+                [leader, leader + rng.random_range(1..6), leader + rng.random_range(6..12)];
+            let rate = rng.random_range(0..busiest);
+            (Placed::new(members.map(|node| node % NODES), rng.random()), rate)
+        };
+        let mut partitions: Vec<_> = (0..300).map(&mut draw).collect();
+        let trouble = [Given::Added(11), Given::Down(4, 25), Given::Draining(8), Given::Wiped(10)];
+        let mut moves = (0..200).map(|_| run_second(&mut partitions, &trouble));
+        assert!(moves.next() > Some(0));
+        let mut quiet = 0;
+        let has_rested = moves.any(|moves| {
+            quiet = if moves == 0 { quiet + 1 } else { 0 };
+            quiet == 2
+        });
+        assert!(has_rested, "with seed {seed}");
+    }
+}
+
+/// Gives every partition a turn, and returns how many handed off.
+fn run_second(partitions: &mut [(Placed, u32)], trouble: &[Given]) -> usize {
+    let loads = (0..NODES).flat_map(|node| {
+        let led = || partitions.iter().filter(|(it, _)| it.leader.0 == node);
+        let held = partitions.iter().filter(|(it, _)| it.nodes().contains(&node)).count();
+        let (rate, led) = (led().map(|(_, rate)| rate).sum(), led().count() as u32);
+        [Given::Serves(node, rate), Given::Leads(node, led), Given::Holds(node, held as u32)]
+    });
+    let givens: Vec<_> = loads.chain(trouble.iter().copied()).collect();
+    let run_node = |node| {
+        at(node, &givens, |quota, view| {
+            let led = partitions.iter_mut().filter(|(it, _)| it.leader == node);
+            led.filter_map(|(it, rate)| it.take_turn(&[Given::Rate(*rate as f32)], quota, view))
+                .count()
+        })
+    };
+    (0..NODES).map(NodeId).map(run_node).sum()
+}

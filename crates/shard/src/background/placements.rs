@@ -1,0 +1,105 @@
+//! Decides which partition is asked next where it should be, and so how many handoffs run at once.
+//!
+//! Partitions that know that they may be misplaced wait in one queue, by priority. While that is
+//! empty the shard patrols the others, as TiKV's placement driver does, for the rules that depend on
+//! time and load, and so have no event to announce them.
+
+use std::time::Duration;
+
+use edgeward_cluster::{Instant, Phase, Quota, Stats, Totals, View, ms};
+use edgeward_partition::{Input, Priority};
+use edgeward_schema::{Health, Load};
+
+use crate::partitions::{Index, Partitions};
+use crate::traffic::Traffic;
+
+/// Routine handoffs start while fewer than this many are under way. Those that replace a lost disk
+/// have room beyond that, which the others cannot take.
+const MAX_ROUTINE: u32 = 64;
+const MAX_DISK_LOST: u32 = 192;
+const MAX_CRITICAL: u32 = 256;
+/// An overloaded node starts routine handoffs this far apart, unless it has leaders to shed. Each
+/// needs a snapshot, and the next false alarm may undo it. None at all would leave a pin or a drain
+/// undone for as long as the overload lasts.
+const OVERLOADED_SPACING: Duration = ms(500);
+const PATROLLED_PER_SECOND: usize = 2048;
+
+#[derive(Default)]
+pub(crate) struct Placements {
+    /// When an overloaded node may next start a routine handoff.
+    routine_at: Instant,
+    /// Where the patrol is, and how many more partitions it may pass in this second.
+    hand: u32,
+    left_to_patrol: usize,
+    /// Recent requests a second, as leader.
+    rate: f32,
+    /// When the rate was last measured, and how many requests had been served by then.
+    measured: (Instant, u64),
+}
+
+impl Placements {
+    pub(crate) fn load(&self, leading: u32, stats: &Stats) -> Load {
+        let (replicas, requests_per_second) = (stats.replicas as u32, self.rate as u32);
+        Load { partitions: leading, replicas, requests_per_second, ..Load::default() }
+    }
+
+    /// Measures the load, and renews the quota and the patrol.
+    pub(crate) fn on_second(
+        &mut self,
+        stats: &Stats,
+        totals: &Totals,
+        partitions: &mut Partitions,
+        view: View,
+    ) {
+        let (now, served) = (view.now(), totals.writes + totals.reads);
+        let (then, served_then) = std::mem::replace(&mut self.measured, (now, served));
+        let rate = (served - served_then) as f32 / (now - then).as_secs_f32().max(0.001);
+        self.rate += (rate - self.rate) / 3.0;
+        let usage = partitions.usage_mut();
+        usage.set_quota(Quota::new(self.load(usage.leading(), stats), view));
+        self.left_to_patrol = partitions.table().len().min(PATROLLED_PER_SECOND);
+    }
+
+    /// Gives one partition its turn, and returns whether there was any to give it to.
+    pub(crate) fn step(
+        &mut self,
+        partitions: &mut Partitions,
+        traffic: &mut Traffic,
+        view: View,
+    ) -> bool {
+        let (now, me, under_way) =
+            (view.now(), view.me().node, partitions.usage().background_moves());
+        let is_giving_up_leaders = *view.phase() == Phase::Leaving
+            || !view.topology().is_active(me)
+            || partitions.usage().quota().is_shedding();
+        let must_wait = now < self.routine_at && view.is_overloaded(me) && !is_giving_up_leaders;
+        let least = match under_way {
+            ..MAX_ROUTINE if !must_wait => Priority::Routine,
+            ..MAX_DISK_LOST => Priority::DiskLost,
+            MAX_DISK_LOST..MAX_CRITICAL => Priority::Critical,
+            MAX_CRITICAL.. => return false,
+        };
+        let priority = partitions.give_placement_turn(least, traffic, view).or_else(|| {
+            (least == Priority::Routine && self.patrol(partitions, traffic, view)).then_some(least)
+        });
+        if priority == Some(Priority::Routine) && partitions.usage().background_moves() > under_way
+        {
+            self.routine_at = now + OVERLOADED_SPACING;
+        }
+        priority.is_some()
+    }
+
+    /// Gives the next leader in the table a turn, and returns whether it did.
+    fn patrol(&mut self, partitions: &mut Partitions, traffic: &mut Traffic, view: View) -> bool {
+        let may_patrol = view.health() == Health::Well && !partitions.storm().is_on(view.now());
+        while may_patrol && self.left_to_patrol > 0 {
+            self.left_to_patrol -= 1;
+            self.hand = (self.hand + 1) % partitions.table().len() as u32;
+            if partitions.table()[Index(self.hand)].is_leading() {
+                partitions.handle(Index(self.hand), Input::PlacementTurn, traffic, view);
+                return true;
+            }
+        }
+        false
+    }
+}
