@@ -22,6 +22,7 @@ Older entries use older words. [The usual names](usual-names.md) lists what each
 - [A roster of disks](roster.md): how a new group names the disk of a node that is silent.
 - [Mending first](mending-first.md): moves wait for a lost disk to be replaced, and elections replace it on their way.
 - [Placement](placement.md): when a partition follows its players, and when it must not.
+- [One placement function](one-placement-function.md): nine rules in one order, in place of six mechanisms.
 - [Gateways](gateways.md): keeping a large cluster from connecting every node to every other.
 - [A directory that grows with the cluster](directory-size.md): and news that travels only so far.
 - [Teams, or scattered groups](teams.md): dense batches against quick repair, and gathering what moves scatter.
