@@ -41,7 +41,8 @@ and demands that it comes to rest. Every story of the old mechanisms passes unch
 | recovery from the loss of a zone, p99 in ms | 576 | 576 |
 
 `cargo run --release -p edgeward-sim --example placement -- 1` printed the same moves, bytes and latencies before and
-after, for all thirteen kinds of traffic.
+after, for all thirteen kinds of traffic. Both comparisons were made on the first version of the change, in which a
+handoff that was under way was revised by a second function.
 
 ## What we guessed wrong
 
@@ -51,3 +52,9 @@ after, for all thirteen kinds of traffic.
   tests that need no cluster.
 - The old rules could undo each other's work after all. An added node could be given a place in a partition that had just
   moved, and lose it when the partition rejoined its copyset. Now the copyset is offered first.
+
+## What a seed found
+
+Seed 1789 left pages on a disk. A watched partition counted as under 1 MB, because the size of a snapshot left out the
+changes that are kept for watchers. So it was sent to the eight new members of its copysets, which took longer than the 20 s that so
+small a partition is given, and the handoff was given up. The old code had the same estimate. It now counts those changes.

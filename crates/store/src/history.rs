@@ -116,6 +116,10 @@ impl History {
         self.oldest
     }
 
+    pub(crate) fn size(&self) -> u64 {
+        self.size
+    }
+
     /// Whether the latest changes are in memory.
     pub(crate) fn is_resident(&self) -> bool {
         self.stretches.back().is_none_or(|stretch| stretch.chunk.is_loaded())

@@ -174,9 +174,11 @@ impl State {
         self.contents.results.bytes(self.contents.retention.kept_from_ms())
     }
 
-    /// About how much another node must be sent to hold it: keys, values and remembered results.
+    /// About how much another node must be sent to hold it: keys, values, remembered results, and the
+    /// changes that are kept for watchers.
     pub fn snapshot_bytes(&self) -> u64 {
-        self.size() + self.result_bytes()
+        let history = self.contents.history.as_ref().map_or(0, |history| history.size());
+        self.size() + self.result_bytes() + history
     }
 
     /// An upper bound on what the gets of a write will return, or did return if it is a retry. It

@@ -133,3 +133,15 @@ fn a_late_id_reads_one_page() {
     replica.write_as(late, &actions_only([put("a", "2")])).unwrap();
     assert_eq!((replica.pages.reads, replica.seal().removed.len()), (1, 1));
 }
+
+#[test]
+fn a_snapshots_size_counts_the_changes_that_are_kept_for_watchers() {
+    let mut replica = Replica::new();
+    replica.apply(&Command::KeepChanges { until_ms: u64::MAX });
+    for round in 0..100 {
+        replica.act([put("a", vec![round; 10_000])]);
+    }
+    let sent: usize = replica.seal().added.iter().map(|(_, page)| page.len()).sum();
+    let estimate = replica.state.snapshot_bytes() as usize;
+    assert!(estimate.abs_diff(sent) < sent / 10, "{estimate} for {sent}");
+}
