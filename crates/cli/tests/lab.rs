@@ -1,8 +1,10 @@
 //! The lab's short scenarios, against real processes. They check answers, and never speed.
 
+use std::net::{SocketAddr, TcpListener};
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
 use std::sync::{Mutex, PoisonError};
+use std::time::Duration;
 
 use edgeward_topology::NodeId;
 use serde_json::Value;
@@ -53,6 +55,20 @@ fn hosts(count: u16) -> String {
     let address = edgeward_local::loopback_addresses();
     let hosts: Vec<_> = (0..count).map(|index| address(NodeId(100 * index)).0).collect();
     format!("--hosts {} --secrets secrets", hosts.join(","))
+}
+
+/// Nodes end a moment after the process that started them. A node that finds its port still taken
+/// ends at once, before it has made a disk.
+fn await_ports(hosts: &str, nodes: u16) {
+    let host: SocketAddr = hosts.split(' ').nth(1).expect("a host").parse().expect("an address");
+    for port in host.port() + 1..=host.port() + 2 * nodes {
+        let is_free = (0..4500).any(|_| {
+            let is_free = TcpListener::bind((host.ip(), port)).is_ok();
+            std::thread::sleep(Duration::from_millis(if is_free { 0 } else { 20 }));
+            is_free
+        });
+        assert!(is_free, "port {port} stays taken");
+    }
 }
 
 #[test]
@@ -148,7 +164,8 @@ fn three_machines_kill_every_node_and_merge_their_reports() {
 fn the_load_can_run_apart_from_its_nodes() {
     let _turn = MACHINE.lock().unwrap_or_else(PoisonError::into_inner);
     let folder = tempfile::tempdir().unwrap();
-    let shared = format!("{SMALL} {} --set faults=[]", hosts(1));
+    let hosts = hosts(1);
+    let shared = format!("{SMALL} {hosts} --set faults=[]");
     expect_success(start(folder.path(), "secrets", "chaos", &shared));
     let mut nodes =
         start(folder.path(), "nodes", "chaos", &format!("{shared} --data disks --found"));
@@ -164,9 +181,10 @@ fn the_load_can_run_apart_from_its_nodes() {
     }
 
     // The machine comes back empty, and its nodes are started as after any power cut.
+    await_ports(&hosts, 9);
     let mut nodes = start(folder.path(), "nodes", "chaos", &format!("{shared} --data wiped"));
     let label = (0..4500).find_map(|_| {
-        std::thread::sleep(std::time::Duration::from_millis(20));
+        std::thread::sleep(Duration::from_millis(20));
         edgeward_storage::folder::label(&folder.path().join("wiped/n0/data")).ok()
     });
     nodes.kill().unwrap();
