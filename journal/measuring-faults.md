@@ -22,7 +22,7 @@ show that each figure moves, and are not benchmarks.
 |---|---|---|
 | `slow-node` | write p99 27 ms; 38 ms beside 3 loops, which meets the target | 53, 782 and 1,155 ms beside 9, 24 and 60 loops |
 | `slow-site` | write p99 20 ms; no failure up to 24 loops | 2,437 failed requests with 60 loops |
-| `spike` | at 0.9 times the capacity: goodput share 0.83, normal at once, none unanswered | at 2.15 times: share 0.13, not normal within 15 s, 371 unanswered |
+| `spike` | at 0.9 times the capacity: goodput share 0.83, normal at once, none unanswered | at 2.15 times: share 0.13, not normal within 15 s, 371 unanswered. A slower build, at 2.99 times: share 0.08 |
 | `stall` | a stall of 0.3 s failed no request | a stall of 3 s failed 4,832 |
 | `bad-link` | slowest write 397 ms over its path; no election | between zones: 88 failed requests, 1,244 elections. Between sites: none of either, and 717 ms |
 | `zone-cut` | | recovery p99 1,294 ms, and 1,384 ms for other zones' clients |
