@@ -58,3 +58,10 @@ handoff that was under way was revised by a second function.
 Seed 1789 left pages on a disk. A watched partition counted as under 1 MB, because the size of a snapshot left out the
 changes that are kept for watchers. So it was sent to the eight new members of its copysets, which took longer than the 20 s that so
 small a partition is given, and the handoff was given up. The old code had the same estimate. It now counts those changes.
+
+## A story whose set-up can fail
+
+`a_crowded_nodes_leaders_spread_over_its_site` cuts off two of a site's three nodes, and expects all 150 leaders on the third 30 s
+later. With some seeds one is late. The cause is the simulator's client: after any failed attempt it forgets the leader and draws a
+node of its site, which is cut off two times in three, so a partition can get too few requests to follow them. When the client drew
+only the live node, all 150 had arrived within 15 s on ten seeds of ten. We have changed neither the story nor the client.
