@@ -88,6 +88,15 @@ impl Cluster {
         self.log_incarnations(own);
     }
 
+    /// Panics if what the node knows is in a state that it should never be in.
+    pub fn check_invariants(&self) {
+        self.known.check_invariants();
+        self.rollback.check_invariants(self.known.position());
+        if matches!(self.view().phase(), Phase::Serving | Phase::Leaving) {
+            assert!(self.rollback.may_vote(self.known.position()), "it serves an unchecked disk");
+        }
+    }
+
     /// Sets the time for the calls that follow.
     #[inline]
     pub fn set_clock(&mut self, now: Now) {

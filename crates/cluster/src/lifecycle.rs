@@ -36,6 +36,14 @@ impl Lifecycle {
         }
     }
 
+    pub(crate) fn check_invariants(&self) {
+        match self.phase {
+            Phase::Checking => assert!(self.health == Health::Unwell && !self.is_stopped),
+            Phase::Serving => assert!(self.health != Health::Leaving && !self.is_stopped),
+            Phase::Leaving | Phase::Left | Phase::Untrusted(_) => {}
+        }
+    }
+
     pub(crate) fn phase(&self) -> &Phase {
         &self.phase
     }

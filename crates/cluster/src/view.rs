@@ -242,6 +242,12 @@ impl Knowledge {
         View { known: self, now }
     }
 
+    pub(crate) fn check_invariants(&self) {
+        self.lifecycle.check_invariants();
+        self.peers.check_invariants();
+        self.watermarks.check_invariants();
+    }
+
     pub(crate) fn set_catalog(&mut self, catalog: Arc<Catalog>) {
         let me = catalog.topology.node(self.me.node).expect("a node is in its own topology");
         (self.site, self.zone) = (me.site, me.zone);

@@ -25,6 +25,15 @@ enum Saved {
 }
 
 impl Watermarks {
+    pub(crate) fn check_invariants(&self) {
+        for runs in self.members.values() {
+            if let [first, Some((second, _))] = runs {
+                let (first, _) = first.expect("the first place is filled first");
+                assert!(first.position >= second.position && first.run_id != second.run_id);
+            }
+        }
+    }
+
     /// Returns whether it shows a new boot, which should be logged at once.
     pub(crate) fn see(&mut self, header: &Header) -> bool {
         let Header { from: member, run_id, position, .. } = *header;

@@ -233,6 +233,7 @@ impl Node {
     /// Panics if any part of the node is in a state that it should never be in. It looks at every
     /// partition, so only tests call it.
     pub fn check_invariants(&self) {
+        self.cluster.check_invariants();
         if !self.is_untrusted() {
             self.shard.check_invariants();
         }

@@ -55,6 +55,17 @@ enum Owed {
 }
 
 impl Links {
+    /// Nothing is queued for a peer that [`Self::seal`] would pass over.
+    pub(crate) fn check_invariants(&self) {
+        for (link, to) in self.table.iter().zip((0..).map(NodeId)) {
+            let Some(link) = link else { continue };
+            match link.owed {
+                Owed::Nothing => assert!(link.queues.iter().all(Vec::is_empty)),
+                Owed::Patiently | Owed::Promptly => assert!(self.owed.contains(&to)),
+            }
+        }
+    }
+
     /// Drops the message if `to` is this node, or is not in the cluster.
     #[inline]
     pub(crate) fn send(&mut self, to: NodeId, lane: Lane, message: PeerMessage, view: View) {

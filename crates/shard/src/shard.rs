@@ -46,10 +46,15 @@ impl Shard {
         }
     }
 
-    /// Panics if the shard or one of its partitions is in a state that it should never be in.
+    /// Panics if the shard or one of its partitions ends a turn in a state that it should never be in.
     pub fn check_invariants(&self) {
         self.partitions.check_invariants();
-        self.traffic.requests().check_invariants();
+        self.traffic.check_invariants();
+        self.router.check_invariants(self.traffic.requests());
+        self.backlog.check_invariants();
+        self.waiting.check_invariants();
+        self.disk().wal().check_invariants();
+        self.disk().engine().page_reads().check_invariants();
     }
 
     /// What it has yet to answer, send or report.

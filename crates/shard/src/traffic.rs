@@ -164,6 +164,12 @@ impl Traffic {
         }
     }
 
+    pub(crate) fn check_invariants(&self) {
+        self.requests.check_invariants();
+        self.links.check_invariants();
+        assert!(self.directory_responses.is_empty(), "the router left an answer unread");
+    }
+
     #[inline]
     pub(crate) fn requests(&self) -> &Requests {
         &self.requests

@@ -162,6 +162,17 @@ impl Detector {
         Self { me, incarnations, table, in_touch, heartbeats, changes, pauses, relax_at: now }
     }
 
+    pub(crate) fn check_invariants(&self) {
+        for (peer, _) in self.table.iter().flatten().map(Box::as_ref) {
+            let node = peer.member().node;
+            assert_eq!(peer.member(), self.incarnations.latest(node).member);
+            // Only the peers on this list are judged and sent heartbeats.
+            assert!(!peer.is_in_touch() || self.in_touch.contains(&node), "{node} is not listed");
+            assert!(peer.is_watched() || peer.liveness() == Liveness::Unknown);
+            assert!(peer.is_down() || !peer.is_silent(), "{node} is silent, and counts as up");
+        }
+    }
+
     /// Takes in the topology, after a start or a change.
     pub(crate) fn set_topology(&mut self, topology: &Topology) {
         let home = topology.node(self.me.node).expect("a node is in its own topology").zone;

@@ -63,6 +63,14 @@ impl RollbackCheck {
         }
     }
 
+    /// `synced` is how far the log has been synced.
+    pub(crate) fn check_invariants(&self, synced: Position) {
+        assert!(self.found <= synced && synced.boot <= self.boot());
+        if self.has_passed && self.copied.is_some() {
+            assert!(self.silent.is_empty() && self.doubt().is_none(), "a copy passed in doubt");
+        }
+    }
+
     pub(crate) fn ask(&mut self, witnesses: BTreeSet<NodeId>) {
         self.silent = witnesses;
     }

@@ -71,6 +71,13 @@ struct Entry {
 }
 
 impl PageReads {
+    #[allow(clippy::disallowed_methods, reason = "a sum has no order")]
+    pub(crate) fn check_invariants(&self) {
+        assert_eq!(self.len(), self.waits.values().map(|wait| wait.awaited).sum::<usize>());
+        assert_eq!(self.woken.len(), self.waits.values().filter(|wait| wait.is_woken).count());
+        assert!(self.waits.values().all(|it| it.awaited > 0 || it.is_woken), "a wait cannot end");
+    }
+
     /// Whether `key` has arrived. If not, the partition will be woken later, and must ask again.
     pub(super) fn ask(&mut self, partition: PartitionId, key: Key) -> bool {
         let wait = self.waits.entry(partition).or_default();

@@ -58,6 +58,13 @@ impl WalBuffer {
         }
     }
 
+    /// Peers are never shown a position beyond what is synced, and batches are in the log's order.
+    pub(crate) fn check_invariants(&self) {
+        assert!(self.position.synced <= self.synced && self.position <= self.pushed);
+        let lasts = self.in_flight.iter().map(|batch| batch.last);
+        assert!([self.synced].into_iter().chain(lasts).chain([self.last()]).is_sorted());
+    }
+
     pub(crate) fn push(&mut self, record: &LogRecord) -> Lsn {
         let lsn = self.batch.push(|out| {
             postcard::to_io(record, out).expect("writing to memory cannot fail");

@@ -24,6 +24,11 @@ pub(crate) struct Backlog {
 pub(crate) type Released = (Vec<Header>, Vec<PeerMessage>);
 
 impl Backlog {
+    pub(crate) fn check_invariants(&self) {
+        assert_eq!(self.bytes, self.waiting.iter().map(|(_, it)| it.size()).sum::<usize>());
+        assert!(!self.is_overfull());
+    }
+
     pub(crate) fn is_empty(&self) -> bool {
         self.waiting.is_empty()
     }

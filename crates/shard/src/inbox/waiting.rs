@@ -17,6 +17,12 @@ pub(crate) struct Waiting {
 }
 
 impl Waiting {
+    #[allow(clippy::disallowed_methods, reason = "a sum has no order")]
+    pub(crate) fn check_invariants(&self) {
+        let held = self.lines.values().flatten();
+        assert_eq!(self.bytes, held.map(|(_, message)| size(message)).sum::<usize>());
+    }
+
     #[inline]
     pub(super) fn has_line(&self, id: PartitionId) -> bool {
         !self.lines.is_empty() && self.lines.contains_key(&id)

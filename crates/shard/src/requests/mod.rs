@@ -34,6 +34,8 @@ pub(crate) struct Requests {
 impl Requests {
     pub(crate) fn check_invariants(&self) {
         assert_eq!(self.bytes, self.table.values().map(|it| it.request().size()).sum::<usize>());
+        assert!(self.unrouted.is_empty(), "a request was left unrouted");
+        self.table.values().for_each(PendingRequest::check_invariants);
     }
 
     pub(crate) fn has_room(&self) -> bool {
@@ -81,6 +83,10 @@ impl Requests {
     #[inline]
     pub(crate) fn last_vote(&self) -> Vote {
         self.vote
+    }
+
+    pub(crate) fn iter(&self) -> impl Iterator<Item = &PendingRequest> {
+        self.table.values()
     }
 
     /// The requests that pass `test`.

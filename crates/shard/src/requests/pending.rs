@@ -88,6 +88,12 @@ impl PendingRequest {
         }
     }
 
+    pub(super) fn check_invariants(&self) {
+        if self.forwarded_to().is_some() && matches!(self.operation(), Operation::Write { .. }) {
+            assert!(self.doubts.count() > 0, "a write is on its way, and counts as not applied");
+        }
+    }
+
     #[inline]
     pub(crate) fn request(&self) -> &Request {
         &self.request

@@ -21,7 +21,7 @@ use super::hints::{Hints, is_defunct};
 use super::{abandoned, directory_tombstone};
 use crate::pacer::Pacer;
 use crate::partitions::Partitions;
-use crate::requests::{DirectoryRequest, PendingRequest, Requests};
+use crate::requests::{DirectoryRequest, PendingRequest, ReplyTo, Requests};
 use crate::traffic::Traffic;
 
 const ZONE_WITHIN: Duration = ms(30);
@@ -73,6 +73,24 @@ impl Locator {
     pub(super) fn new() -> Self {
         let (hints, searches, absent_watches) = Default::default();
         Self { hints, hint_checks: Pacer::new(ms(50)), searches, absent_watches }
+    }
+
+    /// A search that has no timer waits for exactly one request to the directory, and no other search
+    /// has one. With none it would never end, and with two it could take an old answer for a new one.
+    pub(super) fn check_invariants(&self, requests: &Requests) {
+        use DirectoryRequest::{Look, Put};
+        let awaited = self.searches.iter().filter_map(|(id, search)| match search.stage {
+            Stage::Looking => Some((*id, Look)),
+            Stage::Putting(_) => Some((*id, Put)),
+            Stage::Zone { .. } | Stage::Resting { .. } => None,
+        });
+        let asked = requests.iter().filter_map(|pending| match pending.reply_to() {
+            ReplyTo::Router(kind @ (Look | Put), id) => Some((id, kind)),
+            _ => None,
+        });
+        let mut asked: Vec<_> = asked.collect();
+        asked.sort_by_key(|(id, _)| *id);
+        assert_eq!(asked, awaited.collect::<Vec<_>>());
     }
 
     pub(super) fn hints(&mut self) -> &mut Hints {

@@ -33,7 +33,7 @@ use locator::Locator;
 use recheck::Recheck;
 
 use crate::partitions::{Index, Partitions};
-use crate::requests::{DirectoryRequest, PendingRequest, Place};
+use crate::requests::{DirectoryRequest, PendingRequest, Place, Requests};
 use crate::traffic::Traffic;
 
 /// The pause before going round the same nodes again.
@@ -48,6 +48,10 @@ pub(crate) struct Router {
 impl Router {
     pub(crate) fn new(run_id: u32) -> Self {
         Self { run_id, locator: Locator::new(), recheck: Recheck::default() }
+    }
+
+    pub(crate) fn check_invariants(&self, requests: &Requests) {
+        self.locator.check_invariants(requests);
     }
 
     pub(crate) fn run_id(&self) -> u32 {
