@@ -157,3 +157,44 @@ impl WalBuffer {
         self.in_flight.front().map(|batch| now - batch.since).unwrap_or_default()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use edgeward_cluster::ms;
+
+    use super::*;
+
+    const FOUND: Position = Position { boot: 1, synced: Lsn(10) };
+
+    /// Pushes a record, and hands it to the log as a batch of its own at `at_ms`.
+    fn write(wal: &mut WalBuffer, record: &LogRecord, at_ms: u64) -> Lsn {
+        let lsn = wal.push(record);
+        assert!(wal.take_batch(WriteId(lsn.0), Instant(0) + ms(at_ms)).is_some());
+        wal.check_invariants();
+        lsn
+    }
+
+    #[test]
+    fn a_sync_counts_only_for_the_batches_that_it_covers() {
+        let (mut wal, now) = (WalBuffer::new(FOUND, 0), Instant(0) + ms(100));
+        let first = write(&mut wal, &LogRecord::Incarnations(Vec::new()), 0);
+        let second = write(&mut wal, &LogRecord::Boot(2), 30);
+        wal.push(&LogRecord::Boot(3));
+        assert_eq!((wal.position(), wal.waiting_for(now)), (FOUND, ms(100)));
+
+        assert_eq!(wal.handle_synced(first, now), Some(WriteId(first.0)));
+        assert_eq!(wal.position(), Position { boot: 1, synced: first });
+        assert_eq!((wal.handle_synced(first, now), wal.waiting_for(now)), (None, ms(70)));
+
+        assert_eq!(wal.handle_synced(second, now), Some(WriteId(second.0)));
+        assert_eq!(wal.position(), Position { boot: 2, synced: second });
+    }
+
+    #[test]
+    fn logging_a_peers_position_does_not_move_this_nodes_own() {
+        let mut wal = WalBuffer::new(FOUND, 0);
+        let lsn = write(&mut wal, &LogRecord::Witnessed(Vec::new()), 0);
+        wal.handle_synced(lsn, Instant(0));
+        assert_eq!((wal.synced(), wal.position()), (lsn, FOUND));
+    }
+}

@@ -82,3 +82,48 @@ fn may_wait(message: &PeerMessage, is_unsettled: impl Fn(PartitionId) -> bool) -
         _ => false,
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use edgeward_paxos::{Ballot, Slot};
+
+    use super::*;
+
+    fn election(number: usize) -> PeerMessage {
+        let fetch = Message::Fetch { ballot: Ballot::default() };
+        PeerMessage::Paxos(PartitionId(number as u64, 0), fetch)
+    }
+
+    fn vote(number: u64) -> PeerMessage {
+        let (ballot, slot) = (Ballot::default(), Slot::default());
+        let accepted = Message::Accepted { ballot, first: slot, end: slot, matched: slot };
+        PeerMessage::Paxos(PartitionId(number, 0), accepted)
+    }
+
+    fn numbers(messages: &[PeerMessage]) -> Vec<usize> {
+        let number = |message: &PeerMessage| match message {
+            PeerMessage::Paxos(id, _) | PeerMessage::Where(id) => id.0 as usize,
+            other => panic!("no test makes {other:?}"),
+        };
+        messages.iter().map(number).collect()
+    }
+
+    #[test]
+    fn a_storms_messages_wait_in_order_and_the_others_pass() {
+        let (mut backlog, header) = (Backlog::default(), Header::default());
+        let is_unsettled = |id: PartitionId| id.0 == 101;
+        let mut frame = (0..2 * STEP).map(election).collect();
+        backlog.defer(&header, &mut frame, is_unsettled);
+        assert_eq!(numbers(&frame), Vec::from_iter(0..STEP), "one step's worth is not deferred");
+
+        let lookup = PeerMessage::Where(PartitionId(103, 0));
+        let mut frame = vec![election(100), vote(101), vote(102), lookup];
+        backlog.defer(&header, &mut frame, is_unsettled);
+        assert_eq!(numbers(&frame), [102, 103]);
+
+        assert_eq!(numbers(&backlog.take().1), Vec::from_iter(STEP..2 * STEP));
+        backlog.check_invariants();
+        assert_eq!(numbers(&backlog.take().1), [100, 101]);
+        assert!(backlog.is_empty());
+    }
+}

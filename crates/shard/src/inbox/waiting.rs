@@ -48,3 +48,27 @@ impl Waiting {
 fn size(message: &PeerMessage) -> usize {
     size_of::<(Header, PeerMessage)>() + message.size()
 }
+
+#[cfg(test)]
+mod tests {
+    use edgeward_schema::Lane;
+    use edgeward_topology::NodeId;
+
+    use super::*;
+
+    #[test]
+    fn when_it_is_full_it_drops_peers_messages_but_never_this_nodes_own() {
+        let (mut waiting, id, peer) = (Waiting::default(), PartitionId(1, 1), Header::default());
+        let frame = vec![0; MAX_BYTES].into();
+        waiting.hold(
+            id,
+            Some(&peer),
+            PeerMessage::Relay { to: NodeId(0), lane: Lane::Bulk, frame },
+        );
+        waiting.hold(id, Some(&peer), PeerMessage::Where(id));
+        waiting.hold(id, None, PeerMessage::Where(id));
+        let from_peer = waiting.take(id).into_iter().map(|(header, _)| header.is_some());
+        assert_eq!(from_peer.collect::<Vec<_>>(), [true, false]);
+        waiting.check_invariants();
+    }
+}

@@ -1,0 +1,6 @@
+//! One [`edgeward_cluster::Cluster`] alone. Each test plays its peers, its disk and its clock.
+
+mod detector;
+mod life;
+mod rollback;
+mod script;

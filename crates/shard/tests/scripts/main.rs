@@ -1,0 +1,7 @@
+//! One [`edgeward_shard::Shard`] alone. Each test plays its clients, its peers, its log and its clock.
+
+mod admission;
+mod forwarding;
+mod script;
+mod searching;
+mod voting;

@@ -1,0 +1,226 @@
+//! Gives a shard its input as a node would, and keeps what comes out.
+
+use std::time::Duration;
+
+use edgeward_cluster::{
+    Arrival, Cluster, Now, Past, PeerChange, Route, Settings, TICK, first_floor, ms,
+};
+use edgeward_paxos::{Ballot, Configuration, Floor, Member};
+use edgeward_schema::{
+    Address, Answer, Failure, Forward, Header, Health, Hint, Operation, Outcome, Pace, PeerMessage,
+    Position, Reply, Request, Response, Ticket,
+};
+use edgeward_shard::{Replay, Shard};
+use edgeward_storage::Lsn;
+use edgeward_storage::simulated::Drive;
+use edgeward_store::{Body, Finding, Found, Read, RequestId, Version, Write};
+use edgeward_topology::{NodeId, Topology, TopologyFile};
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+
+/// The last of one zone's seven nodes. The root is on nodes 0 to 2, and the directory on 3 to 5.
+pub(crate) const ME: u16 = 6;
+pub(crate) const RUN_ID: u32 = 77;
+pub(crate) const TIMEOUT: Duration = ms(2000);
+
+/// The partition that every test is about.
+pub(crate) fn address() -> Address {
+    Address::new("local".into(), "ada".into())
+}
+
+pub(crate) fn member(node: u16) -> Member {
+    Member::founding(NodeId(node))
+}
+
+pub(crate) fn ballot(round: u32, candidate: u16) -> Ballot {
+    Ballot { round, candidate: member(candidate), ..Ballot::origin(0) }
+}
+
+pub(crate) fn floor(nodes: [u16; 3]) -> Floor {
+    first_floor(&address(), Configuration::new(vec![nodes.map(member).into()]))
+}
+
+/// Says that the first of `nodes` has led since `round`.
+pub(crate) fn hint(round: u32, nodes: [u16; 3]) -> Hint {
+    let (ballot, configuration) = (ballot(round, nodes[0]), floor(nodes).configuration);
+    Hint { ballot, leader: Some(NodeId(nodes[0])), configuration, fresh: true }
+}
+
+pub(crate) fn read() -> Operation {
+    Operation::Read(Read::Get { key: "gold".into() })
+}
+
+pub(crate) fn write() -> Operation {
+    let body = Body::encode(&Write::DeletePartition).expect("it is within the limits");
+    Operation::Write { id: RequestId::new(0, 1), body }
+}
+
+pub(crate) fn request(operation: Operation) -> Request {
+    let timeout_ms = TIMEOUT.as_millis() as u32;
+    Request { address: address(), origin: NodeId(ME), timeout_ms, operation }
+}
+
+/// The answer to a read of a key that is not there.
+pub(crate) fn nothing() -> Result<Answer, Failure> {
+    Ok(Answer::Found(Found { version: Version(0), finding: Finding::Item(None) }))
+}
+
+pub(crate) fn done(result: Result<Answer, Failure>) -> Outcome {
+    Outcome::Done(Response { leader: None, result })
+}
+
+pub(crate) fn reply(forward: &Forward, outcome: Outcome) -> Reply {
+    Reply { run_id: RUN_ID, request_key: forward.request_key, outcome, timing: Default::default() }
+}
+
+pub(crate) struct Script {
+    pub(crate) shard: Shard,
+    /// It only supplies the view, in which all nodes are up. It is told nothing that the shard does.
+    pub(crate) cluster: Cluster,
+    sent: Vec<(u16, PeerMessage)>,
+    now: Now,
+}
+
+impl Script {
+    pub(crate) fn new() -> Self {
+        let now = Now::default();
+        let cluster = starting_cluster(now);
+        let reader = Drive::new(0).open(1, ME, 1).expect("it is empty").recovered.reader;
+        let (replay, _) = Replay::new(member(ME), reader, |_| Ok(()), SmallRng::seed_from_u64(0))
+            .expect("it is empty");
+        let shard = replay.finish(Position::default(), 0, RUN_ID, cluster.view()).expect("so too");
+        let mut script = Self { shard, cluster, sent: Vec::new(), now };
+        script.run(ms(2000));
+        script.cluster.advance_start(std::iter::empty());
+        script.check_health();
+        assert!(script.cluster.view().takes_requests());
+        script
+    }
+
+    /// A shard that has been told that node 1 leads the partition, with nodes 2 and 3.
+    pub(crate) fn with_hint() -> Self {
+        let mut script = Self::new();
+        script.hear(1, PeerMessage::Register(address().id(), Box::new(hint(1, [1, 2, 3]))));
+        script
+    }
+
+    /// Takes a client's request.
+    pub(crate) fn ask(&mut self, ticket: u64, operation: Operation) {
+        self.shard.on_requests(vec![(Ticket(ticket), request(operation))], self.cluster.view());
+        self.turn();
+    }
+
+    pub(crate) fn hear(&mut self, from: u16, message: PeerMessage) {
+        self.receive(from, Arrival::New, message);
+    }
+
+    pub(crate) fn receive(&mut self, from: u16, arrival: Arrival, message: PeerMessage) {
+        self.shard.on_frame(&header(from), arrival, vec![message], self.cluster.view());
+        self.turn();
+    }
+
+    /// The node that a request was forwarded to replies.
+    pub(crate) fn reply(&mut self, (from, forward): &(u16, Forward), outcome: Outcome) {
+        self.hear(*from, PeerMessage::Reply(Box::new(reply(forward, outcome))));
+    }
+
+    /// The node says that it is unwell, and so is down.
+    pub(crate) fn lose(&mut self, node: u16) {
+        let health = Health::Unwell;
+        self.cluster.on_frame(&Header { sequence: 2, health, ..header(node) }, &[], Route::Direct);
+        let change = PeerChange { node: NodeId(node), up: false };
+        self.shard.on_peer_changed(change, self.cluster.view());
+        self.turn();
+    }
+
+    pub(crate) fn check_health(&mut self) {
+        assert!(self.cluster.check_health(Duration::ZERO));
+        self.shard.on_health_changed(self.cluster.view());
+        self.turn();
+    }
+
+    /// Syncs all that waits for the log.
+    pub(crate) fn sync(&mut self) {
+        let batch = self.shard.poll_batch(self.now.instant).expect("something was logged");
+        self.turn();
+        assert!(self.sent.is_empty(), "it did not wait for the sync: {:?}", self.sent);
+        self.shard.on_synced(batch.last(), self.now.instant);
+        self.turn();
+    }
+
+    pub(crate) fn run(&mut self, span: Duration) {
+        for _ in 0..span.as_millis() / TICK.as_millis() {
+            self.now.instant = self.now.instant + TICK;
+            self.cluster.set_clock(self.now);
+            self.shard.on_tick(self.cluster.view());
+            self.turn();
+        }
+    }
+
+    /// The answers that clients were given since the last call, with their tickets.
+    pub(crate) fn answers(&mut self) -> Vec<(u64, Result<Answer, Failure>)> {
+        let answers = std::iter::from_fn(|| self.shard.traffic_mut().poll_response());
+        answers.map(|(ticket, response, _)| (ticket.0, response.result)).collect()
+    }
+
+    /// The messages that were sent since the last call, with their receivers.
+    pub(crate) fn sent(&mut self) -> Vec<(u16, PeerMessage)> {
+        std::mem::take(&mut self.sent)
+    }
+
+    /// The one message that was sent since the last call, which must be a forward.
+    #[track_caller]
+    pub(crate) fn forwarded(&mut self) -> (u16, Forward) {
+        match &self.sent()[..] {
+            [(to, PeerMessage::Forward(forward))] => (*to, Forward::clone(forward)),
+            sent => panic!("expected one forward, but it sent {sent:?}"),
+        }
+    }
+
+    /// The same for a reply.
+    #[track_caller]
+    pub(crate) fn replied(&mut self) -> Outcome {
+        match &self.sent()[..] {
+            [(_, PeerMessage::Reply(reply))] => reply.outcome.clone(),
+            sent => panic!("expected one reply, but it sent {sent:?}"),
+        }
+    }
+
+    fn turn(&mut self) {
+        let (shard, view) = (&mut self.shard, self.cluster.view());
+        // Each step of background work takes a tenth of a millisecond.
+        let mut time = view.now();
+        let mut stopwatch = || {
+            time.0 += 100;
+            time
+        };
+        shard.run_background(TICK, &mut stopwatch, view);
+        while shard.flush(view) {}
+        shard.traffic_mut().seal_frames(header(ME), view);
+        while let Some((to, _, frame)) = shard.traffic_mut().poll_frame() {
+            self.sent.extend(frame.messages.into_iter().map(|message| (to.0, message)));
+        }
+        while shard.traffic_mut().poll_for_cluster().is_some() {}
+        shard.check_invariants();
+    }
+}
+
+/// It has heard every peer and has passed its rollback check, but still waits for the agreed time.
+fn starting_cluster(now: Now) -> Cluster {
+    let file = TopologyFile::grid([1, 7, 1], |_, _| 0, |_| Default::default());
+    let topology = Topology::new(TopologyFile { directory_partitions: 1, ..file });
+    let (settings, disk) = (Settings::new(NodeId(ME)), (Past::default(), Lsn(0)));
+    let mut cluster =
+        Cluster::new(settings, member(ME), topology.expect("a grid is valid"), disk, RUN_ID, now);
+    for node in 0..ME {
+        cluster.watch(NodeId(node), Pace::Fast);
+        cluster.on_frame(&header(node), &[], Route::Direct);
+    }
+    cluster.advance_start(std::iter::empty());
+    cluster.on_synced(Position { boot: 1, synced: Lsn(1) });
+    cluster
+}
+
+fn header(from: u16) -> Header {
+    Header { from: member(from), run_id: 1, sequence: 1, ..Header::default() }
+}
