@@ -42,7 +42,7 @@ impl Driver {
         let shared =
             Arc::new(Shared { dialer, site, topology, dispatcher, tick_now: Notify::new() });
         let mut tasks = JoinSet::new();
-        tasks.spawn(keep_time(shared.clone()));
+        tasks.spawn(run_dispatcher(shared.clone()));
         tasks.spawn(follow_topology(shared.clone(), seeds));
         while !shared.lock().is_settled() && started.elapsed() < WARM_UP {
             tokio::time::sleep(Duration::from_millis(1)).await;
@@ -58,7 +58,7 @@ impl Drop for Driver {
     }
 }
 
-async fn keep_time(shared: Arc<Shared>) {
+async fn run_dispatcher(shared: Arc<Shared>) {
     let (mut tasks, mut links) = (JoinSet::new(), BTreeMap::<u32, AbortHandle>::new());
     loop {
         let (next, orders) = shared.with(|it| (it.tick(Instant::now()), it.take_orders()));
@@ -86,14 +86,14 @@ async fn keep_time(shared: Arc<Shared>) {
 }
 
 async fn follow_topology(shared: Arc<Shared>, seeds: Vec<(Option<u32>, String)>) {
-    let mut checks_adrift = 0;
+    let mut checks_disconnected = 0;
     loop {
         tokio::time::sleep(TOPOLOGY_CHECK).await;
         let known = shared.topology.borrow().catalog_version;
         let ((newest, holder), nearest) =
             shared.with(|it| (it.newest_catalog_version(), it.nearest()));
-        checks_adrift = if nearest.is_some() { 0 } else { checks_adrift + 1 };
-        if newest <= known && checks_adrift % CHECKS_PER_SEARCH != CHECKS_PER_SEARCH - 1 {
+        checks_disconnected = if nearest.is_some() { 0 } else { checks_disconnected + 1 };
+        if newest <= known && checks_disconnected % CHECKS_PER_SEARCH != CHECKS_PER_SEARCH - 1 {
             continue;
         }
         let near = [Some(holder), nearest].into_iter().flatten();

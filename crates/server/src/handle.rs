@@ -15,11 +15,11 @@ use crate::activity::Activity;
 use crate::metrics::{EventCounts, Metrics};
 
 /// The most that unanswered requests may weigh. Beyond it, new ones are refused at once.
-const MOST_WEIGHT: usize = 128 << 20;
+const MAX_WEIGHT: usize = 128 << 20;
 /// About what an unanswered request costs in memory, besides its own bytes.
 const BASE_WEIGHT: usize = 1024;
 /// How long after a request's timeout the node's own verdict, which says more, is waited for.
-pub(crate) const VERDICT_GRACE: Duration = Duration::from_millis(50);
+pub(crate) const RESPONSE_GRACE: Duration = Duration::from_millis(50);
 
 /// Where responses go, each with its request's tag and trace. They travel in batches, since whatever is done
 /// once a request across two threads is dear. Its owner bounds it, by bounding what it submits.
@@ -102,7 +102,7 @@ impl NodeHandle {
 
     pub(crate) fn pass_on(&self, submission: Submission) {
         let weight = submission.weight();
-        if self.shared.weight.fetch_add(weight, Relaxed) >= MOST_WEIGHT {
+        if self.shared.weight.fetch_add(weight, Relaxed) >= MAX_WEIGHT {
             self.shared.release(weight);
             self.shared.metrics.shed_requests.inc_by(submission.requests.len() as u64);
             submission.refuse(&Failure::Overloaded);
@@ -120,7 +120,7 @@ impl NodeHandle {
     /// Like [`Self::call`], and says where the time went.
     pub(crate) async fn call_traced(&self, request: Request) -> (Response, Trace) {
         let (sink, mut replies) = mpsc::unbounded_channel();
-        let patience = Duration::from_millis(request.timeout_ms.into()) + VERDICT_GRACE;
+        let patience = Duration::from_millis(request.timeout_ms.into()) + RESPONSE_GRACE;
         self.submit(vec![(0, request)], &sink);
         drop(sink);
         let lost = (Response { leader: None, result: Err(Failure::TimedOut) }, Trace::default());
@@ -317,7 +317,7 @@ mod tests {
         let file = TopologyFile::grid([1, 1, 1], |_, _| 0, |_| Default::default());
         let catalog = Arc::new(Catalog::founding(Topology::new(file).unwrap()));
         let (handle, mut port) = NodeHandle::new(NodeId(0), catalog);
-        let operation = Operation::Read(Read::Get { key: vec![0; MOST_WEIGHT / 4].into() });
+        let operation = Operation::Read(Read::Get { key: vec![0; MAX_WEIGHT / 4].into() });
         let request =
             Request { address: Address::root(), origin: NodeId(0), timeout_ms: 1, operation };
         let (sink, mut replies) = mpsc::unbounded_channel();

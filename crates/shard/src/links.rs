@@ -18,7 +18,7 @@ const FAR_PERIOD_US: u64 = 2000;
 /// The same while nothing but confirmations of reads is waiting. Most then ride with a write.
 const PATIENT_PERIOD_US: u64 = 8000;
 /// How often a watched peer is sent an empty frame directly, to get a connection opened.
-const KNOCK_EVERY: Duration = ms(200);
+const CONNECT_EVERY: Duration = ms(200);
 
 #[derive(Default)]
 pub(crate) struct Links {
@@ -41,7 +41,7 @@ struct Link {
     /// How many frames have left in the commit lane, and when the last did.
     sent: u64,
     sent_at: Instant,
-    knock_at: Instant,
+    connect_at: Instant,
 }
 
 /// How soon a peer is owed a frame.
@@ -145,15 +145,15 @@ impl Links {
         let (link, now) = (link(&mut self.table, to), view.now());
         let has_messages = link.queues.iter().any(|queue| !queue.is_empty());
         let peer = view.peers().get(to).expect("frames go only to peers");
-        let must_knock = peer.deserves_connection(has_messages, now) && now >= link.knock_at;
+        let must_connect = peer.deserves_connection(has_messages, now) && now >= link.connect_at;
         let mut wrapped = Vec::new();
         link.seal(to, header, view, |lane, frame| {
             let mut bytes = Vec::new();
             frame.encode(&mut bytes);
             wrapped.push((lane, PeerMessage::Relay { to, lane, frame: bytes.into() }));
         });
-        if must_knock {
-            link.knock_at = now + KNOCK_EVERY;
+        if must_connect {
+            link.connect_at = now + CONNECT_EVERY;
             // This frame leaves at once. If it waited for its turn, it would be relayed like the rest.
             link.seal(to, header, view, |lane, frame| self.frames.push_back((to, lane, frame)));
         }

@@ -184,7 +184,7 @@ impl Shard {
         };
         if !has_worked {
             self.disk_mut().close_save(None);
-            self.disk_mut().wal_mut().date_records(view.now());
+            self.disk_mut().wal_mut().timestamp_records(view.now());
         }
         has_worked
     }

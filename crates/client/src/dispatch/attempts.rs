@@ -23,26 +23,29 @@ impl Dispatcher {
     /// Sends a call that has no live attempt.
     pub(super) fn route(&mut self, now: Instant, index: usize) {
         let call = &mut self.calls[index];
-        let (hash, shun, leader) = (call.hash, call.shun, self.leaders.get(call.hash));
-        let site = shun.filter(|_| call.shuns_site()).and_then(|it| Some(self.links.get(it)?.site));
+        let (hash, avoided_node, leader) =
+            (call.hash, call.avoided_node, self.leaders.get(call.hash));
+        let site = avoided_node
+            .filter(|_| call.avoids_site())
+            .and_then(|it| Some(self.links.get(it)?.site));
         let chosen = site.and_then(|site| self.links.choose(hash, leader, |_, it| it.site != site));
-        let chosen =
-            chosen.or_else(|| self.links.choose(hash, leader, |node, _| Some(node) != shun));
-        let chosen =
-            chosen.or_else(|| shun.and_then(|_| self.links.choose(hash, leader, |_, _| true)));
+        let chosen = chosen
+            .or_else(|| self.links.choose(hash, leader, |node, _| Some(node) != avoided_node));
+        let chosen = chosen
+            .or_else(|| avoided_node.and_then(|_| self.links.choose(hash, leader, |_, _| true)));
         let Some(mut node) = chosen else {
             call.park(now);
             let due = call.due();
             return self.sweep_by(due);
         };
         if self.links.get(node).is_some_and(|link| link.suspicion() == Suspicion::Stalled) {
-            node = self.detour(index).unwrap_or(node);
+            node = self.hedge_target(index).unwrap_or(node);
         }
         self.send(now, index, node);
     }
 
     /// A way around a stalled stream, if the budget allows.
-    pub(super) fn detour(&mut self, index: usize) -> Option<u32> {
+    pub(super) fn hedge_target(&mut self, index: usize) -> Option<u32> {
         let call = self.calls.get(index).filter(|call| call.may_hedge())?;
         let is_clear = |node, link: &Link| link.suspicion() == Suspicion::None && !call.is_at(node);
         let node = self.links.choose(call.hash, self.leaders.get(call.hash), is_clear)?;
@@ -111,7 +114,7 @@ impl Dispatcher {
     }
 
     /// Sends a node's calls elsewhere, with the same request IDs.
-    pub(super) fn evacuate(&mut self, now: Instant, node: u32) {
+    pub(super) fn reroute_from(&mut self, now: Instant, node: u32) {
         for index in self.indexes(|call| call.is_at(node)) {
             let call = &mut self.calls[index];
             if call.abandon(node) && !call.is_live() {
@@ -138,7 +141,7 @@ impl Dispatcher {
             return;
         }
         // Another node would only forward to the same overloaded leader.
-        call.shun = (!overloaded).then_some(node);
+        call.avoided_node = (!overloaded).then_some(node);
         let least = if overloaded { OVERLOAD_BACKOFF_MIN } else { BACKOFF_MIN };
         let most = (least * (1 << call.failures.min(8))).min(BACKOFF_MAX);
         let due = now + rand::rng().random_range(most / 2..=most);
@@ -149,7 +152,7 @@ impl Dispatcher {
             if overloaded && in_time {
                 self.throttled.add(call.hash, now);
             }
-            let failed = self.remove(index).fail(&self.trouble);
+            let failed = self.remove(index).fail(&self.connection_error);
             self.finished.push(failed);
         }
     }

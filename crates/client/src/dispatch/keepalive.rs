@@ -102,10 +102,14 @@ impl Keepalive {
     }
 
     /// Returns the suspicion if it has grown. The client itself was not running for the last
-    /// `absence`, which is not held against the node.
-    pub(super) fn poll_suspicion(&mut self, now: Instant, absence: Duration) -> Option<Suspicion> {
+    /// `own_pause`, which is not held against the node.
+    pub(super) fn poll_suspicion(
+        &mut self,
+        now: Instant,
+        own_pause: Duration,
+    ) -> Option<Suspicion> {
         let (since, excused) = self.waiting.as_mut()?;
-        *excused += absence.min(now - *since);
+        *excused += own_pause.min(now - *since);
         let overdue = (now - *since).saturating_sub(*excused + self.round_trip);
         let suspicion = match overdue {
             _ if overdue >= DEATH => Suspicion::Dead,

@@ -213,8 +213,8 @@ impl Links {
     }
 
     /// Opens what is due, and reaches further out or less far as the nearer tiers allow.
-    /// The client itself was not running for the last `absence`, which no handshake is charged for.
-    pub(super) fn maintain(&mut self, now: Instant, absence: Duration) {
+    /// The client itself was not running for the last `own_pause`, which no handshake is charged for.
+    pub(super) fn maintain(&mut self, now: Instant, own_pause: Duration) {
         self.adjust_reach(now);
         for node in self.in_reach().collect::<Vec<_>>() {
             match self.link(node).state {
@@ -226,12 +226,12 @@ impl Links {
                     let address = link.address.clone();
                     self.orders.push(Order::Open(id, address));
                 }
-                State::Opening { since } if now - since >= CONNECT_TIMEOUT + absence => {
+                State::Opening { since } if now - since >= CONNECT_TIMEOUT + own_pause => {
                     self.close(now, node);
                 }
                 State::Opening { since } => {
                     let link = self.get(node).expect("tiers hold only known nodes");
-                    link.state = State::Opening { since: now.min(since + absence) };
+                    link.state = State::Opening { since: now.min(since + own_pause) };
                 }
                 State::Closed { .. } | State::Open(_) => {}
             }

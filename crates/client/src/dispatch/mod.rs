@@ -42,7 +42,7 @@ const TICK_LATENESS: Duration = Duration::from_millis(2);
 /// The least time between two searches for calls past their deadline.
 const SWEEP_GAP: Duration = Duration::from_millis(10);
 /// A client that was held up gives its streams as long again, up to this, before it fails any call.
-const LONGEST_REPRIEVE: Duration = Duration::from_millis(250);
+const MAX_SWEEP_DELAY: Duration = Duration::from_millis(250);
 
 const NO_ANSWER: &str = "no answer came in time";
 /// In the message of a call that went unanswered, the list of its attempts follows this.
@@ -82,14 +82,14 @@ pub(crate) struct Dispatcher {
     overload_retries: SharedBudget,
     throttled: Throttled,
     /// Why the last connection failed, for calls that never hear from a node.
-    trouble: Error,
+    connection_error: Error,
     /// The newest catalog version that a node has spoken of, and that node.
     newest_catalog_version: (u64, u32),
-    born: Instant,
+    created_at: Instant,
     busy_until: Instant,
     next_sweep: Option<Instant>,
     /// Until when the next sweep has been put off. That is done only once.
-    reprieve: Option<Instant>,
+    sweep_delayed_until: Option<Instant>,
     last_tick: Instant,
     next_tick: Instant,
     finished: Vec<(Done, Result<reply::Response, Error>)>,
@@ -114,12 +114,12 @@ impl Dispatcher {
             hedges: Budget::full(),
             overload_retries: SharedBudget::full(),
             throttled: Throttled::default(),
-            trouble: Error::new(Reason::Unreachable, "no node is serving"),
+            connection_error: Error::new(Reason::Unreachable, "no node is serving"),
             newest_catalog_version: (topology.catalog_version, topology.node),
-            born: now,
+            created_at: now,
             busy_until: now + IDLE_TICK,
             next_sweep: None,
-            reprieve: None,
+            sweep_delayed_until: None,
             last_tick: now,
             next_tick: now,
             finished: Vec::new(),
@@ -182,12 +182,12 @@ impl Dispatcher {
             return;
         }
         self.links.close(now, id.node);
-        self.evacuate(now, id.node);
+        self.reroute_from(now, id.node);
         if error.fate() == Fate::Refused && self.links.nearest_usable().is_none() {
             // Such as an expired token, which no amount of waiting mends.
             self.fail_where(|call| call.parked, &error);
         }
-        self.trouble = error;
+        self.connection_error = error;
     }
 
     pub(crate) fn set_topology(
@@ -197,7 +197,7 @@ impl Dispatcher {
         site: &str,
     ) -> Result<(), Error> {
         let ended = self.links.set_topology(now, topology, site)?;
-        ended.into_iter().for_each(|node| self.evacuate(now, node));
+        ended.into_iter().for_each(|node| self.reroute_from(now, node));
         Ok(())
     }
 
@@ -205,7 +205,7 @@ impl Dispatcher {
     pub(crate) fn reconnect(&mut self, now: Instant) {
         let nodes: Vec<_> = self.links.in_reach().collect();
         nodes.iter().for_each(|node| self.links.close(now, *node));
-        nodes.iter().for_each(|node| self.evacuate(now, *node));
+        nodes.iter().for_each(|node| self.reroute_from(now, *node));
     }
 
     pub(crate) fn fail_all(&mut self, error: &Error) {
@@ -214,21 +214,21 @@ impl Dispatcher {
 
     /// Does whatever is due, and returns when to call it next.
     pub(crate) fn tick(&mut self, now: Instant) -> Instant {
-        let absence = now.saturating_duration_since(self.next_tick + TICK_LATENESS);
+        let own_pause = now.saturating_duration_since(self.next_tick + TICK_LATENESS);
         let earned = (now - self.last_tick).as_secs_f32() * Budget::PER_SECOND;
         self.hedges.earn(earned);
         self.overload_retries.earn(earned);
         self.throttled.tick(now);
         // Answers may be waiting unread, and calls unwritten, through no fault of any node.
         if self.next_sweep.is_some_and(|at| now >= at)
-            && now >= *self.reprieve.get_or_insert(now + absence.min(LONGEST_REPRIEVE))
+            && now >= *self.sweep_delayed_until.get_or_insert(now + own_pause.min(MAX_SWEEP_DELAY))
         {
             self.sweep(now);
         }
         for node in self.links.in_reach().collect::<Vec<_>>() {
-            self.check_keepalive(now, node, absence);
+            self.check_keepalive(now, node, own_pause);
         }
-        self.links.maintain(now, absence);
+        self.links.maintain(now, own_pause);
         while let Some(&Reverse((_, index, serial))) =
             self.backoffs.peek().filter(|Reverse((due, ..))| *due <= now)
         {
@@ -238,8 +238,8 @@ impl Dispatcher {
                 self.route(now, index);
             }
         }
-        let adrift = !self.calls.is_empty() && self.links.nearest_usable().is_none();
-        let busy = now < self.busy_until || adrift || !self.backoffs.is_empty();
+        let is_disconnected = !self.calls.is_empty() && self.links.nearest_usable().is_none();
+        let busy = now < self.busy_until || is_disconnected || !self.backoffs.is_empty();
         (self.last_tick, self.next_tick) = (now, now + if busy { BUSY_TICK } else { IDLE_TICK });
         self.next_tick
     }
@@ -276,10 +276,10 @@ impl Dispatcher {
     }
 
     fn age_us(&self, now: Instant) -> u64 {
-        (now - self.born).as_micros() as u64
+        (now - self.created_at).as_micros() as u64
     }
 
-    fn check_keepalive(&mut self, now: Instant, node: u32, absence: Duration) {
+    fn check_keepalive(&mut self, now: Instant, node: u32, own_pause: Duration) {
         let Some(link) = self.links.get(node) else { return };
         if link.calls > 0 {
             self.busy_until = now + IDLE_TICK;
@@ -289,22 +289,23 @@ impl Dispatcher {
             self.stats.pings += 1;
             return link.outbox.push_ping();
         }
-        match keepalive.poll_suspicion(now, absence) {
+        match keepalive.poll_suspicion(now, own_pause) {
             None | Some(Suspicion::None) => {}
             Some(Suspicion::Stalled) => {
                 for index in self.indexes(|call| call.is_at(node)) {
-                    if let Some(other) = self.detour(index) {
+                    if let Some(other) = self.hedge_target(index) {
                         self.send(now, index, other);
                     }
                 }
             }
             Some(suspicion @ (Suspicion::Silent | Suspicion::Dead)) => {
-                self.trouble = Error::new(Reason::Unreachable, format!("n{node} went silent"));
+                self.connection_error =
+                    Error::new(Reason::Unreachable, format!("n{node} went silent"));
                 match suspicion {
                     Suspicion::Dead => self.links.close(now, node),
                     _ => self.stats.silences += 1,
                 }
-                self.evacuate(now, node);
+                self.reroute_from(now, node);
             }
         }
     }
@@ -316,7 +317,7 @@ impl Dispatcher {
     fn sweep(&mut self, now: Instant) {
         let late = Error::new(Reason::TimedOut, NO_ANSWER);
         self.fail_where(|call| call.deadline <= now && call.is_live(), &late);
-        self.fail_where(|call| call.deadline <= now, &self.trouble.clone());
+        self.fail_where(|call| call.deadline <= now, &self.connection_error.clone());
         for index in self.indexes(|call| call.due() <= now) {
             let call = &mut self.calls[index];
             if call.is_live() {
@@ -331,7 +332,8 @@ impl Dispatcher {
             }
         }
         let next = self.calls.iter().map(|(_, call)| call.due()).min();
-        (self.next_sweep, self.reprieve) = (next.map(|next| next.max(now + SWEEP_GAP)), None);
+        (self.next_sweep, self.sweep_delayed_until) =
+            (next.map(|next| next.max(now + SWEEP_GAP)), None);
     }
 
     fn fail_where(&mut self, test: impl Fn(&Pending) -> bool, otherwise: &Error) {

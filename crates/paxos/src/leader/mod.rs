@@ -76,14 +76,14 @@ struct Follower {
     progressed: bool,
     matched: Slot,
     /// Just after the slots last sent to fill its hole.
-    mending_until: Slot,
+    retransmitted_until: Slot,
     confirmed: ReadRound,
 }
 
 impl Follower {
     fn new(member: Member) -> Self {
-        let (matched, mending_until, confirmed) = Default::default();
-        Self { member, joined: false, progressed: false, matched, mending_until, confirmed }
+        let (matched, retransmitted_until, confirmed) = Default::default();
+        Self { member, joined: false, progressed: false, matched, retransmitted_until, confirmed }
     }
 }
 

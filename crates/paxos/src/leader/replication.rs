@@ -33,10 +33,10 @@ impl Leader {
         // this answer's own progress counts, or a filling that does not help would be sent without
         // end.
         let is_new_hole =
-            follower.matched.next() < first && follower.mending_until <= follower.matched;
+            follower.matched.next() < first && follower.retransmitted_until <= follower.matched;
         let may_have_hole = !was_joined && matched.next() < first
             || is_new_hole
-            || has_grown && (first == end || end == follower.mending_until);
+            || has_grown && (first == end || end == follower.retransmitted_until);
         let matched = follower.matched;
 
         if is_voter {
@@ -48,7 +48,7 @@ impl Leader {
         }
         let is_behind = matched.next() < first || matched < self.commit.max(self.overdue);
         if may_have_hole && is_behind && from != port.me() {
-            self.mend(at, acceptor, port);
+            self.retransmit(at, acceptor, port);
         }
         acceptor.log.trim(self.held_by_all());
         self.collect_if_replicated(acceptor, port);
@@ -68,7 +68,7 @@ impl Leader {
             if self.follower(*member).is_none() {
                 self.followers = [&self.followers[..], &[Follower::new(*member)]].concat().into();
                 // It most likely has nothing, and asking first would cost a round trip.
-                self.mend(self.followers.len() - 1, acceptor, port);
+                self.retransmit(self.followers.len() - 1, acceptor, port);
             }
         }
     }
@@ -112,7 +112,7 @@ impl Leader {
                 continue;
             }
             if follower.joined {
-                self.mend(at, acceptor, port);
+                self.retransmit(at, acceptor, port);
             } else {
                 self.send_unvoted(at, acceptor, port);
             }
@@ -121,12 +121,12 @@ impl Leader {
     }
 
     /// Sends a member what it lacks: as slots if they are still here, otherwise as a snapshot.
-    fn mend(&mut self, at: usize, acceptor: &Acceptor, port: &mut Port<'_>) {
+    fn retransmit(&mut self, at: usize, acceptor: &Acceptor, port: &mut Port<'_>) {
         let first = self.followers[at].matched.next();
         if first > self.commit || acceptor.log.get(first).is_some() {
-            self.followers[at].mending_until = self.send_from(at, first, acceptor, port);
+            self.followers[at].retransmitted_until = self.send_from(at, first, acceptor, port);
         } else {
-            self.followers[at].mending_until = first;
+            self.followers[at].retransmitted_until = first;
             port.notify(Notice::SnapshotWanted {
                 to: self.followers[at].member,
                 ballot: self.ballot,

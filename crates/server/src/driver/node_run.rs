@@ -154,14 +154,14 @@ impl NodeRun {
             return Ok(());
         }
 
-        self.check_room(driver);
+        self.check_disk_space(driver);
         self.node.flush(now, &mut || Instant(now_us()));
         if let Some(agreed_ms) = self.node.agreed_ms(now.instant) {
             driver.port.publish_time(agreed_ms, now.instant.0);
         }
         self.flushed_at_us = now.instant.0;
         let end_us = now_us();
-        self.hand_out(driver, end_us);
+        self.drain_output(driver, end_us);
         if inputs > 0 {
             driver.naps.on_turn(now.instant.0, end_us);
         }
@@ -214,7 +214,7 @@ impl NodeRun {
         Ok(1)
     }
 
-    fn hand_out(&mut self, driver: &mut Driver, now_us: u64) {
+    fn drain_output(&mut self, driver: &mut Driver, now_us: u64) {
         // What piles up during one sync makes the next batch: that is the group commit.
         if !self.log_is_busy
             && let Some(batch) = self.node.poll_batch()
@@ -246,7 +246,7 @@ impl NodeRun {
         }
     }
 
-    fn check_room(&mut self, driver: &Driver) {
+    fn check_disk_space(&mut self, driver: &Driver) {
         let (metrics, least) = (&driver.port.shared.metrics, driver.config.min_free_bytes);
         let free_bytes = metrics.disk_free_bytes.get() as u64;
         // Coming back takes more room than stepping aside, so that a node at the line does not flap.

@@ -7,8 +7,8 @@ use slab::Slab;
 use crate::handle::{Shared, weight};
 use crate::{ReplySink, Trace};
 
-const PLACE_BITS: u32 = 22;
-const SERIAL_BITS: u32 = 63 - PLACE_BITS;
+const INDEX_BITS: u32 = 22;
+const SERIAL_BITS: u32 = 63 - INDEX_BITS;
 /// One request in this many counts in the histograms of latency.
 const SAMPLE: u64 = 8;
 
@@ -16,7 +16,7 @@ const SAMPLE: u64 = 8;
 /// so a late answer must never match a newer request, not even one made after a restart: hence the
 /// serial number, and its random start.
 pub(super) struct Tickets {
-    open: Slab<Open>,
+    open: Slab<OpenTicket>,
     serial: u64,
     groups: Slab<Group>,
     /// The groups with responses to send.
@@ -31,7 +31,7 @@ struct Group {
     submitted_us: u64,
 }
 
-struct Open {
+struct OpenTicket {
     ticket: Ticket,
     group: usize,
     tag: u64,
@@ -48,7 +48,7 @@ enum Kind {
     Write,
     Read,
     OtherChange,
-    OtherQuestion,
+    OtherQuery,
 }
 
 impl Tickets {
@@ -69,10 +69,10 @@ impl Tickets {
         tag: u64,
         now_us: u64,
     ) -> Ticket {
-        let place = self.open.vacant_key() as u64;
-        assert!(place < 1 << PLACE_BITS, "the handle admits far fewer requests");
+        let index = self.open.vacant_key() as u64;
+        assert!(index < 1 << INDEX_BITS, "the handle admits far fewer requests");
         self.serial = (self.serial + 1) % (1 << SERIAL_BITS);
-        let ticket = Ticket(self.serial << PLACE_BITS | place);
+        let ticket = Ticket(self.serial << INDEX_BITS | index);
         let kind = match request.operation {
             Operation::Write { .. } => Kind::Write,
             Operation::Read(_) => Kind::Read,
@@ -82,9 +82,9 @@ impl Tickets {
             Operation::Changes { .. }
             | Operation::Export { .. }
             | Operation::Inspect
-            | Operation::Locate => Kind::OtherQuestion,
+            | Operation::Locate => Kind::OtherQuery,
         };
-        self.open.insert(Open {
+        self.open.insert(OpenTicket {
             ticket,
             group,
             tag,
@@ -105,14 +105,14 @@ impl Tickets {
     ) {
         let mut weight = 0;
         for (ticket, response, timing) in responses {
-            let open = self.open.try_remove((ticket.0 % (1 << PLACE_BITS)) as usize);
+            let open = self.open.try_remove((ticket.0 % (1 << INDEX_BITS)) as usize);
             let open = open.filter(|open| open.ticket == ticket).expect("a request has one answer");
             if open.is_sampled && response.result.is_ok() {
                 let keyspace = open.address.keyspace();
                 match open.kind {
                     Kind::Write => shared.time_write(keyspace, now_us - open.arrived_us, now_us),
                     Kind::Read => shared.metrics.read.observe_us(now_us - open.arrived_us),
-                    Kind::OtherChange | Kind::OtherQuestion => {}
+                    Kind::OtherChange | Kind::OtherQuery => {}
                 }
             }
             weight += open.weight;
@@ -148,10 +148,10 @@ impl Tickets {
 
     /// Answers for a node that is gone. A change that it had begun may yet take effect.
     pub(super) fn abandon(mut self, shared: &Shared) {
-        let fail = |(_, open): (usize, &Open)| {
+        let fail = |(_, open): (usize, &OpenTicket)| {
             let failure = match open.kind {
                 Kind::Write | Kind::OtherChange => Failure::TimedOut,
-                Kind::Read | Kind::OtherQuestion => Failure::NotServing,
+                Kind::Read | Kind::OtherQuery => Failure::NotServing,
             };
             (open.ticket, Response { leader: None, result: Err(failure) }, Timing::default())
         };

@@ -13,7 +13,7 @@ use crate::traffic::Traffic;
 
 /// Once the log has been still for this long, everything is saved, so that a restart has nothing to
 /// replay and the state can leave memory.
-const STILL_FOR: Duration = ms(5000);
+const IDLE_AFTER: Duration = ms(5000);
 /// Some changes have no record: a follower hears of a commit, or spare pages are let go. They must
 /// be saved too, but scrubbing makes a steady trickle of them. The gap grows to this as the log
 /// stays still, since most come soon, when quiet leaders announce their last commits.
@@ -27,7 +27,7 @@ pub(crate) struct Checkpointer {
     /// When the last checkpoint began.
     began: Mark,
     /// The log's last record, and since when it has been that. One that waits for a sync counts.
-    still: (Lsn, Instant),
+    last_append: (Lsn, Instant),
 }
 
 impl Checkpointer {
@@ -66,8 +66,8 @@ impl Checkpointer {
         let wal = partitions.disk().wal();
         let now = Mark { at: view.now(), logged: wal.bytes_written() };
         let last = wal.last();
-        if last != self.still.0 {
-            self.still = (last, now.at);
+        if last != self.last_append.0 {
+            self.last_append = (last, now.at);
         }
         let (me, usual) = (view.me().node, view.settings().checkpoint_bytes as u64);
         // A node that is short of CPU would replay slowly too, and its groups be short of it meanwhile.
@@ -77,12 +77,12 @@ impl Checkpointer {
         if !has_unsaved {
             self.schedule.note_clean(now.at);
         }
-        let still_for = now.at - self.still.1;
-        let is_resting = still_for > STILL_FOR;
-        let is_due = if is_resting && has_unsaved {
+        let idle_for = now.at - self.last_append.1;
+        let is_log_idle = idle_for > IDLE_AFTER;
+        let is_due = if is_log_idle && has_unsaved {
             let is_worth_it = now.logged > self.began.logged
                 || partitions.usage().has_spare_pages()
-                || now.at - self.began.at > UNLOGGED_GAP.min(still_for / 4);
+                || now.at - self.began.at > UNLOGGED_GAP.min(idle_for / 4);
             is_worth_it && self.is_idle()
         } else {
             self.schedule.is_due(now)
@@ -92,7 +92,7 @@ impl Checkpointer {
             partitions.usage_mut().on_checkpoint_began();
             self.schedule.begin(now, last, partitions.queues_mut().take_unsaved());
         }
-        self.schedule.update(now, is_resting);
+        self.schedule.update(now, is_log_idle);
     }
 }
 

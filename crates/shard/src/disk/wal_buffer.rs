@@ -9,7 +9,7 @@ use edgeward_schema::{LogRecord, Position, SyncWait};
 use edgeward_storage::{Batch, Lsn};
 
 /// A batch starts with room for as much as the last one held, up to this.
-const MOST_ROOM: usize = 256 << 10;
+const MAX_INITIAL_CAPACITY: usize = 256 << 10;
 
 /// Gathers log records into batches, and knows which are synced.
 pub(crate) struct WalBuffer {
@@ -82,7 +82,7 @@ impl WalBuffer {
     }
 
     /// The records that were pushed since the last call were pushed at `now`.
-    pub(crate) fn date_records(&mut self, now: Instant) {
+    pub(crate) fn timestamp_records(&mut self, now: Instant) {
         let count = std::mem::take(&mut self.push_times.undated);
         if count > 0 {
             self.push_times.first.get_or_insert(now);
@@ -97,13 +97,13 @@ impl WalBuffer {
             return None;
         }
         let last = self.batch.last();
-        self.date_records(now);
+        self.timestamp_records(now);
         let PushTimes { dated, sum_us, first, .. } = std::mem::take(&mut self.push_times);
         let push_times = [Instant((sum_us / u128::from(dated)) as u64), first.unwrap_or(now)];
         let position = self.pushed;
         self.in_flight.push_back(InFlight { last, write, position, since: now, push_times });
         self.bytes_written += self.batch.size_on_disk() as u64;
-        let next = Batch::after(last).with_room(self.batch.size().min(MOST_ROOM));
+        let next = Batch::after(last).with_room(self.batch.size().min(MAX_INITIAL_CAPACITY));
         Some(std::mem::replace(&mut self.batch, next))
     }
 

@@ -46,7 +46,7 @@ impl Admission {
     }
 
     /// Decides on a call, by the hash of its partition's name.
-    pub(super) fn lets_in(&mut self, partition: u64, now_us: u64) -> bool {
+    pub(super) fn accepts(&mut self, partition: u64, now_us: u64) -> bool {
         if self.waiting.is_empty() {
             // A queue that refusals have emptied is no sign that the overload has passed.
             if self.refused_at_us.is_none_or(|at_us| now_us - at_us > BURST_US) {
@@ -130,7 +130,7 @@ mod tests {
         now_us: u64,
     ) -> usize {
         let enter = |partition: &u64| {
-            let is_in = admission.lets_in(*partition, now_us);
+            let is_in = admission.accepts(*partition, now_us);
             is_in.then(|| admission.push(*partition, *partition, request(10), now_us)).is_some()
         };
         partitions.filter(enter).count()

@@ -11,7 +11,7 @@ use slab::Slab;
 use tokio::time::{Instant, Sleep, sleep};
 
 use crate::frontend::caller::Admitted;
-use crate::handle::VERDICT_GRACE;
+use crate::handle::RESPONSE_GRACE;
 
 /// The least time between two searches for calls that are overdue.
 const SEARCH_GAP_US: u64 = 50_000;
@@ -50,7 +50,7 @@ impl Unanswered {
         deadline_us: u64,
         traced_since_us: Option<u64>,
     ) -> u64 {
-        let due_us = deadline_us + VERDICT_GRACE.as_micros() as u64;
+        let due_us = deadline_us + RESPONSE_GRACE.as_micros() as u64;
         if due_us < self.alarm_us {
             self.set_alarm(due_us);
         }
