@@ -113,7 +113,7 @@ impl Node {
         }
     }
 
-    /// Takes a turn: does some background work, and turns all that has gathered into frames. The
+    /// Does some background work, and turns all that the input has produced into frames. The
     /// `stopwatch` only measures that work. Everything in the turn happens at `now`.
     pub fn flush(&mut self, now: Now, stopwatch: Stopwatch) {
         self.cluster.set_clock(now);

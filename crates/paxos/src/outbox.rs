@@ -6,7 +6,7 @@ use bytes::Bytes;
 
 use crate::{Ballot, Member, Message, Mistake, PartitionId, Record};
 
-/// Counts the records that an outbox has issued.
+/// The sequence number of a log record that an outbox has issued. It does not name a client's write.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct WriteId(pub u64);
 
@@ -198,7 +198,7 @@ impl Port<'_> {
         }
     }
 
-    /// For a message that vouches for nothing but what is known to be on disk.
+    /// For a message that relies on no record that has yet to be synced.
     pub(crate) fn send_at_once(&mut self, to: Member, message: Message) {
         self.outbox.ready.push_back(Envelope { to, partition: self.partition, message });
     }

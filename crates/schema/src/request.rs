@@ -80,7 +80,7 @@ pub struct Request {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "the fields' names say it")]
 pub enum Operation {
-    /// Creates the partition if need be. The driver gives an ID to a write that came without.
+    /// Creates the partition if need be. The server gives an ID to a write that came without.
     Write { id: RequestId, body: Body },
     /// Linearizable. A partition that does not exist reads as empty, at version zero.
     Read(Read),

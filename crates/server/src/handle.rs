@@ -1,4 +1,4 @@
-//! The door between client connections and the node.
+//! The channel from client connections to the node, and the node's state that they may read.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -14,15 +14,17 @@ use crate::Trace;
 use crate::activity::Activity;
 use crate::metrics::{EventCounts, Metrics};
 
-/// The most that unanswered requests may weigh. Beyond it, new ones are refused at once.
+/// A request's weight is an estimate of its memory, in bytes. New requests are refused at once
+/// while the unanswered ones weigh this much.
 const MAX_WEIGHT: usize = 128 << 20;
 /// About what an unanswered request costs in memory, besides its own bytes.
 const BASE_WEIGHT: usize = 1024;
-/// How long after a request's timeout the node's own verdict, which says more, is waited for.
+/// How long a connection waits for the node's response after a request's timeout. The node's error
+/// says more than a plain timeout would.
 pub(crate) const RESPONSE_GRACE: Duration = Duration::from_millis(50);
 
-/// Where responses go, each with its request's tag and trace. They travel in batches, since whatever is done
-/// once a request across two threads is dear. Its owner bounds it, by bounding what it submits.
+/// Where responses go, each with its request's tag and trace. They travel in batches, because
+/// crossing threads once for each request is slow. Its owner bounds it, by bounding what it submits.
 pub type ReplySink = mpsc::UnboundedSender<Vec<(u64, Response, Trace)>>;
 
 /// What connections see of the node. It outlives restarts of the node inside the process.
@@ -234,7 +236,7 @@ impl NodePort {
         self.shared.stopping.send_replace(true);
     }
 
-    /// Gives up the room of requests that are answered without a ticket, which would otherwise do so.
+    /// Releases the weight of requests that get no ticket. Answering a ticket releases the others'.
     pub fn release(&self, submission: &Submission) {
         self.shared.release(submission.weight());
     }

@@ -1,7 +1,7 @@
 //! Batches the messages for each peer into frames, and decides which way the frames go.
 //!
-//! Frames for strangers are relayed. Peers that go on watching each other open a connection of their
-//! own, but never wait for it.
+//! A frame for a peer with no connection is relayed. Peers that go on watching each other open a
+//! connection of their own, but never wait for it.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -49,7 +49,7 @@ struct Link {
 enum Owed {
     #[default]
     Nothing,
-    /// All that is queued can wait a few milliseconds for company.
+    /// All that is queued can wait a few milliseconds to share a frame with later messages.
     Patiently,
     Promptly,
 }
@@ -179,7 +179,7 @@ impl Link {
         let header = Header { link: peer.link_report(view.now()), ..header };
         (self.owed, self.carries_relays, self.sent_at) = (Owed::Nothing, false, view.now());
         for lane in [Lane::Commit, Lane::Bulk] {
-            // The next turn will most likely have about as many messages, unless it is a stranger.
+            // The next turn will most likely have about as many messages, if the two are in touch.
             let queue = &mut self.queues[lane as usize];
             let room = if peer.is_in_touch() { queue.len().min(1024) } else { 0 };
             let mut messages = std::mem::replace(queue, Vec::with_capacity(room));

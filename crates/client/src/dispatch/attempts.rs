@@ -44,7 +44,7 @@ impl Dispatcher {
         self.send(now, index, node);
     }
 
-    /// A way around a stalled stream, if the budget allows.
+    /// The node to hedge to when the call's stream has stalled, if the budget allows a hedge.
     pub(super) fn hedge_target(&mut self, index: usize) -> Option<u32> {
         let call = self.calls.get(index).filter(|call| call.may_hedge())?;
         let is_clear = |node, link: &Link| link.suspicion() == Suspicion::None && !call.is_at(node);

@@ -41,7 +41,7 @@ const IDLE_TICK: Duration = Duration::from_millis(50);
 const TICK_LATENESS: Duration = Duration::from_millis(2);
 /// The least time between two searches for calls past their deadline.
 const SWEEP_GAP: Duration = Duration::from_millis(10);
-/// A client that was held up gives its streams as long again, up to this, before it fails any call.
+/// A client that was paused waits as long as the pause lasted, up to this, before it times calls out.
 const MAX_SWEEP_DELAY: Duration = Duration::from_millis(250);
 
 const NO_ANSWER: &str = "no answer came in time";

@@ -162,6 +162,7 @@ impl Leader {
         leader
     }
 
+    /// Gives the value a slot. Nothing is logged or sent until [`Self::flush`].
     pub(crate) fn propose(&mut self, value: Value) -> Slot {
         self.window_bytes += value.len();
         self.unsent.push(value);

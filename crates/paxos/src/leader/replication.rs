@@ -10,6 +10,8 @@ use crate::{
 const RESEND_BYTES: usize = 1 << 20;
 
 impl Leader {
+    /// Counts a vote for the slots `first..end` from a member that has no hole up to `matched`,
+    /// and commits every slot that then has a quorum.
     pub(crate) fn handle_accepted(
         &mut self,
         from: Member,
@@ -28,10 +30,10 @@ impl Leader {
         follower.matched = if is_voter { was_matched.max(matched) } else { matched }.min(last);
         let has_grown = follower.matched > was_matched;
         follower.progressed |= has_grown;
-        // Links keep their order, so a vote above a hole means a loss. It is mended at once, but
-        // only once: if that is lost too, `resend` sees to it. After a snapshot or a filling, only
-        // this answer's own progress counts, or a filling that does not help would be sent without
-        // end.
+        // Links keep their order, so a vote above a hole means a loss. The leader retransmits at
+        // once, but only once: if that is lost too, `resend` sends it again. After a snapshot or a
+        // retransmission, only this answer's own progress counts, or a retransmission that does not
+        // help would be repeated without end.
         let is_new_hole =
             follower.matched.next() < first && follower.retransmitted_until <= follower.matched;
         let may_have_hole = !was_joined && matched.next() < first
@@ -73,6 +75,8 @@ impl Leader {
         }
     }
 
+    /// Accepts the values that were proposed since the last flush, and sends them to the followers.
+    /// The leader's own vote is a message to itself, which waits for the sync like any other vote.
     pub(super) fn send_unsent(&mut self, acceptor: &mut Acceptor, port: &mut Port<'_>) {
         let (first, values) = (self.last_sent().next(), std::mem::take(&mut self.unsent));
         self.votes.resize(self.votes.len() + values.len(), 0);

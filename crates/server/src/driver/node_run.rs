@@ -1,4 +1,4 @@
-//! The loop that drives one node on one disk: wait, gather all input, flush once, hand out output.
+//! The loop that drives one node on one disk: wait, gather all input, flush once, drain the output.
 
 use std::future::poll_fn;
 use std::iter::from_fn;

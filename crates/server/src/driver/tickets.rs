@@ -12,7 +12,7 @@ const SERIAL_BITS: u32 = 63 - INDEX_BITS;
 /// One request in this many counts in the histograms of latency.
 const SAMPLE: u64 = 8;
 
-/// A ticket is a place in a table, under a serial number. Tickets travel with forwarded requests,
+/// A ticket is a serial number and an index in a table. Tickets travel with forwarded requests,
 /// so a late answer must never match a newer request, not even one made after a restart: hence the
 /// serial number, and its random start.
 pub(super) struct Tickets {

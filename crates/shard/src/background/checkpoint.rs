@@ -11,12 +11,12 @@ use crate::disk::{Disk, Key};
 use crate::partitions::Partitions;
 use crate::traffic::Traffic;
 
-/// Once the log has been still for this long, everything is saved, so that a restart has nothing to
+/// Once the log has been idle for this long, everything is saved, so that a restart has nothing to
 /// replay and the state can leave memory.
 const IDLE_AFTER: Duration = ms(5000);
 /// Some changes have no record: a follower hears of a commit, or spare pages are let go. They must
 /// be saved too, but scrubbing makes a steady trickle of them. The gap grows to this as the log
-/// stays still, since most come soon, when quiet leaders announce their last commits.
+/// stays idle, since most come soon, when quiet leaders announce their last commits.
 const UNLOGGED_GAP: Duration = ms(30_000);
 /// Saving waits while the engine is this far behind.
 const MAX_UNSAVED_BYTES: usize = 32 << 20;

@@ -25,7 +25,8 @@ pub(crate) struct WalBuffer {
     sync_wait: SyncWait,
 }
 
-/// Records are pushed with no time at hand, so those of one turn are dated together at its end.
+/// When a batch's records were pushed, so that traces can show the wait for its sync. `push` is
+/// given no time, so the records of one turn get their timestamp together at its end.
 #[derive(Default)]
 struct PushTimes {
     undated: u64,
@@ -134,7 +135,7 @@ impl WalBuffer {
         self.synced
     }
 
-    /// What peers may hold this disk to.
+    /// The synced position that frames report. Peers remember it, to detect a rollback of this disk.
     pub(crate) fn position(&self) -> Position {
         self.position
     }

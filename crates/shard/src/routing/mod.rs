@@ -170,7 +170,8 @@ impl Router {
         self.locator.on_tick(traffic, view);
     }
 
-    /// Routes the unrouted requests, and does the directory's business. Says whether there was any.
+    /// Routes the unrouted requests, takes the directory's answers and starts the tasks that ask it.
+    /// Returns whether there was any such work.
     pub(crate) fn do_queued_work(
         &mut self,
         partitions: &mut Partitions,

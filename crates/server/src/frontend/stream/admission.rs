@@ -19,7 +19,7 @@ const MAX_REQUESTS: usize = 512;
 const MAX_BYTES: usize = 512 << 10;
 /// A call is refused if those ahead of it have waited for longer.
 const LONGEST_WAIT_US: u64 = 25_000;
-/// A queue that has stood for less than this is a burst or a pause, and is left to drain.
+/// No call is refused until the queue has been non-empty for this long, so that a burst can drain.
 const BURST_US: u64 = 150_000;
 
 pub(super) struct Admission {
@@ -45,7 +45,7 @@ impl Admission {
         }
     }
 
-    /// Decides on a call, by the hash of its partition's name.
+    /// Whether a call may join the queue. `partition` is the hash of its partition's name.
     pub(super) fn accepts(&mut self, partition: u64, now_us: u64) -> bool {
         if self.waiting.is_empty() {
             // A queue that refusals have emptied is no sign that the overload has passed.
