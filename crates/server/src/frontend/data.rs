@@ -15,8 +15,8 @@ use super::caller::{Caller, DEFAULT_TIMEOUT};
 use super::{answers, requests, stream};
 
 const MAX_CREATIONS: usize = 1000;
-/// The node's verdict says more than the client's own timeout would, so it must arrive first.
-const VERDICT_SLACK: Duration = Duration::from_millis(200);
+/// The node's error says more than the client's own timeout would, so it must arrive first.
+const RESPONSE_SLACK: Duration = Duration::from_millis(200);
 const WATCH_PAUSE: Duration = Duration::from_millis(100);
 
 pub(super) struct Service;
@@ -168,5 +168,5 @@ pub(super) fn timeout<T>(request: &Request<T>) -> Duration {
         };
         unit.checked_mul(digits.parse().ok()?)
     });
-    deadline.map_or(DEFAULT_TIMEOUT, |deadline| deadline - VERDICT_SLACK.min(deadline / 10))
+    deadline.map_or(DEFAULT_TIMEOUT, |deadline| deadline - RESPONSE_SLACK.min(deadline / 10))
 }
