@@ -370,10 +370,9 @@ impl Cluster {
         }
     }
 
-    /// A disk that wrote before its check, and then restarted, could outgrow what it had lost. But
-    /// a removed node never votes again, and must not forget that.
+    /// Whether the rollback check lets the node write to its log.
     pub fn may_write_log(&self) -> bool {
-        self.rollback.has_passed() || self.view().topology().is_removed(self.view().me().node)
+        self.rollback.may_write_log(self.view())
     }
 
     /// Whether the node has yet to get the newest catalog since it started, and so turns clients away.

@@ -296,7 +296,7 @@ impl Traffic {
     /// Hands a peer's request back to it.
     pub(crate) fn redirect(&mut self, key: RequestKey, hint: Option<Hint>, view: View) {
         if let Some(pending) = self.requests.remove(key) {
-            let (to, proposed) = (pending.reply_to(), pending.doubts().count() > 0);
+            let (to, proposed) = (pending.reply_to(), pending.doubts().may_have_applied());
             let timing = pending.into_timing(None, view.now());
             self.reply(to, Outcome::Redirect { hint, proposed }, timing, view);
         }

@@ -8,10 +8,12 @@
 //! it counts a vote in the frame. After a start the node asks those *witnesses*. If one has seen more
 //! than the disk holds, the disk is distrusted for good. Otherwise the node raises its boot count, and
 //! votes once that is synced. Even an empty log is checked, because a rollback can reach back to the
-//! day on which the disk was made.
+//! day on which the disk was made. The witnesses' half, which is to remember positions, is in
+//! [`crate::watermarks`].
 //!
-//! There is one exception. A node whose files are the originals may go on without its silent witnesses
-//! after a while, if most of its zone has answered. `docs/guarantees.md` says what that costs.
+//! There are two exceptions. A node whose files are the originals may go on without its silent witnesses
+//! after a while, if most of its zone has answered. `docs/guarantees.md` says what that costs. And a
+//! removed node writes without the check, because it never votes again and must not forget that.
 
 mod copied;
 
@@ -150,8 +152,9 @@ impl RollbackCheck {
         self.found.boot + u32::from(self.has_passed)
     }
 
-    pub(crate) fn has_passed(&self) -> bool {
-        self.has_passed
+    /// A disk that wrote before its check, and then restarted, could outgrow what it had lost.
+    pub(crate) fn may_write_log(&self, view: View) -> bool {
+        self.has_passed || view.topology().is_removed(view.me().node)
     }
 
     /// Whether the new boot count is on disk, given how far the log has been `synced`.

@@ -8,8 +8,8 @@ use edgeward_cluster::{Arrival, View};
 use edgeward_partition::{Env, Input, Partition};
 use edgeward_paxos::{Member, Message, PartitionId};
 use edgeward_schema::{
-    Failure, Forward, Header, Health, Operation, Outcome, PeerMessage, PreVote, PreVoteReply,
-    Request, Response, Scrub, SnapshotStep, Ticket, Timing,
+    Failure, Forward, Header, Health, PeerMessage, PreVote, PreVoteReply, Request, Response, Scrub,
+    SnapshotStep, Ticket, Timing,
 };
 
 pub(crate) use backlog::{Backlog, Released};
@@ -17,7 +17,7 @@ pub(crate) use waiting::Waiting;
 
 use crate::background::Background;
 use crate::partitions::Partitions;
-use crate::requests::{ReplyTo, Vote};
+use crate::requests::{ReplyTo, Vote, meant_for_other_run};
 use crate::routing::Router;
 use crate::traffic::Traffic;
 
@@ -287,11 +287,7 @@ impl<'a> Inbox<'a> {
         let Forward { request_key, request, run_id, ballot, relay, floor, fence } = forward;
         let reply_to =
             ReplyTo::Peer { node: header.from.node, run_id: header.run_id, request_key, relay };
-        // An earlier run may have had this very frame, and refused the write or proposed it.
-        if matches!(request.operation, Operation::Write { .. })
-            && run_id.is_some_and(|it| it != router.run_id())
-        {
-            let redirect = Outcome::Redirect { hint: None, proposed: true };
+        if let Some(redirect) = meant_for_other_run(&request.operation, run_id, router.run_id()) {
             return traffic.reply(reply_to, redirect, Timing::default(), view);
         }
         let refusal = admission::refusal(&request, partitions, traffic.requests(), view)

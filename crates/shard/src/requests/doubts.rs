@@ -6,10 +6,10 @@
 //! An attempt is a proposal on this node, or a forward to another. Each one adds a doubt, and only a
 //! reply that rules that attempt out takes its doubt away. A timeout, a lost peer or a change of leader
 //! never does. Two other rules make one reply speak for one attempt: a frame that may have been seen
-//! before is not served again, and a write that was meant for an earlier run of a process is not served
-//! by a later one.
+//! before is not served again (see [`edgeward_cluster::Arrival`]), and a write that was meant for an
+//! earlier run of a process is not served by a later one.
 
-use edgeward_schema::{Failure, Fate, Outcome, Response};
+use edgeward_schema::{Failure, Fate, Operation, Outcome, Response};
 
 /// The attempts at one request that are not known to have come to nothing.
 #[derive(Clone, Copy, Debug, Default)]
@@ -18,6 +18,11 @@ pub(crate) struct Doubts(u32);
 impl Doubts {
     pub(crate) fn count(self) -> u32 {
         self.0
+    }
+
+    /// A node that hands a request back must say this, since its sender counts it as one attempt.
+    pub(crate) fn may_have_applied(self) -> bool {
+        self.0 > 0
     }
 
     /// A proposal is never ruled out, since a later leader may find it and commit it.
@@ -45,8 +50,19 @@ impl Doubts {
         // about an attempt that is still on its way.
         let holds_for_all =
             matches!(failure, Failure::Rejected(_)) || failure.fate() == Fate::Unknown;
-        if self.0 == 0 || holds_for_all { failure } else { Failure::TimedOut }
+        if self.may_have_applied() && !holds_for_all { Failure::TimedOut } else { failure }
     }
+}
+
+/// The reply to a forwarded write that names another run than `this_run`. That run may have had this
+/// very frame, and refused the write or proposed it. So this one neither serves it nor rules it out.
+pub(crate) fn meant_for_other_run(
+    operation: &Operation,
+    named_run: Option<u32>,
+    this_run: u32,
+) -> Option<Outcome> {
+    (matches!(operation, Operation::Write { .. }) && named_run.is_some_and(|it| it != this_run))
+        .then_some(Outcome::Redirect { hint: None, proposed: true })
 }
 
 #[cfg(test)]

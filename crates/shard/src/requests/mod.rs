@@ -11,6 +11,7 @@ use edgeward_partition::RequestKey;
 use edgeward_schema::Request;
 use slotmap::DenseSlotMap;
 
+pub(crate) use doubts::meant_for_other_run;
 pub(crate) use pending::{DirectoryRequest, PendingRequest, Place, ReplyTo};
 pub(crate) use stage_timer::Vote;
 
