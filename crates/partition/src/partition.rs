@@ -4,9 +4,9 @@ use bytes::Bytes;
 use edgeward_cluster::{Instant, View};
 use edgeward_paxos::{Configuration, Member, Message, PartitionId, Replica};
 use edgeward_prefetch::{self as prefetch, Step};
-use edgeward_schema::{Answer, Descriptor, Hint, Inspection, Row};
+use edgeward_schema::creation::Update;
+use edgeward_schema::{Answer, Hint, Inspection, Row};
 use edgeward_storage::Lsn;
-use edgeward_store::Stage;
 
 use crate::core::{Core, MOST_DEFERRED};
 use crate::describe::{self, Shortfall};
@@ -175,13 +175,10 @@ impl Partition {
         self.inspect(env).copy.and_then(|_| describe::export(&mut self.core, start, env)?.ok())
     }
 
-    /// What the name carries on with, if the partition has retired.
-    pub fn next_descriptor(&mut self, env: &mut Env) -> Option<Descriptor<'_>> {
-        let (version, retention) = self.core.with_state(env, |state, _| {
-            Ok((state.stage() == Stage::Retired)
-                .then(|| (state.version(), state.retention().clone())))
-        })??;
-        Some(Descriptor { version, retention, lost_with: None, ..self.core.descriptor() })
+    /// The update to the directory that frees the name, if the partition has retired.
+    pub fn retirement(&mut self, env: &mut Env) -> Option<Update> {
+        let floor = self.core.intents().floor().clone();
+        self.core.with_state(env, |state, _| Ok(Update::retire(&floor, state)))?
     }
 
     /// Whether it has stored state to read back, or followers to compare with.

@@ -2,10 +2,14 @@
 //!
 //! These types have an encoding and no behaviour. Encodings are positional, so a change to any of
 //! them must raise [`WIRE_VERSION`] or the disk's format version.
+//!
+//! The one exception is [`creation`], the rule that routers and leaders must both keep. It lives with
+//! the directory's entries, because its conditions compare their encodings.
 
 #![allow(missing_docs, reason = "most fields and variants are named for what they hold")]
 
 mod catalog;
+pub mod creation;
 mod descriptor;
 mod frame;
 mod record;

@@ -3,9 +3,8 @@
 //! A name has one generation after another. A leader serves only while it is sure that its own
 //! generation stands, and there are three reasons for doubt:
 //!
-//! 1. **The creation is not confirmed.** A creation can be cancelled until the directory holds a
-//!    leader's floor. No leader proposes or answers anything before it knows of that. So any slot in
-//!    the log proves the confirmation, and later leaders need no directory.
+//! 1. **The creation is not confirmed**, and so may still be cancelled. [`edgeward_schema::creation`]
+//!    has the rule, and its [`Confirmation`] says when this doubt has ended.
 //! 2. **The partition has retired.** A command in the log freezes the state, after which no leader of
 //!    this generation answers anything. Only then is the directory's entry made a tombstone. Any
 //!    leader that finds the state frozen writes that tombstone, and all of them write the same one.
@@ -17,6 +16,7 @@ use std::time::Duration;
 
 use edgeward_cluster::{Instant, Placer, View, ms, registrars};
 use edgeward_paxos::{Ballot, Configuration, Member, Slot};
+use edgeward_schema::creation::Confirmation;
 use edgeward_schema::{Answer, Failure, Fence, SYSTEM_KEYSPACE};
 use edgeward_store::{Command, Rejection, Stage};
 use edgeward_topology::NodeId;
@@ -35,7 +35,7 @@ pub(super) struct Generation {
     members: Configuration,
     /// Whether this is the root or a directory partition, which exist from the cluster's founding.
     is_system: bool,
-    is_confirmed: bool,
+    confirmation: Confirmation,
     /// As of the last slot that was applied.
     stage: Stage,
     /// The catalog version of the last fence after which the directory still named this generation.
@@ -51,12 +51,12 @@ pub(super) struct Generation {
 
 impl Generation {
     pub(super) fn new(core: &Core) -> Self {
-        let is_system = core.descriptor().keyspace == SYSTEM_KEYSPACE;
+        let descriptor = core.descriptor();
         Self {
             number: core.leader().ballot().generation,
             members: core.leader().configuration().clone(),
-            is_system,
-            is_confirmed: is_system,
+            is_system: descriptor.keyspace == SYSTEM_KEYSPACE,
+            confirmation: Confirmation::new(&descriptor),
             stage: Stage::default(),
             vouched: 0,
             far_voter: None,
@@ -68,14 +68,14 @@ impl Generation {
 
     pub(super) fn check_invariants(&self, core: &Core) {
         assert_eq!(self.number, core.leader().ballot().generation);
-        assert!(self.is_confirmed || core.log().last() == Slot(0), "a slot confirms a creation");
+        assert!(self.is_confirmed() || core.log().last() == Slot(0), "a slot confirms a creation");
     }
 
     /// `voters` elected the leader, unless it took up a handoff.
     pub(super) fn on_new_ballot(&mut self, core: &mut Core, voters: Option<&[Member]>, view: View) {
         let leader = core.leader();
         (self.number, self.members) = (leader.ballot().generation, leader.configuration().clone());
-        self.is_confirmed |= leader.inherited() > Slot(0);
+        self.confirmation.on_inherited(leader.inherited());
         if let Some(voters) = voters {
             self.far_voter = voters.iter().map(|it| it.node).find(|node| !view.is_near(*node));
         }
@@ -91,8 +91,9 @@ impl Generation {
         self.is_system
     }
 
+    #[inline]
     pub(super) fn is_confirmed(&self) -> bool {
-        self.is_confirmed
+        self.confirmation.is_known()
     }
 
     pub(super) fn stage(&self) -> Stage {
@@ -106,7 +107,7 @@ impl Generation {
     /// Whether the leader must not serve until the directory has answered.
     #[inline]
     pub(super) fn is_in_doubt(&self, core: &Core, view: View) -> bool {
-        self.stage == Stage::Retired || !self.is_confirmed || self.fence(core, view).is_some()
+        self.stage == Stage::Retired || !self.is_confirmed() || self.fence(core, view).is_some()
     }
 
     /// Whether `transferee` would serve a generation that may have been replaced.
@@ -117,9 +118,9 @@ impl Generation {
 
     /// The directory has held a floor of this ballot. Returns whether that confirms the creation.
     pub(super) fn on_listed(&mut self, floor: Ballot, now: Instant) -> bool {
-        let confirms = !self.is_confirmed && floor.generation == self.number && floor.round > 0;
+        let confirms = self.confirmation.on_listed(floor, self.number);
         if confirms {
-            (self.is_confirmed, self.ask_at) = (true, now);
+            self.ask_at = now;
         }
         confirms
     }
@@ -182,7 +183,7 @@ impl Generation {
 
     /// Proposes a command of the leader's own.
     pub(super) fn propose(&mut self, command: &Command, core: &mut Core, env: &mut Env) {
-        assert!(self.is_confirmed, "later leaders would take a slot for a confirmation");
+        assert!(self.is_confirmed(), "later leaders would take a slot for a confirmation");
         self.own_command = core.replica_mut().propose(command.encode().into());
         env.push(Effect::Flush);
     }
@@ -200,7 +201,7 @@ impl Generation {
             _ if self.stage == Stage::Retired => DirectoryTask::PutTombstone,
             Some(fence) if fence.is_settled => DirectoryTask::Vouch(fence.catalog_version),
             None if self.may_confirm(core, view) => DirectoryTask::Publish,
-            None if !self.is_confirmed => return,
+            None if !self.is_confirmed() => return,
             // Behind a fence that is not settled, entries are still being written off, so the
             // directory's answer would prove nothing. The requests are refused when they come back.
             Some(_) | None => return env.reroute(std::mem::take(&mut self.held)),
@@ -233,14 +234,14 @@ impl Generation {
 
     /// Even with collection switched off, it takes a floor to confirm a creation.
     fn wants_floor(&self, view: View) -> bool {
-        view.settings().collect || !self.is_confirmed
+        view.settings().collect || !self.is_confirmed()
     }
 
     /// No node counts an abandoned creation as short of replicas, so it may have lost any number of
     /// disks unnoticed. It replaces them first, or its writes would survive less than was promised.
     fn may_confirm(&self, core: &Core, view: View) -> bool {
         let (keyspace, present) = (|| core.descriptor().keyspace, core.leader().configuration());
-        !self.is_confirmed
+        !self.is_confirmed()
             && core.leader().has_collected()
             && !Placer::new(view, core.id(), keyspace(), Some(present))
                 .is_ok_and(|it| it.mend().is_some())

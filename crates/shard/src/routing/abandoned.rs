@@ -1,22 +1,15 @@
-//! Takes back a creation that was never finished.
+//! Chooses when to cancel a creation that was never finished, and tells its members afterwards.
 //!
-//! A creation is two writes to the directory. The creator puts a first floor. Once that floor's
-//! members have elected a leader, the leader **confirms** the creation by publishing a floor of its
-//! own, and until it knows that this was done it proposes nothing and answers nothing.
-//!
-//! So while the entry is still a first floor, its generation has no past, whatever has become of
-//! its disks. Anybody may then make the entry a directory tombstone. The directory's log puts that
-//! write and the confirmation in order, and the later of the two fails.
+//! [`edgeward_schema::creation`] explains why a cancellation is safe at any time.
 
 use std::collections::BTreeSet;
 
 use edgeward_cluster::{Event, View};
-use edgeward_paxos::{Ballot, PartitionId};
+use edgeward_paxos::PartitionId;
+use edgeward_schema::creation::{Entry, Update};
 use edgeward_schema::{Descriptor, is_directory_tombstone};
-use edgeward_store::{Compare, Test};
 
-use super::directory::{self, Entry};
-use super::directory_tombstone;
+use super::directory;
 use crate::partitions::Partitions;
 use crate::requests::DirectoryRequest;
 use crate::traffic::Traffic;
@@ -27,7 +20,7 @@ const CONFIRM_WITHIN_MS: u64 = 10_000;
 
 /// Whether the entry is of a creation that has had its time, or that a wrong clock has dated.
 pub(super) fn is_overdue(entry: &Entry, view: View) -> bool {
-    entry.created_ms.is_some_and(|created| created.abs_diff(view.agreed_ms()) > CONFIRM_WITHIN_MS)
+    entry.created_ms().is_some_and(|created| created.abs_diff(view.agreed_ms()) > CONFIRM_WITHIN_MS)
 }
 
 /// Puts the directory tombstone that it returns, unless the creation has been confirmed meanwhile.
@@ -37,27 +30,21 @@ pub(super) fn cancel(
     traffic: &mut Traffic,
     view: View,
 ) -> Entry {
-    let (ballot, descriptor) = (entry.floor.ballot, Descriptor::of(&entry.floor));
-    assert_eq!(ballot.round, 0, "only a first floor can be taken back");
-    let mut tombstone = directory_tombstone::after(ballot, &descriptor);
-    tombstone.floor.leftovers = entry.floor.configuration.members().into();
-    let is_unconfirmed =
-        Test::Value(Compare::Less, directory::sortable(Ballot { round: 1, ..ballot }).into());
-    let address = descriptor.address();
-    let body = directory::put_if(&address, Some(is_unconfirmed), &tombstone);
-    directory::write(kind, &address, body, traffic, view);
-    tombstone
+    let (address, update) = (Descriptor::of(entry.floor()).address(), Update::cancel(entry));
+    directory::update(kind, &address, &update, traffic, view);
+    update.into_entry()
 }
 
 /// If the entry is the directory tombstone of a cancelled creation, and that is news, tells its
 /// members. They may have no leader to do so, and a witness would never ask.
 pub(super) fn tell_members(
     id: PartitionId,
-    Entry { floor, .. }: &Entry,
+    entry: &Entry,
     partitions: &mut Partitions,
     traffic: &mut Traffic,
     view: View,
 ) {
+    let floor = entry.floor();
     let known =
         partitions.table().get(id).map(|it| it.replica().acceptor().intents().floor().ballot);
     if is_directory_tombstone(&floor.configuration)

@@ -1,16 +1,16 @@
 //! Chooses a new partition's first leader and members, or the node that should choose them.
 
-use edgeward_cluster::{Placer, View, first_floor, too_few_nodes};
+use edgeward_cluster::{Placer, View, too_few_nodes};
 use edgeward_partition::{KEEP_CHANGES_MS, RequestKey};
 use edgeward_paxos::Floor;
-use edgeward_schema::{Descriptor, Failure, Operation, Pace};
+use edgeward_schema::creation::Update;
+use edgeward_schema::{Failure, Operation, Pace};
 use edgeward_topology::NodeId;
 
-use super::directory::{self, Entry};
 use crate::traffic::Traffic;
 
 pub(super) enum Creation {
-    Here(Box<Entry>),
+    Here(Box<Update>),
     /// A node of the zone where it belongs knows better who is up there.
     At(NodeId),
     /// Some of the members have yet to be heard from, or heard of.
@@ -25,7 +25,7 @@ pub(super) fn plan_creation(
     view: View,
 ) -> Result<Creation, Failure> {
     let pending = traffic.requests().get(key).expect("the caller has just seen it");
-    let (address, topology) = (&pending.request().address, view.topology());
+    let (address, topology) = (&pending.request().address.clone(), view.topology());
     let placer = Placer::new(view, address.id(), address.keyspace(), None)?;
     let leader = match pending.operation() {
         Operation::Create { site } => {
@@ -41,18 +41,15 @@ pub(super) fn plan_creation(
         return Ok(Creation::At(leader));
     }
     let configuration = placer.configure(leader).ok_or_else(too_few_nodes)?;
-    let mut floor = match tombstone {
-        Some(tombstone) => directory::next_floor(tombstone, configuration.clone()),
-        None => first_floor(address, configuration.clone()),
-    };
     let keep_changes_until_ms = if is_watched { view.agreed_ms() + KEEP_CHANGES_MS } else { 0 };
-    floor.descriptor = Descriptor { keep_changes_until_ms, ..Descriptor::of(&floor) }.encode();
     // If it named disks that are gone, nobody could be elected, and the name would have to wait.
     let mut undecided = configuration.members().to_vec();
     undecided.retain(|member| view.peers().is_undecided(member.node));
     undecided.iter().for_each(|member| traffic.watch(member.node, Pace::Fast, view));
     Ok(if undecided.is_empty() && view.peers().knows_disks(&configuration, &[]) {
-        Creation::Here(Box::new(Entry { floor, leader, created_ms: Some(view.agreed_ms()) }))
+        let (members, now_ms) = ((leader, configuration), view.agreed_ms());
+        let update = Update::create(address, tombstone, members, keep_changes_until_ms, now_ms);
+        Creation::Here(Box::new(update))
     } else {
         Creation::Later
     })

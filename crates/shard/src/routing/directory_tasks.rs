@@ -1,12 +1,12 @@
 //! What a replica asks of the directory, and what it learns from the answer.
 
 use edgeward_cluster::View;
-use edgeward_partition::{DirectoryNews, DirectoryTask, Input};
+use edgeward_partition::{DirectoryNews, DirectoryTask, Input, Partition};
 use edgeward_paxos::{Intents, PartitionId};
+use edgeward_schema::creation::{Entry, Update, took_effect};
 use edgeward_schema::{Answer, Descriptor};
 
-use super::directory::{self, Entry};
-use super::{abandoned, directory_tombstone};
+use super::{abandoned, directory};
 use crate::partitions::{Index, Partitions};
 use crate::requests::DirectoryRequest;
 use crate::traffic::Traffic;
@@ -29,24 +29,13 @@ pub(super) fn start(
             directory::look_up(DirectoryRequest::Vouch(catalog_version), &address, traffic, view);
         }
         DirectoryTask::Publish if partition.is_leading() => {
-            // The floor goes with its leftovers, or a member that learned it would take them for told.
-            let entry = Entry { floor: floor.clone(), leader: view.me().node, created_ms: None };
-            directory::publish(&address, &entry, traffic, view);
+            let update = Update::publish(floor, view.me().node);
+            directory::update(DirectoryRequest::Publish(ballot), &address, &update, traffic, view);
         }
         DirectoryTask::Publish => {}
         DirectoryTask::PutTombstone => {
-            let tombstone = partitions.run(index, traffic, view, |partition, env| {
-                partition.next_descriptor(env).map(|next| directory_tombstone::after(ballot, &next))
-            });
-            if let Some(entry) = tombstone {
-                directory::begin(
-                    DirectoryRequest::PutTombstone,
-                    &address,
-                    &entry,
-                    None,
-                    traffic,
-                    view,
-                );
+            if let Some(update) = partitions.run(index, traffic, view, Partition::retirement) {
+                directory::update(DirectoryRequest::PutTombstone, &address, &update, traffic, view);
             }
         }
     }
@@ -69,7 +58,7 @@ pub(super) fn finish(
     let Some(index) = partitions.table().find(id) else { return };
     if let DirectoryRequest::Publish(ballot) = kind {
         partitions.handle(index, Input::Directory(DirectoryNews::Published(ballot)), traffic, view);
-        if matches!(answer, Answer::Written(put) if put.failed_condition.is_none()) {
+        if took_effect(&answer) {
             return partitions.handle(
                 index,
                 Input::Directory(DirectoryNews::Listed(ballot)),
@@ -93,8 +82,8 @@ fn inform(
     view: View,
 ) {
     abandoned::tell_members(id, entry, partitions, traffic, view);
-    let (Some(index), ballot) = (partitions.table().find(id), entry.floor.ballot) else { return };
-    partitions.handle(index, Input::Intents(&Intents::new(entry.floor.clone())), traffic, view);
+    let (Some(index), ballot) = (partitions.table().find(id), entry.floor().ballot) else { return };
+    partitions.handle(index, Input::Intents(&Intents::new(entry.floor().clone())), traffic, view);
     partitions.handle(index, Input::Directory(DirectoryNews::Listed(ballot)), traffic, view);
     if let DirectoryRequest::Vouch(catalog_version) = kind {
         let news = DirectoryNews::Vouched { generation: ballot.generation, catalog_version };

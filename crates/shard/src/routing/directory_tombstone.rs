@@ -6,14 +6,13 @@
 //! its descriptor, and the next write creates the generation after it, wherever the writer is.
 
 use bytes::Bytes;
-use edgeward_paxos::{Ballot, Configuration, Floor, Member, PartitionId};
+use edgeward_paxos::{Ballot, Floor, Member, PartitionId};
+use edgeward_schema::creation::{Entry, Update};
 use edgeward_schema::{Address, Answer, Descriptor, Failure, Operation};
-use edgeward_store::{
-    Body, Changes, Compare, Finding, Found, Item, Read, Rejection, Retention, Test, Version,
-};
+use edgeward_store::{Body, Changes, Finding, Found, Item, Read, Rejection, Retention, Version};
 use edgeward_topology::{NodeId, Topology};
 
-use super::directory::{self, Entry};
+use super::directory;
 
 /// What the directory says about one partition.
 #[derive(Clone, Debug)]
@@ -34,7 +33,7 @@ pub struct Listing {
 impl Listing {
     /// The directory partition and the key that hold the entry of a client's partition.
     pub fn place(address: &Address, topology: &Topology) -> Option<(Address, Bytes)> {
-        Some((directory::home(address, topology)?, directory::key(address.id())))
+        Some((directory::home(address, topology)?, Entry::key(address.id())))
     }
 
     /// Whether this key of a directory partition is an entry. The others are watch markers.
@@ -44,7 +43,7 @@ impl Listing {
 
     /// Reads one entry of a directory partition.
     pub fn decode(item: &Item) -> Option<Self> {
-        let Entry { floor, .. } = Entry::decode(&item.value)?;
+        let floor = Entry::decode(&item.value)?.into_floor();
         let members = floor.configuration.members().iter().copied();
         let descriptor = Descriptor::of(&floor);
         Some(Self {
@@ -67,20 +66,8 @@ impl Listing {
         let retention = Retention::refusing_before(unix_ms);
         let descriptor =
             Descriptor { version, retention, lost_with, ..Descriptor::new(&self.address) };
-        let test = Test::Version(Compare::Equal, self.entry_version);
-        directory::put_if(&self.address, Some(test), &after(self.floor, &descriptor))
+        Update::write_off(self.floor, self.entry_version, &descriptor).body(self.address.id(), None)
     }
-}
-
-/// The directory tombstone that follows the generation of `ballot`.
-pub(super) fn after(ballot: Ballot, descriptor: &Descriptor<'_>) -> Entry {
-    let floor = Floor {
-        ballot: Ballot::origin(ballot.generation + 1),
-        configuration: Configuration::new(vec![vec![Member::founding(NodeId::NOBODY)]]),
-        leftovers: [].into(),
-        descriptor: descriptor.encode(),
-    };
-    Entry { floor, leader: NodeId::NOBODY, created_ms: None }
 }
 
 /// What a name that has a directory tombstone or is new answers, or `None` if the operation creates

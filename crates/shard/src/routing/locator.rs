@@ -6,6 +6,7 @@ use std::time::Duration;
 use edgeward_cluster::{Instant, View, founding_floors, ms, registrars};
 use edgeward_partition::RequestKey;
 use edgeward_paxos::{Floor, Mistake, PartitionId};
+use edgeward_schema::creation::{Entry, took_effect};
 use edgeward_schema::{
     Address, Answer, Failure, Hint, Operation, PeerMessage, Response, SYSTEM_KEYSPACE,
     is_directory_tombstone,
@@ -15,10 +16,9 @@ use rand::seq::IndexedRandom;
 
 use super::absent_watches::{self, AbsentWatches};
 use super::creation::{Creation, plan_creation};
-use super::directory::{self, Entry};
 use super::forward::forward;
 use super::hints::{Hints, is_defunct};
-use super::{abandoned, directory_tombstone};
+use super::{abandoned, directory, directory_tombstone};
 use crate::pacer::Pacer;
 use crate::partitions::Partitions;
 use crate::requests::{DirectoryRequest, PendingRequest, ReplyTo, Requests};
@@ -234,9 +234,7 @@ impl Locator {
     ) {
         let Some(search) = self.searches.get_mut(&id) else { return };
         match (std::mem::replace(&mut search.stage, Stage::Looking), answer) {
-            (Stage::Putting(entry), Some(Answer::Written(put)))
-                if put.failed_condition.is_none() =>
-            {
+            (Stage::Putting(entry), Some(answer)) if took_effect(&answer) => {
                 self.on_entry(id, *entry, partitions, traffic, view);
             }
             // The name is still free, but its partition must keep changes from the start.
@@ -337,22 +335,22 @@ impl Locator {
         view: View,
     ) {
         abandoned::tell_members(id, &entry, partitions, traffic, view);
-        let (is_first, me) = (entry.floor.ballot.round == 0, view.me());
+        let (is_first, me) = (entry.floor().ballot.round == 0, view.me());
         // If the first leader died before it reached this member, nobody else will bring the floor.
         let stands_in =
-            entry.floor.configuration.holds_data(me) && !view.peers().is_node_up(entry.leader);
+            entry.floor().configuration.holds_data(me) && !view.peers().is_node_up(entry.leader());
         if partitions.table().find(id).is_some()
-            || is_first && (entry.leader == me.node || stands_in)
+            || is_first && (entry.leader() == me.node || stands_in)
         {
-            partitions.learn(id, &entry.floor, traffic, view);
+            partitions.learn(id, entry.floor(), traffic, view);
         }
-        if is_directory_tombstone(&entry.floor.configuration) {
+        if is_directory_tombstone(&entry.floor().configuration) {
             self.hints.register(id, entry.hint(), false);
-            return self.on_absent(id, Some(entry.floor), partitions, traffic, view);
+            return self.on_absent(id, Some(entry.into_floor()), partitions, traffic, view);
         }
         self.found(id, entry.hint(), traffic);
         if is_first {
-            self.hints.set_first_floor(id, entry.floor);
+            self.hints.set_first_floor(id, entry.into_floor());
         }
     }
 
@@ -439,17 +437,11 @@ impl Locator {
         }
         search.stage = Stage::Resting { until: view.now() + RETRY_AFTER };
         match plan_creation(key, search.tombstone.as_ref(), search.is_watched, traffic, view) {
-            Ok(Creation::Here(entry)) => {
+            Ok(Creation::Here(update)) => {
                 let unwatched = (!search.is_watched).then(|| absent_watches::is_unwatched(id));
-                directory::begin(
-                    DirectoryRequest::Put,
-                    &search.address,
-                    &entry,
-                    unwatched,
-                    traffic,
-                    view,
-                );
-                search.stage = Stage::Putting(entry);
+                let body = update.body(id, unwatched);
+                directory::write(DirectoryRequest::Put, &search.address, body, traffic, view);
+                search.stage = Stage::Putting(Box::new(update.into_entry()));
             }
             Ok(Creation::Later) => {}
             Ok(Creation::At(node)) => {

@@ -1,0 +1,232 @@
+//! Which generation of a name may serve: creation, confirmation, cancellation and deletion.
+//!
+//! **The rule: a leader proposes and answers nothing until it knows that the directory has held a
+//! leader's floor of its generation, and a creation is cancelled only while the directory has not.**
+//!
+//! A name has one [`Entry`] in the directory, and each change to it is a conditional [`Update`]:
+//!
+//! ```text
+//!            create                 publish                   retire
+//! free ──────────────▶ first floor ─────────▶ leader's floor ────────▶ tombstone (free again)
+//!  ▲                        │
+//!  └── tombstone ◀──────────┘ cancel
+//! ```
+//!
+//! Every update raises the entry's ballot, so one that arrives late or twice changes nothing. Of
+//! several creators of one generation, one succeeds. The first floor that a leader publishes *confirms*
+//! the creation. The directory's log puts that and a cancellation in order, and the later one fails. So
+//! a cancelled generation has no past, whatever has become of its disks. A confirmed generation ends
+//! only after its state is frozen, or when an operator writes it off behind a fence.
+//!
+//! This module decides what is safe. Its callers decide only when to try and where to put the members.
+//! `tests/creation` checks it against every order of messages.
+
+use bytes::Bytes;
+use edgeward_paxos::{Ballot, Configuration, Floor, Member, PartitionId, Slot};
+use edgeward_store::{
+    Action, Body, Compare, Condition, Finding, Found, Stage, State, Test, Transaction, Version,
+    Write,
+};
+use edgeward_topology::NodeId;
+use serde::{Deserialize, Serialize};
+
+use crate::{Address, Answer, Descriptor, Hint, SYSTEM_KEYSPACE, is_directory_tombstone};
+
+/// An entry starts with its ballot in big-endian, so that a condition can compare two.
+const BALLOT_BYTES: usize = 18;
+
+/// What the directory holds for one partition.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Entry {
+    floor: Floor,
+    leader: NodeId,
+    created_ms: Option<u64>,
+}
+
+impl Entry {
+    /// The key of a partition's entry in its directory partition.
+    pub fn key(id: PartitionId) -> Bytes {
+        Bytes::copy_from_slice(&id.to_bytes())
+    }
+
+    pub fn decode(value: &[u8]) -> Option<Self> {
+        let entry: Self = postcard::from_bytes(value.get(BALLOT_BYTES..)?).ok()?;
+        Descriptor::decode(&entry.floor.descriptor).is_some().then_some(entry)
+    }
+
+    /// The entry that a lookup found, if there is one.
+    pub fn from_found(found: Found) -> Option<Self> {
+        let Finding::Item(item) = found.finding else { return None };
+        Self::decode(&item?.value)
+    }
+
+    pub fn floor(&self) -> &Floor {
+        &self.floor
+    }
+
+    pub fn into_floor(self) -> Floor {
+        self.floor
+    }
+
+    /// Who led, or for a first floor, who should.
+    pub fn leader(&self) -> NodeId {
+        self.leader
+    }
+
+    /// For a creation that has yet to be confirmed, when it began by the agreed clock.
+    pub fn created_ms(&self) -> Option<u64> {
+        self.created_ms
+    }
+
+    pub fn hint(&self) -> Hint {
+        let (ballot, configuration) = (self.floor.ballot, self.floor.configuration.clone());
+        Hint { ballot, leader: Some(self.leader), configuration, fresh: true }
+    }
+
+    /// The directory tombstone that follows the generation of `ballot`.
+    fn tombstone(ballot: Ballot, next: &Descriptor<'_>) -> Self {
+        let floor = Floor {
+            ballot: Ballot::origin(ballot.generation + 1),
+            configuration: Configuration::new(vec![vec![Member::founding(NodeId::NOBODY)]]),
+            leftovers: [].into(),
+            descriptor: next.encode(),
+        };
+        Self { floor, leader: NodeId::NOBODY, created_ms: None }
+    }
+
+    fn encode(&self) -> Bytes {
+        let bytes = sortable(self.floor.ballot);
+        postcard::to_extend(self, bytes).expect("writing to memory cannot fail").into()
+    }
+}
+
+/// A new entry, and the condition on which the directory may take it.
+#[derive(Clone, Debug)]
+pub struct Update {
+    entry: Entry,
+    test: Option<Test>,
+}
+
+impl Update {
+    /// Begins the generation after `tombstone`, or a name's first, unless that one has begun already.
+    /// The creator may give the floor to the members only if this [`took_effect`].
+    pub fn create(
+        address: &Address,
+        tombstone: Option<&Floor>,
+        (leader, configuration): (NodeId, Configuration),
+        keep_changes_until_ms: u64,
+        now_ms: u64,
+    ) -> Self {
+        assert!(tombstone.is_none_or(|it| is_directory_tombstone(&it.configuration)));
+        let ballot = Ballot::origin(tombstone.map_or(0, |it| it.ballot.generation + 1));
+        let before = tombstone.map_or_else(|| Descriptor::new(address), Descriptor::of);
+        let descriptor = Descriptor { keep_changes_until_ms, ..before }.encode();
+        let floor = Floor { ballot, configuration, leftovers: [].into(), descriptor };
+        let test = if tombstone.is_some() { is_below(ballot) } else { Test::Absent };
+        Self { entry: Entry { floor, leader, created_ms: Some(now_ms) }, test: Some(test) }
+    }
+
+    /// Lists a leader's floor, unless the directory has a later one. If it [`took_effect`], the
+    /// creation is confirmed.
+    pub fn publish(floor: &Floor, leader: NodeId) -> Self {
+        // The floor goes with its leftovers, or a member that learned it would take them for told.
+        let entry = Entry { floor: floor.clone(), leader, created_ms: None };
+        // The directory's own partitions have no entry until they first move. An old hint may then
+        // overwrite a newer one, which costs a redirect until the next is published.
+        let is_system = Descriptor::of(floor).keyspace == SYSTEM_KEYSPACE;
+        let test = (!is_system).then(|| Test::Value(Compare::Less, entry.encode()));
+        Self { entry, test }
+    }
+
+    /// Ends the creation whose first floor was read, unless it has been confirmed meanwhile. This is
+    /// safe at any time. The tombstone lists the members as leftovers, since they must be told.
+    pub fn cancel(first: &Entry) -> Self {
+        let ballot = first.floor.ballot;
+        assert!(first.created_ms.is_some() && ballot.round == 0, "only a creation is cancelled");
+        let mut entry = Entry::tombstone(ballot, &Descriptor::of(&first.floor));
+        entry.floor.leftovers = first.floor.configuration.members().into();
+        Self { entry, test: Some(is_below(Ballot { round: 1, ..ballot })) }
+    }
+
+    /// Ends the generation of `floor`, if its `state` is frozen. Before that, a leader that is cut off
+    /// could go on serving. Every leader that finds the state frozen makes the same tombstone.
+    pub fn retire(floor: &Floor, state: &State) -> Option<Self> {
+        (state.stage() == Stage::Retired).then(|| {
+            let (version, retention) = (state.version(), state.retention().clone());
+            let next = Descriptor { version, retention, lost_with: None, ..Descriptor::of(floor) };
+            let entry = Entry::tombstone(floor.ballot, &next);
+            Self { test: Some(is_below(entry.floor.ballot)), entry }
+        })
+    }
+
+    /// Ends the generation of `ballot` without its consent, unless the entry has changed since it had
+    /// `entry_version`. This is safe only behind a fence, which stops that generation's leaders.
+    pub fn write_off(ballot: Ballot, entry_version: Version, next: &Descriptor<'_>) -> Self {
+        let test = Test::Version(Compare::Equal, entry_version);
+        Self { entry: Entry::tombstone(ballot, next), test: Some(test) }
+    }
+
+    pub fn into_entry(self) -> Entry {
+        self.entry
+    }
+
+    /// The write for the directory partition of `id`. A `further` condition comes after its own.
+    pub fn body(&self, id: PartitionId, further: Option<Condition>) -> Body {
+        let own = self.test.clone().map(|test| Condition { key: Entry::key(id), test });
+        let conditions = own.into_iter().chain(further).collect();
+        let put = Action::Put { key: Entry::key(id), value: self.entry.encode(), ttl_ms: None };
+        let write = Write::Transaction(Transaction { conditions, actions: vec![put] });
+        Body::encode(&write).expect("an entry is within the limits")
+    }
+}
+
+/// Whether the directory's answer to an [`Update`] shows that it has held the update's entry.
+pub fn took_effect(answer: &Answer) -> bool {
+    matches!(answer, Answer::Written(put) if put.failed_condition.is_none())
+}
+
+/// Whether a leader knows that its generation can no longer be cancelled. It is not saved, and every
+/// new leader must find out again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Confirmation {
+    is_known: bool,
+}
+
+impl Confirmation {
+    /// The system's partitions exist from the cluster's founding, and nothing cancels them.
+    pub fn new(descriptor: &Descriptor<'_>) -> Self {
+        Self { is_known: descriptor.keyspace == SYSTEM_KEYSPACE }
+    }
+
+    /// Until this holds, the leader must neither propose nor answer.
+    #[inline]
+    pub fn is_known(self) -> bool {
+        self.is_known
+    }
+
+    /// The leader has inherited the log up to `last`. Whoever proposed a slot knew of the
+    /// confirmation, so later leaders need no directory.
+    pub fn on_inherited(&mut self, last: Slot) {
+        self.is_known |= last > Slot(0);
+    }
+
+    /// The directory has held a floor with the ballot `listed`, and the leader's generation is
+    /// `generation`. Returns whether the leader has only now learned of the confirmation.
+    pub fn on_listed(&mut self, listed: Ballot, generation: u32) -> bool {
+        let confirms = !self.is_known && listed.generation == generation && listed.round > 0;
+        self.is_known |= confirms;
+        confirms
+    }
+}
+
+/// Holds for an entry with a lower ballot. One with the same ballot is longer, and so is not less.
+fn is_below(ballot: Ballot) -> Test {
+    Test::Value(Compare::Less, sortable(ballot).into())
+}
+
+fn sortable(Ballot { generation, round, candidate, hop }: Ballot) -> Vec<u8> {
+    let mut bytes = [generation.to_be_bytes(), round.to_be_bytes()].concat();
+    bytes.extend(candidate.node.0.to_be_bytes());
+    bytes.extend([candidate.incarnation.0.to_be_bytes(), hop.to_be_bytes()].concat());
+    bytes
+}
