@@ -93,6 +93,7 @@ Older entries use older words. [The usual names](usual-names.md) lists what each
 ## Checking and measuring
 
 - [Checking the protocol](checking-paxos.md): what models, walks and planted mistakes found.
+- [Checking creation and cancellation](checking-creation.md): one module for the rule, and a model that calls it.
 - [What the simulator found](what-the-simulator-found.md): the bugs around the protocol.
 - [Planted bugs that the tests missed](planted-bugs.md): which test now protects each guard, and why none did before.
 - [Making the seeds find stale reads](seeds-and-stale-reads.md): from one seed in 1,000 to one in ten.
