@@ -50,8 +50,8 @@ fn founders(topology: &Topology) -> Vec<Vec<Member>> {
     zones.into_iter().map(members).collect()
 }
 
-/// The floor with which one of the system's partitions begins.
-fn first_floor(address: &Address, configuration: Configuration) -> Floor {
+/// The floor with which a name that was never used begins.
+pub fn first_floor(address: &Address, configuration: Configuration) -> Floor {
     let descriptor = Descriptor::new(address).encode();
     Floor { ballot: Ballot::origin(0), configuration, leftovers: [].into(), descriptor }
 }
