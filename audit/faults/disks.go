@@ -59,7 +59,7 @@ func (d *Director) amnesia() {
 	time.Sleep(8 * time.Second)
 }
 
-// hotCopy is amnesia with no witness: every node is killed a moment after the copy was made, before
+// hotCopy is amnesia that no peer sees: every node is killed a moment after the copy was made, before
 // it has saved what it saw of that moment.
 func (d *Director) hotCopy() {
 	keeper, copied, _ := d.splitGroup()

@@ -6,7 +6,7 @@ use std::time::Duration;
 use edgeward_api::{Error, Reason};
 
 use crate::dial::{Dialer, Security};
-use crate::driver::Driver;
+use crate::tasks::Tasks;
 use crate::{Client, Connector, Tcp};
 
 /// Sets up a [`Client`].
@@ -77,7 +77,7 @@ impl Builder {
             Error::new(Reason::Malformed, "give the cluster's CA certificate, or ask for plaintext")
         })?;
         let dialer = Dialer::new(self.connector, &security, &self.token)?;
-        let driver = Driver::start(dialer, self.seeds, self.site, self.max_pending).await?;
-        Ok(Client::new(driver, self.timeout))
+        let tasks = Tasks::start(dialer, self.seeds, self.site, self.max_pending).await?;
+        Ok(Client::new(tasks, self.timeout))
     }
 }

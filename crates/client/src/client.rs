@@ -11,7 +11,7 @@ use edgeward_api::{
 };
 
 use crate::dispatch::{Observer, Pending, Tracer};
-use crate::driver::Driver;
+use crate::tasks::Tasks;
 use crate::{Builder, ClusterClient, Partition, Stats, Trace};
 
 /// A longer timeout is cut to this, so that adding it to the time cannot overflow.
@@ -21,7 +21,7 @@ const MAX_TIMEOUT: Duration = Duration::from_secs(24 * 60 * 60);
 /// everything that is sent to a node at about the same time.
 #[derive(Clone)]
 pub struct Client {
-    driver: Arc<Driver>,
+    tasks: Arc<Tasks>,
     timeout: Duration,
     observer: Option<Observer>,
 }
@@ -32,8 +32,8 @@ impl Client {
         Builder::new(seeds.into_iter().map(Into::into).collect())
     }
 
-    pub(crate) fn new(driver: Driver, timeout: Duration) -> Self {
-        Self { driver: Arc::new(driver), timeout, observer: None }
+    pub(crate) fn new(tasks: Tasks, timeout: Duration) -> Self {
+        Self { tasks: Arc::new(tasks), timeout, observer: None }
     }
 
     /// A clone, on the same connections, that asks where the time of each of its operations went.
@@ -62,12 +62,12 @@ impl Client {
         if let Some(observer) = &self.observer {
             call.trace(Tracer::new(observer.clone(), now));
         }
-        self.driver.shared.start(now, call);
+        self.tasks.shared.start(now, call);
     }
 
     /// Where this client is.
     pub fn site(&self) -> &str {
-        &self.driver.shared.site
+        &self.tasks.shared.site
     }
 
     /// How long operations may take unless they say otherwise.
@@ -77,40 +77,40 @@ impl Client {
 
     /// The zones, sites and nodes. The client follows changes by itself.
     pub fn topology(&self) -> Arc<Topology> {
-        self.driver.shared.topology.borrow().clone()
+        self.tasks.shared.topology.borrow().clone()
     }
 
     /// Counts of retries, hedges and the like.
     pub fn stats(&self) -> Stats {
-        self.driver.shared.with(|dispatcher| dispatcher.stats())
+        self.tasks.shared.with(|dispatcher| dispatcher.stats())
     }
 
     /// Replaces the token, such as before it expires. Calls under way are sent again with it.
     /// A player's request IDs belong to its token's subject, so the new token must have the same one.
     pub fn set_token(&self, token: &str) -> Result<(), Error> {
-        self.driver.shared.dialer.set_token(token)?;
-        self.driver.shared.with(|dispatcher| dispatcher.reconnect(Instant::now()));
+        self.tasks.shared.dialer.set_token(token)?;
+        self.tasks.shared.with(|dispatcher| dispatcher.reconnect(Instant::now()));
         Ok(())
     }
 
     /// Connects to the cluster service of one node, or of the nearest that is serving.
     pub async fn cluster(&self, node: Option<u32>) -> Result<ClusterClient, Error> {
         let (node, address) = self.choose(node)?;
-        self.driver.shared.dialer.cluster(Some(node), &address).await
+        self.tasks.shared.dialer.cluster(Some(node), &address).await
     }
 
     /// What the console shows: every node's load, and the busiest and latest moved partitions.
     pub async fn overview(&self) -> Result<Overview, Error> {
         let (node, address) = self.choose(None)?;
         let ask = async {
-            let channel = self.driver.shared.dialer.channel(Some(node), &address).await?;
+            let channel = self.tasks.shared.dialer.channel(Some(node), &address).await?;
             Ok(ConsoleClient::new(channel).get_overview(GetOverviewRequest::default()).await?)
         };
         self.in_time(ask).await
     }
 
     fn choose(&self, node: Option<u32>) -> Result<(u32, String), Error> {
-        let shared = &self.driver.shared;
+        let shared = &self.tasks.shared;
         let node = node.or_else(|| shared.with(|dispatcher| dispatcher.nearest()));
         let node = node.unwrap_or_else(|| shared.topology.borrow().node);
         let unknown = || Error::new(Reason::Malformed, format!("there is no node n{node}"));

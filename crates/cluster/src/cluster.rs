@@ -78,7 +78,7 @@ impl Cluster {
     ) {
         let view = self.known.view(self.clock.instant);
         self.founding = Founding::from_disk(view.catalog(), replicas.clone());
-        self.rollback.ask(witnesses(replicas, view));
+        self.rollback.ask(peers_to_ask(replicas, view));
         if is_copy {
             let review_at = view.now() + view.settings().repair_after;
             let boots = self.known.watermarks_mut().boots();
@@ -118,7 +118,7 @@ impl Cluster {
     }
 
     /// Learns from a frame's header, and from what its messages say of disks. The node must act on
-    /// the outputs before it counts any vote in the frame, so that no vote is relied on unwitnessed.
+    /// the outputs before it counts any vote in the frame, so that a watermark covers every vote.
     pub fn on_frame(&mut self, header: &Header, messages: &[PeerMessage], route: Route) -> Arrival {
         let (from, clock) = (header.from.node, self.clock);
         let (news, must_tell) =
@@ -152,12 +152,14 @@ impl Cluster {
     pub fn on_message(&mut self, header: &Header, message: PeerMessage) {
         let (from, clock, view) = (header.from, self.clock, self.known.view(self.clock.instant));
         match message {
-            PeerMessage::WitnessWanted => {
+            PeerMessage::WatermarkWanted => {
                 let answer = self.known.watermarks_mut().answer(from, header.run_id);
                 self.outputs.send(from.node, answer);
             }
-            PeerMessage::Witness { run_id, position, unbroken_since } if run_id == self.run_id => {
-                if let Err(why) = self.rollback.on_witness(from, position, unbroken_since, view) {
+            PeerMessage::Watermark { run_id, position, unbroken_since }
+                if run_id == self.run_id =>
+            {
+                if let Err(why) = self.rollback.on_watermark(from, position, unbroken_since, view) {
                     self.distrust(why);
                 }
             }
@@ -213,7 +215,7 @@ impl Cluster {
     pub fn take_new_catalog(&mut self) -> bool {
         let is_new = self.catalog_sync.take_new();
         if is_new {
-            self.watch_surroundings();
+            self.monitor_surroundings();
             if self.view().topology().is_removed(self.view().me().node) {
                 self.known.lifecycle_mut().finish();
             }
@@ -224,9 +226,9 @@ impl Cluster {
     /// Carries on with the rollback check, and lets the node begin to serve once it may.
     pub fn advance_start<'a>(&mut self, replicas: impl Iterator<Item = &'a Replica>) {
         let now = self.clock.instant;
-        for node in self.rollback.take_due_witnesses(self.known.view(now)) {
-            self.watch(node, Pace::Slow);
-            self.outputs.send(node, PeerMessage::WitnessWanted);
+        for node in self.rollback.take_due_peers(self.known.view(now)) {
+            self.monitor(node, Pace::Slow);
+            self.outputs.send(node, PeerMessage::WatermarkWanted);
         }
         if *self.view().phase() == Phase::Checking
             && let Err(why) =
@@ -274,14 +276,14 @@ impl Cluster {
         self.known.peers_mut().take_changes()
     }
 
-    /// Watches `node` at least this closely, until two sweeps have ended without another call.
-    pub fn watch(&mut self, node: NodeId, pace: Pace) {
-        self.known.peers_mut().watch(node, pace, self.clock.instant);
+    /// Monitors `node` at least this closely, until two sweeps have ended without another call.
+    pub fn monitor(&mut self, node: NodeId, pace: Pace) {
+        self.known.peers_mut().monitor(node, pace, self.clock.instant);
     }
 
     /// Every partition has said again which peers it depends on, so the others can be let go.
     pub fn on_sweep_ended(&mut self) {
-        self.watch_surroundings();
+        self.monitor_surroundings();
         self.known.peers_mut().relax(self.clock.instant);
     }
 
@@ -340,7 +342,7 @@ impl Cluster {
         if self.known.lifecycle_mut().leave(self.clock.instant) {
             // If the folder is moved, it is judged by the boots in which it last saw its peers.
             for node in self.known.watermarks_mut().nodes() {
-                self.outputs.send(node, PeerMessage::WitnessWanted);
+                self.outputs.send(node, PeerMessage::WatermarkWanted);
             }
         }
     }
@@ -391,24 +393,24 @@ impl Cluster {
             disk_stalled: self.known.lifecycle().disk_is_stalled(),
             lacks_catalog: self.lacks_catalog(),
             is_unfounded: self.founding.has_failed(view.catalog(), view.peers()),
-            peers: view.peers().watched().collect(),
+            peers: view.peers().monitored().collect(),
             stats,
             totals,
         }
     }
 
-    /// Any node of the zone may be sent a request at any moment, so all of them are watched closely.
+    /// Any node of the zone may be sent a request at any moment, so all of them are monitored closely.
     /// Partners in nearby zones are where new partitions go, and gateways carry news between zones.
-    fn watch_surroundings(&mut self) {
+    fn monitor_surroundings(&mut self) {
         let (catalog, me, zone) =
             (self.view().catalog().clone(), self.view().me(), self.view().zone());
-        catalog.topology.zone(zone).nodes.iter().for_each(|node| self.watch(*node, Pace::Fast));
-        partners(&catalog.topology, me.node).for_each(|node| self.watch(node, Pace::Slow));
+        catalog.topology.zone(zone).nodes.iter().for_each(|node| self.monitor(*node, Pace::Fast));
+        partners(&catalog.topology, me.node).for_each(|node| self.monitor(node, Pace::Slow));
         self.known.choose_gateways(self.clock.instant);
     }
 
     fn log_watermarks(&mut self) {
-        self.outputs.log(LogRecord::Witnessed(self.known.watermarks_mut().take_unsaved()));
+        self.outputs.log(LogRecord::Watermarks(self.known.watermarks_mut().take_unsaved()));
     }
 
     fn log_incarnations(&mut self, news: Vec<IncarnationRecord>) {
@@ -428,7 +430,7 @@ fn is_admitted(view: View) -> bool {
 }
 
 /// The node's zone, and every node that it shares a partition with.
-fn witnesses<'a>(replicas: impl Iterator<Item = &'a Replica>, view: View) -> BTreeSet<NodeId> {
+fn peers_to_ask<'a>(replicas: impl Iterator<Item = &'a Replica>, view: View) -> BTreeSet<NodeId> {
     let mut nodes = BTreeSet::from_iter(view.topology().zone(view.zone()).nodes.iter().copied());
     let live = replicas.flat_map(|replica| replica.acceptor().intents().live());
     for configuration in live.filter(|it| it.members().contains(&view.me())) {

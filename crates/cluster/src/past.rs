@@ -19,9 +19,9 @@ pub struct Past {
 impl Past {
     /// Starts from what the last checkpoint saved.
     pub fn new(facts: Facts) -> Self {
-        let Facts { boot, witnessed, catalog, incarnations } = facts;
+        let Facts { boot, watermarks, catalog, incarnations } = facts;
         let mut past = Self { boot, catalog, incarnations, ..Self::default() };
-        witnessed.into_iter().for_each(|watermark| past.watermarks.restore(watermark));
+        watermarks.into_iter().for_each(|watermark| past.watermarks.restore(watermark));
         past
     }
 
@@ -29,7 +29,9 @@ impl Past {
     pub fn replay(&mut self, record: LogRecord) -> Option<LogRecord> {
         match record {
             LogRecord::Boot(count) => self.boot = self.boot.max(count),
-            LogRecord::Witnessed(all) => all.into_iter().for_each(|it| self.watermarks.restore(it)),
+            LogRecord::Watermarks(all) => {
+                all.into_iter().for_each(|it| self.watermarks.restore(it));
+            }
             LogRecord::Incarnations(news) => self.incarnations.extend(news),
             LogRecord::Catalog(bytes) => self.catalog = bytes,
             LogRecord::Stopped { boot, unbroken_since } => self.stopped = (boot, unbroken_since),

@@ -17,7 +17,7 @@ pub struct Settings {
     /// How long the log may grow before it is cut. A node whose partitions are dear to save lets it
     /// grow to eight times this.
     pub checkpoint_bytes: usize,
-    /// After a restart, wait for every witness, however long it takes.
+    /// After a restart, wait for every peer's watermark, however long it takes.
     pub strict: bool,
     /// Whether old intents are collected. Off only to show what happens without.
     pub collect: bool,

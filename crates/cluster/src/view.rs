@@ -157,7 +157,7 @@ impl<'a> View<'a> {
         self.reach(member) == Reach::Up
     }
 
-    /// Whether a zone seems to have gone as a whole, so that its unwatched nodes are suspect too.
+    /// Whether a zone seems to have gone as a whole, so that its unmonitored nodes are suspect too.
     pub fn is_dark(self, zone: ZoneId) -> bool {
         let nodes = &self.topology().zone(zone).nodes;
         let peers = nodes.iter().filter_map(|node| self.peers().get(*node));
@@ -174,9 +174,9 @@ impl<'a> View<'a> {
 
     /// Whether a node, which may be this one, has lately been late again and again. A node that is
     /// short of CPU puts off whatever would only improve a placement.
-    pub fn is_overloaded(self, node: NodeId) -> bool {
+    pub fn is_short_of_cpu(self, node: NodeId) -> bool {
         let own = self.peers().own_pauses().margin();
-        self.peers().get(node).map_or(own, Peer::earned_margin).shows_overload(self.now)
+        self.peers().get(node).map_or(own, Peer::earned_margin).shows_cpu_shortage(self.now)
     }
 
     /// What to add to a wait for these members.
@@ -204,7 +204,7 @@ impl<'a> View<'a> {
     pub fn facts(self, boot: u32) -> Facts {
         Facts {
             boot,
-            witnessed: self.known.watermarks.all(),
+            watermarks: self.known.watermarks.all(),
             catalog: self.catalog().encode(),
             incarnations: self.peers().incarnations().all(),
         }

@@ -56,10 +56,10 @@ impl Watermarks {
         self.members.values().flatten().flatten().any(|(_, saved)| *saved == Saved::No)
     }
 
-    /// What this node, as a witness, tells a member that has started the run `run_id`.
+    /// What this node tells a member that has started the run `run_id`.
     pub(crate) fn answer(&self, member: Member, run_id: u32) -> PeerMessage {
         let (position, unbroken_since) = (self.before(member, run_id), self.unbroken_since);
-        PeerMessage::Witness { run_id, position, unbroken_since }
+        PeerMessage::Watermark { run_id, position, unbroken_since }
     }
 
     /// The furthest that `member` came in any run but this one.

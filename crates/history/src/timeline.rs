@@ -102,9 +102,9 @@ impl<'a> Timeline<'a> {
                     later.record.returned_us.saturating_add(slack) < step.invoked_us
                 };
                 let same_clock = first_by_clock.get(&step.record.clock).copied();
-                let witness = (same_clock.filter(|later| ended_before(later, 0)))
+                let counterexample = (same_clock.filter(|later| ended_before(later, 0)))
                     .or(first.filter(|later| ended_before(later, self.clock_uncertainty_us)));
-                if let Some(later) = witness {
+                if let Some(later) = counterexample {
                     let kind = if step.makes { Kind::OutOfOrder } else { Kind::StaleRead };
                     return Err(Breach(kind, format!("{step} began after {later}")));
                 }

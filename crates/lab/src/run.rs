@@ -245,7 +245,7 @@ impl<'a> Run<'a> {
             if plan.scenario.steps.is_none() {
                 scope.spawn(|| progress::show(plan, crew, clock));
             }
-            crew.each(move |driver| load::play(driver, pace.clone()))?;
+            crew.each(move |generator| load::play(generator, pace.clone()))?;
             let faults = injector.map(|injector| injector.join().expect("it does not panic"));
             let (tally, incidents) = faults.transpose()?.unwrap_or_default();
             anyhow::Ok((tally.merge(sampler.join().expect("it does not panic")), incidents))

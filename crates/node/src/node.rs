@@ -306,7 +306,7 @@ impl Node {
         let Self { cluster, shard, .. } = self;
         while let Some(news) = shard.traffic_mut().poll_for_cluster() {
             match news {
-                ForCluster::Watch(node, pace) => cluster.watch(node, pace),
+                ForCluster::Monitor(node, pace) => cluster.monitor(node, pace),
                 ForCluster::SweepEnded => cluster.on_sweep_ended(),
                 ForCluster::Sent(node) => cluster.on_sent(node),
                 ForCluster::Catalog(catalog) => cluster.adopt_catalog(*catalog),

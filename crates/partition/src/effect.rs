@@ -43,8 +43,8 @@ pub enum Effect {
 
     /// Send a message to a peer.
     Send(NodeId, Lane, PeerMessage),
-    /// The partition depends on this peer, so the failure detector must watch it.
-    Watch(NodeId, Pace),
+    /// The partition depends on this peer, so the failure detector must monitor it.
+    Monitor(NodeId, Pace),
     /// Tell this node that the partition's generation has ended, until it acknowledges that.
     DeletionNotice(NodeId),
     /// Make a request to the directory.

@@ -185,8 +185,8 @@ impl<'a> Env<'a> {
         ));
     }
 
-    pub(crate) fn watch(&mut self, node: NodeId, pace: Pace) {
-        self.push(Effect::Watch(node, pace));
+    pub(crate) fn monitor(&mut self, node: NodeId, pace: Pace) {
+        self.push(Effect::Monitor(node, pace));
     }
 
     #[inline]

@@ -136,7 +136,7 @@ impl Role {
                 self.step_down(how, core, env);
             }
         } else {
-            election::watch_leader(self.has_failed_election(), core, env);
+            election::monitor_leader(self.has_failed_election(), core, env);
             if self.election_mut().is_none_or(|election| election.on_sweep(core, view)) {
                 self.check_leader(core, env);
             }
@@ -358,7 +358,7 @@ impl Role {
 
     fn follow(&self, leader: Member, ballot: Ballot, core: &mut Core, env: &mut Env) {
         if core.set_known_leader(leader, ballot, env) {
-            election::watch_leader(self.has_failed_election(), core, env);
+            election::monitor_leader(self.has_failed_election(), core, env);
         }
     }
 

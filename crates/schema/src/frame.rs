@@ -109,7 +109,7 @@ pub enum Health {
     Unwell,
 }
 
-/// How closely one node watches another.
+/// How closely one node monitors another.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Pace {
     #[default]
@@ -150,12 +150,12 @@ pub enum PeerMessage {
     /// The answer to `Ended`.
     Noted(PartitionId),
     /// How far had my disk come before this run?
-    WitnessWanted,
+    WatermarkWanted,
     /// The answer, for the asker's run ID.
-    Witness {
+    Watermark {
         run_id: u32,
         position: Position,
-        /// The witness has forgotten nothing that it saw in this boot of its own, or since.
+        /// The sender has forgotten nothing that it saw in this boot of its own, or since.
         unbroken_since: u32,
     },
     /// From a disk that is in doubt: which configurations does this partition still need?
@@ -418,8 +418,8 @@ impl PeerMessage {
     pub fn is_for_node(&self) -> bool {
         matches!(
             self,
-            Self::WitnessWanted
-                | Self::Witness { .. }
+            Self::WatermarkWanted
+                | Self::Watermark { .. }
                 | Self::Intents(..)
                 | Self::Relay { .. }
                 | Self::CatalogWanted

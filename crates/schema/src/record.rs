@@ -19,7 +19,7 @@ pub enum LogRecord {
     /// Who leads, so that a restart need not ask about every partition.
     Following(PartitionId, KnownLeader),
     Boot(u32),
-    Witnessed(Vec<PeerWatermark>),
+    Watermarks(Vec<PeerWatermark>),
     Catalog(Bytes),
     /// The node casts and counts no more votes in this boot, and all its peer
     /// watermarks are logged.
@@ -44,7 +44,7 @@ pub struct Row {
 #[derive(Default, Serialize, Deserialize)]
 pub struct Facts {
     pub boot: u32,
-    pub witnessed: Vec<PeerWatermark>,
+    pub watermarks: Vec<PeerWatermark>,
     pub catalog: Bytes,
     pub incarnations: Vec<IncarnationRecord>,
 }

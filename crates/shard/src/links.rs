@@ -1,6 +1,6 @@
 //! Batches the messages for each peer into frames, and decides which way the frames go.
 //!
-//! A frame for a peer with no connection is relayed. Peers that go on watching each other open a
+//! A frame for a peer with no connection is relayed. Peers that go on monitoring each other open a
 //! connection of their own, but never wait for it.
 
 use std::collections::VecDeque;
@@ -17,7 +17,7 @@ const FRAME_BYTES: usize = 1 << 20;
 const FAR_PERIOD_US: u64 = 2000;
 /// The same while nothing but confirmations of reads is waiting. Most then ride with a write.
 const PATIENT_PERIOD_US: u64 = 8000;
-/// How often a watched peer is sent an empty frame directly, to get a connection opened.
+/// How often a monitored peer is sent an empty frame directly, to get a connection opened.
 const CONNECT_EVERY: Duration = ms(200);
 
 #[derive(Default)]

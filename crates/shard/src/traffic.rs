@@ -27,7 +27,7 @@ pub struct Traffic {
     directory_responses: VecDeque<(DirectoryRequest, PartitionId, Response)>,
     links: Links,
     lag: Lag,
-    watches: Watches,
+    monitors: Monitors,
     /// Catalogs that were read from the root partition, and are newer than the view's.
     catalogs: VecDeque<Box<Catalog>>,
     totals: Totals,
@@ -38,9 +38,9 @@ pub struct Traffic {
 
 /// Something that a shard has for its cluster, which it can only read.
 pub enum ForCluster {
-    /// Watch this peer at least this closely.
-    Watch(NodeId, Pace),
-    /// Every partition has asked again for the peers that it needs watched.
+    /// Monitor this peer at least this closely.
+    Monitor(NodeId, Pace),
+    /// Every partition has asked again for the peers that it needs monitored.
     SweepEnded,
     /// A frame has been made for this peer.
     Sent(NodeId),
@@ -48,9 +48,10 @@ pub enum ForCluster {
     Catalog(Box<Catalog>),
 }
 
-/// The closest watch that was asked for on each peer. A sweep asks for the same few again and again.
+/// The closest monitoring that was asked for on each peer. A sweep asks for the same few again and
+/// again.
 #[derive(Default)]
-struct Watches {
+struct Monitors {
     /// By node number.
     paces: Vec<Pace>,
     nodes: VecDeque<NodeId>,
@@ -109,13 +110,13 @@ impl Traffic {
     /// The next thing that the cluster must be told.
     #[inline]
     pub fn poll_for_cluster(&mut self) -> Option<ForCluster> {
-        if let Some(node) = self.watches.nodes.pop_front() {
-            return Some(ForCluster::Watch(
+        if let Some(node) = self.monitors.nodes.pop_front() {
+            return Some(ForCluster::Monitor(
                 node,
-                std::mem::take(&mut self.watches.paces[node.index()]),
+                std::mem::take(&mut self.monitors.paces[node.index()]),
             ));
         }
-        if std::mem::take(&mut self.watches.has_sweep_ended) {
+        if std::mem::take(&mut self.monitors.has_sweep_ended) {
             return Some(ForCluster::SweepEnded);
         }
         let sent = self.links.poll_sent_to().map(ForCluster::Sent);
@@ -123,7 +124,7 @@ impl Traffic {
     }
 
     pub(crate) fn note_sweep_ended(&mut self) {
-        self.watches.has_sweep_ended = true;
+        self.monitors.has_sweep_ended = true;
     }
 
     /// Fails every request, because this node can serve none of them.
@@ -148,14 +149,14 @@ impl Traffic {
 
     pub(crate) fn new(rng: SmallRng) -> Self {
         let (requests, responses, directory_responses, links, lag) = Default::default();
-        let (watches, catalogs, totals, events, traces) = Default::default();
+        let (monitors, catalogs, totals, events, traces) = Default::default();
         Self {
             requests,
             responses,
             directory_responses,
             links,
             lag,
-            watches,
+            monitors,
             catalogs,
             totals,
             events,
@@ -232,10 +233,10 @@ impl Traffic {
         self.send(to.node, PeerMessage::Paxos(partition, message), view);
     }
 
-    /// Has the failure detector watch `node` at least this closely.
+    /// Has the failure detector monitor `node` at least this closely.
     #[inline]
-    pub(crate) fn watch(&mut self, node: NodeId, pace: Pace, view: View) {
-        let Watches { paces, nodes, .. } = &mut self.watches;
+    pub(crate) fn monitor(&mut self, node: NodeId, pace: Pace, view: View) {
+        let Monitors { paces, nodes, .. } = &mut self.monitors;
         if view.peers().is_peer(node) {
             paces.resize(paces.len().max(node.index() + 1), Pace::None);
             if paces[node.index()] == Pace::None {

@@ -34,7 +34,7 @@ pub(crate) enum Event {
 pub(crate) struct Packet {
     pub(crate) from: Member,
     pub(crate) to: NodeId,
-    /// The sender's last synced vote, of which the frame makes the receiver a witness.
+    /// The sender's last synced vote, which the frame tells the receiver of.
     pub(crate) vouches_for: Lsn,
     pub(crate) frame: Frame,
 }

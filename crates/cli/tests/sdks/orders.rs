@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc::UnboundedReceiver;
 
-/// What either SDK's driver says when the partition has no result for a request ID.
+/// What either SDK's test program says when the partition has no result for a request ID.
 pub(crate) const UNDECIDED: &str = "it is not decided";
 
 /// A partition's keyspace and name.

@@ -29,7 +29,7 @@ pub(crate) struct LinkId {
     pub(crate) epoch: u64,
 }
 
-/// What the driver must do about a node's connection.
+/// What `tasks` must do about a node's connection.
 #[derive(Debug, PartialEq, Eq)]
 pub(crate) enum Order {
     Open(LinkId, String),

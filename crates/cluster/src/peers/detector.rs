@@ -1,4 +1,4 @@
-//! The failure detector: which peers are watched, and what has been concluded about each.
+//! The failure detector: which peers are monitored, and what has been concluded about each.
 
 use std::time::Duration;
 
@@ -12,7 +12,7 @@ use super::peer::{Liveness, Peer, Place, Route};
 use super::runs::Arrival;
 use crate::time::{Instant, Now, TICK, ms};
 
-/// The least time for which a watch holds.
+/// The least time for which a peer stays monitored.
 const RELAX_EVERY: Duration = ms(500);
 
 /// A peer that went down, came up, or restarted.
@@ -30,7 +30,7 @@ pub struct Detector {
     incarnations: Incarnations,
     /// By node number.
     table: Vec<Option<Box<(Peer, Exchange)>>>,
-    /// The peers that this node watches, or that watch it.
+    /// The peers that this node monitors, or that monitor it.
     in_touch: Vec<NodeId>,
     /// The peers that must be sent a frame at once.
     heartbeats: Vec<NodeId>,
@@ -40,7 +40,7 @@ pub struct Detector {
 }
 
 impl Detector {
-    /// Whether the member can be reached. It is optimistic: a node that is not watched counts as up.
+    /// Whether the member can be reached. It is optimistic: a node that is not monitored counts as up.
     #[inline]
     pub fn reach(&self, member: Member) -> Reach {
         let Some(peer) = self.get(member.node) else {
@@ -168,7 +168,7 @@ impl Detector {
             assert_eq!(peer.member(), self.incarnations.latest(node).member);
             // Only the peers on this list are judged and sent heartbeats.
             assert!(!peer.is_in_touch() || self.in_touch.contains(&node), "{node} is not listed");
-            assert!(peer.is_watched() || peer.liveness() == Liveness::Unknown);
+            assert!(peer.is_monitored() || peer.liveness() == Liveness::Unknown);
             assert!(peer.is_down() || !peer.is_silent(), "{node} is silent, and counts as up");
         }
     }
@@ -213,23 +213,23 @@ impl Detector {
         self.get(node).is_some_and(|peer| peer.has_returned() && peer.judged_for(now) < span)
     }
 
-    /// The peers that are watched, and whether each is up.
-    pub(crate) fn watched(&self) -> impl Iterator<Item = (NodeId, bool)> {
+    /// The peers that are monitored, and whether each is up.
+    pub(crate) fn monitored(&self) -> impl Iterator<Item = (NodeId, bool)> {
         let peers = self.in_touch.iter().filter_map(|node| self.get(*node));
-        peers.filter(|peer| peer.is_watched()).map(|peer| (peer.member().node, !peer.is_down()))
+        peers.filter(|peer| peer.is_monitored()).map(|peer| (peer.member().node, !peer.is_down()))
     }
 
-    pub(crate) fn watch(&mut self, node: NodeId, pace: Pace, now: Instant) {
+    pub(crate) fn monitor(&mut self, node: NodeId, pace: Pace, now: Instant) {
         let peer = self.entry_mut(node).filter(|(peer, _)| !peer.place().is_removed);
-        if peer.is_some_and(|(peer, _)| peer.watch(pace, now)) {
+        if peer.is_some_and(|(peer, _)| peer.monitor(pace, now)) {
             keep_in_touch(node, &mut self.in_touch, &mut self.heartbeats);
         }
     }
 
-    /// Relaxes the watch on peers that no partition has asked for lately.
+    /// Relaxes the monitoring of peers that no partition has asked for lately.
     pub(crate) fn relax(&mut self, now: Instant) {
         // Each judgement sets off a sweep. If those sweeps counted, then of several peers that are
-        // watched in passing, the first would be forgotten again before the last had answered.
+        // monitored in passing, the first would be forgotten again before the last had answered.
         if now >= self.relax_at {
             self.relax_at = now + RELAX_EVERY;
             for node in &self.in_touch {
@@ -349,7 +349,7 @@ impl Detector {
         (news, !is_same && exchange.may_tell(wait(), now.instant))
     }
 
-    /// What a peer said of itself holds only while it is watched, or nobody would hear of a change.
+    /// What a peer said of itself holds only while it is monitored, or nobody would hear of a change.
     fn lately_heard(&self, node: NodeId) -> Option<&Peer> {
         self.get(node).filter(|peer| peer.liveness() != Liveness::Unknown)
     }

@@ -31,8 +31,8 @@ struct Way {
 }
 
 impl Gateways {
-    /// Picks a way into each other zone, and watches the gateways that this node uses. A small
-    /// cluster uses none, but watches them all the same, since they also carry news between zones.
+    /// Picks a way into each other zone, and monitors the gateways that this node uses. A small
+    /// cluster uses none, but monitors them all the same, since they also carry news between zones.
     pub(crate) fn choose(
         me: NodeId,
         topology: &Topology,
@@ -97,7 +97,7 @@ fn choose_gateway(
     let mut fallback = None;
     for node in candidates(zone, place) {
         if pace != Pace::None {
-            peers.watch(node, pace, now);
+            peers.monitor(node, pace, now);
         }
         if peers.is_node_up(node) && !peers.is_leaving(node) {
             return Some(node);

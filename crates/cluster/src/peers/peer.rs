@@ -18,7 +18,7 @@ const SLOW: (Duration, Duration) = (ms(990), ms(3500));
 const CONNECTING: Duration = ms(500);
 /// A connection is counted on for this long after it last delivered a frame.
 const CONNECTED_FOR: Duration = ms(20_000);
-/// A move between zones has its old and new members watch each other for a second or two. That is
+/// A move between zones has its old and new members monitor each other for a second or two. That is
 /// not worth connections, which would outlive it by minutes.
 const PASSING: Duration = ms(4000);
 /// Heartbeats are spaced further by one part in this many of their receiver's timeout margin. They are
@@ -36,7 +36,7 @@ pub enum Route {
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(super) enum Liveness {
-    /// It is not watched, or has not been for long enough.
+    /// It is not monitored, or has not been for long enough.
     #[default]
     Unknown,
     Up,
@@ -69,7 +69,7 @@ pub struct Peer {
     place: Place,
     report: Report,
     judgement: Judgement,
-    watch: Watch,
+    monitor: Monitor,
     margins: Margins,
     runs: Runs,
     /// When a frame last came from this disk, and when one last came straight from the node.
@@ -91,14 +91,14 @@ struct Judgement {
 }
 
 #[derive(Default)]
-struct Watch {
-    /// How closely this node watches it, and the most that was asked for in this sweep and the last.
+struct Monitor {
+    /// How closely this node monitors it, and the most that was asked for in this sweep and the last.
     wanted: Pace,
     wanted_lately: [Pace; 2],
-    /// How closely it watches this node.
+    /// How closely it monitors this node.
     asked: Pace,
     since: Instant,
-    /// When a watch was last asked for.
+    /// When monitoring was last asked for.
     renewed_at: Instant,
     /// Silence before this is not held against it, because it had not been asked to speak.
     excused_until: Instant,
@@ -115,14 +115,14 @@ struct Margins {
 
 impl Peer {
     pub(super) fn new(member: Member) -> Self {
-        let (place, report, judgement, watch, margins, runs, sent_at) = Default::default();
+        let (place, report, judgement, monitor, margins, runs, sent_at) = Default::default();
         let (heard_at, heard_directly_at) = (None, None);
         Self {
             member,
             place,
             report,
             judgement,
-            watch,
+            monitor,
             margins,
             runs,
             heard_at,
@@ -168,9 +168,9 @@ impl Peer {
         self.report.health == Health::Unwell && !self.is_silent() && !self.place.is_removed
     }
 
-    /// Whether this node watches it, or it watches this node.
+    /// Whether this node monitors it, or it monitors this node.
     pub fn is_in_touch(&self) -> bool {
-        self.watch.wanted.max(self.watch.asked) != Pace::None
+        self.monitor.wanted.max(self.monitor.asked) != Pace::None
     }
 
     /// How long its liveness has been what it is.
@@ -191,13 +191,13 @@ impl Peer {
         self.runs.run_id()
     }
 
-    pub(super) fn is_watched(&self) -> bool {
-        self.watch.wanted != Pace::None
+    pub(super) fn is_monitored(&self) -> bool {
+        self.monitor.wanted != Pace::None
     }
 
-    /// How closely it watches this node.
+    /// How closely it monitors this node.
     pub(super) fn asked(&self) -> Pace {
-        self.watch.asked
+        self.monitor.asked
     }
 
     pub(crate) fn earned_margin(&self) -> TimeoutMargin {
@@ -219,40 +219,40 @@ impl Peer {
         self.heard_directly_at.is_some_and(|at| now - at < CONNECTED_FOR)
     }
 
-    /// Whether it is watched for more than a passing reason, or may only have lost its gateway.
+    /// Whether it is monitored for more than a passing reason, or may only have lost its gateway.
     pub fn deserves_connection(&self, has_messages: bool, now: Instant) -> bool {
-        // A watch lingers on a quiet node, so its age counts only up to its last use.
-        let used_at = if has_messages { now } else { self.watch.renewed_at };
-        self.is_watched()
-            && (used_at - self.watch.since >= PASSING || self.liveness() == Liveness::Down)
+        // Monitoring lingers on a quiet node, so its age counts only up to its last use.
+        let used_at = if has_messages { now } else { self.monitor.renewed_at };
+        self.is_monitored()
+            && (used_at - self.monitor.since >= PASSING || self.liveness() == Liveness::Down)
     }
 
-    /// Returns whether the watch became closer, which the peer must be told.
-    pub(super) fn watch(&mut self, pace: Pace, now: Instant) -> bool {
-        let watch = &mut self.watch;
-        (watch.wanted_lately[0], watch.renewed_at) = (watch.wanted_lately[0].max(pace), now);
-        if pace <= watch.wanted {
+    /// Returns whether the monitoring became closer, which the peer must be told.
+    pub(super) fn monitor(&mut self, pace: Pace, now: Instant) -> bool {
+        let monitor = &mut self.monitor;
+        (monitor.wanted_lately[0], monitor.renewed_at) = (monitor.wanted_lately[0].max(pace), now);
+        if pace <= monitor.wanted {
             return false;
         }
-        watch.excused_until = match self.judgement.liveness {
+        monitor.excused_until = match self.judgement.liveness {
             Liveness::Up => now + self.place.round_trip,
             Liveness::Unknown | Liveness::Down => now + CONNECTING + self.place.round_trip * 4,
         };
-        if std::mem::replace(&mut watch.wanted, pace) == Pace::None {
-            watch.since = now;
+        if std::mem::replace(&mut monitor.wanted, pace) == Pace::None {
+            monitor.since = now;
         }
         true
     }
 
-    /// Lowers the watch to the closest that was asked for in the last two sweeps.
+    /// Lowers the pace to the closest that was asked for in the last two sweeps.
     pub(super) fn relax(&mut self) {
-        let [this_sweep, last_sweep] = self.watch.wanted_lately;
+        let [this_sweep, last_sweep] = self.monitor.wanted_lately;
         // If it were forgotten, a dead peer would count as up, and be chosen again and again.
         let least = if self.liveness() == Liveness::Down { Pace::Slow } else { Pace::None };
         let wanted = this_sweep.max(last_sweep).max(least);
-        self.watch.wanted = if self.place.is_removed { Pace::None } else { wanted };
-        self.watch.wanted_lately = [Pace::None, this_sweep];
-        if !self.is_watched() {
+        self.monitor.wanted = if self.place.is_removed { Pace::None } else { wanted };
+        self.monitor.wanted_lately = [Pace::None, this_sweep];
+        if !self.is_monitored() {
             (self.judgement.liveness, self.judgement.is_silent) = (Liveness::Unknown, false);
         }
     }
@@ -277,7 +277,7 @@ impl Peer {
                 return Arrival::Ignored;
             }
             self.runs.switch_to(header.run_id);
-            (self.report.boot, self.watch.asked) = (header.position.boot, Pace::None);
+            (self.report.boot, self.monitor.asked) = (header.position.boot, Pace::None);
         }
         self.note_delay(header.sequence, now);
         self.heard_at = Some(now);
@@ -294,10 +294,10 @@ impl Peer {
     pub(super) fn judge(&mut self, now: Instant, own: TimeoutMargin) -> bool {
         let (last, margin) = (self.heard_at.unwrap_or_default(), self.margin(own, now));
         if now - last > SLOW.1 + margin {
-            self.watch.asked = Pace::None;
+            self.monitor.asked = Pace::None;
         }
-        let silence = now - last.max(self.watch.excused_until);
-        if !self.is_watched() || silence <= self.timing(self.watch.wanted).1 + margin {
+        let silence = now - last.max(self.monitor.excused_until);
+        if !self.is_monitored() || silence <= self.timing(self.monitor.wanted).1 + margin {
             return false;
         }
         (self.judgement.is_silent, self.judgement.has_failed) = (true, true);
@@ -307,17 +307,17 @@ impl Peer {
     /// When it will be found to be down, unless it is heard first.
     pub(super) fn timeout_at(&self, now: Instant, own: TimeoutMargin) -> Option<Instant> {
         let last = self.heard_at.filter(|_| self.liveness() == Liveness::Up)?;
-        let timeout = self.timing(self.watch.wanted).1 + self.margin(own, now);
-        Some(last.max(self.watch.excused_until) + timeout + ms(1))
+        let timeout = self.timing(self.monitor.wanted).1 + self.margin(own, now);
+        Some(last.max(self.monitor.excused_until) + timeout + ms(1))
     }
 
     pub(super) fn is_heartbeat_due(&self, now: Instant) -> bool {
         // Asking to be told often takes only a rare reminder, unless there has been no answer.
-        let reminder = match (self.watch.wanted, self.liveness()) {
+        let reminder = match (self.monitor.wanted, self.liveness()) {
             (Pace::Fast, Liveness::Unknown | Liveness::Down) => Pace::Fast,
             (wanted, _) => wanted.min(Pace::Slow),
         };
-        let pace = self.watch.asked.max(reminder);
+        let pace = self.monitor.asked.max(reminder);
         pace != Pace::None && now - self.sent_at >= self.spacing(pace, self.margins.received)
     }
 
@@ -325,7 +325,7 @@ impl Peer {
     pub fn link_report(&self, now: Instant) -> LinkReport {
         let margin = self.margins.earned.left(now);
         LinkReport {
-            wants: self.watch.wanted,
+            wants: self.monitor.wanted,
             margin_ms: margin.as_millis() as u16,
             deaf: self.is_silent(),
             hears: self.heard_at.is_some_and(|at| now - at < SLOW.1 + margin),
@@ -340,13 +340,13 @@ impl Peer {
     fn believe(&mut self, header: &Header, now: Instant) {
         let Header { position, health, in_doubt, load, incarnations_checksum, link, .. } = *header;
         self.report = Report { boot: position.boot, health, in_doubt, load, incarnations_checksum };
-        (self.watch.asked, self.margins.received) = (link.wants, ms(link.margin_ms.into()));
+        (self.monitor.asked, self.margins.received) = (link.wants, ms(link.margin_ms.into()));
         self.judgement.is_silent = false;
-        // A link that works only one way is of no use. A peer that does not watch this node cannot
+        // A link that works only one way is of no use. A peer that does not monitor this node cannot
         // know that it is deaf, but this node can, once it has been calling for long enough.
-        let is_overdue = self.liveness() == Liveness::Down || now - self.watch.since > SLOW.1;
+        let is_overdue = self.liveness() == Liveness::Down || now - self.monitor.since > SLOW.1;
         let is_up = health != Health::Unwell && !link.deaf && (link.hears || !is_overdue);
-        if self.is_watched() {
+        if self.is_monitored() {
             self.judgement.set(if is_up { Liveness::Up } else { Liveness::Down }, now);
         }
     }
@@ -356,10 +356,10 @@ impl Peer {
     fn note_delay(&mut self, sequence: u64, now: Instant) {
         let highest = self.runs.highest();
         let is_next = highest > 0 && sequence > highest;
-        if let Some(last) = self.heard_at.filter(|_| is_next && self.watch.wanted == Pace::Fast) {
+        if let Some(last) = self.heard_at.filter(|_| is_next && self.monitor.wanted == Pace::Fast) {
             let missing = (sequence - highest - 1).min(u16::MAX.into()) as u32;
             let explained = self.spacing(Pace::Fast, self.margins.given) * (1 + 2 * missing);
-            let expected_at = last.max(self.watch.excused_until) + explained;
+            let expected_at = last.max(self.monitor.excused_until) + explained;
             self.margins.earned.note_delay(now - expected_at, now);
         }
     }

@@ -18,7 +18,7 @@ const MOST: Duration = ms(2000);
 /// A margin runs out in this many times its own length: 4 s after one pause, and a minute at worst.
 const LASTS: u32 = 32;
 /// More than one delay can cause.
-const OVERLOADED: Duration = ms(150);
+const SHORT_OF_CPU: Duration = ms(150);
 
 /// Kept as the time at which none will be left, so that it fades with no work.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -30,8 +30,8 @@ impl TimeoutMargin {
     }
 
     /// Whether it has been late again and again.
-    pub(crate) fn shows_overload(self, now: Instant) -> bool {
-        self.left(now) > OVERLOADED
+    pub(crate) fn shows_cpu_shortage(self, now: Instant) -> bool {
+        self.left(now) > SHORT_OF_CPU
     }
 
     pub(super) fn note_delay(&mut self, delay: Duration, now: Instant) {
@@ -53,7 +53,7 @@ mod tests {
         margin.note_delay(ms(40), now);
         assert_eq!(margin.left(now), Duration::ZERO);
         margin.note_delay(ms(60_000), now);
-        assert_eq!((margin.left(now), margin.shows_overload(now)), (STEP, false));
+        assert_eq!((margin.left(now), margin.shows_cpu_shortage(now)), (STEP, false));
         assert_eq!(margin.left(now + ms(4000)), Duration::ZERO);
     }
 
@@ -65,7 +65,7 @@ mod tests {
                 now = now + ms(1000);
                 margin.note_delay(delay, now);
             }
-            assert_eq!((margin.left(now), margin.shows_overload(now)), (expected, true));
+            assert_eq!((margin.left(now), margin.shows_cpu_shortage(now)), (expected, true));
         }
     }
 }

@@ -80,7 +80,7 @@ pub fn place(partition: &Profile, quota: &Quota, view: View) -> Result<Option<Ta
         Some(Wish::Asked(site)) => Some(led_by(placer.transferee_at(site)?, Rule::Move)),
         Some(Wish::Drawn(site)) => {
             // A node that has shed its leaders, or lost them for being slow, would only do so again.
-            let has_room = |node: &NodeId| !is_full(*node, view) && !view.is_overloaded(*node);
+            let has_room = |node: &NodeId| !is_full(*node, view) && !view.is_short_of_cpu(*node);
             let leader = placer.transferee_at(site).ok().filter(|it| is_free && has_room(it));
             Some(leader.and_then(|leader| led_by(leader, Rule::Follow)))
         }

@@ -39,7 +39,7 @@ impl Quota {
     /// For the next second of a node whose load is `own`.
     pub fn new(own: Load, view: View) -> Self {
         // New followers need snapshots, and do nothing for a node that is short of CPU.
-        let new_followers = if view.is_overloaded(view.me().node) { 0 } else { MOVES_PER_SECOND };
+        let new_followers = if view.is_short_of_cpu(view.me().node) { 0 } else { MOVES_PER_SECOND };
         // Each reason for a node to give up leaders is one function here, the most pressing first.
         let shed = shed_by_rate(own, view).or_else(|| shed_by_count(own, view));
         Self { shed, newcomer: choose_newcomer(view), new_followers }
@@ -130,7 +130,10 @@ fn choose_newcomer(view: View) -> Option<(NodeId, u32)> {
 
 /// Those of `nodes` that may be given more.
 fn takers(nodes: &[NodeId], view: View) -> impl Iterator<Item = NodeId> {
-    nodes.iter().copied().filter(move |it| may_be_given_more(*it, view) && !view.is_overloaded(*it))
+    nodes
+        .iter()
+        .copied()
+        .filter(move |it| may_be_given_more(*it, view) && !view.is_short_of_cpu(*it))
 }
 
 /// How far `own` is above `other`, if that is over `least` and over half of `other`.

@@ -174,7 +174,7 @@ fn knowledge(me: NodeId, givens: &[Given]) -> Knowledge {
         }
         let peers = known.peers_mut();
         peers.record_incarnations(&[IncarnationRecord { number: 1, member: header.from }]);
-        peers.watch(node, Pace::Fast, at);
+        peers.monitor(node, Pace::Fast, at);
         peers.on_header(&header, Route::Direct, at);
     }
     known

@@ -1,8 +1,8 @@
 //! A folder whose files are not the originals votes only if it is certain to be the latest.
 //!
-//! That no peer remembers more is not enough. A running node's last votes may have had no witness,
-//! and a witness that crashed has forgotten its last second. So the copy must be of a node that had
-//! stopped cleanly, which leaves only a later boot to rule out. And its witnesses must have forgotten
+//! That no peer remembers more is not enough. A running node's last votes may have reached no peer,
+//! and a peer that crashed has forgotten its last second. So the copy must be of a node that had
+//! stopped cleanly, which leaves only a later boot to rule out. And its peers must have forgotten
 //! nothing since the copy last saw them.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -54,7 +54,7 @@ impl Copied {
         self.doubt.is_some()
     }
 
-    pub(super) fn on_witness(&mut self, from: Member, unbroken_since: u32, view: View) {
+    pub(super) fn on_watermark(&mut self, from: Member, unbroken_since: u32, view: View) {
         let is_certain = match self.boots.get(&from) {
             Some(boot) => unbroken_since <= *boot,
             None if self.boots.keys().any(|member| member.node == from.node) => false,

@@ -5,13 +5,14 @@
 //!
 //! An old disk looks healthy from the inside, so only others can tell that it has forgotten a promise.
 //! Every frame carries the position of its sender's log, and the receiver notes that position before
-//! it counts a vote in the frame. After a start the node asks those *witnesses*. If one has seen more
+//! it counts a vote in the frame. After a start the node asks those peers for their *watermarks*,
+//! which are the furthest positions that they have noted for this disk. If one of them has seen more
 //! than the disk holds, the disk is distrusted for good. Otherwise the node raises its boot count, and
 //! votes once that is synced. Even an empty log is checked, because a rollback can reach back to the
-//! day on which the disk was made. The witnesses' half, which is to remember positions, is in
+//! day on which the disk was made. The peers' half, which is to remember positions, is in
 //! [`crate::watermarks`].
 //!
-//! There are two exceptions. A node whose files are the originals may go on without its silent witnesses
+//! There are two exceptions. A node whose files are the originals may go on without its silent peers
 //! after a while, if most of its zone has answered. `docs/guarantees.md` says what that costs. And a
 //! removed node writes without the check, because it never votes again and must not forget that.
 
@@ -30,7 +31,7 @@ use crate::output::Outputs;
 use crate::time::{Instant, ms};
 use crate::view::View;
 
-/// How long silent witnesses are waited for.
+/// How long silent peers are waited for.
 const PATIENCE: Duration = ms(1500);
 const ASK_EVERY: Duration = ms(100);
 /// Once the node has gone on without them.
@@ -43,7 +44,7 @@ pub(crate) struct RollbackCheck {
     stopped_cleanly: bool,
     /// Set if its files are not the originals.
     copied: Option<Copied>,
-    /// The witnesses that have not answered. They are asked even after the node has gone on, so
+    /// The peers that have not answered. They are asked even after the node has gone on, so
     /// that a rollback which only they saw is at least found when they return.
     silent: BTreeSet<NodeId>,
     started: Instant,
@@ -73,8 +74,8 @@ impl RollbackCheck {
         }
     }
 
-    pub(crate) fn ask(&mut self, witnesses: BTreeSet<NodeId>) {
-        self.silent = witnesses;
+    pub(crate) fn ask(&mut self, peers: BTreeSet<NodeId>) {
+        self.silent = peers;
     }
 
     /// The files are not the originals. `boots` has the boot in which the disk last saw each member,
@@ -88,8 +89,8 @@ impl RollbackCheck {
         self.copied = Some(Copied::new(self.stopped_cleanly, boots, review_at, seed));
     }
 
-    /// The witnesses that are to be asked now.
-    pub(crate) fn take_due_witnesses(&mut self, view: View) -> Vec<NodeId> {
+    /// The peers that are to be asked now.
+    pub(crate) fn take_due_peers(&mut self, view: View) -> Vec<NodeId> {
         if self.silent.is_empty() || view.now() < self.ask_at {
             return Vec::new();
         }
@@ -101,18 +102,18 @@ impl RollbackCheck {
         self.silent.iter().copied().collect()
     }
 
-    /// Takes a witness's answer. An error says why the disk must be distrusted.
-    pub(crate) fn on_witness(
+    /// Takes a peer's answer. An error says why the disk must be distrusted.
+    pub(crate) fn on_watermark(
         &mut self,
-        witness: Member,
+        peer: Member,
         seen: Position,
         unbroken_since: u32,
         view: View,
     ) -> Result<(), String> {
-        if self.silent.remove(&witness.node)
+        if self.silent.remove(&peer.node)
             && let Some(copied) = &mut self.copied
         {
-            copied.on_witness(witness, unbroken_since, view);
+            copied.on_watermark(peer, unbroken_since, view);
         }
         if seen.boot <= self.found.boot && seen.synced <= self.found.synced {
             return Ok(());
@@ -120,7 +121,7 @@ impl RollbackCheck {
         Err(format!(
             "{} saw this disk at boot {} and record {}, but it holds only boot {} and record {}: \
              it is an old copy",
-            witness.node, seen.boot, seen.synced.0, self.found.boot, self.found.synced.0
+            peer.node, seen.boot, seen.synced.0, self.found.boot, self.found.synced.0
         ))
     }
 

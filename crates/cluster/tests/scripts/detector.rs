@@ -90,9 +90,9 @@ fn a_replaced_disk_is_gone_for_good() {
 }
 
 #[test]
-fn a_watch_that_nobody_renews_ends_unless_the_peer_is_down() {
+fn a_monitor_that_nobody_renews_ends_unless_the_peer_is_down() {
     let mut script = Script::serving();
-    [7, 8].into_iter().for_each(|node| script.cluster.watch(NodeId(node), Pace::Fast));
+    [7, 8].into_iter().for_each(|node| script.cluster.monitor(NodeId(node), Pace::Fast));
     for _ in 0..4 {
         script.run(ms(1000), &[1, 2, 3, 7]);
         script.cluster.on_sweep_ended();

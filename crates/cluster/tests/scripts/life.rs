@@ -74,7 +74,7 @@ fn a_clean_stop_saves_the_last_watermarks_and_ends_only_once_it_is_synced() {
 
     assert!(script.cluster.stop());
     script.turn();
-    let [.., LogRecord::Witnessed(seen), LogRecord::Stopped { boot: 4, .. }] = &script.logged[..]
+    let [.., LogRecord::Watermarks(seen), LogRecord::Stopped { boot: 4, .. }] = &script.logged[..]
     else {
         panic!("it logged {:?}", script.logged);
     };

@@ -1,4 +1,4 @@
-//! The check that a disk is not an old one, from the side of the node and of its witnesses.
+//! The check that a disk is not an old one, from the side of the node and of its peers.
 
 use edgeward_cluster::{Phase, ms};
 use edgeward_schema::{Header, LogRecord, PeerMessage, PeerWatermark, Position};
@@ -8,7 +8,7 @@ use crate::script::{A_WHILE, FOUND, NEIGHBOURS, RUN_ID, Script, Start, member, p
 /// A copy of a disk that last saw both neighbours in their first boots.
 fn copy(has_stopped_cleanly: bool) -> Start {
     let seen = |node| PeerWatermark { member: member(node), run_id: 1, position: position(1, 5) };
-    let mut log = vec![LogRecord::Witnessed(vec![seen(1), seen(2)])];
+    let mut log = vec![LogRecord::Watermarks(vec![seen(1), seen(2)])];
     let boot = FOUND.boot - u32::from(!has_stopped_cleanly);
     log.push(LogRecord::Stopped { boot, unbroken_since: 0 });
     Start { log, is_copy: true, ..Start::default() }
@@ -16,9 +16,9 @@ fn copy(has_stopped_cleanly: bool) -> Start {
 
 /// What node 0 tells node 1 about node 1's disk, and since which boot it has forgotten nothing.
 fn testimony(script: &mut Script) -> (Position, u32) {
-    script.hear(1, [PeerMessage::WitnessWanted]);
+    script.hear(1, [PeerMessage::WatermarkWanted]);
     let answers = script.sent.drain(..).filter_map(|sent| match sent {
-        (1, PeerMessage::Witness { position, unbroken_since, .. }) => {
+        (1, PeerMessage::Watermark { position, unbroken_since, .. }) => {
             Some((position, unbroken_since))
         }
         _ => None,
@@ -27,12 +27,12 @@ fn testimony(script: &mut Script) -> (Position, u32) {
 }
 
 #[test]
-fn a_node_writes_once_all_witnesses_have_answered_and_votes_once_its_boot_is_synced() {
+fn a_node_writes_once_all_peers_have_answered_and_votes_once_its_boot_is_synced() {
     let mut script = Script::start(Start::default());
-    assert_eq!(script.sent_to(|it| matches!(it, PeerMessage::WitnessWanted)), NEIGHBOURS);
-    script.witness(1, FOUND);
+    assert_eq!(script.sent_to(|it| matches!(it, PeerMessage::WatermarkWanted)), NEIGHBOURS);
+    script.hear_watermark(1, FOUND);
     assert!(!script.cluster.may_write_log());
-    script.witness(2, Position::default());
+    script.hear_watermark(2, Position::default());
     assert!(script.cluster.may_write_log());
     script.run(A_WHILE, NEIGHBOURS);
     assert_eq!(script.phase(), Phase::Checking);
@@ -41,11 +41,11 @@ fn a_node_writes_once_all_witnesses_have_answered_and_votes_once_its_boot_is_syn
 }
 
 #[test]
-fn one_witness_that_saw_a_later_record_or_boot_condemns_the_disk() {
+fn one_peer_that_saw_a_later_record_or_boot_condemns_the_disk() {
     for seen in [position(3, 101), position(4, 50), position(2, 101)] {
         let mut script = Script::start(Start::default());
-        script.witness(1, FOUND);
-        script.witness(2, seen);
+        script.hear_watermark(1, FOUND);
+        script.hear_watermark(2, seen);
         script.run(A_WHILE, NEIGHBOURS);
         assert!(matches!(script.phase(), Phase::Untrusted(_)), "{seen:?}");
         assert!(!script.cluster.may_write_log());
@@ -55,13 +55,13 @@ fn one_witness_that_saw_a_later_record_or_boot_condemns_the_disk() {
 #[test]
 fn an_answer_to_an_earlier_run_does_not_count() {
     let mut script = Script::start(Start::default());
-    script.witness(1, FOUND);
-    script.hear(2, [PeerMessage::Witness { run_id: 76, position: FOUND, unbroken_since: 0 }]);
+    script.hear_watermark(1, FOUND);
+    script.hear(2, [PeerMessage::Watermark { run_id: 76, position: FOUND, unbroken_since: 0 }]);
     assert!(!script.has_logged_boot());
 }
 
 #[test]
-fn only_an_original_disk_with_most_of_its_zone_goes_on_without_a_witness() {
+fn only_an_original_disk_with_most_of_its_zone_goes_on_without_a_peer() {
     let strict = Start { is_strict: true, ..Start::default() };
     for (start, answering, goes_on) in [
         (Start::default(), &[1][..], true),
@@ -70,7 +70,7 @@ fn only_an_original_disk_with_most_of_its_zone_goes_on_without_a_witness() {
         (copy(true), &[1], false),
     ] {
         let mut script = Script::start(start);
-        answering.iter().for_each(|node| script.witness(*node, FOUND));
+        answering.iter().for_each(|node| script.hear_watermark(*node, FOUND));
         script.run(ms(1000), answering);
         assert!(!script.has_logged_boot());
         script.run(A_WHILE, answering);
@@ -79,26 +79,27 @@ fn only_an_original_disk_with_most_of_its_zone_goes_on_without_a_witness() {
 }
 
 #[test]
-fn a_witness_that_was_passed_over_is_still_asked_and_still_believed() {
+fn a_peer_that_was_passed_over_is_still_asked_and_still_believed() {
     let mut script = Script::start(Start::default());
-    script.witness(1, FOUND);
+    script.hear_watermark(1, FOUND);
     script.run(A_WHILE, &[1]);
     script.sync_boot();
     script.sent.clear();
     script.run(A_WHILE, &[1]);
-    assert_eq!(script.sent_to(|it| matches!(it, PeerMessage::WitnessWanted)), [2]);
+    assert_eq!(script.sent_to(|it| matches!(it, PeerMessage::WatermarkWanted)), [2]);
     assert_eq!(script.phase(), Phase::Serving);
-    script.witness(2, position(3, 101));
+    script.hear_watermark(2, position(3, 101));
     assert!(matches!(script.phase(), Phase::Untrusted(_)));
 }
 
 #[test]
-fn a_copy_passes_only_if_it_stopped_cleanly_and_no_witness_has_crashed_since() {
+fn a_copy_passes_only_if_it_stopped_cleanly_and_no_peer_has_crashed_since() {
     for (is_clean, unbroken_since, passes) in [(true, 1, true), (false, 1, false), (true, 2, false)]
     {
         let mut script = Script::start(copy(is_clean));
-        script.witness(1, FOUND);
-        script.hear(2, [PeerMessage::Witness { run_id: RUN_ID, position: FOUND, unbroken_since }]);
+        script.hear_watermark(1, FOUND);
+        script
+            .hear(2, [PeerMessage::Watermark { run_id: RUN_ID, position: FOUND, unbroken_since }]);
         script.run(A_WHILE, NEIGHBOURS);
         assert_eq!(script.has_logged_boot(), passes);
         assert_eq!(script.cluster.header(Default::default()).in_doubt, !passes);
@@ -115,7 +116,7 @@ fn a_copy_in_doubt_that_nobody_needs_is_given_up_once_the_operator_has_had_time(
 }
 
 #[test]
-fn a_witness_tells_of_the_furthest_run_but_the_one_that_asks() {
+fn a_peer_tells_of_the_furthest_run_but_the_one_that_asks() {
     let mut script = Script::serving();
     for (run_id, found, expected) in [
         (2, position(2, 90), position(1, 10)),
@@ -129,7 +130,7 @@ fn a_witness_tells_of_the_furthest_run_but_the_one_that_asks() {
 }
 
 #[test]
-fn a_witness_that_crashed_remembers_all_but_its_last_second_and_admits_the_crash() {
+fn a_peer_that_crashed_remembers_all_but_its_last_second_and_admits_the_crash() {
     let mut before = Script::serving();
     before.headers[1].position = position(1, 500);
     before.run(ms(1020), NEIGHBOURS);

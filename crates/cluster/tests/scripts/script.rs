@@ -86,7 +86,7 @@ impl Script {
     }
 
     pub(crate) fn pass_check(&mut self) {
-        NEIGHBOURS.iter().for_each(|node| self.witness(*node, FOUND));
+        NEIGHBOURS.iter().for_each(|node| self.hear_watermark(*node, FOUND));
         self.sync_boot();
     }
 
@@ -97,8 +97,8 @@ impl Script {
     }
 
     /// `node` says how far it saw this node's disk, and that it has never forgotten anything.
-    pub(crate) fn witness(&mut self, node: u16, position: Position) {
-        self.hear(node, [PeerMessage::Witness { run_id: RUN_ID, position, unbroken_since: 0 }]);
+    pub(crate) fn hear_watermark(&mut self, node: u16, position: Position) {
+        self.hear(node, [PeerMessage::Watermark { run_id: RUN_ID, position, unbroken_since: 0 }]);
     }
 
     /// Takes `node`'s next frame.

@@ -8,7 +8,7 @@ use edgeward_api::{CreatePartitionRequest, Error, Fate, Reason, call::Request};
 use edgeward_history::Key;
 use futures_util::{StreamExt, TryStreamExt, stream};
 
-use super::driver::{Driver, PendingWrite, RETRY_PAUSE};
+use super::generator::{Generator, PendingWrite, RETRY_PAUSE};
 use super::wire;
 use super::workload::{self, Draft, Query};
 use crate::plan::Class;
@@ -26,30 +26,30 @@ const PAGE_KEYS: u32 = 1000;
 
 /// Creates the partitions whose players begin at this site, fills them, and brings back any whose
 /// leader has left meanwhile, so that every run begins alike.
-pub(crate) async fn set_up(driver: Rc<Driver>) -> Result<()> {
-    let driver = &*driver;
-    for_each_partition(driver, 0, SMALL_AT_ONCE, |number| {
-        let (keyspace, partition) = wire::address(&driver.plan, number);
+pub(crate) async fn set_up(generator: Rc<Generator>) -> Result<()> {
+    let generator = &*generator;
+    for_each_partition(generator, 0, SMALL_AT_ONCE, |number| {
+        let (keyspace, partition) = wire::address(&generator.plan, number);
         let request =
-            CreatePartitionRequest { keyspace, partition, site: driver.site_name().into() };
-        place(driver, number, Request::CreatePartition(request))
+            CreatePartitionRequest { keyspace, partition, site: generator.site_name().into() };
+        place(generator, number, Request::CreatePartition(request))
     })
     .await?;
-    for_each_partition(driver, 0, BULKY_AT_ONCE, |number| fill(driver, number)).await?;
-    for_each_partition(driver, 0, SMALL_AT_ONCE, |number| async move {
-        let location = driver.locate(number, driver.deadline()).await;
-        if location.is_some_and(|location| location.site == driver.site_name()) {
+    for_each_partition(generator, 0, BULKY_AT_ONCE, |number| fill(generator, number)).await?;
+    for_each_partition(generator, 0, SMALL_AT_ONCE, |number| async move {
+        let location = generator.locate(number, generator.deadline()).await;
+        if location.is_some_and(|location| location.site == generator.site_name()) {
             return Ok(());
         }
-        place(driver, number, driver.move_here(number)).await
+        place(generator, number, generator.move_here(number)).await
     })
     .await
 }
 
-async fn place(driver: &Driver, number: u32, request: Request) -> Result<()> {
+async fn place(generator: &Generator, number: u32, request: Request) -> Result<()> {
     let give_up = Instant::now() + SET_UP_PATIENCE;
     loop {
-        match driver.place(number, request.clone(), driver.deadline()).await {
+        match generator.place(number, request.clone(), generator.deadline()).await {
             Err(error) if is_passing(&error) && Instant::now() < give_up => {
                 tokio::time::sleep(RETRY_PAUSE).await;
             }
@@ -66,13 +66,14 @@ fn is_passing(error: &Error) -> bool {
     error.fate() != Fate::Refused || error.reason() == Reason::Overtaken
 }
 
-async fn fill(driver: &Driver, number: u32) -> Result<()> {
-    let drafts = workload::fill(&driver.plan, number, &mut driver.rng.borrow_mut());
+async fn fill(generator: &Generator, number: u32) -> Result<()> {
+    let drafts = workload::fill(&generator.plan, number, &mut generator.rng.borrow_mut());
     let bytes = drafts.iter().map(Draft::put_bytes).sum::<usize>();
-    driver.desk.tally.borrow_mut().count(Count::LiveBytesBefore, 0, bytes as u64);
+    generator.desk.tally.borrow_mut().count(Count::LiveBytesBefore, 0, bytes as u64);
     let write = |draft| async move {
-        let response = driver.insist(&mut PendingWrite::new(number, draft), SET_UP_PATIENCE).await;
-        let errors = || driver.desk.tally.borrow().errors.clone();
+        let response =
+            generator.insist(&mut PendingWrite::new(number, draft), SET_UP_PATIENCE).await;
+        let errors = || generator.desk.tally.borrow().errors.clone();
         response
             .map(drop)
             .with_context(|| format!("cannot fill partition {number}: {:?}", errors()))
@@ -81,13 +82,17 @@ async fn fill(driver: &Driver, number: u32) -> Result<()> {
 }
 
 /// Counts the partitions that take no write although every fault is over.
-pub(crate) async fn probe_after_heal(driver: Rc<Driver>) -> Result<()> {
-    let driver = &*driver;
+pub(crate) async fn probe_after_heal(generator: Rc<Generator>) -> Result<()> {
+    let generator = &*generator;
     let give_up = Instant::now() + HEAL_PATIENCE;
-    for_each_partition(driver, u64::MAX, SMALL_AT_ONCE, |number| async move {
+    for_each_partition(generator, u64::MAX, SMALL_AT_ONCE, |number| async move {
         let patience = give_up.saturating_duration_since(Instant::now()).max(RETRY_PAUSE);
-        if driver.insist(&mut PendingWrite::new(number, Draft::probe()), patience).await.is_none() {
-            driver.desk.tally.borrow_mut().unavailable_after_heal += 1;
+        if generator
+            .insist(&mut PendingWrite::new(number, Draft::probe()), patience)
+            .await
+            .is_none()
+        {
+            generator.desk.tally.borrow_mut().unavailable_after_heal += 1;
         }
         Ok(())
     })
@@ -95,16 +100,16 @@ pub(crate) async fn probe_after_heal(driver: Rc<Driver>) -> Result<()> {
 }
 
 /// Reads every key. The history's check notices a partition for which that fails.
-pub(crate) async fn read_back(driver: Rc<Driver>) -> Result<()> {
-    let driver = &*driver;
+pub(crate) async fn read_back(generator: Rc<Generator>) -> Result<()> {
+    let generator = &*generator;
     let give_up = Instant::now() + HEAL_PATIENCE;
-    for_each_partition(driver, u64::MAX, BULKY_AT_ONCE, |number| async move {
+    for_each_partition(generator, u64::MAX, BULKY_AT_ONCE, |number| async move {
         let mut start = 0;
         while start < Key::MAX {
             let query = Query::Scan { keys: start..Key::MAX, limit: PAGE_KEYS };
-            match driver.read(number, &query).await {
+            match generator.read(number, &query).await {
                 Some((next, bytes)) if next > start => {
-                    driver.desk.tally.borrow_mut().count(Count::LiveBytesAfter, 0, bytes as u64);
+                    generator.desk.tally.borrow_mut().count(Count::LiveBytesAfter, 0, bytes as u64);
                     start = next;
                 }
                 None if Instant::now() < give_up => tokio::time::sleep(RETRY_PAUSE).await,
@@ -117,16 +122,16 @@ pub(crate) async fn read_back(driver: Rc<Driver>) -> Result<()> {
 }
 
 /// Looks how far each partition's quorums have crept.
-pub(crate) async fn inspect_settled(driver: Rc<Driver>) -> Result<()> {
-    let driver = &*driver;
-    for_each_partition(driver, u64::MAX, SMALL_AT_ONCE, |number| async move {
-        let location = driver.locate(number, HEAL_PATIENCE).await;
+pub(crate) async fn inspect_settled(generator: Rc<Generator>) -> Result<()> {
+    let generator = &*generator;
+    for_each_partition(generator, u64::MAX, SMALL_AT_ONCE, |number| async move {
+        let location = generator.locate(number, HEAL_PATIENCE).await;
         let counts = location.map(|it| [it.live_intents.len(), it.election_zones.len()]);
         let [intents, zones] = counts.map_or([u64::MAX; 2], |counts| counts.map(|it| it as u64));
-        let mut tally = driver.desk.tally.borrow_mut();
+        let mut tally = generator.desk.tally.borrow_mut();
         tally.note_worst(Worst::SettledLiveIntents, intents);
         tally.note_worst(Worst::SettledElectionZones, zones);
-        if driver.plan.partition(number).class == Class::Local {
+        if generator.plan.partition(number).class == Class::Local {
             tally.note_worst(Worst::SettledLocalElectionZones, zones);
         }
         Ok(())
@@ -134,15 +139,15 @@ pub(crate) async fn inspect_settled(driver: Rc<Driver>) -> Result<()> {
     .await
 }
 
-/// Does a task for the partitions whose players this driver has at `at_us`, the biggest first.
+/// Does a task for the partitions whose players this generator has at `at_us`, the biggest first.
 async fn for_each_partition<F: Future<Output = Result<()>>>(
-    driver: &Driver,
+    generator: &Generator,
     at_us: u64,
     at_once: usize,
     task: impl Fn(u32) -> F,
 ) -> Result<()> {
-    let plan = &driver.plan;
-    let is_ours = |&number: &u32| driver.serves(number, plan.partition(number).home_at(at_us));
+    let plan = &generator.plan;
+    let is_ours = |&number: &u32| generator.serves(number, plan.partition(number).home_at(at_us));
     let mut numbers: Vec<_> = plan.numbers().filter(is_ours).collect();
     numbers.sort_by_key(|&number| plan.partition(number).fill_bytes.is_none());
     stream::iter(numbers).map(Ok).try_for_each_concurrent(at_once, task).await

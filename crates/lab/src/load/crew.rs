@@ -1,4 +1,4 @@
-//! The few threads that this machine's drivers share.
+//! The few threads that this machine's generators share.
 
 use std::cell::{Cell, RefCell};
 use std::io;
@@ -17,7 +17,7 @@ use futures_util::future::{LocalBoxFuture, try_join_all};
 use rand::prelude::*;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
-use super::driver::{Desk, Driver, lane_of};
+use super::generator::{Desk, Generator, client_index_of};
 use crate::clock::Clock;
 use crate::machine::pin_thread;
 use crate::plan::{HOT, Plan, Stay};
@@ -25,7 +25,7 @@ use crate::tally::Tally;
 
 const CONNECT_PATIENCE: Duration = Duration::from_secs(60);
 
-/// What every driver needs to reach the cluster and to record.
+/// What every generator needs to reach the cluster and to record.
 #[derive(Clone)]
 pub(crate) struct Access {
     pub(crate) plan: Arc<Plan>,
@@ -50,13 +50,13 @@ type Job = Box<dyn FnOnce(Rc<Worker>) -> LocalBoxFuture<'static, ()> + Send>;
 
 struct Worker {
     desk: Rc<Desk>,
-    drivers: Vec<Rc<Driver>>,
+    generators: Vec<Rc<Generator>>,
 }
 
-/// A driver that is yet to be given a thread.
+/// A generator that is yet to be given a thread.
 struct Seat {
     site: SiteId,
-    lane: usize,
+    client_index: usize,
     stays: Vec<Stay>,
 }
 
@@ -81,17 +81,17 @@ impl Crew {
         Ok(crew)
     }
 
-    /// Has every driver do a job, and waits until all have.
+    /// Has every generator do a job, and waits until all have.
     pub(crate) fn each<F>(
         &self,
-        job: impl Fn(Rc<Driver>) -> F + Clone + Send + 'static,
+        job: impl Fn(Rc<Generator>) -> F + Clone + Send + 'static,
     ) -> Result<()>
     where
         F: Future<Output = Result<()>> + 'static,
     {
         let on_all = move |worker: Rc<Worker>| {
             let tasks =
-                worker.drivers.iter().map(|it| tokio::task::spawn_local(job(Rc::clone(it))));
+                worker.generators.iter().map(|it| tokio::task::spawn_local(job(Rc::clone(it))));
             try_join_all(tasks.map(|task| async { task.await? }))
         };
         self.on_workers(on_all)?.into_iter().try_for_each(|result| result.map(drop))
@@ -156,15 +156,18 @@ impl Drop for Crew {
     }
 }
 
-/// Deals the busiest drivers first, each to the thread that has the least to do so far.
+/// Deals the busiest generators first, each to the thread that has the least to do so far.
 fn share_out(plan: &Plan, sites: &[SiteId], threads: usize) -> Vec<Vec<Seat>> {
     let lanes = plan.scenario.load.clients_per_site;
-    let seat =
-        |index: usize| Seat { site: sites[index / lanes], lane: index % lanes, stays: vec![] };
+    let seat = |index: usize| Seat {
+        site: sites[index / lanes],
+        client_index: index % lanes,
+        stays: vec![],
+    };
     let mut seats: Vec<_> = (0..sites.len() * lanes).map(seat).collect();
     for stay in plan.numbers().flat_map(|number| plan.stays(number)) {
         if let Ok(index) = sites.binary_search(&stay.site) {
-            seats[index * lanes + lane_of(plan, stay.partition)].stays.push(stay);
+            seats[index * lanes + client_index_of(plan, stay.partition)].stays.push(stay);
         }
     }
     let load = |seat: &Seat| {
@@ -172,7 +175,7 @@ fn share_out(plan: &Plan, sites: &[SiteId], threads: usize) -> Vec<Vec<Seat>> {
             plan.partition(stay.partition).writes_per_s
                 * (stay.during.end - stay.during.start) as f64
         };
-        let is_flooder = seat.site == SiteId(0) && seat.lane == lane_of(plan, HOT);
+        let is_flooder = seat.site == SiteId(0) && seat.client_index == client_index_of(plan, HOT);
         let flood = plan.scenario.load.flood.filter(|_| is_flooder);
         let flood = flood.map_or(0.0, |flood| flood.writes_per_s * plan.measured.end as f64);
         1 + (flood + seat.stays.iter().map(writes).sum::<f64>()) as u64
@@ -204,8 +207,9 @@ fn work(
             recorder: RefCell::new(access.archive.recorder()),
             trouble: RefCell::default(),
         });
-        let drivers = try_join_all(seats.into_iter().map(|seat| take(seat, access, &desk))).await?;
-        let worker = Rc::new(Worker { desk, drivers });
+        let generators =
+            try_join_all(seats.into_iter().map(|seat| take(seat, access, &desk))).await?;
+        let worker = Rc::new(Worker { desk, generators });
         started.send(Ok(())).ok();
         while let Some(job) = jobs.recv().await {
             tokio::task::spawn_local(job(Rc::clone(&worker)));
@@ -214,8 +218,8 @@ fn work(
     })
 }
 
-async fn take(seat: Seat, access: &Access, desk: &Rc<Desk>) -> Result<Rc<Driver>> {
-    let Seat { site, lane, stays } = seat;
+async fn take(seat: Seat, access: &Access, desk: &Rc<Desk>) -> Result<Rc<Generator>> {
+    let Seat { site, client_index, stays } = seat;
     let (plan, entry) = (Arc::clone(&access.plan), access.plan.topology.site(site));
     let seeds = entry.nodes.iter().filter_map(|&node| plan.topology.node(node));
     let seeds: Vec<_> = seeds.map(|node| node.client_address.clone()).collect();
@@ -233,8 +237,8 @@ async fn take(seat: Seat, access: &Access, desk: &Rc<Desk>) -> Result<Rc<Driver>
             result => break result.with_context(|| format!("cannot connect at {}", entry.name))?,
         }
     };
-    let stream = (u64::from(site.0) + 1) << 32 | lane as u64;
+    let stream = (u64::from(site.0) + 1) << 32 | client_index as u64;
     let rng = RefCell::new(SmallRng::seed_from_u64(plan.seed ^ stream));
     let (desk, watchers) = (Rc::clone(desk), RefCell::default());
-    Ok(Rc::new(Driver { plan, site, lane, client, desk, stays, watchers, rng }))
+    Ok(Rc::new(Generator { plan, site, client_index, client, desk, stays, watchers, rng }))
 }

@@ -6,7 +6,7 @@ use std::sync::{Arc, OnceLock};
 use edgeward_client::{Client, Trace};
 use edgeward_topology::SiteId;
 
-use super::driver::Driver;
+use super::generator::Generator;
 use crate::bins::{WINDOW_US, bin_us, second, tenth_of};
 use crate::plan::{Class, MoveKind, Plan, SECOND_US, Stage, micros};
 use crate::tally::{Count, Measure, Series, Tally};
@@ -33,7 +33,7 @@ impl Sent {
     }
 }
 
-impl Driver {
+impl Generator {
     /// Counts a request that is being handed to the SDK.
     pub(super) fn meter_sending(&self, sent: &Sent) {
         self.desk.tally.borrow_mut().count(Count::SentRequests, second(self.now_us()), 1);

@@ -3,7 +3,7 @@
 mod before_and_after;
 mod crew;
 mod deliveries;
-mod driver;
+mod generator;
 mod meter;
 mod moves;
 mod open_loop;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use edgeward_api::{self as api, Reason};
 
-use super::driver::Driver;
+use super::generator::Generator;
 use crate::bins::second;
 use crate::plan::{Class, FOLLOW_LIMIT_US, Move, MoveKind};
 use crate::tally::{Count, Measure};
@@ -16,18 +16,18 @@ const MOVE_PATIENCE: Duration = Duration::from_secs(30);
 const FOLLOW_POLL: Duration = Duration::from_millis(250);
 
 /// Run by the client at the site that the players have moved to.
-pub(super) async fn make(driver: Rc<Driver>, number: u32, step: Move) {
+pub(super) async fn make(generator: Rc<Generator>, number: u32, step: Move) {
     if step.kind == MoveKind::Unasked {
-        return await_follow(&driver, number, &step).await;
+        return await_follow(&generator, number, &step).await;
     }
-    let (plan, partition) = (&driver.plan, driver.plan.partition(number));
-    let result = ask(&driver, number).await;
+    let (plan, partition) = (&generator.plan, generator.plan.partition(number));
+    let result = ask(&generator, number).await;
     let is_racing = matches!(step.kind, MoveKind::Racing { .. });
     let completed = match &result {
-        Ok(location) => is_racing || location.site == driver.site_name(),
+        Ok(location) => is_racing || location.site == generator.site_name(),
         Err(error) => is_racing && error.reason() == Reason::Overtaken,
     };
-    let duration = count(&driver, &step, completed);
+    let duration = count(&generator, &step, completed);
     let (from, to) = (plan.zone_of(step.from), plan.zone_of(step.to));
     let (measure, duration) = match duration {
         _ if is_racing => (Measure::RacingMove, duration),
@@ -39,39 +39,39 @@ pub(super) async fn make(driver: Rc<Driver>, number: u32, step: Move) {
         _ => (Measure::FarMoveRtts, duration.map(|us| us * 1000 / plan.round_trip_us(from, to))),
     };
     if plan.steady.contains(&step.at_us) {
-        driver.desk.tally.borrow_mut().time(measure, duration);
+        generator.desk.tally.borrow_mut().time(measure, duration);
     }
 }
 
 /// Asks for a partition whose players are about to go elsewhere. Either answer is right.
-pub(super) async fn rival(driver: Rc<Driver>, number: u32) {
-    ask(&driver, number).await.ok();
+pub(super) async fn rival(generator: Rc<Generator>, number: u32) {
+    ask(&generator, number).await.ok();
 }
 
-async fn ask(driver: &Driver, number: u32) -> Result<api::Location, api::Error> {
-    driver.place(number, driver.move_here(number), MOVE_PATIENCE).await
+async fn ask(generator: &Generator, number: u32) -> Result<api::Location, api::Error> {
+    generator.place(number, generator.move_here(number), MOVE_PATIENCE).await
 }
 
-async fn await_follow(driver: &Driver, number: u32, step: &Move) {
-    let (plan, limit_us) = (&driver.plan, step.at_us + FOLLOW_LIMIT_US);
+async fn await_follow(generator: &Generator, number: u32, step: &Move) {
+    let (plan, limit_us) = (&generator.plan, step.at_us + FOLLOW_LIMIT_US);
     let mut followed = false;
-    while !followed && driver.now_us() < limit_us.min(plan.measured.end) {
+    while !followed && generator.now_us() < limit_us.min(plan.measured.end) {
         tokio::time::sleep(FOLLOW_POLL).await;
-        let location = driver.locate(number, driver.deadline()).await;
-        followed = location.is_some_and(|location| location.site == driver.site_name());
+        let location = generator.locate(number, generator.deadline()).await;
+        followed = location.is_some_and(|location| location.site == generator.site_name());
     }
     if followed || limit_us <= plan.measured.end {
-        let duration = count(driver, step, followed);
+        let duration = count(generator, step, followed);
         // Timing the last moves too would count only the quick ones among them.
         if plan.steady.start <= step.at_us && limit_us <= plan.steady.end {
-            driver.desk.tally.borrow_mut().time(Measure::Follow, duration);
+            generator.desk.tally.borrow_mut().time(Measure::Follow, duration);
         }
     }
 }
 
 /// Counts a move that has just ended, and gives how long it took.
-fn count(driver: &Driver, step: &Move, completed: bool) -> Option<u64> {
-    let (now_us, mut tally) = (driver.now_us(), driver.desk.tally.borrow_mut());
+fn count(generator: &Generator, step: &Move, completed: bool) -> Option<u64> {
+    let (now_us, mut tally) = (generator.now_us(), generator.desk.tally.borrow_mut());
     if completed {
         tally.count(Count::Moves, second(now_us), 1);
     } else {

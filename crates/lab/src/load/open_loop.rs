@@ -1,4 +1,4 @@
-//! The open loop: everything that a driver does is sent when it is due, whatever is outstanding.
+//! The open loop: everything that a generator does is sent when it is due, whatever is outstanding.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -13,14 +13,14 @@ use rand::prelude::*;
 use rand_distr::Exp1;
 use tokio::task::JoinSet;
 
-use super::driver::{Driver, PendingWrite};
+use super::generator::{Generator, PendingWrite};
 use super::meter::Sent;
 use super::{Pace, moves, outage, trade, watch, workload};
 use crate::plan::{HOT, MoveKind, micros};
 
-/// A request is failed unsent if a driver has this many tasks, so that memory stays bounded.
+/// A request is failed unsent if a generator has this many tasks, so that memory stays bounded.
 const TASKS_MAX: usize = 100_000;
-/// A driver that has fallen behind lets answers in after this many events.
+/// A generator that has fallen behind lets answers in after this many events.
 const BURST_MAX: usize = 256;
 /// How long a write with an unknown outcome is sent again. Its result is kept for twice as long.
 const RESOLVE_PATIENCE: Duration = Duration::from_secs(60);
@@ -31,7 +31,7 @@ const RIVAL_LEAD_US: u64 = 1000;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Event {
-    /// By the stay's place in the driver's list, as is a watch.
+    /// By the stay's place in the generator's list, as is a watch.
     Request(u32),
     Watch(u32),
     Visit,
@@ -42,7 +42,7 @@ enum Event {
 }
 
 struct Agenda {
-    driver: Rc<Driver>,
+    generator: Rc<Generator>,
     events: BinaryHeap<Reverse<(u64, Event)>>,
     tasks: JoinSet<()>,
     pace: Pace,
@@ -52,13 +52,14 @@ struct Agenda {
     visits: Option<(WeightedIndex<f64>, f64)>,
 }
 
-/// Plays a driver's part of the plan, and waits for every answer.
-pub(crate) async fn play(driver: Rc<Driver>, pace: Pace) -> Result<()> {
-    let agenda = Agenda::new(&driver, pace);
-    // Apart, so that the driver's other requests are sent on time even if it cannot keep the flood up.
-    let flood = driver.flood().map(|_| tokio::task::spawn_local(follow(Agenda::flood(&driver))));
-    let probe = |index| tokio::task::spawn_local(outage::probe(Rc::clone(&driver), index));
-    let probes: Vec<_> = (0..driver.plan.outages.len()).map(probe).collect();
+/// Plays a generator's part of the plan, and waits for every answer.
+pub(crate) async fn play(generator: Rc<Generator>, pace: Pace) -> Result<()> {
+    let agenda = Agenda::new(&generator, pace);
+    // Apart, so that its other requests are sent on time even if it cannot keep the flood up.
+    let flood =
+        generator.flood().map(|_| tokio::task::spawn_local(follow(Agenda::flood(&generator))));
+    let probe = |index| tokio::task::spawn_local(outage::probe(Rc::clone(&generator), index));
+    let probes: Vec<_> = (0..generator.plan.outages.len()).map(probe).collect();
     follow(agenda).await?;
     for task in probes.into_iter().chain(flood) {
         task.await??;
@@ -67,7 +68,7 @@ pub(crate) async fn play(driver: Rc<Driver>, pace: Pace) -> Result<()> {
 }
 
 async fn follow(mut agenda: Agenda) -> Result<()> {
-    let (clock, mut alarm) = (agenda.driver.desk.run_clock.get(), Alarm::new()?);
+    let (clock, mut alarm) = (agenda.generator.desk.run_clock.get(), Alarm::new()?);
     while let Some(&Reverse((due_us, _))) = agenda.events.peek() {
         clock.wait(&mut alarm, due_us).await;
         let now_us = clock.now_us();
@@ -98,19 +99,20 @@ pub(crate) fn poisson_gap_us(per_s: f64, rng: &mut SmallRng) -> u64 {
 }
 
 impl Agenda {
-    fn new(driver: &Rc<Driver>, pace: Pace) -> Self {
-        let (plan, load) = (&driver.plan, &driver.plan.scenario.load);
+    fn new(generator: &Rc<Generator>, pace: Pace) -> Self {
+        let (plan, load) = (&generator.plan, &generator.plan.scenario.load);
         let zones = plan.topology.zones().len() as f64;
         let visitor_share = if zones > 1.0 { load.visitor_share } else { 0.0 };
         let requests_per_write = pace.factor() * (1.0 + load.reads_per_write);
         // A visitor who draws a partition of its own zone is dropped, so more are drawn.
-        let drivers = (plan.topology.sites().len() * load.clients_per_site) as f64;
-        let visits_per_s = load.writes_per_s * requests_per_write * visitor_share / drivers * zones
+        let generators = (plan.topology.sites().len() * load.clients_per_site) as f64;
+        let visits_per_s = load.writes_per_s * requests_per_write * visitor_share / generators
+            * zones
             / (zones - 1.0);
         let rates = plan.partitions.iter().map(|partition| partition.writes_per_s);
         let visits = (visitor_share > 0.0).then(|| WeightedIndex::new(rates).ok()).flatten();
         let mut agenda = Self {
-            driver: Rc::clone(driver),
+            generator: Rc::clone(generator),
             events: BinaryHeap::new(),
             tasks: JoinSet::new(),
             pace,
@@ -119,9 +121,9 @@ impl Agenda {
         };
         agenda.repeat(Event::Visit, 0);
         for index in 0..2 * load.traders {
-            agenda.tasks.spawn_local(trade::trade(Rc::clone(driver), index));
+            agenda.tasks.spawn_local(trade::trade(Rc::clone(generator), index));
         }
-        for (index, stay) in (0..).zip(&driver.stays) {
+        for (index, stay) in (0..).zip(&generator.stays) {
             agenda.repeat(Event::Request(index), stay.during.start);
             if load.watch && plan.partition(stay.partition).writes_per_s > 0.0 {
                 // Those that begin with the run are spread over the first half of its warm-up.
@@ -132,10 +134,11 @@ impl Agenda {
         }
         for number in plan.numbers() {
             for (index, step) in (0..).zip(&plan.partition(number).moves) {
-                if driver.serves(number, step.to) {
+                if generator.serves(number, step.to) {
                     agenda.events.push(Reverse((step.at_us, Event::Move(number, index))));
                 }
-                if matches!(step.kind, MoveKind::Racing { rival } if driver.serves(number, rival)) {
+                if matches!(step.kind, MoveKind::Racing { rival } if generator.serves(number, rival))
+                {
                     let at_us = step.at_us.saturating_sub(RIVAL_LEAD_US);
                     agenda.events.push(Reverse((at_us, Event::Rival(number))));
                 }
@@ -144,31 +147,31 @@ impl Agenda {
         agenda
     }
 
-    fn flood(driver: &Rc<Driver>) -> Self {
-        let (driver, events, tasks) = (Rc::clone(driver), BinaryHeap::new(), JoinSet::new());
+    fn flood(generator: &Rc<Generator>) -> Self {
+        let (generator, events, tasks) = (Rc::clone(generator), BinaryHeap::new(), JoinSet::new());
         let pace = Pace::even(1.0);
         let mut agenda =
-            Self { driver, events, tasks, pace, requests_per_write: 0.0, visits: None };
+            Self { generator, events, tasks, pace, requests_per_write: 0.0, visits: None };
         agenda.repeat(Event::Flood, 0);
         agenda
     }
 
     /// Schedules the next of a stream of requests, unless the stream has ended.
     fn repeat(&mut self, event: Event, after_us: u64) {
-        let plan = &self.driver.plan;
+        let plan = &self.generator.plan;
         let (per_s, end_us) = match (event, &self.visits) {
             (Event::Request(index), _) => {
-                let stay = &self.driver.stays[index as usize];
+                let stay = &self.generator.stays[index as usize];
                 let writes_per_s = plan.partition(stay.partition).writes_per_s;
                 (writes_per_s * self.requests_per_write, stay.during.end)
             }
             (Event::Visit, Some((_, per_s))) => (*per_s, plan.measured.end),
             (Event::Flood, _) => {
-                (self.driver.flood().map_or(0.0, |flood| flood.writes_per_s), plan.measured.end)
+                (self.generator.flood().map_or(0.0, |flood| flood.writes_per_s), plan.measured.end)
             }
             _ => return,
         };
-        let gap_us = poisson_gap_us(per_s, &mut self.driver.rng.borrow_mut());
+        let gap_us = poisson_gap_us(per_s, &mut self.generator.rng.borrow_mut());
         let due_us = self.pace.gap_ends_us(after_us, gap_us);
         if per_s > 0.0 && due_us < end_us {
             self.events.push(Reverse((due_us, event)));
@@ -177,37 +180,41 @@ impl Agenda {
 
     fn handle(&mut self, event: Event, due_us: u64, now_us: u64) {
         self.repeat(event, due_us);
-        let driver = Rc::clone(&self.driver);
+        let generator = Rc::clone(&self.generator);
         match event {
             Event::Request(index) => {
-                self.send(driver.stays[index as usize].partition, false, due_us, now_us);
+                self.send(generator.stays[index as usize].partition, false, due_us, now_us);
             }
             Event::Visit => {
-                let (plan, (choice, _)) = (&driver.plan, self.visits.as_ref().expect("it is due"));
-                let number = choice.sample(&mut driver.rng.borrow_mut()) as u32;
+                let (plan, (choice, _)) =
+                    (&generator.plan, self.visits.as_ref().expect("it is due"));
+                let number = choice.sample(&mut generator.rng.borrow_mut()) as u32;
                 let home = plan.partition(number).home_at(due_us);
-                let dark = plan.is_dark(home, due_us) || plan.is_dark(driver.site, due_us);
-                if plan.zone_of(home) != plan.zone_of(driver.site) && !dark {
+                let dark = plan.is_dark(home, due_us) || plan.is_dark(generator.site, due_us);
+                if plan.zone_of(home) != plan.zone_of(generator.site) && !dark {
                     self.send(number, true, due_us, now_us);
                 }
             }
             Event::Flood => {
-                let any = driver.stays.choose(&mut driver.rng.borrow_mut()).map(|it| it.partition);
-                let number = any.filter(|number| driver.floods(*number)).unwrap_or(HOT);
+                let any =
+                    generator.stays.choose(&mut generator.rng.borrow_mut()).map(|it| it.partition);
+                let number = any.filter(|number| generator.floods(*number)).unwrap_or(HOT);
                 self.send(number, false, due_us, now_us);
             }
-            Event::Watch(index) => _ = self.tasks.spawn_local(watch::watch(driver, index as usize)),
-            Event::Move(number, index) => {
-                let step = driver.plan.partition(number).moves[index as usize];
-                self.tasks.spawn_local(moves::make(driver, number, step));
+            Event::Watch(index) => {
+                _ = self.tasks.spawn_local(watch::watch(generator, index as usize));
             }
-            Event::Rival(number) => _ = self.tasks.spawn_local(moves::rival(driver, number)),
+            Event::Move(number, index) => {
+                let step = generator.plan.partition(number).moves[index as usize];
+                self.tasks.spawn_local(moves::make(generator, number, step));
+            }
+            Event::Rival(number) => _ = self.tasks.spawn_local(moves::rival(generator, number)),
         }
     }
 
     fn send(&mut self, number: u32, is_visit: bool, due_us: u64, now_us: u64) {
-        let (plan, load) = (&self.driver.plan, &self.driver.plan.scenario.load);
-        let rng = &mut *self.driver.rng.borrow_mut();
+        let (plan, load) = (&self.generator.plan, &self.generator.plan.scenario.load);
+        let rng = &mut *self.generator.rng.borrow_mut();
         let ramp = (2.0 * due_us as f64 / plan.measured.end as f64).min(1.0);
         if rng.random::<f64>() >= load.ramp_from + (1.0 - load.ramp_from) * ramp {
             return;
@@ -218,38 +225,38 @@ impl Agenda {
         let sent = Sent { number, due_us, is_write, is_visit, trace };
         let is_too_late = now_us - due_us > micros(load.deadline_s);
         if is_too_late || self.tasks.len() >= TASKS_MAX {
-            return self.driver.meter_unsent(&sent, is_too_late);
+            return self.generator.meter_unsent(&sent, is_too_late);
         }
-        let driver = Rc::clone(&self.driver);
+        let generator = Rc::clone(&self.generator);
         if is_write {
-            let draft = match load.flood.filter(|_| driver.floods(number)) {
+            let draft = match load.flood.filter(|_| generator.floods(number)) {
                 Some(flood) => workload::flood(plan, number, flood.value_bytes, rng),
                 None => workload::write(plan, number, rng),
             };
             let pending = PendingWrite::new(number, draft);
-            self.tasks.spawn_local(write(driver, sent, pending));
+            self.tasks.spawn_local(write(generator, sent, pending));
         } else {
             let query = workload::read(plan, number, rng);
             self.tasks.spawn_local(async move {
-                driver.meter_sending(&sent);
-                let traced = sent.traced_client(&driver.client);
-                let answer = driver.read_with(traced.as_ref(), number, &query).await;
-                driver.meter(&sent, answer.is_some());
+                generator.meter_sending(&sent);
+                let traced = sent.traced_client(&generator.client);
+                let answer = generator.read_with(traced.as_ref(), number, &query).await;
+                generator.meter(&sent, answer.is_some());
             });
         }
     }
 }
 
-async fn write(driver: Rc<Driver>, sent: Sent, mut pending: PendingWrite) {
-    driver.meter_sending(&sent);
-    let traced = sent.traced_client(&driver.client);
-    let response = driver.write(traced.as_ref(), &mut pending, driver.deadline()).await;
-    driver.meter(&sent, response.is_some());
+async fn write(generator: Rc<Generator>, sent: Sent, mut pending: PendingWrite) {
+    generator.meter_sending(&sent);
+    let traced = sent.traced_client(&generator.client);
+    let response = generator.write(traced.as_ref(), &mut pending, generator.deadline()).await;
+    generator.meter(&sent, response.is_some());
     match response {
-        Some(response) => watch::expect(&driver, &sent, &response),
+        Some(response) => watch::expect(&generator, &sent, &response),
         // It has failed, but learning its outcome makes the history's check exact.
         None if pending.in_doubt => {
-            _ = Box::pin(driver.insist(&mut pending, RESOLVE_PATIENCE)).await;
+            _ = Box::pin(generator.insist(&mut pending, RESOLVE_PATIENCE)).await;
         }
         None => {}
     }

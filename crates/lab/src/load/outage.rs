@@ -13,7 +13,7 @@ use futures_util::future::{join, join_all};
 use futures_util::{StreamExt, stream};
 use tokio::task::JoinSet;
 
-use super::driver::{Driver, PendingWrite};
+use super::generator::{Generator, PendingWrite};
 use super::workload::Draft;
 use crate::plan::{Class, FOLLOW_LIMIT_US, HOT, Outage, SECOND_US, Scope};
 use crate::tally::Measure;
@@ -42,16 +42,16 @@ enum Hit {
     Unknown,
 }
 
-pub(super) async fn probe(driver: Rc<Driver>, index: usize) -> Result<()> {
-    let (clock, mut alarm) = (driver.desk.run_clock.get(), Alarm::new()?);
-    let (plan, outage) = (&driver.plan, &driver.plan.outages[index]);
+pub(super) async fn probe(generator: Rc<Generator>, index: usize) -> Result<()> {
+    let (clock, mut alarm) = (generator.desk.run_clock.get(), Alarm::new()?);
+    let (plan, outage) = (&generator.plan, &generator.plan.outages[index]);
     clock.wait(&mut alarm, outage.during.start.saturating_sub(SURVEY_US)).await;
     if outage.scope == Scope::BusiestNode {
-        let location = driver.locate(HOT, driver.deadline()).await;
+        let location = generator.locate(HOT, generator.deadline()).await;
         let leader = location.context("cannot find the busiest node")?.leader;
         outage.busiest_node.get_or_init(|| NodeId(leader as u16));
     }
-    let (hits, remote) = join(survey(&driver, outage), remote_sample(&driver, outage)).await;
+    let (hits, remote) = join(survey(&generator, outage), remote_sample(&generator, outage)).await;
 
     clock.wait(&mut alarm, outage.during.start + GRACE_US).await;
     let mut tasks = JoinSet::new();
@@ -61,24 +61,36 @@ pub(super) async fn probe(driver: Rc<Driver>, index: usize) -> Result<()> {
             Hit::Stops => Measure::Recovery(index as u8),
             Hit::Unknown => Measure::UnlocatedRecovery(index as u8),
         };
-        tasks.spawn_local(recover(Rc::clone(&driver), index, number, measure, outage.during.start));
+        tasks.spawn_local(recover(
+            Rc::clone(&generator),
+            index,
+            number,
+            measure,
+            outage.during.start,
+        ));
     }
     for number in remote {
         let measure = Measure::RemoteRecovery(index as u8);
-        tasks.spawn_local(recover(Rc::clone(&driver), index, number, measure, outage.during.start));
+        tasks.spawn_local(recover(
+            Rc::clone(&generator),
+            index,
+            number,
+            measure,
+            outage.during.start,
+        ));
     }
     if outage.scope.lost_zone().is_some() {
         let numbers = hits.into_iter().map(|(number, _)| number).collect();
-        tasks.spawn_local(await_repair(Rc::clone(&driver), index, numbers));
+        tasks.spawn_local(await_repair(Rc::clone(&generator), index, numbers));
     }
     if matches!(outage.scope, Scope::Zone(_)) {
         clock.wait(&mut alarm, outage.during.end).await;
-        for number in plan.numbers().filter(|_| outage.darkens(driver.site, &plan.topology)) {
+        for number in plan.numbers().filter(|_| outage.darkens(generator.site, &plan.topology)) {
             let partition = plan.partition(number);
             let home = partition.home_at(outage.during.start);
-            if partition.class == Class::Local && driver.serves(number, home) {
+            if partition.class == Class::Local && generator.serves(number, home) {
                 let (measure, since_us) = (Measure::DarkRecovery(index as u8), outage.during.end);
-                tasks.spawn_local(recover(Rc::clone(&driver), index, number, measure, since_us));
+                tasks.spawn_local(recover(Rc::clone(&generator), index, number, measure, since_us));
             }
         }
     }
@@ -86,8 +98,8 @@ pub(super) async fn probe(driver: Rc<Driver>, index: usize) -> Result<()> {
     Ok(())
 }
 
-async fn survey(driver: &Driver, outage: &Outage) -> Vec<(u32, Hit)> {
-    let (plan, at_us) = (&driver.plan, outage.during.start);
+async fn survey(generator: &Generator, outage: &Outage) -> Vec<(u32, Hit)> {
+    let (plan, at_us) = (&generator.plan, outage.during.start);
     let may_be_hit = |&number: &u32| {
         let partition = plan.partition(number);
         let was_there = |at_us| plan.zone_of(partition.home_at(at_us)) == outage.zone(plan);
@@ -95,18 +107,18 @@ async fn survey(driver: &Driver, outage: &Outage) -> Vec<(u32, Hit)> {
             Scope::Zone(_) | Scope::LinksOfZone(_) => partition.class == Class::Regional,
             _ => was_there(at_us) || was_there(at_us.saturating_sub(FOLLOW_LIMIT_US)),
         };
-        exposed && driver.serves(number, plan.nearest_live_site(number, at_us))
+        exposed && generator.serves(number, plan.nearest_live_site(number, at_us))
     };
     let look = |number| async move {
-        let left = driver.desk.run_clock.get().until(at_us);
-        let location = if left.is_zero() { None } else { driver.locate(number, left).await };
+        let left = generator.desk.run_clock.get().until(at_us);
+        let location = if left.is_zero() { None } else { generator.locate(number, left).await };
         // Where the survey was too late, or a move comes after it, the plan must say.
-        let (partition, now_us) = (plan.partition(number), driver.now_us());
+        let (partition, now_us) = (plan.partition(number), generator.now_us());
         let unsure = location.is_none() || partition.home_at(now_us) != partition.home_at(at_us);
         if unsure && outage.darkens(partition.home_at(at_us), &plan.topology) {
             return Some((number, Hit::Stops));
         }
-        Some((number, location.map_or(Some(Hit::Unknown), |it| hit(driver, outage, &it))?))
+        Some((number, location.map_or(Some(Hit::Unknown), |it| hit(generator, outage, &it))?))
     };
     let looks = stream::iter(plan.numbers().filter(may_be_hit)).map(look);
     looks.buffer_unordered(LOCATES_AT_ONCE).filter_map(ready).collect().await
@@ -114,24 +126,27 @@ async fn survey(driver: &Driver, outage: &Outage) -> Vec<(u32, Hit)> {
 
 /// Chooses a few `regional` partitions of a zone that is about to be lost, different ones at each
 /// site, and locates them so that this client remembers their old leaders.
-async fn remote_sample(driver: &Driver, outage: &Outage) -> Vec<u32> {
-    let (plan, at_us) = (&driver.plan, outage.during.start);
-    if outage.scope.lost_zone().is_none() || driver.lane > 0 || plan.is_dark(driver.site, at_us) {
+async fn remote_sample(generator: &Generator, outage: &Outage) -> Vec<u32> {
+    let (plan, at_us) = (&generator.plan, outage.during.start);
+    if outage.scope.lost_zone().is_none()
+        || generator.client_index > 0
+        || plan.is_dark(generator.site, at_us)
+    {
         return Vec::new();
     }
     let is_stopped = |&number: &u32| {
         let partition = plan.partition(number);
         partition.class == Class::Regional && plan.is_dark(partition.home_at(at_us), at_us)
     };
-    let ours = plan.numbers().filter(is_stopped).skip(driver.site.index());
+    let ours = plan.numbers().filter(is_stopped).skip(generator.site.index());
     let numbers: Vec<_> = ours.step_by(plan.topology.sites().len()).take(REMOTE_PROBES).collect();
-    let left = driver.desk.run_clock.get().until(at_us);
-    join_all(numbers.iter().map(|&number| driver.locate(number, left))).await;
+    let left = generator.desk.run_clock.get().until(at_us);
+    join_all(numbers.iter().map(|&number| generator.locate(number, left))).await;
     numbers
 }
 
-fn hit(driver: &Driver, outage: &Outage, location: &Location) -> Option<Hit> {
-    let lost = |node: &u32| outage.takes(NodeId(*node as u16), &driver.plan.topology);
+fn hit(generator: &Generator, outage: &Outage, location: &Location) -> Option<Hit> {
+    let lost = |node: &u32| outage.takes(NodeId(*node as u16), &generator.plan.topology);
     let intents = || location.live_intents.iter();
     let mut data = intents().flat_map(|intent| &intent.data_groups);
     let all = intents().flat_map(|intent| intent.data_groups.iter().chain(&intent.witness_groups));
@@ -142,49 +157,56 @@ fn hit(driver: &Driver, outage: &Outage, location: &Location) -> Option<Hit> {
 }
 
 /// Times a partition from the fault, or from its zone's return if it was dark with it.
-async fn recover(driver: Rc<Driver>, index: usize, number: u32, measure: Measure, since_us: u64) {
-    let outage = &driver.plan.outages[index];
+async fn recover(
+    generator: Rc<Generator>,
+    index: usize,
+    number: u32,
+    measure: Measure,
+    since_us: u64,
+) {
+    let outage = &generator.plan.outages[index];
     let acknowledged = loop {
         let response =
-            driver.insist(&mut PendingWrite::new(number, Draft::probe()), PROBE_PATIENCE).await;
-        let lost = |leader| outage.takes(NodeId(leader as u16), &driver.plan.topology);
+            generator.insist(&mut PendingWrite::new(number, Draft::probe()), PROBE_PATIENCE).await;
+        let lost = |leader| outage.takes(NodeId(leader as u16), &generator.plan.topology);
         let slipped_through = response.as_ref().and_then(|it| it.leader).is_some_and(lost);
-        if !slipped_through || driver.now_us() >= outage.during.end {
+        if !slipped_through || generator.now_us() >= outage.during.end {
             break response;
         }
     };
     let duration = acknowledged.map(|response| {
-        let leader = response.leader.and_then(|it| driver.plan.topology.node(NodeId(it as u16)));
+        let leader = response.leader.and_then(|it| generator.plan.topology.node(NodeId(it as u16)));
         let leader = leader.filter(|_| matches!(measure, Measure::RemoteRecovery(_)));
-        let zone = driver.plan.zone_of(driver.site);
-        let round_trip_us = leader.map_or(0, |leader| driver.plan.round_trip_us(zone, leader.zone));
-        (driver.now_us() - since_us).saturating_sub(round_trip_us)
+        let zone = generator.plan.zone_of(generator.site);
+        let round_trip_us =
+            leader.map_or(0, |leader| generator.plan.round_trip_us(zone, leader.zone));
+        (generator.now_us() - since_us).saturating_sub(round_trip_us)
     });
-    driver.desk.tally.borrow_mut().time(measure, duration);
+    generator.desk.tally.borrow_mut().time(measure, duration);
 }
 
 /// A partition is repaired when its members are all up and filled, and none is in the lost zone.
 /// One that is whole again only because the zone is back never was: else a short outage would meet
 /// any target.
-async fn await_repair(driver: Rc<Driver>, index: usize, mut numbers: Vec<u32>) {
-    let driver = &*driver;
-    let (outage, measure) = (&driver.plan.outages[index], Measure::Repair(index as u8));
+async fn await_repair(generator: Rc<Generator>, index: usize, mut numbers: Vec<u32>) {
+    let generator = &*generator;
+    let (outage, measure) = (&generator.plan.outages[index], Measure::Repair(index as u8));
     let still_short = |number| async move {
-        let location = driver.locate(number, driver.deadline()).await;
-        if location.is_some_and(|it| it.whole && hit(driver, outage, &it).is_none()) {
-            let duration = driver.now_us() - outage.during.start;
-            driver.desk.tally.borrow_mut().time(measure, Some(duration));
+        let location = generator.locate(number, generator.deadline()).await;
+        if location.is_some_and(|it| it.whole && hit(generator, outage, &it).is_none()) {
+            let duration = generator.now_us() - outage.during.start;
+            generator.desk.tally.borrow_mut().time(measure, Some(duration));
             return None;
         }
         Some(number)
     };
     tokio::time::sleep(2 * REPAIR_POLL).await;
-    while !numbers.is_empty() && driver.now_us() < outage.during.end {
+    while !numbers.is_empty() && generator.now_us() < outage.during.end {
         tokio::time::sleep(REPAIR_POLL).await;
         let looks = stream::iter(numbers).map(still_short).buffer_unordered(LOCATES_AT_ONCE);
         numbers = looks.filter_map(ready).collect().await;
     }
     for _ in numbers {
-        driver.desk.tally.borrow_mut().time(measure, None);
+        generator.desk.tally.borrow_mut().time(measure, None);
     }
 }

@@ -11,7 +11,7 @@ use futures_util::future::join_all;
 use rand::distr::weighted::WeightedIndex;
 use rand::prelude::*;
 
-use super::driver::{Driver, PendingWrite};
+use super::generator::{Generator, PendingWrite};
 use super::workload;
 use crate::bins::second;
 use crate::tally::Count;
@@ -21,27 +21,31 @@ pub(crate) const SATURATED_SECONDS: Range<usize> = 1..4;
 /// For the whole cluster: enough to fill its batches, and few enough that none is refused.
 const CALLERS: f64 = 1024.0;
 
-/// Sends the scenario's mix of requests, with this driver's share of the callers.
-pub(crate) async fn saturate(driver: Rc<Driver>) -> Result<()> {
-    let (plan, load) = (&driver.plan, &driver.plan.scenario.load);
-    let stays = driver.stays.iter().filter(|stay| stay.during.start == 0);
+/// Sends the scenario's mix of requests, with this generator's share of the callers.
+pub(crate) async fn saturate(generator: Rc<Generator>) -> Result<()> {
+    let (plan, load) = (&generator.plan, &generator.plan.scenario.load);
+    let stays = generator.stays.iter().filter(|stay| stay.during.start == 0);
     let numbers: Vec<_> = stays.map(|stay| stay.partition).collect();
     let rates = numbers.iter().map(|&number| plan.partition(number).writes_per_s);
     let Ok(choice) = WeightedIndex::new(rates) else { return Ok(()) };
     let caller = async || {
-        while second(driver.now_us()) < SATURATED_SECONDS.end {
-            let mut rng = SmallRng::from_rng(&mut *driver.rng.borrow_mut());
+        while second(generator.now_us()) < SATURATED_SECONDS.end {
+            let mut rng = SmallRng::from_rng(&mut *generator.rng.borrow_mut());
             let number = numbers[choice.sample(&mut rng)];
             let (count, is_served) = if rng.random_bool(1.0 / (1.0 + load.reads_per_write)) {
                 let mut write = PendingWrite::new(number, workload::write(plan, number, &mut rng));
-                (Count::Writes, driver.insist(&mut write, driver.deadline()).await.is_some())
+                (Count::Writes, generator.insist(&mut write, generator.deadline()).await.is_some())
             } else {
                 let query = workload::read(plan, number, &mut rng);
-                (Count::Reads, driver.read(number, &query).await.is_some())
+                (Count::Reads, generator.read(number, &query).await.is_some())
             };
-            driver.desk.tally.borrow_mut().count(count, second(driver.now_us()), is_served.into());
+            generator.desk.tally.borrow_mut().count(
+                count,
+                second(generator.now_us()),
+                is_served.into(),
+            );
             if !is_served {
-                tokio::time::sleep(super::driver::RETRY_PAUSE).await;
+                tokio::time::sleep(super::generator::RETRY_PAUSE).await;
             }
         }
     };

@@ -17,7 +17,7 @@ use prost::Message;
 use rand::prelude::*;
 use tokio::time::sleep;
 
-use super::driver::{Driver, RETRY_PAUSE};
+use super::generator::{Generator, RETRY_PAUSE};
 use crate::bins::second;
 use crate::tally::Count;
 
@@ -31,32 +31,37 @@ const TICKETS: &str = "~transfer/in/";
 const PATIENCE: Duration = Duration::from_secs(90);
 
 /// Puts every item in the first stall.
-pub(crate) async fn stock_market(driver: Rc<Driver>) -> Result<()> {
+pub(crate) async fn stock_market(generator: Rc<Generator>) -> Result<()> {
     let key = |item| format!("{ITEM}{item}");
     let first = Transaction::new().if_absent(key(0));
     let stock = (0..ITEMS).fold(first, |so_far, item| so_far.put(key(item), vec![item]));
-    stalls(&driver)[0].transact(stock).timeout(PATIENCE).await.context("cannot stock a market")?;
+    stalls(&generator)[0]
+        .transact(stock)
+        .timeout(PATIENCE)
+        .await
+        .context("cannot stock a market")?;
     Ok(())
 }
 
 /// Runs a trader until the load ends, or for an odd index a helper. Each needs a task of its own.
-pub(super) async fn trade(driver: Rc<Driver>, index: usize) {
-    let (stalls, mut rng) = (stalls(&driver), SmallRng::from_rng(&mut *driver.rng.borrow_mut()));
+pub(super) async fn trade(generator: Rc<Generator>, index: usize) {
+    let (stalls, mut rng) =
+        (stalls(&generator), SmallRng::from_rng(&mut *generator.rng.borrow_mut()));
     loop {
         sleep(Duration::from_millis(rng.random_range(0..200))).await;
-        if driver.now_us() >= driver.plan.measured.end {
+        if generator.now_us() >= generator.plan.measured.end {
             return;
         }
         // Whatever fails is one more way for a caller to have crashed.
         _ = match index % 2 {
-            0 => send(&driver, &stalls, &mut rng).await,
-            _ => help(&driver, &stalls, &mut rng).await,
+            0 => send(&generator, &stalls, &mut rng).await,
+            _ => help(&generator, &stalls, &mut rng).await,
         };
     }
 }
 
 /// Half of all callers crash, just after sending one of their requests.
-async fn send(driver: &Driver, stalls: &[Partition], rng: &mut SmallRng) -> Result<()> {
+async fn send(generator: &Generator, stalls: &[Partition], rng: &mut SmallRng) -> Result<()> {
     let [from, to] = &stalls.choose_multiple_array(rng).expect("there are enough");
     let page = from.scan(ITEM).await?;
     let Some(item) = page.items.choose(rng) else { return Ok(()) };
@@ -74,18 +79,18 @@ async fn send(driver: &Driver, stalls: &[Partition], rng: &mut SmallRng) -> Resu
         }
     });
     match until_crash.await {
-        Some(finished) => finished.map(|()| note(driver, Count::Transfers))?,
-        None => note(driver, Count::AbandonedTransfers),
+        Some(finished) => finished.map(|()| note(generator, Count::Transfers))?,
+        None => note(generator, Count::AbandonedTransfers),
     }
     Ok(())
 }
 
 /// Some helpers dawdle for so long that the item has arrived, and moved on, before they act.
-async fn help(driver: &Driver, stalls: &[Partition], rng: &mut SmallRng) -> Result<()> {
+async fn help(generator: &Generator, stalls: &[Partition], rng: &mut SmallRng) -> Result<()> {
     let stall = stalls.choose(rng).expect("there are some");
     match rng.random_range(0..20) {
         0 => {
-            let site = driver.plan.topology.sites().choose(rng).expect("there are some");
+            let site = generator.plan.topology.sites().choose(rng).expect("there are some");
             stall.move_to(site.name.clone()).await?;
         }
         1..4 => drop(stall.sweep_tickets().await?),
@@ -102,8 +107,8 @@ async fn help(driver: &Driver, stalls: &[Partition], rng: &mut SmallRng) -> Resu
 }
 
 /// Counts the items as the faults left them, and again once every transfer is finished.
-pub(crate) async fn audit_market(driver: Rc<Driver>) -> Result<()> {
-    let (stalls, give_up) = (stalls(&driver), Instant::now() + PATIENCE);
+pub(crate) async fn audit_market(generator: Rc<Generator>) -> Result<()> {
+    let (stalls, give_up) = (stalls(&generator), Instant::now() + PATIENCE);
     let complaint = loop {
         if let Some(keys) = snapshot(&stalls).await {
             let items = items(&keys);
@@ -125,7 +130,7 @@ pub(crate) async fn audit_market(driver: Rc<Driver>) -> Result<()> {
         sleep(RETRY_PAUSE).await;
     };
     let complaint = format!("the market of {:?}: {complaint}", stalls[0]);
-    driver.desk.tally.borrow_mut().broken_markets.push(complaint);
+    generator.desk.tally.borrow_mut().broken_markets.push(complaint);
     Ok(())
 }
 
@@ -157,14 +162,14 @@ fn with_prefix<'a>(keys: &'a [Item], prefix: &'a str) -> impl Iterator<Item = &'
     keys.iter().filter(move |item| item.key.starts_with(prefix.as_bytes()))
 }
 
-fn stalls(driver: &Driver) -> Vec<Partition> {
-    let name = |stall| format!("stall-{}-{}-{stall}", driver.site.0, driver.lane);
+fn stalls(generator: &Generator) -> Vec<Partition> {
+    let name = |stall| format!("stall-{}-{}-{stall}", generator.site.0, generator.client_index);
     (0..)
         .zip(KEYSPACES)
-        .map(|(stall, keyspace)| driver.client.partition(keyspace, name(stall)))
+        .map(|(stall, keyspace)| generator.client.partition(keyspace, name(stall)))
         .collect()
 }
 
-fn note(driver: &Driver, count: Count) {
-    driver.desk.tally.borrow_mut().count(count, second(driver.now_us()), 1);
+fn note(generator: &Generator, count: Count) {
+    generator.desk.tally.borrow_mut().count(count, second(generator.now_us()), 1);
 }

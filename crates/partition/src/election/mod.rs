@@ -18,7 +18,7 @@ use rand::Rng;
 use parked::{HANDOFF_WITHIN, Parked};
 use pre_vote::Round;
 pub(crate) use pre_vote::reply;
-pub(crate) use situation::{Trouble, has_nearby_successor, has_reachable_quorums, watch_leader};
+pub(crate) use situation::{Trouble, has_nearby_successor, has_reachable_quorums, monitor_leader};
 use situation::{own_configuration, round_trip};
 
 use crate::core::Core;
@@ -277,9 +277,9 @@ impl Election {
         if self.round.take_if(|round| now >= held(round.until())).is_some() {
             self.back_off(round_trip, core, env);
         }
-        // A pre-vote waits for the rival's reply, so the rival is watched in case that never comes.
+        // A pre-vote waits for the rival's reply, so the rival is monitored in case that never comes.
         let rival = self.other_candidate(core, view);
-        rival.inspect(|rival| env.watch(rival.node, Pace::Fast));
+        rival.inspect(|rival| env.monitor(rival.node, Pace::Fast));
         if let Some(round) = &self.round {
             return Some(held(round.until()));
         }
@@ -331,7 +331,7 @@ impl Election {
         if self.failures % 8 == 4 && !is_reachable {
             env.push(Effect::Directory(DirectoryTask::Inquire));
         }
-        watch_leader(true, core, env);
+        monitor_leader(true, core, env);
     }
 
     /// How long after the trouble began it is this node's turn.

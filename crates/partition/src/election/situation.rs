@@ -56,17 +56,17 @@ pub(crate) fn has_nearby_successor(core: &Core, view: View) -> bool {
         && first().is_some_and(|first| first != view.me() && view.is_near(first.node))
 }
 
-/// A data member watches the leader's group closely, since that holds the first successors. Once a
-/// pre-vote `has_failed`, it watches every member closely.
-pub(crate) fn watch_leader(has_failed: bool, core: &Core, env: &mut Env) {
+/// A data member monitors the leader's group closely, since that holds the first successors. Once a
+/// pre-vote `has_failed`, it monitors every member closely.
+pub(crate) fn monitor_leader(has_failed: bool, core: &Core, env: &mut Env) {
     let me = env.view().me();
     for live in core.intents().live().filter(|live| live.holds_data(me)) {
         let closely = if has_failed { live.members().len() } else { live.tolerance().group_size() };
         for member in live.members().iter().take(closely) {
-            env.watch(member.node, Pace::Fast);
+            env.monitor(member.node, Pace::Fast);
         }
         for member in live.data_members().iter().skip(closely) {
-            env.watch(member.node, Pace::Slow);
+            env.monitor(member.node, Pace::Slow);
         }
     }
 }

@@ -177,7 +177,7 @@ impl Leading {
 
     /// Lets the detector and the registrars know of a ballot that has just begun.
     pub(crate) fn introduce(core: &Core, env: &mut Env) {
-        watch_members(core, env);
+        monitor_members(core, env);
         publication::register(|_| true, core, env);
         env.push(Effect::Flush);
     }
@@ -317,7 +317,7 @@ impl Leading {
         if visit.register_all && self.generation.is_system() {
             self.publication.republish(core, env);
         }
-        watch_members(core, env);
+        monitor_members(core, env);
         self.generation.resolve_doubt(core, env);
         if visit.register_all || !visit.register_with.is_empty() {
             let is_due = |node| visit.register_all || visit.register_with.contains(&node);
@@ -485,14 +485,14 @@ fn wait_or_refuse(key: RequestKey, stuck_since: Instant, core: &Core, env: &mut 
     });
 }
 
-fn watch_members(core: &Core, env: &mut Env) {
+fn monitor_members(core: &Core, env: &mut Env) {
     let leader = core.leader();
     for member in leader.configuration().data_members() {
-        env.watch(member.node, Pace::Fast);
+        env.monitor(member.node, Pace::Fast);
     }
     let others = core.intents().live().flat_map(|live| live.members().iter().copied());
     for member in others.chain(leader.untold(core.replica().acceptor())) {
-        env.watch(member.node, Pace::Slow);
+        env.monitor(member.node, Pace::Slow);
     }
 }
 

@@ -228,7 +228,7 @@ impl Reconfigurer {
         for member in configuration.members() {
             let is_awaited =
                 configuration.holds_data(*member) || view.peers().is_undecided(member.node);
-            env.watch(member.node, if is_awaited { Pace::Fast } else { Pace::Slow });
+            env.monitor(member.node, if is_awaited { Pace::Fast } else { Pace::Slow });
         }
         let mut learners = configuration.data_members().to_vec();
         // Until the floor has risen, the present members' snapshots need all the bandwidth there is.

@@ -71,7 +71,7 @@ impl Checkpointer {
         }
         let (me, usual) = (view.me().node, view.settings().checkpoint_bytes as u64);
         // A node that is short of CPU would replay slowly too, and its groups be short of it meanwhile.
-        let least = if view.is_overloaded(me) { usual / 8 } else { usual };
+        let least = if view.is_short_of_cpu(me) { usual / 8 } else { usual };
         self.schedule.size_window(me, least..=8 * usual);
         let has_unsaved = partitions.queues_mut().has_unsaved();
         if !has_unsaved {

@@ -102,7 +102,7 @@ impl Background {
         view: View,
     ) {
         let (now, is_well) = (view.now(), view.health() == Health::Well);
-        let has_time = is_well && !view.is_overloaded(view.me().node);
+        let has_time = is_well && !view.is_short_of_cpu(view.me().node);
         if now >= self.second_at {
             self.second_at = now + ms(1000);
             partitions.repeat_deletion_notices(traffic, view);

@@ -18,15 +18,15 @@ use crate::traffic::Traffic;
 const MAX_ROUTINE: u32 = 64;
 const MAX_DISK_LOST: u32 = 192;
 const MAX_CRITICAL: u32 = 256;
-/// An overloaded node starts routine handoffs this far apart, unless it has leaders to shed. Each
+/// A node short of CPU starts routine handoffs this far apart, unless it has leaders to shed. Each
 /// needs a snapshot, and the next false alarm may undo it. None at all would leave a pin or a drain
 /// undone for as long as the overload lasts.
-const OVERLOADED_SPACING: Duration = ms(500);
+const SHORT_OF_CPU_SPACING: Duration = ms(500);
 const PATROLLED_PER_SECOND: usize = 2048;
 
 #[derive(Default)]
 pub(crate) struct Placements {
-    /// When an overloaded node may next start a routine handoff.
+    /// When a node short of CPU may next start a routine handoff.
     routine_at: Instant,
     /// Where the patrol is, and how many more partitions it may pass in this second.
     hand: u32,
@@ -72,7 +72,7 @@ impl Placements {
         let is_giving_up_leaders = *view.phase() == Phase::Leaving
             || !view.topology().is_active(me)
             || partitions.usage().quota().is_shedding();
-        let must_wait = now < self.routine_at && view.is_overloaded(me) && !is_giving_up_leaders;
+        let must_wait = now < self.routine_at && view.is_short_of_cpu(me) && !is_giving_up_leaders;
         let least = match under_way {
             ..MAX_ROUTINE if !must_wait => Priority::Routine,
             ..MAX_DISK_LOST => Priority::DiskLost,
@@ -84,7 +84,7 @@ impl Placements {
         });
         if priority == Some(Priority::Routine) && partitions.usage().background_moves() > under_way
         {
-            self.routine_at = now + OVERLOADED_SPACING;
+            self.routine_at = now + SHORT_OF_CPU_SPACING;
         }
         priority.is_some()
     }

@@ -120,7 +120,7 @@ impl Sweeper {
 
     fn begin(&mut self, partitions: &mut Partitions, view: View) {
         let (now, count, usage) = (view.now(), partitions.table().len(), partitions.usage_mut());
-        // With little cached and nothing new, only the watch on passing peers is left to relax.
+        // With little cached and nothing new, only the monitoring of passing peers is left to relax.
         let has_work = usage.cached_bytes() > WORTH_TIDYING_BYTES || count < 10_000;
         let tidy = now >= self.tidy_at && has_work;
         if self.next.is_none() && !tidy && !(usage.stats_are_stale() && now >= self.lazy_at) {

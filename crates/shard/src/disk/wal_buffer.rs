@@ -73,7 +73,7 @@ impl WalBuffer {
         self.push_times.undated += 1;
         // Peers log the position that they see. If that record moved their own position, two idle
         // nodes would keep each other writing for ever.
-        if !matches!(record, LogRecord::Witnessed(_)) {
+        if !matches!(record, LogRecord::Watermarks(_)) {
             self.pushed.synced = lsn;
         }
         if let LogRecord::Boot(boot) = record {
@@ -194,7 +194,7 @@ mod tests {
     #[test]
     fn logging_a_peers_position_does_not_move_this_nodes_own() {
         let mut wal = WalBuffer::new(FOUND, 0);
-        let lsn = write(&mut wal, &LogRecord::Witnessed(Vec::new()), 0);
+        let lsn = write(&mut wal, &LogRecord::Watermarks(Vec::new()), 0);
         wal.handle_synced(lsn, Instant(0));
         assert_eq!((wal.synced(), wal.position()), (lsn, FOUND));
     }

@@ -287,7 +287,7 @@ impl Partitions {
             !untold.is_empty() && view.reach(view.peers().member(*node)) != Reach::Gone
         });
         for (node, untold) in notices {
-            traffic.watch(*node, Pace::Slow, view);
+            traffic.monitor(*node, Pace::Slow, view);
             for index in
                 untold.iter().take(if view.peers().is_node_up(*node) { NOTICES_AT_ONCE } else { 0 })
             {
@@ -350,7 +350,7 @@ fn apply_to_traffic(effect: Effect, traffic: &mut Traffic, view: View) -> Option
         Effect::ReadServed => traffic.totals_mut().reads += 1,
         Effect::SnapshotSent(bytes) => traffic.totals_mut().snapshot_bytes += bytes as u64,
         Effect::Send(to, lane, message) => traffic.send_in(lane, to, message, view),
-        Effect::Watch(node, pace) => traffic.watch(node, pace, view),
+        Effect::Monitor(node, pace) => traffic.monitor(node, pace, view),
         Effect::Catalog(catalog) => traffic.offer_catalog(catalog, view),
         Effect::Event(event) => traffic.report(event),
         Effect::Trace(trace) => traffic.trace(*trace),

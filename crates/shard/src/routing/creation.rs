@@ -45,7 +45,7 @@ pub(super) fn plan_creation(
     // If it named disks that are gone, nobody could be elected, and the name would have to wait.
     let mut undecided = configuration.members().to_vec();
     undecided.retain(|member| view.peers().is_undecided(member.node));
-    undecided.iter().for_each(|member| traffic.watch(member.node, Pace::Fast, view));
+    undecided.iter().for_each(|member| traffic.monitor(member.node, Pace::Fast, view));
     Ok(if undecided.is_empty() && view.peers().knows_disks(&configuration, &[]) {
         let (members, now_ms) = ((leader, configuration), view.agreed_ms());
         let update = Update::create(address, tombstone, members, keep_changes_until_ms, now_ms);

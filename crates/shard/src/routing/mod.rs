@@ -163,7 +163,7 @@ impl Router {
             if let Some(to) = pending.forwarded_to() {
                 pending.add_miss();
                 // If that node is really gone, later requests should know better.
-                traffic.watch(to, Pace::Fast, view);
+                traffic.monitor(to, Pace::Fast, view);
             }
             traffic.requests_mut().reroute(key);
         }

@@ -213,7 +213,7 @@ fn starting_cluster(now: Now) -> Cluster {
     let mut cluster =
         Cluster::new(settings, member(ME), topology.expect("a grid is valid"), disk, RUN_ID, now);
     for node in 0..ME {
-        cluster.watch(NodeId(node), Pace::Fast);
+        cluster.monitor(NodeId(node), Pace::Fast);
         cluster.on_frame(&header(node), &[], Route::Direct);
     }
     cluster.advance_start(std::iter::empty());

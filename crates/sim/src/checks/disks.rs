@@ -66,17 +66,17 @@ mod tests {
         assert!(is_expected, "{result:?}");
     }
 
-    /// The system does not promise to find a rollback whose only witness is down.
+    /// The system does not promise to find a rollback if the only peer that saw more is down.
     #[test]
     fn an_old_disk_that_serves_is_reported() {
-        let roll_back = |keeps_witness: bool| {
+        let roll_back = |keeps_peer: bool| {
             let (mut cluster, leader, follower) = settled()?;
             let third = cluster.all() - leader - follower;
             cluster.wait(1000)?;
             cluster.inflict_for(Harm::Kill.on(third), 1000);
             cluster.back_up(follower);
             assert!(cluster.try_put(leader, 0)?.is_ok());
-            if !keeps_witness {
+            if !keeps_peer {
                 cluster.inflict(Harm::Kill.on(leader));
             }
             cluster.put_back(Restore::BlockRollback);

@@ -163,7 +163,7 @@ mod tests {
         plan.settings.strict = true;
         let (mut cluster, leader) = settled(plan);
         let follower = (cluster.all() - leader).iter().next().expect("there are two");
-        // A strict node waits for every witness.
+        // A strict node waits for every peer's watermark.
         cluster.inflict(Harm::Kill.on(leader));
         cluster.crash(follower, false);
         assert_stuck(&cluster.settle(), "is not serving");

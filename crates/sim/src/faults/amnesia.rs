@@ -66,8 +66,8 @@ impl Cluster {
     }
 
     /// Restarts the node that was last backed up, on that backup. Says whether it did: a rollback
-    /// that no reachable node has witnessed is beyond what the system promises to find. The copied
-    /// folder of a running node needs no witness.
+    /// that no reachable node can show is beyond what the system promises to find. The copied
+    /// folder of a running node needs no watermark.
     pub fn restore(&mut self, how: Restore) -> bool {
         let Some(Backup { member, last, was_serving, .. }) = &self.nemesis.backup else {
             return false;
@@ -80,10 +80,10 @@ impl Cluster {
                     && !self.nemesis.doomed.contains(*peer)
             })
         };
-        let witness = (self.zone(self.zone_of(node)) - struck).iter().find(has_seen_more);
+        let peer = (self.zone(self.zone_of(node)) - struck).iter().find(has_seen_more);
         let is_fair = match how {
-            Restore::CopiedFolder => witness.is_some() || *was_serving,
-            Restore::BlockRollback => witness.is_some() && struck.is_empty(),
+            Restore::CopiedFolder => peer.is_some() || *was_serving,
+            Restore::BlockRollback => peer.is_some() && struck.is_empty(),
         };
         if !is_fair || self.machines[node.index()].member != member {
             return false;
@@ -92,7 +92,7 @@ impl Cluster {
         true
     }
 
-    /// Restarts the node that was last backed up on that backup, whoever has witnessed what.
+    /// Restarts the node that was last backed up on that backup, whoever has seen what.
     pub fn put_back(&mut self, how: Restore) {
         let Backup { member, snapshot, .. } =
             self.nemesis.backup.take().expect("there is a backup");
@@ -113,8 +113,8 @@ impl Cluster {
         self.nemesis.suspect.filter(is_running)
     }
 
-    /// Inflicts a fault, unless it could keep a rolled-back disk from meeting its witness. A copied
-    /// folder must be safe whatever becomes of its witnesses.
+    /// Inflicts a fault, unless it could keep a rolled-back disk from meeting the peer that saw
+    /// more. A copied folder must be safe whatever becomes of its peers.
     pub(super) fn inflict_if_fair(&mut self, fault: Fault, milliseconds: u64) {
         if self.suspect().is_none_or(|suspect| suspect.how == Restore::CopiedFolder) {
             self.inflict_for(fault, milliseconds);

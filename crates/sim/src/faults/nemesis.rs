@@ -127,7 +127,7 @@ impl Cluster {
     /// Strikes for good as many nodes and zones as the partitions must survive, or fewer. Returns
     /// the tolerance that is used up to the last node.
     pub(crate) fn inflict_lasting_faults(&mut self, to_the_limit: bool) -> Option<Tolerance> {
-        // A strict node waits for every witness, and an old disk must first meet its own.
+        // A strict node waits for every peer, and an old disk must first meet one that saw more.
         if self.plan.settings.strict || self.suspect().is_some() {
             return None;
         }

@@ -109,7 +109,7 @@ fn a_dead_nodes_wrong_clock_does_not_second_the_leaders() -> Result<(), Violatio
 }
 
 #[test]
-fn a_copy_does_not_vote_when_its_witnesses_forgot_its_last_second() -> Result<(), Violation> {
+fn a_copy_does_not_vote_when_its_peers_forgot_its_last_second() -> Result<(), Violation> {
     let (mut cluster, follower) = with_a_follower()?;
     cluster.back_up(follower);
     cluster.put(0)?;

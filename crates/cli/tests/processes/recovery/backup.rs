@@ -9,7 +9,7 @@ use edgeward_client::{Client, Fate, Partition, Reason, RequestId, Transaction};
 use edgeward_topology::NodeId;
 use serde_json::json;
 
-use super::witness::Witnesses;
+use super::recorders::Recorders;
 use super::{printed, text};
 use crate::load::Load;
 use crate::support::{PATIENCE, TestCluster, until};
@@ -54,8 +54,8 @@ async fn a_backup_under_load_moves_and_a_kill_is_consistent_in_a_cluster_of_anot
     quiet.pin("z0-s2").await.unwrap();
     let expires_at_ms = quiet.get("session").await.unwrap().item.unwrap().expires_at_ms;
     client.partition("local", "deleted").delete_partition().await.unwrap();
-    let (load, witnesses) =
-        (Load::start(&client, "local"), Witnesses::start(&[client.clone(), far], "local"));
+    let (load, recorders) =
+        (Load::start(&client, "local"), Recorders::start(&[client.clone(), far], "local"));
     load.advance(5);
     let before = counts(&client).await;
 
@@ -75,7 +75,7 @@ async fn a_backup_under_load_moves_and_a_kill_is_consistent_in_a_cluster_of_anot
     assert_eq!(backup["manifest"]["partitions"], 16 + 4 + 1);
     let backup = cluster.folder().join(backup["backup"].as_str().unwrap());
     load.finish().await;
-    witnesses.finish().await;
+    recorders.finish().await;
 
     let other = TestCluster::running(1, &[]);
     assert_eq!(other.run(&format!("restore {}", backup.display()))["loaded"], 21);
@@ -101,7 +101,7 @@ async fn a_restore_spares_live_data_shows_no_half_and_resumes() {
     make_large(&large).await;
     small.put("gold", "1").await.unwrap();
     let backup = cluster.back_up("local", "");
-    let witnesses = Witnesses::start(std::slice::from_ref(&client), "local");
+    let recorders = Recorders::start(std::slice::from_ref(&client), "local");
     let (id, spend) = (RequestId::generate(), || Transaction::new().add("gold", 1));
     let last = small.transact(spend()).request_id(id).await.unwrap().version;
 
@@ -137,7 +137,7 @@ async fn a_restore_spares_live_data_shows_no_half_and_resumes() {
     assert_eq!(text(&small, "gold").await.unwrap(), "3");
     assert_eq!(cluster.run(&format!("{overwrite} --label again"))["loaded"], 2);
     assert_eq!(text(&small, "gold").await.unwrap(), "1");
-    witnesses.finish().await;
+    recorders.finish().await;
 }
 
 /// An S3 server that checks signatures, and keeps each object as a file.

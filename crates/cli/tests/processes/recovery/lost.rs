@@ -10,8 +10,8 @@ use edgeward_link::{Cut, End, Rules};
 use futures_util::future::try_join_all;
 use serde_json::{Value as Json, json};
 
+use super::recorders::Recorders;
 use super::text;
-use super::witness::Witnesses;
 use crate::support::{PATIENCE, TestCluster, grid, until};
 
 fn names(list: &Json) -> Vec<&str> {
@@ -53,8 +53,8 @@ async fn a_lost_zones_partitions_are_replaced_and_its_return_does_not_bring_them
     cluster.refused("lost salvage z2 --to backups", "the zone is not gone");
     let wrong = format!("lost list z2 --from {}", cluster.back_up("regional", ""));
     cluster.refused(&wrong, "is a backup of keyspace regional");
-    let bystanders = Witnesses::start(std::slice::from_ref(&outside), "local");
-    let regional = Witnesses::start(std::slice::from_ref(&outside), "regional");
+    let bystanders = Recorders::start(std::slice::from_ref(&outside), "local");
+    let regional = Recorders::start(std::slice::from_ref(&outside), "regional");
 
     fled.move_to("z1-s0").await.unwrap();
     cluster.zone("z2").into_iter().for_each(|node| cluster.kill(node).unwrap());

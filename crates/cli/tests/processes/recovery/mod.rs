@@ -2,8 +2,8 @@
 
 mod backup;
 mod lost;
+mod recorders;
 mod retire;
-mod witness;
 
 use std::io;
 use std::process::{Command, Output};

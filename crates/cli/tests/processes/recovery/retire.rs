@@ -7,7 +7,7 @@ use edgeward_client::{Partition, Reason, RequestId};
 use edgeward_topology::NodeId;
 use futures_util::future::join_all;
 
-use super::witness::History;
+use super::recorders::History;
 use crate::support::{PATIENCE, TestCluster};
 
 /// Reads from both zones until the partition is gone.

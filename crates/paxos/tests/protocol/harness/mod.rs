@@ -1,5 +1,5 @@
-//! Real replicas, outboxes and disks for one partition. The network is the driver's: a step says
-//! what was sent, and the driver decides whether, when and how often it arrives.
+//! Real replicas, outboxes and disks for one partition. The network is the test's: a step says
+//! what was sent, and the test decides whether, when and how often it arrives.
 
 mod ledger;
 mod node;

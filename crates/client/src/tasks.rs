@@ -20,12 +20,12 @@ const TOPOLOGY_CHECK: Duration = Duration::from_millis(500);
 const CHECKS_PER_SEARCH: u32 = 10;
 
 /// Owns a client's tasks. Dropping it ends them, and fails the calls under way.
-pub(crate) struct Driver {
+pub(crate) struct Tasks {
     pub(crate) shared: Arc<Shared>,
     _tasks: JoinSet<()>,
 }
 
-impl Driver {
+impl Tasks {
     pub(crate) async fn start(
         dialer: Dialer,
         seeds: Vec<String>,
@@ -51,7 +51,7 @@ impl Driver {
     }
 }
 
-impl Drop for Driver {
+impl Drop for Tasks {
     fn drop(&mut self) {
         let error = Error::new(Reason::Unreachable, "the client was dropped");
         self.shared.with(|dispatcher| dispatcher.fail_all(&error));

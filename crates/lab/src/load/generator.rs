@@ -24,7 +24,7 @@ use crate::tally::Tally;
 /// The SDK backs off by itself. This only keeps a failure that it gives at once from spinning.
 pub(super) const RETRY_PAUSE: Duration = Duration::from_millis(20);
 
-/// What the drivers of one thread share.
+/// What the generators of one thread share.
 pub(crate) struct Desk {
     pub(super) machine: u16,
     /// For the history.
@@ -37,11 +37,12 @@ pub(crate) struct Desk {
     pub(super) trouble: RefCell<Option<io::Error>>,
 }
 
-pub(crate) struct Driver {
+/// Generates the load of one game server.
+pub(crate) struct Generator {
     pub(super) plan: Arc<Plan>,
     pub(super) site: SiteId,
     /// Which of its site's clients this is.
-    pub(super) lane: usize,
+    pub(super) client_index: usize,
     pub(super) client: Client,
     pub(super) desk: Rc<Desk>,
     /// The players that it serves.
@@ -67,7 +68,7 @@ impl PendingWrite {
     }
 }
 
-impl Driver {
+impl Generator {
     /// Since the load began.
     pub(super) fn now_us(&self) -> u64 {
         self.desk.run_clock.get().now_us()
@@ -83,7 +84,7 @@ impl Driver {
 
     /// Whether this is the client that acts for a partition at `site`.
     pub(super) fn serves(&self, number: u32, site: SiteId) -> bool {
-        site == self.site && lane_of(&self.plan, number) == self.lane
+        site == self.site && client_index_of(&self.plan, number) == self.client_index
     }
 
     /// The flood, if this is the client that sends it.
@@ -95,7 +96,7 @@ impl Driver {
         self.flood().is_some_and(|flood| !flood.one_partition || number == HOT)
     }
 
-    /// One attempt, within which the SDK may retry. `traced` stands in for this driver's client.
+    /// One attempt, within which the SDK may retry. `traced` stands in for this generator's client.
     pub(super) async fn write(
         &self,
         traced: Option<&Client>,
@@ -142,7 +143,7 @@ impl Driver {
         self.read_with(None, number, query).await
     }
 
-    /// `traced` stands in for this driver's client.
+    /// `traced` stands in for this generator's client.
     pub(super) async fn read_with(
         &self,
         traced: Option<&Client>,
@@ -232,7 +233,7 @@ impl Driver {
     }
 }
 
-/// Neighbouring numbers go to different sites, so the lane is taken from what is left over.
-pub(super) fn lane_of(plan: &Plan, number: u32) -> usize {
+/// Neighbouring numbers go to different sites, so the client_index is taken from what is left over.
+pub(super) fn client_index_of(plan: &Plan, number: u32) -> usize {
     number as usize / plan.topology.sites().len() % plan.scenario.load.clients_per_site
 }

@@ -24,14 +24,14 @@ pub(super) struct History {
 }
 
 /// Clients that add to and read the same counters until they are stopped.
-pub(super) struct Witnesses {
+pub(super) struct Recorders {
     history: Arc<History>,
     partitions: Vec<Partition>,
     tasks: Vec<JoinHandle<()>>,
     stop: Arc<AtomicBool>,
 }
 
-impl Witnesses {
+impl Recorders {
     pub(super) fn start(clients: &[Client], keyspace: &str) -> Self {
         let (history, stop) = (History::new(), Arc::new(AtomicBool::new(false)));
         let partition = |client: &Client, n| client.partition(keyspace, format!("witness-{n}"));
