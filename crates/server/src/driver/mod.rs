@@ -165,7 +165,7 @@ impl Driver {
             tokio::select! {
                 done = &mut work => return Some(done),
                 Some(submission) = self.port.submissions.recv() => self.port.turn_away(submission),
-                Some(_unheard) = self.peers.arrivals.recv() => {}
+                _unheard = self.peers.receive() => {}
                 Some(order) = self.orders.recv() => match order {
                     Control::Stop => return None,
                     Control::Rules(rules) => self.set_rules(rules),
@@ -194,7 +194,7 @@ impl Driver {
     fn send(&mut self, (to, lane, frame): (NodeId, Lane, Frame), now_us: u64) {
         match &mut self.link_faults {
             Some(faults) => faults.hold((to, lane, frame), now_us),
-            None => self.peers.send(to, lane, frame),
+            None => self.peers.send(to, lane, &frame),
         }
     }
 
@@ -202,16 +202,14 @@ impl Driver {
         self.link_faults.as_ref()?.next_due_us()
     }
 
-    /// Tells whether any delayed frames were due.
-    fn release_frames(&mut self, now_us: u64) -> bool {
-        let mut released = false;
+    /// Writes the frames that have been sent, and the delayed ones that are due.
+    fn release_frames(&mut self, now_us: u64) {
         while let Some((due_us, frames)) = self.link_faults.as_mut().and_then(|f| f.release(now_us))
         {
             self.port.shared.metrics.delay_lateness.observe_us(now_us - due_us);
-            frames.into_iter().for_each(|(to, lane, frame)| self.peers.send(to, lane, frame));
-            released = true;
+            frames.into_iter().for_each(|(to, lane, frame)| self.peers.send(to, lane, &frame));
         }
-        released
+        self.peers.flush();
     }
 
     /// Lets input gather. Delayed frames still leave on time.
@@ -228,8 +226,13 @@ impl Driver {
             sleep(Duration::from_millis(1)).await;
             self.release_frames(now_us());
         }
-        // The links' tasks need a moment to write.
-        sleep(Duration::from_millis(10)).await;
+        // A link that is dialling, or whose socket is full, needs a moment to write.
+        let poll_links = async {
+            loop {
+                self.peers.receive().await;
+            }
+        };
+        timeout(Duration::from_millis(10), poll_links).await.ok();
     }
 
     fn surroundings(&self) -> Surroundings {
