@@ -61,7 +61,7 @@ async fn serve(config: Config, naps: Naps, connections: Handle) -> Result<(), Se
     }
     let (handle, port) = NodeHandle::new(me, Arc::new(Catalog::founding(config.topology.clone())));
     let tls = (!config.plaintext).then(|| load_tls(&config)).transpose()?;
-    let peers = Peers::new(handle.clone(), cluster, tls.clone());
+    let peers = Peers::new(handle.clone(), cluster, tls.clone(), connections.clone());
     let mut services = listen(&config, &handle, &peers, tls.clone(), &connections).await?;
     tracing::info!(node = %me, cluster = format_args!("{cluster:x}"), "starting");
     if config.plaintext {
@@ -120,8 +120,8 @@ async fn listen(
     };
     let entry = config.topology.node(handle.me()).expect("the caller checked");
     let mut services = JoinSet::new();
-    let listener = crate::listener::bind(&entry.peer_address, config.listen_host).await?;
-    services.spawn(peers.listen(listener, Pool::new(handle)));
+    let listener = bind(&entry.peer_address, config.listen_host).await?;
+    services.spawn_on(peers.listen(listener, Pool::new(handle)), connections);
 
     let founding_key = config.secrets.founding_key()?;
     let frontend =

@@ -165,7 +165,7 @@ impl Driver {
             tokio::select! {
                 done = &mut work => return Some(done),
                 Some(submission) = self.port.submissions.recv() => self.port.turn_away(submission),
-                _unheard = self.peers.receive() => {}
+                Some(_unheard) = self.peers.arrivals.recv() => {}
                 Some(order) = self.orders.recv() => match order {
                     Control::Stop => return None,
                     Control::Rules(rules) => self.set_rules(rules),
@@ -194,7 +194,7 @@ impl Driver {
     fn send(&mut self, (to, lane, frame): (NodeId, Lane, Frame), now_us: u64) {
         match &mut self.link_faults {
             Some(faults) => faults.hold((to, lane, frame), now_us),
-            None => self.peers.send(to, lane, &frame),
+            None => self.peers.send(to, lane, frame),
         }
     }
 
@@ -202,14 +202,16 @@ impl Driver {
         self.link_faults.as_ref()?.next_due_us()
     }
 
-    /// Writes the frames that have been sent, and the delayed ones that are due.
-    fn release_frames(&mut self, now_us: u64) {
+    /// Tells whether any delayed frames were due.
+    fn release_frames(&mut self, now_us: u64) -> bool {
+        let mut released = false;
         while let Some((due_us, frames)) = self.link_faults.as_mut().and_then(|f| f.release(now_us))
         {
             self.port.shared.metrics.delay_lateness.observe_us(now_us - due_us);
-            frames.into_iter().for_each(|(to, lane, frame)| self.peers.send(to, lane, &frame));
+            frames.into_iter().for_each(|(to, lane, frame)| self.peers.send(to, lane, frame));
+            released = true;
         }
-        self.peers.flush();
+        released
     }
 
     /// Lets input gather. Delayed frames still leave on time.
@@ -226,13 +228,8 @@ impl Driver {
             sleep(Duration::from_millis(1)).await;
             self.release_frames(now_us());
         }
-        // A link that is dialling, or whose socket is full, needs a moment to write.
-        let poll_links = async {
-            loop {
-                self.peers.receive().await;
-            }
-        };
-        timeout(Duration::from_millis(10), poll_links).await.ok();
+        // The links' tasks need a moment to write.
+        sleep(Duration::from_millis(10)).await;
     }
 
     fn surroundings(&self) -> Surroundings {

@@ -122,7 +122,7 @@ impl NodeRun {
             Poll::Ready(Input::Order(order))
         } else if let Poll::Ready(Some(event)) = self.disk.events.poll_recv(cx) {
             Poll::Ready(Input::Disk(event))
-        } else if let Poll::Ready(arrival) = driver.peers.poll_receive(cx) {
+        } else if let Poll::Ready(Some(arrival)) = driver.peers.arrivals.poll_recv(cx) {
             Poll::Ready(Input::Frames(arrival))
         } else if let Poll::Ready(Some(submission)) = driver.port.submissions.poll_recv(cx) {
             Poll::Ready(Input::Requests(submission))
@@ -137,9 +137,8 @@ impl NodeRun {
         while let Ok(event) = self.disk.events.try_recv() {
             inputs += self.take(driver, now, Input::Disk(event))?;
         }
-        driver.peers.read_sockets();
         while inputs < MOST_MESSAGES_PER_TURN
-            && let Some(arrival) = driver.peers.take_arrival()
+            && let Ok(arrival) = driver.peers.arrivals.try_recv()
         {
             inputs += self.take(driver, now, Input::Frames(arrival))?;
         }
@@ -186,7 +185,7 @@ impl NodeRun {
                 self.node.handle_page_read(now, finished);
             }
             Input::Disk(DiskEvent::Failed(error)) => return Err(Ending::Disk(error)),
-            Input::Frames(Arrival { from, frames }) => {
+            Input::Frames(Arrival { from, frames, .. }) => {
                 let count = frames.iter().map(|frame| 1 + frame.parts().count()).sum();
                 if driver.link_faults.as_ref().is_none_or(|faults| faults.hears(from)) {
                     frames.into_iter().for_each(|frame| self.node.handle_frame(now, frame));

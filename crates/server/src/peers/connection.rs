@@ -1,114 +1,138 @@
-//! One open connection with a peer, and the bytes that are half read or half written on it.
+//! One open connection with a peer: a task that reads, and a buffer being written.
 
-use std::io;
-use std::pin::{Pin, pin};
-use std::task::{Context, Poll, ready};
+use std::io::{self, Cursor};
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use bytes::BytesMut;
 use edgeward_topology::NodeId;
-use prometheus_client::metrics::gauge::Gauge;
-use tokio::io::{AsyncReadExt, AsyncWrite};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
+use tokio::task::JoinHandle;
 
 use super::handshake::Stream;
-use super::{PeerError, Wire, framing};
+use super::{Arrival, INBOX_BYTES, Network, PeerError, Wire, framing};
 use crate::listener::Counted;
 
 const READ_BYTES: usize = 32 << 10;
-/// After this much, the other connections and the node get their turn.
-const MOST_BYTES_PER_POLL: usize = 1 << 20;
 /// A buffer that one burst grew beyond this is let go.
 const KEPT_BYTES: usize = 1 << 20;
+const PARTING_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub(super) struct Connection {
-    stream: Stream,
-    peer: NodeId,
-    dialler: NodeId,
-    opened: Instant,
-    unread: BytesMut,
-    /// Whole frames, of which `written` bytes are sent already. They die with the connection.
-    writing: Vec<u8>,
-    written: usize,
-    was_used: bool,
+    pub(super) dialler: NodeId,
+    pub(super) opened: Instant,
+    writer: WriteHalf<Stream>,
+    /// Whole frames, of which the start may be sent already. They die with the connection.
+    writing: Cursor<Vec<u8>>,
+    reader: JoinHandle<()>,
+    used: Arc<AtomicBool>,
     _counted: Counted,
 }
 
 impl Connection {
-    pub(super) fn new(stream: Stream, peer: NodeId, dialler: NodeId, count: &Gauge) -> Self {
-        let (opened, _counted) = (Instant::now(), Counted::new(count));
-        let (unread, writing, written) = Default::default();
-        Self { stream, peer, dialler, opened, unread, writing, written, was_used: true, _counted }
+    pub(super) fn open<F: Wire>(
+        network: &Arc<Network<F>>,
+        stream: Stream,
+        peer: NodeId,
+        dialler: NodeId,
+    ) -> Self {
+        let (reader, writer) = tokio::io::split(stream);
+        let used = Arc::new(AtomicBool::new(true));
+        let reader = tokio::spawn({
+            let (network, used) = (network.clone(), used.clone());
+            async move {
+                if let Err(error) = read(&network, reader, peer, &used).await {
+                    network.report(peer, &error);
+                }
+            }
+        });
+        let _counted = Counted::new(&network.handle.metrics().peer_connections);
+        let (opened, writing) = (Instant::now(), Cursor::default());
+        Self { dialler, opened, writer, writing, reader, used, _counted }
     }
 
-    pub(super) fn dialler(&self) -> NodeId {
-        self.dialler
-    }
-
-    pub(super) fn age(&self) -> Duration {
-        self.opened.elapsed()
+    /// Writes all of `queue`, and then waits until the connection ends. It may be cancelled at any
+    /// point, and called again with more in the queue.
+    pub(super) async fn carry(&mut self, queue: &mut Vec<u8>) {
+        let Self { writer, writing, reader, used, .. } = self;
+        tokio::select! {
+            biased;
+            Err(_) = write(writer, writing, queue, used) => {}
+            _ = reader => {}
+        }
     }
 
     /// Whether anything was sent or received since the last call.
-    pub(super) fn take_was_used(&mut self) -> bool {
-        std::mem::take(&mut self.was_used)
+    pub(super) fn was_used(&self) -> bool {
+        self.used.swap(false, Relaxed)
     }
 
-    /// Ready once all of `queue` has been written.
-    pub(super) fn poll_write(
-        &mut self,
-        cx: &mut Context<'_>,
-        queue: &mut Vec<u8>,
-    ) -> Poll<io::Result<()>> {
-        // `writing` is emptied only once it is flushed, so that a pending flush is taken up again.
-        while !(self.writing.is_empty() && queue.is_empty()) {
-            if self.writing.is_empty() {
-                std::mem::swap(&mut self.writing, queue);
-                self.was_used = true;
-            }
-            while self.written < self.writing.len() {
-                let rest = &self.writing[self.written..];
-                match ready!(Pin::new(&mut self.stream).poll_write(cx, rest))? {
-                    0 => return Poll::Ready(Err(io::ErrorKind::WriteZero.into())),
-                    count => self.written += count,
-                }
-            }
-            ready!(Pin::new(&mut self.stream).poll_flush(cx))?;
-            self.written = 0;
-            self.writing.clear();
-            self.writing.shrink_to(KEPT_BYTES);
+    /// Closes in the background, while still taking in what the peer has on its way.
+    pub(super) fn retire(mut self) {
+        tokio::spawn(tokio::time::timeout(PARTING_TIMEOUT, async move {
+            self.writer.write_all_buf(&mut self.writing).await?;
+            self.writer.shutdown().await?;
+            (&mut self.reader).await.map_err(io::Error::from)
+        }));
+    }
+}
+
+impl Drop for Connection {
+    fn drop(&mut self) {
+        self.reader.abort();
+    }
+}
+
+async fn write(
+    writer: &mut WriteHalf<Stream>,
+    writing: &mut Cursor<Vec<u8>>,
+    queue: &mut Vec<u8>,
+    used: &AtomicBool,
+) -> io::Result<()> {
+    // Empty only once flushed, so that a cancelled flush is taken up again.
+    while !(writing.get_ref().is_empty() && queue.is_empty()) {
+        if writing.get_ref().is_empty() {
+            std::mem::swap(writing.get_mut(), queue);
+            used.store(true, Relaxed);
         }
-        Poll::Ready(Ok(()))
+        writer.write_all_buf(writing).await?;
+        writer.flush().await?;
+        writing.set_position(0);
+        writing.get_mut().clear();
+        writing.get_mut().shrink_to(KEPT_BYTES);
     }
+    Ok(())
+}
 
-    /// Finishes the frames that it has begun, and then tells the peer that no more will come.
-    pub(super) fn poll_shutdown(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
-        ready!(self.poll_write(cx, &mut Vec::new()))?;
-        Pin::new(&mut self.stream).poll_shutdown(cx)
-    }
-
-    /// Appends the frames that have come. Ready once the peer has closed the connection.
-    pub(super) fn poll_read<F: Wire>(
-        &mut self,
-        cx: &mut Context<'_>,
-        frames: &mut Vec<F>,
-    ) -> Poll<Result<(), PeerError>> {
-        let mut bytes = 0;
-        while bytes < MOST_BYTES_PER_POLL {
-            // It grows only with what arrives, never with what a length promises.
-            self.unread.reserve(READ_BYTES);
-            match ready!(pin!(self.stream.read_buf(&mut self.unread)).poll(cx))? {
-                0 if self.unread.is_empty() => return Poll::Ready(Ok(())),
-                0 => return Poll::Ready(Err(PeerError::Truncated)),
-                count => bytes += count,
-            }
-            self.was_used = true;
-            let before = self.unread.len();
-            frames.append(&mut framing::take(&mut self.unread, self.peer)?);
-            if before > KEPT_BYTES && self.unread.len() < before {
-                self.unread = BytesMut::from(&self.unread[..]);
-            }
+async fn read<F: Wire>(
+    network: &Network<F>,
+    mut reader: ReadHalf<Stream>,
+    peer: NodeId,
+    used: &AtomicBool,
+) -> Result<(), PeerError> {
+    let mut buffer = BytesMut::new();
+    loop {
+        // It grows only with what arrives, never with what a length promises.
+        buffer.reserve(READ_BYTES);
+        if reader.read_buf(&mut buffer).await? == 0 {
+            return if buffer.is_empty() { Ok(()) } else { Err(PeerError::Truncated) };
         }
-        cx.waker().wake_by_ref();
-        Poll::Pending
+        used.store(true, Relaxed);
+        let before = buffer.len();
+        let frames = framing::take(&mut buffer, peer)?;
+        if frames.is_empty() {
+            continue;
+        }
+        let bytes = (before - buffer.len()).min(INBOX_BYTES) as u32;
+        let room = network.inbox_room.clone().acquire_many_owned(bytes).await;
+        let arrival = Arrival { from: peer, frames, _room: room.expect("it is never closed") };
+        if network.inbox.send(arrival).is_err() {
+            return Ok(());
+        }
+        if before > KEPT_BYTES {
+            buffer = BytesMut::from(&buffer[..]);
+        }
     }
 }

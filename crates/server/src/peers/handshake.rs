@@ -29,8 +29,8 @@ impl<T: AsyncRead + AsyncWrite + Send + Unpin> Io for T {}
 pub(super) type Stream = Box<dyn Io>;
 
 /// `failures` counts the attempts that have failed in a row.
-pub(super) async fn dial(
-    network: &Network,
+pub(super) async fn dial<F>(
+    network: &Network<F>,
     peer: NodeId,
     lane: Lane,
     failures: u32,
@@ -46,8 +46,8 @@ pub(super) async fn dial(
     within(HANDSHAKE_TIMEOUT, introduce(network, tcp, hello(network, peer, lane))).await
 }
 
-pub(super) async fn introduce(
-    network: &Network,
+pub(super) async fn introduce<F>(
+    network: &Network<F>,
     mut tcp: TcpStream,
     ours: Hello,
 ) -> Result<Stream, PeerError> {
@@ -70,8 +70,8 @@ pub(super) async fn introduce(
 }
 
 /// The pool of unauthenticated connections bounds how long this takes.
-pub(super) async fn answer(
-    network: &Network,
+pub(super) async fn answer<F>(
+    network: &Network<F>,
     tcp: TcpStream,
 ) -> Result<(NodeId, Lane, Stream), PeerError> {
     let mut tcp = BufReader::with_capacity(READ_BYTES, tcp);
@@ -92,7 +92,7 @@ pub(super) async fn answer(
     Ok((peer, lane, Box::new(stream) as Stream))
 }
 
-pub(super) fn hello(network: &Network, to: NodeId, lane: Lane) -> Hello {
+pub(super) fn hello<F>(network: &Network<F>, to: NodeId, lane: Lane) -> Hello {
     let (from, secure) = (network.handle.me(), network.tls.is_some());
     Hello { cluster: network.cluster, from, to, lane, secure }
 }
@@ -105,7 +105,7 @@ async fn read_hello(stream: &mut impl Io) -> Result<Hello, PeerError> {
 
 /// Gives up on a silent peer early. A connection left in TCP's backoff would stay mute for as long
 /// again after the peer is back, whereas a fresh one is tried several times a second.
-fn tune(network: &Network, tcp: &TcpStream, peer: NodeId, lane: Lane) -> io::Result<()> {
+fn tune<F>(network: &Network<F>, tcp: &TcpStream, peer: NodeId, lane: Lane) -> io::Result<()> {
     static WARNED: Once = Once::new();
     if !edgeward_link::tune(tcp)? {
         WARNED.call_once(|| tracing::warn!("before Linux 6.15, a lost packet can cost 200 ms"));
@@ -114,7 +114,7 @@ fn tune(network: &Network, tcp: &TcpStream, peer: NodeId, lane: Lane) -> io::Res
     SockRef::from(tcp).set_tcp_user_timeout(Some(slack + 8 * round_trip(network, peer)))
 }
 
-fn round_trip(network: &Network, peer: NodeId) -> Duration {
+fn round_trip<F>(network: &Network<F>, peer: NodeId) -> Duration {
     const UNKNOWN: Duration = Duration::from_millis(200);
     let topology = &network.handle.catalog().topology;
     let ends = topology.node(network.handle.me()).zip(topology.node(peer));

@@ -1,180 +1,151 @@
-//! The link to one peer on one lane. It keeps a connection for as long as there are frames to carry.
+//! The task for one peer and lane. It encodes frames, and keeps a connection for as long as there
+//! are any.
 
-use std::pin::Pin;
+use std::pin::pin;
 use std::sync::Arc;
-use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use edgeward_node::Lane;
 use edgeward_topology::NodeId;
-use futures_util::FutureExt;
-use futures_util::future::BoxFuture;
-use tokio::time::{Instant, Sleep, sleep};
+use tokio::sync::mpsc;
+use tokio::time::{Instant, sleep};
 
 use super::connection::Connection;
 use super::handshake::{Stream, dial};
-use super::{Network, PeerError, Wire, framing};
+use super::{Network, Wire, framing};
 
+const MOST_FRAMES: usize = 1024;
 const MOST_QUEUED_BYTES: usize = 16 << 20;
 /// A connection is closed after one or two of these without a frame either way.
 const IDLE: Duration = Duration::from_secs(300);
 /// Connections opened within this time of each other are taken to have crossed.
 const CROSSING: Duration = Duration::from_secs(2);
-const PARTING_TIMEOUT: Duration = Duration::from_secs(5);
 const REDIAL_STEP: Duration = Duration::from_millis(25);
 const MOST_REDIAL_STEPS: u32 = 8;
 
-pub(super) struct Link {
-    network: Arc<Network>,
+pub(super) struct LinkHandle<F> {
+    pub(super) frames: mpsc::Sender<F>,
+    /// Connections that the peer dialled.
+    pub(super) offers: mpsc::Sender<Stream>,
+}
+
+impl<F> Clone for LinkHandle<F> {
+    fn clone(&self) -> Self {
+        Self { frames: self.frames.clone(), offers: self.offers.clone() }
+    }
+}
+
+pub(super) fn spawn<F: Wire>(network: &Arc<Network<F>>, peer: NodeId, lane: Lane) -> LinkHandle<F> {
+    let (frames, frames_in) = mpsc::channel(MOST_FRAMES);
+    let (offers, offers_in) = mpsc::channel(4);
+    let link = Link {
+        network: network.clone(),
+        peer,
+        lane,
+        frames: frames_in,
+        offers: offers_in,
+        queue: Vec::new(),
+        failures: 0,
+    };
+    network.runtime.spawn(link.run());
+    LinkHandle { frames, offers }
+}
+
+struct Link<F> {
+    network: Arc<Network<F>>,
     peer: NodeId,
     lane: Lane,
-    /// Asks for [`Self::poll`] to be called.
-    waker: Waker,
-    state: State,
-    /// Connections that are closing, and may still bring what the peer has on its way. Each is
-    /// dropped when its timer ends.
-    parting: Vec<(Connection, Pin<Box<Sleep>>)>,
+    frames: mpsc::Receiver<F>,
+    offers: mpsc::Receiver<Stream>,
     /// Whole frames that no connection has begun to write.
     queue: Vec<u8>,
     /// Dials in a row that led to no lasting connection.
     failures: u32,
 }
 
-enum State {
-    Closed,
-    Dialling(BoxFuture<'static, Result<Stream, PeerError>>),
-    Open { connection: Connection, idle_check: Pin<Box<Sleep>> },
-}
-
-impl Link {
-    pub(super) fn new(network: Arc<Network>, peer: NodeId, lane: Lane, waker: Waker) -> Self {
-        let (parting, queue, failures) = Default::default();
-        Self { network, peer, lane, waker, state: State::Closed, parting, queue, failures }
-    }
-
-    pub(super) fn peer(&self) -> NodeId {
-        self.peer
-    }
-
-    /// Tells whether the link needs a [`Self::flush`] that it did not need before.
-    pub(super) fn enqueue(&mut self, frame: &impl Wire) -> bool {
-        let was_empty = self.queue.is_empty();
-        if self.queue.len() >= MOST_QUEUED_BYTES || !framing::put(frame, &mut self.queue) {
-            self.network.handle.metrics().dropped_frames.inc();
+impl<F: Wire> Link<F> {
+    async fn run(mut self) {
+        loop {
+            if let Some(connection) = self.connect().await {
+                self.keep(connection).await;
+            }
         }
-        was_empty
     }
 
-    /// Writes what the socket takes at once, and leaves anything else to [`Self::poll`].
-    pub(super) fn flush(&mut self) {
-        let cx = &mut Context::from_waker(&self.waker);
-        let State::Open { connection, .. } = &mut self.state else {
-            return self.waker.wake_by_ref();
+    /// Waits for the peer to dial, or for a reason to dial it.
+    async fn connect(&mut self) -> Option<Connection> {
+        let (network, peer, lane, failures) =
+            (self.network.clone(), self.peer, self.lane, self.failures);
+        let mut dialling = pin!(async {
+            if failures > 0 {
+                sleep(REDIAL_STEP * failures.min(MOST_REDIAL_STEPS)).await;
+            }
+            dial(&network, peer, lane, failures).await
+        });
+        let dialled = loop {
+            tokio::select! {
+                biased;
+                Some(stream) = self.offers.recv() => {
+                    return Some(Connection::open(&network, stream, peer, peer));
+                }
+                dialled = &mut dialling, if !self.queue.is_empty() => break dialled,
+                Some(frame) = self.frames.recv() => self.enqueue(frame),
+            }
         };
-        if let Poll::Ready(Err(_)) = connection.poll_write(cx, &mut self.queue) {
-            self.waker.wake_by_ref();
+        self.failures = failures.wrapping_add(1);
+        match dialled {
+            Ok(stream) => Some(Connection::open(&network, stream, peer, network.handle.me())),
+            Err(error) => {
+                network.report(peer, &error);
+                // A peer that returns wants news, not a backlog.
+                self.queue = Vec::new();
+                None
+            }
+        }
+    }
+
+    /// Sends frames until there is no connection left.
+    async fn keep(&mut self, mut connection: Connection) {
+        let mut idle = pin!(sleep(IDLE));
+        loop {
+            tokio::select! {
+                biased;
+                Some(stream) = self.offers.recv() => self.weigh(&mut connection, stream),
+                () = connection.carry(&mut self.queue) => break,
+                Some(frame) = self.frames.recv() => self.enqueue(frame),
+                () = &mut idle => {
+                    if !connection.was_used() {
+                        self.failures = 0;
+                        return connection.retire();
+                    }
+                    idle.as_mut().reset(Instant::now() + IDLE);
+                }
+            }
+        }
+        // One that ends at once may have been refused, and redialling at once would spin.
+        if connection.opened.elapsed() > CROSSING {
+            self.failures = 0;
         }
     }
 
     /// The peer dials when it has no connection, so ours is usually dead. But if both dialled at
     /// once, each end must keep the same one: that of the lower node.
-    pub(super) fn on_offer(&mut self, stream: Stream) {
-        match &self.state {
-            State::Open { connection, .. }
-                if connection.dialler() < self.peer && connection.age() < CROSSING =>
-            {
-                let offered = self.connection(stream, self.peer);
-                self.parting.push((offered, Box::pin(sleep(PARTING_TIMEOUT))));
-            }
-            _ => self.open(stream, self.peer),
-        }
-        self.waker.wake_by_ref();
-    }
-
-    /// Does all that can be done without waiting, and returns the frames that have come.
-    pub(super) fn poll<F: Wire>(&mut self) -> Vec<F> {
-        let (waker, mut frames) = (self.waker.clone(), Vec::new());
-        let cx = &mut Context::from_waker(&waker);
-        while self.poll_state(cx, &mut frames).is_ready() {}
-        self.parting.retain_mut(|(connection, timeout)| {
-            let has_failed = matches!(connection.poll_shutdown(cx), Poll::Ready(Err(_)));
-            let is_open = connection.poll_read(cx, &mut frames).is_pending();
-            is_open && !has_failed && timeout.poll_unpin(cx).is_pending()
-        });
-        frames
-    }
-
-    /// Ready if the state has changed.
-    fn poll_state<F: Wire>(&mut self, cx: &mut Context<'_>, frames: &mut Vec<F>) -> Poll<()> {
-        match &mut self.state {
-            State::Closed if self.queue.is_empty() => return Poll::Pending,
-            State::Closed => self.start_dialling(),
-            State::Dialling(dialling) => {
-                let dialled = std::task::ready!(dialling.poll_unpin(cx));
-                self.on_dialled(dialled);
-            }
-            State::Open { connection, idle_check } => {
-                let read = connection.poll_read(cx, frames);
-                if let Poll::Ready(Err(error)) = &read {
-                    self.network.report(self.peer, error);
-                }
-                if read.is_ready()
-                    || matches!(connection.poll_write(cx, &mut self.queue), Poll::Ready(Err(_)))
-                {
-                    // One that ends at once may have been refused, and redialling at once would spin.
-                    if connection.age() > CROSSING {
-                        self.failures = 0;
-                    }
-                    self.state = State::Closed;
-                    return Poll::Ready(());
-                }
-                std::task::ready!(idle_check.poll_unpin(cx));
-                if connection.take_was_used() {
-                    idle_check.as_mut().reset(Instant::now() + IDLE);
-                } else {
-                    self.failures = 0;
-                    self.replace_state(State::Closed);
-                }
-            }
-        }
-        Poll::Ready(())
-    }
-
-    fn start_dialling(&mut self) {
-        let (network, peer, lane, failures) =
-            (self.network.clone(), self.peer, self.lane, self.failures);
-        self.state = State::Dialling(Box::pin(async move {
-            if failures > 0 {
-                sleep(REDIAL_STEP * failures.min(MOST_REDIAL_STEPS)).await;
-            }
-            dial(&network, peer, lane, failures).await
-        }));
-    }
-
-    fn on_dialled(&mut self, dialled: Result<Stream, PeerError>) {
-        self.failures = self.failures.wrapping_add(1);
-        match dialled {
-            Ok(stream) => self.open(stream, self.network.handle.me()),
-            Err(error) => {
-                self.network.report(self.peer, &error);
-                // A peer that returns wants news, not a backlog.
-                (self.queue, self.state) = (Vec::new(), State::Closed);
-            }
+    fn weigh(&self, current: &mut Connection, stream: Stream) {
+        let offered = Connection::open(&self.network, stream, self.peer, self.peer);
+        if current.dialler < offered.dialler && current.opened.elapsed() < CROSSING {
+            offered.retire();
+        } else {
+            std::mem::replace(current, offered).retire();
         }
     }
 
-    fn open(&mut self, stream: Stream, dialler: NodeId) {
-        let connection = self.connection(stream, dialler);
-        self.replace_state(State::Open { connection, idle_check: Box::pin(sleep(IDLE)) });
-    }
-
-    fn replace_state(&mut self, state: State) {
-        if let State::Open { connection, .. } = std::mem::replace(&mut self.state, state) {
-            self.parting.push((connection, Box::pin(sleep(PARTING_TIMEOUT))));
+    /// Takes every frame that is waiting, so that they share one write.
+    fn enqueue(&mut self, first: F) {
+        let rest = std::iter::from_fn(|| self.frames.try_recv().ok()).take(MOST_FRAMES);
+        for frame in std::iter::once(first).chain(rest) {
+            if self.queue.len() >= MOST_QUEUED_BYTES || !framing::put(&frame, &mut self.queue) {
+                self.network.handle.metrics().dropped_frames.inc();
+            }
         }
-    }
-
-    fn connection(&self, stream: Stream, dialler: NodeId) -> Connection {
-        Connection::new(stream, self.peer, dialler, &self.network.handle.metrics().peer_connections)
     }
 }

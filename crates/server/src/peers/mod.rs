@@ -2,71 +2,62 @@
 //!
 //! Frames may be lost without harm, so nothing here waits or retransmits: what finds no room or no
 //! connection is dropped, and the node sends again whatever still matters.
-//!
-//! The node's own task reads and writes the sockets, so a frame crosses no channel and wakes no other
-//! task. Nothing is read while the node is behind, and TCP then holds the senders back.
 
 mod connection;
 mod framing;
 mod handshake;
 mod hello;
 mod link;
-mod ready;
 #[cfg(test)]
 mod tests;
 
-use std::collections::VecDeque;
-use std::future::poll_fn;
+use std::collections::HashMap;
 use std::io;
 use std::net::SocketAddr;
-use std::sync::Arc;
-use std::task::{Context, Poll};
+use std::sync::{Arc, Mutex};
 
 use edgeward_node::Lane;
 use edgeward_topology::NodeId;
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::mpsc;
+use tokio::runtime::Handle;
+use tokio::sync::mpsc::error::TrySendError;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
 pub(crate) use self::framing::Wire;
-use self::handshake::Stream;
-use self::link::Link;
-use self::ready::ReadyLinks;
+use self::link::LinkHandle;
 use crate::NodeHandle;
 use crate::listener::{Throttle, accept};
 use crate::tls::Tls;
 use crate::unauthenticated::Pool;
 
-/// How many accepted connections may wait for the node's task.
-const MOST_OFFERS: usize = 4096;
+/// How much may wait for the node before connections stop reading.
+const INBOX_BYTES: usize = 64 << 20;
 
-/// Frames that one poll brought from one peer.
+/// Frames that one read brought from one peer.
 pub(crate) struct Arrival<F> {
     pub(crate) from: NodeId,
     pub(crate) frames: Vec<F>,
+    _room: OwnedSemaphorePermit,
 }
 
-/// What the links and the listener share.
-pub(crate) struct Network {
+/// What the tasks of one node's transport share.
+pub(crate) struct Network<F> {
     handle: NodeHandle,
     cluster: u64,
     tls: Option<Tls>,
-    /// Connections that peers have dialled.
-    offers: mpsc::Sender<(NodeId, Lane, Stream)>,
+    runtime: Handle,
+    links: Mutex<HashMap<usize, LinkHandle<F>>>,
+    inbox: mpsc::UnboundedSender<Arrival<F>>,
+    inbox_room: Arc<Semaphore>,
     warnings: Throttle,
 }
 
-/// The node's end of the transport. It makes progress only while it is polled for arrivals.
+/// The node's end of the transport.
 pub(crate) struct Peers<F> {
-    network: Arc<Network>,
-    offers: mpsc::Receiver<(NodeId, Lane, Stream)>,
-    /// By [`link_index`].
-    links: Vec<Option<Box<Link>>>,
-    ready: Arc<ReadyLinks>,
-    /// Empty between calls, and kept for its allocation.
-    polling: Vec<usize>,
-    unflushed: Vec<usize>,
-    /// At most one for each link, since the links are polled only while this is empty.
-    arrivals: VecDeque<Arrival<F>>,
+    pub(crate) arrivals: mpsc::UnboundedReceiver<Arrival<F>>,
+    network: Arc<Network<F>>,
+    /// By [`link_index`], so that sending takes no lock.
+    queues: Vec<Option<mpsc::Sender<F>>>,
 }
 
 /// Why a connection with a peer failed.
@@ -95,12 +86,13 @@ enum PeerError {
 }
 
 impl<F: Wire> Peers<F> {
-    /// Without `tls`, peers are taken at their word.
-    pub(crate) fn new(handle: NodeHandle, cluster: u64, tls: Option<Tls>) -> Self {
-        let (offering, offers) = mpsc::channel(MOST_OFFERS);
-        let (links, ready, polling, unflushed, arrivals, warnings) = Default::default();
-        let network = Arc::new(Network { handle, cluster, tls, offers: offering, warnings });
-        Self { network, offers, links, ready, polling, unflushed, arrivals }
+    /// Connections will run on `runtime`. Without `tls`, peers are taken at their word.
+    pub(crate) fn new(handle: NodeHandle, cluster: u64, tls: Option<Tls>, runtime: Handle) -> Self {
+        let (inbox, arrivals) = mpsc::unbounded_channel();
+        let inbox_room = Arc::new(Semaphore::new(INBOX_BYTES));
+        let (links, warnings) = Default::default();
+        let network = Network { handle, cluster, tls, runtime, links, inbox, inbox_room, warnings };
+        Self { arrivals, network: Arc::new(network), queues: Vec::new() }
     }
 
     /// Accepts peers' connections for ever. Each is in `pool` until its handshake has ended.
@@ -109,83 +101,43 @@ impl<F: Wire> Peers<F> {
         listener: TcpListener,
         pool: Pool,
     ) -> impl Future<Output = ()> + use<F> {
-        self.network.clone().listen(listener, pool)
-    }
-
-    /// Queues a frame until the next [`Self::flush`].
-    pub(crate) fn send(&mut self, to: NodeId, lane: Lane, frame: &F) {
-        if self.link(to, lane).enqueue(frame) {
-            self.unflushed.push(link_index(to, lane));
-        }
-    }
-
-    /// Writes the queued frames, with one system call for each link. Never waits.
-    pub(crate) fn flush(&mut self) {
-        for index in self.unflushed.drain(..) {
-            self.links[index].as_mut().expect("links are never removed").flush();
-        }
-    }
-
-    /// Waits for frames. It may be cancelled at any point.
-    pub(crate) async fn receive(&mut self) -> Arrival<F> {
-        poll_fn(|cx| self.poll_receive(cx)).await
-    }
-
-    pub(crate) fn poll_receive(&mut self, cx: &mut Context<'_>) -> Poll<Arrival<F>> {
-        while let Poll::Ready(Some((peer, lane, stream))) = self.offers.poll_recv(cx) {
-            self.link(peer, lane).on_offer(stream);
-        }
-        self.ready.register(cx.waker());
-        self.read_sockets();
-        self.take_arrival().map_or(Poll::Pending, Poll::Ready)
-    }
-
-    /// Polls each link that is ready, unless the last arrivals have yet to be taken.
-    pub(crate) fn read_sockets(&mut self) {
-        if !self.arrivals.is_empty() {
-            return;
-        }
-        self.ready.take(&mut self.polling);
-        for index in self.polling.drain(..) {
-            let link = self.links[index].as_mut().expect("links are never removed");
-            let frames = link.poll();
-            if !frames.is_empty() {
-                self.arrivals.push_back(Arrival { from: link.peer(), frames });
+        let network = self.network.clone();
+        async move {
+            loop {
+                let (stream, remote) = accept(&listener).await;
+                let network = network.clone();
+                pool.spawn(remote, async move |_| network.admit(stream, remote).await);
             }
         }
     }
 
-    /// The next of the arrivals that have been read already.
-    pub(crate) fn take_arrival(&mut self) -> Option<Arrival<F>> {
-        self.arrivals.pop_front()
-    }
-
-    fn link(&mut self, peer: NodeId, lane: Lane) -> &mut Link {
-        let index = link_index(peer, lane);
-        if self.links.len() <= index {
-            self.links.resize_with(index + 1, || None);
+    /// Never waits.
+    pub(crate) fn send(&mut self, to: NodeId, lane: Lane, frame: F) {
+        let index = link_index(to, lane);
+        if self.queues.len() <= index {
+            self.queues.resize(index + 1, None);
         }
-        self.links[index].get_or_insert_with(|| {
-            Box::new(Link::new(self.network.clone(), peer, lane, self.ready.waker(index)))
-        })
+        let queue = self.queues[index].get_or_insert_with(|| self.network.link(to, lane).frames);
+        match queue.try_send(frame) {
+            Ok(()) => {}
+            Err(TrySendError::Full(_)) => _ = self.network.handle.metrics().dropped_frames.inc(),
+            Err(TrySendError::Closed(_)) => panic!("the link to {to} has died"),
+        }
     }
 }
 
-impl Network {
-    async fn listen(self: Arc<Self>, listener: TcpListener, pool: Pool) {
-        loop {
-            let (stream, remote) = accept(&listener).await;
-            let network = self.clone();
-            pool.spawn(remote, async move |_| network.admit(stream, remote).await);
+impl<F: Wire> Network<F> {
+    async fn admit(self: &Arc<Self>, stream: TcpStream, remote: SocketAddr) {
+        match handshake::answer(self, stream).await {
+            // With no room for the offer the connection closes, and the peer dials again.
+            Ok((peer, lane, stream)) => _ = self.link(peer, lane).offers.try_send(stream),
+            Err(error) => self.report(remote, &error),
         }
     }
 
-    async fn admit(&self, stream: TcpStream, remote: SocketAddr) {
-        match handshake::answer(self, stream).await {
-            // With no room for the offer the connection closes, and the peer dials again.
-            Ok(offer) => _ = self.offers.try_send(offer),
-            Err(error) => self.report(remote, &error),
-        }
+    fn link(self: &Arc<Self>, peer: NodeId, lane: Lane) -> LinkHandle<F> {
+        let mut links = self.links.lock().expect("nothing panics while holding the lock");
+        links.entry(link_index(peer, lane)).or_insert_with(|| link::spawn(self, peer, lane)).clone()
     }
 
     /// Peers come and go all the time, so only what an operator can mend is worth a warning.

@@ -35,36 +35,6 @@ impl Wire for Note {
     }
 }
 
-/// Polls a transport on a task, as the driver does.
-struct Host {
-    network: Arc<Network>,
-    outgoing: mpsc::UnboundedSender<(NodeId, Lane, Note)>,
-    arrivals: mpsc::UnboundedReceiver<Arrival<Note>>,
-}
-
-impl Host {
-    fn start(mut peers: Peers<Note>) -> Self {
-        let network = peers.network.clone();
-        let (outgoing, mut to_send) = mpsc::unbounded_channel();
-        let (arrived, arrivals) = mpsc::unbounded_channel();
-        tokio::spawn(async move {
-            loop {
-                tokio::select! {
-                    biased;
-                    Some((to, lane, note)) = to_send.recv() => peers.send(to, lane, &note),
-                    arrival = peers.receive() => drop(arrived.send(arrival)),
-                }
-                peers.flush();
-            }
-        });
-        Self { network, outgoing, arrivals }
-    }
-
-    fn send(&mut self, to: NodeId, lane: Lane, note: Note) {
-        self.outgoing.send((to, lane, note)).unwrap();
-    }
-}
-
 /// Three nodes' addresses and certificates.
 struct World {
     topology: Topology,
@@ -88,25 +58,25 @@ impl World {
         Some(Tls::load(secrets, self.topology.cluster_id(), NodeId(node), None).unwrap())
     }
 
-    fn peers(&self, node: u16, cluster: u64, tls: Option<Tls>) -> Host {
+    fn peers(&self, node: u16, cluster: u64, tls: Option<Tls>) -> Peers<Note> {
         let catalog = Arc::new(Catalog::founding(self.topology.clone()));
-        Host::start(Peers::new(NodeHandle::new(NodeId(node), catalog).0, cluster, tls))
+        Peers::new(NodeHandle::new(NodeId(node), catalog).0, cluster, tls, Handle::current())
     }
 
-    fn deaf(&self, node: u16) -> Host {
+    fn deaf(&self, node: u16) -> Peers<Note> {
         self.peers(node, self.topology.cluster_id(), self.tls(&self.secrets, node))
     }
 
-    fn listening(&self, node: u16) -> Host {
+    fn listening(&self, node: u16) -> Peers<Note> {
         self.listening_with(node, Limits::default())
     }
 
-    fn listening_with(&self, node: u16, limits: Limits) -> Host {
+    fn listening_with(&self, node: u16, limits: Limits) -> Peers<Note> {
         let (peers, listener) = (self.deaf(node), self.listeners[usize::from(node)].try_clone());
         let listener = listener.unwrap();
         listener.set_nonblocking(true).unwrap();
         let pool = Pool::with_limits(&peers.network.handle, limits);
-        tokio::spawn(peers.network.clone().listen(TcpListener::from_std(listener).unwrap(), pool));
+        tokio::spawn(peers.listen(TcpListener::from_std(listener).unwrap(), pool));
         peers
     }
 
@@ -132,7 +102,7 @@ async fn until(condition: impl Fn() -> bool) {
 }
 
 /// Sends until something arrives, as a node would.
-async fn reach(from: &mut Host, to: &mut Host) {
+async fn reach(from: &mut Peers<Note>, to: &mut Peers<Note>) {
     let note = Note(from.network.handle.me(), rand::random::<[u8; 8]>().into());
     let resend = async {
         loop {
@@ -147,12 +117,12 @@ async fn reach(from: &mut Host, to: &mut Host) {
     timeout(PATIENCE, resend).await.unwrap();
 }
 
-async fn dial_first(from: &Host) -> Result<Stream, PeerError> {
+async fn dial_first(from: &Peers<Note>) -> Result<Stream, PeerError> {
     dial(&from.network, NodeId(0), Lane::Commit, 7).await
 }
 
 /// Checks that node 0 hangs up on these bytes, and hears nothing.
-async fn check_refused(target: &Host, mut stream: impl handshake::Io, bytes: &[u8]) {
+async fn check_refused(target: &Peers<Note>, mut stream: impl handshake::Io, bytes: &[u8]) {
     let refusals = &target.network.handle.metrics().refused_peers;
     // Either may fail, if the refusal comes first.
     stream.write_all(bytes).await.ok();
@@ -191,7 +161,7 @@ async fn nodes_that_dial_each_other_at_once_settle_on_one_connection() {
     b.send(NodeId(0), Lane::Commit, Note(NodeId(1), vec![]));
     reach(&mut a, &mut b).await;
     reach(&mut b, &mut a).await;
-    let open = |peers: &Host| peers.network.handle.metrics().peer_connections.get();
+    let open = |peers: &Peers<Note>| peers.network.handle.metrics().peer_connections.get();
     until(|| open(&a) == 1 && open(&b) == 1).await;
 }
 
