@@ -125,8 +125,27 @@ impl History {
         self.stretches.back().is_none_or(|stretch| stretch.chunk.is_loaded())
     }
 
-    pub(crate) fn preload(&mut self, pager: &mut Pager) -> Result<(), Damage> {
+    pub(crate) fn preload_latest(&mut self, pager: &mut Pager) -> Result<(), Damage> {
         self.stretches.back_mut().map_or(Ok(()), |stretch| stretch.chunk.preload(pager).map(drop))
+    }
+
+    /// Follows [`Self::after`], which counts each change as no less than its size in a chunk.
+    pub(crate) fn preload_after(
+        &mut self,
+        after: Version,
+        pager: &mut Pager,
+    ) -> Result<(), Damage> {
+        let first = self.stretches.partition_point(|stretch| stretch.last <= after);
+        let mut examined = 0;
+        for (index, stretch) in self.stretches.range_mut(first..).enumerate() {
+            stretch.chunk.preload(pager)?;
+            // The watcher may have seen nearly all of the first chunk.
+            examined += if index == 0 { 0 } else { stretch.size as usize };
+            if examined > MAX_CHANGES_BYTES {
+                break;
+            }
+        }
+        Ok(())
     }
 
     pub(crate) fn record(

@@ -39,8 +39,8 @@ pub trait Pages {
     /// The bytes saved under `id`. The state checks their hash.
     fn read(&mut self, id: PageId) -> Result<Bytes, Damage>;
 
-    /// Whether reading `id` would be quick. It is asked of pages that will soon be read, so one
-    /// that is not at hand is worth reading in the background.
+    /// Whether `id` can be read now. It is asked of pages that will soon be read, so one that is
+    /// not at hand is worth reading in the background.
     fn is_at_hand(&mut self, _id: PageId) -> bool {
         true
     }

@@ -273,8 +273,10 @@ impl Keys {
         Ok(())
     }
 
+    /// It leaves a neighbour alone that is not in memory, so a command needs only its own leaves.
     fn merge_if_sparse(&mut self, index: usize, pager: &mut Pager) -> Result<(), Damage> {
-        if self.branches.len() == 1 {
+        let other = if index == 0 { 1 } else { index - 1 };
+        if !self.branches.get(other).is_some_and(|branch| branch.leaf.is_loaded()) {
             return Ok(());
         }
         let leaf = self.branches[index].leaf.load(pager)?;
@@ -283,7 +285,6 @@ impl Keys {
             return Ok(());
         }
         if !leaf.is_empty() {
-            let other = if index == 0 { 1 } else { index - 1 };
             let [from, into] = self.branches.get_disjoint_mut([index, other]).expect("they differ");
             if fill + into.leaf.load(pager)?.fill() > MERGED_FILL {
                 return Ok(());
@@ -292,11 +293,15 @@ impl Keys {
             into.leaf.edit(pager, |leaf| leaf.absorb(sparse))?;
             into.next_expiry_ms = into.next_expiry_ms.min(from.next_expiry_ms);
         }
-        // Its range falls to the branch before it or, if it was the first, to the one after.
-        let branch = self.branches.remove(index);
-        pager.ledger.memory -= branch.start.len();
-        branch.leaf.discard(pager.ledger);
+        self.remove_branch(index, pager.ledger);
         Ok(())
+    }
+
+    /// Its range falls to the branch before it or, if it was the first, to the one after.
+    fn remove_branch(&mut self, index: usize, ledger: &mut Ledger) {
+        let branch = self.branches.remove(index);
+        ledger.memory -= branch.start.len();
+        branch.leaf.discard(ledger);
     }
 
     pub(crate) fn page_ids(&self) -> impl Iterator<Item = PageId> {
@@ -314,6 +319,13 @@ impl Keys {
     }
 
     pub(crate) fn seal(&mut self, sealer: &mut Sealer) {
+        // A leaf that was emptied beside a stored neighbour is still here.
+        for index in (0..self.branches.len()).rev() {
+            let leaf = &self.branches[index].leaf;
+            if self.branches.len() > 1 && leaf.is_loaded() && leaf.cached().is_empty() {
+                self.remove_branch(index, sealer.ledger);
+            }
+        }
         sealer.head.number(self.size);
         sealer.head.number(self.count);
         sealer.head.number(self.branches.len() as u64);

@@ -1,15 +1,17 @@
 //! Loading the pages that a command or a read will need, without waiting for any.
 //!
 //! Each call loads what [`Pages::is_at_hand`] allows, and so tells the owner what else to read. A
-//! leaf must be loaded before its large values are known, so it can take a few calls. All this is
-//! only foresight: it changes no result, and a page that it overlooks is read when it is needed.
+//! leaf must be loaded before its large values are known, so it can take a few calls.
+//!
+//! Once a call finds everything at hand, the command or read that follows reads no other page. A
+//! node counts on that, because it cannot wait for the disk halfway through a command.
 
 use super::{Contents, State};
 use crate::body::{ActionView, TestView, WriteView};
 use crate::command::CommandView;
 use crate::limits::MAX_SCAN_ITEMS;
 use crate::paged::Pager;
-use crate::{Damage, Pages, Read};
+use crate::{Clock, Damage, Pages, Read, Version};
 
 impl State {
     /// Whether every key and value is in memory, and all that a new write needs.
@@ -22,21 +24,26 @@ impl State {
     }
 
     /// Gets ready to apply `command`.
+    #[inline]
     pub fn preload_for_command(
         &mut self,
         command: &[u8],
         pages: &mut dyn Pages,
     ) -> Result<(), Damage> {
-        self.preload_for_changes(pages)?;
+        let is_resident = self.is_resident();
         let (contents, mut pager) = self.parts(pages)?;
         match CommandView::parse(command) {
+            // Results leave memory when they are sealed, even if all the keys stay.
+            Some(CommandView::Write { id, .. }) if is_resident => {
+                contents.results.preload(id, &mut pager)
+            }
             Some(CommandView::Write { id, body, clock }) => {
-                contents.keys.preload_due(clock.now_ms, &mut pager)?;
+                contents.preload_for_clock(clock, &mut pager)?;
                 contents.results.preload(id, &mut pager)?;
                 contents.preload_for_write(body, &mut pager)
             }
             Some(CommandView::Tick(clock) | CommandView::Retire(clock)) => {
-                contents.keys.preload_due(clock.now_ms, &mut pager)
+                contents.preload_for_clock(clock, &mut pager)
             }
             Some(CommandView::Annotate(_) | CommandView::KeepChanges { .. }) | None => Ok(()),
         }
@@ -54,20 +61,36 @@ impl State {
         }
     }
 
-    /// Gets ready to add to the latest changes, or to tell of them.
-    pub fn preload_for_changes(&mut self, pages: &mut dyn Pages) -> Result<(), Damage> {
+    /// Gets ready to tell of the changes after version `after`.
+    pub fn preload_for_changes(
+        &mut self,
+        after: Version,
+        pages: &mut dyn Pages,
+    ) -> Result<(), Damage> {
         let (contents, mut pager) = self.parts(pages)?;
-        contents.history.as_mut().map_or(Ok(()), |history| history.preload(&mut pager))
+        let history = contents.history.as_mut().filter(|history| history.oldest() <= after);
+        history.map_or(Ok(()), |history| history.preload_after(after, &mut pager))
     }
 }
 
 impl Contents {
+    /// For the keys that expire at this time, and for the record of any change.
+    fn preload_for_clock(&mut self, clock: Clock, pager: &mut Pager) -> Result<(), Damage> {
+        self.history.as_mut().map_or(Ok(()), |history| history.preload_latest(pager))?;
+        self.keys.preload_due(clock.now_ms, pager)
+    }
+
     fn preload_for_write(&mut self, body: &[u8], pager: &mut Pager) -> Result<(), Damage> {
         let keys = &mut self.keys;
         let (conditions, actions) = match WriteView::parse(body) {
             Ok(WriteView::Put(put)) => return keys.preload_leaf(put.key, pager),
             Ok(WriteView::Transaction { conditions, actions }) => (conditions, actions),
-            _ => return Ok(()),
+            Ok(WriteView::Restore(part)) => {
+                return part.items.iter().try_for_each(|item| keys.preload_leaf(&item.key, pager));
+            }
+            Ok(WriteView::DeletePartition | WriteView::ExpirePartition(_)) | Err(_) => {
+                return Ok(());
+            }
         };
         for (key, test) in conditions {
             match test {
