@@ -157,10 +157,8 @@ pub struct Totals {
     pub scrub_passes: u64,
     /// Stretches of keys for which every data member gave its checksum.
     pub comparisons: u64,
-    /// Reads of the state engine for which only one partition waited.
+    /// Reads of the state engine that partitions asked for, those of the start included.
     pub page_reads: u64,
-    /// Those for which the whole node waited, or its start.
-    pub blocking_reads: u64,
 }
 
 /// A step that only a simulator wants to see. See [`crate::Settings::trace`].

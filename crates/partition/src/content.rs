@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use edgeward_cluster::Trace;
 use edgeward_paxos::{Log, Replica, Slot};
-use edgeward_schema::Descriptor;
+use edgeward_schema::{Descriptor, Row};
 use edgeward_storage::Lsn;
 use edgeward_store::{Damage, PageId, Pages, Rejection, State, Written};
 
@@ -12,6 +12,20 @@ use crate::env::{Env, Item, StoredRecord};
 
 /// Sealing is done in one go, so a partition that is being filled is saved ahead of its turn.
 const MOST_UNSEALED_BYTES: u32 = 8 << 20;
+
+/// How many of the unapplied slots have their pages read at the same time.
+const READ_AHEAD_SLOTS: usize = 64;
+
+/// What the engine holds under [`Item::Head`].
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Head {
+    #[default]
+    Absent,
+    Saved,
+    /// The head of a state that was dropped while it was evicted. Only this head names that state's
+    /// pages, so it stays until it has been read, and no new state is begun before then.
+    Orphaned,
+}
 
 /// The state after the applied slots.
 ///
@@ -24,8 +38,7 @@ pub(crate) struct Content {
     through: Lsn,
     /// Whether anything in the partition has changed since it was saved.
     is_unsaved: bool,
-    /// Whether the engine has a head.
-    has_head: bool,
+    head: Head,
     /// Whether the state differs from that head.
     is_changed: bool,
     /// Whether the state was used since eviction last considered it.
@@ -34,6 +47,10 @@ pub(crate) struct Content {
     is_resident: bool,
     /// Whether the state is in memory only because it is being scrubbed.
     is_borrowed: bool,
+    /// Whether a committed slot waits for the disk before it can be applied.
+    is_stalled: bool,
+    /// When the state was last evicted, its snapshot took at most two to this power in bytes.
+    size_log2: u8,
     /// Its share of the cache.
     bytes: u32,
     /// The commands applied since the state was sealed, and what their gets returned.
@@ -41,9 +58,13 @@ pub(crate) struct Content {
 }
 
 impl Content {
-    /// For a partition whose saved row includes the records up to `through`.
-    pub(crate) fn saved(through: Lsn, has_head: bool) -> Self {
-        Self { through, has_head, ..Self::default() }
+    pub(crate) fn saved(row: &Row) -> Self {
+        let head = match row.acceptor.log().applied() {
+            _ if row.has_orphaned_head => Head::Orphaned,
+            Slot(0) => Head::Absent,
+            _ => Head::Saved,
+        };
+        Self { through: row.through, head, ..Self::default() }
     }
 
     pub(crate) fn check_invariants(&self) {
@@ -64,7 +85,22 @@ impl Content {
     }
 
     pub(crate) fn has_head(&self) -> bool {
-        self.has_head
+        self.head == Head::Saved
+    }
+
+    pub(crate) fn has_orphaned_head(&self) -> bool {
+        self.head == Head::Orphaned
+    }
+
+    #[inline]
+    pub(crate) fn is_stalled(&self) -> bool {
+        self.is_stalled
+    }
+
+    /// About what a snapshot would take. For an evicted state it may be up to twice too much, and it
+    /// is next to nothing for one that has not been in memory since the node started.
+    pub(crate) fn snapshot_bytes(&self) -> u64 {
+        self.cached().map_or(1 << self.size_log2, State::snapshot_bytes)
     }
 
     pub(crate) fn is_changed(&self) -> bool {
@@ -109,8 +145,8 @@ impl Content {
         std::mem::take(&mut self.is_unsaved)
     }
 
-    /// Runs `action` on the state, loading it if need be. `None` means that the disk is damaged,
-    /// and that the node is stopping.
+    /// Runs `action` on the state, which may read only pages that have been preloaded. `None` means
+    /// that the head is being read, or that the disk is damaged and the node is stopping.
     pub(crate) fn with_state<T>(
         &mut self,
         replica: &Replica,
@@ -122,6 +158,52 @@ impl Content {
         let result = action(state, log, env.disk());
         self.account(replica);
         env.intact(result)
+    }
+
+    /// Returns whether the head is in memory, and every page that `ask` asks for. If not, they are
+    /// being read, and [`crate::Input::PagesRead`] follows.
+    pub(crate) fn preload(
+        &mut self,
+        replica: &Replica,
+        env: &mut Env,
+        ask: impl FnOnce(&mut State, &Log, &mut dyn Pages) -> Result<(), Damage>,
+    ) -> bool {
+        let misses = env.disk().misses();
+        replica.acceptor().log().applied() == Slot(0)
+            || self.with_state(replica, env, ask).is_some() && env.disk().misses() == misses
+    }
+
+    /// Like [`Self::preload`], for something that needs no page.
+    #[inline]
+    pub(crate) fn load_head(&mut self, replica: &Replica, env: &mut Env) -> bool {
+        !self.has_orphaned_head()
+            && (self.state.is_some() || self.preload(replica, env, |_, _, _| Ok(())))
+    }
+
+    /// Returns whether a committed slot can be applied now. If one must wait for the disk, the pages
+    /// of all the slots that follow it are read at the same time.
+    #[inline]
+    pub(crate) fn load_next_slot(&mut self, replica: &Replica, env: &mut Env) -> bool {
+        let log = replica.acceptor().log();
+        let has_next = log.applied() < log.commit();
+        self.is_stalled = has_next && !self.load_for_next(log, env);
+        if self.is_stalled {
+            self.read_ahead(replica, env);
+        }
+        has_next && !self.is_stalled
+    }
+
+    /// Keeps the committed slots waiting, for a reason that ends with [`crate::Input::PagesRead`].
+    pub(crate) fn stall(&mut self) {
+        self.is_stalled = true;
+    }
+
+    /// Starts on the pages that the unapplied slots need, whether those are committed or not.
+    pub(crate) fn read_ahead(&mut self, replica: &Replica, env: &mut Env) {
+        self.preload(replica, env, |state, log, pages| {
+            let mut unapplied = log.from(log.applied().next()).take(READ_AHEAD_SLOTS);
+            unapplied.try_for_each(|entry| state.preload_for_command(&entry.value, pages))
+        });
     }
 
     /// Like [`Self::with_state`], but leaves the cache as it was. `None` too if there is no state.
@@ -137,14 +219,15 @@ impl Content {
         let (was_loaded, was_used) = (self.state.is_some(), self.is_used);
         let result = self.with_state(replica, env, |state, _, pages| action(state, pages));
         self.is_used = was_used;
-        if !was_loaded {
+        if !was_loaded && self.state.is_some() {
             self.evict(replica);
         }
         result
     }
 
     /// Applies the slot that was just taken from the log, and gives its result if it is a write.
-    /// The caller must go on to [`Self::finish_applying`].
+    /// [`Self::load_next_slot`] must have allowed it, and the caller must go on to
+    /// [`Self::finish_applying`].
     pub(crate) fn apply(
         &mut self,
         replica: &Replica,
@@ -177,25 +260,43 @@ impl Content {
         self.set_bytes(self.cached_bytes() + bytes);
     }
 
-    /// Replaces the state by a snapshot's head, or by nothing. Returns the old state's pages.
+    /// Replaces the state by a snapshot's head, or by nothing. Returns the old state's pages, if they
+    /// are known. A snapshot is installed only after [`Self::load_head`] has succeeded.
     pub(crate) fn replace(
         &mut self,
         replica: &Replica,
         head: Option<&Bytes>,
         env: &mut Env,
     ) -> Vec<PageId> {
-        let old = self.state.take().or_else(|| self.has_head.then(|| load(env))?);
+        let old = self.state.take();
+        // A changed state that is not in memory was dropped before, and its pages are known.
+        if old.is_none() && self.has_head() && !self.is_changed {
+            self.head = Head::Orphaned;
+        }
+        assert!(
+            head.is_none() || !self.has_orphaned_head(),
+            "the old pages would never be deleted"
+        );
         self.state = head.and_then(|head| env.intact(State::open(head))).map(Box::new);
         self.is_changed = true;
         self.account(replica);
         old.map(|old| old.page_ids()).unwrap_or_default()
     }
 
+    /// Reads an orphaned head, and returns the pages that it names. The next save deletes it.
+    pub(crate) fn take_orphaned_pages(&mut self, env: &mut Env) -> Option<Vec<PageId>> {
+        let old = self.has_orphaned_head().then(|| load(env))??;
+        (self.head, self.is_changed) = (Head::Saved, true);
+        self.mark_unsaved(env);
+        Some(old.page_ids())
+    }
+
     /// Writes the changed pages and the head to the engine. Returns the pages that the new head no
     /// longer names, which the caller deletes unless a snapshot may need them.
     pub(crate) fn seal(&mut self, replica: &Replica, env: &mut Env) -> Vec<PageId> {
         if replica.acceptor().log().applied() == Slot(0) {
-            if std::mem::take(&mut self.has_head) {
+            if self.has_head() {
+                self.head = Head::Absent;
                 env.disk().set(Item::Head, None);
             }
             self.is_changed = false;
@@ -210,7 +311,7 @@ impl Content {
             env.disk().set(Item::Page(page), Some(bytes));
         }
         env.disk().set(Item::Head, Some(sealed.head));
-        (self.has_head, self.unsealed_bytes) = (true, 0);
+        (self.head, self.unsealed_bytes) = (Head::Saved, 0);
         self.account(replica);
         sealed.removed
     }
@@ -222,6 +323,7 @@ impl Content {
 
     /// Drops the state from memory. It must have been saved.
     pub(crate) fn evict(&mut self, replica: &Replica) {
+        self.size_log2 = self.snapshot_bytes().next_power_of_two().ilog2() as u8;
         self.state = None;
         self.account(replica);
     }
@@ -247,6 +349,21 @@ impl Content {
 
     fn set_bytes(&mut self, bytes: usize) {
         self.bytes = u32::try_from(bytes).unwrap_or(u32::MAX);
+    }
+
+    #[inline]
+    fn load_for_next(&mut self, log: &Log, env: &mut Env) -> bool {
+        if log.applied() == Slot(0) {
+            return !self.has_orphaned_head();
+        }
+        if self.state.is_none() {
+            self.state = load(env);
+        }
+        let Some(state) = &mut self.state else { return false };
+        let next = log.get(log.applied().next()).expect("the committed prefix has no holes");
+        let misses = env.disk().misses();
+        let preloaded = state.preload_for_command(&next.value, env.disk());
+        env.intact(preloaded).is_some() && env.disk().misses() == misses
     }
 
     fn use_state(&mut self, replica: &Replica, is_new: bool, env: &mut Env) -> Option<&mut State> {

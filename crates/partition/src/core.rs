@@ -20,7 +20,7 @@ use thin_vec::ThinVec;
 use crate::content::Content;
 use crate::effect::Effect;
 use crate::env::{Env, Item, StoredRecord};
-use crate::snapshots::{Offers, Snapshots};
+use crate::snapshots::Snapshots;
 
 /// A state of this size keeps its recent slots through a save, for members that are a little behind.
 const COSTLY_SNAPSHOT_BYTES: u64 = 1 << 20;
@@ -48,7 +48,7 @@ impl Core {
     }
 
     pub(crate) fn from_row(id: PartitionId, row: Row) -> Self {
-        let content = Content::saved(row.through, row.acceptor.log().applied() > Slot(0));
+        let content = Content::saved(&row);
         let replica = Replica::restore(id, row.acceptor);
         let mut core = Self { content, known_leader: row.leader, ..Self::new(replica) };
         core.snapshots.add_spare_pages(row.spare);
@@ -172,8 +172,19 @@ impl Core {
         Hint { ballot, leader, configuration: configuration.clone(), fresh }
     }
 
-    /// Runs `action` on the state, loading it if need be. `None` means that the disk is damaged,
-    /// and that the node is stopping.
+    /// Whether the state includes every slot that this replica knows to be committed.
+    #[inline]
+    pub(crate) fn is_applied(&self) -> bool {
+        self.log().applied() == self.log().commit()
+    }
+
+    /// Whether it leads, and its state includes every slot that is committed in any ballot.
+    #[inline]
+    pub(crate) fn is_current(&self) -> bool {
+        self.leader().is_current() && self.is_applied()
+    }
+
+    /// See [`Content::with_state`].
     pub(crate) fn with_state<T>(
         &mut self,
         env: &mut Env,
@@ -220,12 +231,14 @@ impl Core {
         assert!(notice.is_none(), "{notice:?} came before any vote");
     }
 
-    /// Applies the next committed slot, and gives its result if it is a write.
+    /// Applies the next committed slot, unless it must wait for the disk, and gives its result if it
+    /// is a write.
     pub(crate) fn apply_next(
         &mut self,
         env: &mut Env,
     ) -> Option<(Slot, Option<Result<Written, Rejection>>)> {
-        let (slot, _) = self.replica.next_committed()?;
+        let is_ready = self.content.load_next_slot(&self.replica, env);
+        let (slot, _) = is_ready.then(|| self.replica.next_committed())??;
         Some((slot, self.content.apply(&self.replica, slot, env)))
     }
 
@@ -246,14 +259,18 @@ impl Core {
             && self.id() != *ROOT
     }
 
-    /// Called after slots were applied.
+    /// Called after slots were applied, and after pages were read.
     pub(crate) fn publish_catalog_if_root(&mut self, env: &mut Env) {
         // During a replay the log cannot be written, and it has the catalog in a record of its own.
-        if self.id() != *ROOT || *env.view().phase() == Phase::Checking {
+        let is_replaying = *env.view().phase() == Phase::Checking;
+        if self.id() != *ROOT || is_replaying || self.content.cached().is_none() {
             return;
         }
         let read = Read::Get { key: Bytes::from_static(CATALOG_KEY) };
-        if let Some(Ok(found)) = self.with_state(env, |state, pages| state.read(&read, pages))
+        if self
+            .content
+            .preload(&self.replica, env, |it, _, pages| it.preload_for_read(&read, pages))
+            && let Some(Ok(found)) = self.with_state(env, |state, pages| state.read(&read, pages))
             && let Finding::Item(Some(item)) = found.finding
             && let Some(catalog) = Catalog::decode(&item.value)
         {
@@ -292,6 +309,7 @@ impl Core {
             acceptor: self.replica.to_save(),
             leader: self.known_leader,
             spare: self.snapshots.spare_pages(),
+            has_orphaned_head: self.content.has_orphaned_head(),
         };
         env.disk().set(Item::Row, Some(encode(&row)));
     }
@@ -308,26 +326,48 @@ impl Core {
 
     /// Returns a snapshot that Paxos should now be given, with its sender.
     pub(crate) fn retry_snapshots(&mut self, env: &mut Env) -> Option<(Member, Box<Snapshot>)> {
-        self.snapshots.on_timer(&mut self.content, env)
+        self.snapshots.on_timer(&mut self.content, &self.replica, env)
     }
 
     pub(crate) fn close_idle_snapshots(&mut self, env: &mut Env) {
         self.snapshots.close_if_idle(&mut self.content, env);
     }
 
-    /// Starts the snapshots that are wanted. The state is saved first, so that its pages can be read
-    /// back one by one while it goes on changing.
-    pub(crate) fn make_offers(&mut self, which: Offers, env: &mut Env) {
-        if !self.snapshots.has_offers(which) {
+    /// Starts the snapshots that are due, unless the state waits for the disk. The state is saved
+    /// first, so that its pages can be read back one by one while it goes on changing.
+    pub(crate) fn make_offers(&mut self, env: &mut Env) {
+        if !self.snapshots.has_offers_due()
+            || !self.is_applied()
+            || !self.content.load_head(&self.replica, env)
+        {
             return;
         }
         self.save(env);
         let sealed = self.with_state(env, |state, _| {
             Ok((state.seal().head, state.page_ids(), state.snapshot_bytes() as usize))
         });
-        if let Some((head, pages, size)) = sealed {
-            self.snapshots.make_offers(which, &self.replica, (&head, &pages, size), env);
+        if let (Some((head, pages, size)), Some(sender)) = (sealed, self.snapshots.sender()) {
+            sender.make_offers(&self.replica, (&head, &pages, size), env);
         }
+    }
+
+    /// Has the pages of a state that was dropped while evicted deleted, once its head has been read.
+    pub(crate) fn release_orphaned_pages(&mut self, env: &mut Env) {
+        if let Some(pages) = self.content.take_orphaned_pages(env) {
+            self.snapshots.add_spare_pages(pages);
+            env.wake_now();
+        }
+    }
+
+    /// Carries on with the snapshots that waited for the disk. Returns one that Paxos should now be
+    /// given, with its sender.
+    pub(crate) fn resume_snapshots(&mut self, env: &mut Env) -> Option<(Member, Box<Snapshot>)> {
+        if self.snapshots.is_discard_due() && self.content.load_head(&self.replica, env) {
+            self.content.mark_unsaved(env);
+            self.save(env);
+        }
+        self.make_offers(env);
+        self.snapshots.on_pages_read(&mut self.content, &self.replica, env)
     }
 
     /// Forgets the applied slots if `next` has new data members. Those slots would all be sent at
@@ -342,6 +382,7 @@ impl Core {
     fn replace_state(&mut self, head: Option<&Bytes>, env: &mut Env) {
         let old_pages = self.content.replace(&self.replica, head, env);
         self.snapshots.add_spare_pages(old_pages);
+        self.release_orphaned_pages(env);
         self.snapshots.retain_receivers(|_| false);
         env.wake_now();
     }

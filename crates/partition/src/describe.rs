@@ -61,14 +61,14 @@ pub(crate) fn export(
     Some(page.map(|page| Answer::Exported(Box::new(Exported { page, pinned }))))
 }
 
-/// This node's own record of the partition, whoever leads it.
-pub(crate) fn inspect(core: &mut Core, env: &mut Env) -> Box<Inspection> {
+/// This node's own record of the partition, whoever leads it. `None` while its head is being read.
+pub(crate) fn inspect(core: &mut Core, env: &mut Env) -> Option<Box<Inspection>> {
     let is_deleted = is_directory_tombstone(&core.intents().floor().configuration);
     let live_intents = if is_deleted { Vec::new() } else { live_intents(core) };
     let has_applied = core.log().applied() > Slot(0);
     let version = |state: &State| (state.stage() == Stage::Open).then(|| state.version());
-    let copy = has_applied.then(|| core.with_state(env, |state, _| Ok(version(state)))?).flatten();
-    Box::new(Inspection { live_intents, is_leading: core.replica().leader().is_some(), copy })
+    let copy = if has_applied { core.with_state(env, |it, _| Ok(version(it)))? } else { None };
+    Some(Box::new(Inspection { live_intents, is_leading: core.replica().leader().is_some(), copy }))
 }
 
 fn live_intents(core: &Core) -> Vec<IntentView> {

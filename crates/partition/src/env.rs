@@ -59,7 +59,7 @@ pub trait Disk: Pages {
     /// background, and gives the partition [`crate::Input::PagesRead`] afterwards.
     fn ask(&mut self, item: Item) -> bool;
 
-    /// Reads something that must exist. It waits for the disk unless the item is in memory.
+    /// Gives something that must exist. Panics unless [`Self::ask`] has said yes in this call.
     fn get(&mut self, item: Item) -> Result<Bytes, Damage>;
 
     /// Writes an item, or deletes it with `None`. The changes of one call are saved atomically.
@@ -101,6 +101,13 @@ pub enum StoredRecord {
     Page(Bytes),
     /// Who leads, so that a restart need not ask about every partition.
     Following(KnownLeader),
+}
+
+impl StoredRecord {
+    /// Whether replaying it replaces the partition's state by a snapshot.
+    pub fn installs_snapshot(&self) -> bool {
+        matches!(self, Self::Paxos(Record::Installed { .. }))
+    }
 }
 
 /// The surroundings of one call: two read-only views, the partition's own disk, and two queues that
@@ -210,10 +217,20 @@ impl<'a> Env<'a> {
         read.map_err(|damage| self.disk.distrust(damage)).ok()
     }
 
-    /// Reads something that must exist. `None` means that the disk is damaged.
+    /// Gives something that must exist. `None` means that it is being read, and that
+    /// [`crate::Input::PagesRead`] follows, or else that the disk is damaged and the node is stopping.
     pub(crate) fn read(&mut self, item: Item) -> Option<Bytes> {
-        let read = self.disk.get(item);
+        let read = self.disk.ask(item).then(|| self.disk.get(item))?;
         self.intact(read)
+    }
+
+    /// Like [`Self::read`], for pages that are read at the same time. It gives all of them or none.
+    pub(crate) fn read_pages<'p>(
+        &mut self,
+        pages: impl IntoIterator<Item = &'p PageId>,
+    ) -> Option<Vec<Bytes>> {
+        let read: Vec<_> = pages.into_iter().map(|page| self.read(Item::Page(*page))).collect();
+        read.into_iter().collect()
     }
 
     pub(crate) fn spend_answer_time(&mut self, cost: Duration) {

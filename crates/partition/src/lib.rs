@@ -1,8 +1,8 @@
 //! One partition on one node, as a deterministic state machine.
 //!
 //! `paxos` says what is safe, and this crate decides when to do it. Start at [`Partition`], which
-//! takes an [`Input`] and an [`Env`]. It can read the cluster and its own pages through the `Env`,
-//! and it can change nothing outside itself, except by appending an [`Effect`].
+//! takes an [`Input`] and an [`Env`]. It can read the cluster through the `Env`, and ask for its own
+//! pages, but never wait for them. It can change nothing outside itself, except by appending an [`Effect`].
 //!
 //! Each of these modules imports only those below it:
 //!

@@ -5,7 +5,7 @@ use edgeward_cluster::{Instant, View};
 use edgeward_paxos::{Configuration, Member, Message, PartitionId, Replica};
 use edgeward_prefetch::{self as prefetch, Step};
 use edgeward_schema::creation::Update;
-use edgeward_schema::{Answer, Hint, Inspection, Row};
+use edgeward_schema::{Answer, Failure, Hint, Inspection, Row};
 use edgeward_storage::Lsn;
 
 use crate::core::{Core, MOST_DEFERRED};
@@ -18,7 +18,6 @@ use crate::leading::LeaderSummary;
 use crate::residency;
 use crate::role::Role;
 use crate::scrub::{self, Scrubbed};
-use crate::snapshots::Offers;
 
 /// One partition on one node.
 ///
@@ -50,20 +49,18 @@ impl Partition {
             (Input::Message(from, message), _) => role.on_message(from, message, core, env),
             (Input::PreVote(from, message), _) => role.on_pre_vote(from, message, core, env),
             (Input::Snapshot(from, step), _) => {
-                if let Some((from, snapshot)) = core.on_snapshot_step(from, step, env) {
-                    role.on_message(from, Message::Snapshot(snapshot), core, env);
+                if let Some(snapshot) = core.on_snapshot_step(from, step, env) {
+                    role.on_snapshot(snapshot, core, env);
                 }
             }
             (Input::TransferReason(reason), _) => role.on_transfer_reason(reason, env),
             (Input::ChecksumWanted(from, stretch), _) => {
-                scrub::on_question(core, from, stretch, env);
+                scrub::on_question(core, from, stretch);
                 role.apply_committed(core, env);
-                if core.checksums_wanted().is_empty() {
-                    role.give_back_state(core, env);
-                }
             }
             (Input::Intents(intents), _) => role.on_intents(intents, core, env),
             (Input::Flush, _) => role.on_flush(core, env),
+            (Input::PagesRead, _) => role.on_pages_read(core, env),
             (Input::Timer, _) => role.on_timer(core, env),
             (Input::Sweep(visit), _) => role.on_sweep(visit, core, env),
             (Input::Checkpoint, _) => {
@@ -77,9 +74,13 @@ impl Partition {
                 }
             }
             (Input::SnapshotTurn, _) => {
-                let (snapshots, replica) = core.snapshots_mut();
-                snapshots.sender().into_iter().for_each(|sender| sender.on_turn(replica, env));
-                core.make_offers(Offers::All, env);
+                let size = core.content().snapshot_bytes() as usize;
+                if let (snapshots, replica) = core.snapshots_mut()
+                    && let Some(sender) = snapshots.sender()
+                {
+                    sender.on_turn(replica, size, env);
+                }
+                core.make_offers(env);
             }
             (Input::FetchTurn, _) => {
                 let (promised, (snapshots, _)) = (core.promised(), core.snapshots_mut());
@@ -91,10 +92,9 @@ impl Partition {
             (Input::Directory(news), Role::Leading(leading)) => {
                 leading.on_directory(news, core, env);
             }
-            (Input::PagesRead, Role::Leading(leading)) => leading.on_pages_read(core, env),
             (Input::PlacementTurn, Role::Leading(leading)) => leading.on_placement_turn(core, env),
             // These concern only a leader.
-            (Input::Directory(_) | Input::PagesRead | Input::PlacementTurn, _) => {}
+            (Input::Directory(_) | Input::PlacementTurn, _) => {}
         }
     }
 
@@ -151,31 +151,41 @@ impl Partition {
         self.core.content().cached_bytes()
     }
 
-    /// Whether `message` can be taken without waiting for the disk. If not, the pages that it needs
-    /// have been asked for.
+    /// Whether it waits for the disk before it can apply a committed slot. It should be given no
+    /// Paxos message meanwhile, or its log could grow without bound.
     #[inline]
-    pub fn is_ready_for(&mut self, message: &Message, env: &mut Env) -> bool {
-        self.core.content().is_resident()
-            || residency::load_for_message(&mut self.core, message, env)
+    pub fn is_stalled(&self) -> bool {
+        self.core.content().is_stalled()
     }
 
-    /// Like [`Self::is_ready_for`], for something that needs only the head of the state.
-    pub fn is_head_ready(&mut self, env: &mut Env) -> bool {
+    /// Whether the head of its state is in memory. If not, it is being read.
+    pub fn load_head(&mut self, env: &mut Env) -> bool {
+        self.core.release_orphaned_pages(env);
         residency::load_head(&mut self.core, env)
     }
 
-    /// This node's own record of it, whoever leads.
-    pub fn inspect(&mut self, env: &mut Env) -> Box<Inspection> {
+    /// This node's own record of it, whoever leads. `None` while it waits for the disk.
+    pub fn inspect(&mut self, env: &mut Env) -> Option<Box<Inspection>> {
         self.role.apply_committed(&mut self.core, env);
-        describe::inspect(&mut self.core, env)
+        describe::inspect(&mut self.core, env).filter(|_| !self.is_stalled())
     }
 
-    /// One page of what this node has applied, however old that is.
-    pub fn export_own_copy(&mut self, start: &Bytes, env: &mut Env) -> Option<Answer> {
-        self.inspect(env).copy.and_then(|_| describe::export(&mut self.core, start, env)?.ok())
+    /// One page of what this node has applied, however old that is. `None` while it waits for the
+    /// disk.
+    pub fn export_own_copy(
+        &mut self,
+        start: &Bytes,
+        env: &mut Env,
+    ) -> Option<Result<Answer, Failure>> {
+        if self.inspect(env)?.copy.is_none() {
+            return Some(Err(Failure::NoSuchPartition));
+        }
+        let is_loaded = residency::load_for_export(&mut self.core, start, env);
+        let page = is_loaded.then(|| describe::export(&mut self.core, start, env))??;
+        Some(page.map_err(|_| Failure::NoSuchPartition))
     }
 
-    /// The update to the directory that frees the name, if the partition has retired.
+    /// The update to the directory that frees the name, if it has retired and its head is in memory.
     pub fn retirement(&mut self, env: &mut Env) -> Option<Update> {
         let floor = self.core.intents().floor().clone();
         self.core.with_state(env, |state, _| Ok(Update::retire(&floor, state)))?
@@ -230,9 +240,17 @@ impl Partition {
 
     /// Repeats a change from before a restart.
     pub fn replay(&mut self, lsn: Lsn, record: StoredRecord, env: &mut Env) {
+        self.core.release_orphaned_pages(env);
         if self.core.replay(lsn, record, env) {
             self.role.apply_committed(&mut self.core, env);
         }
+    }
+
+    /// Like [`Input::PagesRead`], during a replay. It loads the head in any case, since that is the
+    /// only thing that a replay asks for by itself.
+    pub fn resume_replay(&mut self, env: &mut Env) {
+        self.load_head(env);
+        self.role.apply_committed(&mut self.core, env);
     }
 
     /// Forgets the slots that a replay has applied, so that they do not count as cached.
@@ -244,6 +262,7 @@ impl Partition {
 
     /// Begins its life on this node, after it was made or replayed.
     pub fn start(&mut self, env: &mut Env) {
+        self.core.release_orphaned_pages(env);
         self.core.replica_mut().finish_replay(env.outbox());
         self.role.drain_outbox(&mut self.core, env);
         self.core.replica_mut().shrink();

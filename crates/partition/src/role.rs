@@ -4,7 +4,7 @@
 //! the calls go one way: from [`Role`], to the role's own type, to the [`Core`].
 
 use edgeward_cluster::{Event, Instant, Phase, View};
-use edgeward_paxos::{Ballot, Intents, Member, Message, Notice, Origin};
+use edgeward_paxos::{Ballot, Intents, Member, Message, Notice, Origin, Snapshot};
 use edgeward_schema::{
     PeerMessage, PreVote, PreVoteReply, Reason, SYSTEM_KEYSPACE, TransferReason,
 };
@@ -17,7 +17,6 @@ use crate::env::Env;
 use crate::input::Visit;
 use crate::leading::{self, Leading, StepDown};
 use crate::scrub;
-use crate::snapshots::Offers;
 
 /// Invariant: between calls, the role is `Leading` exactly if the Paxos replica leads.
 #[derive(Default)]
@@ -32,6 +31,7 @@ pub(crate) enum Role {
 impl Role {
     pub(crate) fn check_invariants(&self, core: &Core) {
         assert_eq!(self.leading().is_some(), core.replica().leader().is_some());
+        assert!(core.is_applied() || core.content().is_stalled() || self.leading().is_none());
         match self {
             Self::Follower => assert!(!core.replica().is_candidate(), "a candidate needs a timer"),
             Self::Electing(election) => election.check_invariants(core),
@@ -97,6 +97,31 @@ impl Role {
         }
     }
 
+    /// Gives Paxos a snapshot that has all its pages, or that it has no use for.
+    pub(crate) fn on_snapshot(
+        &mut self,
+        (from, snapshot): (Member, Box<Snapshot>),
+        core: &mut Core,
+        env: &mut Env,
+    ) {
+        core.replica_mut().handle(from, Message::Snapshot(snapshot), env.outbox());
+        self.drain_outbox(core, env);
+        self.check_leader(core, env);
+    }
+
+    /// Carries on with whatever was waiting for the disk.
+    pub(crate) fn on_pages_read(&mut self, core: &mut Core, env: &mut Env) {
+        core.release_orphaned_pages(env);
+        self.apply_committed(core, env);
+        core.publish_catalog_if_root(env);
+        if let Some(snapshot) = core.resume_snapshots(env) {
+            self.on_snapshot(snapshot, core, env);
+        }
+        if let Self::Leading(leading) = self {
+            leading.on_pages_read(core, env);
+        }
+    }
+
     pub(crate) fn on_intents(&mut self, intents: &Intents, core: &mut Core, env: &mut Env) {
         self.apply_committed(core, env);
         core.replica_mut().learn(intents, env.outbox());
@@ -108,15 +133,15 @@ impl Role {
     pub(crate) fn on_flush(&mut self, core: &mut Core, env: &mut Env) {
         core.replica_mut().flush(env.outbox());
         self.drain_outbox(core, env);
-        core.make_offers(Offers::Awaited, env);
+        core.make_offers(env);
         if let Self::Leading(leading) = self {
             leading.expect_answers(core, env);
         }
     }
 
     pub(crate) fn on_timer(&mut self, core: &mut Core, env: &mut Env) {
-        if let Some((from, snapshot)) = core.retry_snapshots(env) {
-            self.on_message(from, Message::Snapshot(snapshot), core, env);
+        if let Some(snapshot) = core.retry_snapshots(env) {
+            self.on_snapshot(snapshot, core, env);
         }
         core.close_idle_snapshots(env);
         if self.leading_mut().is_some_and(|leading| leading.resend_if_due(core, env)) {
@@ -222,19 +247,29 @@ impl Role {
         }
     }
 
+    /// Applies the committed slots, up to the first that must wait for the disk.
     pub(crate) fn apply_committed(&mut self, core: &mut Core, env: &mut Env) {
-        let was_evicted = core.content().cached().is_none();
-        let (mut has_applied, mut was_scrubbed) = (false, false);
-        while let Some((slot, result)) = core.apply_next(env) {
+        let (mut has_applied, was_asked) = (false, !core.checksums_wanted().is_empty());
+        loop {
+            if !scrub::answer_due(core, env) {
+                core.content_mut().0.stall();
+                break;
+            }
+            let Some((slot, result)) = core.apply_next(env) else { break };
             if let (Self::Leading(leading), Some(result)) = (&mut *self, result) {
                 leading.on_write_applied(slot, result, core, env);
             }
-            was_scrubbed |= scrub::answer_if_due(core, env);
             has_applied = true;
         }
-        if !has_applied {
-            return;
+        if has_applied {
+            self.on_applied(core, env);
         }
+        if was_asked && core.checksums_wanted().is_empty() {
+            self.give_back_state(core, env);
+        }
+    }
+
+    fn on_applied(&mut self, core: &mut Core, env: &mut Env) {
         let (content, replica) = core.content_mut();
         content.finish_applying(replica, env);
         if let Self::Leading(leading) = self {
@@ -244,12 +279,6 @@ impl Role {
         if core.content().is_too_large_to_leave_unsealed() && *env.view().phase() != Phase::Checking
         {
             core.save(env);
-        }
-        if was_scrubbed {
-            if was_evicted {
-                core.content_mut().0.borrow();
-            }
-            self.give_back_state(core, env);
         }
     }
 
@@ -261,6 +290,9 @@ impl Role {
             return false;
         }
         self.apply_committed(core, env);
+        if core.content().is_stalled() {
+            return false;
+        }
         core.content_mut().0.take_used();
         // A state that the engine already has is only dropped, and the next checkpoint saves the
         // row. The row of a follower that waits for a snapshot holds every slot that it has accepted
@@ -280,7 +312,8 @@ impl Role {
     /// Evicts a state that was loaded only for scrubbing. Left in memory, it would keep an idle node
     /// sweeping for as long as scrubbing goes on.
     pub(crate) fn give_back_state(&mut self, core: &mut Core, env: &mut Env) {
-        if !env.disk().is_waiting() && core.content_mut().0.give_back() {
+        let is_needed = env.disk().is_waiting() || !core.checksums_wanted().is_empty();
+        if !is_needed && core.content_mut().0.give_back() {
             self.evict_if_unused(core, env);
         }
     }

@@ -1,7 +1,7 @@
 //! A partition's part in scrubbing: it reads back what is stored, and makes checksums of its keys.
 
 use bytes::Bytes;
-use edgeward_paxos::Member;
+use edgeward_paxos::{Member, Slot};
 use edgeward_schema::{PeerMessage, Scrub, Stretch, encode};
 use edgeward_store::{Damage, Finding, Found, PageId, Read, State};
 use edgeward_topology::NodeId;
@@ -64,7 +64,9 @@ impl<'a> Scrubbed<'a> {
         };
         // A page may be missing because the state no longer needs it.
         let (content, replica) = self.core.content_mut();
-        if content.peek(replica, env, |it, _| Ok(it.page_ids().contains(&page))) == Some(true) {
+        if replica.acceptor().log().applied() > Slot(0)
+            && content.peek(replica, env, |it, _| Ok(it.page_ids().contains(&page)))?
+        {
             env.disk().distrust(damage);
         }
         Some(0)
@@ -73,10 +75,7 @@ impl<'a> Scrubbed<'a> {
     /// Whether the stretch from `start` is in memory. If not, it is being read. The caller must go on
     /// to [`crate::Partition::give_back_state`], since a state that is loaded for this should not stay.
     pub fn load_stretch(self, start: &Bytes, env: &mut Env) -> bool {
-        if self.core.content().cached().is_none() {
-            self.core.content_mut().0.borrow();
-        }
-        residency::load_for_read(self.core, &stretch_from(start), env)
+        load_stretch(self.core, start, env)
     }
 
     /// Asks the other data members for their checksums of the stretch from `start`, if this node
@@ -90,7 +89,7 @@ impl<'a> Scrubbed<'a> {
         let leader = core.replica().leader().filter(|leader| leader.is_current())?;
         let (members, generation) =
             (leader.configuration().data_members().to_vec(), leader.ballot().generation);
-        let own = checksum(core, &start, env)?;
+        let own = load_stretch(core, &start, env).then(|| checksum(core, &start, env))??;
         let (number, slot) = (env.rng().random(), core.log().applied());
         let stretch = Stretch { number, generation, slot, start };
         for member in members.iter().filter(|member| **member != me) {
@@ -106,29 +105,45 @@ impl<'a> Scrubbed<'a> {
 }
 
 /// Keeps a leader's question until its slot is applied. It replaces that node's earlier question.
-pub(crate) fn on_question(core: &mut Core, from: NodeId, stretch: Stretch, env: &mut Env) {
+pub(crate) fn on_question(core: &mut Core, from: NodeId, stretch: Stretch) {
+    borrow_if_evicted(core);
     let wanted = core.checksums_wanted();
     wanted.retain(|(asker, _)| *asker != from);
     wanted.push((from, stretch));
-    answer_if_due(core, env);
 }
 
-/// Called after each slot is applied. A question whose slot has passed goes unanswered. Returns
-/// whether a question was due.
+/// Answers the questions about the last applied slot, and forgets those whose slot has passed.
+/// Returns false if one waits for its pages, in which case the next slot must wait too.
 #[inline]
-pub(crate) fn answer_if_due(core: &mut Core, env: &mut Env) -> bool {
+pub(crate) fn answer_due(core: &mut Core, env: &mut Env) -> bool {
     let applied = core.log().applied();
-    let wanted = core.checksums_wanted();
-    let Some(at) = wanted.iter().position(|(_, it)| it.slot <= applied) else { return false };
-    let (asker, Stretch { number, generation, slot, start }) = wanted.remove(at);
-    wanted.shrink_to_fit();
-    if (generation, slot) == (core.intents().floor().ballot.generation, applied)
-        && let Some(Checksum { value: checksum, .. }) = checksum(core, &start, env)
-    {
-        let answer = Box::new(Scrub::Answer { number, checksum });
-        env.send(asker, PeerMessage::Scrub(core.id(), answer));
+    while let Some(at) = core.checksums_wanted().iter().position(|(_, it)| it.slot <= applied) {
+        let (asker, Stretch { number, generation, slot, start }) =
+            core.checksums_wanted()[at].clone();
+        if (generation, slot) == (core.intents().floor().ballot.generation, applied) {
+            if !load_stretch(core, &start, env) {
+                return false;
+            }
+            if let Some(Checksum { value: checksum, .. }) = checksum(core, &start, env) {
+                let answer = Box::new(Scrub::Answer { number, checksum });
+                env.send(asker, PeerMessage::Scrub(core.id(), answer));
+            }
+        }
+        core.checksums_wanted().remove(at);
+        core.checksums_wanted().shrink_to_fit();
     }
     true
+}
+
+fn load_stretch(core: &mut Core, start: &Bytes, env: &mut Env) -> bool {
+    borrow_if_evicted(core);
+    residency::load_for_read(core, &stretch_from(start), env)
+}
+
+fn borrow_if_evicted(core: &mut Core) {
+    if core.content().cached().is_none() {
+        core.content_mut().0.borrow();
+    }
 }
 
 fn stretch_from(start: &Bytes) -> Read {

@@ -38,6 +38,8 @@ pub struct Row {
     pub leader: Option<KnownLeader>,
     /// Pages in the engine that may not be the state's.
     pub spare: Vec<PageId>,
+    /// Whether the engine's head is that of a dropped state, whose pages are not yet in `spare`.
+    pub has_orphaned_head: bool,
 }
 
 /// What is saved about the node itself.

@@ -272,7 +272,6 @@ fn register_status(registry: &mut Registry, status: &Status) {
         ("scrub_passes", "Times the scrubber reached its last replica", totals.scrub_passes),
         ("comparisons", "Checksums that every replica gave", totals.comparisons),
         ("page_reads", "Reads of the disk that one partition waited for", totals.page_reads),
-        ("blocking_reads", "Reads of the disk that the node waited for", totals.blocking_reads),
         ("snapshot_bytes", "Snapshots sent to other nodes", totals.snapshot_bytes),
     ];
     for (name, help, value) in counters {

@@ -21,21 +21,22 @@ use crate::traffic::Traffic;
 const MOST_WINDOW_BYTES: usize = 16 << 20;
 
 /// A shard that is being rebuilt.
-pub struct Replay<S> {
+pub struct Replay<'a, S> {
     partitions: Partitions,
     traffic: Traffic,
     /// Records that are read and not yet replayed, and their size in memory.
     window: Vec<(Index, Lsn, StoredRecord)>,
     window_bytes: usize,
-    /// Makes a save at once, since nothing else runs during a replay.
+    /// These read and save at once, since nothing else runs during a replay. The shard gets neither.
+    reader: &'a dyn Reader,
     save: S,
 }
 
-impl<S: FnMut(Save) -> Result<(), Error>> Replay<S> {
+impl<'a, S: FnMut(Save) -> Result<(), Error>> Replay<'a, S> {
     /// Loads the saved rows, and what the last checkpoint saved about the node itself.
     pub fn new(
         me: Member,
-        reader: Box<dyn Reader>,
+        reader: &'a dyn Reader,
         save: S,
         rng: SmallRng,
     ) -> Result<(Self, Facts), Error> {
@@ -44,7 +45,7 @@ impl<S: FnMut(Save) -> Result<(), Error>> Replay<S> {
         let partitions = Partitions::load(me, reader)?;
         let traffic = Traffic::new(rng);
         Ok((
-            Self { partitions, traffic, window: Vec::new(), window_bytes: 0, save },
+            Self { partitions, traffic, window: Vec::new(), window_bytes: 0, reader, save },
             facts.unwrap_or_default(),
         ))
     }
@@ -84,10 +85,11 @@ impl<S: FnMut(Save) -> Result<(), Error>> Replay<S> {
         view: View,
     ) -> Result<Shard, Error> {
         self.replay_window(view)?;
-        let Self { mut partitions, mut traffic, .. } = self;
+        let Self { mut partitions, mut traffic, reader, .. } = self;
         partitions.disk_mut().continue_log(found, replayed_bytes);
         for index in (0..partitions.table().len() as u32).map(Index) {
             partitions.run(index, &mut traffic, view, Partition::start);
+            read_pages(reader, &mut partitions, &mut traffic, view);
         }
         partitions.disk().error().map_or(Ok(()), Err)?;
         for (id, floor) in founding_floors(view.topology(), |_| true) {
@@ -100,13 +102,20 @@ impl<S: FnMut(Save) -> Result<(), Error>> Replay<S> {
 
     /// Goes partition by partition, so that none is loaded or saved twice for one window.
     fn replay_window(&mut self, view: View) -> Result<(), Error> {
-        let Self { partitions, traffic, window, .. } = self;
+        let Self { partitions, traffic, window, reader, .. } = self;
         self.window_bytes = 0;
         window.sort_unstable_by_key(|(index, lsn, _)| (*index, *lsn));
         let mut records = window.drain(..).peekable();
         while let Some((index, lsn, record)) = records.next() {
+            // A snapshot replaces the state, whose head names the pages that must be deleted.
+            if record.installs_snapshot() {
+                partitions.run(index, traffic, view, Partition::load_head);
+                read_pages(*reader, partitions, traffic, view);
+            }
             partitions
                 .run(index, traffic, view, |partition, env| partition.replay(lsn, record, env));
+            read_pages(*reader, partitions, traffic, view);
+            partitions.disk().error().map_or(Ok(()), Err)?;
             if records.peek().is_some_and(|(next, ..)| *next == index) {
                 continue;
             }
@@ -140,5 +149,19 @@ impl<S: FnMut(Save) -> Result<(), Error>> Replay<S> {
             }
             (None, _) => Err(Error::Damaged(format!("the saved row of {id} is missing"))),
         }
+    }
+}
+
+/// Makes the page reads that partitions have asked for, until they have all that they need.
+fn read_pages(reader: &dyn Reader, partitions: &mut Partitions, traffic: &mut Traffic, view: View) {
+    loop {
+        let disk = partitions.disk_mut();
+        while let Some(read) = disk.poll_page_read(view.now()) {
+            disk.on_page_read(read.run(reader), view.now());
+        }
+        let Some(id) = disk.engine_mut().page_reads_mut().wake() else { return };
+        let index = partitions.table().find(id).expect("it asked for the pages");
+        partitions.run(index, traffic, view, Partition::resume_replay);
+        partitions.disk_mut().engine_mut().page_reads_mut().rest(id);
     }
 }

@@ -221,7 +221,7 @@ impl Shard {
     /// What it has done since it started.
     pub fn totals(&self) -> Totals {
         let (engine, mut totals) = (self.disk().engine(), self.traffic.totals().clone());
-        (totals.page_reads, totals.blocking_reads) = engine.reads();
+        totals.page_reads = engine.reads();
         totals.saved_bytes = engine.bytes_written();
         totals
     }

@@ -1,6 +1,7 @@
 //! One machine: its drive, and the process that drives a real node as a server would.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 
 use edgeward_node::{
     Frame, Incarnation, Instant, Member, Node, Now, PageRead, PageReadResult, Phase, Request,
@@ -8,7 +9,7 @@ use edgeward_node::{
 };
 use edgeward_paxos::Record;
 use edgeward_storage::simulated::Drive;
-use edgeward_storage::{Batch, Disk, Error, Log, Lsn, Save, Saver};
+use edgeward_storage::{Batch, Disk, Error, Log, Lsn, Reader, Save, Saver};
 use edgeward_topology::{NodeId, Topology};
 
 use crate::agenda::{Event, MS, Micros};
@@ -42,6 +43,7 @@ pub(crate) struct Process {
     pub(crate) heard: BTreeMap<Member, Lsn>,
     log: Log,
     saver: Saver,
+    reader: Arc<dyn Reader>,
     started: Micros,
     has_served: bool,
     flush_at: Micros,
@@ -223,16 +225,16 @@ impl Cluster {
         let Some(process) = self.disk_turn(id, run_id, Event::PageRead(id, run_id)) else {
             return Ok(());
         };
-        let Process { reading, finished, .. } = process;
+        let Process { reader, reading, finished, .. } = process;
         if reads_early || is_stalled {
-            finished.extend(reading.drain(..).map(PageRead::run));
+            finished.extend(reading.drain(..).map(|read| read.run(&**reader)));
         }
         if is_stalled {
             self.agenda.after(MS, Event::PageRead(id, run_id));
             return Ok(());
         }
         let done = match choice % (reading.len() + finished.len()) {
-            at if at < reading.len() => reading.swap_remove(at).run(),
+            at if at < reading.len() => reading.swap_remove(at).run(&**reader),
             at => finished.swap_remove(at - reading.len()),
         };
         self.input(id, Input::PageReadResult(done))
@@ -252,7 +254,7 @@ impl Cluster {
         let (settings, started) =
             (Settings { me: id, ..self.plan.settings.clone() }, self.agenda.now());
         let (seed, now) = (self.dice.any(), self.clocks(id, started));
-        let save = |save| saver.save(save).map(drop);
+        let (reader, save) = (recovered.reader.clone(), |save| saver.save(save).map(drop));
         let node = match Node::start(settings, self.topology.clone(), recovered, save, seed, now) {
             Ok(node) => node,
             Err(error) => return self.handle_disk_error(id, &error),
@@ -262,6 +264,7 @@ impl Cluster {
             heard: BTreeMap::new(),
             log,
             saver,
+            reader,
             started,
             has_served: false,
             flush_at: Micros::MAX,

@@ -27,7 +27,7 @@ pub struct Recovered {
     /// until [`Log::adopt_files`] is called.
     pub files_are_original: bool,
     /// The saved state.
-    pub reader: Box<dyn Reader>,
+    pub reader: Arc<dyn Reader>,
     /// Every record after the last checkpoint.
     pub records: Records,
     /// The last record ever appended; the next batch comes after it.
@@ -91,7 +91,7 @@ impl Verified {
         let recovered = Recovered {
             label,
             files_are_original,
-            reader: Box::new(tables.clone()),
+            reader: Arc::new(tables.clone()),
             records: Records::after(stamp.covers, &scan, Arc::clone(&files), salt),
             last: scan.last,
         };

@@ -42,9 +42,9 @@ async fn a_node_that_waits_for_a_page_refuses_its_clients_and_steps_aside() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
-async fn streams_are_served_while_a_read_holds_the_node_up() {
+async fn streams_are_served_while_an_inspection_waits_for_the_disk() {
     let (cluster, client) = stalled().await;
-    // An inspection reads on the spot, so each node ends up waiting for good.
+    // Each node ends up with a page read that never finishes.
     let request =
         InspectPartitionsRequest { keyspace: "local".into(), partitions: vec!["cold".into()] };
     for node in cluster.nodes() {

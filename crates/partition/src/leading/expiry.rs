@@ -52,12 +52,8 @@ impl Expiry {
             self.set_timer(env);
         } else if !env.view().is_time_agreed() {
             env.wake(env.now() + ms(1000));
-        } else if generation.may_propose(core) {
-            match residency::load_head(core, env) {
-                true => expire_or_retire(generation, core, env),
-                // A head that arrives while the node is unwell resumes nothing.
-                false => env.wake(env.now() + ms(1000)),
-            }
+        } else if generation.may_propose(core) && residency::load_head(core, env) {
+            expire_or_retire(generation, core, env);
         }
     }
 

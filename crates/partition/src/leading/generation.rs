@@ -25,6 +25,7 @@ use thin_vec::ThinVec;
 use crate::core::Core;
 use crate::effect::{DirectoryTask, Effect, RequestKey};
 use crate::env::Env;
+use crate::residency;
 
 pub(super) const ASK_AGAIN_AFTER: Duration = ms(1500);
 
@@ -178,7 +179,7 @@ impl Generation {
     /// Whether the state is current and includes the leader's own commands, so that the leader can
     /// base another command on what it sees there.
     pub(super) fn may_propose(&self, core: &Core) -> bool {
-        core.leader().is_current() && self.own_command <= core.log().applied()
+        core.is_current() && self.own_command <= core.log().applied()
     }
 
     /// Proposes a command of the leader's own.
@@ -198,6 +199,8 @@ impl Generation {
             env.push(Effect::Flush);
         }
         let task = match fence {
+            // The tombstone is made from the head.
+            _ if self.stage == Stage::Retired && !residency::load_head(core, env) => return,
             _ if self.stage == Stage::Retired => DirectoryTask::PutTombstone,
             Some(fence) if fence.is_settled => DirectoryTask::Vouch(fence.catalog_version),
             None if self.may_confirm(core, view) => DirectoryTask::Publish,

@@ -175,8 +175,10 @@ impl Leading {
         }
     }
 
-    /// Lets the detector and the registrars know of a ballot that has just begun.
-    pub(crate) fn introduce(core: &Core, env: &mut Env) {
+    /// Lets the detector and the registrars know of a ballot that has just begun, and starts on the
+    /// head, which the leader looks at as soon as it is current.
+    pub(crate) fn introduce(core: &mut Core, env: &mut Env) {
+        residency::load_head(core, env);
         monitor_members(core, env);
         publication::register(|_| true, core, env);
         env.push(Effect::Flush);
@@ -272,10 +274,14 @@ impl Leading {
     pub(crate) fn on_pages_read(&mut self, core: &mut Core, env: &mut Env) {
         // The writes' pages are read while the writes are being synced, and not afterwards.
         if !self.writes.is_empty() {
-            residency::load_for_slots(core, core.log().last(), &[], env);
+            let (content, replica) = core.content_mut();
+            content.read_ahead(replica, env);
         }
-        if self.reads.len() > 0 {
+        if self.reads.len() > 0 || !self.controls.has_read_note() {
             residency::load_head(core, env);
+        }
+        if self.generation.stage() == Stage::Retired {
+            self.generation.resolve_doubt(core, env);
         }
         // Expiry cannot wait for its timer, by which time the head would have been dropped again.
         if self.expiry.is_due(env.view()) {
@@ -404,10 +410,6 @@ impl Leading {
     fn run_controls(&mut self, core: &mut Core, env: &mut Env) {
         let view = env.view();
         while self.generation.may_propose(core) && !core.leader().is_declaring() {
-            // A new leader cannot put off its first look, since it does not know what it may serve.
-            if self.controls.has_read_note() && !residency::load_head(core, env) {
-                return;
-            }
             let Some(mut note) = describe::note(core, env) else { return };
             self.placement.set_pinned(note.pinned.as_deref(), view);
             if self.controls.on_note_read() {

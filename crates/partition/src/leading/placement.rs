@@ -90,9 +90,7 @@ impl Placement {
         env: &mut Env,
     ) {
         self.awaits_copyset = matches!(reason, Reason::Asked | Reason::Followed | Reason::Balanced)
-            && core
-                .with_state(env, |state, _| Ok(state.snapshot_bytes()))
-                .is_some_and(|bytes| bytes <= MAX_COPYSET_SNAPSHOT_BYTES);
+            && core.content().snapshot_bytes() <= MAX_COPYSET_SNAPSHOT_BYTES;
         self.demand.set_drawn_from(env.view().site_of(from).filter(|_| reason == Reason::Followed));
     }
 
@@ -214,7 +212,9 @@ impl Placement {
             led_for: view.now() - self.led_since,
             rate: self.rate(view.now()),
             is_fully_replicated: describe::is_fully_replicated(core, view),
-            awaits_copyset: self.awaits_copyset,
+            // The size may not have been known at the handoff, while the head was being read.
+            awaits_copyset: self.awaits_copyset
+                && core.content().snapshot_bytes() <= MAX_COPYSET_SNAPSHOT_BYTES,
             has_abandoned_hop: !leader.is_declaring()
                 && core.intents().newest().0 > leader.ballot(),
         }

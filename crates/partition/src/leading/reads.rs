@@ -84,7 +84,8 @@ impl Reads {
     #[inline]
     fn pop_ready(&mut self, core: &mut Core, env: &mut Env) -> Option<RequestKey> {
         let &(_, key) = self.waiting.front().filter(|(round, _)| core.leader().may_read(*round))?;
-        if residency::load_for_request(core, key, env) {
+        // A slot that waits for the disk may have been committed before the read began.
+        if residency::load_for_request(core, key, env) && core.is_applied() {
             return self.waiting.pop_front().map(|(_, key)| key);
         }
         for &(round, key) in self.waiting.iter().take(READS_AHEAD).skip(1) {

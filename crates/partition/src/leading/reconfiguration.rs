@@ -68,7 +68,7 @@ impl Reconfigurer {
     }
 
     pub(super) fn start(&mut self, target: Target, core: &mut Core, env: &mut Env) {
-        let bytes = core.with_state(env, |state, _| Ok(state.snapshot_bytes())).unwrap_or(0);
+        let bytes = core.content().snapshot_bytes();
         // A node that is stopping hands off to members, with no snapshot, and has no time to lose.
         let is_background = !matches!(target.rule.reason(), Reason::Asked | Reason::Followed)
             && *env.view().phase() != Phase::Leaving;

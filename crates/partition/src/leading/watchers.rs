@@ -109,7 +109,7 @@ fn answer(
 ) -> bool {
     let operation = env.shard().request(key).map(|request| &request.operation);
     let Some(&Operation::Changes { after, ref prefix }) = operation else { return true };
-    if !core.leader().is_current() || !residency::load_for_watchers(core, env) {
+    if !residency::load_for_changes(core, after, env) || !core.is_current() {
         return false;
     }
     if large.must_refuse(env) {

@@ -16,7 +16,6 @@ use edgeward_schema::SnapshotStep;
 use edgeward_store::{PageId, State};
 
 use receive::Incoming;
-pub(crate) use send::Offers;
 use send::Sender;
 use timing::RETRY_AFTER;
 
@@ -34,6 +33,8 @@ struct Active {
     incoming: Option<Incoming>,
     /// Pages in the engine that the state may not need. They stay while a snapshot might.
     spare: BTreeSet<PageId>,
+    /// Whether a save could not delete those, because the head had to be read first.
+    is_discard_due: bool,
 }
 
 impl Snapshots {
@@ -70,19 +71,13 @@ impl Snapshots {
     }
 
     #[inline]
-    pub(crate) fn has_offers(&self, which: Offers) -> bool {
-        self.0.as_ref().is_some_and(|active| active.sender.has_offers(which))
+    pub(crate) fn has_offers_due(&self) -> bool {
+        self.0.as_ref().is_some_and(|active| active.sender.has_offers_due())
     }
 
-    /// `state` is the sealed state's head, its pages and its size.
-    pub(crate) fn make_offers(
-        &mut self,
-        which: Offers,
-        replica: &Replica,
-        state: (&Bytes, &[PageId], usize),
-        env: &mut Env,
-    ) {
-        self.active().sender.make_offers(which, replica, state, env);
+    /// Whether the partition should be saved as soon as its head is in memory.
+    pub(crate) fn is_discard_due(&self) -> bool {
+        self.0.as_ref().is_some_and(|active| active.is_discard_due)
     }
 
     /// The sending side, unless nothing is under way.
@@ -121,7 +116,7 @@ impl Snapshots {
                 return None;
             }
         }
-        self.finish_or_ask(env)
+        self.finish_or_ask(content, replica, env)
     }
 
     /// Asks again for pages that have not come, and gives up on peers that have gone silent. Returns
@@ -129,18 +124,26 @@ impl Snapshots {
     pub(crate) fn on_timer(
         &mut self,
         content: &mut Content,
+        replica: &Replica,
         env: &mut Env,
     ) -> Option<(Member, Box<Snapshot>)> {
-        let Active { sender, incoming, spare } = self.0.as_deref_mut()?;
+        let Active { sender, incoming, .. } = self.0.as_deref_mut()?;
         sender.forget_silent_receivers(env.now());
         incoming.take_if(|incoming| incoming.is_abandoned(env.now()));
-        let incoming = incoming.as_mut()?;
-        incoming.ask_again_if_stalled(env);
-        if !incoming.has_pages_to_reuse() {
-            return None;
-        }
-        spare.extend(incoming.reuse_pages(content, env));
-        self.finish_or_ask(env)
+        incoming.as_mut()?.ask_again_if_stalled(env);
+        self.reuse_pages(content, replica, env)
+    }
+
+    /// Carries on with the pages that were being read, at either end. Returns a snapshot that Paxos
+    /// should now be given, with its sender.
+    pub(crate) fn on_pages_read(
+        &mut self,
+        content: &mut Content,
+        replica: &Replica,
+        env: &mut Env,
+    ) -> Option<(Member, Box<Snapshot>)> {
+        self.sender()?.on_pages_read(replica, env);
+        self.reuse_pages(content, replica, env)
     }
 
     /// Sets the timer while a snapshot is under way. Afterwards it has the spare pages deleted.
@@ -184,27 +187,29 @@ impl Snapshots {
     ) {
         // A replay cannot tell whether a later record installs the snapshot whose pages it has met.
         let is_replaying = !self.is_empty() && *env.view().phase() == Phase::Checking;
+        self.0.iter_mut().for_each(|active| active.is_discard_due = false);
         if self.is_under_way() || is_replaying {
             return self.add_spare_pages(removed);
         }
         removed.into_iter().for_each(|page| env.disk().set(Item::Page(page), None));
-        if !self.is_empty()
-            && let Some(needed) = content.with_state(replica, env, |it, _, _| Ok(it.page_ids()))
-            && let Some(mut active) = self.0.take()
-        {
-            needed.iter().for_each(|page| _ = active.spare.remove(page));
-            active.spare.into_iter().for_each(|page| env.disk().set(Item::Page(page), None));
-        }
+        let Some(active) = &mut self.0 else { return };
+        let Some(needed) = content.with_state(replica, env, |it, _, _| Ok(it.page_ids())) else {
+            active.is_discard_due = true;
+            return;
+        };
+        needed.iter().for_each(|page| _ = active.spare.remove(page));
+        active.spare.iter().for_each(|page| env.disk().set(Item::Page(*page), None));
+        self.0 = None;
     }
 
     /// `None` if the offer is malformed, or older than the snapshot that is arriving.
     fn begin_receiving(&mut self, from: Member, new: Box<Snapshot>, env: &mut Env) -> Option<()> {
-        let pages = State::open(&new.image).ok()?.page_ids();
+        let state = State::open(&new.image).ok()?;
         let incoming = &mut self.active().incoming;
         if incoming.as_ref().is_some_and(|under_way| under_way.is_newer_than(&new)) {
             return None;
         }
-        *incoming = Some(Incoming::new(from, new, pages, incoming.take(), env.now()));
+        *incoming = Some(Incoming::new(from, new, &state, incoming.take(), env.now()));
         env.wake(env.now() + RETRY_AFTER);
         Some(())
     }
@@ -227,13 +232,34 @@ impl Snapshots {
         }
     }
 
-    fn finish_or_ask(&mut self, env: &mut Env) -> Option<(Member, Box<Snapshot>)> {
+    fn reuse_pages(
+        &mut self,
+        content: &mut Content,
+        replica: &Replica,
+        env: &mut Env,
+    ) -> Option<(Member, Box<Snapshot>)> {
+        let Active { incoming: Some(incoming), spare, .. } = self.0.as_deref_mut()? else {
+            return None;
+        };
+        let taken = incoming.reuse_pages(content, env);
+        let has_news = !taken.is_empty() || incoming.is_complete();
+        spare.extend(taken);
+        has_news.then(|| self.finish_or_ask(content, replica, env))?
+    }
+
+    /// A complete snapshot waits for the old head, which names the pages that it makes spare.
+    fn finish_or_ask(
+        &mut self,
+        content: &mut Content,
+        replica: &Replica,
+        env: &mut Env,
+    ) -> Option<(Member, Box<Snapshot>)> {
         let incoming = &mut self.0.as_mut()?.incoming;
-        if let Some(done) = incoming.take_if(|incoming| incoming.is_complete()) {
-            return Some(done.into_snapshot());
+        if !incoming.as_ref()?.is_complete() {
+            incoming.as_mut()?.ask_if_idle(env);
+            return None;
         }
-        incoming.as_mut()?.ask_if_idle(env);
-        None
+        incoming.take_if(|_| content.load_head(replica, env)).map(Incoming::into_snapshot)
     }
 
     fn is_under_way(&self) -> bool {

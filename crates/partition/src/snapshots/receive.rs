@@ -7,13 +7,13 @@ use bytes::Bytes;
 use edgeward_cluster::{Instant, ms};
 use edgeward_paxos::{Member, Snapshot};
 use edgeward_schema::{Lane, SnapshotStep};
-use edgeward_store::PageId;
+use edgeward_store::{PageId, State};
 
-use super::timing::{RECEIVER_GIVES_UP, RETRY_AFTER, WINDOW_PAGES};
+use super::timing::{RECEIVER_GIVES_UP, RETRY_AFTER, WINDOW_PAGES, pages_to_read};
 use crate::content::Content;
 use crate::env::{Env, Item, StoredRecord};
 
-/// A receiver takes this much at a time from its own disk, with a pause between.
+/// A receiver takes about this much at a time from its own disk, with a pause between.
 const REUSE_BYTES: usize = 1 << 20;
 const REUSE_PAUSE: Duration = ms(10);
 
@@ -24,6 +24,8 @@ pub(super) struct Incoming {
     missing: BTreeSet<PageId>,
     /// Pages that are not in the log yet, but need not be asked for.
     on_disk: Vec<PageId>,
+    /// How many of those it reads at once.
+    batch_pages: usize,
     arrived: BTreeSet<PageId>,
     /// How many of the pages last asked for are still to come.
     awaited: usize,
@@ -35,13 +37,24 @@ impl Incoming {
     pub(super) fn new(
         from: Member,
         snapshot: Box<Snapshot>,
-        pages: Vec<PageId>,
+        state: &State,
         earlier: Option<Self>,
         now: Instant,
     ) -> Self {
         let arrived = earlier.map(|earlier| earlier.arrived).unwrap_or_default();
+        let pages = state.page_ids();
+        let batch_pages = pages_to_read(REUSE_BYTES, state.snapshot_bytes() as usize, pages.len());
         let missing = pages.into_iter().filter(|page| !arrived.contains(page)).collect();
-        Self { from, snapshot, missing, on_disk: Vec::new(), arrived, awaited: 0, active_at: now }
+        Self {
+            from,
+            snapshot,
+            missing,
+            on_disk: Vec::new(),
+            batch_pages,
+            arrived,
+            awaited: 0,
+            active_at: now,
+        }
     }
 
     pub(super) fn is_newer_than(&self, other: &Snapshot) -> bool {
@@ -93,19 +106,18 @@ impl Incoming {
         self.on_disk = own.filter(|page| self.missing.remove(page)).collect();
     }
 
-    /// Logs some of the pages that this node has already, and returns their names.
+    /// Logs a batch of the pages that this node has already, once all of it has been read from the
+    /// disk, and returns their names.
     ///
     /// Leaving them in the engine alone would be wrong. The engine may not have saved them yet, and
     /// after a crash the old state might be sealed into different pages.
     pub(super) fn reuse_pages(&mut self, content: &mut Content, env: &mut Env) -> Vec<PageId> {
-        let (mut taken, mut bytes) = (Vec::new(), 0);
-        while let Some(id) = self.on_disk.pop_if(|_| bytes < REUSE_BYTES) {
-            // A page that has rotted does not match its name, so it stays missing and is asked for.
-            self.missing.insert(id);
-            let Some(page) = env.read(Item::Page(id)) else { return taken };
-            bytes += page.len();
-            taken.extend(self.take_page(page, content, env));
-        }
+        let first = self.on_disk.len().saturating_sub(self.batch_pages);
+        let Some(pages) = env.read_pages(&self.on_disk[first..]) else { return Vec::new() };
+        // A page that has rotted does not match its name, so it stays missing and is asked for.
+        self.missing.extend(self.on_disk.drain(first..));
+        let taken =
+            pages.into_iter().filter_map(|page| self.take_page(page, content, env)).collect();
         if self.has_pages_to_reuse() {
             env.wake(env.now() + REUSE_PAUSE);
         }

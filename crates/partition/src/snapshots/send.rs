@@ -1,5 +1,9 @@
 //! The sender's side of a snapshot: it offers the head, and sends the pages that are asked for, one
 //! piece in each turn that the shard gives it.
+//!
+//! A turn may have to wait for the disk. It is charged to the node's rate when it is given, by an
+//! estimate, so that the shard does not give out turns faster than their pieces may leave. Only one
+//! piece is read for each receiver at a time, and it leaves as soon as it has been read.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
@@ -10,9 +14,9 @@ use edgeward_paxos::{Ballot, Member, Replica, Snapshot};
 use edgeward_schema::{Lane, SnapshotStep};
 use edgeward_store::PageId;
 
-use super::timing::{RECEIVER_GIVES_UP, RETRY_AFTER, SENDER_GIVES_UP, WINDOW_PAGES};
+use super::timing::{RECEIVER_GIVES_UP, RETRY_AFTER, SENDER_GIVES_UP, WINDOW_PAGES, pages_to_read};
 use crate::effect::Effect;
-use crate::env::{Env, Item};
+use crate::env::Env;
 use crate::priority::Priority;
 
 /// A state of up to this many pages goes with its offer, in one message.
@@ -23,14 +27,6 @@ const PIECE_BYTES: usize = 256 << 10;
 const OVERHEAD_BYTES: usize = 8 << 10;
 /// A receiver is passed over for no longer than this, so that it does not give up.
 const LONGEST_YIELD: Duration = RECEIVER_GIVES_UP.checked_div(2).expect("two is not zero");
-
-/// Which of the wanted snapshots to offer.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Offers {
-    /// Only those that a client or an election waits for, which need no turn.
-    Awaited,
-    All,
-}
 
 /// The snapshots that a partition is sending, at most one to each node.
 #[derive(Default)]
@@ -44,7 +40,11 @@ struct Outgoing {
     /// Whether a client or an election waits for it, so that it skips the queue if it is small.
     is_awaited: bool,
     /// `None` until it has been offered.
-    pages: Option<BTreeSet<PageId>>,
+    offer: Option<Offer>,
+    /// Whether it was given a turn that it has not used yet, because it waits for the disk.
+    has_turn: bool,
+    /// What has been charged to the node's rate for bytes that have not left yet.
+    prepaid: usize,
     wanted: VecDeque<PageId>,
     /// When the receiver asked for those, by its own clock.
     asked_us: u64,
@@ -55,50 +55,57 @@ struct Outgoing {
     served_at: Instant,
 }
 
+/// The sealed state that a receiver is being sent. Its pages stay in the engine meanwhile.
+struct Offer {
+    pages: BTreeSet<PageId>,
+    size: usize,
+    /// The head, from when the outbox releases it until the pages that go with it have been read.
+    released: Option<Box<Snapshot>>,
+}
+
 impl Sender {
-    /// Sends one piece. The receivers take turns, but members go first, because the partition is
-    /// exposed until they have its state. The others get enough not to give up.
-    pub(crate) fn on_turn(&mut self, replica: &Replica, env: &mut Env) {
+    /// Lets the queued offers be made, and sends one piece. The state takes about `size` bytes.
+    ///
+    /// The receivers take turns, but members go first, because the partition is exposed until they
+    /// have its state. The others get enough not to give up.
+    pub(crate) fn on_turn(&mut self, replica: &Replica, size: usize, env: &mut Env) {
+        for queued in self.outgoing.iter_mut().filter(|it| it.offer.is_none() && !it.is_offer_due())
+        {
+            env.push(Effect::SnapshotCharge(OVERHEAD_BYTES));
+            // The size may be twice too much.
+            queued.take_turn((size / 2).min(PIECE_BYTES), env);
+        }
         let goes_first = |it: &Outgoing| {
-            it.is_waiting() && (it.fills(replica) || env.now() - it.served_at > LONGEST_YIELD)
+            it.wants_turn() && (it.fills(replica) || env.now() - it.served_at > LONGEST_YIELD)
         };
         let first = self.outgoing.iter().position(goes_first);
-        let Some(at) = first.or_else(|| self.outgoing.iter().position(Outgoing::is_waiting)) else {
+        let Some(at) = first.or_else(|| self.outgoing.iter().position(Outgoing::wants_turn)) else {
             return;
         };
-        self.outgoing[at].send_piece(env);
+        self.outgoing[at].begin_piece(env);
         self.outgoing.rotate_left(at + 1);
-        if self.outgoing.iter().any(Outgoing::is_waiting) {
+        if self.outgoing.iter().any(Outgoing::wants_turn) {
             env.push(Effect::WantsSnapshotTurn(self.priority(replica, env.view())));
         }
     }
 
     /// Sends one piece to the candidate that is fetching a snapshot.
     pub(crate) fn on_fetch_turn(&mut self, promised: Ballot, env: &mut Env) {
-        let is_due = |it: &&mut Outgoing| it.is_fetch(promised) && it.is_waiting();
+        let is_due = |it: &&mut Outgoing| it.is_fetch(promised) && it.wants_turn();
         if let Some(outgoing) = self.outgoing.iter_mut().find(is_due) {
-            outgoing.send_piece(env);
+            outgoing.begin_piece(env);
             env.push(Effect::WantsFetchTurn);
         }
     }
 
     /// Sends a head that the outbox has released, with its pages if they are few.
     pub(crate) fn on_released(&mut self, to: Member, snapshot: Box<Snapshot>, env: &mut Env) {
-        let Some(Outgoing { pages: Some(ids), is_awaited, .. }) = self.outgoing_to(to) else {
-            return;
-        };
-        let (mut pages, mut bytes) = (Vec::new(), snapshot.image.len());
-        for id in ids.iter().filter(|_| ids.len() <= INLINE_PAGES) {
-            if bytes >= PIECE_BYTES {
-                break;
-            }
-            let Some(page) = env.read(Item::Page(*id)) else { return };
-            bytes += page.len();
-            pages.push(page);
+        if let Some(outgoing) = self.outgoing_to(to)
+            && let Some(offer) = &mut outgoing.offer
+        {
+            offer.released = Some(snapshot);
+            outgoing.send_head(env);
         }
-        let lane = if *is_awaited && bytes < PIECE_BYTES { Lane::Commit } else { Lane::Bulk };
-        env.push(Effect::SnapshotSent(bytes));
-        env.send_snapshot_step(to.node, lane, SnapshotStep::Offer { snapshot, pages });
     }
 
     /// The place of its next turn in the shard's queue.
@@ -106,6 +113,18 @@ impl Sender {
         let fills = self.outgoing.iter().any(|it| it.fills(replica));
         let least = if fills { Priority::Unfilled } else { Priority::Routine };
         Priority::of(replica.acceptor().intents(), view).max(least)
+    }
+
+    /// Sends the heads and the pieces that were waiting for the disk.
+    pub(super) fn on_pages_read(&mut self, replica: &Replica, env: &mut Env) {
+        for at in 0..self.outgoing.len() {
+            let outgoing = &mut self.outgoing[at];
+            outgoing.send_head(env);
+            if outgoing.send_piece(env) && outgoing.wants_turn() {
+                let is_fetch = outgoing.is_fetch(replica.acceptor().promised());
+                self.ask_for_turn(is_fetch, replica, env);
+            }
+        }
     }
 
     pub(super) fn is_empty(&self) -> bool {
@@ -135,7 +154,9 @@ impl Sender {
             to,
             ballot,
             is_awaited,
-            pages: None,
+            offer: None,
+            has_turn: false,
+            prepaid: 0,
             wanted: VecDeque::new(),
             asked_us: 0,
             in_flight: VecDeque::new(),
@@ -149,25 +170,26 @@ impl Sender {
         env.wake(now + SENDER_GIVES_UP);
     }
 
-    pub(super) fn has_offers(&self, which: Offers) -> bool {
-        self.outgoing.iter().any(|it| it.needs_offer(which))
+    pub(super) fn has_offers_due(&self) -> bool {
+        self.outgoing.iter().any(Outgoing::is_offer_due)
     }
 
-    pub(super) fn make_offers(
+    /// Offers the sealed state, given as its head, its pages and its size.
+    pub(crate) fn make_offers(
         &mut self,
-        which: Offers,
         replica: &Replica,
         (head, pages, size): (&Bytes, &[PageId], usize),
         env: &mut Env,
     ) {
-        for outgoing in self.outgoing.iter_mut().filter(|it| it.needs_offer(which)) {
-            outgoing.pages = Some(pages.iter().copied().collect());
-            outgoing.active_at = env.now();
+        for outgoing in self.outgoing.iter_mut().filter(|it| it.is_offer_due()) {
+            outgoing.offer =
+                Some(Offer { pages: pages.iter().copied().collect(), size, released: None });
+            (outgoing.has_turn, outgoing.active_at) = (false, env.now());
             replica.send_snapshot(outgoing.to, outgoing.ballot, head.clone(), env.outbox());
             if !outgoing.is_awaited {
                 // Pages that do not go with the offer are charged for when they are sent.
                 let inline = if pages.len() <= INLINE_PAGES { size.min(PIECE_BYTES) } else { 0 };
-                env.push(Effect::SnapshotCharge(OVERHEAD_BYTES + inline));
+                outgoing.pay(inline, env);
             }
         }
     }
@@ -183,7 +205,7 @@ impl Sender {
         let (view, now) = (env.view(), env.now());
         let Some(outgoing) = self.outgoing_to(from) else { return };
         // A question that is late or repeated names pages that have arrived since.
-        let Some(offered) = outgoing.pages.as_ref().filter(|_| asked_us > outgoing.asked_us) else {
+        let Some(offer) = outgoing.offer.as_ref().filter(|_| asked_us > outgoing.asked_us) else {
             return;
         };
         // So does a question that crossed a piece on its way.
@@ -191,13 +213,13 @@ impl Sender {
         outgoing.in_flight.retain(|(left_at, _)| now - *left_at < flight);
         let is_in_flight = |page| outgoing.in_flight.iter().any(|(_, other)| *other == page);
         let pages = pages.into_iter().take(WINDOW_PAGES);
-        outgoing.wanted = pages.filter(|it| offered.contains(it) && !is_in_flight(*it)).collect();
+        outgoing.wanted =
+            pages.filter(|it| offer.pages.contains(it) && !is_in_flight(*it)).collect();
         (outgoing.asked_us, outgoing.active_at) = (asked_us, now);
-        if outgoing.is_fetch(replica.acceptor().promised()) {
-            env.push(Effect::WantsFetchTurn);
-        }
-        // A fetch joins this queue too. It is an ordinary snapshot once its candidate is outbid.
-        env.push(Effect::WantsSnapshotTurn(self.priority(replica, view)));
+        let is_fetch = outgoing.is_fetch(replica.acceptor().promised());
+        // The piece that was being read may have become another.
+        outgoing.send_piece(env);
+        self.ask_for_turn(is_fetch, replica, env);
     }
 
     pub(super) fn retain(&mut self, keep: impl Fn(Member) -> bool) {
@@ -208,23 +230,34 @@ impl Sender {
         self.outgoing.retain(|outgoing| outgoing.is_alive(SENDER_GIVES_UP, now));
     }
 
+    fn ask_for_turn(&self, is_fetch: bool, replica: &Replica, env: &mut Env) {
+        if is_fetch {
+            env.push(Effect::WantsFetchTurn);
+        }
+        // A fetch joins this queue too. It is an ordinary snapshot once its candidate is outbid.
+        env.push(Effect::WantsSnapshotTurn(self.priority(replica, env.view())));
+    }
+
     fn outgoing_to(&mut self, to: Member) -> Option<&mut Outgoing> {
         self.outgoing.iter_mut().find(|outgoing| outgoing.to == to)
     }
 }
 
 impl Outgoing {
-    fn needs_offer(&self, which: Offers) -> bool {
-        self.pages.is_none() && (self.is_awaited || which == Offers::All)
+    fn is_offer_due(&self) -> bool {
+        self.offer.is_none() && (self.is_awaited || self.has_turn)
     }
 
-    fn is_waiting(&self) -> bool {
-        !self.wanted.is_empty()
+    fn wants_turn(&self) -> bool {
+        !self.wanted.is_empty() && !self.has_turn
     }
 
-    /// Whether it waits for its turn here, or its receiver was heard from within `patience`.
+    /// Whether it waits for its turn or its disk here, or its receiver was heard from within
+    /// `patience`.
     fn is_alive(&self, patience: Duration, now: Instant) -> bool {
-        self.pages.is_none() || self.is_waiting() || now - self.active_at < patience
+        self.offer.as_ref().is_none_or(|offer| offer.released.is_some())
+            || !self.wanted.is_empty()
+            || now - self.active_at < patience
     }
 
     /// Whether it goes to a member, and not to a learner or a candidate.
@@ -237,17 +270,64 @@ impl Outgoing {
         self.ballot == promised && promised.candidate == self.to && promised.hop == 0
     }
 
-    fn send_piece(&mut self, env: &mut Env) {
-        let (mut pages, mut bytes) = (Vec::new(), 0);
-        while let Some(id) = self.wanted.pop_front_if(|_| bytes < PIECE_BYTES) {
-            let Some(page) = env.read(Item::Page(id)) else { return };
-            self.in_flight.push_back((env.now(), id));
-            bytes += page.len();
-            pages.push(page);
-        }
-        (self.active_at, self.served_at) = (env.now(), env.now());
-        env.push(Effect::SnapshotSent(bytes));
-        env.push(Effect::SnapshotCharge(bytes));
-        env.send_snapshot_step(self.to.node, Lane::Bulk, SnapshotStep::Pages(pages));
+    fn take_turn(&mut self, estimate: usize, env: &mut Env) {
+        env.push(Effect::SnapshotCharge(estimate.saturating_sub(self.prepaid)));
+        (self.has_turn, self.prepaid) = (true, self.prepaid.max(estimate));
     }
+
+    fn pay(&mut self, bytes: usize, env: &mut Env) {
+        env.push(Effect::SnapshotCharge(bytes.saturating_sub(self.prepaid)));
+        self.prepaid = self.prepaid.saturating_sub(bytes);
+    }
+
+    /// Sends a released head, unless the pages that go with it are being read.
+    fn send_head(&mut self, env: &mut Env) {
+        let Some(offer) = self.offer.as_mut().filter(|it| it.released.is_some()) else { return };
+        let inline = if offer.pages.len() <= INLINE_PAGES { offer.piece_pages() } else { 0 };
+        let Some(mut pages) = env.read_pages(offer.pages.iter().take(inline)) else { return };
+        let snapshot = offer.released.take().expect("it was just seen");
+        let bytes = cut_to_piece(&mut pages, snapshot.image.len());
+        let lane = if self.is_awaited && bytes < PIECE_BYTES { Lane::Commit } else { Lane::Bulk };
+        self.active_at = env.now();
+        env.push(Effect::SnapshotSent(bytes));
+        env.send_snapshot_step(self.to.node, lane, SnapshotStep::Offer { snapshot, pages });
+    }
+
+    fn begin_piece(&mut self, env: &mut Env) {
+        let offer = self.offer.as_ref().expect("only offered pages are wanted");
+        let estimate = offer.size * self.wanted.len() / offer.pages.len();
+        self.take_turn(estimate.min(PIECE_BYTES), env);
+        self.send_piece(env);
+    }
+
+    /// Uses its turn, unless it has none or the piece is being read. Returns whether it did.
+    fn send_piece(&mut self, env: &mut Env) -> bool {
+        let Some(offer) = self.offer.as_ref().filter(|_| self.has_turn) else { return false };
+        let Some(mut pages) = env.read_pages(self.wanted.iter().take(offer.piece_pages())) else {
+            return false;
+        };
+        let (bytes, now) = (cut_to_piece(&mut pages, 0), env.now());
+        self.in_flight.extend(self.wanted.drain(..pages.len()).map(|page| (now, page)));
+        (self.has_turn, self.active_at, self.served_at) = (false, now, now);
+        self.pay(bytes, env);
+        env.push(Effect::SnapshotSent(bytes));
+        env.send_snapshot_step(self.to.node, Lane::Bulk, SnapshotStep::Pages(pages));
+        true
+    }
+}
+
+impl Offer {
+    fn piece_pages(&self) -> usize {
+        pages_to_read(PIECE_BYTES, self.size, self.pages.len())
+    }
+}
+
+/// Drops the pages after the one that fills a message which has `bytes` already. Returns its size.
+fn cut_to_piece(pages: &mut Vec<Bytes>, mut bytes: usize) -> usize {
+    pages.retain(|page| {
+        let has_room = bytes < PIECE_BYTES;
+        bytes += if has_room { page.len() } else { 0 };
+        has_room
+    });
+    bytes
 }

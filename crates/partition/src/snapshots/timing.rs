@@ -6,6 +6,8 @@ use edgeward_cluster::ms;
 
 /// How many pages a receiver asks for at once.
 pub(super) const WINDOW_PAGES: usize = 64;
+/// Either end reads no more than this many pages from its disk at once.
+const MOST_READ_PAGES: usize = 32;
 /// After this long with no progress, a receiver asks again and a sender may offer again.
 pub(super) const RETRY_AFTER: Duration = ms(700);
 /// A sender forgets a receiver that has asked for nothing for this long.
@@ -13,3 +15,9 @@ pub(super) const SENDER_GIVES_UP: Duration = ms(5000);
 /// A receiver waits longer. A sender with a long queue is slow but alive, and the pages that have
 /// arrived are worth keeping.
 pub(super) const RECEIVER_GIVES_UP: Duration = SENDER_GIVES_UP.saturating_mul(4);
+
+/// How many of a snapshot's pages to read at once, for about `bytes` of them. The head gives only
+/// the snapshot's `size` and its number of `pages`, and not the size of each page.
+pub(super) fn pages_to_read(bytes: usize, size: usize, pages: usize) -> usize {
+    (bytes * pages).div_ceil(size.max(1)).clamp(1, MOST_READ_PAGES)
+}

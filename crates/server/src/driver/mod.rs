@@ -9,7 +9,6 @@ mod disk;
 mod faults;
 mod nap;
 mod node_run;
-mod reader;
 mod thread_load;
 mod tickets;
 
@@ -29,7 +28,6 @@ use self::disk::{DiskThreads, Surroundings};
 use self::faults::LinkFaults;
 pub(crate) use self::nap::Naps;
 use self::node_run::NodeRun;
-use self::reader::Considerate;
 use crate::handle::Shared;
 use crate::peers::Peers;
 use crate::tasks::{block, rethrow};
@@ -247,9 +245,9 @@ fn open(config: &Config, around: &Surroundings) -> Result<NodeRun, Error> {
     around.inject_disk_fault()?;
     let (cluster, me) = (config.topology.cluster_id(), config.settings.me);
     let (fresh, options) = (rand::random_range(1..=u32::MAX), folder::Options::default());
-    let Disk { log, mut saver, mut recovered } =
+    let Disk { log, mut saver, recovered } =
         folder::open(&config.data, cluster, me.0, fresh, options)?;
-    recovered.reader = Box::new(Considerate::new(recovered.reader, around.faults.clone()));
+    let reader = recovered.reader.clone();
     let (incarnation, original) = (recovered.label.incarnation, recovered.files_are_original);
     tracing::info!(incarnation, original, records = recovered.records.count(), "opened the disk");
     if incarnation == fresh {
@@ -262,7 +260,7 @@ fn open(config: &Config, around: &Surroundings) -> Result<NodeRun, Error> {
     let (save, now) = (|save| saver.save(save).map(drop), now(&around.shared));
     let node = Node::start(settings, topology, recovered, save, rand::random(), now)?;
     around.measure_room();
-    let disk = DiskThreads::start(log, saver, around)
+    let disk = DiskThreads::start(log, saver, &reader, around)
         .map_err(|error| Error::Io(format!("cannot start the disk's threads: {error}")))?;
     Ok(NodeRun::new(node, disk, original))
 }

@@ -1,12 +1,12 @@
 //! The state engine as the node sees it: writes take effect at once, and reach the disk later.
+//! Reads are made by the driver. Nothing here can wait for the disk.
 
-use std::cell::{Cell, OnceCell};
+use std::cell::OnceCell;
 use std::collections::VecDeque;
-use std::sync::Arc;
 
 use bytes::Bytes;
 use edgeward_cluster::Instant;
-use edgeward_storage::{Error, Lsn, Reader, Save};
+use edgeward_storage::{Error, Lsn, Save};
 use edgeward_store::Damage;
 use rustc_hash::FxHashMap;
 
@@ -14,12 +14,11 @@ use super::key::Key;
 use super::page_reads::{PageRead, PageReads};
 
 pub(crate) struct Engine {
-    reader: Arc<dyn Reader>,
     page_reads: PageReads,
     /// How often something that was asked for was not at hand.
     lacked: u64,
-    /// How many page reads were made in the background, and how many held the node up.
-    reads: (u64, Cell<u64>),
+    /// How many page reads the driver has been given.
+    reads: u64,
     /// The first read that failed.
     error: OnceCell<Error>,
     /// Changes that the engine does not show yet, with the save that has each.
@@ -43,14 +42,13 @@ struct Pending {
 }
 
 impl Engine {
-    pub(crate) fn new(reader: Box<dyn Reader>) -> Self {
+    pub(crate) fn new() -> Self {
         let saves = VecDeque::from([Pending { id: 1, ..Pending::default() }]);
         let unsaved = FxHashMap::default();
         Self {
-            reader: reader.into(),
             page_reads: PageReads::default(),
             lacked: 0,
-            reads: Default::default(),
+            reads: 0,
             error: OnceCell::new(),
             unsaved,
             saves,
@@ -73,7 +71,7 @@ impl Engine {
         self.error.get().cloned().unwrap_or_else(|| Error::Damaged(why.into()))
     }
 
-    /// Whether `get` would be quick. If not, the key is read in the background, and its partition
+    /// Whether `get` may be called. If not, the key is read in the background, and its partition
     /// is then woken.
     pub(crate) fn ask(&mut self, key: Key) -> bool {
         let partition = key.partition().expect("only a start reads the facts");
@@ -87,26 +85,22 @@ impl Engine {
     }
 
     pub(crate) fn poll_page_read(&mut self, now: Instant) -> Option<PageRead> {
-        self.page_reads.poll(&self.reader, now).inspect(|_| self.reads.0 += 1)
+        self.page_reads.poll(now).inspect(|_| self.reads += 1)
     }
 
-    /// How many page reads were made in the background, and how many held the node up.
-    pub(crate) fn reads(&self) -> (u64, u64) {
-        (self.reads.0, self.reads.1.get())
+    /// How many page reads the driver has been given.
+    pub(crate) fn reads(&self) -> u64 {
+        self.reads
     }
 
-    /// Reads something that must be there, and waits for the disk unless it is at hand.
+    /// Something that must exist. Panics unless [`Self::ask`] would say that it is at hand.
     pub(crate) fn get(&self, key: Key) -> Result<Bytes, Damage> {
         let value = match self.unsaved.get(&key) {
             Some((_, value)) => value.clone(),
             None => {
-                if let Some(value) = self.page_reads.get(key) {
-                    return Ok(value);
-                }
-                self.reads.1.update(|count| count + 1);
-                let (table, bytes) = key.encode();
-                let read = self.reader.get(table, &bytes);
-                read.map_err(|error| Damage(self.error.get_or_init(|| error).to_string()))?
+                let found = self.page_reads.get(key);
+                let found = found.unwrap_or_else(|| panic!("{key:?} was not asked for")).clone();
+                found.map_err(|error| Damage(self.error.get_or_init(|| error).to_string()))?
             }
         };
         value.ok_or_else(|| Damage(format!("{key:?} is missing from the state engine")))

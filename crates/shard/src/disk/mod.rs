@@ -16,7 +16,7 @@ use edgeward_cluster::Instant;
 use edgeward_partition::{self as partition, Item, StoredRecord};
 use edgeward_paxos::PartitionId;
 use edgeward_schema::{LogRecord, Position};
-use edgeward_storage::{Error, Lsn, Reader, Save};
+use edgeward_storage::{Error, Lsn, Save};
 use edgeward_store::{Damage, PageId, Pages};
 
 use engine::Engine;
@@ -101,12 +101,8 @@ impl Disk {
         self.distrust.as_ref().map(|why| self.engine.verdict(why))
     }
 
-    pub(crate) fn new(reader: Box<dyn Reader>) -> Self {
-        Self {
-            wal: WalBuffer::new(Position::default(), 0),
-            engine: Engine::new(reader),
-            distrust: None,
-        }
+    pub(crate) fn new() -> Self {
+        Self { wal: WalBuffer::new(Position::default(), 0), engine: Engine::new(), distrust: None }
     }
 
     /// The log has been replayed, and is continued from `found`.

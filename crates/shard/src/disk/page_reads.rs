@@ -1,13 +1,12 @@
 //! Reads of the state engine that the driver makes, on other threads, while a partition waits.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use edgeward_cluster::Instant;
 use edgeward_paxos::PartitionId;
-use edgeward_storage::Reader;
+use edgeward_storage::{Error, Reader};
 use rustc_hash::FxHashMap;
 
 use super::key::Key;
@@ -21,23 +20,27 @@ const MOST_IN_FLIGHT: usize = 1024;
 pub struct PageRead {
     partition: PartitionId,
     key: Key,
-    reader: Arc<dyn Reader>,
 }
 
 /// What a [`PageRead`] found.
 pub struct PageReadResult {
     partition: PartitionId,
     key: Key,
-    value: Option<Bytes>,
+    found: Found,
 }
 
+/// The engine's answer, which is `Ok(None)` if it has no such key.
+pub(super) type Found = Result<Option<Bytes>, Error>;
+
 impl PageRead {
-    /// Waits for the disk.
-    pub fn run(self) -> PageReadResult {
+    /// Waits for the disk. A running shard has no reader, so only its driver can call this.
+    pub fn run(self, reader: &dyn Reader) -> PageReadResult {
         let (table, bytes) = self.key.encode();
-        // Whoever needs the value meets the error again, and knows what it means.
-        let value = self.reader.get(table, &bytes).ok().flatten();
-        PageReadResult { partition: self.partition, key: self.key, value }
+        PageReadResult {
+            partition: self.partition,
+            key: self.key,
+            found: reader.get(table, &bytes),
+        }
     }
 }
 
@@ -62,9 +65,9 @@ struct Wait {
 
 struct Entry {
     key: Key,
-    has_arrived: bool,
-    /// `None` too if the read failed, or if the key has been written since it was asked for.
-    value: Option<Bytes>,
+    /// `None` until it has arrived.
+    found: Option<Found>,
+    /// Whether the key was written while it was being read.
     is_stale: bool,
     /// Whether it has been asked for since the partition was last woken.
     is_wanted: bool,
@@ -83,44 +86,44 @@ impl PageReads {
         let wait = self.waits.entry(partition).or_default();
         if let Some(entry) = wait.entry(key) {
             entry.is_wanted = true;
-            return entry.has_arrived;
+            return entry.found.is_some();
         }
         if wait.awaited < MOST_AWAITED {
             wait.awaited += 1;
-            let (has_arrived, is_stale) = (false, false);
-            wait.entries.push(Entry { key, has_arrived, value: None, is_stale, is_wanted: true });
+            wait.entries.push(Entry { key, found: None, is_stale: false, is_wanted: true });
             self.queue.push_back((partition, key));
         }
         false
     }
 
-    pub(super) fn get(&self, key: Key) -> Option<Bytes> {
+    pub(super) fn get(&self, key: Key) -> Option<&Found> {
         let entries = &self.waits.get(&key.partition()?)?.entries;
-        entries.iter().find(|entry| entry.key == key)?.value.clone()
+        entries.iter().find(|entry| entry.key == key)?.found.as_ref()
     }
 
-    /// A read that is under way may find the old value, and bring it after the new one is saved.
+    /// Forgets the key's old value. A read that is under way may find that too, and bring it after
+    /// the new one is saved, so it will count for nothing.
     pub(super) fn note_written(&mut self, key: Key) {
-        let wait = key.partition().and_then(|partition| self.waits.get_mut(&partition));
-        if let Some(entry) = wait.and_then(|wait| wait.entry(key)) {
-            (entry.value, entry.is_stale) = (None, true);
+        if let Some(wait) = key.partition().and_then(|partition| self.waits.get_mut(&partition)) {
+            wait.entries.retain(|entry| entry.key != key || entry.found.is_none());
+            wait.entry(key).into_iter().for_each(|entry| entry.is_stale = true);
         }
     }
 
-    pub(super) fn poll(&mut self, reader: &Arc<dyn Reader>, now: Instant) -> Option<PageRead> {
+    pub(super) fn poll(&mut self, now: Instant) -> Option<PageRead> {
         let (partition, key) = self.queue.pop_front_if(|_| self.in_flight < MOST_IN_FLIGHT)?;
         if self.in_flight == 0 {
             self.moved_at = now;
         }
         self.in_flight += 1;
-        Some(PageRead { partition, key, reader: reader.clone() })
+        Some(PageRead { partition, key })
     }
 
     pub(crate) fn handle_page_read(&mut self, finished: PageReadResult, now: Instant) {
-        let PageReadResult { partition, key, value } = finished;
+        let PageReadResult { partition, key, found } = finished;
         let wait = self.waits.get_mut(&partition).expect("a wait outlasts its page reads");
-        let entry = wait.entry(key).expect("so does an entry");
-        (entry.has_arrived, entry.value) = (true, value.filter(|_| !entry.is_stale));
+        wait.entry(key).expect("so does an entry").found = Some(found);
+        wait.entries.retain(|entry| entry.key != key || !entry.is_stale);
         wait.awaited -= 1;
         (self.in_flight, self.moved_at) = (self.in_flight - 1, now);
         if !std::mem::replace(&mut wait.is_woken, true) {
@@ -140,7 +143,7 @@ impl PageReads {
     /// Forgets what the partition no longer needs.
     pub(crate) fn rest(&mut self, partition: PartitionId) {
         let wait = self.waits.get_mut(&partition).expect("it was just woken");
-        wait.entries.retain(|entry| entry.is_wanted || !entry.has_arrived);
+        wait.entries.retain(|entry| entry.is_wanted || entry.found.is_none());
         if wait.awaited == 0 {
             self.waits.remove(&partition);
         }
@@ -185,9 +188,11 @@ mod tests {
             if is_written {
                 page_reads.note_written(key);
             }
-            let value = Some(Bytes::from_static(b"old"));
-            page_reads.handle_page_read(PageReadResult { partition, key, value }, Instant(0));
-            assert!(page_reads.ask(partition, key));
+            let found = Ok(Some(Bytes::from_static(b"old")));
+            page_reads.handle_page_read(PageReadResult { partition, key, found }, Instant(0));
+            assert_eq!(page_reads.wake(), Some(partition));
+            assert_eq!(page_reads.ask(partition, key), !is_written);
+            assert_eq!(page_reads.queue.len(), 1 + usize::from(is_written), "it is read again");
             assert_eq!(page_reads.get(key).is_none(), is_written);
         }
     }

@@ -5,7 +5,7 @@ mod backlog;
 mod waiting;
 
 use edgeward_cluster::{Arrival, View};
-use edgeward_partition::{Env, Input, Partition};
+use edgeward_partition::{Input, Partition};
 use edgeward_paxos::{Member, Message, PartitionId};
 use edgeward_schema::{
     Failure, Forward, Header, Health, PeerMessage, PreVote, PreVoteReply, Request, Response, Scrub,
@@ -95,10 +95,20 @@ impl<'a> Inbox<'a> {
         self.take_each(votes, Self::on_own_vote);
     }
 
-    /// Lets the partitions whose pages have been read try again.
+    /// Lets the partitions whose pages have been read try again. On a node that is unwell they keep
+    /// their place and their pages until it recovers, since nothing else would wake them.
     pub(crate) fn resume_waiting(&mut self) {
         let view = self.view;
-        while let Some(id) = self.partitions.disk_mut().engine_mut().page_reads_mut().wake() {
+        while view.health() != Health::Unwell
+            && !self.partitions.disk().is_untrusted()
+            && let Some(id) = self.partitions.disk_mut().engine_mut().page_reads_mut().wake()
+        {
+            let Self { partitions, traffic, .. } = self;
+            let index = partitions.table().find(id).expect("it asked for the pages");
+            // This goes before the messages, so that reads are answered before more is committed.
+            partitions.handle(index, Input::PagesRead, traffic, view);
+            self.router.on_pages_read(id, partitions, traffic, view);
+            self.background.on_pages_read(index, partitions, traffic, view);
             // They are admitted again, since the node may have stopped voting meanwhile.
             for (header, message) in self.waiting.take(id) {
                 match header {
@@ -106,14 +116,8 @@ impl<'a> Inbox<'a> {
                     None => self.on_own_vote(message),
                 }
             }
-            let Self { partitions, traffic, .. } = self;
-            let index = partitions.table().find(id).expect("it asked for the pages");
-            if view.health() != Health::Unwell && !partitions.disk().is_untrusted() {
-                partitions.handle(index, Input::PagesRead, traffic, view);
-                self.background.on_pages_read(index, partitions, traffic, view);
-            }
-            partitions.disk_mut().engine_mut().page_reads_mut().rest(id);
-            partitions.run(index, traffic, view, Partition::give_back_state);
+            self.partitions.disk_mut().engine_mut().page_reads_mut().rest(id);
+            self.partitions.run(index, self.traffic, view, Partition::give_back_state);
         }
     }
 
@@ -161,9 +165,7 @@ impl<'a> Inbox<'a> {
             }
             _ if !admission::takes_messages(self.partitions.disk(), view) => {}
             PeerMessage::Paxos(id, message) => self.on_paxos(Some(header), id, message),
-            PeerMessage::SnapshotStep(id, _) | PeerMessage::Scrub(id, _)
-                if self.must_wait(id, &message) =>
-            {
+            PeerMessage::SnapshotStep(id, ref step) if self.must_wait(id, step) => {
                 self.waiting.hold(id, Some(header), message);
             }
             message => self.give_to_partition(header.from, message),
@@ -189,9 +191,7 @@ impl<'a> Inbox<'a> {
         let Some(index) = partitions.find_or_add(id, message.floor(), traffic, *view) else {
             return;
         };
-        let is_ready =
-            |partition: &mut Partition, env: &mut Env| partition.is_ready_for(&message, env);
-        if self.waiting.has_line(id) || !partitions.run(index, traffic, *view, is_ready) {
+        if self.waiting.has_line(id) || partitions.table()[index].is_stalled() {
             return self.waiting.hold(id, header, PeerMessage::Paxos(id, message));
         }
         if matches!(message, Message::Prepare { .. }) {
@@ -267,19 +267,12 @@ impl<'a> Inbox<'a> {
         answer.into_iter().for_each(|answer| self.traffic.send(from.node, answer, view));
     }
 
-    /// Whether the partition must first read its disk.
-    fn must_wait(&mut self, id: PartitionId, message: &PeerMessage) -> bool {
+    /// An offer waits for the head, which names the pages that need not be sent.
+    fn must_wait(&mut self, id: PartitionId, step: &SnapshotStep) -> bool {
         let Some(index) = self.partitions.table().find(id) else { return false };
-        let is_ready = |partition: &mut Partition, env: &mut Env| match message {
-            PeerMessage::SnapshotStep(_, step) if matches!(**step, SnapshotStep::Offer { .. }) => {
-                partition.is_head_ready(env)
-            }
-            PeerMessage::Scrub(_, scrub) if let Scrub::Question(stretch) = &**scrub => {
-                partition.scrub().load_stretch(&stretch.start, env)
-            }
-            _ => true,
-        };
-        self.waiting.has_line(id) || !self.partitions.run(index, self.traffic, self.view, is_ready)
+        self.waiting.has_line(id)
+            || matches!(step, SnapshotStep::Offer { .. })
+                && !self.partitions.run(index, self.traffic, self.view, Partition::load_head)
     }
 
     fn on_forward(&mut self, header: &Header, forward: Forward) {

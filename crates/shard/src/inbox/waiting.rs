@@ -1,4 +1,5 @@
-//! Holds a partition's messages, in order, while the disk reads what the first of them needs.
+//! Holds a partition's messages, in order, while it waits for the disk. To Paxos that is only a
+//! slow network, and it keeps a partition from committing much more than it can apply.
 
 use std::collections::VecDeque;
 

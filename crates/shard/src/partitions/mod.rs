@@ -47,23 +47,18 @@ pub(crate) struct Partitions {
 
 impl Partitions {
     /// Starts with the partitions that have a saved row.
-    pub(crate) fn load(me: Member, reader: Box<dyn Reader>) -> Result<Self, Error> {
+    pub(crate) fn load(me: Member, reader: &dyn Reader) -> Result<Self, Error> {
         let (effects, queues, storm, configurations) = Default::default();
-        let (table, outbox, usage) = (Table::load(&*reader)?, Outbox::new(me), Usage::new());
-        Ok(Self {
-            table,
-            disk: Disk::new(reader),
-            outbox,
-            effects,
-            queues,
-            storm,
-            usage,
-            configurations,
-        })
+        let (table, outbox, usage) = (Table::load(reader)?, Outbox::new(me), Usage::new());
+        Ok(Self { table, disk: Disk::new(), outbox, effects, queues, storm, usage, configurations })
     }
 
     pub(crate) fn check_invariants(&self) {
         self.table.iter().for_each(Partition::check_invariants);
+        for stalled in self.table.iter().filter(|it| it.is_stalled() && !self.disk.is_untrusted()) {
+            let id = stalled.replica().id();
+            assert!(self.disk.engine().page_reads().is_waiting(id), "nothing would wake {id}");
+        }
         assert_eq!(self.usage.cached_bytes(), self.table.iter().map(Partition::cached_bytes).sum());
         assert_eq!(
             self.usage.leading() as usize,

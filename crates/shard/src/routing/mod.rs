@@ -24,6 +24,7 @@ use edgeward_schema::{
     Answer, Failure, Fate, Hint, Operation, Outcome, Pace, Reply, Response, Stage,
 };
 use edgeward_topology::NodeId;
+use rustc_hash::FxHashMap;
 use slotmap::KeyData;
 
 pub use directory_tombstone::Listing;
@@ -43,11 +44,18 @@ pub(crate) struct Router {
     run_id: u32,
     locator: Locator,
     recheck: Recheck,
+    /// Requests for this node's own record of a partition, which wait for its pages.
+    reading: FxHashMap<PartitionId, Vec<RequestKey>>,
 }
 
 impl Router {
     pub(crate) fn new(run_id: u32) -> Self {
-        Self { run_id, locator: Locator::new(), recheck: Recheck::default() }
+        Self {
+            run_id,
+            locator: Locator::new(),
+            recheck: Recheck::default(),
+            reading: FxHashMap::default(),
+        }
     }
 
     pub(crate) fn check_invariants(&self, requests: &Requests) {
@@ -75,9 +83,11 @@ impl Router {
         pending.stage_timer().on_routed(view.now());
         let index = partitions.table().find(pending.partition());
         if let Operation::Inspect | Operation::Export { own_copy: true, .. } = pending.operation() {
-            let result =
-                answer_alone(&pending.operation().clone(), index, partitions, traffic, view);
-            return traffic.finish(key, Response { leader: None, result }, view);
+            let (id, operation) = (pending.partition(), pending.operation().clone());
+            if let Some(result) = answer_alone(&operation, index, partitions, traffic, view) {
+                return traffic.finish(key, Response { leader: None, result }, view);
+            }
+            return self.reading.entry(id).or_default().push(key);
         }
         let led = index.filter(|index| partitions.table()[*index].is_leading());
         let needs_catalog = led.is_none() || recheck::site(pending.operation()).is_some();
@@ -91,6 +101,19 @@ impl Router {
                 partitions.handle(index, Input::Request(key), traffic, view);
             }
             None => self.route_elsewhere(key, index, partitions, traffic, view),
+        }
+    }
+
+    /// Tries again the requests that waited for this partition's pages.
+    pub(crate) fn on_pages_read(
+        &mut self,
+        id: PartitionId,
+        partitions: &mut Partitions,
+        traffic: &mut Traffic,
+        view: View,
+    ) {
+        for key in self.reading.remove(&id).unwrap_or_default() {
+            self.route(key, partitions, traffic, view);
         }
     }
 
@@ -376,22 +399,25 @@ fn targets(id: PartitionId, hint: &Hint, view: View) -> Vec<NodeId> {
     targets
 }
 
-/// Answers from this node's own record, whoever leads.
+/// Answers from this node's own record, whoever leads. `None` while its pages are being read.
 fn answer_alone(
     operation: &Operation,
     index: Option<Index>,
     partitions: &mut Partitions,
     traffic: &mut Traffic,
     view: View,
-) -> Result<Answer, Failure> {
-    let Operation::Export { start, .. } = operation else {
-        return Ok(Answer::Inspected(
-            index.map(|it| partitions.run(it, traffic, view, Partition::inspect)),
-        ));
-    };
-    let export =
-        |index| partitions.run(index, traffic, view, |it, env| it.export_own_copy(start, env));
-    index.and_then(export).ok_or(Failure::NoSuchPartition)
+) -> Option<Result<Answer, Failure>> {
+    match (operation, index) {
+        (Operation::Export { start, .. }, Some(index)) => {
+            partitions.run(index, traffic, view, |it, env| it.export_own_copy(start, env))
+        }
+        (Operation::Export { .. }, None) => Some(Err(Failure::NoSuchPartition)),
+        (_, Some(index)) => {
+            let inspection = partitions.run(index, traffic, view, Partition::inspect)?;
+            Some(Ok(Answer::Inspected(Some(inspection))))
+        }
+        (_, None) => Some(Ok(Answer::Inspected(None))),
+    }
 }
 
 /// What a request waits for once its partition's leader has it.

@@ -86,7 +86,7 @@ impl Script {
         let now = Now::default();
         let cluster = starting_cluster(now);
         let reader = Drive::new(0).open(1, ME, 1).expect("it is empty").recovered.reader;
-        let (replay, _) = Replay::new(member(ME), reader, |_| Ok(()), SmallRng::seed_from_u64(0))
+        let (replay, _) = Replay::new(member(ME), &*reader, |_| Ok(()), SmallRng::seed_from_u64(0))
             .expect("it is empty");
         let shard = replay.finish(Position::default(), 0, RUN_ID, cluster.view()).expect("so too");
         let mut script = Self { shard, cluster, sent: Vec::new(), now };

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use std::sync::Arc;
 
 use edgeward_node::{Event, Instant, Node, Now, Response, Settings, Status, Ticket};
 use edgeward_storage::{Label, Lsn, Records, Recovered};
@@ -48,7 +49,7 @@ impl Zone {
             let recovered = Recovered {
                 label: Label { cluster: topology.cluster_id(), node: me.0, incarnation: 0 },
                 files_are_original: true,
-                reader: Box::new(engine.clone()),
+                reader: Arc::new(engine.clone()),
                 records: Records::default(),
                 last: Lsn(0),
             };
@@ -119,7 +120,7 @@ impl Zone {
             engine.save(save);
         }
         while let Some(read) = node.poll_page_read() {
-            pass(me, Input::PageReadResult(read.run()));
+            pass(me, Input::PageReadResult(read.run(engine)));
         }
         while let Some((to, lane, frame)) = node.poll_frame() {
             links.insert((to, lane as u8));

@@ -1,9 +1,10 @@
 //! Partitions that are not in memory wait for the disk, and their nodes do not.
 
-use edgeward_node::{Failure, Operation, Totals};
+use edgeward_node::{Answer, Failure, Operation, Totals};
+use edgeward_paxos::Slot;
 use edgeward_sim::{Cluster, Harm, Plan, Violation};
 use edgeward_store::Read;
-use edgeward_topology::Tolerance;
+use edgeward_topology::{NodeId, Tolerance};
 
 /// Two partitions on nodes that cache nothing. One has large values, and so many pages.
 fn uncached(change: impl FnOnce(&mut Plan)) -> Result<Cluster, Violation> {
@@ -27,9 +28,8 @@ fn scan() -> Operation {
 }
 
 #[test]
-fn writes_reads_and_elections_never_hold_the_node_up() -> Result<(), Violation> {
+fn writes_reads_and_elections_have_their_pages_read() -> Result<(), Violation> {
     let mut cluster = uncached(|_| {})?;
-    let before = total(&cluster, |it| it.blocking_reads);
     for partition in [0, 1, 0, 1, 0, 1] {
         let leader = cluster.leader(partition).expect("nothing has failed");
         cluster.put(partition)?;
@@ -41,19 +41,17 @@ fn writes_reads_and_elections_never_hold_the_node_up() -> Result<(), Violation> 
     let leader = cluster.leader(1).expect("nothing has failed");
     cluster.isolate(leader);
     cluster.put(1)?;
-    assert_eq!(total(&cluster, |it| it.blocking_reads), before);
     assert!(total(&cluster, |it| it.page_reads) > 50);
     cluster.heal();
     cluster.finish()
 }
 
 #[test]
-fn nor_does_scrubbing() -> Result<(), Violation> {
+fn so_does_scrubbing() -> Result<(), Violation> {
     let mut cluster = uncached(|plan| plan.settings.scrub_every = Default::default())?;
-    let before = [total(&cluster, |it| it.blocking_reads), total(&cluster, |it| it.comparisons)];
+    let before = total(&cluster, |it| it.comparisons);
     cluster.wait(20_000)?;
-    assert_eq!(total(&cluster, |it| it.blocking_reads), before[0]);
-    assert!(total(&cluster, |it| it.comparisons) > before[1] + 10);
+    assert!(total(&cluster, |it| it.comparisons) > before + 10);
     cluster.finish()
 }
 
@@ -93,5 +91,102 @@ fn it_retires_although_its_head_came_while_the_node_stood_aside() -> Result<(), 
     cluster.inflict_for(Harm::LowDisk.on(cluster.all()), 1000);
     cluster.wait(10_000)?;
     assert!(cluster.holders(0).is_empty(), "it is still on {:?}", cluster.holders(0));
+    cluster.finish()
+}
+
+/// Page reads that stand still for a second make the whole node step aside, so these stall for less.
+const SHORT_STALL_MS: u64 = 600;
+
+fn totals(cluster: &Cluster, node: NodeId) -> Totals {
+    cluster.node(node).expect("it runs").status().totals
+}
+
+fn commit(cluster: &Cluster, node: NodeId, partition: usize) -> Slot {
+    cluster.replica(node, partition).expect("it is a running member").acceptor().log().commit()
+}
+
+#[test]
+fn a_snapshot_that_waits_for_its_pages_holds_up_no_other_partition() -> Result<(), Violation> {
+    let (leader, behind, small, large) = (NodeId(0), NodeId(2), 0, 1);
+    let mut plan = Plan::calm([1, 3, 1], &[Tolerance::LOCAL; 2]);
+    (plan.settings.cache_bytes, plan.settings.follow) = (512 << 10, false);
+    (plan.settings.scrub_bytes_per_second, plan.partitions[large].is_large) = (0, true);
+    let mut cluster = Cluster::start(plan)?;
+    for partition in [small, large] {
+        cluster.put(partition)?;
+        cluster.move_to(partition, leader)?;
+    }
+    cluster.settle()?;
+    cluster.inflict(Harm::PowerCut.on(behind));
+    cluster.fill(large, cluster.site_of(leader))?;
+    cluster.put(large)?;
+    cluster.await_checkpoint(leader)?;
+    cluster.heal();
+    // The head has been read and offered, and the pages are next.
+    let before = totals(&cluster, leader).snapshot_bytes;
+    cluster.wait_until(|cluster| totals(cluster, leader).snapshot_bytes > before)?;
+    cluster.put(small)?;
+    cluster.inflict(Harm::StalledPageReads.on(leader));
+    let (before, missed) = (totals(&cluster, leader), commit(&cluster, leader, large));
+
+    for _ in 0..10 {
+        assert!(cluster.try_put(leader, small)?.is_ok());
+        cluster.wait(SHORT_STALL_MS / 10)?;
+    }
+    let during = totals(&cluster, leader);
+    assert_eq!(during.snapshot_bytes, before.snapshot_bytes, "pages left that were never read");
+    assert!(during.page_reads - before.page_reads <= 32, "more than one piece was being read");
+    assert!(commit(&cluster, behind, large) < missed, "it needed no more pages");
+    assert_eq!(cluster.leader(small), Some(leader));
+
+    cluster.heal();
+    cluster.wait_until(|cluster| commit(cluster, behind, large) >= missed)?;
+    cluster.move_to(large, behind)?;
+    cluster.finish()
+}
+
+/// Only the head names the pages, and the node learns that it is no member before it has read that.
+#[test]
+fn a_past_member_deletes_its_pages_although_it_lost_power_before_it_could_read_their_names()
+-> Result<(), Violation> {
+    let mut plan = Plan::calm([2, 3, 1], &[Tolerance::LOCAL]);
+    (plan.settings.cache_bytes, plan.settings.follow) = (0, false);
+    (plan.settings.checkpoint_bytes, plan.partitions[0].is_large) = (1, true);
+    let mut cluster = Cluster::start(plan)?;
+    cluster.put(0)?;
+    cluster.settle()?;
+    let leader = cluster.leader(0).expect("nothing has failed");
+    cluster.fill(0, cluster.site_of(leader))?;
+    let past = (cluster.members(0) - leader).iter().next().expect("there are three");
+    let far = (cluster.all() - cluster.members(0)).iter().next().expect("there are six");
+    cluster.start_move(0, far);
+    cluster.wait_until(|cluster| cluster.leader(0) == Some(far))?;
+    cluster.inflict(Harm::StalledPageReads.on(past));
+    cluster.wait_until(|cluster| !cluster.holders(0).contains(past))?;
+    cluster.await_checkpoint(past)?;
+    assert!(cluster.disk(past).pages.bytes > 1_000_000, "the head was in memory");
+
+    cluster.inflict(Harm::PowerCut.on(past));
+    cluster.heal();
+    cluster.wait(1000)?;
+    cluster.wait_until(|cluster| cluster.disk(past).pages.bytes < 100_000)?;
+    cluster.finish()
+}
+
+#[test]
+fn a_follower_reads_its_own_copy_from_the_disk_for_an_operator() -> Result<(), Violation> {
+    let mut cluster = uncached(|_| {})?;
+    let leader = cluster.leader(1).expect("nothing has failed");
+    cluster.fill(1, cluster.site_of(leader))?;
+    cluster.wait(1000)?;
+    let follower = (cluster.all() - leader).iter().next().expect("there are three");
+    let inspected = cluster.ask(follower, 1, Operation::Inspect)?;
+    assert!(matches!(inspected, Ok(Answer::Inspected(Some(it))) if it.copy.is_some()));
+    cluster.wait(1000)?;
+    let before = totals(&cluster, follower).page_reads;
+    let exported =
+        cluster.ask(follower, 1, Operation::Export { start: "".into(), own_copy: true })?;
+    assert!(matches!(exported, Ok(Answer::Exported(it)) if it.page.items.len() > 10));
+    assert!(totals(&cluster, follower).page_reads > before + 10);
     cluster.finish()
 }
