@@ -1,0 +1,108 @@
+//! What a leader answers, and when.
+
+use edgeward_partition::{Effect, Input};
+use edgeward_paxos::{Ballot, Slot};
+use edgeward_schema::{Answer, Failure, Operation, PreVote};
+use edgeward_store::{Finding, Found};
+
+use crate::group::{ALL, Group, get, start_pre_vote};
+use crate::host::{Host, member};
+
+fn size_found(answer: Option<&Result<Answer, Failure>>) -> Option<usize> {
+    match answer? {
+        Ok(Answer::Found(Found { finding: Finding::Item(item), .. })) => {
+            Some(item.as_ref().map_or(0, |item| item.value.len()))
+        }
+        other => panic!("{other:?} is no answer to a get"),
+    }
+}
+
+fn last(host: &Host) -> Slot {
+    host.partition.replica().acceptor().log().last()
+}
+
+#[test]
+fn a_leader_answers_neither_a_write_nor_a_read_on_its_own_vote() {
+    let mut group = Group::new();
+    let put = group.put("a", 1);
+    let keys = [put, get("a")].map(|operation| group.hosts[0].request(operation));
+    assert!(keys.iter().all(|key| group.hosts[0].answer(*key).is_none()));
+    group.exchange(&[0, 1]);
+    assert!(keys.iter().all(|key| matches!(group.hosts[0].answer(*key), Some(Ok(_)))));
+}
+
+#[test]
+fn a_retry_waits_for_the_slot_of_its_original() {
+    let mut group = Group::new();
+    let (put, before) = (group.put("a", 1), last(&group.hosts[0]));
+    let [original, retry] = [put.clone(), put].map(|put| group.hosts[0].request(put));
+    group.exchange(&ALL);
+    let leader = &group.hosts[0];
+    assert_eq!(last(leader), before.next());
+    assert!(leader.answer(original).is_some() && leader.answer(original) == leader.answer(retry));
+}
+
+#[test]
+fn a_leader_that_is_outbid_gives_its_requests_back_unanswered() {
+    let mut group = Group::new();
+    let put = group.put("a", 1);
+    let leader = &mut group.hosts[0];
+    let keys = [put, get("a")].map(|operation| leader.request(operation));
+    let acceptor = leader.partition.replica().acceptor();
+    let promised = Ballot { round: 9, candidate: member(1), ..acceptor.promised() };
+    let question = PreVote::Question { number: 1, promised, intents: acceptor.intents().clone() };
+    leader.handle(Input::PreVote(member(1), question));
+    assert!(!leader.partition.is_leading());
+    for key in keys {
+        assert!(leader.effects.iter().any(|it| matches!(it, Effect::Reroute(it) if *it == key)));
+        assert!(leader.answer(key).is_none());
+    }
+}
+
+#[test]
+fn a_committed_write_to_an_evicted_state_is_answered_when_its_pages_have_been_read() {
+    let mut group = Group::new();
+    group.write("a", 4000, &ALL);
+    group.hosts[0].evict();
+    let (put, before) = (group.put("a", 1), group.commit(0));
+    let key = group.hosts[0].request(put);
+    group.exchange(&ALL);
+    assert_eq!(group.commit(0), before.next());
+    // A checkpoint in between must keep the slot that is not applied.
+    let leader = &mut group.hosts[0];
+    leader.handle(Input::Checkpoint);
+    for _head_and_leaf in 0..2 {
+        assert!(leader.partition.is_stalled() && leader.answer(key).is_none());
+        leader.finish_reads();
+    }
+    assert!(!leader.partition.is_stalled() && matches!(leader.answer(key), Some(Ok(_))));
+}
+
+/// The new leader has all that the read needs in memory, but that is older than a write which the
+/// old leader acknowledged, and which is behind a slot that waits for another leaf.
+#[test]
+fn a_new_leader_answers_no_read_and_starts_no_watch_while_an_inherited_slot_waits_for_the_disk() {
+    let mut group = Group::new();
+    ('a'..='l').for_each(|key| group.write(&key.to_string(), 8000, &ALL));
+    group.hosts[1].evict();
+    group.write("l", 1, &ALL);
+    for put in [group.put("a", 2), group.put("l", 3)] {
+        group.hosts[0].request(put);
+    }
+    group.exchange(&ALL);
+
+    let ballot = group.hosts[0].partition.replica().acceptor().promised();
+    (1..3).for_each(|at| group.hosts[at].handle(Input::PreVote(member(0), PreVote::Ended(ballot))));
+    start_pre_vote(&mut group.hosts[1]);
+    group.exchange(&[1, 2]);
+    let read = group.hosts[1].request(get("l"));
+    let watch = Operation::Changes { after: Default::default(), prefix: "".into() };
+    let watch = group.hosts[1].request(watch);
+    group.exchange(&[1, 2]);
+    let leader = &mut group.hosts[1];
+    assert!(leader.partition.is_leading() && leader.partition.is_stalled());
+    assert!(leader.answer(read).is_none() && leader.answer(watch).is_none());
+    leader.finish_all_reads();
+    assert_eq!(size_found(leader.answer(read)), Some(3));
+    assert!(leader.answer(watch).is_some());
+}

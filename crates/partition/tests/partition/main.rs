@@ -1,0 +1,8 @@
+//! Scripts for one partition's state machines: give an input, and look at the effects.
+
+mod disk;
+mod group;
+mod host;
+mod leading;
+mod pre_vote;
+mod snapshots;

@@ -1,0 +1,74 @@
+//! Host 1 has been told that its leader has stopped, and asks the others.
+
+use edgeward_partition::Input;
+use edgeward_paxos::Ballot;
+use edgeward_schema::{KnownLeader, PeerMessage, PreVote, PreVoteReply};
+
+use crate::group::{Group, start_pre_vote};
+use crate::host::{Host, member};
+
+/// Returns the asker, a reply that grants its pre-vote, and the leader that it has lost.
+fn asking() -> (Host, PreVoteReply, KnownLeader) {
+    let [_, mut asker, _] = Group::new().hosts;
+    let ballot = promised(&asker);
+    asker.handle(Input::PreVote(member(0), PreVote::Ended(ballot)));
+    let records = asker.disk.log.len();
+    start_pre_vote(&mut asker);
+    assert_eq!(asker.disk.log.len(), records, "a pre-vote writes nothing");
+    let number = match asker.take_sent(|to, _| to == 2).pop() {
+        Some((_, PeerMessage::Failover(_, it))) if let PreVote::Question { number, .. } = *it => {
+            number
+        }
+        other => panic!("{other:?} is no question"),
+    };
+    let grant = PreVoteReply { number, promised: ballot, ..PreVoteReply::default() };
+    (asker, grant, KnownLeader { member: member(0), boot: 0, ballot })
+}
+
+fn promised(host: &Host) -> Ballot {
+    host.partition.replica().acceptor().promised()
+}
+
+/// Returns whether the asker campaigns afterwards.
+fn reply(asker: &mut Host, from: usize, reply: PreVoteReply) -> bool {
+    asker.handle(Input::PreVote(member(from), PreVote::Answer(reply)));
+    asker.partition.replica().is_candidate()
+}
+
+#[test]
+fn the_winner_campaigns_above_all_that_its_voters_have_promised() {
+    let (mut asker, grant, _) = asking();
+    let rival = Ballot { round: 9, candidate: member(2), ..grant.promised };
+    assert!(reply(&mut asker, 2, PreVoteReply { promised: rival, ..grant }));
+    assert!(promised(&asker) > rival);
+}
+
+#[test]
+fn a_reply_to_another_round_counts_for_nothing() {
+    let (mut asker, grant, _) = asking();
+    assert!(!reply(&mut asker, 2, PreVoteReply { number: grant.number ^ 1, ..grant.clone() }));
+    assert!(reply(&mut asker, 2, grant));
+}
+
+#[test]
+fn a_voter_that_hears_the_leader_blocks_the_pre_vote_until_that_leader_grants_it() {
+    let (mut asker, grant, leader) = asking();
+    assert!(!reply(&mut asker, 2, PreVoteReply { leader: Some(leader), ..grant.clone() }));
+    assert!(reply(&mut asker, 0, grant));
+}
+
+#[test]
+fn a_reply_from_the_leader_itself_ends_the_round() {
+    let (mut asker, grant, leader) = asking();
+    let leading = PreVoteReply { leader: Some(leader), is_following: true, ..grant.clone() };
+    assert!(!reply(&mut asker, 0, leading));
+    assert!(!reply(&mut asker, 2, grant));
+    assert_eq!(asker.partition.hint(member(1)).leader, Some(member(0).node));
+}
+
+#[test]
+fn a_candidate_that_is_fetching_a_snapshot_is_let_finish() {
+    let (mut asker, grant, _) = asking();
+    assert!(!reply(&mut asker, 2, PreVoteReply { is_fetching: true, ..grant.clone() }));
+    assert!(!reply(&mut asker, 0, grant));
+}

@@ -1,0 +1,249 @@
+//! Both ends of a snapshot, from the leader to host 2.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use edgeward_partition::{Effect, Input, Item, Partition};
+use edgeward_paxos::{Configuration, Floor, Intents};
+use edgeward_schema::{PeerMessage, SnapshotStep, decode};
+use edgeward_store::{PageId, State};
+
+use crate::group::{ALL, Group};
+use crate::host::{Host, member};
+
+const VALUE_BYTES: usize = 64 << 10;
+const PIECE_BYTES: usize = 256 << 10;
+
+/// All hosts hold `shared` large values, and host 2 has then `missed` some more. All are evicted, and
+/// the leader has just found that it must send a snapshot.
+fn behind(shared: usize, missed: usize) -> Group {
+    behind_after(Group::new(), shared, missed)
+}
+
+fn behind_after(mut group: Group, shared: usize, missed: usize) -> Group {
+    for number in 0..shared + missed {
+        let between = if number < shared { &ALL[..] } else { &ALL[..2] };
+        group.write(&format!("k{number}"), VALUE_BYTES, between);
+    }
+    group.hosts.iter_mut().for_each(Host::evict);
+    for _ in 0..3 {
+        group.hosts[0].wait(1000);
+        group.settle(&ALL);
+    }
+    let effects = std::mem::take(&mut group.hosts[0].effects);
+    assert!(effects.iter().any(|it| matches!(it, Effect::WantsSnapshotTurn(_))));
+    group.hosts.iter_mut().for_each(Host::evict);
+    group
+}
+
+fn take_steps(host: &mut Host) -> Vec<SnapshotStep> {
+    let sent = host.take_sent(|_, message| matches!(message, PeerMessage::SnapshotStep(..)));
+    let open = |(_, message)| match message {
+        PeerMessage::SnapshotStep(_, step) => *step,
+        other => unreachable!("{other:?} was not picked"),
+    };
+    sent.into_iter().map(open).collect()
+}
+
+fn take_step(host: &mut Host) -> SnapshotStep {
+    let [step] = take_steps(host).try_into().expect("it has sent one step");
+    step
+}
+
+fn charged(host: &Host) -> usize {
+    let charge = |it: &Effect| if let Effect::SnapshotCharge(bytes) = it { *bytes } else { 0 };
+    host.effects.iter().map(charge).sum()
+}
+
+/// Gives the leader a turn, lets it read, and returns what it sends.
+fn turn(group: &mut Group) -> SnapshotStep {
+    group.hosts[0].handle(Input::SnapshotTurn);
+    group.hosts[0].finish_all_reads();
+    take_step(&mut group.hosts[0])
+}
+
+/// A shard holds an offer back until the head has been read.
+fn give_offer(group: &mut Group, offer: SnapshotStep) {
+    let receiver = &mut group.hosts[2];
+    receiver.call(|partition, env| partition.load_head(env));
+    receiver.disk.finish_reads();
+    receiver.handle(Input::Snapshot(member(0), offer));
+    receiver.disk.rest();
+}
+
+/// The offer has been made, and the leader has been asked for pages. Returns the offered pages.
+fn offer_and_ask(group: &mut Group) -> BTreeSet<PageId> {
+    let offer = turn(group);
+    let SnapshotStep::Offer { snapshot, .. } = &offer else { panic!("{offer:?} is no offer") };
+    let pages = State::open(&snapshot.image).expect("it is a head").page_ids();
+    give_offer(group, offer);
+    let want = take_step(&mut group.hosts[2]);
+    group.hosts[0].handle(Input::Snapshot(member(2), want));
+    pages.into_iter().collect()
+}
+
+/// Sends pieces for as long as the leader has any, and returns their pages.
+fn send_the_rest(group: &mut Group) -> Vec<Bytes> {
+    let mut all = Vec::new();
+    loop {
+        group.hosts[0].handle(Input::SnapshotTurn);
+        group.hosts[0].finish_all_reads();
+        let Some(SnapshotStep::Pages(pages)) = take_steps(&mut group.hosts[0]).pop() else {
+            return all;
+        };
+        all.extend(pages.iter().cloned());
+        group.hosts[2].handle(Input::Snapshot(member(0), SnapshotStep::Pages(pages)));
+    }
+}
+
+#[test]
+fn a_small_state_is_offered_with_its_pages_once_they_have_been_read() {
+    let mut group = behind(0, 3);
+    let leader = &mut group.hosts[0];
+    leader.handle(Input::SnapshotTurn);
+    assert_eq!(leader.disk.asked, [Item::Head].into());
+    assert!(charged(leader) > VALUE_BYTES, "turns would be given out faster than they are paid");
+    leader.finish_reads();
+    // The leader must not take the receiver for silent, since it has not been sent anything.
+    leader.wait(6000);
+    assert!(take_steps(leader).is_empty());
+    leader.finish_reads();
+    let offer = take_step(leader);
+    assert!(matches!(&offer, SnapshotStep::Offer { pages, .. } if pages.len() == 3));
+    give_offer(&mut group, offer);
+    assert_eq!(group.commit(2), group.commit(0));
+}
+
+#[test]
+fn only_one_piece_is_read_at_a_time_and_each_byte_is_charged_once() {
+    let mut group = behind(0, 20);
+    offer_and_ask(&mut group);
+    let leader = &mut group.hosts[0];
+    (0..5).for_each(|_| leader.handle(Input::SnapshotTurn));
+    assert!((1..=PIECE_BYTES / VALUE_BYTES + 1).contains(&leader.disk.asked.len()));
+    assert!((PIECE_BYTES..PIECE_BYTES + VALUE_BYTES).contains(&charged(leader)));
+    assert!(take_steps(leader).is_empty());
+
+    leader.effects.retain(|it| !matches!(it, Effect::WantsSnapshotTurn(_)));
+    leader.disk.finish_reads();
+    leader.handle(Input::PagesRead);
+    assert!(leader.disk.asked.is_empty(), "it read on without a turn");
+    assert!(leader.effects.iter().any(|it| matches!(it, Effect::WantsSnapshotTurn(_))));
+    let SnapshotStep::Pages(first) = take_step(leader) else { panic!("that was no piece") };
+    let sent: usize = first.iter().chain(&send_the_rest(&mut group)).map(Bytes::len).sum();
+    assert_eq!(sent / VALUE_BYTES, 20);
+    assert!((sent..sent + VALUE_BYTES).contains(&charged(&group.hosts[0])));
+}
+
+#[test]
+fn offered_pages_outlive_the_writes_that_replace_them_until_the_snapshot_is_over() {
+    let mut group = behind(0, 20);
+    let (offered, commit) = (offer_and_ask(&mut group), group.commit(0));
+    (0..20).for_each(|number| group.write(&format!("k{number}"), VALUE_BYTES, &ALL));
+    group.hosts[0].evict();
+    assert_eq!(
+        BTreeSet::from_iter(send_the_rest(&mut group).iter().map(|it| PageId::of(it))),
+        offered
+    );
+    assert!(group.commit(2) >= commit);
+    group.settle(&ALL);
+
+    // The checkpoint finds the state evicted, and must read the head to know what is spare.
+    let leader = &mut group.hosts[0];
+    leader.wait(6000);
+    leader.finish_all_reads();
+    leader.evict();
+    leader.handle(Input::Checkpoint);
+    assert!(leader.disk.pages().is_superset(&offered));
+    leader.finish_all_reads();
+    let needed = State::open(&leader.disk.items[&Item::Head]).unwrap().page_ids();
+    assert_eq!(leader.disk.pages(), needed.into_iter().collect());
+}
+
+#[test]
+fn a_receiver_asks_only_for_what_it_lacks_and_logs_what_it_has() {
+    let mut group = behind(20, 2);
+    let own = group.hosts[2].disk.pages();
+    let offered = offer_and_ask(&mut group);
+    assert!(send_the_rest(&mut group).iter().all(|page| !own.contains(&PageId::of(page))));
+    assert!(group.commit(2) < group.commit(0), "its own pages are not in its log yet");
+    for _ in 0..2 {
+        assert!((1..=17).contains(&group.hosts[2].disk.asked.len()), "it reads 1 MiB at a time");
+        group.hosts[2].finish_all_reads();
+        group.hosts[2].wait(10);
+    }
+    assert_eq!(group.commit(2), group.commit(0));
+    assert_eq!(group.hosts[2].disk.logged_pages(), offered);
+}
+
+#[test]
+fn a_receiver_asks_for_a_page_of_its_own_that_has_rotted() {
+    let mut group = behind(17, 1);
+    let rotten = *group.hosts[2].disk.pages().first().unwrap();
+    group.hosts[2].disk.items.insert(Item::Page(rotten), "rot".into());
+    offer_and_ask(&mut group);
+    send_the_rest(&mut group);
+    take_steps(&mut group.hosts[2]);
+    for _ in 0..2 {
+        group.hosts[2].finish_all_reads();
+        group.hosts[2].wait(1000);
+    }
+    assert!(group.commit(2) < group.commit(0));
+    let want = take_steps(&mut group.hosts[2]).pop();
+    assert!(matches!(want, Some(SnapshotStep::Want { pages, .. }) if pages == [rotten]));
+}
+
+#[test]
+fn a_receiver_that_was_evicted_meanwhile_still_deletes_its_old_pages() {
+    let mut group = Group::new();
+    group.write("k0", VALUE_BYTES, &ALL);
+    let mut group = behind_after(group, 0, 20);
+    let old = group.hosts[2].disk.pages();
+    let offered = offer_and_ask(&mut group);
+    assert!(!old.is_empty() && old.is_disjoint(&offered));
+    group.hosts[2].evict();
+    send_the_rest(&mut group);
+    assert_eq!(group.hosts[2].disk.asked, [Item::Head].into());
+    group.hosts[2].finish_all_reads();
+    assert_eq!(group.commit(2), group.commit(0));
+    group.hosts[2].handle(Input::Checkpoint);
+    assert_eq!(group.hosts[2].disk.pages(), offered);
+}
+
+#[test]
+fn a_sender_ignores_a_repeated_question_and_pages_that_it_never_offered() {
+    let mut group = behind(0, 20);
+    let offered = offer_and_ask(&mut group);
+    send_the_rest(&mut group);
+    // The pages no longer count as being on their way, and the offer still stands.
+    group.hosts[0].wait(500);
+    for (pages, asked_us) in [(Vec::from_iter(offered), 1), (vec![PageId(7)], u64::MAX)] {
+        group.hosts[0].handle(Input::Snapshot(member(2), SnapshotStep::Want { pages, asked_us }));
+        assert!(send_the_rest(&mut group).is_empty());
+    }
+}
+
+/// The row says that the head is orphaned, and the first record after it installs a snapshot.
+#[test]
+fn a_replay_reads_the_head_of_a_dropped_state_before_it_installs_another() {
+    let mut group = Group::new();
+    group.write("k0", VALUE_BYTES, &ALL);
+    let host = &mut group.hosts[2];
+    host.evict();
+    let (id, floor) =
+        (host.partition.replica().id(), host.partition.replica().acceptor().intents().floor());
+    let configuration = Configuration::new(vec![vec![member(0)]]);
+    let without = Floor { ballot: floor.ballot.next_hop(), configuration, ..floor.clone() };
+    host.handle(Input::Intents(&Intents::new(without)));
+    host.handle(Input::Checkpoint);
+    assert_eq!(host.disk.pages().len(), 1, "the head has not been read");
+
+    host.disk.asked.clear();
+    host.partition = Partition::from_row(id, decode(&host.disk.items[&Item::Row]).unwrap());
+    assert!(!host.call(Partition::load_head));
+    assert!(host.disk.finish_reads());
+    host.call(Partition::resume_replay);
+    assert!(host.call(Partition::load_head));
+    host.handle(Input::Checkpoint);
+    assert_eq!(Vec::from_iter(host.disk.items.keys()), [&Item::Row]);
+}
