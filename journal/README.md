@@ -57,6 +57,7 @@ Older entries use older words. [The usual names](usual-names.md) lists what each
 - [Replies that nobody reads](unread-replies.md): why they close a connection, and refuse nobody.
 - [Unanswered requests](unanswered-requests.md): a deadline that was measured from the wrong place.
 - [Cold reads](cold-reads.md): a partition waits for the disk, and its node does not.
+- [A shard with no reader](no-reader.md): a committed slot waits for its pages, and so does a snapshot.
 - [A replay that fits in memory](replay-memory.md): the log itself was most of what a restart needed.
 - [Memory at rest](idle-memory.md): what an idle replica costs.
 - [Threads and wake-ups](threads-and-wake-ups.md): one thread, a log thread, and a short nap.

@@ -57,4 +57,4 @@ The cores were shared and overloaded throughout, so each pair ran at the same mo
   code paused for 13 s on that seed. Later changes only moved the schedule, until we [went back for the cause](slow-copies.md#waiting-for-the-wrong-copy).
 
 While a read on the spot waits, the node sends no beats, and its streams answer only `timed_out`. `edgeward_blocking_reads_total` counts
-those reads. Copies are the next thing to fetch.
+those reads. We [removed them all later](no-reader.md).
