@@ -62,6 +62,7 @@ Older entries use older words. [The usual names](usual-names.md) lists what each
 - [Memory at rest](idle-memory.md): what an idle replica costs.
 - [Threads and wake-ups](threads-and-wake-ups.md): one thread, a log thread, and a short nap.
 - [Batching by need](batching-by-need.md): naps that follow how busy the thread is, in place of a fixed window and a sync pacer.
+- [A lean loop for the peer links](lean-peer-loop.md): sockets on the node's own task gained nothing.
 - [TCP or QUIC](tcp-or-quic.md): which keeps writes quick when packets are lost.
 - [One batched stream](batched-stream.md): what lies under the SDKs, in place of a gRPC call for each request.
 

@@ -53,6 +53,20 @@ turn. The wait is what tells the city from the quiet zone: it was 108 to 225 µs
 and no latency in the first table. Two earlier single runs with them had the best tail that we saw, 15.4 and 15.7 ms, but three alternating runs did not
 bear that out. So the pacer is gone, and nothing replaces it: what piles up during one sync is the next batch.
 
+## The result
+
+`c5d37ef`, which has the fixed window without the bug, alternated with `1a820e7` three times. In the same sitting the floor gave 5.4 to 5.5 / 6.4 to 7.3 for the
+city with one leading node a site, and 4.6 to 4.7 / 5.2 to 5.3 for the quiet zone.
+
+| | the fixed window and the pacer | naps by need |
+|---|---|---|
+| `quiet-zone`, 10 s | 8.4 / 10.4, 8.3 / 10.2, 8.4 / 10.2; 251 to 263 | 5.6 / 7.1, 5.3 / 6.3, 5.5 / 6.8; 688 to 731 |
+| packed, 8 s | 9.5 / 13.9, 9.5 / 13.4, 9.5 / 12.9; 161 to 165 | 7.8 / 11.9, 7.6 / 11.2, 8.0 / 12.2; 259 to 260 |
+| `peak`, 15 s | 13.6 / 22.7, 11.7 / 17.8, 12.0 / 17.5; 371 to 377 | 14.7 / 24.7, 11.6 / 16.6, 12.3 / 18.9; 379 to 383 |
+
+The quiet zone meets its p99 of 8 ms in every run, and misses its p50 of 5.5 ms in one. **`peak` gained nothing, and still misses its targets.** Its
+54 busy nodes drive the naps to their limit, which is the old window. The packed row shows what leading from fewer nodes may give.
+
 ## What it costs
 
 A node with spare CPU now spends it. In the quiet zone a write costs over twice the CPU that it did, and three times the syncs. Most of that is the
