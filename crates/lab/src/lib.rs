@@ -26,6 +26,7 @@ mod tally;
 mod target;
 
 pub use experiment::{Experiment, make_secrets, serve_nodes};
+pub use load::{recorded_item, recorded_write};
 pub use map::Host;
 pub use report::{Report, merge};
 pub use run::{RunOptions, run};

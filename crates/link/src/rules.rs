@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use edgeward_topology::{NodeId, SiteId, Topology};
+use edgeward_topology::{NodeId, SiteId, Topology, ZoneId};
 use rand::Rng;
 use serde::{Deserialize, Serialize};
 
@@ -39,6 +39,29 @@ pub struct Rules {
 pub struct Cut {
     pub from: Vec<End>,
     pub to: Vec<End>,
+}
+
+impl Cut {
+    /// The cut from `a` to `b`, and the one back.
+    pub fn between(a: Vec<End>, b: Vec<End>) -> [Self; 2] {
+        [Self { from: a.clone(), to: b.clone() }, Self { from: b, to: a }]
+    }
+
+    /// Cuts some nodes off from every other node, but not from their clients.
+    pub fn around_nodes(inside: &[NodeId], topology: &Topology) -> [Self; 2] {
+        let others = topology.nodes().map(|node| node.id).filter(|node| !inside.contains(node));
+        Self::between(
+            inside.iter().copied().map(End::Node).collect(),
+            others.map(End::Node).collect(),
+        )
+    }
+
+    /// Cuts a zone off from every other.
+    pub fn around_zone(zone: ZoneId, topology: &Topology) -> [Self; 2] {
+        let others = topology.zones().iter().filter(|other| other.id != zone);
+        let others = others.map(|other| End::Zone(other.name.clone())).collect();
+        Self::between(vec![End::Zone(topology.zone(zone).name.clone())], others)
+    }
 }
 
 /// A set of places.
@@ -124,8 +147,7 @@ impl Rules {
 
     /// Cuts the links between two sets of places, both ways.
     pub fn cut_between(&mut self, a: Vec<End>, b: Vec<End>) {
-        self.cuts.push(Cut { from: a.clone(), to: b.clone() });
-        self.cuts.push(Cut { from: b, to: a });
+        self.cuts.extend(Cut::between(a, b));
     }
 
     /// Catches the slips that would make a test pass by injecting nothing.

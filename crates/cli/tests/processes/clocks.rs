@@ -4,7 +4,7 @@ use std::time::{Duration, SystemTime};
 
 use edgeward_client::Client;
 use edgeward_client::api::{Access, Grant, Reason};
-use edgeward_link::{End, NodeFaults, Rules};
+use edgeward_link::{Cut, NodeFaults, Rules};
 use edgeward_server::Secrets;
 use edgeward_token::{ALL_KEYSPACES, whole_keyspaces};
 use edgeward_topology::NodeId;
@@ -55,9 +55,7 @@ async fn a_wrong_zone_fails_no_write_and_expires_no_key() {
         leases.put_for(format!("during {error_ms}"), "", hour).await.unwrap();
         load.advance(20);
 
-        let (inside, outside) = cluster.nodes().split_at(ZONE.len());
-        let ends = |nodes: &[NodeId]| nodes.iter().copied().map(End::Node).collect();
-        rules.cut_between(ends(inside), ends(outside));
+        rules.cuts.extend(Cut::around_nodes(&ZONE, cluster.topology()));
         cluster.set_rules(&rules).unwrap();
         cluster.until_metric(ZONE[0], "peers_down", |down| down > 0.0);
         load.advance(20);

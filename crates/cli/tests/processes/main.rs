@@ -10,6 +10,7 @@ mod deploy;
 mod dev;
 mod faults;
 mod health;
+mod history;
 mod idle_connections;
 mod joining;
 mod load;

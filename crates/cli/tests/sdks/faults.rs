@@ -4,7 +4,7 @@ use std::thread::sleep;
 use std::time::Duration;
 
 use anyhow::Result;
-use edgeward_link::{End, Rules};
+use edgeward_link::{Cut, Rules};
 use edgeward_local::Cluster;
 use edgeward_topology::NodeId;
 use rand::prelude::*;
@@ -71,12 +71,8 @@ fn begin(
     zone: &[NodeId],
 ) -> Result<()> {
     let cut_off = |inside: &[NodeId]| {
-        let (inside, outside): (Vec<_>, _) =
-            cluster.nodes().iter().partition(|it| inside.contains(it));
-        let ends = |nodes: Vec<NodeId>| nodes.into_iter().map(End::Node).collect();
-        let mut rules = Rules::default();
-        rules.cut_between(ends(inside), ends(outside));
-        cluster.set_rules(&rules)
+        let cuts = Cut::around_nodes(inside, cluster.topology()).into();
+        cluster.set_rules(&Rules { cuts, ..Rules::default() })
     };
     match fault {
         Fault::Kill => cluster.kill(node)?,

@@ -21,4 +21,5 @@ pub(crate) use open_loop::{play, poisson_gap_us};
 pub(crate) use pace::Pace;
 pub(crate) use saturate::{SATURATED_SECONDS, saturate};
 pub(crate) use trade::{audit_market, stock_market};
+pub use wire::{item as recorded_item, written as recorded_write};
 pub(crate) use workload::{INVENTORY, even_value, key_bytes};

@@ -89,7 +89,8 @@ fn api_action((action, value): &(Action, Bytes)) -> api::Action {
     api::Action { kind: Some(kind) }
 }
 
-pub(super) fn written(response: &api::WriteResponse) -> Written {
+/// What a history records of a write's response.
+pub fn written(response: &api::WriteResponse) -> Written {
     let effect = |result: &api::ActionResult| match &result.kind {
         None => Effect::Put,
         Some(action_result::Kind::Existed(existed)) => Effect::Deleted { existed: *existed },
@@ -100,7 +101,8 @@ pub(super) fn written(response: &api::WriteResponse) -> Written {
     Written { version: response.version, failed_condition: response.failed_condition, effects }
 }
 
-pub(super) fn item(item: &api::Item) -> Item {
+/// What a history records of an item.
+pub fn item(item: &api::Item) -> Item {
     Item { value: Value::of(&item.value), version: item.version }
 }
 

@@ -144,15 +144,15 @@ impl<'a> Dealer<'a> {
             Trouble::Pause => Harm::Paused,
             Trouble::PowerCut | Trouble::ZonePowerCut => return power_cut(struck, during),
             Trouble::OneWayCut => {
-                let [from, to] = both_ways(vec![End::Node(id)], vec![End::All]);
+                let [from, to] = Cut::between(vec![End::Node(id)], vec![End::All]);
                 Harm::Cuts(vec![if self.rng.random() { from } else { to }])
             }
             Trouble::PartialCut => {
                 let others = self.topology.nodes().filter(|_| self.rng.random());
                 let others = others.map(|other| End::Node(other.id)).collect();
-                Harm::Cuts(both_ways(vec![End::Node(id)], others).into())
+                Harm::Cuts(Cut::between(vec![End::Node(id)], others).into())
             }
-            Trouble::ZoneCutOff => Harm::Cuts(isolate(self.topology, node.zone).into()),
+            Trouble::ZoneCutOff => Harm::Cuts(Cut::around_zone(node.zone, self.topology).into()),
             Trouble::SlowDisk => ailing(NodeFaults {
                 disk_delay_us: self.rng.random_range(5000..200_000),
                 ..healthy
@@ -181,21 +181,10 @@ impl<'a> Dealer<'a> {
 fn power_cut(nodes: &[NodeId], during: Range<u64>) -> Vec<(Range<u64>, Harm)> {
     let dark = during.start + UNSYNCED_US..during.end;
     let stalled = NodeFaults { disk_stalled: true, ..NodeFaults::default() };
-    let cuts = both_ways(nodes.iter().copied().map(End::Node).collect(), vec![End::All]);
+    let cuts = Cut::between(nodes.iter().copied().map(End::Node).collect(), vec![End::All]);
     vec![
         (during, Harm::Ailing(stalled)),
         (dark.clone(), Harm::Cuts(cuts.into())),
         (dark, Harm::Down(None)),
     ]
-}
-
-/// Cuts a zone off from every other.
-pub(super) fn isolate(topology: &Topology, zone: ZoneId) -> [Cut; 2] {
-    let others = topology.zones().iter().filter(|other| other.id != zone);
-    let others = others.map(|other| End::Zone(other.name.clone())).collect();
-    both_ways(vec![End::Zone(topology.zone(zone).name.clone())], others)
-}
-
-pub(super) fn both_ways(a: Vec<End>, b: Vec<End>) -> [Cut; 2] {
-    [Cut { from: a.clone(), to: b.clone() }, Cut { from: b, to: a }]
 }

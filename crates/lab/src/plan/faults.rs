@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::OnceLock;
 
-use edgeward_link::{End, NodeFaults, Rules};
+use edgeward_link::{Cut, End, NodeFaults, Rules};
 use edgeward_topology::{NodeId, SiteId, Topology, ZoneId};
 use rand::prelude::*;
 
@@ -75,7 +75,7 @@ impl Outage {
             Scope::BusiestNode => self.busiest_node.get().copied().map(End::Node),
             Scope::Site(site) => Some(End::Site(topology.site(site).name.clone())),
             Scope::Zone(zone) => Some(End::Zone(topology.zone(zone).name.clone())),
-            Scope::LinksOfZone(zone) => return rules.cuts.extend(chaos::isolate(topology, zone)),
+            Scope::LinksOfZone(zone) => return rules.cuts.extend(Cut::around_zone(zone, topology)),
         };
         rules.cut_between(lost.into_iter().collect(), vec![End::All]);
     }
@@ -167,7 +167,7 @@ fn bad_link(
             .map(|zone| topology.zone(zone))
             .map(|zone| (End::Zone(zone.name.clone()), &zone.nodes)),
     };
-    let mut cuts = Vec::from(chaos::both_ways(vec![near], vec![far]));
+    let mut cuts = Vec::from(Cut::between(vec![near], vec![far]));
     cuts.truncate(if failure == LinkFailure::OneWay { 1 } else { 2 });
     let episode = |during| Episode {
         label: FaultKind::BadLink { between, failure }.to_string(),

@@ -6,7 +6,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use edgeward_client::{Fate, Partition, Reason, RequestId, Transaction};
-use edgeward_link::{Cut, End, Rules};
+use edgeward_link::{Cut, Rules};
+use edgeward_topology::ZoneId;
 use futures_util::future::try_join_all;
 use serde_json::{Value as Json, json};
 
@@ -16,14 +17,6 @@ use crate::support::{PATIENCE, TestCluster, grid, until};
 
 fn names(list: &Json) -> Vec<&str> {
     list.as_array().unwrap().iter().map(|it| it["partition"].as_str().unwrap()).collect()
-}
-
-fn cut_off(zone: &str) -> Rules {
-    let zones = |names: &[&str]| names.iter().map(|it| End::Zone((*it).into())).collect::<Vec<_>>();
-    let (inside, outside) = (zones(&[zone]), zones(&["z0", "z1"]));
-    let cuts =
-        vec![Cut { from: inside.clone(), to: outside.clone() }, Cut { from: outside, to: inside }];
-    Rules { cuts, ..Rules::harmless() }
 }
 
 async fn until_gold(partition: &Partition, wanted: &str) {
@@ -78,7 +71,8 @@ async fn a_lost_zones_partitions_are_replaced_and_its_return_does_not_bring_them
     assert_eq!(cluster.run(&restore)["restored"], json!([]));
 
     // Until it reaches another zone it cannot know, which is what the command warns of.
-    cluster.set_rules(&cut_off("z2")).unwrap();
+    let cuts = Cut::around_zone(ZoneId(2), cluster.topology()).into();
+    cluster.set_rules(&Rules { cuts, ..Rules::harmless() }).unwrap();
     cluster.start_and_wait();
     assert_eq!(text(&kept, "gold").await.unwrap(), "2");
     cluster.set_rules(&Rules::harmless()).unwrap();

@@ -7,7 +7,8 @@ use edgeward_client::{Partition, Reason, RequestId};
 use edgeward_topology::NodeId;
 use futures_util::future::join_all;
 
-use super::recorders::History;
+use super::recorders::KEY;
+use crate::history::History;
 use crate::support::{PATIENCE, TestCluster};
 
 /// Reads from both zones until the partition is gone.
@@ -15,13 +16,13 @@ async fn until_retired(history: &History, number: u32, views: &[Partition; 2]) {
     let deadline = Instant::now() + PATIENCE;
     while !views[0].locate().await.is_err_and(|it| it.reason() == Reason::NoSuchPartition) {
         assert!(Instant::now() < deadline, "it never retired");
-        tokio::join!(history.get(number, &views[0]), history.get(number, &views[1]));
+        tokio::join!(history.get(number, &views[0], KEY), history.get(number, &views[1], KEY));
     }
 }
 
 async fn live_three_times(history: Arc<History>, number: u32, views: [Partition; 2]) {
     for life in 0..3 {
-        tokio::join!(history.add(number, &views[0]), history.add(number, &views[1]));
+        tokio::join!(history.add(number, &views[0], KEY), history.add(number, &views[1], KEY));
         history.delete(number, &views[life % 2]).await;
         if number.is_multiple_of(2) {
             until_retired(&history, number, &views).await;
