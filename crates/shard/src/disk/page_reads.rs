@@ -176,6 +176,7 @@ impl Wait {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use edgeward_cluster::ms;
     use edgeward_schema::Address;
 
     #[test]
@@ -195,5 +196,47 @@ mod tests {
             assert_eq!(page_reads.queue.len(), 1 + usize::from(is_written), "it is read again");
             assert_eq!(page_reads.get(key).is_none(), is_written);
         }
+    }
+
+    fn finish(page_reads: &mut PageReads, read: &PageRead, now: Instant) {
+        let (partition, key) = (read.partition, read.key);
+        page_reads.handle_page_read(PageReadResult { partition, key, found: Ok(None) }, now);
+        page_reads.check_invariants();
+    }
+
+    #[test]
+    fn what_has_arrived_is_kept_only_while_it_is_wanted_and_more_is_awaited() {
+        let (mut page_reads, id, now) = (PageReads::default(), PartitionId(1, 1), Instant(0));
+        let [row, head] = [Key::Row(id), Key::Head(id)];
+        assert_eq!([row, head, row].map(|key| page_reads.ask(id, key)), [false; 3]);
+        let reads: Vec<_> = std::iter::from_fn(|| page_reads.poll(now)).collect();
+        assert_eq!(reads.len(), 2, "a key that is asked for twice is read once");
+
+        finish(&mut page_reads, &reads[0], now);
+        assert_eq!(page_reads.wake(), Some(id));
+        assert_eq!([row, head].map(|key| page_reads.ask(id, key)), [true, false]);
+        page_reads.rest(id);
+
+        finish(&mut page_reads, &reads[1], now);
+        assert_eq!(page_reads.wake(), Some(id));
+        assert_eq!([row, head].map(|key| page_reads.ask(id, key)), [true, true]);
+        page_reads.rest(id);
+        assert!(!page_reads.is_waiting(id));
+    }
+
+    #[test]
+    fn reads_in_flight_are_limited_and_a_queue_that_moves_is_no_stall() {
+        let (mut page_reads, start) = (PageReads::default(), Instant(0) + ms(5000));
+        for id in (0..=MOST_IN_FLIGHT as u64).map(|number| PartitionId(number, 0)) {
+            page_reads.ask(id, Key::Head(id));
+        }
+        let reads: Vec<_> = std::iter::from_fn(|| page_reads.poll(start)).collect();
+        assert_eq!(
+            (reads.len(), page_reads.waiting_for(start + ms(900))),
+            (MOST_IN_FLIGHT, ms(900))
+        );
+        finish(&mut page_reads, &reads[0], start + ms(900));
+        assert!(page_reads.poll(start + ms(950)).is_some());
+        assert_eq!(page_reads.waiting_for(start + ms(1000)), ms(100));
     }
 }
