@@ -80,7 +80,7 @@ impl Cluster {
         self.founding = Founding::from_disk(view.catalog(), replicas.clone());
         self.rollback.ask(peers_to_ask(replicas, view));
         if is_copy {
-            let review_at = view.now() + view.settings().repair_after;
+            let review_at = view.now() + view.settings().placement.repair_after;
             let boots = self.known.watermarks_mut().boots();
             self.rollback.suspect_copy(boots, review_at, self.run_id.into());
         }

@@ -39,7 +39,9 @@ pub use placement::{
     Demand, Placer, Profile, Quota, Rule, SETTLE, Target, Wish, first_floor, founding_floors,
     is_lost, place, registrars, regroup, successors, too_few_nodes, unavailable,
 };
-pub use report::{Event, Phase, SETTLING_GRACE, Stats, Status, Totals, Trace};
-pub use settings::Settings;
+pub use report::{
+    AtRisk, Event, Phase, SETTLING_GRACE, ScrubTotals, SentTotals, Stats, Status, Totals, Trace,
+};
+pub use settings::{PlacementSettings, Settings};
 pub use time::{Instant, Now, TICK, ms};
 pub use view::View;

@@ -93,13 +93,8 @@ pub struct Stats {
     pub witnessing: u64,
     /// Partitions that have left only a tombstone.
     pub tombstones: u64,
-    /// Replicas whose leader is down, or is still unknown a few seconds after a move or a creation.
-    pub leaderless: u64,
-    /// Partitions that it leads with a member down, or not yet filled. After a move or a creation
-    /// that lost no member, the new members have a few seconds to fill before the partition counts.
-    pub short_of_replicas: u64,
-    /// Replicas that have a member which is down or gone.
-    pub exposed: u64,
+    /// Partitions that lack a leader or a member.
+    pub at_risk: AtRisk,
     /// The members that are draining or gone, and how many of its replicas still have each.
     pub stranded: BTreeMap<Member, u64>,
     /// The catalog's version when the count began.
@@ -113,6 +108,18 @@ pub struct Stats {
     /// The busiest partitions that it leads, with their requests a second, busiest first. While no
     /// leader comes or goes, this is up to 15 seconds old.
     pub busiest: Vec<(Address, f32)>,
+}
+
+/// The part of the [`Stats`] that is zero in a healthy cluster.
+#[derive(Clone, Debug, Default)]
+pub struct AtRisk {
+    /// Replicas whose leader is down, or is still unknown a few seconds after a move or a creation.
+    pub leaderless: u64,
+    /// Partitions that it leads with a member down, or not yet filled. After a move or a creation
+    /// that lost no member, the new members have a few seconds to fill before the partition counts.
+    pub short_of_replicas: u64,
+    /// Replicas that have a member which is down or gone.
+    pub exposed: u64,
 }
 
 impl Stats {
@@ -141,24 +148,38 @@ pub struct Totals {
     pub directory_requests: u64,
     /// Requests refused as overload.
     pub overloads: u64,
+    /// What went to other nodes.
+    pub sent: SentTotals,
+    /// Bytes handed to the state engine, by checkpoints, evictions and snapshots.
+    pub saved_bytes: u64,
+    /// Checkpoints finished, each of which lets the log be cut.
+    pub checkpoints: u64,
+    /// What the scrubber has done.
+    pub scrub: ScrubTotals,
+    /// Reads of the state engine that partitions asked for, those of the start included.
+    pub page_reads: u64,
+}
+
+/// The part of the [`Totals`] that counts what went to other nodes.
+#[derive(Clone, Debug, Default)]
+pub struct SentTotals {
     /// Frames sent.
     pub frames: u64,
     /// Those of them that were sent only to show that this node is alive.
     pub heartbeats: u64,
     /// Bytes of snapshots sent to other nodes.
     pub snapshot_bytes: u64,
-    /// Bytes handed to the state engine, by checkpoints, evictions and snapshots.
-    pub saved_bytes: u64,
-    /// Checkpoints finished, each of which lets the log be cut.
-    pub checkpoints: u64,
+}
+
+/// The scrubber's part of the [`Totals`].
+#[derive(Clone, Debug, Default)]
+pub struct ScrubTotals {
     /// Bytes of state read back to look for damage.
-    pub scrubbed_bytes: u64,
+    pub bytes: u64,
     /// Times that the scrubber has reached the last of its replicas.
-    pub scrub_passes: u64,
+    pub passes: u64,
     /// Stretches of keys for which every data member gave its checksum.
     pub comparisons: u64,
-    /// Reads of the state engine that partitions asked for, those of the start included.
-    pub page_reads: u64,
 }
 
 /// A step that only a simulator wants to see. See [`crate::Settings::trace`].

@@ -21,6 +21,24 @@ pub struct Settings {
     pub strict: bool,
     /// Whether old intents are collected. Off only to show what happens without.
     pub collect: bool,
+    /// When partitions move unasked.
+    pub placement: PlacementSettings,
+    /// How fast snapshots are sent to other nodes, beyond small ones for planned moves.
+    pub snapshot_bytes_per_second: u64,
+    /// How fast stored state is read back and compared with other replicas'. Zero for never.
+    pub scrub_bytes_per_second: u64,
+    /// The least time from the start of one such pass over all replicas to the start of the next.
+    pub scrub_every: Duration,
+    /// In a cluster of up to this many nodes, any two talk directly. In a larger one, those that
+    /// share no partition talk through gateways.
+    pub mesh_limit: usize,
+    /// Whether to keep [`crate::Trace`]s, which must then be drained.
+    pub trace: bool,
+}
+
+/// The [`Settings`] that decide when partitions move unasked.
+#[derive(Clone, Debug)]
+pub struct PlacementSettings {
     /// Whether partitions follow their requests unasked.
     pub follow: bool,
     /// How long a member may be silent before it is replaced.
@@ -28,19 +46,8 @@ pub struct Settings {
     /// How long a partition must stay where it was moved before it is given to its
     /// leader's copyset.
     pub copyset_after: Duration,
-    /// How fast snapshots are sent to other nodes, beyond small ones for planned moves.
-    pub snapshot_bytes_per_second: u64,
-    /// How fast stored state is read back and compared with other replicas'. Zero for never.
-    pub scrub_bytes_per_second: u64,
-    /// The least time from the start of one such pass over all replicas to the start of the next.
-    pub scrub_every: Duration,
     /// The requests a second, as leader, at which a node counts as full.
     pub full_rate: u32,
-    /// In a cluster of up to this many nodes, any two talk directly. In a larger one, those that
-    /// share no partition talk through gateways.
-    pub mesh_limit: usize,
-    /// Whether to keep [`crate::Trace`]s, which must then be drained.
-    pub trace: bool,
 }
 
 impl Settings {
@@ -53,13 +60,15 @@ impl Settings {
             checkpoint_bytes: 128 << 20,
             strict: false,
             collect: true,
-            follow: true,
-            repair_after: Duration::from_secs(20),
-            copyset_after: Duration::from_secs(30),
+            placement: PlacementSettings {
+                follow: true,
+                repair_after: Duration::from_secs(20),
+                copyset_after: Duration::from_secs(30),
+                full_rate: 100_000,
+            },
             snapshot_bytes_per_second: 24 << 20,
             scrub_bytes_per_second: 1 << 20,
             scrub_every: Duration::from_secs(3600),
-            full_rate: 100_000,
             mesh_limit: 96,
             trace: false,
         }

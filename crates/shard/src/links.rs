@@ -108,8 +108,8 @@ impl Links {
             if link.owed != Owed::Nothing && !must_wait {
                 self.sent_to.push(to);
                 link.seal(to, header, view, |lane, frame| {
-                    totals.frames += 1;
-                    totals.heartbeats += u64::from(frame.is_heartbeat());
+                    totals.sent.frames += 1;
+                    totals.sent.heartbeats += u64::from(frame.is_heartbeat());
                     self.frames.push_back((to, lane, frame));
                 });
             }

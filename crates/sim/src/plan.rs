@@ -177,20 +177,17 @@ fn draw_shape(dice: &mut Dice) -> ([usize; 3], Vec<Tolerance>) {
 
 fn draw_settings(dice: &mut Dice) -> Settings {
     let usual = Settings::new(NodeId(0));
-    Settings {
-        cache_bytes: dice.pick(&[0, 4 << 10, 1 << 20, usual.cache_bytes]),
-        checkpoint_bytes: dice.pick(&[2 << 10, 16 << 10, 256 << 10]),
-        strict: dice.percent(10),
-        follow: dice.percent(80),
-        repair_after: Duration::from_millis(dice.pick(&[300, 1000, 1000, 3000, 20_000])),
-        // Soon, so that faults meet it.
-        copyset_after: Duration::from_millis(500),
-        snapshot_bytes_per_second: dice.pick(&[1 << 20, usual.snapshot_bytes_per_second]),
-        full_rate: dice.pick(&[30, usual.full_rate, usual.full_rate]),
-        mesh_limit: dice.pick(&[0, usual.mesh_limit, usual.mesh_limit]),
-        scrub_bytes_per_second: 64 << 20,
-        scrub_every: Duration::from_secs(dice.pick(&[0, 2, 3600])),
-        trace: true,
-        ..usual
-    }
+    let mut it = Settings { trace: true, scrub_bytes_per_second: 64 << 20, ..usual };
+    it.cache_bytes = dice.pick(&[0, 4 << 10, 1 << 20, it.cache_bytes]);
+    it.checkpoint_bytes = dice.pick(&[2 << 10, 16 << 10, 256 << 10]);
+    it.strict = dice.percent(10);
+    it.placement.follow = dice.percent(80);
+    it.placement.repair_after = Duration::from_millis(dice.pick(&[300, 1000, 1000, 3000, 20_000]));
+    // Soon, so that faults meet it.
+    it.placement.copyset_after = Duration::from_millis(500);
+    it.snapshot_bytes_per_second = dice.pick(&[1 << 20, it.snapshot_bytes_per_second]);
+    it.placement.full_rate = dice.pick(&[30, it.placement.full_rate, it.placement.full_rate]);
+    it.mesh_limit = dice.pick(&[0, it.mesh_limit, it.mesh_limit]);
+    it.scrub_every = Duration::from_secs(dice.pick(&[0, 2, 3600]));
+    it
 }

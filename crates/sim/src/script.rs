@@ -186,7 +186,7 @@ impl Cluster {
     /// Waits until every partition has one leader and one live intent, is as whole as it can be,
     /// and has left no replica behind.
     pub fn settle(&mut self) -> Result<(), Violation> {
-        let repair_after = self.plan.settings.repair_after.as_micros() as Micros;
+        let repair_after = self.plan.settings.placement.repair_after.as_micros() as Micros;
         let limit = self.agenda.now() + repair_after + SETTLE_WITHIN;
         while let Some(amiss) = self.unsettled() {
             if self.agenda.now() > limit {

@@ -5,7 +5,7 @@ use std::net::IpAddr;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use edgeward_node::Settings;
+use edgeward_node::{PlacementSettings, Settings};
 use edgeward_server::{AllowedOrigin, Config, PublicAccess, PublicCertificateFiles};
 use edgeward_topology::NodeId;
 use tracing_appender::non_blocking::NonBlockingBuilder;
@@ -172,13 +172,16 @@ impl Tuning {
         Settings {
             cache_bytes: self.cache_mb.map_or(usual.cache_bytes, bytes),
             checkpoint_bytes: self.checkpoint_mb.map_or(usual.checkpoint_bytes, bytes),
-            repair_after: self.repair_after_s.map_or(usual.repair_after, seconds),
+            placement: PlacementSettings {
+                follow: !self.no_follow,
+                repair_after: self.repair_after_s.map_or(usual.placement.repair_after, seconds),
+                full_rate: self.full_rate.unwrap_or(usual.placement.full_rate),
+                ..usual.placement
+            },
             snapshot_bytes_per_second: snapshot_rate.unwrap_or(usual.snapshot_bytes_per_second),
             scrub_bytes_per_second: scrub_rate.unwrap_or(usual.scrub_bytes_per_second),
             scrub_every: self.scrub_every_s.map_or(usual.scrub_every, seconds),
-            full_rate: self.full_rate.unwrap_or(usual.full_rate),
             mesh_limit: self.mesh_limit.unwrap_or(usual.mesh_limit),
-            follow: !self.no_follow,
             ..usual
         }
     }

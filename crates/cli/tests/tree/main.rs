@@ -2,6 +2,7 @@
 
 mod imports;
 mod pages;
+mod types;
 
 use std::fs;
 use std::path::{Path, PathBuf};

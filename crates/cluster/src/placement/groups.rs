@@ -262,7 +262,7 @@ pub fn is_lost(member: Member, view: View) -> bool {
     let down_for = view.peers().down_for(member.node, view.now());
     view.reach(member) == Reach::Gone
         || view.peers().is_in_doubt(member.node)
-        || down_for.is_some_and(|down_for| down_for >= view.settings().repair_after)
+        || down_for.is_some_and(|down_for| down_for >= view.settings().placement.repair_after)
 }
 
 /// Whether load may be shifted to another node: it takes partitions, and has been up for a while.
@@ -275,7 +275,7 @@ pub(super) fn may_be_given_more(node: NodeId, view: View) -> bool {
 
 /// Whether a node is too near its limit to be given more.
 pub(super) fn is_full(node: NodeId, view: View) -> bool {
-    view.peers().load(node).requests_per_second > view.settings().full_rate / 4 * 3
+    view.peers().load(node).requests_per_second > view.settings().placement.full_rate / 4 * 3
 }
 
 /// For when [`Placer::configure`] finds nothing.

@@ -154,7 +154,7 @@ impl Profile<'_> {
     pub fn is_due_for_copyset(&self, quota: &Quota, view: View) -> bool {
         self.awaits_copyset
             && self.is_fully_replicated
-            && self.led_for >= view.settings().copyset_after
+            && self.led_for >= view.settings().placement.copyset_after
             && quota.allows_new_followers()
     }
 

@@ -93,7 +93,7 @@ impl Quota {
 
 /// A busy node sheds to the idlest of its site, or of its zone if the whole site is full.
 fn shed_by_rate(own: Load, view: View) -> Option<Shed> {
-    let (topology, full_rate) = (view.topology(), view.settings().full_rate);
+    let (topology, full_rate) = (view.topology(), view.settings().placement.full_rate);
     let (site, own) = (&topology.site(view.site()).nodes, own.requests_per_second);
     let is_site_full = own > full_rate && takers(site, view).all(|node| is_full(node, view));
     let nodes = if is_site_full { &topology.zone(view.zone()).nodes } else { site };

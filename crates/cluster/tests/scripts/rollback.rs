@@ -109,7 +109,7 @@ fn a_copy_passes_only_if_it_stopped_cleanly_and_no_peer_has_crashed_since() {
 #[test]
 fn a_copy_in_doubt_that_nobody_needs_is_given_up_once_the_operator_has_had_time() {
     let mut script = Script::start(copy(false));
-    script.run(script.cluster.view().settings().repair_after - ms(100), NEIGHBOURS);
+    script.run(script.cluster.view().settings().placement.repair_after - ms(100), NEIGHBOURS);
     assert_eq!(script.phase(), Phase::Checking);
     script.run(ms(200), NEIGHBOURS);
     assert!(matches!(script.phase(), Phase::Untrusted(_)));

@@ -105,7 +105,9 @@ impl Placement {
         env: &mut Env,
     ) {
         let view = env.view();
-        let Some(site) = view.site_of(origin).filter(|_| view.settings().follow) else { return };
+        let Some(site) = view.site_of(origin).filter(|_| view.settings().placement.follow) else {
+            return;
+        };
         if let Some(better) = self.demand.record(site, view)
             && knows_pin
             && self.reconfigurer.is_idle()

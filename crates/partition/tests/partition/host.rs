@@ -163,7 +163,8 @@ fn serving(me: Member) -> Cluster {
     let addresses = |id: NodeId| (format!("n{}:1", id.0), format!("n{}:2", id.0));
     let topology =
         Topology::new(TopologyFile::grid([1, 3, 1], |_, _| 1, addresses)).expect("a grid is valid");
-    let settings = Settings { follow: false, ..Settings::new(me.node) };
+    let mut settings = Settings::new(me.node);
+    settings.placement.follow = false;
     let past = (Past::default(), Lsn(0));
     let mut cluster = Cluster::new(settings, me, topology, past, 1, clock(Instant(0)));
     cluster.set_clock(clock(Instant(0) + ms(10_000)));

@@ -74,7 +74,8 @@ impl Scrubber {
         // What it finds costs this node its whole disk. While a partition here is a member short,
         // that would be a second failure, and one whose time this node had chosen.
         let rate = view.settings().scrub_bytes_per_second;
-        if rate == 0 || stats.exposed > 0 || now < self.step_at || self.comparison.is_some() {
+        if rate == 0 || stats.at_risk.exposed > 0 || now < self.step_at || self.comparison.is_some()
+        {
             return;
         }
         let bytes = match self.visit.take().or_else(|| self.begin_visit(partitions, traffic, view))
@@ -89,7 +90,7 @@ impl Scrubber {
             }
             None => 0,
         };
-        traffic.totals_mut().scrubbed_bytes += bytes;
+        traffic.totals_mut().scrub.bytes += bytes;
         self.step_at = now + Duration::from_secs_f64(bytes.max(STEP_BYTES) as f64 / rate as f64);
     }
 
@@ -135,7 +136,7 @@ impl Scrubber {
         }
         for _ in 0..SKIPS_PER_STEP.min(self.left) {
             (self.hand, self.left) = ((self.hand + 1) % self.count, self.left - 1);
-            traffic.totals_mut().scrub_passes += u64::from(self.left == 0);
+            traffic.totals_mut().scrub.passes += u64::from(self.left == 0);
             let index = Index(self.hand as u32);
             if partitions.table()[index].has_something_to_scrub() {
                 let compare_from = Some(Bytes::new());
@@ -203,7 +204,7 @@ impl Scrubber {
 impl Comparison {
     fn conclude(self, disk: &mut Disk, traffic: &mut Traffic, view: View) {
         let Self { partition, stretch: Stretch { slot, .. }, members, answers, .. } = self;
-        traffic.totals_mut().comparisons += u64::from(answers.len() == members.len());
+        traffic.totals_mut().scrub.comparisons += u64::from(answers.len() == members.len());
         if answers.iter().all(|(_, checksum)| *checksum == answers[0].1) {
             return;
         }

@@ -79,7 +79,8 @@ impl Sweeper {
         {
             self.next().register_with.push(change.node);
         }
-        let at = view.now() + if change.up { SETTLE } else { view.settings().repair_after };
+        let at =
+            view.now() + if change.up { SETTLE } else { view.settings().placement.repair_after };
         // The time is rounded up, so that a whole zone's nodes share one review.
         self.reviews.insert(Instant((at.0 + 1).next_multiple_of(250_000)));
     }
@@ -174,7 +175,7 @@ fn count(partition: &Partition, stats: &mut Stats, view: View) -> bool {
     if intents.live().any(|live| live.holds_data(view.me())) {
         stats.replicas += 1;
         let members = || intents.live().flat_map(|live| live.members());
-        stats.exposed += u64::from(!members().all(|member| view.is_up(*member)));
+        stats.at_risk.exposed += u64::from(!members().all(|member| view.is_up(*member)));
         for member in members()
             .filter(|it| view.reach(**it) == Reach::Gone || !view.topology().is_active(it.node))
         {
@@ -188,12 +189,12 @@ fn count(partition: &Partition, stats: &mut Stats, view: View) -> bool {
     let shortfall = partition.shortfall(view);
     let is_overdue = u64::from(shortfall.is_some_and(|it| it.is_overdue));
     match partition.leader_summary(view.now()) {
-        None => stats.leaderless += is_overdue,
+        None => stats.at_risk.leaderless += is_overdue,
         Some(leader) => {
             let live = intents.live().count() as u64;
             (stats.live_intents, stats.live_intents_max) =
                 (stats.live_intents + live, stats.live_intents_max.max(live));
-            stats.short_of_replicas += is_overdue;
+            stats.at_risk.short_of_replicas += is_overdue;
             match leader.is_system {
                 true => stats.leading_system += 1,
                 false => stats.note_rate(leader.rate, || Descriptor::of(intents.floor()).address()),

@@ -343,7 +343,7 @@ fn apply_to_traffic(effect: Effect, traffic: &mut Traffic, view: View) -> Option
         }
         Effect::WriteServed => traffic.totals_mut().writes += 1,
         Effect::ReadServed => traffic.totals_mut().reads += 1,
-        Effect::SnapshotSent(bytes) => traffic.totals_mut().snapshot_bytes += bytes as u64,
+        Effect::SnapshotSent(bytes) => traffic.totals_mut().sent.snapshot_bytes += bytes as u64,
         Effect::Send(to, lane, message) => traffic.send_in(lane, to, message, view),
         Effect::Monitor(node, pace) => traffic.monitor(node, pace, view),
         Effect::Catalog(catalog) => traffic.offer_catalog(catalog, view),

@@ -148,10 +148,10 @@ mod tests {
     #[test]
     fn a_member_that_is_never_replaced_is_reported() {
         let mut plan = local([1, 4, 1]);
-        plan.settings.repair_after = Duration::from_secs(3600);
+        plan.settings.placement.repair_after = Duration::from_secs(3600);
         let (mut cluster, leader) = settled(plan);
         // The running nodes keep the long wait, and the check expects none.
-        cluster.plan.settings.repair_after = Duration::ZERO;
+        cluster.plan.settings.placement.repair_after = Duration::ZERO;
         let follower = (cluster.members(0) - leader).iter().next().expect("there are two");
         cluster.inflict(Harm::Kill.on(follower));
         assert_stuck(&cluster.settle(), "still counts on");

@@ -93,7 +93,8 @@ impl Fleet {
         world.players.read_all();
         world.finish_calls("reading back")?;
         let handoffs: usize = world.zones.iter().map(|zone| zone.handoffs).sum();
-        let snapshot_bytes: u64 = world.totals().iter().map(|totals| totals.snapshot_bytes).sum();
+        let snapshot_bytes: u64 =
+            world.totals().iter().map(|totals| totals.sent.snapshot_bytes).sum();
         figures.extend([
             ("handoffs", handoffs as f64),
             ("snapshot_mb", snapshot_bytes as f64 / 1e6),
@@ -180,7 +181,8 @@ impl World {
         };
         let statuses = self.zones.iter().flat_map(Zone::statuses);
         let watched: Vec<_> = statuses.map(|status| status.peers.len() as f64).collect();
-        let (heartbeats, asked) = (rates(|it| it.heartbeats), rates(|it| it.directory_requests));
+        let (heartbeats, asked) =
+            (rates(|it| it.sent.heartbeats), rates(|it| it.directory_requests));
         let shards = f64::from(self.topology.file().directory_partitions);
         figures.extend([
             ("connections_mean", mean(&self.connections())),
@@ -188,7 +190,7 @@ impl World {
             ("watched_peers_mean", mean(&watched)),
             ("heartbeats_per_s_mean", mean(&heartbeats)),
             ("heartbeats_per_s_max", most(&heartbeats)),
-            ("frames_per_s_mean", mean(&rates(|it| it.frames))),
+            ("frames_per_s_mean", mean(&rates(|it| it.sent.frames))),
             ("directory_requests_per_s_mean", mean(&asked)),
             ("requests_per_s_per_directory_partition", asked.iter().sum::<f64>() / shards),
         ]);

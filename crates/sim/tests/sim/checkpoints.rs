@@ -12,7 +12,7 @@ fn without_a_cache(snapshot_bytes_per_second: u64) -> Result<Cluster, Violation>
     let mut plan = Plan::calm([2, 3, 1], &[Tolerance::LOCAL; 2]);
     plan.partitions[0].is_large = true;
     let settings = &mut plan.settings;
-    (settings.cache_bytes, settings.checkpoint_bytes, settings.follow) = (0, 2048, false);
+    (settings.cache_bytes, settings.checkpoint_bytes, settings.placement.follow) = (0, 2048, false);
     settings.snapshot_bytes_per_second = snapshot_bytes_per_second;
     let mut cluster = Cluster::start(plan)?;
     for partition in 0..2 {

@@ -9,7 +9,7 @@ use edgeward_topology::{NodeId, Tolerance};
 /// Two partitions on nodes that cache nothing. One has large values, and so many pages.
 fn uncached(change: impl FnOnce(&mut Plan)) -> Result<Cluster, Violation> {
     let mut plan = Plan::calm([1, 3, 1], &[Tolerance::LOCAL; 2]);
-    (plan.settings.cache_bytes, plan.settings.follow) = (0, false);
+    (plan.settings.cache_bytes, plan.settings.placement.follow) = (0, false);
     plan.partitions[1].is_large = true;
     change(&mut plan);
     let mut cluster = Cluster::start(plan)?;
@@ -49,9 +49,9 @@ fn writes_reads_and_elections_have_their_pages_read() -> Result<(), Violation> {
 #[test]
 fn so_does_scrubbing() -> Result<(), Violation> {
     let mut cluster = uncached(|plan| plan.settings.scrub_every = Default::default())?;
-    let before = total(&cluster, |it| it.comparisons);
+    let before = total(&cluster, |it| it.scrub.comparisons);
     cluster.wait(20_000)?;
-    assert!(total(&cluster, |it| it.comparisons) > before + 10);
+    assert!(total(&cluster, |it| it.scrub.comparisons) > before + 10);
     cluster.finish()
 }
 
@@ -109,7 +109,7 @@ fn commit(cluster: &Cluster, node: NodeId, partition: usize) -> Slot {
 fn a_snapshot_that_waits_for_its_pages_holds_up_no_other_partition() -> Result<(), Violation> {
     let (leader, behind, small, large) = (NodeId(0), NodeId(2), 0, 1);
     let mut plan = Plan::calm([1, 3, 1], &[Tolerance::LOCAL; 2]);
-    (plan.settings.cache_bytes, plan.settings.follow) = (512 << 10, false);
+    (plan.settings.cache_bytes, plan.settings.placement.follow) = (512 << 10, false);
     (plan.settings.scrub_bytes_per_second, plan.partitions[large].is_large) = (0, true);
     let mut cluster = Cluster::start(plan)?;
     for partition in [small, large] {
@@ -123,8 +123,8 @@ fn a_snapshot_that_waits_for_its_pages_holds_up_no_other_partition() -> Result<(
     cluster.await_checkpoint(leader)?;
     cluster.heal();
     // The head has been read and offered, and the pages are next.
-    let before = totals(&cluster, leader).snapshot_bytes;
-    cluster.wait_until(|cluster| totals(cluster, leader).snapshot_bytes > before)?;
+    let before = totals(&cluster, leader).sent.snapshot_bytes;
+    cluster.wait_until(|cluster| totals(cluster, leader).sent.snapshot_bytes > before)?;
     cluster.put(small)?;
     cluster.inflict(Harm::StalledPageReads.on(leader));
     let (before, missed) = (totals(&cluster, leader), commit(&cluster, leader, large));
@@ -134,7 +134,10 @@ fn a_snapshot_that_waits_for_its_pages_holds_up_no_other_partition() -> Result<(
         cluster.wait(SHORT_STALL_MS / 10)?;
     }
     let during = totals(&cluster, leader);
-    assert_eq!(during.snapshot_bytes, before.snapshot_bytes, "pages left that were never read");
+    assert_eq!(
+        during.sent.snapshot_bytes, before.sent.snapshot_bytes,
+        "pages left that were never read"
+    );
     assert!(during.page_reads - before.page_reads <= 32, "more than one piece was being read");
     assert!(commit(&cluster, behind, large) < missed, "it needed no more pages");
     assert_eq!(cluster.leader(small), Some(leader));
@@ -150,7 +153,7 @@ fn a_snapshot_that_waits_for_its_pages_holds_up_no_other_partition() -> Result<(
 fn a_past_member_deletes_its_pages_although_it_lost_power_before_it_could_read_their_names()
 -> Result<(), Violation> {
     let mut plan = Plan::calm([2, 3, 1], &[Tolerance::LOCAL]);
-    (plan.settings.cache_bytes, plan.settings.follow) = (0, false);
+    (plan.settings.cache_bytes, plan.settings.placement.follow) = (0, false);
     (plan.settings.checkpoint_bytes, plan.partitions[0].is_large) = (1, true);
     let mut cluster = Cluster::start(plan)?;
     cluster.put(0)?;

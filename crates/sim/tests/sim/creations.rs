@@ -13,7 +13,7 @@ const OVERDUE_MS: u64 = 10_500;
 /// A settled cluster of three zones, in which nobody has used the one name yet.
 fn unused() -> Result<Cluster, Violation> {
     let mut plan = Plan::calm([3, 3, 1], &[Tolerance::LOCAL]);
-    plan.settings.follow = false;
+    plan.settings.placement.follow = false;
     let mut cluster = Cluster::start(plan)?;
     cluster.settle()?;
     Ok(cluster)
@@ -112,7 +112,7 @@ fn the_last_member_of_an_abandoned_creation_takes_it_back_unasked() -> Result<()
     (cluster.zone(ZoneId(0)) - last).iter().for_each(|node| cluster.wipe(node));
     cluster.wait(40_000)?;
     assert_eq!(generation(&cluster, last), Some(1));
-    assert_eq!(cluster.node(last).expect("it runs").status().stats.leaderless, 0);
+    assert_eq!(cluster.node(last).expect("it runs").status().stats.at_risk.leaderless, 0);
     cluster.finish()
 }
 
@@ -121,7 +121,7 @@ fn the_last_member_of_an_abandoned_creation_takes_it_back_unasked() -> Result<()
 fn a_creation_that_has_lost_a_group_is_repaired_before_it_answers() -> Result<(), Violation> {
     for seed in 0..12 {
         let mut plan = Plan::calm([3, 3, 1], &[Tolerance::REGIONAL]);
-        (plan.seed, plan.settings.follow) = (seed, false);
+        (plan.seed, plan.settings.placement.follow) = (seed, false);
         let mut cluster = Cluster::start(plan)?;
         cluster.wait(2000)?;
         let put = cluster.draw_put(0);
@@ -145,7 +145,7 @@ fn a_creation_that_has_lost_a_group_is_repaired_before_it_answers() -> Result<()
 #[test]
 fn a_leader_does_not_take_its_first_floor_for_a_confirmation() -> Result<(), Violation> {
     let mut plan = Plan::calm([5, 3, 1], &[Tolerance::LOCAL]);
-    plan.settings.follow = false;
+    plan.settings.placement.follow = false;
     let mut cluster = Cluster::start(plan)?;
     cluster.settle()?;
     // The directory's leaders publish their floors soon after they are elected.

@@ -13,7 +13,7 @@ fn put_off(cluster: &Cluster, node: NodeId) -> usize {
 /// A cluster with a follower that has put something off, and that follower.
 fn behind() -> Result<(Cluster, NodeId), Violation> {
     let mut plan = Plan::calm([1, 3, 1], &[Tolerance::LOCAL]);
-    plan.settings.follow = false;
+    plan.settings.placement.follow = false;
     let mut cluster = Cluster::start(plan)?;
     cluster.put(0)?;
     cluster.settle()?;

@@ -9,14 +9,16 @@ fn statuses(cluster: &Cluster) -> impl Iterator<Item = Status> {
 }
 
 fn troubles(cluster: &Cluster) -> u64 {
-    statuses(cluster).map(|it| it.stats.leaderless + it.stats.short_of_replicas).sum()
+    statuses(cluster)
+        .map(|it| it.stats.at_risk.leaderless + it.stats.at_risk.short_of_replicas)
+        .sum()
 }
 
 /// Three nodes, and a partition of about 1 MB that takes seconds to copy.
 fn with_a_large_partition(snapshot_bytes_per_second: u64) -> Result<Cluster, Violation> {
     let mut plan = Plan::calm([1, 3, 1], &[Tolerance::LOCAL]);
     plan.partitions[0].is_large = true;
-    (plan.settings.snapshot_bytes_per_second, plan.settings.follow) =
+    (plan.settings.snapshot_bytes_per_second, plan.settings.placement.follow) =
         (snapshot_bytes_per_second, false);
     plan.settings.cache_bytes = 0;
     let mut cluster = Cluster::start(plan)?;
@@ -31,7 +33,7 @@ fn with_a_large_partition(snapshot_bytes_per_second: u64) -> Result<Cluster, Vio
 fn moves_and_creations_are_no_trouble() -> Result<(), Violation> {
     let tolerances = [Tolerance::LOCAL, Tolerance::REGIONAL].repeat(20);
     let mut plan = Plan::calm([3, 4, 1], &tolerances);
-    plan.settings.follow = false;
+    plan.settings.placement.follow = false;
     let mut cluster = Cluster::start(plan)?;
     cluster.settle()?;
     cluster.wait(1000)?;

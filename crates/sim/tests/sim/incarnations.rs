@@ -9,7 +9,7 @@ const FAR: ZoneId = ZoneId(1);
 /// Partition 0 is led at home, and partition 1 has yet to be created. Also gives the far zone's nodes.
 fn start(zones: usize, tolerance: Tolerance) -> Result<(Cluster, [NodeId; 3]), Violation> {
     let mut plan = Plan::calm([zones, 3, 1], &[tolerance; 2]);
-    plan.settings.follow = false;
+    plan.settings.placement.follow = false;
     let mut cluster = Cluster::start(plan)?;
     cluster.put(0)?;
     cluster.move_to(0, cluster.zone(HOME).iter().next().expect("it has nodes"))?;

@@ -21,7 +21,7 @@ fn three_nodes_with(
     plan.partitions.iter_mut().for_each(|partition| partition.is_large = true);
     let settings = &mut plan.settings;
     (settings.cache_bytes, settings.cache_slack_bytes) = (cache_bytes, SLACK);
-    (settings.checkpoint_bytes, settings.follow) = (checkpoint_bytes, false);
+    (settings.checkpoint_bytes, settings.placement.follow) = (checkpoint_bytes, false);
     let mut cluster = Cluster::start(plan)?;
     cluster.settle().map(|()| cluster)
 }
@@ -86,7 +86,9 @@ fn a_replay_that_evicts_in_the_middle_of_a_snapshot_keeps_its_pages() -> Result<
     cluster.inflict_for(Harm::Cut(cluster.all(), Way::Both).on(node), 1000);
     cluster.fill(0, site)?;
     cluster.wait(3000)?;
-    assert!(cluster.node(NodeId(0)).expect("it runs").status().totals.snapshot_bytes > 1_000_000);
+    assert!(
+        cluster.node(NodeId(0)).expect("it runs").status().totals.sent.snapshot_bytes > 1_000_000
+    );
     restart(&mut cluster, node)?;
     cluster.move_to(0, node)?;
     cluster.finish()

@@ -14,7 +14,7 @@ fn start(shape: [usize; 3], tolerance: Tolerance) -> Result<Cluster, Violation> 
 
 fn seeded(seed: u64, shape: [usize; 3], tolerance: Tolerance) -> Result<Cluster, Violation> {
     let mut plan = Plan::calm(shape, &[tolerance; 2]);
-    (plan.seed, plan.settings.follow) = (seed, false);
+    (plan.seed, plan.settings.placement.follow) = (seed, false);
     let mut cluster = Cluster::start(plan)?;
     cluster.put(0)?;
     cluster.move_to(0, NodeId(0))?;

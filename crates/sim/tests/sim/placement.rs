@@ -121,7 +121,7 @@ fn a_crowded_nodes_leaders_spread_over_its_site() -> Result<(), Violation> {
 #[test]
 fn a_full_sites_leaders_spread_over_its_zone_and_no_further() -> Result<(), Violation> {
     let mut plan = Plan::calm([2, 3, 1], &[Tolerance::LOCAL; 60]);
-    plan.settings.full_rate = 1500;
+    plan.settings.placement.full_rate = 1500;
     let mut town = Town::from(plan)?;
     town.play(&[(HOME, 2400)], MINUTE / 2)?;
     assert!(town.most_led_by_one() * 40 <= 1600, "{} on one node", town.most_led_by_one());

@@ -305,7 +305,7 @@ fn the_two_ends_of_a_lost_handoff_do_not_outbid_each_other_for_ever() -> Result<
     let pairs = (0..5).flat_map(|a| (0..5).map(move |b| (NodeId(a), NodeId(b))));
     for (giver, transferee) in pairs.filter(|(giver, transferee)| giver != transferee) {
         let mut plan = Plan::calm([1, 5, 1], &[Tolerance { f_d: 2, f_z: 0 }]);
-        (plan.settings.cache_bytes, plan.settings.follow) = (0, false);
+        (plan.settings.cache_bytes, plan.settings.placement.follow) = (0, false);
         let (mut cluster, _) = settled(plan)?;
         cluster.move_to(0, giver)?;
         cluster.settle()?;

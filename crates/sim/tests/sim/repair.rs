@@ -30,7 +30,7 @@ fn led_by_one(plan: Plan) -> Result<(Cluster, [NodeId; 3]), Violation> {
 #[test]
 fn a_repair_whose_votes_come_late_is_not_undone() -> Result<(), Violation> {
     let mut plan = Plan::calm([1, 3, 1], &[Tolerance::LOCAL; 20]);
-    plan.settings.follow = false;
+    plan.settings.placement.follow = false;
     let (mut cluster, [_, slow, wiped]) = led_by_one(plan)?;
     cluster.inflict(Harm::Lag(1500).on(slow));
     cluster.wait(5000)?;
@@ -48,7 +48,7 @@ fn a_second_disk_may_go_while_the_snapshot_for_the_first_is_under_way() -> Resul
     // The snapshots take a quarter of a minute. Slots are dropped with the state, so
     // they are needed.
     (plan.settings.snapshot_bytes_per_second, plan.settings.cache_bytes) = (300_000, 0);
-    plan.settings.follow = false;
+    plan.settings.placement.follow = false;
     let (mut cluster, [leader, second, first]) = led_by_one(plan)?;
     (0..4).try_for_each(|partition| cluster.fill(partition, cluster.site_of(leader)))?;
     cluster.settle()?;
@@ -65,7 +65,7 @@ fn a_second_disk_may_go_while_the_snapshot_for_the_first_is_under_way() -> Resul
 fn a_lost_disk_is_replaced_while_storms_follow_one_another() -> Result<(), Violation> {
     const PARTITIONS: usize = 200;
     let mut plan = Plan::calm([4, 3, 1], &[Tolerance::REGIONAL; PARTITIONS]);
-    plan.settings.follow = false;
+    plan.settings.placement.follow = false;
     let (mut cluster, [_, _, wiped]) = led_by_one(plan)?;
     // Each zone's turn to go silent comes before the partitions have found their way back.
     for (round, zone) in (1..4).cycle().take(20).enumerate() {
@@ -102,7 +102,7 @@ fn a_slow_move_does_not_hold_up_a_repair() -> Result<(), Violation> {
     plan.partitions[0].is_large = true;
     // The move's snapshots take several seconds.
     (plan.settings.snapshot_bytes_per_second, plan.settings.cache_bytes) = (300_000, 0);
-    plan.settings.follow = false;
+    plan.settings.placement.follow = false;
     let (mut cluster, [leader, _, wiped]) = led_by_one(plan)?;
     cluster.fill(0, cluster.site_of(leader))?;
     cluster.settle()?;
@@ -122,7 +122,7 @@ fn a_slow_move_does_not_hold_up_a_repair() -> Result<(), Violation> {
 #[test]
 fn the_later_move_wins_although_the_earlier_waited_for_a_repair() -> Result<(), Violation> {
     let mut plan = Plan::calm([3, 3, 1], &[Tolerance::REGIONAL]);
-    plan.settings.follow = false;
+    plan.settings.placement.follow = false;
     let (mut cluster, [leader, later, _]) = led_by_one(plan)?;
     let (earlier, wiped) = (NodeId(3), NodeId(5));
     cluster.wipe(wiped);
@@ -148,7 +148,7 @@ fn with_slow_snapshots(shape: [usize; 3]) -> Result<Cluster, Violation> {
     let mut plan = Plan::calm(shape, &[Tolerance::LOCAL; 4]);
     plan.partitions.iter_mut().for_each(|partition| partition.is_large = true);
     (plan.settings.snapshot_bytes_per_second, plan.settings.cache_bytes) = (300_000, 0);
-    plan.settings.follow = false;
+    plan.settings.placement.follow = false;
     let mut cluster = Cluster::start(plan)?;
     for partition in 0..4 {
         cluster.put(partition)?;

@@ -14,7 +14,7 @@ const KEY: Bytes = Bytes::from_static(b"k00");
 /// Each partition is led by [`LEADER`], and has one value of 1 MiB.
 fn with_large_values(partitions: usize) -> Result<Cluster, Violation> {
     let mut plan = Plan::calm([1, 3, 1], &vec![Tolerance::LOCAL; partitions]);
-    (plan.result_ttl_ms, plan.settings.follow) = (RESULT_TTL_MS, false);
+    (plan.result_ttl_ms, plan.settings.placement.follow) = (RESULT_TTL_MS, false);
     (plan.settings.cache_bytes, plan.settings.checkpoint_bytes) = (1 << 30, 128 << 20);
     let mut cluster = Cluster::start(plan)?;
     for partition in 0..partitions {

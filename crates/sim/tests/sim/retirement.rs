@@ -14,7 +14,7 @@ fn at_every_moment(
     for home in [0, 3, 6].map(NodeId) {
         for wait_ms in (RESULT_TTL_MS - 40..RESULT_TTL_MS + 320).step_by(8) {
             let mut plan = Plan::calm([3, 3, 1], &[Tolerance::LOCAL]);
-            (plan.result_ttl_ms, plan.settings.follow) = (RESULT_TTL_MS, false);
+            (plan.result_ttl_ms, plan.settings.placement.follow) = (RESULT_TTL_MS, false);
             let mut cluster = Cluster::start(plan)?;
             cluster.put(0)?;
             cluster.move_to(0, home)?;

@@ -18,7 +18,7 @@ const OTHER: NodeId = NodeId(2);
 /// Three nodes that cache nothing, and so save each change at once. Their partition is still small.
 fn uncached() -> Result<Cluster, Violation> {
     let mut plan = Plan::calm([1, 3, 1], &[Tolerance::LOCAL]);
-    (plan.settings.cache_bytes, plan.settings.follow) = (0, false);
+    (plan.settings.cache_bytes, plan.settings.placement.follow) = (0, false);
     plan.partitions[0].is_large = true;
     let mut cluster = Cluster::start(plan)?;
     cluster.put(0)?;
@@ -115,14 +115,14 @@ fn a_snapshot_survives_a_power_cut_although_it_reused_unsaved_pages() -> Result<
     (0..2).try_for_each(|_| cluster.put(0))?;
     let missed = log(&cluster, LEADER).commit();
     cluster.wait_until(|cluster| log(cluster, LEADER).get(missed).is_none())?;
-    let before = totals(&cluster, LEADER).snapshot_bytes;
+    let before = totals(&cluster, LEADER).sent.snapshot_bytes;
     cluster.heal();
     cluster.inflict(Harm::StalledSaves.on(FOLLOWER));
     // The next write needs the follower's vote, which follows the snapshot in its log.
     cluster.inflict(Harm::PowerCut.on(OTHER));
     cluster.wait_until(|cluster| log(cluster, FOLLOWER).commit() >= missed)?;
     cluster.put(0)?;
-    let copied = totals(&cluster, LEADER).snapshot_bytes - before;
+    let copied = totals(&cluster, LEADER).sent.snapshot_bytes - before;
     assert!((1..SIZE / 2).contains(&copied), "{copied} bytes were sent, so no page was reused");
     assert!(saved_bytes(&cluster, FOLLOWER) < SIZE / 4, "the pages had been saved");
 
@@ -151,14 +151,14 @@ fn a_head_that_is_saved_while_the_old_one_is_being_read_is_not_lost() -> Result<
         // If the partition was evicted, these wait for the old head too.
         (0..2).try_for_each(|_| cluster.put(0))?;
         let status = cluster.node(node).expect("it runs").status();
-        let is_waiting = status.totals.scrubbed_bytes == before.scrubbed_bytes;
+        let is_waiting = status.totals.scrub.bytes == before.scrub.bytes;
         overtaken += usize::from(is_waiting && !status.disk_stalled);
 
         cluster.heal();
         cluster.wait(SCRUB_EVERY_MS / 2)?;
         let after = totals(&cluster, node);
-        assert!(after.scrub_passes <= before.scrub_passes + 1, "another pass has begun");
-        let scrubbed = after.scrubbed_bytes - before.scrubbed_bytes;
+        assert!(after.scrub.passes <= before.scrub.passes + 1, "another pass has begun");
+        let scrubbed = after.scrub.bytes - before.scrub.bytes;
         assert!(scrubbed > SIZE / 2, "the scrubber read {scrubbed} bytes, so it had the old head");
         cluster.move_to(0, node)?;
         cluster.finish()?;
@@ -174,7 +174,7 @@ fn with_a_follower_that_holds_nothing_else(seed: u64) -> Result<(Cluster, NodeId
     (plan.seed, plan.partitions[0].is_large) = (seed, true);
     let settings = &mut plan.settings;
     (settings.cache_bytes, settings.checkpoint_bytes) = (1500 << 10, 1);
-    (settings.scrub_bytes_per_second, settings.follow) = (64 << 20, false);
+    (settings.scrub_bytes_per_second, settings.placement.follow) = (64 << 20, false);
     settings.scrub_every = Duration::from_millis(SCRUB_EVERY_MS);
     let mut cluster = Cluster::start(plan)?;
     cluster.settle()?;
@@ -188,7 +188,7 @@ fn with_a_follower_that_holds_nothing_else(seed: u64) -> Result<(Cluster, NodeId
     let node = (cluster.members(0) - leader).iter().find(|node| count(&cluster, *node) == 1);
     let node = node.expect("a new partition goes to the emptiest nodes");
     // The writes come between two passes, because the scrubber evicts what it had to load.
-    cluster.wait_until(|cluster| totals(cluster, node).scrub_passes > 0)?;
+    cluster.wait_until(|cluster| totals(cluster, node).scrub.passes > 0)?;
     cluster.wait(SCRUB_EVERY_MS / 2)?;
     cluster.enlarge(0, 20)?;
     cluster.await_checkpoint(node)?;

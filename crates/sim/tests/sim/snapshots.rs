@@ -17,7 +17,8 @@ fn three_nodes(partitions: usize, bytes_per_second: u64) -> Result<Cluster, Viol
 fn plan(partitions: usize, bytes_per_second: u64) -> Plan {
     let mut plan = Plan::calm([1, 3, 1], &vec![Tolerance::LOCAL; partitions]);
     plan.partitions.iter_mut().for_each(|partition| partition.is_large = true);
-    (plan.settings.snapshot_bytes_per_second, plan.settings.follow) = (bytes_per_second, false);
+    (plan.settings.snapshot_bytes_per_second, plan.settings.placement.follow) =
+        (bytes_per_second, false);
     // Slots are dropped with the state, so a member that misses any needs a snapshot.
     plan.settings.cache_bytes = 0;
     plan
@@ -29,7 +30,7 @@ fn fill(cluster: &mut Cluster, partition: usize, leader: NodeId) -> Result<(), V
 
 fn snapshot_bytes(cluster: &Cluster) -> u64 {
     let nodes = cluster.all().iter().filter_map(|node| cluster.node(node));
-    nodes.map(|node| node.status().totals.snapshot_bytes).sum()
+    nodes.map(|node| node.status().totals.sent.snapshot_bytes).sum()
 }
 
 /// How much is sent to refill a wiped disk.
@@ -177,7 +178,7 @@ fn a_member_that_has_the_data_does_not_wait_out_a_long_fetch() -> Result<(), Vio
 #[test]
 fn a_member_is_filled_before_the_learners_of_a_move() -> Result<(), Violation> {
     let mut plan = Plan::calm([2, 3, 1], &[Tolerance::LOCAL]);
-    (plan.settings.snapshot_bytes_per_second, plan.settings.follow) = (1 << 20, false);
+    (plan.settings.snapshot_bytes_per_second, plan.settings.placement.follow) = (1 << 20, false);
     plan.settings.cache_bytes = 0;
     let mut cluster = Cluster::start(plan)?;
     cluster.put(0)?;

@@ -18,7 +18,7 @@ fn starve(cluster: &mut Cluster, nodes: Nodes) -> Result<(), Violation> {
 
 fn one_zone(follow: bool) -> Result<(Cluster, [NodeId; 3]), Violation> {
     let mut plan = Plan::calm([1, 3, 1], &[Tolerance::LOCAL; PARTITIONS]);
-    plan.settings.follow = follow;
+    plan.settings.placement.follow = follow;
     let mut cluster = Cluster::start(plan)?;
     (0..PARTITIONS).try_for_each(|partition| cluster.put(partition))?;
     cluster.settle()?;

@@ -8,8 +8,8 @@ use crate::frontend::answers::{number, place};
 
 /// Copies the fields of the same name.
 macro_rules! mirror {
-    ($from:expr => $message:ident { $($field:ident),* $(; $other:ident: $value:expr)? }) => {
-        api::$message { $($field: $from.$field,)* $($other: $value)? }
+    ($from:expr => $message:ident { $($field:ident),*; $($other:ident: $value:expr),* }) => {
+        api::$message { $($field: $from.$field,)* $($other: $value),* }
     };
 }
 
@@ -54,14 +54,19 @@ fn stats(stats: &Stats) -> api::Stats {
         partitions,
     });
     mirror!(stats => Stats {
-        leading, replicas, witnessing, tombstones, leaderless, short_of_replicas, live_intents,
-        live_intents_max, cached_bytes, catalog_version, leading_system; stranded: stranded.collect()
+        leading, replicas, witnessing, tombstones, live_intents, live_intents_max, cached_bytes,
+        catalog_version, leading_system;
+        leaderless: stats.at_risk.leaderless,
+        short_of_replicas: stats.at_risk.short_of_replicas,
+        stranded: stranded.collect()
     })
 }
 
 fn totals(totals: &Totals) -> api::Totals {
     mirror!(totals => Totals {
-        writes, reads, forwards, redirects, directory_requests, overloads, frames, heartbeats,
-        snapshot_bytes
+        writes, reads, forwards, redirects, directory_requests, overloads;
+        frames: totals.sent.frames,
+        heartbeats: totals.sent.heartbeats,
+        snapshot_bytes: totals.sent.snapshot_bytes
     })
 }
