@@ -167,6 +167,26 @@ fn an_id_from_the_future_is_refused_for_now_and_leaves_no_result() -> Result<(),
     Ok(())
 }
 
+#[test]
+fn an_id_may_be_a_minute_ahead_and_no_more() -> Result<(), Violation> {
+    let (mut cluster, _) = start(plan(3))?;
+    for (lead_ms, is_accepted) in [(59_500, true), (60_500, false), (u64::MAX, false)] {
+        let Operation::Write { id, body } = cluster.draw_put(LOCAL) else { unreachable!() };
+        let issued_ms = id.issued_ms().checked_add(lead_ms);
+        let id = issued_ms.map_or(RequestId(u128::MAX), |at_ms| RequestId::new(at_ms, id.0));
+        let answer = cluster.ask(HOME, LOCAL, Operation::Write { id, body })?;
+        let failure = (!is_accepted).then_some(Failure::RequestIdFromFuture);
+        assert_eq!(answer.err(), failure, "{lead_ms} ms ahead");
+        match cluster.ask(HOME, LOCAL, Operation::Read(Read::Outcome(id)))? {
+            Ok(Answer::Found(Found { finding: Finding::Outcome(outcome), .. })) => {
+                assert_eq!(outcome.is_some(), is_accepted, "{lead_ms} ms ahead");
+            }
+            other => panic!("{other:?}"),
+        }
+    }
+    cluster.finish()
+}
+
 /// A node here has connections to fewer than half of the zones, and asks the rest through relays.
 #[test]
 fn a_zone_that_restarts_learns_the_time_through_gateways() -> Result<(), Violation> {
