@@ -147,7 +147,7 @@ func audit(layout *cluster.Layout, processes *cluster.Processes) (bool, error) {
 	stopHaunting()
 	clients.Finish()
 	log.Print("the load has ended")
-	further.Finish(director.Pauses, director.WrongClocks)
+	further.Finish(director.Pauses, director.Unagreed)
 	for _, node := range nodes {
 		node.Close()
 	}

@@ -9,6 +9,7 @@ import (
 
 	"edgeward.dev/audit/check"
 	"edgeward.dev/audit/load"
+	"edgeward.dev/audit/record"
 )
 
 // report prints the table in Markdown, and tells whether every promise was kept.
@@ -62,9 +63,12 @@ func report(out io.Writer, verdict *check.Verdict, clients *load.Load, played ma
 
 // tally shows that the load did what it is for: a record of nothing but errors would pass too.
 func tally(clients *load.Load) string {
-	written, answers := map[string]int{}, map[string]int{}
+	written, answers, transports := map[string]int{}, map[string]int{}, map[record.Transport]int{}
 	for _, p := range clients.Partitions {
 		for _, a := range p.Attempts {
+			if a.Succeeded() {
+				transports[a.Via]++
+			}
 			switch failure := a.Reply.GetError(); {
 			case a.Reply == nil:
 				answers["none"]++
@@ -80,6 +84,6 @@ func tally(clients *load.Load) string {
 		}
 	}
 	plain := strings.NewReplacer("map[", "", "]", "", " ", ", ", ":", " ")
-	return fmt.Sprintf("%d partitions. Writes acknowledged: %s.\nOther answers: %s.",
-		len(clients.Partitions), plain.Replace(fmt.Sprint(written)), plain.Replace(fmt.Sprint(answers)))
+	return fmt.Sprintf("%d partitions. Writes acknowledged: %s.\nOther answers: %s.\nSuccesses by transport: %s.",
+		len(clients.Partitions), plain.Replace(fmt.Sprint(written)), plain.Replace(fmt.Sprint(answers)), plain.Replace(fmt.Sprint(transports)))
 }

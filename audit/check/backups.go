@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"slices"
 	"strings"
-	"time"
 
 	"edgeward.dev/audit/record"
 )
@@ -82,21 +81,19 @@ func (l *ledger) snapshots() {
 	}
 }
 
-// restores allows keys to have expired since.
+// restores allows keys to have expired since, and a backup to omit a provisional deadline.
 func (l *ledger) restores(state contents, restored record.Restored) bool {
 	for key, item := range restored.Items {
-		if was := state[key]; was == nil || was.GetExpiresAtMs() != item.GetExpiresAtMs() || !bytes.Equal(was.Value, item.Value) {
+		was := state[key]
+		omitted := item.ExpiresAtMs == nil && l.provisionalFloor(was) != 0
+		if was == nil || !omitted && !l.keepsDeadline(was, item.GetExpiresAtMs()) || !bytes.Equal(was.Value, item.Value) {
 			return false
 		}
 	}
 	for key, item := range state {
-		if restored.Items[key] == nil && !l.mayHaveExpired(item.GetExpiresAtMs(), restored.Began, restored.Read) {
+		if restored.Items[key] == nil && !l.isDue(item, restored.Read) {
 			return false
 		}
 	}
 	return true
-}
-
-func (l *ledger) mayHaveExpired(atMs uint64, since, now time.Duration) bool {
-	return atMs != 0 && (atMs <= record.UnixMs(now+Skew) || !l.clocks.Right(since, now))
 }

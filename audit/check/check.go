@@ -41,12 +41,18 @@ const (
 	Limits       Promise = "Limits are as documented"
 	Placement    Promise = "Partitions go where they should"
 	Rolling      Promise = "A rolling restart fails nothing"
+
+	Applied       Promise = "`applied` tells what a write did"
+	Preconditions Promise = "If-Match and ETag hold"
+	EarlyWatches  Promise = "A watch may precede its partition"
+	TimelyIDs     Promise = "No timely request ID is refused"
 )
 
 // Promises is every promise, in the order of the table.
 var Promises = []Promise{NothingLost, Linearizable, OneValue, AtMostOnce, FirstResult, NotApplied,
 	Answered, Serves, Watches, DarkZone, CutOffZone, Recovers, SoundDisks, Credentials, BadInput,
-	Conditions, Expiry, Transfers, Backups, LostZone, Membership, Keyspaces, Pins, Limits, Placement, Rolling}
+	Conditions, Expiry, Transfers, Backups, LostZone, Membership, Keyspaces, Pins, Limits, Placement, Rolling,
+	Applied, Preconditions, EarlyWatches, TimelyIDs}
 
 // Verdict gathers findings. Its zero value is ready, and it is safe to share.
 type Verdict struct {
@@ -105,6 +111,7 @@ func Partition(verdict *Verdict, history *record.Partition, pauses []record.Paus
 		j.versions()
 		j.watches()
 		j.backups()
+		j.timelyIDs()
 	}
 	j.answers(pauses)
 	j.windows()

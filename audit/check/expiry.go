@@ -1,6 +1,7 @@
 package check
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
@@ -11,12 +12,13 @@ import (
 // Skew is how far the clock of a node that is well may be from the record's.
 const Skew = 250 * time.Millisecond
 
-// Clocks is when some node's clock was wrong. Expiry follows clocks, so no time is promised then.
+// Clocks is when some zone had no agreed time. A time to live that is set then may end late, but
+// never early. Wrong clocks alone excuse nothing, since most zones' stay right.
 type Clocks []record.Span
 
-// Right allows a clock a few seconds to be mended.
-func (c Clocks) Right(start, end time.Duration) bool {
-	return !slices.ContainsFunc(c, func(wrong record.Span) bool { return wrong.Start <= end && start <= wrong.End+5*time.Second })
+// Agreed allows a zone a few seconds to learn the time.
+func (c Clocks) Agreed(start, end time.Duration) bool {
+	return !slices.ContainsFunc(c, func(span record.Span) bool { return span.Start <= end && start <= span.End+5*time.Second })
 }
 
 // replay takes a change that a watcher received at a time. It is one write, or one step of expiry.
@@ -25,38 +27,62 @@ func (l *ledger) replay(change *pb.Change, arrival time.Duration) {
 	after := before.after(change)
 	l.states = append(l.states, after)
 	if author := after[record.Author]; author.GetVersion() == change.Version && l.writes[string(author.Value)] != nil {
-		l.transaction(l.writes[string(author.Value)], change, before)
+		l.transaction(l.writes[string(author.Value)], change, before, arrival)
 		return
 	}
 	for _, edit := range change.Edits {
 		item := before[string(edit.Key)]
 		mortal := edit.Kind == pb.Edit_KIND_DELETED && edit.Expired && item.GetExpiresAtMs() != 0
-		// The watcher may lag, so any clock that was wrong since the key's write is an excuse.
-		due := item.GetExpiresAtMs() <= record.UnixMs(arrival+Skew) || !l.clocks.Right(l.writtenAt(item), arrival)
-		l.require(Expiry, mortal && due, "%.300v arrived at %d, about %.300v", change, record.UnixMs(arrival), item)
+		l.require(Expiry, mortal && l.isDue(item, arrival), "%.300v arrived at %d, about %.300v", change, record.UnixMs(arrival), item)
 	}
 }
 
-func (l *ledger) writtenAt(item *pb.Item) time.Duration {
-	if author := l.writes[string(l.states[item.GetVersion()][record.Author].GetValue())]; author != nil {
-		return author.start
+// revision is a key as one version wrote it.
+type revision struct {
+	key     string
+	version uint64
+}
+
+// provisionalFloor is the earliest that an item may expire if its deadline may be provisional, or else zero.
+func (l *ledger) provisionalFloor(item *pb.Item) uint64 {
+	return l.provisional[revision{string(item.GetKey()), item.GetVersion()}]
+}
+
+func (l *ledger) isDue(item *pb.Item, now time.Duration) bool {
+	return item.GetExpiresAtMs() != 0 && max(item.GetExpiresAtMs(), l.provisionalFloor(item)) <= record.UnixMs(now+Skew)
+}
+
+// keepsDeadline allows a provisional deadline to have moved later.
+func (l *ledger) keepsDeadline(was *pb.Item, atMs uint64) bool {
+	return atMs == was.GetExpiresAtMs() || l.provisionalFloor(was) != 0 && atMs > was.GetExpiresAtMs()
+}
+
+// same compares an item that was read with what the watcher was told.
+func (l *ledger) same(read, watched *pb.Item) bool {
+	if read == nil || watched == nil {
+		return read == watched
 	}
-	return 0
+	return bytes.Equal(read.Key, watched.Key) && bytes.Equal(read.Value, watched.Value) &&
+		read.Version == watched.Version && l.keepsDeadline(watched, read.GetExpiresAtMs())
 }
 
 // deadline requires a put to replace a key's expiry, and an add to keep it.
-func (l *ledger) deadline(w *write, action *pb.Action, edit *pb.Edit, before contents) {
+func (l *ledger) deadline(w *write, action *pb.Action, edit *pb.Edit, before contents, arrival time.Duration) {
 	at, ttl := edit.GetExpiresAtMs(), action.GetPut().GetTtlMs()
+	made := revision{string(edit.Key), l.applied[w]}
+	earliest := record.UnixMs(w.start-Skew) + ttl
 	switch {
 	case action.GetAdd() != nil:
-		kept := before[string(edit.Key)].GetExpiresAtMs()
-		l.require(Expiry, at == kept, "%v changed an expiry from %d to %d", w.attempts, kept, at)
+		was := before[string(edit.Key)]
+		l.require(Expiry, l.keepsDeadline(was, at), "%v changed an expiry from %d to %d", w.attempts, was.GetExpiresAtMs(), at)
+		l.provisional[made] = l.provisionalFloor(was)
 	case ttl == 0:
 		l.require(Expiry, at == 0, "%v expires at %d", w.attempts, at)
-	case w.result == nil || !l.clocks.Right(w.start, w.end):
+	case !l.clocks.Agreed(w.start, min(w.end, arrival)):
 		l.require(Expiry, at != 0, "%v never expires", w.attempts)
+		l.provisional[made] = earliest
 	default:
-		earliest, latest := record.UnixMs(w.start-Skew)+ttl, record.UnixMs(w.end+Skew)+ttl
+		latest := record.UnixMs(min(w.end, arrival)+Skew) + ttl
 		l.require(Expiry, earliest <= at && at <= latest, "%v expires at %d, not from %d to %d", w.attempts, at, earliest, latest)
 	}
 }
@@ -70,14 +96,14 @@ func Lifetime(verdict *Verdict, life record.Lifetime, clocks Clocks) bool {
 	}
 	earliest := life.Set.Start + life.TTL - Skew
 	for _, attempt := range j.Attempts {
-		if get := attempt.Reply.GetGet(); get != nil && attempt.End < earliest && clocks.Right(life.Set.Start, attempt.End) {
+		if get := attempt.Reply.GetGet(); get != nil && attempt.End < earliest {
 			j.require(Expiry, get.Item != nil, "%v, though it had until %v", attempt, earliest)
 		}
 	}
 	switch {
-	case life.Cancelled == 0 && clocks.Right(life.Set.Start, life.Set.End):
+	case life.Cancelled == 0 && clocks.Agreed(life.Set.Start, life.Set.End):
 		j.require(Expiry, len(j.Last.Items) == 0, "still holds %v, which was given %v at %v", j.Last.Items, life.TTL, life.Set)
-	case life.Cancelled != 0 && life.Cancelled < earliest && clocks.Right(life.Set.Start, life.Cancelled):
+	case life.Cancelled != 0 && life.Cancelled < earliest:
 		j.require(Expiry, len(j.Last.Items) == 1, "expired, though that was called off at %v", life.Cancelled)
 	}
 	return j.clean

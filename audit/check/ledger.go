@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"strconv"
+	"time"
 
 	"edgeward.dev/audit/pb"
 	"edgeward.dev/audit/record"
@@ -23,11 +24,13 @@ type ledger struct {
 	// states is indexed by version: every transaction on a ledger shows, so none is skipped.
 	states  []contents
 	applied map[*write]uint64
+	// provisional has the true earliest expiry of each key whose deadline may have been set with no agreed time.
+	provisional map[revision]uint64
 }
 
 // Ledger checks a partition whose first watch began before its first write.
 func Ledger(verdict *Verdict, history *record.Partition, clocks Clocks) bool {
-	l := &ledger{newJudge(verdict, history), clocks, []contents{{}}, map[*write]uint64{}}
+	l := &ledger{newJudge(verdict, history), clocks, []contents{{}}, map[*write]uint64{}, map[revision]uint64{}}
 	watch := history.Watches[0]
 	for i, response := range watch.Responses {
 		for _, change := range response.Changes {
@@ -63,7 +66,7 @@ func (c contents) after(change *pb.Change) contents {
 }
 
 // transaction requires a change to be what its author asked for, at a moment when that was allowed.
-func (l *ledger) transaction(w *write, change *pb.Change, before contents) {
+func (l *ledger) transaction(w *write, change *pb.Change, before contents, arrival time.Duration) {
 	l.require(NotApplied, !w.refused() && (w.result == nil || w.changed()), "%v took effect", w.attempts)
 	l.require(AtMostOnce, l.applied[w] == 0, "%v applied at %d and %d", w.attempts, l.applied[w], change.Version)
 	l.applied[w] = change.Version
@@ -86,7 +89,7 @@ func (l *ledger) transaction(w *write, change *pb.Change, before contents) {
 		if l.require(Watches, found, "%v was watched as %.600v", w.attempts, change); !found {
 			return
 		}
-		l.deadline(w, action, edits[0], before)
+		l.deadline(w, action, edits[0], before, arrival)
 		edits = edits[1:]
 	}
 	l.require(Watches, len(edits) == 0, "%v was watched as %.600v", w.attempts, change)
@@ -123,11 +126,11 @@ func (l *ledger) answers() {
 	for _, attempt := range l.Attempts {
 		if get := attempt.Reply.GetGet(); get != nil && get.Version < l.next() {
 			want := l.states[get.Version][string(attempt.Call.GetGet().Key)]
-			l.require(OneValue, proto.Equal(get.Item, want), "%v, but it held %.300v", attempt, want)
+			l.require(OneValue, l.same(get.Item, want), "%v, but it held %.300v", attempt, want)
 		}
 	}
 	if l.Last != nil && l.Last.Version < l.next() {
-		same := maps.EqualFunc(l.Last.Items, l.states[l.Last.Version], func(a, b *pb.Item) bool { return proto.Equal(a, b) })
+		same := maps.EqualFunc(l.Last.Items, l.states[l.Last.Version], l.same)
 		l.require(NothingLost, same, "the last scan has %v, and not what was watched", slices.Sorted(maps.Keys(l.Last.Items)))
 	}
 }

@@ -53,8 +53,21 @@ func newLedgerStory() *ledgerStory {
 
 func TestLedgers(t *testing.T) {
 	early := func(s *ledgerStory) { s.Watches[0].Arrivals[0] = 4 * time.Second }
+	move := func(s *ledgerStory, ms int64) {
+		item := s.read.Reply.GetGet().Item
+		item.ExpiresAtMs = proto.Uint64(uint64(int64(*item.ExpiresAtMs) + ms))
+	}
+	unagreed := Clocks{{End: time.Second}}
 	plant(t, newLedgerStory, func(v *Verdict, s *ledgerStory) { Ledger(v, s.Partition, s.clocks) }, []spoiled[ledgerStory]{
-		{"a wrong clock expires a key early", sound, func(s *ledgerStory) { early(s); s.clocks = Clocks{{Start: time.Second, End: 2 * time.Second}} }},
+		{"a provisional deadline moves later", sound, func(s *ledgerStory) { s.clocks = unagreed; move(s, 1000) }},
+		{"it moves earlier", OneValue, func(s *ledgerStory) { s.clocks = unagreed; move(s, -1000) }},
+		{"a final one moves later", OneValue, func(s *ledgerStory) { move(s, 1000) }},
+		{"a slow clock's deadline is acted on", Expiry, func(s *ledgerStory) {
+			early(s)
+			s.clocks = unagreed
+			*s.changes[0].Edits[1].ExpiresAtMs -= 600_000
+		}},
+		{"a backup omits a provisional deadline", sound, func(s *ledgerStory) { s.clocks, s.restored.Items["a"].ExpiresAtMs = unagreed, nil }},
 		{"a restored key has expired since", sound, func(s *ledgerStory) { delete(s.restored.Items, "a"); s.Restored[0].Read = 5 * time.Second }},
 		{"a stale version passes", Conditions, func(s *ledgerStory) { s.add.Call.GetTransact().Conditions[0].Test = &pb.Condition_Version{} }},
 		{"the true version fails", Conditions, func(s *ledgerStory) {

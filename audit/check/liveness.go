@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"slices"
 
 	"edgeward.dev/audit/pb"
@@ -16,8 +17,12 @@ func (j *judge) answers(pauses []record.Pause) {
 		})
 		placing := a.Call.GetMove() != nil || a.Call.GetPin() != nil || a.Call.GetLocate() != nil
 		final := a.Reply.GetError().GetFate() == pb.Fate_FATE_REFUSED && !placing
-		j.require(Answered, (!a.Silent || excused) && a.Extra == 0 && !final,
-			"%v (silent: %v, extra replies: %d)", a, a.Silent, a.Extra)
+		j.require(Answered, (!a.Silent || excused) && a.Extra == 0 && !final && a.Garbled == nil,
+			"%v (silent: %v, extra replies: %d, garbled: %v)", a, a.Silent, a.Extra, a.Garbled)
+		// All other checks go by failed_condition, and so hold for applied if the two agree.
+		if written := cmp.Or(a.Reply.GetWrite(), a.Reply.GetOutcome().GetWritten()); written != nil {
+			j.require(Applied, written.Applied == (written.FailedCondition == nil), "%v", a)
+		}
 	}
 }
 

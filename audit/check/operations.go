@@ -28,7 +28,9 @@ func Refused(verdict *Verdict, what string, err error) {
 // reason, and change nothing.
 func Edge(verdict *Verdict, name string, reason pb.Reason, reply *pb.Reply, raised uint64) {
 	right := reply.GetError().GetReason() == reason && raised == 0
-	if reason == pb.Reason_REASON_UNSPECIFIED {
+	if reason == pb.Reason_REASON_REQUEST_ID_FROM_FUTURE {
+		right = right && reply.GetError().GetFate() == pb.Fate_FATE_RETRY
+	} else if reason == pb.Reason_REASON_UNSPECIFIED {
 		right = reply.GetWrite() != nil && raised == 1
 	}
 	verdict.Require(Limits, right, "%s should give %v, but gave %.300v and raised the version by %d", name, reason, reply, raised)

@@ -28,7 +28,7 @@ func transact(id string) *pb.Call {
 
 func written(n int64) *pb.Reply {
 	results := []*pb.ActionResult{{}, {Kind: &pb.ActionResult_Sum{Sum: n}}, {Kind: &pb.ActionResult_Sum{Sum: 1}}}
-	return &pb.Reply{Response: &pb.Reply_Write{Write: &pb.WriteResponse{Version: uint64(n), Results: results}}}
+	return &pb.Reply{Response: &pb.Reply_Write{Write: &pb.WriteResponse{Version: uint64(n), Applied: true, Results: results}}}
 }
 
 func failed(fate pb.Fate) *pb.Reply {
@@ -73,6 +73,14 @@ func newStory() *story {
 	return s
 }
 
+// expiredAt adds a write whose ID is of the given age, and is called expired.
+func expiredAt(age time.Duration) func(*story) {
+	return func(s *story) {
+		reply := &pb.Reply{Response: &pb.Reply_Error{Error: &pb.Error{Reason: pb.Reason_REASON_REQUEST_ID_EXPIRED}}}
+		s.Attempts = append(s.Attempts, &record.Attempt{Start: 100, End: 105, Call: transact(fmt.Sprint(record.UnixMs(-age), "-x")), Reply: reply})
+	}
+}
+
 func judgeStory(verdict *Verdict, s *story) { Partition(verdict, s.Partition, s.pauses) }
 
 var planted = []spoiled[story]{
@@ -105,6 +113,12 @@ var planted = []spoiled[story]{
 	{"an outcome is forgotten", FirstResult, func(s *story) { s.outcome.Reply.GetOutcome().Outcome = nil }},
 	{"a refused write applies", NotApplied, func(s *story) { s.unknown.Reply = failed(pb.Fate_FATE_RETRY) }},
 	{"silence", Answered, func(s *story) { s.unknown.Silent = true }},
+	{"a reply that cannot be read", Answered, func(s *story) { s.unknown.Garbled = strconv.ErrSyntax }},
+	{"a write is called not applied", Applied, func(s *story) { s.second.Reply.GetWrite().Applied = false }},
+	{"so is its outcome", Applied, func(s *story) { s.outcome.Reply.GetOutcome().GetWritten().Applied = false }},
+	{"a right ID is called early", TimelyIDs, func(s *story) { s.refused.Reply.GetError().Reason = pb.Reason_REASON_REQUEST_ID_FROM_FUTURE }},
+	{"an old ID is called expired", sound, expiredAt(121 * time.Second)},
+	{"a recent one is", TimelyIDs, expiredAt(119 * time.Second)},
 	{"two replies", Answered, func(s *story) { s.read.Extra = 1 }},
 	{"only an old result is served", Serves, func(s *story) { s.Windows[0].Start, s.Windows[0].End = 20, 45 }},
 	{"a cut-off zone stops", CutOffZone, func(s *story) { s.Windows[1].End = 14 }},

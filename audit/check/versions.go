@@ -164,6 +164,24 @@ func (j *judge) watches() {
 	}
 }
 
+// Awaited checks a partition that was watched before it existed, and in which each write adds one to a
+// key. The watcher must be told of every version from the first to the last that was acknowledged.
+func Awaited(verdict *Verdict, history *record.Partition, written uint64) bool {
+	j, watch := newJudge(verdict, history), history.Watches[0]
+	if j.require(EarlyWatches, len(watch.Responses) > 0, "could not be watched"); !j.clean {
+		return false
+	}
+	excused := watch.Gone && watch.Unheard > stillWatching
+	changes, through := j.ordered(watch)
+	j.require(EarlyWatches, watch.Responses[0].Through == 0 && (through >= written || excused),
+		"was watched from %d to %d of %d (gone: %v, after %v)", watch.Responses[0].Through, through, written, watch.Gone, watch.Unheard)
+	for version := uint64(1); version <= through; version++ {
+		edits := changes[version].GetEdits()
+		j.require(EarlyWatches, len(edits) == 1 && integer(string(edits[0].Value)) == int64(version), "version %d was watched as %v", version, edits)
+	}
+	return j.clean
+}
+
 // ordered checks that a watch only went forward, and returns its changes and where it ended.
 func (j *judge) ordered(watch *record.Watch) (map[uint64]*pb.Change, uint64) {
 	changes, at := map[uint64]*pb.Change{}, watch.Responses[0].Through

@@ -124,6 +124,23 @@ func (j *judge) receipts() {
 		"at most %d writes left version %d", certain+possible, j.Last.Version)
 }
 
+// timelyIDs requires that no ID is called expired before its result time is over, or is said to be from
+// the future. The load's clock is right, and so are those of most zones. Giving a zone up forgets results.
+func (j *judge) timelyIDs() {
+	kept := 2 * time.Minute
+	if j.Deleted {
+		kept = record.BriefResults
+	}
+	for _, w := range j.writes {
+		issued, _, _ := strings.Cut(w.id, "-")
+		for _, a := range w.attempts {
+			isOld := uint64(integer(issued)) <= record.UnixMs(a.End+Skew-kept) || j.Loss != nil
+			refused := a.Failed(pb.Reason_REASON_REQUEST_ID_FROM_FUTURE) || a.Failed(pb.Reason_REASON_REQUEST_ID_EXPIRED) && !isOld
+			j.require(TimelyIDs, !refused, "%v", a)
+		}
+	}
+}
+
 // retries requires every answer about one request ID to tell the same story.
 func (j *judge) retries() {
 	same := func(a, b *pb.WriteResponse) bool {

@@ -5,6 +5,7 @@ package client
 import (
 	"context"
 	"crypto/tls"
+	"net/http"
 	"sync"
 	"time"
 
@@ -32,8 +33,11 @@ type Node struct {
 	Conn  *grpc.ClientConn
 	token string
 
-	mutex  sync.Mutex
-	stream *stream
+	address       string
+	web, upgrades *http.Client
+
+	mutex   sync.Mutex
+	streams map[record.Transport]*stream
 }
 
 // Dial connects when first used, and again whenever it must.
@@ -43,10 +47,12 @@ func Dial(id int, address string, trust *tls.Config, token string) (*Node, error
 		grpc.WithTransportCredentials(credentials.NewTLS(trust)), grpc.WithDisableRetry(), grpc.WithNoProxy(),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(64<<20)),
 		grpc.WithConnectParams(grpc.ConnectParams{Backoff: quick, MinConnectTimeout: 5 * time.Second}))
-	return &Node{ID: id, Conn: conn, token: token}, err
+	web := &http.Transport{TLSClientConfig: trust.Clone(), TLSHandshakeTimeout: 5 * time.Second, ForceAttemptHTTP2: true, MaxConnsPerHost: 1}
+	upgrades := &http.Transport{TLSClientConfig: trust.Clone()}
+	return &Node{ID: id, Conn: conn, token: token, address: address, web: &http.Client{Transport: web}, upgrades: &http.Client{Transport: upgrades}}, err
 }
 
-// As shares the connection with the holder of another token.
+// As shares the gRPC connection with the holder of another token.
 func (n *Node) As(token string) *Node { return &Node{ID: n.ID, Conn: n.Conn, token: token} }
 
 // Bearing adds a token to a context.
@@ -69,7 +75,7 @@ func (n *Node) Unary(call *pb.Call) *record.Attempt {
 	defer cancel()
 	defer time.AfterFunc(silenceLimit, cancel).Stop()
 	var trailer metadata.MD
-	attempt := &record.Attempt{Node: n.ID, Call: call, Start: record.Now()}
+	attempt := &record.Attempt{Node: n.ID, Via: record.Unary, Call: call, Start: record.Now()}
 	err := n.Conn.Invoke(ctx, Data+method, request, response, grpc.Trailer(&trailer))
 	attempt.End, attempt.Silent = record.Now(), ctx.Err() != nil
 	if err == nil {

@@ -10,10 +10,17 @@ import (
 	"google.golang.org/grpc"
 )
 
+// wire carries a stream's batches.
+type wire interface {
+	SendMsg(any) error
+	RecvMsg(any) error
+}
+
 // stream is one batched stream. A call's tag is its index in replies.
 type stream struct {
 	calls  chan *pb.Call
 	broken chan struct{}
+	cancel context.CancelFunc
 
 	mutex   sync.Mutex
 	replies []*slot
@@ -25,9 +32,14 @@ type slot struct {
 }
 
 // Streamed makes a call on the node's batched stream. Its attempt's Extra may rise until Close.
-func (n *Node) Streamed(call *pb.Call) *record.Attempt {
-	attempt := &record.Attempt{Node: n.ID, Call: call, Start: record.Now()}
-	s, first := n.open(), make(chan *pb.Reply, 1)
+func (n *Node) Streamed(call *pb.Call) *record.Attempt { return n.streamed(record.Stream, call) }
+
+// Socketed is Streamed over a WebSocket.
+func (n *Node) Socketed(call *pb.Call) *record.Attempt { return n.streamed(record.WebSocket, call) }
+
+func (n *Node) streamed(via record.Transport, call *pb.Call) *record.Attempt {
+	attempt := &record.Attempt{Node: n.ID, Via: via, Call: call, Start: record.Now()}
+	s, first := n.open(via), make(chan *pb.Reply, 1)
 	s.mutex.Lock()
 	tagged := &pb.Call{Tag: uint64(len(s.replies)), TimeoutMs: call.TimeoutMs, Request: call.Request}
 	s.replies = append(s.replies, &slot{attempt, first})
@@ -49,32 +61,51 @@ func (n *Node) Streamed(call *pb.Call) *record.Attempt {
 	return attempt
 }
 
-// Close ends the connection, and waits until no more replies are being counted.
+// Close ends the connections, and waits until no more replies are being counted.
 func (n *Node) Close() {
 	n.Conn.Close()
-	<-n.open().broken
-}
-
-func (n *Node) open() *stream {
+	if n.web != nil {
+		n.web.CloseIdleConnections()
+	}
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	if n.stream != nil {
-		select {
-		case <-n.stream.broken:
-		default:
-			return n.stream
-		}
+	for _, s := range n.streams {
+		s.cancel()
+		<-s.broken
 	}
-	n.stream = &stream{calls: make(chan *pb.Call, 256), broken: make(chan struct{})}
-	go n.stream.run(n)
-	return n.stream
 }
 
-func (s *stream) run(n *Node) {
+func (n *Node) open(via record.Transport) *stream {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if s := n.streams[via]; s != nil {
+		select {
+		case <-s.broken:
+		default:
+			return s
+		}
+	}
+	if n.streams == nil {
+		n.streams = map[record.Transport]*stream{}
+	}
+	connect := n.openStream
+	if via == record.WebSocket {
+		connect = n.openSocket
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	n.streams[via] = &stream{calls: make(chan *pb.Call, 256), broken: make(chan struct{}), cancel: cancel}
+	go n.streams[via].run(ctx, connect)
+	return n.streams[via]
+}
+
+func (n *Node) openStream(ctx context.Context) (wire, error) {
+	return n.Conn.NewStream(Bearing(ctx, n.token), &grpc.StreamDesc{ServerStreams: true, ClientStreams: true}, Data+"Stream")
+}
+
+func (s *stream) run(ctx context.Context, connect func(context.Context) (wire, error)) {
 	defer close(s.broken)
-	ctx, cancel := context.WithCancel(Bearing(context.Background(), n.token))
-	defer cancel()
-	wire, err := n.Conn.NewStream(ctx, &grpc.StreamDesc{ServerStreams: true, ClientStreams: true}, Data+"Stream")
+	defer s.cancel()
+	wire, err := connect(ctx)
 	if err != nil {
 		return
 	}
@@ -97,7 +128,7 @@ func (s *stream) run(n *Node) {
 	}
 }
 
-func (s *stream) send(wire grpc.ClientStream) {
+func (s *stream) send(wire wire) {
 	for {
 		select {
 		case call := <-s.calls:

@@ -30,8 +30,8 @@ type Director struct {
 	// Played counts the scenes by name.
 	Played map[string]int
 	Pauses []record.Pause
-	// WrongClocks is when some node's clock was wrong.
-	WrongClocks []record.Span
+	// Unagreed is when some zone could not know the agreed time.
+	Unagreed []record.Span
 
 	scene string
 	rules cluster.Rules

@@ -55,6 +55,8 @@ var scenes = []scene{
 	{"disk-unseen", unseen((*Director).isolate)},
 	{"drained-in", (*Director).drainedIn},
 	{"disk-missed", unseen((*Director).freeze)},
+	{"zone-clock", (*Director).zoneClock},
+	{"no-agreed-time", (*Director).noAgreedTime},
 }
 
 func lose(fault func(*Director, ...int)) func(*Director) {
@@ -100,14 +102,13 @@ func (d *Director) lossy() {
 
 // clock sets one clock wrong, which the design says cannot push the horizon of request IDs ahead.
 func (d *Director) clock() {
-	id, start := d.leader(d.zone()), record.Now()
+	id := d.leader(d.zone())
 	for range 2 {
 		offset := load.Pick(d.RNG, []time.Duration{20 * time.Second, 10 * time.Minute, 24 * time.Hour}) * time.Duration(1-2*d.RNG.IntN(2))
 		d.say("node %d by %v", id, offset)
 		d.afflict(cluster.NodeFaults{ClockOffsetMs: offset.Milliseconds()}, id)
 		d.survive()
 	}
-	d.WrongClocks = append(d.WrongClocks, record.Span{Start: start, End: record.Now()})
 }
 
 // site is two nodes in a zone of five, which only f_d = 2 is sure to survive.

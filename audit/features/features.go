@@ -31,6 +31,8 @@ var features = []feature{
 	{"backups", startBackups},
 	{"keyspaces", startKeyspaces},
 	{"pins", startPins},
+	{"preconditions", startPreconditions},
+	{"early-watches", startEarlyWatches},
 	{"revocations", startRevocations},
 	{"limits", startLimits},
 }
@@ -74,8 +76,8 @@ func Start(clients *load.Load, verdict *check.Verdict, names []string) (*Run, er
 }
 
 // Finish comes after the load's. It adds the features' findings to the verdict.
-func (r *Run) Finish(pauses []record.Pause, wrongClocks []record.Span) {
-	r.clocks = wrongClocks
+func (r *Run) Finish(pauses []record.Pause, unagreed []record.Span) {
+	r.clocks = unagreed
 	load.Each(r.finishes, func(finish func()) { finish() })
 	for _, p := range r.partitions {
 		r.keepUnless(check.Answers(r.verdict, p.Partition, pauses), p)

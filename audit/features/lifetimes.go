@@ -54,7 +54,7 @@ func (r *Run) judgeLives(lives []record.Lifetime, once bool) bool {
 	var overdue atomic.Bool
 	load.Each(lives, func(life record.Lifetime) {
 		time.Sleep(life.Set.End + life.TTL + time.Second - record.Now())
-		stays := life.Cancelled != 0 || !r.clocks.Right(life.Set.Start, life.Set.End)
+		stays := life.Cancelled != 0 || !r.clocks.Agreed(life.Set.Start, life.Set.End)
 		life.Last = r.read(life.Keyspace, life.Name, func(s *record.Snapshot) bool {
 			if stays || len(s.Items) == 0 {
 				return true

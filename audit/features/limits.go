@@ -22,10 +22,11 @@ type edge struct {
 	actions []*pb.Action
 }
 
+var getLarge = &pb.Action{Kind: &pb.Action_Get_{Get: &pb.Action_Get{Key: []byte("large")}}}
+
 func edges(used []byte) []edge {
 	const mib = 1 << 20
 	large := func(key string, size int) *pb.Action { return put(key, bytes.Repeat([]byte{'x'}, size)) }
-	read := &pb.Action{Kind: &pb.Action_Get_{Get: &pb.Action_Get{Key: []byte("large")}}}
 	one := func(actions ...*pb.Action) []*pb.Action { return actions }
 	return []edge{
 		{name: "the longest key", actions: one(large(strings.Repeat("k", 1024), 1))},
@@ -37,14 +38,15 @@ func edges(used []byte) []edge {
 		{"more steps", pb.Reason_REASON_TOO_MANY_STEPS, nil, slices.Repeat(one(large("k", 1)), 257)},
 		{name: "nearly 4 MiB", actions: slices.Repeat(one(large("k", mib-1024)), 4)},
 		{"over 4 MiB", pb.Reason_REASON_TRANSACTION_TOO_LARGE, nil, slices.Repeat(one(large("k", mib)), 5)},
-		{name: "getting 1 MiB", actions: one(large("k", 1), read)},
-		{"getting more", pb.Reason_REASON_TRANSACTION_TOO_LARGE, nil, one(large("k", 1), read, read)},
+		{name: "getting 1 MiB", actions: one(large("k", 1), getLarge)},
+		{"getting more", pb.Reason_REASON_TRANSACTION_TOO_LARGE, nil, one(large("k", 1), getLarge, getLarge)},
 		{name: "the largest integer", actions: one(put("n", []byte("9223372036854775806")), add("n"))},
 		{"a larger one", pb.Reason_REASON_OVERFLOW, nil, one(large("k", 2), add("n"))},
 		{"adding to text", pb.Reason_REASON_NOT_AN_INTEGER, nil, one(large("k", 2), add("k"))},
 		{"an ID of no form", pb.Reason_REASON_BAD_REQUEST_ID, []byte("order-42"), one(large("k", 1))},
 		{"another write's ID", pb.Reason_REASON_REQUEST_ID_REUSED, used, one(large("other", 1))},
 		{"an ID from the future", pb.Reason_REASON_REQUEST_ID_FROM_FUTURE, issued(time.Hour), one(large("k", 1))},
+		{name: "an ID from nearly a minute ahead", id: issued(59 * time.Second), actions: one(large("k", 1))},
 	}
 }
 
@@ -91,5 +93,16 @@ func startLimits(r *Run) (func(), error) {
 			try(edge{name: "a recent ID", actions: count})
 			try(edge{"a forgotten ID", pb.Reason_REASON_REQUEST_ID_EXPIRED, old, count})
 		}
+
+		// The results of 64 transactions that read 1 MiB fit the budget, and "getting 1 MiB" was one.
+		reading, kept := []*pb.Action{add("count"), getLarge}, r.NewID()
+		first = try(edge{name: "a large result", id: kept, actions: reading})
+		for range 62 {
+			try(edge{name: "a result within the budget", actions: reading})
+		}
+		try(edge{"a result beyond it", pb.Reason_REASON_RESULTS_FULL, nil, reading})
+		try(edge{name: "a small result beyond it", actions: count})
+		again, raised = send(kept, reading...)
+		check.Retried(r.verdict, "a large result", first, again, raised)
 	}, nil
 }

@@ -111,7 +111,7 @@ func (l *Load) newRNG() *rand.Rand { return rand.New(rand.NewPCG(l.Seed, l.seria
 // keyspaces is the ready-made ones, and those others that the layout can hold.
 func (l *Load) keyspaces() []*pb.Keyspace {
 	keyspaces := []*pb.Keyspace{{Name: "local", FD: 1}, {Name: "regional", FD: 1, FZ: 1},
-		{Name: "brief", FD: 1, ResultTtlMs: uint64(briefResults.Milliseconds())}}
+		{Name: "brief", FD: 1, ResultTtlMs: uint64(record.BriefResults.Milliseconds())}}
 	if slices.ContainsFunc(l.Layout.Zones, func(nodes []int) bool { return len(nodes) >= 5 }) {
 		keyspaces = append(keyspaces, &pb.Keyspace{Name: "wide", FD: 2})
 	}

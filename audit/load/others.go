@@ -1,6 +1,7 @@
 package load
 
 import (
+	"context"
 	"math/rand/v2"
 	"os"
 	"slices"
@@ -56,7 +57,17 @@ func (l *Load) Stopping() bool { return l.stopping.Load() }
 // Send makes one recorded attempt at some node. If that is slow, it looks like a lost connection.
 func (l *Load) Send(p *Partition, call *pb.Call, rng *rand.Rand) *record.Attempt {
 	w := &worker{Load: l, p: p, rng: rng}
-	if attempt := await(w.send(call, w.node())); attempt != nil {
+	return awaitOrLose(w.send(call, w.node()), call)
+}
+
+// SendKV is Send for a call that client.Node.KV takes.
+func (l *Load) SendKV(p *Partition, call *pb.Call, rng *rand.Rand) *record.Attempt {
+	w := &worker{Load: l, p: p, rng: rng}
+	return awaitOrLose(w.record(l.Nodes[w.node()].KV, w.timed(call)), call)
+}
+
+func awaitOrLose(done <-chan *record.Attempt, call *pb.Call) *record.Attempt {
+	if attempt := await(done); attempt != nil {
 		return attempt
 	}
 	return &record.Attempt{Call: call}
@@ -74,6 +85,16 @@ func (l *Load) Move(p *Partition) {
 func (l *Load) Watch(p *Partition) {
 	rng := l.newRNG()
 	l.watchers.Go(func() { l.watch(l.watching, p, rng) })
+}
+
+// WatchUntil records a partition's changes until the context ends, and then closes the channel.
+func (l *Load) WatchUntil(ctx context.Context, p *Partition) <-chan struct{} {
+	rng, ended := l.newRNG(), make(chan struct{})
+	go func() {
+		defer close(ended)
+		l.watch(ctx, p, rng)
+	}()
+	return ended
 }
 
 // Watched tells whether a watcher has come as far as a version.

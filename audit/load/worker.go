@@ -12,12 +12,8 @@ import (
 	"google.golang.org/protobuf/proto"
 )
 
-const (
-	// briefResults is how long the fleeting partitions' keyspace keeps results.
-	briefResults = 2 * time.Second
-	// A fleeting partition is used for the first part of each cycle, and left deleted for the rest.
-	fleetingUse, fleetingCycle = 2 * time.Second, 9 * time.Second
-)
+// A fleeting partition is used for the first part of each cycle, and left deleted for the rest.
+const fleetingUse, fleetingCycle = 2 * time.Second, 9 * time.Second
 
 // worker is one client of one partition.
 type worker struct {
@@ -150,16 +146,28 @@ func (w *worker) node() int {
 	return Pick(w.rng, w.Layout.Zones[w.p.crowd.Load()])
 }
 
-// send records the attempt when it ends, even if nobody waits for it any more. That is how the
-// answers of a node that was frozen get checked.
+// send draws a transport for each attempt.
 func (w *worker) send(call *pb.Call, node int) <-chan *record.Attempt {
-	done, do := make(chan *record.Attempt, 1), w.Nodes[node].Streamed
-	if w.rng.IntN(5) == 0 {
-		do = w.Nodes[node].Unary
-	} else {
-		// The shortest timeouts end in the middle of a commit.
-		call = &pb.Call{Request: call.Request, TimeoutMs: Pick(w.rng, []uint32{3, 40, 300, 300, 700, 700, 700, 3000, 3000, 3000})}
+	switch w.rng.IntN(10) {
+	case 0, 1:
+		return w.record(w.Nodes[node].Unary, call)
+	case 2:
+		return w.record(w.Nodes[node].JSON, w.timed(call))
+	case 3:
+		return w.record(w.Nodes[node].Socketed, w.timed(call))
 	}
+	return w.record(w.Nodes[node].Streamed, w.timed(call))
+}
+
+// timed gives a call a timeout. The shortest ones end in the middle of a commit.
+func (w *worker) timed(call *pb.Call) *pb.Call {
+	return &pb.Call{Request: call.Request, TimeoutMs: Pick(w.rng, []uint32{3, 40, 300, 300, 700, 700, 700, 3000, 3000, 3000})}
+}
+
+// record notes the attempt when it ends, even if nobody waits for it any more. That is how the
+// answers of a node that was frozen get checked.
+func (w *worker) record(do func(*pb.Call) *record.Attempt, call *pb.Call) <-chan *record.Attempt {
+	done := make(chan *record.Attempt, 1)
 	w.calls.Go(func() {
 		attempt := do(call)
 		w.p.Update(func() { w.p.Attempts = append(w.p.Attempts, attempt) })

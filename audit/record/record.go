@@ -20,6 +20,9 @@ const (
 	ReceiptPrefix = "r/"
 )
 
+// BriefResults is how long results are kept in the keyspace whose partitions are deleted now and then.
+const BriefResults = 2 * time.Second
+
 // Registers are in key order.
 var Registers = [...]string{"k/a", "k/b", "k/c", Counter}
 
@@ -34,9 +37,21 @@ func UnixMs(at time.Duration) uint64 { return uint64(origin.Add(at).UnixMilli())
 // Span is a stretch of time.
 type Span struct{ Start, End time.Duration }
 
+// Transport is how a call was sent.
+type Transport string
+
+// The load uses them all, also for the retries of one write.
+const (
+	Unary     Transport = "unary"
+	Stream    Transport = "stream"
+	WebSocket Transport = "websocket"
+	HTTP      Transport = "http"
+)
+
 // Attempt is one call to one node.
 type Attempt struct {
 	Node       int
+	Via        Transport
 	Start, End time.Duration
 	Call       *pb.Call
 	// Reply is nil if the connection broke, or the node was silent.
@@ -45,6 +60,11 @@ type Attempt struct {
 	Silent bool
 	// Extra counts replies after the first.
 	Extra int
+
+	// Status and ETag are those of an HTTP response. Garbled says why its body could not be read as a reply.
+	Status  int
+	ETag    string
+	Garbled error
 }
 
 // Succeeded tells whether the answer is something other than an error.
@@ -57,8 +77,8 @@ func (a *Attempt) NotApplied() bool { return a.Reply.GetError().GetFate() != pb.
 func (a *Attempt) Failed(reason pb.Reason) bool { return a.Reply.GetError().GetReason() == reason }
 
 func (a *Attempt) String() string {
-	return fmt.Sprintf("%.4f..%.4f n%d %.300v => %.400v",
-		a.Start.Seconds(), a.End.Seconds(), a.Node, a.Call, a.Reply)
+	return fmt.Sprintf("%.4f..%.4f n%d %s %.300v => %.400v",
+		a.Start.Seconds(), a.End.Seconds(), a.Node, a.Via, a.Call, a.Reply)
 }
 
 // Watch is everything that one watcher received, across reconnections.
