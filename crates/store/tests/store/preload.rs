@@ -62,7 +62,12 @@ fn preloading_changes_no_result_and_foresees_every_page() {
             pages.preload(|pages| cold.preload_for_command(&command, pages));
             assert_eq!(cold.apply(&command, &mut pages), twin.apply(&command, none));
 
-            pages.preload(|pages| cold.preload_for_read(&read, pages));
+            // A node skips this for a resident state, so the read must then need no page.
+            if cold.is_resident() && !matches!(read, Read::Outcome(_)) {
+                pages.at_hand.clear();
+            } else {
+                pages.preload(|pages| cold.preload_for_read(&read, pages));
+            }
             assert_eq!(cold.read(&read, &mut pages), twin.read(&read, none));
 
             let after = Version(cold.version().0.saturating_sub(step % 30));
