@@ -68,3 +68,24 @@ fn the_log_is_cut_while_evictions_write_faster_than_a_checkpoint_may() -> Result
     }
     cluster.finish()
 }
+
+/// Nodes used to save nothing for two minutes, and then everything, all at the same moment.
+#[test]
+fn a_steady_load_is_saved_at_a_steady_rate() -> Result<(), Violation> {
+    const PARTITIONS: usize = 60;
+    let mut cluster = Cluster::start(Plan::calm([1, 3, 1], &[Tolerance::LOCAL; PARTITIONS]))?;
+    cluster.settle()?;
+    let mut saved = Vec::new();
+    for _ in 0..20 {
+        let before = totals(&cluster).saved_bytes;
+        for partition in 0..PARTITIONS {
+            cluster.put(partition)?;
+            cluster.wait(160)?;
+        }
+        saved.push(totals(&cluster).saved_bytes - before);
+    }
+    // The first checkpoint begins after 15 s, and each of these periods is about 10 s.
+    let (steady, total) = (&saved[3..], saved.iter().sum::<u64>());
+    assert!(steady.iter().all(|bytes| (total / 100..total / 5).contains(bytes)), "{saved:?}");
+    cluster.finish()
+}
