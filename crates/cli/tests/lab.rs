@@ -82,6 +82,8 @@ fn smoke_passes_and_leaves_only_its_report() {
     {
         assert!(figures[name].as_f64() > Some(0.0), "{name} in {figures}");
     }
+    assert!(figures["live_mb_per_node"].as_f64() > Some(0.0), "{figures}");
+    assert_eq!(figures["disk_over_live_max"].as_f64(), Some(0.0), "no node needs 1 GB here");
     let mut left: Vec<_> =
         folder.path().read_dir().unwrap().map(|it| it.unwrap().file_name()).collect();
     left.sort();

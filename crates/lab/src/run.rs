@@ -132,7 +132,7 @@ impl<'a> Run<'a> {
         if plan.scenario.load.traders > 0 {
             crew.each(load::stock_market)?;
         }
-        crew.tally(mem::take)?;
+        let filled_bytes = crew.tally(mem::take)?.sum(Count::LiveBytesBefore, 0..1);
         let set_up_us = began.elapsed().as_micros() as u64;
         let (pace, capacity) = self.find_pace(&crew, began)?;
         self.cluster.iter().for_each(|cluster| machine::count_leaders(cluster, &self.leaders));
@@ -144,6 +144,7 @@ impl<'a> Run<'a> {
             None => self.play(&crew, origin_us, pace)?,
         };
         capacity.inspect(|&it| self.summary.tally.note_worst(Worst::CapacityPerS, it as u64));
+        self.summary.tally.count(Count::LiveBytesBefore, 0, filled_bytes as u64);
         self.summary.tally.note_worst(Worst::SetUpUs, set_up_us);
 
         say(began, "reading everything back");
