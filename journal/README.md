@@ -46,6 +46,7 @@ Older entries use older words. [The usual names](usual-names.md) lists what each
 - [Testing that syncs happen](testing-syncs.md): a power cut on a loop device, and the order of system calls.
 - [Scrubbing](scrubbing.md): finding damage that nobody reads.
 - [A checkpoint that waited for evictions](stalled-checkpoints.md): a seed that left pages behind, and a log that was not cut.
+- [Background writes](background-writes.md): saving continuously and pacing the engine, so that the log's syncs do not wait.
 
 ## Speed and cost
 

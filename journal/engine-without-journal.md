@@ -29,7 +29,7 @@ what the journal cost goes into checksums and into reclaiming space sooner.
   pointer is missing. We check both first.
 - It does not sync the name of a new file of values. We do so before confirming a checkpoint.
 - Levels are sized by keys, so dead values do not trigger compaction. We count them, and compact
-  fully when they reach half the disk.
+  fully when they reach half the disk. ([Now sooner](background-writes.md).)
 - With a small cache, lookups kept rereading and hashing filter and index blocks: hashing alone was
   21% of the profile. Pinning them took a saved head from 15.6 to 12.3 µs of CPU.
 
