@@ -5,14 +5,15 @@ import (
 	"encoding/json"
 	"fmt"
 	"strings"
+	"unicode/utf8"
 
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 )
 
-// The JSON of docs/api.md differs from protobuf's own in two ways: bytes are plain text, and an
-// enum's value is in lower case, without its prefix. All of the load's bytes are text.
+// The JSON of docs/api.md differs from protobuf's own in two ways: bytes are plain text if they
+// are UTF-8 and {"base64": "..."} if not, and an enum's value is in lower case, without its prefix.
 
 func toJSON(message protoreflect.Message) map[string]any {
 	object := map[string]any{}
@@ -35,6 +36,9 @@ func valueToJSON(field protoreflect.FieldDescriptor, value protoreflect.Value) a
 	case protoreflect.MessageKind:
 		return toJSON(value.Message())
 	case protoreflect.BytesKind:
+		if !utf8.Valid(value.Bytes()) {
+			return map[string][]byte{"base64": value.Bytes()}
+		}
 		return string(value.Bytes())
 	case protoreflect.EnumKind:
 		name := string(field.Enum().Values().ByNumber(value.Enum()).Name())
@@ -70,8 +74,11 @@ func standardize(value any, message protoreflect.MessageDescriptor) {
 		field := message.Fields().ByTextName(name)
 		text, isText := value.(string)
 		list, isList := value.([]any)
+		wrapper, isObject := value.(map[string]any)
 		switch {
 		case field == nil:
+		case field.Kind() == protoreflect.BytesKind && isObject:
+			object[name] = wrapper["base64"]
 		case field.Kind() == protoreflect.BytesKind && isText:
 			object[name] = []byte(text)
 		case field.Kind() == protoreflect.EnumKind && isText:
