@@ -188,7 +188,8 @@ impl Snapshots {
         // A replay cannot tell whether a later record installs the snapshot whose pages it has met.
         let is_replaying = !self.is_empty() && *env.view().phase() == Phase::Checking;
         self.0.iter_mut().for_each(|active| active.is_discard_due = false);
-        if self.is_under_way() || is_replaying {
+        // An orphaned head's pages are about to become spare, and every spare page must exist.
+        if self.is_under_way() || is_replaying || content.has_orphaned_head() {
             return self.add_spare_pages(removed);
         }
         removed.into_iter().for_each(|page| env.disk().set(Item::Page(page), None));

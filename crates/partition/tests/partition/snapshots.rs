@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use edgeward_partition::{Effect, Input, Item, Partition};
 use edgeward_paxos::{Configuration, Floor, Intents};
-use edgeward_schema::{PeerMessage, SnapshotStep, decode};
+use edgeward_schema::{PeerMessage, Row, SnapshotStep, decode};
 use edgeward_store::{PageId, State};
 
 use crate::group::{ALL, Group};
@@ -246,4 +246,29 @@ fn a_replay_reads_the_head_of_a_dropped_state_before_it_installs_another() {
     assert!(host.call(Partition::load_head));
     host.handle(Input::Checkpoint);
     assert_eq!(Vec::from_iter(host.disk.items.keys()), [&Item::Row]);
+}
+
+/// A row lists the state's own pages as spare if it was saved while a snapshot was being sent, or
+/// during a start. The orphaned head makes them spare once more, so they must still be there then.
+#[test]
+fn a_member_that_returns_does_not_look_for_pages_that_it_deleted_while_its_head_was_orphaned() {
+    let mut group = behind(20, 2);
+    let SnapshotStep::Offer { mut snapshot, pages } = turn(&mut group) else { panic!("no offer") };
+    let host = &mut group.hosts[2];
+    host.handle(Input::Checkpoint);
+    let mut row: Row = decode(&host.disk.items[&Item::Row]).unwrap();
+    row.spare = host.disk.pages().into_iter().collect();
+    host.partition = Partition::from_row(host.partition.replica().id(), row);
+
+    let floor = host.partition.replica().acceptor().intents().floor();
+    let configuration = Configuration::new(vec![vec![member(0)]]);
+    let without = Floor { ballot: floor.ballot.next_hop(), configuration, ..floor.clone() };
+    snapshot.ballot = without.ballot.next_hop();
+    host.handle(Input::Intents(&Intents::new(without)));
+    host.handle(Input::Checkpoint);
+    host.finish_all_reads();
+
+    host.handle(Input::Snapshot(member(0), SnapshotStep::Offer { snapshot, pages }));
+    host.finish_all_reads();
+    assert!(!host.disk.logged_pages().is_empty());
 }
