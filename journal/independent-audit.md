@@ -218,7 +218,7 @@ no valid token. The intruder now opens fresh ones for each method, and still req
 ## The check repeated again
 
 A sixth person, who wrote neither the system nor the audit, ran all of it on `5f6c1c7`: 18 runs, each once, two of them on three machines with power cuts.
-**None broke a promise**, and each of the ten old seeds that we repeated passed. [The guarantees](../docs/guarantees.md#results) have the figures, and three more claims that the audit does not try.
+**None broke a promise**, and each of the ten old seeds that we repeated passed. [The guarantees](../docs/guarantees.md#earlier-results) have the figures, and three more claims that the audit does not try.
 
 One thing is unexplained. After one of 41 rolling restarts (seed 64), the cluster was whole, but the scene took 19 s to go on, and not the usual 3. All that it does
 then is to locate 20 partitions through the restarted node. No row limits that time, and a run that passes keeps no logs.
@@ -234,3 +234,47 @@ We also read the last changes, and found nothing that could lose data, give a wr
   But a request that the lab was too late to send used to count in `refusal_p99_ms`, and could fail that target. It is now in `unsent_per_s`, which has
   none. That is the truer account, but the two figures must be read together.
 - **The rolling restart's check** is exactly as it was before `bebfaa8`.
+
+## The fifth audit
+
+A seventh person listed what the documents had come to promise since `882a4c8`. The audit had no check for agreed time, `applied`, HTTP's headers,
+the WebSocket, watches on absent names or `results_full`. It also excused any early expiry while a clock was wrong, which the documents no longer allow.
+
+We gave HTTP and the WebSocket no histories of their own. Each attempt of the load draws its transport, so one write is retried over several, and every existing check
+applies. We then planted faults in a node, to see the new checks fail:
+
+| planted | what the audit reported |
+|---|---|
+| `Idempotency-Key` is ignored | 34 violations of at most once, and 13 histories that were not linearizable |
+| `If-Match` is ignored | 124 violations of its row |
+| A watch on an absent name writes no marker | 11 of 27 checks of such watches failed |
+| Each node follows its own clock | 17,494 timely IDs were refused |
+| A deadline that is set without an agreed time is final | Nothing at first, because the ledgers' keys are soon overwritten. The scene now gives an idle key an hour to live, and reports its early deadline |
+
+### A sound disk that was set aside
+
+In a rehearsal on `cd45157` (seed 70384580), a node whose disk nobody had harmed came out of a scene with a new incarnation. Its peers refilled it, and no history was wrong.
+Only the row for incarnations showed it. We had deleted that run's folder before we saw the row, which was a mistake. All that was left was a count of the logs' errors, in which
+one "page is missing from the state engine" had no other explanation. Two runs of four minutes of restarts did not repeat it.
+
+Reading the code gave a way to that error, which `e1e8216` had opened. When a replica drops a state that is not in memory, only the saved head names its pages, and that head is now read in the background.
+A save during that read deleted the spare pages, which can include the state's own. The head then made those pages spare again, and the next snapshot looked for them on the disk.
+A scripted test shows the same error, and passes since `20664be`, which deletes nothing until the head has been read. **We cannot prove that this is what the audit met.**
+On that commit the same seed passed, as did [two fresh ones](../docs/guarantees.md#results).
+
+The same rehearsal broke three more rows, through the audit's own fault. Its new HTTP client replaced bytes that are not UTF-8, which spoiled transfers' tickets once versions passed 127.
+The short runs in which we had tried it never got that far.
+
+### Changed tests
+
+We read the fault tests that others had changed. Two had become weaker, and each let a planted fault pass that its mended form catches.
+
+| change | verdict |
+|---|---|
+| `0736870`: a story replaces the store's test of IDs from the future | **Weaker.** It tried only ten minutes and a week, so a limit of five minutes passed. A second story tries both sides of a minute |
+| `1ae50d6`: the test of preloading | Stricter about commands, but **weaker** about reads. It always preloaded them, whereas a node skips that for a resident state. It skips it again |
+| `0736870`: the store's model, and the audit's liveness | As strict, and stricter. The audit now also requires the fate `retry` |
+| `2863ca8`: set-ups use `edgeward init` | As strict. `sync_order` fails if the syncs of `init` are left out of its trace |
+| `e1e8216`: no count of blocking reads | As strict, since a running shard holds no reader |
+| `140dae6`: the hot partition stays put in runs with one fault | As many moves are drawn, and `chaos` still moves it |
+| `dd89893`, `cc551b8`, `17d12f4`, `011286e` | As strict, by reading |
