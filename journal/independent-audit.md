@@ -278,3 +278,11 @@ We read the fault tests that others had changed. Two had become weaker, and each
 | `e1e8216`: no count of blocking reads | As strict, since a running shard holds no reader |
 | `140dae6`: the hot partition stays put in runs with one fault | As many moves are drawn, and `chaos` still moves it |
 | `dd89893`, `cc551b8`, `17d12f4`, `011286e` | As strict, by reading |
+
+Somebody else then read our own changes to the audit. Adding `no-agreed-time` to the second run of `scripts/test-audit` had changed that
+run's draws, so the scene now has a run of its own. A deadline of zero had come to equal none, and no longer does. Two allowances are still
+too wide, in runs with that scene only: a provisional deadline may move later by any amount, and a backup may omit it at any later time.
+
+One run of `scripts/test-audit` broke three rows about time, because the machine's wall clock stepped. Between two lines of its log, the wall
+clock advanced by 95.5 s and the monotonic clock by 7.8 s. The clients' IDs and all zones' clocks jumped together, and the nodes followed
+them, as they should. The audit derives the time from its monotonic clock, so it took the deadlines for 88 s late. It does not yet notice such a step.

@@ -63,7 +63,8 @@ func (l *ledger) same(read, watched *pb.Item) bool {
 		return read == watched
 	}
 	return bytes.Equal(read.Key, watched.Key) && bytes.Equal(read.Value, watched.Value) &&
-		read.Version == watched.Version && l.keepsDeadline(watched, read.GetExpiresAtMs())
+		read.Version == watched.Version && (read.ExpiresAtMs == nil) == (watched.ExpiresAtMs == nil) &&
+		l.keepsDeadline(watched, read.GetExpiresAtMs())
 }
 
 // deadline requires a put to replace a key's expiry, and an add to keep it.
