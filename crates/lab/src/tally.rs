@@ -27,6 +27,8 @@ pub(crate) enum Measure {
     FarMoveRtts,
     /// Moves of small `regional` partitions inside a zone.
     RegionalNearMove,
+    /// The same, in thousandths of the round trip to the nearest other zone.
+    RegionalNearMoveRtts,
     /// Moves of big partitions, and of `regional` ones between zones.
     OtherMove,
     RacingMove,

@@ -10,6 +10,8 @@ pub enum Mistake {
     CollectingAtFirstAccept,
     /// A leader hands off with no quorum for its declaration.
     HandingOffUndeclared,
+    /// A leader skips the declaration for the configuration of any live intent, not only for its own.
+    TrustingAnyLiveIntent,
     /// An acceptor takes a declaration despite a higher promise.
     DeclaringDespitePromise,
     /// A past member drops its data even if that is newer than the floor.
@@ -37,10 +39,11 @@ pub enum Mistake {
 
 impl Mistake {
     /// Those that a replica makes, which this crate's tests must catch.
-    pub const OF_REPLICAS: [Self; 13] = [
+    pub const OF_REPLICAS: [Self; 14] = [
         Self::NotExpanding,
         Self::CollectingAtFirstAccept,
         Self::HandingOffUndeclared,
+        Self::TrustingAnyLiveIntent,
         Self::DeclaringDespitePromise,
         Self::CollectingNewerData,
         Self::ProposingAfterHandoff,

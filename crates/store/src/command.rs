@@ -67,6 +67,11 @@ impl Command {
         (head, &body.0)
     }
 
+    /// Whether `bytes` encode a [`Command::Write`].
+    pub fn is_write(bytes: &[u8]) -> bool {
+        bytes.first() == Some(&WRITE)
+    }
+
     /// The reverse of [`Command::encode`], sharing `bytes`. `None` if they are empty or malformed.
     pub fn decode(bytes: &Bytes) -> Option<Self> {
         Some(match CommandView::parse(bytes)? {

@@ -29,17 +29,24 @@ pub(super) async fn make(generator: Rc<Generator>, number: u32, step: Move) {
     };
     let duration = count(&generator, &step, completed);
     let (from, to) = (plan.zone_of(step.from), plan.zone_of(step.to));
-    let (measure, duration) = match duration {
+    let in_round_trips = |zone| duration.map(|us| us * 1000 / plan.round_trip_us(from, zone));
+    let (measure, amount) = match duration {
         _ if is_racing => (Measure::RacingMove, duration),
         _ if !partition.is_small() => (Measure::OtherMove, duration),
         _ if partition.class == Class::Regional => {
             (if from == to { Measure::RegionalNearMove } else { Measure::OtherMove }, duration)
         }
         _ if from == to => (Measure::NearMove, duration),
-        _ => (Measure::FarMoveRtts, duration.map(|us| us * 1000 / plan.round_trip_us(from, to))),
+        _ => (Measure::FarMoveRtts, in_round_trips(to)),
     };
     if plan.steady.contains(&step.at_us) {
-        generator.desk.tally.borrow_mut().time(measure, duration);
+        let mut tally = generator.desk.tally.borrow_mut();
+        tally.time(measure, amount);
+        if measure == Measure::RegionalNearMove
+            && let Some(second_zone) = plan.nearest_live_zone(from, step.at_us)
+        {
+            tally.time(Measure::RegionalNearMoveRtts, in_round_trips(second_zone));
+        }
     }
 }
 

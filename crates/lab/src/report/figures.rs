@@ -13,7 +13,7 @@ const MS: f64 = 1e3;
 const S: f64 = 1e6;
 
 /// Each figure's name, what it is a quantile of, and its unit.
-const QUANTILES: [(&str, Measure, f64, f64); 34] = [
+const QUANTILES: [(&str, Measure, f64, f64); 36] = [
     ("local_write_p50_ms", Measure::Steady(Series::LocalWrite), 0.5, MS),
     ("local_write_p99_ms", Measure::Steady(Series::LocalWrite), 0.99, MS),
     ("local_write_p999_ms", Measure::Steady(Series::LocalWrite), 0.999, MS),
@@ -33,6 +33,8 @@ const QUANTILES: [(&str, Measure, f64, f64); 34] = [
     ("far_move_p99_rtts", Measure::FarMoveRtts, 0.99, 1e3),
     ("regional_near_move_p50_ms", Measure::RegionalNearMove, 0.5, MS),
     ("regional_near_move_p99_ms", Measure::RegionalNearMove, 0.99, MS),
+    ("regional_near_move_p50_rtts", Measure::RegionalNearMoveRtts, 0.5, 1e3),
+    ("regional_near_move_p99_rtts", Measure::RegionalNearMoveRtts, 0.99, 1e3),
     ("other_move_p99_ms", Measure::OtherMove, 0.99, MS),
     ("racing_move_p99_ms", Measure::RacingMove, 0.99, MS),
     ("follow_p50_s", Measure::Follow, 0.5, S),

@@ -5,6 +5,7 @@
 
 use edgeward_cluster::View;
 use edgeward_schema::{MoveRecord, Note, Reason};
+use edgeward_store::Command;
 use edgeward_topology::NodeId;
 use thin_vec::ThinVec;
 
@@ -57,6 +58,16 @@ impl Controls {
     #[inline]
     pub(super) fn has_work(&self, core: &Core) -> bool {
         !self.has_read_note || !self.waiting.is_empty() || self.is_arrival_due(core)
+    }
+
+    /// Whether the arrival may be proposed right behind the inherited slots, before they commit. That
+    /// saves a move one round trip. It may be if they are all clients' writes, which leave the note alone.
+    pub(super) fn may_record_arrival_early(&self, core: &Core) -> bool {
+        let (log, inherited) = (core.log(), core.leader().inherited());
+        let mut open = log.from(log.applied().next()).take_while(|entry| entry.slot <= inherited);
+        self.is_arrival_due(core)
+            && !core.leader().is_current()
+            && open.all(|entry| Command::is_write(&entry.value))
     }
 
     /// Adds the arrival to `note` if it is time to, and says whether it did.

@@ -179,7 +179,11 @@ impl Generation {
     /// Whether the state is current and includes the leader's own commands, so that the leader can
     /// base another command on what it sees there.
     pub(super) fn may_propose(&self, core: &Core) -> bool {
-        core.is_current() && self.own_command <= core.log().applied()
+        core.is_current() && self.has_applied_own_commands(core)
+    }
+
+    pub(super) fn has_applied_own_commands(&self, core: &Core) -> bool {
+        self.own_command <= core.log().applied()
     }
 
     /// Proposes a command of the leader's own.

@@ -409,7 +409,10 @@ impl Leading {
     /// Brings the note up to date, and then runs the waiting controls until one needs a commit.
     fn run_controls(&mut self, core: &mut Core, env: &mut Env) {
         let view = env.view();
-        while self.generation.may_propose(core) && !core.leader().is_declaring() {
+        while self.generation.has_applied_own_commands(core)
+            && (core.is_current() || self.controls.may_record_arrival_early(core))
+            && !core.leader().is_declaring()
+        {
             let Some(mut note) = describe::note(core, env) else { return };
             self.placement.set_pinned(note.pinned.as_deref(), view);
             if self.controls.on_note_read() {

@@ -60,6 +60,26 @@ fn a_handoff_races_an_election_and_a_collection_with_majorities() {
     .explore();
 }
 
+/// Nobody is told of a hop that keeps the configuration. n1 hands off to n2 in that way, while the
+/// witness n3 campaigns.
+#[test]
+fn an_undeclared_handoff_races_an_election() {
+    Scenario {
+        opening: "found 4 n1/n2/n3 \n campaign n1 n1/n2/n3 \n run",
+        moves: "propose n1 x; declare n1 n2 n1/n2/n3; propose n2 y; campaign n3 n3/n1/n4; \
+                propose n3 z",
+        repeats: false,
+        lost: &["refused"],
+        outcomes: vec![
+            ("the transferee collects", |it| it.has_floor(3, "1.n1.1") && it.committed("y")),
+            ("the candidate wins after the transferee", |it| {
+                it.committed("y") && it.committed("z")
+            }),
+        ],
+    }
+    .explore();
+}
+
 /// Two data groups and a witness, of one node each. n1 replaces n2 with n4 while n2 campaigns.
 #[test]
 fn a_zone_is_replaced_while_it_campaigns() {
@@ -159,6 +179,24 @@ fn a_transferee_hands_off_in_two_runs() {
     .explore();
 }
 
+/// The same with a change of configuration, for which the transferee needs the others' answers.
+#[test]
+fn a_transferee_declares_in_two_runs() {
+    Scenario {
+        opening: "found 4 n1,n2,n3 \n campaign n1 n1,n2,n3 \n run \n declare n1 n2 n1,n2,n3 \n \
+                  run -handoff \n resend n1 \n slow-disk n2",
+        moves: "declare n2 n1 n1,n3,n4; crash n2; declare n2 n3 n1,n3,n4; propose n1 x; \
+                propose n3 y",
+        repeats: false,
+        lost: &["n2>* accept", "*>n2 accept", "collect", "refused"],
+        outcomes: vec![
+            ("one transferee commits", |it| it.committed("x")),
+            ("the other commits", |it| it.committed("y")),
+        ],
+    }
+    .explore();
+}
+
 /// A leader's declaration and handoff leave before its records are synced, and it may lose those.
 #[test]
 fn a_leader_hands_off_ahead_of_its_disk() {
@@ -167,6 +205,24 @@ fn a_leader_hands_off_ahead_of_its_disk() {
         moves: "propose n1 x; declare n1 n2 n1,n2,n3; crash n1; campaign n1 n1,n2,n3; propose n2 y",
         repeats: false,
         lost: &["n2>n1 accept", "n1>n2 prepare", "n1>n2 accept", "collect", "refused"],
+        outcomes: vec![
+            ("the transferee commits both", |it| it.committed("x") && it.committed("y")),
+            ("the old leader wins after the transferee", |it| {
+                it.has_led("1.n1.1") && it.has_led("2.n1.0")
+            }),
+        ],
+    }
+    .explore();
+}
+
+/// The same with a change of configuration.
+#[test]
+fn a_leader_declares_ahead_of_its_disk() {
+    Scenario {
+        opening: "found 4 n1,n2,n3 \n campaign n1 n1,n2,n3 \n run \n slow-disk n1",
+        moves: "propose n1 x; declare n1 n2 n2,n3,n4; crash n1; campaign n1 n1,n2,n3; propose n2 y",
+        repeats: false,
+        lost: &["n2>n1 accept", "n2>n4", "n1>n2 prepare", "n1>n2 accept", "collect", "refused"],
         outcomes: vec![
             ("the transferee commits both", |it| it.committed("x") && it.committed("y")),
             ("the old leader wins after the transferee", |it| {

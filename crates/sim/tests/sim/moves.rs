@@ -103,3 +103,25 @@ fn a_move_copies_one_replica_and_the_rest_follow_once_it_has_stayed() -> Result<
     }
     Ok(())
 }
+
+/// The nearest other zone is 40 ms away, and the transferee's first commit must go there once.
+#[test]
+fn a_regional_move_to_a_member_takes_one_long_round_trip() -> Result<(), Violation> {
+    for has_write_in_flight in [false, true] {
+        let mut cluster = Cluster::start(Plan::calm([3, 3, 1], &[Tolerance::REGIONAL]))?;
+        cluster.put(0)?;
+        cluster.move_to(0, NodeId(0))?;
+        cluster.settle()?;
+        if has_write_in_flight {
+            let put = cluster.draw_put(0);
+            cluster.start_asking(NodeId(0), 0, put);
+            cluster.wait(1)?;
+        }
+        cluster.start_move(0, NodeId(1));
+        cluster.wait(60)?;
+        assert_eq!(cluster.leader(0), Some(NodeId(1)));
+        assert!(cluster.are_clients_idle(), "with a write in flight: {has_write_in_flight}");
+        cluster.finish()?;
+    }
+    Ok(())
+}
