@@ -1,5 +1,6 @@
 //! Large snapshots on a slow budget: what is sent, and in which order.
 
+use edgeward_node::Phase;
 use edgeward_sim::{Ambush, Blow, Cluster, Harm, Plan, Step, Violation, Way};
 use edgeward_topology::{NodeId, Tolerance};
 
@@ -130,9 +131,11 @@ fn a_candidates_fetch_goes_before_other_snapshots() -> Result<(), Violation> {
         // The other partitions' snapshots get under way, but nothing comes from the
         // first one's leader.
         cluster.heal();
+        cluster.wait_until(|it| it.node(absent).is_some_and(|it| *it.phase() == Phase::Serving))?;
         cluster.inflict(Harm::Cut(absent.into(), Way::Out).on(NODES[0]));
+        let at_return = snapshot_bytes(&cluster);
         (1..5).try_for_each(|partition| cluster.put(partition))?;
-        cluster.wait(300)?;
+        cluster.wait_until(|it| snapshot_bytes(it) > at_return + SIZE / 5)?;
         cluster.inflict(Harm::PowerCut.on(NODES[0]));
         let before = snapshot_bytes(&cluster);
         let leader = cluster.await_leader(0, cluster.all())?;
