@@ -30,6 +30,13 @@ async fn main() -> Outcome {
         println!("{} is {}", item.key.escape_ascii(), item.value.escape_ascii());
     }
 
+    let board = client.partition("local", "rust-season");
+    let scores = Transaction::new().delete_prefix("rank/").max("best/ada", 1800);
+    board.transact(scores.put("rank/001800/ada", "").put("rank/002500/bob", "")).await?;
+    let rank = board.count("rank/").start("rank/001800/ada").await?.count;
+    let top = board.scan("rank/").reverse().limit(10).await?.items;
+    println!("Ada is number {rank}, behind {}", top[0].key.escape_ascii());
+
     pay(&ada).await?;
     give(&ada).await
 }

@@ -36,6 +36,7 @@ Older entries use older words. [The usual names](usual-names.md) lists what each
 - [A budget for results](result-budget.md): bounding what transactions read, which every replica must remember.
 - [The agreed time](agreed-time.md): why one zone's wrong clocks change nothing, and what a partition must remember forgetting.
 - [Changes and expiry](changes-and-expiry.md): watches and lifetimes that cost nothing until they are used.
+- [Counts and range deletes](ranges.md): a rank that reads two pages, and why a range delete has a limit.
 - [Watching a name that has no partition](absent-watches.md): leaving nothing behind, and missing no first write.
 
 ## The disk

@@ -50,6 +50,9 @@ func tour(ctx context.Context) error {
 	if err := pay(ctx, ada); err != nil {
 		return err
 	}
+	if err := leaderboard(ctx, client); err != nil {
+		return err
+	}
 
 	for view, err := range ada.Mirror(ctx, "gold") {
 		if err != nil {
@@ -80,4 +83,29 @@ func pay(ctx context.Context, ada edgeward.Partition) error {
 		_, err = ada.Transact(ctx, reward)
 	}
 	return err
+}
+
+func leaderboard(ctx context.Context, client *edgeward.Client) error {
+	board := client.Partition("local", "go-season")
+	if _, err := board.Transact(ctx, edgeward.Do(
+		edgeward.DeleteRange(edgeward.Range{Prefix: "rank/"}, 0),
+		edgeward.Max("best/ada", 1800),
+		edgeward.Put("rank/001800/ada", nil),
+		edgeward.Put("rank/002500/bob", nil),
+	)); err != nil {
+		return err
+	}
+	rank, err := board.Count(ctx, edgeward.Range{Prefix: "rank/", Start: "rank/001800/ada"})
+	if err != nil {
+		return err
+	}
+	fmt.Print("Ada is number ", rank, " of:")
+	for item, err := range board.Scan(ctx, edgeward.Range{Prefix: "rank/", Reverse: true, PageSize: 1}) {
+		if err != nil {
+			return err
+		}
+		fmt.Print(" ", item.Key)
+	}
+	fmt.Println()
+	return nil
 }

@@ -312,6 +312,8 @@ func leaderIn(reply *pb.Reply) *uint32 {
 		return response.Write.Leader
 	case *pb.Reply_Scan:
 		return response.Scan.Leader
+	case *pb.Reply_Count:
+		return response.Count.Leader
 	case *pb.Reply_Outcome:
 		return response.Outcome.Leader
 	case *pb.Reply_Watch:

@@ -42,6 +42,15 @@ type Range struct {
 	Start, End string
 	// PageSize is the most keys in one page; 100 if zero.
 	PageSize uint32
+	// Reverse makes a scan begin with the highest key.
+	Reverse bool
+}
+
+func (r Range) end() []byte {
+	if r.End == "" {
+		return nil
+	}
+	return []byte(r.End)
 }
 
 // Page is one stretch of a scan.
@@ -49,7 +58,7 @@ type Page struct {
 	Items []Item
 	// AsOf is the partition's version. Pages with the same one are one snapshot.
 	AsOf uint64
-	// Next is the Start of the next page, and is empty after the last.
+	// Next is the Start of the next page, or its End in a reverse scan. It is empty after the last.
 	Next string
 }
 
@@ -73,10 +82,8 @@ func (p Partition) Get(ctx context.Context, key string) (Lookup, error) {
 func (p Partition) ScanPage(ctx context.Context, keys Range) (Page, error) {
 	scan := &pb.ScanRequest{
 		Keyspace: p.keyspace, Partition: []byte(p.name),
-		Prefix: []byte(keys.Prefix), Start: []byte(keys.Start), Limit: keys.PageSize,
-	}
-	if keys.End != "" {
-		scan.End = []byte(keys.End)
+		Prefix: []byte(keys.Prefix), Start: []byte(keys.Start), End: keys.end(),
+		Limit: keys.PageSize, Reverse: keys.Reverse,
 	}
 	reply, err := p.call(ctx, kindRead, "", &pb.Call{Request: &pb.Call_Scan{Scan: scan}})
 	page := Page{AsOf: reply.GetScan().GetVersion(), Next: string(reply.GetScan().GetNext())}
@@ -84,6 +91,16 @@ func (p Partition) ScanPage(ctx context.Context, keys Range) (Page, error) {
 		page.Items = append(page.Items, itemFrom(item))
 	}
 	return page, err
+}
+
+// Count gives the number of keys in a range. It costs the same however many there are.
+func (p Partition) Count(ctx context.Context, keys Range) (uint64, error) {
+	count := &pb.CountRequest{
+		Keyspace: p.keyspace, Partition: []byte(p.name),
+		Prefix: []byte(keys.Prefix), Start: []byte(keys.Start), End: keys.end(),
+	}
+	reply, err := p.call(ctx, kindRead, "", &pb.Call{Request: &pb.Call_Count{Count: count}})
+	return reply.GetCount().GetCount(), err
 }
 
 // Scan gives a range's keys in order, and ends after the first error. Each page is read when it is
@@ -111,7 +128,11 @@ func (p Partition) pages(ctx context.Context, keys Range) iter.Seq2[Page, error]
 			if !yield(page, err) || page.Next == "" {
 				return
 			}
-			rest.Start = page.Next
+			if rest.Reverse {
+				rest.End = page.Next
+			} else {
+				rest.Start = page.Next
+			}
 		}
 	}
 }

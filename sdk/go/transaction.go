@@ -96,6 +96,21 @@ func Add(key string, delta int64) Action {
 	return Action{&pb.Action{Kind: &pb.Action_Add_{Add: add}}}
 }
 
+// Max raises an integer to value, or sets an absent key to it. A key that holds as much or more is
+// left alone.
+func Max(key string, value int64) Action {
+	return Action{&pb.Action{Kind: &pb.Action_Max_{Max: &pb.Action_Max{Key: []byte(key), Value: value}}}}
+}
+
+// DeleteRange removes the lowest keys of a range: limit of them, or 1,000 if that is zero or higher.
+// Its [Result] says whether more remain. The range's PageSize and Reverse are ignored.
+func DeleteRange(keys Range, limit uint32) Action {
+	deletion := &pb.Action_DeleteRange{
+		Prefix: []byte(keys.Prefix), Start: []byte(keys.Start), End: keys.end(), Limit: limit,
+	}
+	return Action{&pb.Action{Kind: &pb.Action_DeleteRange_{DeleteRange: deletion}}}
+}
+
 // Get reads a key. The value is stored with the transaction's result, and a partition that holds too
 // many such values refuses with [ErrResultsFull]. Read large values with [Partition.Get].
 func Get(key string) Action {

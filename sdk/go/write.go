@@ -27,6 +27,12 @@ type Result struct {
 	Item Item
 	// Sum is the new value after an [Add].
 	Sum int64
+	// Max is what the key holds after a [Max], and Raised says whether it was written.
+	Max    int64
+	Raised bool
+	// Deleted is how many keys a [DeleteRange] removed, and More says whether its range has others.
+	Deleted int
+	More    bool
 }
 
 // A WriteOption changes one write.
@@ -136,7 +142,11 @@ func writtenFrom(response *pb.WriteResponse) Written {
 	for _, result := range response.GetResults() {
 		item := result.GetGot().GetItem()
 		found := result.GetExisted() || item != nil
-		written.Results = append(written.Results, Result{found, itemFrom(item), result.GetSum()})
+		written.Results = append(written.Results, Result{
+			Found: found, Item: itemFrom(item), Sum: result.GetSum(),
+			Max: result.GetMax().GetValue(), Raised: result.GetMax().GetRaised(),
+			Deleted: int(result.GetDeletedRange().GetCount()), More: result.GetDeletedRange().GetMore(),
+		})
 	}
 	return written
 }

@@ -24,6 +24,9 @@ pub const DESCRIPTORS: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/descrip
 /// The metadata key that names the client's site.
 pub const SITE_HEADER: &str = "edgeward-site";
 
+/// The metadata key by which a client asks that its reads draw no partition towards it.
+pub const OBSERVER_HEADER: &str = "edgeward-observer";
+
 /// The trailer that holds an encoded [`Error`].
 pub const ERROR_TRAILER: &str = "edgeward-error-bin";
 

@@ -13,6 +13,7 @@ impl call::Request {
             Self::Put(request) => (&request.keyspace, &request.partition),
             Self::Delete(request) => (&request.keyspace, &request.partition),
             Self::Scan(request) => (&request.keyspace, &request.partition),
+            Self::Count(request) => (&request.keyspace, &request.partition),
             Self::Transact(request) => (&request.keyspace, &request.partition),
             Self::Outcome(request) => (&request.keyspace, &request.partition),
             Self::Watch(request) => (&request.keyspace, &request.partition),
@@ -46,9 +47,12 @@ impl call::Request {
     /// What a token must allow.
     pub fn access(&self) -> Access {
         match self {
-            Self::Get(_) | Self::Scan(_) | Self::Outcome(_) | Self::Watch(_) | Self::Locate(_) => {
-                Access::Read
-            }
+            Self::Get(_)
+            | Self::Scan(_)
+            | Self::Count(_)
+            | Self::Outcome(_)
+            | Self::Watch(_)
+            | Self::Locate(_) => Access::Read,
             Self::Put(_) | Self::Delete(_) | Self::Transact(_) => Access::Edit,
             Self::CreatePartition(_)
             | Self::DeletePartition(_)
@@ -67,6 +71,7 @@ impl reply::Response {
             Self::Get(response) => response.leader,
             Self::Write(response) => response.leader,
             Self::Scan(response) => response.leader,
+            Self::Count(response) => response.leader,
             Self::Outcome(response) => response.leader,
             Self::Watch(response) => response.leader,
             Self::Location(response) => Some(response.leader),
@@ -96,7 +101,7 @@ macro_rules! response {
 
 response!(
     Get => GetResponse, Write => WriteResponse, Scan => ScanResponse, Outcome => OutcomeResponse,
-    Watch => WatchResponse, Location => Location
+    Watch => WatchResponse, Location => Location, Count => CountResponse
 );
 
 impl From<Box<crate::Location>> for crate::Location {

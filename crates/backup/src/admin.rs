@@ -29,6 +29,12 @@ pub struct Pace {
     pub parallel: usize,
 }
 
+impl Default for Pace {
+    fn default() -> Self {
+        Self { bytes_per_second: 32 << 20, parallel: 64 }
+    }
+}
+
 /// A connection with admin access. A call is tried for as long as the client's timeout.
 pub struct Admin {
     pub(crate) client: Client,
@@ -110,7 +116,7 @@ impl Admin {
             if let Some(keyspace) = listed.keyspaces.into_iter().find(|it| it.name == name) {
                 return Ok(tonic::Response::new(keyspace));
             }
-            let request = ListPartitionsRequest { keyspace: name.into(), page_token: Bytes::new() };
+            let request = ListPartitionsRequest { keyspace: name.into(), ..Default::default() };
             node.list_partitions(request).await?;
             Err(Error::new(Reason::Unavailable, "the node has only just heard of it").into())
         };
@@ -120,15 +126,27 @@ impl Admin {
         }
     }
 
+    /// The partitions whose names begin with `prefix`, in order. It needs only read access.
+    pub async fn partitions(&self, keyspace: &str, prefix: Bytes) -> Result<Vec<Entry>> {
+        Ok(self.list_with_prefix(keyspace, prefix).await?.entries)
+    }
+
     pub(crate) async fn list(&self, keyspace: &str) -> Result<Listing> {
+        self.list_with_prefix(keyspace, Bytes::new()).await
+    }
+
+    async fn list_with_prefix(&self, keyspace: &str, prefix: Bytes) -> Result<Listing> {
         let (mut listing, mut next) = (Listing::default(), Some(Bytes::new()));
         while let Some(page_token) = next {
-            let request = ListPartitionsRequest { keyspace: keyspace.into(), page_token };
+            let (keyspace, prefix) = (keyspace.into(), prefix.clone());
+            let request = ListPartitionsRequest { keyspace, page_token, prefix };
             let page = self.call(async |mut it| it.list_partitions(request.clone()).await).await;
             let page = page.map_err(|error| anyhow!("cannot list the partitions: {error}"))?;
             listing.entries.extend(page.entries);
             (listing.open_fences, next) = (page.open_fences, page.next_page_token);
         }
+        // This sort merges the pages, each of which is in order.
+        listing.entries.sort_by(|a, b| a.partition.cmp(&b.partition));
         Ok(listing)
     }
 

@@ -29,7 +29,8 @@ pub(crate) struct Options {
     /// Use no TLS, for nodes that were started with --plaintext
     #[arg(long, global = true)]
     plaintext: bool,
-    /// Act as a client at this site [default: the first node's]
+    /// Act as a client at this site. Without it, reads draw no partition, and writes come from the
+    /// first node's site
     #[arg(long, env = "EDGEWARD_SITE", global = true)]
     site: Option<String>,
     /// How long to keep trying
@@ -77,9 +78,10 @@ impl Options {
                 .ca_pem(fs::read(&ca).with_context(|| format!("cannot read {}", ca.display()))?),
             None => bail!("give the cluster's ca.pem with --ca, or use --plaintext"),
         };
-        if let Some(site) = &self.site {
-            builder = builder.site(site);
-        }
+        builder = match &self.site {
+            Some(site) => builder.site(site),
+            None => builder.observer(),
+        };
         // Nothing has been asked for yet, so nothing is in doubt.
         let harmless = |error| Error { fate: Fate::Refused.into(), ..error };
         let client = builder.connect().await.map_err(harmless)?;

@@ -16,6 +16,7 @@ pub struct Builder {
     token: String,
     security: Option<Security>,
     site: Option<String>,
+    is_observer: bool,
     timeout: Duration,
     max_pending: usize,
     connector: Arc<dyn Connector>,
@@ -28,6 +29,7 @@ impl Builder {
             token: String::new(),
             security: None,
             site: None,
+            is_observer: false,
             timeout: Duration::from_secs(5),
             max_pending: 200_000,
             connector: Arc::new(Tcp),
@@ -55,6 +57,12 @@ impl Builder {
         Self { site: Some(site.into()), ..self }
     }
 
+    /// Keeps this client's reads from drawing partitions towards it, as suits a tool that inspects
+    /// other people's data.
+    pub fn observer(self) -> Self {
+        Self { is_observer: true, ..self }
+    }
+
     /// How long an operation may take, retries included, unless it says otherwise. 5 s by default.
     pub fn timeout(self, timeout: Duration) -> Self {
         Self { timeout, ..self }
@@ -76,7 +84,8 @@ impl Builder {
         let security = self.security.ok_or_else(|| {
             Error::new(Reason::Malformed, "give the cluster's CA certificate, or ask for plaintext")
         })?;
-        let dialer = Dialer::new(self.connector, &security, &self.token)?;
+        let dialer =
+            Dialer::new(self.connector, &security, &self.token)?.observing(self.is_observer);
         let tasks = Tasks::start(dialer, self.seeds, self.site, self.max_pending).await?;
         Ok(Client::new(tasks, self.timeout))
     }

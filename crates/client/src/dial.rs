@@ -77,6 +77,7 @@ pub(crate) struct Dialer {
     connector: Arc<dyn Connector>,
     tls: Option<TlsConnector>,
     authorization: Arc<Mutex<HeaderValue>>,
+    is_observer: bool,
 }
 
 impl Dialer {
@@ -89,7 +90,16 @@ impl Dialer {
             Security::Tls { ca_pem } => Some(tls_connector(ca_pem)?),
             Security::Plaintext => None,
         };
-        Ok(Self { connector, tls, authorization: Arc::new(Mutex::new(bearer(token)?)) })
+        let authorization = Arc::new(Mutex::new(bearer(token)?));
+        Ok(Self { connector, tls, authorization, is_observer: false })
+    }
+
+    pub(crate) fn observing(self, is_observer: bool) -> Self {
+        Self { is_observer, ..self }
+    }
+
+    pub(crate) fn is_observer(&self) -> bool {
+        self.is_observer
     }
 
     pub(crate) fn set_token(&self, token: &str) -> Result<(), Error> {

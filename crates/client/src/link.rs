@@ -9,7 +9,7 @@ use std::task::{Context, Poll, ready};
 use std::time::Instant;
 
 use bytes::{Buf, Bytes, BytesMut};
-use edgeward_api::{Error, Fate, MAX_RESPONSE_BYTES, Reason, SITE_HEADER};
+use edgeward_api::{Error, Fate, MAX_RESPONSE_BYTES, OBSERVER_HEADER, Reason, SITE_HEADER};
 use h2::{RecvStream, SendStream};
 use http::{HeaderMap, header};
 use prost::Message;
@@ -51,6 +51,7 @@ async fn connect_and_carry(
         .header(header::TE, "trailers")
         .header(header::AUTHORIZATION, shared.dialer.authorization())
         .header(SITE_HEADER, &shared.site)
+        .header(OBSERVER_HEADER, shared.dialer.is_observer().to_string())
         .body(())?;
     let carry = async {
         let (response, outbound) = sender.ready().await?.send_request(request, false)?;

@@ -34,6 +34,9 @@ pub struct Operation<T> {
 /// A request for one page of keys.
 pub type Scan = Operation<api::ScanResponse>;
 
+/// A request for the number of keys in a range.
+pub type Count = Operation<api::CountResponse>;
+
 /// A request that has been sent. Dropping it does not take the request back.
 pub struct Pending<T> {
     result: oneshot::Receiver<Result<reply::Response, Error>>,
@@ -80,6 +83,11 @@ impl Partition {
     /// Reads one page of the keys with a prefix, which may be empty.
     pub fn scan(&self, prefix: impl Into<Bytes>) -> Scan {
         operation!(self, Scan, ScanRequest { prefix: prefix.into() })
+    }
+
+    /// Counts the keys with a prefix, which may be empty. It costs the same however many there are.
+    pub fn count(&self, prefix: impl Into<Bytes>) -> Count {
+        operation!(self, Count, CountRequest { prefix: prefix.into() })
     }
 
     /// Says what became of a write.
@@ -201,9 +209,32 @@ impl Scan {
         self.with(|scan| scan.limit = limit)
     }
 
+    /// Gives the range from its highest key down. A page's `next` is then the next page's `end`.
+    pub fn reverse(self) -> Self {
+        self.with(|scan| scan.reverse = true)
+    }
+
     fn with(mut self, change: impl FnOnce(&mut api::ScanRequest)) -> Self {
         let Request::Scan(scan) = &mut self.request else { unreachable!("only scans give pages") };
         change(scan);
+        self
+    }
+}
+
+impl Count {
+    /// Counts from this key on.
+    pub fn start(self, key: impl Into<Bytes>) -> Self {
+        self.with(|count| count.start = key.into())
+    }
+
+    /// Counts only the keys below this one.
+    pub fn end(self, key: impl Into<Bytes>) -> Self {
+        self.with(|count| count.end = Some(key.into()))
+    }
+
+    fn with(mut self, change: impl FnOnce(&mut api::CountRequest)) -> Self {
+        let Request::Count(count) = &mut self.request else { unreachable!("it is a count") };
+        change(count);
         self
     }
 }

@@ -77,6 +77,22 @@ impl Transaction {
         self.action(action::Kind::Add(action::Add { key: key.into(), delta }))
     }
 
+    /// Raises an integer to `value`, or sets an absent key to it. A key that holds as much or more
+    /// is left alone.
+    pub fn max(self, key: impl Into<Bytes>, value: i64) -> Self {
+        self.action(action::Kind::Max(action::Max { key: key.into(), value }))
+    }
+
+    /// Removes the lowest keys of a range, 1,000 at most. The result says whether more remain.
+    pub fn delete_range(self, range: action::DeleteRange) -> Self {
+        self.action(action::Kind::DeleteRange(range))
+    }
+
+    /// Like [`Self::delete_range`], for the keys that begin with `prefix`.
+    pub fn delete_prefix(self, prefix: impl Into<Bytes>) -> Self {
+        self.delete_range(action::DeleteRange { prefix: prefix.into(), ..Default::default() })
+    }
+
     /// Reads a key. The value is stored with the transaction's result, and a partition that holds
     /// too many such values refuses with [`crate::Reason::ResultsFull`]. Read large values with
     /// [`crate::Partition::get`].

@@ -25,7 +25,8 @@ pub(crate) struct Doubt<'a> {
     versions: BTreeSet<u64>,
     /// What the suspects may do to each key.
     reach: BTreeMap<Key, Reach>,
-    may_delete_partition: bool,
+    /// The ranges in which any key may have been deleted.
+    deletable: Vec<Range<Key>>,
     /// The keys in doubt, each with the first version that may have changed it unseen.
     keys: BTreeMap<Key, u64>,
 }
@@ -64,7 +65,7 @@ impl<'a> Doubt<'a> {
         }
         self.index_suspects();
         self.versions.insert(version);
-        let doomed = items.keys().take_while(|_| self.may_delete_partition);
+        let doomed = items.keys().filter(|key| self.deletable.iter().any(|it| it.contains(key)));
         for &key in self.reach.keys().chain(doomed) {
             self.keys.entry(key).or_insert(version);
         }
@@ -73,7 +74,7 @@ impl<'a> Doubt<'a> {
 
     fn index_suspects(&mut self) {
         for write in &self.suspects[self.indexed..] {
-            self.may_delete_partition |= **write == Write::DeletePartition;
+            self.deletable.extend((**write == Write::DeletePartition).then_some(0..Key::MAX));
             for action in write.actions() {
                 match *action {
                     Action::Put(key, value) => {
@@ -82,6 +83,10 @@ impl<'a> Doubt<'a> {
                     Action::Add(key, _) => self.reach.entry(key).or_default().adds = true,
                     Action::Delete(key) => self.reach.entry(key).or_default().deletes = true,
                     Action::Get(_) => {}
+                    Action::Max(key, value) => {
+                        self.reach.entry(key).or_default().puts.push((Value::Integer(value), None));
+                    }
+                    Action::DeleteRange { start, end, .. } => self.deletable.push(start..end),
                 }
             }
         }
@@ -93,12 +98,18 @@ impl<'a> Doubt<'a> {
     }
 
     pub(crate) fn keys_in(&self, range: Range<Key>) -> Vec<Key> {
-        self.keys.range(range).map(|(&key, _)| key).collect()
+        self.keys.range(range.start..range.end.max(range.start)).map(|(&key, _)| key).collect()
     }
 
     /// Ends the doubt about a key that is being overwritten. Tells whether there was any.
     pub(crate) fn forget(&mut self, key: Key) -> bool {
         self.keys.remove(&key).is_some()
+    }
+
+    /// Puts a key in doubt that a range delete at `version` may or may not have reached.
+    pub(crate) fn note_maybe_deleted(&mut self, key: Key, version: u64) {
+        self.reach.entry(key).or_default().deletes = true;
+        self.keys.entry(key).or_insert(version);
     }
 
     pub(crate) fn forget_all(&mut self) {
@@ -111,7 +122,9 @@ impl<'a> Doubt<'a> {
         let reach = self.reach.get_mut(&key);
         match (seen, reach) {
             (None, reach) => {
-                if self.may_delete_partition || reach.is_some_and(|reach| reach.deletes) {
+                if self.deletable.iter().any(|it| it.contains(&key))
+                    || reach.is_some_and(|reach| reach.deletes)
+                {
                     items.remove(&key);
                 }
             }

@@ -1,6 +1,7 @@
 //! What each operation does to a partition, written apart from the store.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use crate::{Action, Compare, Condition, Effect, Item, Key, Test, Value};
 
@@ -52,18 +53,45 @@ impl Action {
                 Effect::Added { sum }
             }
             Self::Get(key) => Effect::Got(items.get(&key).copied()),
+            Self::Max(key, given) => match (items.contains_key(&key), integer(items.get(&key))?) {
+                (true, value) if value >= given => Effect::Max { value, raised: false },
+                _ => {
+                    items.insert(key, Item { value: Value::Integer(given), version });
+                    Effect::Max { value: given, raised: true }
+                }
+            },
+            Self::DeleteRange { start, end, .. } => {
+                let doomed = self.doomed(items);
+                items.retain(|key, _| doomed.binary_search(key).is_err());
+                let more = keys_in(items, start..end).next().is_some();
+                Effect::DeletedRange { count: doomed.len() as u32, more }
+            }
         })
     }
 
-    /// What a watcher is told of the action, if anything.
+    /// The keys that a range delete would remove, in order. None for any other action.
+    pub(crate) fn doomed(self, items: &Items) -> Vec<Key> {
+        let Self::DeleteRange { start, end, limit } = self else { return Vec::new() };
+        keys_in(items, start..end).take(limit as usize).collect()
+    }
+
+    /// What a watcher is told of an action on one key, if anything.
     pub(crate) fn edit(self, effect: Effect) -> Option<(Key, Option<Value>)> {
         match (self, effect) {
             (Self::Put(key, value), _) => Some((key, Some(value))),
             (Self::Add(key, _), Effect::Added { sum }) => Some((key, Some(Value::Integer(sum)))),
+            (Self::Max(key, _), Effect::Max { value, raised: true }) => {
+                Some((key, Some(Value::Integer(value))))
+            }
             (Self::Delete(key), Effect::Deleted { existed: true }) => Some((key, None)),
             _ => None,
         }
     }
+}
+
+/// A range that ends before it begins is empty.
+pub(crate) fn keys_in(items: &Items, range: Range<Key>) -> impl Iterator<Item = Key> {
+    items.range(range.start..range.end.max(range.start)).map(|(&key, _)| key)
 }
 
 /// Whether `failed` can be the first of the conditions to fail. `judge` may not know about some.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use porcupine_rs::{CheckResult, Model};
 
-use crate::model::{Items, fails_first};
+use crate::model::{Items, fails_first, keys_in};
 use crate::timeline::{Step, Timeline};
 use crate::{Action, Condition, Effect, Item, Operation, Outcome, Test, Write, Written};
 
@@ -51,6 +51,9 @@ impl Model for Partition {
                 let held = items.iter().filter(|(key, _)| scan.keys.contains(key));
                 let seen = scan.items.iter().map(|&(key, item)| (key, unversioned(item)));
                 held.map(|(&key, &item)| (key, item)).eq(seen)
+            }
+            Operation::Count { keys, count, .. } => {
+                keys_in(&items, keys.clone()).count() as u64 == *count
             }
             Operation::Write { write: Write::DeletePartition, .. } => return (true, Items::new()),
             Operation::Write {

@@ -35,6 +35,8 @@ pub enum Operation {
     Get { key: Key, version: u64, item: Option<Item> },
     /// One page of a scan.
     Scan(Scan),
+    /// The number of keys in a range.
+    Count { keys: Range<Key>, version: u64, count: u64 },
     /// Something that a watcher was told.
     Delivery(Delivery),
     /// A request to which nothing came back. A write also needs a record with an unknown outcome.
@@ -138,13 +140,25 @@ pub enum Action {
     Delete(Key),
     Add(Key, i64),
     Get(Key),
+    Max(Key, i64),
+    /// Removes the lowest `limit` keys from `start` to just before `end`.
+    DeleteRange {
+        start: Key,
+        end: Key,
+        limit: u32,
+    },
 }
 
 impl Action {
-    /// The key that it reads or writes.
+    /// The key that it reads or writes, or the first of its range.
     pub fn key(self) -> Key {
         match self {
-            Self::Put(key, _) | Self::Delete(key) | Self::Add(key, _) | Self::Get(key) => key,
+            Self::Put(key, _)
+            | Self::Delete(key)
+            | Self::Add(key, _)
+            | Self::Get(key)
+            | Self::Max(key, _)
+            | Self::DeleteRange { start: key, .. } => key,
         }
     }
 }
@@ -179,16 +193,21 @@ pub enum Effect {
     Deleted { existed: bool },
     Added { sum: i64 },
     Got(Option<Item>),
+    Max { value: i64, raised: bool },
+    DeletedRange { count: u32, more: bool },
 }
 
 impl Effect {
-    /// Even deleting a key that is not there makes a version.
+    /// Even deleting a single key that is not there makes a version.
     pub(crate) fn is_change(self) -> bool {
-        !matches!(self, Self::Got(_))
+        !matches!(
+            self,
+            Self::Got(_) | Self::Max { raised: false, .. } | Self::DeletedRange { count: 0, .. }
+        )
     }
 }
 
-/// One page of a scan.
+/// One page of a scan. A page of a reverse scan is recorded backwards.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Scan {
     /// The keys that the page covers: it ends where the next would begin, or else as was asked.

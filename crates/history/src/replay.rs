@@ -1,7 +1,10 @@
 //! Replays a timeline against the model, and compares every answer.
 
+use std::collections::BTreeMap;
+use std::ops::{Range, RangeInclusive};
+
 use crate::doubt::{Doubt, Maker};
-use crate::model::{Items, fails_first};
+use crate::model::{Items, fails_first, keys_in};
 use crate::timeline::{Step, Timeline};
 use crate::verdict::Breach;
 use crate::{
@@ -22,6 +25,8 @@ struct Replay<'a> {
     version: u64,
     doubt: Doubt<'a>,
     changes: Option<Vec<Option<Change>>>,
+    /// What the present version's actions have changed so far. `None` if that is in doubt.
+    edits: Option<Vec<(Key, Option<Value>)>>,
 }
 
 pub(crate) fn replay(
@@ -35,6 +40,7 @@ pub(crate) fn replay(
         version: first,
         doubt: Doubt::new(&timeline.unknown),
         changes: keep_changes.then(Vec::new),
+        edits: Some(Vec::new()),
     };
     let groups: Vec<_> = timeline.answered.chunk_by(|a, b| a.version == b.version).collect();
     // A version had been made by the time that anything which saw it, or a later one, returned.
@@ -74,7 +80,7 @@ impl Replay<'_> {
                 } else {
                     self.version = version;
                     self.compare(maker)?;
-                    self.note_acknowledged(maker.record);
+                    self.note_edits();
                 }
                 readers
             }
@@ -98,13 +104,13 @@ impl Replay<'_> {
             Maker::Exactly(Write::DeletePartition) => self.delete_partition(),
             Maker::Exactly(Write::Transaction { conditions, actions }) => {
                 let holds = conditions.iter().all(|condition| condition.holds(&self.items));
-                let effects = actions.iter().map(|action| action.apply(&mut self.items, version));
+                self.version = version;
+                let effects = actions.iter().map(|&action| self.perform(action));
                 let effects = effects.collect::<Option<Vec<_>>>().unwrap_or_default();
                 if !holds || !effects.iter().any(|effect| effect.is_change()) {
                     return Err(self.unexplained(version));
                 }
-                self.version = version;
-                self.note(|| Some(change(version, actions, &effects)));
+                self.note_edits();
             }
         }
         Ok(())
@@ -118,12 +124,10 @@ impl Replay<'_> {
         self.note(|| Some(Change::PartitionDeleted { version }));
     }
 
-    fn note_acknowledged(&mut self, record: &Record) {
-        if let Operation::Write { write, outcome: Outcome::Written(written), .. } =
-            &record.operation
-        {
-            self.note(|| Some(change(written.version, write.actions(), &written.effects)));
-        }
+    /// Notes the edits that the present version's actions have made.
+    fn note_edits(&mut self) {
+        let (version, edits) = (self.version, self.edits.replace(Vec::new()));
+        self.note(|| edits.map(|edits| Change::Edits { version, edits }));
     }
 
     fn note(&mut self, change: impl FnOnce() -> Option<Change>) {
@@ -136,6 +140,9 @@ impl Replay<'_> {
         let result = match &step.record.operation {
             Operation::Get { key, item, .. } => self.compare_item(*key, *item),
             Operation::Scan(scan) => self.compare_scan(scan),
+            Operation::Count { keys, count, .. } => {
+                self.compare_count(keys.clone(), *count..=*count)
+            }
             Operation::Write {
                 write: Write::Transaction { conditions, actions },
                 outcome: Outcome::Written(written),
@@ -193,28 +200,96 @@ impl Replay<'_> {
     }
 
     fn compare_action(&mut self, action: Action, claimed: Effect) -> Result<(), String> {
-        if let (Action::Get(key), Effect::Got(seen)) = (action, claimed) {
-            return self.compare_item(key, seen);
-        }
         let (key, version) = (action.key(), self.version);
-        if self.doubt.forget(key) {
-            // What the key held is not known, but the result shows what it holds now.
-            match (action, claimed) {
-                (Action::Add(..), Effect::Added { sum }) => {
-                    self.items.insert(key, Item { value: Value::Integer(sum), version });
-                    return Ok(());
-                }
-                (Action::Delete(_), Effect::Deleted { .. }) => {
-                    self.items.remove(&key);
-                    return Ok(());
-                }
-                _ => {}
+        let is_in_doubt = self.doubt.covers(key);
+        // If what the key held is not known, the result shows what it holds now.
+        let held = match (action, claimed) {
+            (Action::Get(_), Effect::Got(seen)) => return self.compare_item(key, seen),
+            (Action::DeleteRange { start, end, limit }, Effect::DeletedRange { count, more })
+                if !self.doubt.keys_in(start..end).is_empty() =>
+            {
+                return self.delete_range_in_doubt(start..end, limit, count, more);
             }
+            (Action::Max(_, given), Effect::Max { value, raised: false })
+                if is_in_doubt && value >= given =>
+            {
+                return Ok(());
+            }
+            (Action::Max(_, given), Effect::Max { value, raised: true })
+                if is_in_doubt && value == given =>
+            {
+                Some(Value::Integer(value))
+            }
+            (Action::Add(..), Effect::Added { sum }) if is_in_doubt => Some(Value::Integer(sum)),
+            (Action::Delete(_), Effect::Deleted { .. }) if is_in_doubt => None,
+            (Action::Put(_, value), Effect::Put) => Some(value),
+            _ => {
+                return match self.perform(action) {
+                    Some(effect) if effect == claimed => Ok(()),
+                    effect => Err(format!("{action:?} must give {effect:?}")),
+                };
+            }
+        };
+        self.doubt.forget(key);
+        match held {
+            Some(value) => self.items.insert(key, Item { value, version }),
+            None => self.items.remove(&key),
+        };
+        self.edits.iter_mut().for_each(|edits| edits.extend(action.edit(claimed)));
+        Ok(())
+    }
+
+    /// Does an action as part of the present version.
+    fn perform(&mut self, action: Action) -> Option<Effect> {
+        let doomed = action.doomed(&self.items);
+        let effect = action.apply(&mut self.items, self.version)?;
+        if let Some(edits) = &mut self.edits {
+            edits.extend(doomed.into_iter().map(|key| (key, None)).chain(action.edit(effect)));
         }
-        match action.apply(&mut self.items, version) {
-            Some(effect) if effect == claimed => Ok(()),
-            effect => Err(format!("{action:?} must give {effect:?}")),
+        Some(effect)
+    }
+
+    /// The keys that a range may hold, in order, each with whether it is certain to be there.
+    fn candidates(&self, keys: Range<Key>) -> BTreeMap<Key, bool> {
+        let in_doubt = self.doubt.keys_in(keys.clone()).into_iter().map(|key| (key, false));
+        keys_in(&self.items, keys).map(|key| (key, true)).chain(in_doubt).collect()
+    }
+
+    /// Checks that a range can hold a number of keys that lies within `claimed`.
+    fn compare_count(&self, keys: Range<Key>, claimed: RangeInclusive<u64>) -> Result<(), String> {
+        let candidates = self.candidates(keys);
+        let fewest = candidates.values().filter(|is_certain| **is_certain).count() as u64;
+        let most = candidates.len() as u64;
+        let fits = fewest <= *claimed.end() && *claimed.start() <= most;
+        fits.then_some(()).ok_or_else(|| format!("the range holds from {fewest} to {most} keys"))
+    }
+
+    /// A key is gone for certain if fewer than `count` keys can lie below it, and stays for certain
+    /// if `count` keys must. Any other falls into doubt.
+    fn delete_range_in_doubt(
+        &mut self,
+        keys: Range<Key>,
+        limit: u32,
+        count: u32,
+        more: bool,
+    ) -> Result<(), String> {
+        if count > limit || more && count < limit {
+            return Err(format!("a range delete must stop at {limit} keys, and only there"));
         }
+        let held = u64::from(count);
+        self.compare_count(keys.clone(), if more { held + 1..=u64::MAX } else { held..=held })?;
+        let mut certain_below = 0;
+        for (possible_below, (key, is_certain)) in (0..).zip(self.candidates(keys)) {
+            if !more || possible_below < count {
+                self.doubt.forget(key);
+                self.items.remove(&key);
+            } else if certain_below < count {
+                self.doubt.note_maybe_deleted(key, self.version);
+            }
+            certain_below += u32::from(is_certain);
+        }
+        self.edits.take_if(|_| count > 0);
+        Ok(())
     }
 
     /// Names the culprit if some read shows a value that was written at `version`.
@@ -241,9 +316,4 @@ impl Replay<'_> {
             Breach(Kind::UnexplainedVersion, format!("version {version}, with {sighting:?}"))
         }
     }
-}
-
-fn change(version: u64, actions: &[Action], effects: &[Effect]) -> Change {
-    let edits = actions.iter().zip(effects).filter_map(|(action, &effect)| action.edit(effect));
-    Change::Edits { version, edits: edits.collect() }
 }

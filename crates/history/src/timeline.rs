@@ -44,7 +44,9 @@ impl<'a> Timeline<'a> {
                     continue;
                 }
                 Operation::Silence => continue,
-                Operation::Get { version, .. } => (record.invoked_us, *version),
+                Operation::Get { version, .. } | Operation::Count { version, .. } => {
+                    (record.invoked_us, *version)
+                }
                 Operation::Scan(scan) => (record.invoked_us, scan.version),
                 Operation::Delivery(delivery) => (0, delivery.through),
             };

@@ -180,3 +180,36 @@ fn porcupine_rejects_a_stale_read_by_its_value_alone() {
     let history = [put([0, 1], 1, 1), put([2, 3], 2, 2), get([4, 6], 1, 2)];
     expect_under(&rules, &history, &[Kind::WrongAnswer, Kind::NotLinearizable]);
 }
+
+#[test]
+fn a_count_a_max_and_a_range_delete_must_fit_the_keys() {
+    let stock = |key: Key| {
+        let (id, action) = (u64::from(key), Action::Put(key, Value::Integer(5)));
+        write([0, 1], id, action, done(id, Effect::Put))
+    };
+    let check =
+        |last: &[Record], expected| expect(&[&[1, 2, 3].map(stock), last].concat(), expected);
+    let count = |version, count| record([4, 5], Operation::Count { keys: 2..9, version, count });
+    check(&[count(3, 2)], &[]);
+    check(&[count(3, 3)], &[Kind::WrongAnswer]);
+
+    let max = |given, version, value, raised| {
+        write([2, 3], 4, Action::Max(1, given), done(version, Effect::Max { value, raised }))
+    };
+    check(&[max(4, 3, 5, false)], &[]);
+    check(&[max(6, 4, 6, true)], &[]);
+    check(&[max(4, 4, 4, true)], &[Kind::WrongAnswer]);
+
+    let delete = |count, more| {
+        let action = Action::DeleteRange { start: 0, end: 9, limit: 2 };
+        write([2, 3], 4, action, done(4, Effect::DeletedRange { count, more }))
+    };
+    let told = |edits| {
+        let changes = vec![Change::Edits { version: 4, edits }];
+        record([0, 9], Operation::Delivery(Delivery { keys: 0..9, after: 3, through: 4, changes }))
+    };
+    check(&[delete(2, true), count(4, 1), told(vec![(1, None), (2, None)])], &[]);
+    check(&[delete(2, false)], &[Kind::WrongAnswer]);
+    check(&[delete(2, true), count(4, 0)], &[Kind::WrongAnswer]);
+    check(&[delete(2, true), told(vec![(1, None)])], &[Kind::BrokenWatch]);
+}

@@ -30,7 +30,7 @@ impl Honest {
 
     fn operation(&mut self, id: u64, unknown_share: f64) -> Operation {
         let (key, version) = (self.rng.random_range(0..KEYS), self.version);
-        let write = match self.rng.random_range(0..40) {
+        let write = match self.rng.random_range(0..49) {
             0..12 => return Operation::Get { key, version, item: self.items.get(&key).copied() },
             12..16 => {
                 let items = self.items.range(key..).map(|(&key, &item)| (key, item)).collect();
@@ -43,6 +43,15 @@ impl Honest {
                 conditions: vec![Condition { key, test: Test::Exists }],
                 actions: vec![Action::Get(key), Action::Delete(key), Action::Add(KEYS + 1, 2)],
             },
+            39..42 => {
+                let count = self.items.range(key..KEYS).count() as u64;
+                return Operation::Count { keys: key..KEYS, version, count };
+            }
+            42..45 => Write::single(Action::Max(KEYS, self.rng.random_range(0..20))),
+            45..48 => {
+                let limit = self.rng.random_range(1..4);
+                Write::single(Action::DeleteRange { start: key, end: KEYS + 1, limit })
+            }
             _ => Write::DeletePartition,
         };
         let outcome = if self.rng.random_bool(unknown_share) {
@@ -69,7 +78,11 @@ impl Honest {
                 }
             }
         }
-        self.version += u64::from(failed_condition.is_none());
+        self.version += u64::from(
+            self.items != before
+                || effects.iter().any(|it| matches!(it, Effect::Deleted { .. }))
+                || *write == Write::DeletePartition,
+        );
         Written { version: self.version, failed_condition, effects }
     }
 
@@ -88,6 +101,21 @@ impl Honest {
                 };
                 self.items.insert(key, Item { value: Value::Integer(sum), version });
                 Effect::Added { sum }
+            }
+            Action::Max(key, given) => match self.items.get(&key).map(|item| item.value) {
+                Some(Value::Integer(value)) if value >= given => {
+                    Effect::Max { value, raised: false }
+                }
+                _ => {
+                    self.items.insert(key, Item { value: Value::Integer(given), version });
+                    Effect::Max { value: given, raised: true }
+                }
+            },
+            Action::DeleteRange { start, end, limit } => {
+                let count =
+                    self.items.extract_if(start..end, |_, _| true).take(limit as usize).count();
+                let more = self.items.range(start..end).next().is_some();
+                Effect::DeletedRange { count: count as u32, more }
             }
         }
     }

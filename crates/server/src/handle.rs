@@ -299,9 +299,11 @@ pub(crate) fn payload(request: &Request) -> usize {
     let own = match &request.operation {
         Operation::Write { body, .. } => body.size(),
         Operation::Read(Read::Get { key }) | Operation::Changes { prefix: key, .. } => key.len(),
-        Operation::Read(Read::Scan { start, end, .. }) => {
-            start.len() + end.as_ref().map_or(0, |end| end.len())
-        }
+        Operation::Read(
+            Read::Scan { start, end, .. }
+            | Read::ReverseScan { start, end, .. }
+            | Read::Count { start, end },
+        ) => start.len() + end.as_ref().map_or(0, |end| end.len()),
         _ => 0,
     };
     request.address.name().len() + own

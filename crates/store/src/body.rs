@@ -3,7 +3,10 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::limits::{MAX_STEPS, MAX_TRANSACTION_BYTES, check_key, check_value};
+use crate::key_range::KeyRange;
+use crate::limits::{
+    MAX_RANGE_DELETES, MAX_STEPS, MAX_TRANSACTION_BYTES, check_key, check_range, check_value,
+};
 use crate::retention::MAX_RANGES;
 use crate::{Compare, Rejection, Restore, Version, Write};
 
@@ -93,6 +96,8 @@ pub(crate) enum ActionView<'a> {
     Delete { key: &'a [u8] },
     Add { key: &'a [u8], delta: i64 },
     Get { key: &'a [u8] },
+    Max { key: &'a [u8], value: i64 },
+    DeleteRange { range: KeyRange<'a>, limit: u32 },
 }
 
 #[derive(Clone, Copy, Deserialize)]
@@ -158,11 +163,17 @@ fn check_steps(conditions: &[(&[u8], TestView)], actions: &[ActionView]) -> Resu
             check_value(value)?;
         }
     }
+    let ranges = actions.iter().filter(|action| matches!(action, ActionView::DeleteRange { .. }));
+    if ranges.count() > MAX_RANGE_DELETES {
+        return Err(Rejection::TooManyRangeDeletes { limit: MAX_RANGE_DELETES as u64 });
+    }
     actions.iter().try_for_each(|action| match action {
         ActionView::Put(put) => put.check(),
-        ActionView::Delete { key } | ActionView::Add { key, .. } | ActionView::Get { key } => {
-            check_key(key)
-        }
+        ActionView::Delete { key }
+        | ActionView::Add { key, .. }
+        | ActionView::Get { key }
+        | ActionView::Max { key, .. } => check_key(key),
+        ActionView::DeleteRange { range, .. } => check_range(range.start, range.end),
     })
 }
 

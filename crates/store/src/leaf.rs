@@ -258,12 +258,22 @@ impl Leaf {
         }
     }
 
-    /// The records from `start` on, in order.
-    pub(crate) fn range(&mut self, start: &[u8]) -> impl Iterator<Item = Record<'_>> {
+    /// The records from `start` to just before `end`, in order.
+    pub(crate) fn range<'a>(
+        &'a mut self,
+        start: &[u8],
+        end: Option<&[u8]>,
+    ) -> impl DoubleEndedIterator<Item = Record<'a>> + ExactSizeIterator + use<'a> {
         self.sort();
         let Self { bytes, pointers, .. } = &*self;
-        let first = pointers.partition_point(|pointer| pointer.record(bytes).key < start);
-        pointers[first..].iter().map(|pointer| pointer.record(bytes))
+        let position = |key| pointers.partition_point(|pointer| pointer.record(bytes).key < key);
+        let first = position(start);
+        let past = end.map_or(pointers.len(), position).max(first);
+        pointers[first..past].iter().map(|pointer| pointer.record(bytes))
+    }
+
+    pub(crate) fn len(&self) -> usize {
+        self.pointers.len()
     }
 
     pub(crate) fn next_expiry_ms(&self) -> u64 {

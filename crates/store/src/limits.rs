@@ -23,6 +23,10 @@ pub const FREE_READ_BYTES: usize = 256;
 pub const MAX_SCAN_ITEMS: usize = 10_000;
 /// The most keys and values in one page of a scan: any one key fits.
 pub const MAX_SCAN_BYTES: usize = MAX_KEY_BYTES + MAX_VALUE_BYTES;
+/// The most keys that one range delete removes.
+pub const MAX_RANGE_DELETE_KEYS: usize = 1000;
+/// The most range deletes in one transaction.
+pub const MAX_RANGE_DELETES: usize = 4;
 /// The most that a partition may hold: its keys and values, plus [`KEY_OVERHEAD_BYTES`] a key.
 pub const MAX_PARTITION_BYTES: u64 = 256 << 20;
 /// What each key counts toward [`MAX_PARTITION_BYTES`], beyond its own bytes and its value's.
@@ -46,9 +50,15 @@ pub(crate) fn check_key(key: &[u8]) -> Result<(), Rejection> {
     }
 }
 
-/// A scan's bound may be empty, or one byte longer than a key, to say "just after this key".
-pub(crate) fn check_bound(bound: &[u8]) -> Result<(), Rejection> {
-    if bound.len() <= MAX_KEY_BYTES + 1 { Ok(()) } else { check_key(bound) }
+/// A range's bound may be empty, or one byte longer than a key, to say "just after this key".
+pub(crate) fn check_range(start: &[u8], end: Option<&[u8]>) -> Result<(), Rejection> {
+    let mut bounds = [start].into_iter().chain(end);
+    bounds.find(|bound| bound.len() > MAX_KEY_BYTES + 1).map_or(Ok(()), check_key)
+}
+
+/// A request's `limit`, in which zero, like too many, stands for the `most`.
+pub(crate) fn at_most(limit: u32, most: usize) -> usize {
+    if limit == 0 { most } else { most.min(limit as usize) }
 }
 
 pub(crate) fn check_value(value: &[u8]) -> Result<(), Rejection> {

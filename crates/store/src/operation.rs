@@ -148,6 +148,12 @@ pub enum Action {
     Add { key: Bytes, delta: i64 },
     /// Reads a key.
     Get { key: Bytes },
+    /// Raises an integer to `value`, or sets an absent key to it. A key keeps its expiry, and is not
+    /// written if it holds as much or more.
+    Max { key: Bytes, value: i64 },
+    /// Removes the lowest `limit` keys from `start` to just before `end`. It also stops at
+    /// [`limits::MAX_RANGE_DELETE_KEYS`]; a `limit` of zero sets no other.
+    DeleteRange { start: Bytes, end: Option<Bytes>, limit: u32 },
 }
 
 /// A question that changes nothing.
@@ -161,6 +167,10 @@ pub enum Read {
     Scan { start: Bytes, end: Option<Bytes>, limit: u32 },
     /// What became of a write.
     Outcome(RequestId),
+    /// Like [`Self::Scan`], from the highest key of the range down.
+    ReverseScan { start: Bytes, end: Option<Bytes>, limit: u32 },
+    /// How many keys there are from `start` to just before `end`.
+    Count { start: Bytes, end: Option<Bytes> },
 }
 
 impl Read {
@@ -168,10 +178,9 @@ impl Read {
     pub fn check(&self) -> Result<(), Rejection> {
         match self {
             Self::Get { key } => limits::check_key(key),
-            Self::Scan { start, end, .. } => {
-                limits::check_bound(start)?;
-                end.as_deref().map_or(Ok(()), limits::check_bound)
-            }
+            Self::Scan { start, end, .. }
+            | Self::ReverseScan { start, end, .. }
+            | Self::Count { start, end } => limits::check_range(start, end.as_deref()),
             Self::Outcome(_) => Ok(()),
         }
     }

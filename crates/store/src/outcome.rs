@@ -53,6 +53,8 @@ pub enum ActionResult {
     Deleted { existed: bool },
     Added { sum: i64 },
     Got(Option<Item>),
+    Max { value: i64, raised: bool },
+    DeletedRange { count: u32, more: bool },
 }
 
 /// The answer to a [`crate::Read`].
@@ -70,10 +72,13 @@ pub struct Found {
 pub enum Finding {
     /// The key, if it is there.
     Item(Option<Item>),
-    /// One page of a scan, and the key at which the next begins if there is more.
+    /// One page of a scan. If there is more, `next` is the following page's `start`, or its `end`
+    /// in a reverse scan.
     Items { items: Vec<Item>, next: Option<Bytes> },
     /// The write's result. `None` if it has not been applied so far, though it still may be.
     Outcome(Option<Result<Written, Rejection>>),
+    /// The number of keys in a range.
+    Count(u64),
 }
 
 /// Everything that one version changed.
@@ -81,7 +86,8 @@ pub enum Finding {
 pub struct Change {
     /// The version that the change made.
     pub version: Version,
-    /// In the order they happened. An add shows as a put; deleting an absent key does not show.
+    /// In the order they happened. An add or a max shows as a put, and a range delete as a deletion
+    /// of each key. Deleting an absent key does not show.
     pub edits: Vec<Edit>,
 }
 
@@ -119,7 +125,7 @@ pub enum Rejection {
     TransactionTooLarge { size: u64, limit: u64 },
     #[error("the partition would grow past its limit of {limit} bytes: delete keys or split it")]
     PartitionFull { limit: u64 },
-    #[error("action {action} adds to a value that is not a decimal integer")]
+    #[error("action {action} needs a decimal integer, and its key holds something else")]
     NotAnInteger { action: u32 },
     #[error("action {action} overflows a 64-bit integer")]
     Overflow { action: u32 },
@@ -142,6 +148,8 @@ pub enum Rejection {
          for that are used up: read large values with a plain get, or try later with a new request ID"
     )]
     ResultsFull { limit: u64 },
+    #[error("a transaction may have at most {limit} range deletes")]
+    TooManyRangeDeletes { limit: u64 },
 }
 
 /// Why a part of a restore changed nothing.

@@ -7,18 +7,22 @@ use bytes::Bytes;
 
 use crate::body::{ActionView, TestView};
 use crate::deadline::Deadline;
+use crate::key_range::KeyRange;
 use crate::keys::{Keys, weight};
 use crate::leaf::Value;
-use crate::limits::{MAX_PARTITION_BYTES, MAX_REMEMBERED_READ_BYTES, MAX_TRANSACTION_READ_BYTES};
+use crate::limits::{
+    MAX_PARTITION_BYTES, MAX_RANGE_DELETE_KEYS, MAX_REMEMBERED_READ_BYTES,
+    MAX_TRANSACTION_READ_BYTES, at_most,
+};
 use crate::paged::Pager;
 use crate::{ActionResult, Clock, Damage, Item, Rejection, Version};
 
 /// The longest text that counts as an integer: that of `i64::MIN`.
 const MAX_INTEGER_BYTES: usize = 20;
 
-/// One put, add or delete that is yet to be carried out.
+/// A change to one key that is yet to be carried out.
 pub(crate) struct Effect<'a> {
-    pub(crate) key: &'a [u8],
+    pub(crate) key: Cow<'a, [u8]>,
     /// `None` deletes.
     pub(crate) value: Option<Cow<'a, [u8]>>,
     pub(crate) deadline: Option<Deadline>,
@@ -85,15 +89,22 @@ impl<'a> Plan<'a> {
                 ActionView::Put(put) => {
                     let (value, deadline) =
                         (Some(put.value.into()), Deadline::after(put.ttl_ms, clock));
-                    plan.stage(Effect { key: put.key, value, deadline }, keys, pager)?;
+                    plan.stage(Effect { key: put.key.into(), value, deadline }, keys, pager)?;
                     Ok(ActionResult::Put)
                 }
                 ActionView::Delete { key } => {
-                    let effect = Effect { key, value: None, deadline: None };
+                    let effect = Effect { key: key.into(), value: None, deadline: None };
                     Ok(ActionResult::Deleted { existed: plan.stage(effect, keys, pager)? })
                 }
                 ActionView::Add { key, delta } => plan.add(index, key, delta, keys, pager)?,
                 ActionView::Get { key } => plan.get(key, version, keys, pager)?,
+                ActionView::Max { key, value } => plan.max(index, key, value, keys, pager)?,
+                ActionView::DeleteRange { range, limit } => Ok(plan.delete_range(
+                    range,
+                    at_most(limit, MAX_RANGE_DELETE_KEYS),
+                    keys,
+                    pager,
+                )?),
             };
             match result {
                 Ok(result) => plan.results.push(result),
@@ -107,7 +118,7 @@ impl<'a> Plan<'a> {
     }
 
     fn staged(&self, key: &[u8]) -> Option<&Effect<'a>> {
-        self.effects.iter().rfind(|effect| effect.key == key)
+        self.effects.iter().rfind(|effect| *effect.key == *key)
     }
 
     /// A key's value and deadline after the actions so far.
@@ -132,9 +143,9 @@ impl<'a> Plan<'a> {
         keys: &mut Keys,
         pager: &mut Pager,
     ) -> Result<bool, Damage> {
-        let old = self.current(effect.key, keys, pager)?.map(|(value, _)| value.size());
+        let old = self.current(&effect.key, keys, pager)?.map(|(value, _)| value.size());
         let new = effect.value.as_ref().map(|value| value.len());
-        let weigh = |size: Option<usize>| size.map_or(0, |size| weight(effect.key, size) as i64);
+        let weigh = |size: Option<usize>| size.map_or(0, |size| weight(&effect.key, size) as i64);
         self.growth += weigh(new) - weigh(old);
         self.effects.push(effect);
         Ok(old.is_some())
@@ -156,8 +167,53 @@ impl<'a> Plan<'a> {
             return Ok(Err(Rejection::Overflow { action }));
         };
         let value = Some(sum.to_string().into_bytes().into());
-        self.stage(Effect { key, value, deadline }, keys, pager)?;
+        self.stage(Effect { key: key.into(), value, deadline }, keys, pager)?;
         Ok(Ok(ActionResult::Added { sum }))
+    }
+
+    fn max(
+        &mut self,
+        action: u32,
+        key: &'a [u8],
+        given: i64,
+        keys: &mut Keys,
+        pager: &mut Pager,
+    ) -> Result<Result<ActionResult, Rejection>, Damage> {
+        let current = self.current(key, keys, pager)?;
+        let deadline = match current.map(|(value, deadline)| (integer(value), deadline)) {
+            Some((None, _)) => return Ok(Err(Rejection::NotAnInteger { action })),
+            Some((Some(value), _)) if value >= given => {
+                return Ok(Ok(ActionResult::Max { value, raised: false }));
+            }
+            Some((_, deadline)) => deadline,
+            None => None,
+        };
+        let value = Some(given.to_string().into_bytes().into());
+        self.stage(Effect { key: key.into(), value, deadline }, keys, pager)?;
+        Ok(Ok(ActionResult::Max { value: given, raised: true }))
+    }
+
+    fn delete_range(
+        &mut self,
+        range: KeyRange,
+        limit: usize,
+        keys: &mut Keys,
+        pager: &mut Pager,
+    ) -> Result<ActionResult, Damage> {
+        // Each earlier effect hides at most one stored key, and one key more shows if any remain.
+        let mut lowest = keys.lowest(range, limit + self.effects.len() + 1, pager)?;
+        for effect in self.effects.iter().filter(|effect| range.contains(&effect.key)) {
+            match &effect.value {
+                Some(value) => lowest.insert(effect.key.to_vec(), value.len()),
+                None => lowest.remove(&*effect.key),
+            };
+        }
+        let (count, more) = (lowest.len().min(limit) as u32, lowest.len() > limit);
+        for (key, size) in lowest.into_iter().take(limit) {
+            self.growth -= weight(&key, size) as i64;
+            self.effects.push(Effect { key: key.into(), value: None, deadline: None });
+        }
+        Ok(ActionResult::DeletedRange { count, more })
     }
 
     fn get(

@@ -124,6 +124,7 @@ impl Scope {
             Request::Get(get) => key(Access::Read, &get.key)?,
             // A range is refused rather than trimmed, since a trimmed answer would look complete.
             Request::Scan(scan) => key(Access::Read, &scan.prefix)?,
+            Request::Count(count) => key(Access::Read, &count.prefix)?,
             Request::Watch(watch) => key(Access::Read, &watch.prefix)?,
             Request::Put(put) => key(Access::Edit, &put.key)?,
             Request::Delete(delete) => key(Access::Edit, &delete.key)?,
@@ -135,6 +136,13 @@ impl Scope {
                         Kind::Put(put) => key(Access::Edit, &put.key)?,
                         Kind::Delete(delete) => key(Access::Edit, &delete.key)?,
                         Kind::Add(add) => key(Access::Edit, &add.key)?,
+                        Kind::Max(max) => key(Access::Edit, &max.key)?,
+                        Kind::DeleteRange(range) => {
+                            key(Access::Edit, &range.prefix)?;
+                            if TRANSFER_PREFIX.starts_with(&range.prefix) {
+                                key(Access::Edit, TRANSFER_PREFIX)?;
+                            }
+                        }
                         // What it returns is remembered, from a budget that all writers share.
                         Kind::Get(_) => {
                             let message = "a `get` in a transaction needs write access: read the key \

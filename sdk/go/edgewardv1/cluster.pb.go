@@ -1943,7 +1943,9 @@ type ListPartitionsRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Keyspace string                 `protobuf:"bytes,1,opt,name=keyspace,proto3" json:"keyspace,omitempty"`
 	// Empty for the first page.
-	PageToken     []byte `protobuf:"bytes,2,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	PageToken []byte `protobuf:"bytes,2,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	// Keeps only the partitions whose names begin with this.
+	Prefix        []byte `protobuf:"bytes,3,opt,name=prefix,proto3" json:"prefix,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1992,7 +1994,16 @@ func (x *ListPartitionsRequest) GetPageToken() []byte {
 	return nil
 }
 
-// Some partitions, in no useful order. A page may be empty and still not be the last.
+func (x *ListPartitionsRequest) GetPrefix() []byte {
+	if x != nil {
+		return x.Prefix
+	}
+	return nil
+}
+
+// Some partitions, in order of name. One page usually covers a cluster of up to 12,000 partitions.
+// The directory is split by hash, so the names of several pages interleave and the caller must
+// merge them. A page may be empty and still not be the last.
 type ListPartitionsResponse struct {
 	state   protoimpl.MessageState          `protogen:"open.v1"`
 	Entries []*ListPartitionsResponse_Entry `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
@@ -3411,11 +3422,12 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\aleading\x18\x01 \x01(\x04R\aleading\x12 \n" +
 	"\vmemberships\x18\x02 \x01(\x04R\vmemberships\x12\x1f\n" +
 	"\bobstacle\x18\x03 \x01(\tH\x00R\bobstacle\x88\x01\x01B\v\n" +
-	"\t_obstacle\"R\n" +
+	"\t_obstacle\"j\n" +
 	"\x15ListPartitionsRequest\x12\x1a\n" +
 	"\bkeyspace\x18\x01 \x01(\tR\bkeyspace\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x02 \x01(\fR\tpageToken\"\xfd\x02\n" +
+	"page_token\x18\x02 \x01(\fR\tpageToken\x12\x16\n" +
+	"\x06prefix\x18\x03 \x01(\fR\x06prefix\"\xfd\x02\n" +
 	"\x16ListPartitionsResponse\x12C\n" +
 	"\aentries\x18\x01 \x03(\v2).edgeward.v1.ListPartitionsResponse.EntryR\aentries\x12+\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\fH\x00R\rnextPageToken\x88\x01\x01\x12\x1f\n" +
@@ -3517,7 +3529,8 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\vGetTopology\x12\x1f.edgeward.v1.GetTopologyRequest\x1a\x15.edgeward.v1.Topology\x12C\n" +
 	"\tGetStatus\x12\x1d.edgeward.v1.GetStatusRequest\x1a\x17.edgeward.v1.NodeStatus\x12V\n" +
 	"\rListKeyspaces\x12!.edgeward.v1.ListKeyspacesRequest\x1a\".edgeward.v1.ListKeyspacesResponse\x12>\n" +
-	"\x0eCreateKeyspace\x12\x15.edgeward.v1.Keyspace\x1a\x15.edgeward.v1.Keyspace\x12\\\n" +
+	"\x0eCreateKeyspace\x12\x15.edgeward.v1.Keyspace\x1a\x15.edgeward.v1.Keyspace\x12Y\n" +
+	"\x0eListPartitions\x12\".edgeward.v1.ListPartitionsRequest\x1a#.edgeward.v1.ListPartitionsResponse\x12\\\n" +
 	"\x0fListSigningKeys\x12#.edgeward.v1.ListSigningKeysRequest\x1a$.edgeward.v1.ListSigningKeysResponse\x12A\n" +
 	"\rAddSigningKey\x12\x17.edgeward.v1.SigningKey\x1a\x17.edgeward.v1.SigningKey\x12Q\n" +
 	"\x10RetireSigningKey\x12$.edgeward.v1.RetireSigningKeyRequest\x1a\x17.edgeward.v1.SigningKey\x12P\n" +
@@ -3525,8 +3538,7 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\x0fGetTopologyFile\x12#.edgeward.v1.GetTopologyFileRequest\x1a\x19.edgeward.v1.TopologyFile\x12I\n" +
 	"\x11ApplyTopologyFile\x12\x19.edgeward.v1.TopologyFile\x1a\x19.edgeward.v1.TopologyFile\x12K\n" +
 	"\fSetNodeState\x12 .edgeward.v1.SetNodeStateRequest\x1a\x19.edgeward.v1.TopologyFile\x12E\n" +
-	"\vGetReliance\x12\x1f.edgeward.v1.GetRelianceRequest\x1a\x15.edgeward.v1.Reliance\x12Y\n" +
-	"\x0eListPartitions\x12\".edgeward.v1.ListPartitionsRequest\x1a#.edgeward.v1.ListPartitionsResponse\x12\\\n" +
+	"\vGetReliance\x12\x1f.edgeward.v1.GetRelianceRequest\x1a\x15.edgeward.v1.Reliance\x12\\\n" +
 	"\x0fExportPartition\x12#.edgeward.v1.ExportPartitionRequest\x1a$.edgeward.v1.ExportPartitionResponse\x12_\n" +
 	"\x10RestorePartition\x12$.edgeward.v1.RestorePartitionRequest\x1a%.edgeward.v1.RestorePartitionResponse\x12b\n" +
 	"\x11InspectPartitions\x12%.edgeward.v1.InspectPartitionsRequest\x1a&.edgeward.v1.InspectPartitionsResponse\x12J\n" +
@@ -3634,15 +3646,15 @@ var file_edgeward_v1_cluster_proto_depIdxs = []int32{
 	18, // 28: edgeward.v1.Cluster.GetStatus:input_type -> edgeward.v1.GetStatusRequest
 	7,  // 29: edgeward.v1.Cluster.ListKeyspaces:input_type -> edgeward.v1.ListKeyspacesRequest
 	9,  // 30: edgeward.v1.Cluster.CreateKeyspace:input_type -> edgeward.v1.Keyspace
-	13, // 31: edgeward.v1.Cluster.ListSigningKeys:input_type -> edgeward.v1.ListSigningKeysRequest
-	12, // 32: edgeward.v1.Cluster.AddSigningKey:input_type -> edgeward.v1.SigningKey
-	15, // 33: edgeward.v1.Cluster.RetireSigningKey:input_type -> edgeward.v1.RetireSigningKeyRequest
-	16, // 34: edgeward.v1.Cluster.RevokeToken:input_type -> edgeward.v1.RevokeTokenRequest
-	24, // 35: edgeward.v1.Cluster.GetTopologyFile:input_type -> edgeward.v1.GetTopologyFileRequest
-	25, // 36: edgeward.v1.Cluster.ApplyTopologyFile:input_type -> edgeward.v1.TopologyFile
-	26, // 37: edgeward.v1.Cluster.SetNodeState:input_type -> edgeward.v1.SetNodeStateRequest
-	27, // 38: edgeward.v1.Cluster.GetReliance:input_type -> edgeward.v1.GetRelianceRequest
-	29, // 39: edgeward.v1.Cluster.ListPartitions:input_type -> edgeward.v1.ListPartitionsRequest
+	29, // 31: edgeward.v1.Cluster.ListPartitions:input_type -> edgeward.v1.ListPartitionsRequest
+	13, // 32: edgeward.v1.Cluster.ListSigningKeys:input_type -> edgeward.v1.ListSigningKeysRequest
+	12, // 33: edgeward.v1.Cluster.AddSigningKey:input_type -> edgeward.v1.SigningKey
+	15, // 34: edgeward.v1.Cluster.RetireSigningKey:input_type -> edgeward.v1.RetireSigningKeyRequest
+	16, // 35: edgeward.v1.Cluster.RevokeToken:input_type -> edgeward.v1.RevokeTokenRequest
+	24, // 36: edgeward.v1.Cluster.GetTopologyFile:input_type -> edgeward.v1.GetTopologyFileRequest
+	25, // 37: edgeward.v1.Cluster.ApplyTopologyFile:input_type -> edgeward.v1.TopologyFile
+	26, // 38: edgeward.v1.Cluster.SetNodeState:input_type -> edgeward.v1.SetNodeStateRequest
+	27, // 39: edgeward.v1.Cluster.GetReliance:input_type -> edgeward.v1.GetRelianceRequest
 	33, // 40: edgeward.v1.Cluster.ExportPartition:input_type -> edgeward.v1.ExportPartitionRequest
 	35, // 41: edgeward.v1.Cluster.RestorePartition:input_type -> edgeward.v1.RestorePartitionRequest
 	37, // 42: edgeward.v1.Cluster.InspectPartitions:input_type -> edgeward.v1.InspectPartitionsRequest
@@ -3652,15 +3664,15 @@ var file_edgeward_v1_cluster_proto_depIdxs = []int32{
 	19, // 46: edgeward.v1.Cluster.GetStatus:output_type -> edgeward.v1.NodeStatus
 	8,  // 47: edgeward.v1.Cluster.ListKeyspaces:output_type -> edgeward.v1.ListKeyspacesResponse
 	9,  // 48: edgeward.v1.Cluster.CreateKeyspace:output_type -> edgeward.v1.Keyspace
-	14, // 49: edgeward.v1.Cluster.ListSigningKeys:output_type -> edgeward.v1.ListSigningKeysResponse
-	12, // 50: edgeward.v1.Cluster.AddSigningKey:output_type -> edgeward.v1.SigningKey
-	12, // 51: edgeward.v1.Cluster.RetireSigningKey:output_type -> edgeward.v1.SigningKey
-	17, // 52: edgeward.v1.Cluster.RevokeToken:output_type -> edgeward.v1.RevokeTokenResponse
-	25, // 53: edgeward.v1.Cluster.GetTopologyFile:output_type -> edgeward.v1.TopologyFile
-	25, // 54: edgeward.v1.Cluster.ApplyTopologyFile:output_type -> edgeward.v1.TopologyFile
-	25, // 55: edgeward.v1.Cluster.SetNodeState:output_type -> edgeward.v1.TopologyFile
-	28, // 56: edgeward.v1.Cluster.GetReliance:output_type -> edgeward.v1.Reliance
-	30, // 57: edgeward.v1.Cluster.ListPartitions:output_type -> edgeward.v1.ListPartitionsResponse
+	30, // 49: edgeward.v1.Cluster.ListPartitions:output_type -> edgeward.v1.ListPartitionsResponse
+	14, // 50: edgeward.v1.Cluster.ListSigningKeys:output_type -> edgeward.v1.ListSigningKeysResponse
+	12, // 51: edgeward.v1.Cluster.AddSigningKey:output_type -> edgeward.v1.SigningKey
+	12, // 52: edgeward.v1.Cluster.RetireSigningKey:output_type -> edgeward.v1.SigningKey
+	17, // 53: edgeward.v1.Cluster.RevokeToken:output_type -> edgeward.v1.RevokeTokenResponse
+	25, // 54: edgeward.v1.Cluster.GetTopologyFile:output_type -> edgeward.v1.TopologyFile
+	25, // 55: edgeward.v1.Cluster.ApplyTopologyFile:output_type -> edgeward.v1.TopologyFile
+	25, // 56: edgeward.v1.Cluster.SetNodeState:output_type -> edgeward.v1.TopologyFile
+	28, // 57: edgeward.v1.Cluster.GetReliance:output_type -> edgeward.v1.Reliance
 	34, // 58: edgeward.v1.Cluster.ExportPartition:output_type -> edgeward.v1.ExportPartitionResponse
 	36, // 59: edgeward.v1.Cluster.RestorePartition:output_type -> edgeward.v1.RestorePartitionResponse
 	38, // 60: edgeward.v1.Cluster.InspectPartitions:output_type -> edgeward.v1.InspectPartitionsResponse

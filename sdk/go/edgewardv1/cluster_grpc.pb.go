@@ -27,6 +27,7 @@ const (
 	Cluster_GetStatus_FullMethodName         = "/edgeward.v1.Cluster/GetStatus"
 	Cluster_ListKeyspaces_FullMethodName     = "/edgeward.v1.Cluster/ListKeyspaces"
 	Cluster_CreateKeyspace_FullMethodName    = "/edgeward.v1.Cluster/CreateKeyspace"
+	Cluster_ListPartitions_FullMethodName    = "/edgeward.v1.Cluster/ListPartitions"
 	Cluster_ListSigningKeys_FullMethodName   = "/edgeward.v1.Cluster/ListSigningKeys"
 	Cluster_AddSigningKey_FullMethodName     = "/edgeward.v1.Cluster/AddSigningKey"
 	Cluster_RetireSigningKey_FullMethodName  = "/edgeward.v1.Cluster/RetireSigningKey"
@@ -35,7 +36,6 @@ const (
 	Cluster_ApplyTopologyFile_FullMethodName = "/edgeward.v1.Cluster/ApplyTopologyFile"
 	Cluster_SetNodeState_FullMethodName      = "/edgeward.v1.Cluster/SetNodeState"
 	Cluster_GetReliance_FullMethodName       = "/edgeward.v1.Cluster/GetReliance"
-	Cluster_ListPartitions_FullMethodName    = "/edgeward.v1.Cluster/ListPartitions"
 	Cluster_ExportPartition_FullMethodName   = "/edgeward.v1.Cluster/ExportPartition"
 	Cluster_RestorePartition_FullMethodName  = "/edgeward.v1.Cluster/RestorePartition"
 	Cluster_InspectPartitions_FullMethodName = "/edgeward.v1.Cluster/InspectPartitions"
@@ -57,6 +57,8 @@ type ClusterClient interface {
 	ListKeyspaces(ctx context.Context, in *ListKeyspacesRequest, opts ...grpc.CallOption) (*ListKeyspacesResponse, error)
 	// Adds a keyspace. Repeating it with the same settings is harmless. Needs admin access to it.
 	CreateKeyspace(ctx context.Context, in *Keyspace, opts ...grpc.CallOption) (*Keyspace, error)
+	// One page of a keyspace's partitions. Needs read access to the whole keyspace.
+	ListPartitions(ctx context.Context, in *ListPartitionsRequest, opts ...grpc.CallOption) (*ListPartitionsResponse, error)
 	// The public keys that tokens are checked against, retired ones included.
 	ListSigningKeys(ctx context.Context, in *ListSigningKeysRequest, opts ...grpc.CallOption) (*ListSigningKeysResponse, error)
 	// Accepts the tokens of one more key. Repeating it is harmless. The caller's token must name the
@@ -75,8 +77,6 @@ type ClusterClient interface {
 	SetNodeState(ctx context.Context, in *SetNodeStateRequest, opts ...grpc.CallOption) (*TopologyFile, error)
 	// What still relies on some draining nodes, or on disks that nodes have set aside.
 	GetReliance(ctx context.Context, in *GetRelianceRequest, opts ...grpc.CallOption) (*Reliance, error)
-	// One page of the directory's entries for a keyspace.
-	ListPartitions(ctx context.Context, in *ListPartitionsRequest, opts ...grpc.CallOption) (*ListPartitionsResponse, error)
 	// One page of a partition. Unlike a scan, it does not draw the partition towards the caller.
 	ExportPartition(ctx context.Context, in *ExportPartitionRequest, opts ...grpc.CallOption) (*ExportPartitionResponse, error)
 	// Loads one part of a partition, which serves nobody from the first part to the last.
@@ -132,6 +132,16 @@ func (c *clusterClient) CreateKeyspace(ctx context.Context, in *Keyspace, opts .
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Keyspace)
 	err := c.cc.Invoke(ctx, Cluster_CreateKeyspace_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *clusterClient) ListPartitions(ctx context.Context, in *ListPartitionsRequest, opts ...grpc.CallOption) (*ListPartitionsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListPartitionsResponse)
+	err := c.cc.Invoke(ctx, Cluster_ListPartitions_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -218,16 +228,6 @@ func (c *clusterClient) GetReliance(ctx context.Context, in *GetRelianceRequest,
 	return out, nil
 }
 
-func (c *clusterClient) ListPartitions(ctx context.Context, in *ListPartitionsRequest, opts ...grpc.CallOption) (*ListPartitionsResponse, error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(ListPartitionsResponse)
-	err := c.cc.Invoke(ctx, Cluster_ListPartitions_FullMethodName, in, out, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	return out, nil
-}
-
 func (c *clusterClient) ExportPartition(ctx context.Context, in *ExportPartitionRequest, opts ...grpc.CallOption) (*ExportPartitionResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ExportPartitionResponse)
@@ -292,6 +292,8 @@ type ClusterServer interface {
 	ListKeyspaces(context.Context, *ListKeyspacesRequest) (*ListKeyspacesResponse, error)
 	// Adds a keyspace. Repeating it with the same settings is harmless. Needs admin access to it.
 	CreateKeyspace(context.Context, *Keyspace) (*Keyspace, error)
+	// One page of a keyspace's partitions. Needs read access to the whole keyspace.
+	ListPartitions(context.Context, *ListPartitionsRequest) (*ListPartitionsResponse, error)
 	// The public keys that tokens are checked against, retired ones included.
 	ListSigningKeys(context.Context, *ListSigningKeysRequest) (*ListSigningKeysResponse, error)
 	// Accepts the tokens of one more key. Repeating it is harmless. The caller's token must name the
@@ -310,8 +312,6 @@ type ClusterServer interface {
 	SetNodeState(context.Context, *SetNodeStateRequest) (*TopologyFile, error)
 	// What still relies on some draining nodes, or on disks that nodes have set aside.
 	GetReliance(context.Context, *GetRelianceRequest) (*Reliance, error)
-	// One page of the directory's entries for a keyspace.
-	ListPartitions(context.Context, *ListPartitionsRequest) (*ListPartitionsResponse, error)
 	// One page of a partition. Unlike a scan, it does not draw the partition towards the caller.
 	ExportPartition(context.Context, *ExportPartitionRequest) (*ExportPartitionResponse, error)
 	// Loads one part of a partition, which serves nobody from the first part to the last.
@@ -345,6 +345,9 @@ func (UnimplementedClusterServer) ListKeyspaces(context.Context, *ListKeyspacesR
 func (UnimplementedClusterServer) CreateKeyspace(context.Context, *Keyspace) (*Keyspace, error) {
 	return nil, status.Error(codes.Unimplemented, "method CreateKeyspace not implemented")
 }
+func (UnimplementedClusterServer) ListPartitions(context.Context, *ListPartitionsRequest) (*ListPartitionsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListPartitions not implemented")
+}
 func (UnimplementedClusterServer) ListSigningKeys(context.Context, *ListSigningKeysRequest) (*ListSigningKeysResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListSigningKeys not implemented")
 }
@@ -368,9 +371,6 @@ func (UnimplementedClusterServer) SetNodeState(context.Context, *SetNodeStateReq
 }
 func (UnimplementedClusterServer) GetReliance(context.Context, *GetRelianceRequest) (*Reliance, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetReliance not implemented")
-}
-func (UnimplementedClusterServer) ListPartitions(context.Context, *ListPartitionsRequest) (*ListPartitionsResponse, error) {
-	return nil, status.Error(codes.Unimplemented, "method ListPartitions not implemented")
 }
 func (UnimplementedClusterServer) ExportPartition(context.Context, *ExportPartitionRequest) (*ExportPartitionResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ExportPartition not implemented")
@@ -476,6 +476,24 @@ func _Cluster_CreateKeyspace_Handler(srv interface{}, ctx context.Context, dec f
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(ClusterServer).CreateKeyspace(ctx, req.(*Keyspace))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Cluster_ListPartitions_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListPartitionsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClusterServer).ListPartitions(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Cluster_ListPartitions_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClusterServer).ListPartitions(ctx, req.(*ListPartitionsRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -624,24 +642,6 @@ func _Cluster_GetReliance_Handler(srv interface{}, ctx context.Context, dec func
 	return interceptor(ctx, in, info, handler)
 }
 
-func _Cluster_ListPartitions_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(ListPartitionsRequest)
-	if err := dec(in); err != nil {
-		return nil, err
-	}
-	if interceptor == nil {
-		return srv.(ClusterServer).ListPartitions(ctx, in)
-	}
-	info := &grpc.UnaryServerInfo{
-		Server:     srv,
-		FullMethod: Cluster_ListPartitions_FullMethodName,
-	}
-	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(ClusterServer).ListPartitions(ctx, req.(*ListPartitionsRequest))
-	}
-	return interceptor(ctx, in, info, handler)
-}
-
 func _Cluster_ExportPartition_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ExportPartitionRequest)
 	if err := dec(in); err != nil {
@@ -756,6 +756,10 @@ var Cluster_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Cluster_CreateKeyspace_Handler,
 		},
 		{
+			MethodName: "ListPartitions",
+			Handler:    _Cluster_ListPartitions_Handler,
+		},
+		{
 			MethodName: "ListSigningKeys",
 			Handler:    _Cluster_ListSigningKeys_Handler,
 		},
@@ -786,10 +790,6 @@ var Cluster_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetReliance",
 			Handler:    _Cluster_GetReliance_Handler,
-		},
-		{
-			MethodName: "ListPartitions",
-			Handler:    _Cluster_ListPartitions_Handler,
 		},
 		{
 			MethodName: "ExportPartition",

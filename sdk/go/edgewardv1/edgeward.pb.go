@@ -8,6 +8,8 @@
 //   authorization: Bearer TOKEN   Required. A JWT: see docs/tokens.md.
 //   edgeward-site: NAME           Where the client is. Partitions are created near their clients
 //                                 and follow them. By default, the site of the node that is asked.
+//   edgeward-observer: true       The client only inspects data, as an operator's tool does. Its
+//                                 reads do not draw partitions towards it.
 //
 // A unary call is tried until its gRPC deadline, or for 5 s if it has none.
 //
@@ -220,7 +222,7 @@ const (
 	Reason_REASON_KEY_TOO_LARGE Reason = 33
 	// INVALID_ARGUMENT.
 	Reason_REASON_VALUE_TOO_LARGE Reason = 34
-	// INVALID_ARGUMENT. Too many conditions and actions.
+	// INVALID_ARGUMENT. Too many conditions and actions, or too many range deletes.
 	Reason_REASON_TOO_MANY_STEPS Reason = 35
 	// INVALID_ARGUMENT.
 	Reason_REASON_TRANSACTION_TOO_LARGE Reason = 36
@@ -228,7 +230,7 @@ const (
 	Reason_REASON_REQUEST_TOO_LARGE Reason = 37
 	// FAILED_PRECONDITION.
 	Reason_REASON_PARTITION_FULL Reason = 38
-	// FAILED_PRECONDITION. An add met a value that is not a decimal integer.
+	// FAILED_PRECONDITION. An add or a max met a value that is not a decimal integer.
 	Reason_REASON_NOT_AN_INTEGER Reason = 39
 	// OUT_OF_RANGE. An add would overflow 64 bits.
 	Reason_REASON_OVERFLOW Reason = 40
@@ -411,7 +413,7 @@ func (x Edit_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Edit_Kind.Descriptor instead.
 func (Edit_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{19, 0}
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{21, 0}
 }
 
 // Why it happened.
@@ -479,7 +481,7 @@ func (x MoveRecord_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use MoveRecord_Cause.Descriptor instead.
 func (MoveRecord_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{29, 0}
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{31, 0}
 }
 
 // What the request was waiting for. SDKs add the first two, and nodes report the others.
@@ -575,7 +577,7 @@ func (x Span_Stage) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Span_Stage.Descriptor instead.
 func (Span_Stage) EnumDescriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{35, 0}
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{37, 0}
 }
 
 // A key as it is stored.
@@ -787,7 +789,9 @@ type ScanRequest struct {
 	// Keeps only the keys of the range that begin with this.
 	Prefix []byte `protobuf:"bytes,5,opt,name=prefix,proto3" json:"prefix,omitempty"`
 	// The most keys in the page; 100 if zero. A page may be shorter and still not be the last.
-	Limit         uint32 `protobuf:"varint,6,opt,name=limit,proto3" json:"limit,omitempty"`
+	Limit uint32 `protobuf:"varint,6,opt,name=limit,proto3" json:"limit,omitempty"`
+	// Gives the same range from its highest key down.
+	Reverse       bool `protobuf:"varint,7,opt,name=reverse,proto3" json:"reverse,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -864,13 +868,20 @@ func (x *ScanRequest) GetLimit() uint32 {
 	return 0
 }
 
+func (x *ScanRequest) GetReverse() bool {
+	if x != nil {
+		return x.Reverse
+	}
+	return false
+}
+
 // One page. Pages with the same `version` are one snapshot.
 type ScanResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	Leader  *uint32                `protobuf:"varint,2,opt,name=leader,proto3,oneof" json:"leader,omitempty"`
 	Items   []*Item                `protobuf:"bytes,3,rep,name=items,proto3" json:"items,omitempty"`
-	// The `start` of the next page. Absent after the last.
+	// The `start` of the next page, or its `end` if the scan is in reverse. Absent after the last.
 	Next          []byte `protobuf:"bytes,4,opt,name=next,proto3,oneof" json:"next,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -934,6 +945,144 @@ func (x *ScanResponse) GetNext() []byte {
 	return nil
 }
 
+// Asks how many keys a range holds. The range is given as for a scan.
+type CountRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Keyspace      string                 `protobuf:"bytes,1,opt,name=keyspace,proto3" json:"keyspace,omitempty"`
+	Partition     []byte                 `protobuf:"bytes,2,opt,name=partition,proto3" json:"partition,omitempty"`
+	Start         []byte                 `protobuf:"bytes,3,opt,name=start,proto3" json:"start,omitempty"`
+	End           []byte                 `protobuf:"bytes,4,opt,name=end,proto3,oneof" json:"end,omitempty"`
+	Prefix        []byte                 `protobuf:"bytes,5,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CountRequest) Reset() {
+	*x = CountRequest{}
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CountRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CountRequest) ProtoMessage() {}
+
+func (x *CountRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CountRequest.ProtoReflect.Descriptor instead.
+func (*CountRequest) Descriptor() ([]byte, []int) {
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *CountRequest) GetKeyspace() string {
+	if x != nil {
+		return x.Keyspace
+	}
+	return ""
+}
+
+func (x *CountRequest) GetPartition() []byte {
+	if x != nil {
+		return x.Partition
+	}
+	return nil
+}
+
+func (x *CountRequest) GetStart() []byte {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *CountRequest) GetEnd() []byte {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
+func (x *CountRequest) GetPrefix() []byte {
+	if x != nil {
+		return x.Prefix
+	}
+	return nil
+}
+
+// The exact number of keys, at one version.
+type CountResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Leader        *uint32                `protobuf:"varint,2,opt,name=leader,proto3,oneof" json:"leader,omitempty"`
+	Count         uint64                 `protobuf:"varint,3,opt,name=count,proto3" json:"count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CountResponse) Reset() {
+	*x = CountResponse{}
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CountResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CountResponse) ProtoMessage() {}
+
+func (x *CountResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CountResponse.ProtoReflect.Descriptor instead.
+func (*CountResponse) Descriptor() ([]byte, []int) {
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *CountResponse) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *CountResponse) GetLeader() uint32 {
+	if x != nil && x.Leader != nil {
+		return *x.Leader
+	}
+	return 0
+}
+
+func (x *CountResponse) GetCount() uint64 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
 // Asks what became of a write.
 type OutcomeRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -946,7 +1095,7 @@ type OutcomeRequest struct {
 
 func (x *OutcomeRequest) Reset() {
 	*x = OutcomeRequest{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[5]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -958,7 +1107,7 @@ func (x *OutcomeRequest) String() string {
 func (*OutcomeRequest) ProtoMessage() {}
 
 func (x *OutcomeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[5]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -971,7 +1120,7 @@ func (x *OutcomeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutcomeRequest.ProtoReflect.Descriptor instead.
 func (*OutcomeRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{5}
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *OutcomeRequest) GetKeyspace() string {
@@ -1013,7 +1162,7 @@ type OutcomeResponse struct {
 
 func (x *OutcomeResponse) Reset() {
 	*x = OutcomeResponse{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[6]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1025,7 +1174,7 @@ func (x *OutcomeResponse) String() string {
 func (*OutcomeResponse) ProtoMessage() {}
 
 func (x *OutcomeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[6]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1038,7 +1187,7 @@ func (x *OutcomeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutcomeResponse.ProtoReflect.Descriptor instead.
 func (*OutcomeResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{6}
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *OutcomeResponse) GetVersion() uint64 {
@@ -1112,7 +1261,7 @@ type PutRequest struct {
 
 func (x *PutRequest) Reset() {
 	*x = PutRequest{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[7]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1124,7 +1273,7 @@ func (x *PutRequest) String() string {
 func (*PutRequest) ProtoMessage() {}
 
 func (x *PutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[7]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1137,7 +1286,7 @@ func (x *PutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutRequest.ProtoReflect.Descriptor instead.
 func (*PutRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{7}
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PutRequest) GetKeyspace() string {
@@ -1195,7 +1344,7 @@ type DeleteRequest struct {
 
 func (x *DeleteRequest) Reset() {
 	*x = DeleteRequest{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[8]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1207,7 +1356,7 @@ func (x *DeleteRequest) String() string {
 func (*DeleteRequest) ProtoMessage() {}
 
 func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[8]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1220,7 +1369,7 @@ func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteRequest.ProtoReflect.Descriptor instead.
 func (*DeleteRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{8}
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *DeleteRequest) GetKeyspace() string {
@@ -1267,7 +1416,7 @@ type TransactRequest struct {
 
 func (x *TransactRequest) Reset() {
 	*x = TransactRequest{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[9]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1279,7 +1428,7 @@ func (x *TransactRequest) String() string {
 func (*TransactRequest) ProtoMessage() {}
 
 func (x *TransactRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[9]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1292,7 +1441,7 @@ func (x *TransactRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactRequest.ProtoReflect.Descriptor instead.
 func (*TransactRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{9}
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *TransactRequest) GetKeyspace() string {
@@ -1351,7 +1500,7 @@ type Condition struct {
 
 func (x *Condition) Reset() {
 	*x = Condition{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[10]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1363,7 +1512,7 @@ func (x *Condition) String() string {
 func (*Condition) ProtoMessage() {}
 
 func (x *Condition) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[10]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1376,7 +1525,7 @@ func (x *Condition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Condition.ProtoReflect.Descriptor instead.
 func (*Condition) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{10}
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Condition) GetKey() []byte {
@@ -1479,6 +1628,8 @@ type Action struct {
 	//	*Action_Delete_
 	//	*Action_Add_
 	//	*Action_Get_
+	//	*Action_Max_
+	//	*Action_DeleteRange_
 	Kind          isAction_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1486,7 +1637,7 @@ type Action struct {
 
 func (x *Action) Reset() {
 	*x = Action{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[11]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1498,7 +1649,7 @@ func (x *Action) String() string {
 func (*Action) ProtoMessage() {}
 
 func (x *Action) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[11]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1511,7 +1662,7 @@ func (x *Action) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Action.ProtoReflect.Descriptor instead.
 func (*Action) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{11}
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Action) GetKind() isAction_Kind {
@@ -1557,6 +1708,24 @@ func (x *Action) GetGet() *Action_Get {
 	return nil
 }
 
+func (x *Action) GetMax() *Action_Max {
+	if x != nil {
+		if x, ok := x.Kind.(*Action_Max_); ok {
+			return x.Max
+		}
+	}
+	return nil
+}
+
+func (x *Action) GetDeleteRange() *Action_DeleteRange {
+	if x != nil {
+		if x, ok := x.Kind.(*Action_DeleteRange_); ok {
+			return x.DeleteRange
+		}
+	}
+	return nil
+}
+
 type isAction_Kind interface {
 	isAction_Kind()
 }
@@ -1577,6 +1746,14 @@ type Action_Get_ struct {
 	Get *Action_Get `protobuf:"bytes,4,opt,name=get,proto3,oneof"`
 }
 
+type Action_Max_ struct {
+	Max *Action_Max `protobuf:"bytes,5,opt,name=max,proto3,oneof"`
+}
+
+type Action_DeleteRange_ struct {
+	DeleteRange *Action_DeleteRange `protobuf:"bytes,6,opt,name=delete_range,json=deleteRange,proto3,oneof"`
+}
+
 func (*Action_Put_) isAction_Kind() {}
 
 func (*Action_Delete_) isAction_Kind() {}
@@ -1584,6 +1761,10 @@ func (*Action_Delete_) isAction_Kind() {}
 func (*Action_Add_) isAction_Kind() {}
 
 func (*Action_Get_) isAction_Kind() {}
+
+func (*Action_Max_) isAction_Kind() {}
+
+func (*Action_DeleteRange_) isAction_Kind() {}
 
 // Removes every key of a partition.
 type DeletePartitionRequest struct {
@@ -1597,7 +1778,7 @@ type DeletePartitionRequest struct {
 
 func (x *DeletePartitionRequest) Reset() {
 	*x = DeletePartitionRequest{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[12]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1609,7 +1790,7 @@ func (x *DeletePartitionRequest) String() string {
 func (*DeletePartitionRequest) ProtoMessage() {}
 
 func (x *DeletePartitionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[12]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1622,7 +1803,7 @@ func (x *DeletePartitionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeletePartitionRequest.ProtoReflect.Descriptor instead.
 func (*DeletePartitionRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{12}
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *DeletePartitionRequest) GetKeyspace() string {
@@ -1660,7 +1841,7 @@ type ExpirePartitionRequest struct {
 
 func (x *ExpirePartitionRequest) Reset() {
 	*x = ExpirePartitionRequest{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[13]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1672,7 +1853,7 @@ func (x *ExpirePartitionRequest) String() string {
 func (*ExpirePartitionRequest) ProtoMessage() {}
 
 func (x *ExpirePartitionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[13]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1685,7 +1866,7 @@ func (x *ExpirePartitionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpirePartitionRequest.ProtoReflect.Descriptor instead.
 func (*ExpirePartitionRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{13}
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ExpirePartitionRequest) GetKeyspace() string {
@@ -1735,7 +1916,7 @@ type WriteResponse struct {
 
 func (x *WriteResponse) Reset() {
 	*x = WriteResponse{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[14]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1747,7 +1928,7 @@ func (x *WriteResponse) String() string {
 func (*WriteResponse) ProtoMessage() {}
 
 func (x *WriteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[14]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1760,7 +1941,7 @@ func (x *WriteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResponse.ProtoReflect.Descriptor instead.
 func (*WriteResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{14}
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *WriteResponse) GetVersion() uint64 {
@@ -1808,6 +1989,8 @@ type ActionResult struct {
 	//	*ActionResult_Existed
 	//	*ActionResult_Sum
 	//	*ActionResult_Got_
+	//	*ActionResult_Max_
+	//	*ActionResult_DeletedRange_
 	Kind          isActionResult_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1815,7 +1998,7 @@ type ActionResult struct {
 
 func (x *ActionResult) Reset() {
 	*x = ActionResult{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[15]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1827,7 +2010,7 @@ func (x *ActionResult) String() string {
 func (*ActionResult) ProtoMessage() {}
 
 func (x *ActionResult) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[15]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1840,7 +2023,7 @@ func (x *ActionResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActionResult.ProtoReflect.Descriptor instead.
 func (*ActionResult) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{15}
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ActionResult) GetKind() isActionResult_Kind {
@@ -1877,6 +2060,24 @@ func (x *ActionResult) GetGot() *ActionResult_Got {
 	return nil
 }
 
+func (x *ActionResult) GetMax() *ActionResult_Max {
+	if x != nil {
+		if x, ok := x.Kind.(*ActionResult_Max_); ok {
+			return x.Max
+		}
+	}
+	return nil
+}
+
+func (x *ActionResult) GetDeletedRange() *ActionResult_DeletedRange {
+	if x != nil {
+		if x, ok := x.Kind.(*ActionResult_DeletedRange_); ok {
+			return x.DeletedRange
+		}
+	}
+	return nil
+}
+
 type isActionResult_Kind interface {
 	isActionResult_Kind()
 }
@@ -1895,11 +2096,23 @@ type ActionResult_Got_ struct {
 	Got *ActionResult_Got `protobuf:"bytes,3,opt,name=got,proto3,oneof"`
 }
 
+type ActionResult_Max_ struct {
+	Max *ActionResult_Max `protobuf:"bytes,4,opt,name=max,proto3,oneof"`
+}
+
+type ActionResult_DeletedRange_ struct {
+	DeletedRange *ActionResult_DeletedRange `protobuf:"bytes,5,opt,name=deleted_range,json=deletedRange,proto3,oneof"`
+}
+
 func (*ActionResult_Existed) isActionResult_Kind() {}
 
 func (*ActionResult_Sum) isActionResult_Kind() {}
 
 func (*ActionResult_Got_) isActionResult_Kind() {}
+
+func (*ActionResult_Max_) isActionResult_Kind() {}
+
+func (*ActionResult_DeletedRange_) isActionResult_Kind() {}
 
 // Asks for a partition's changes.
 type WatchRequest struct {
@@ -1917,7 +2130,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[16]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1929,7 +2142,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[16]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1942,7 +2155,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{16}
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *WatchRequest) GetKeyspace() string {
@@ -1986,7 +2199,7 @@ type WatchResponse struct {
 
 func (x *WatchResponse) Reset() {
 	*x = WatchResponse{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[17]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1998,7 +2211,7 @@ func (x *WatchResponse) String() string {
 func (*WatchResponse) ProtoMessage() {}
 
 func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[17]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2011,7 +2224,7 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{17}
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *WatchResponse) GetThrough() uint64 {
@@ -2047,7 +2260,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[18]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2059,7 +2272,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[18]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2072,7 +2285,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{18}
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Change) GetVersion() uint64 {
@@ -2105,7 +2318,7 @@ type Edit struct {
 
 func (x *Edit) Reset() {
 	*x = Edit{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[19]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2117,7 +2330,7 @@ func (x *Edit) String() string {
 func (*Edit) ProtoMessage() {}
 
 func (x *Edit) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[19]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2130,7 +2343,7 @@ func (x *Edit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Edit.ProtoReflect.Descriptor instead.
 func (*Edit) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{19}
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Edit) GetKind() Edit_Kind {
@@ -2181,7 +2394,7 @@ type CreatePartitionsRequest struct {
 
 func (x *CreatePartitionsRequest) Reset() {
 	*x = CreatePartitionsRequest{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[20]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2193,7 +2406,7 @@ func (x *CreatePartitionsRequest) String() string {
 func (*CreatePartitionsRequest) ProtoMessage() {}
 
 func (x *CreatePartitionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[20]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2206,7 +2419,7 @@ func (x *CreatePartitionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreatePartitionsRequest.ProtoReflect.Descriptor instead.
 func (*CreatePartitionsRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{20}
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CreatePartitionsRequest) GetKeyspace() string {
@@ -2241,7 +2454,7 @@ type CreatePartitionsResponse struct {
 
 func (x *CreatePartitionsResponse) Reset() {
 	*x = CreatePartitionsResponse{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[21]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2253,7 +2466,7 @@ func (x *CreatePartitionsResponse) String() string {
 func (*CreatePartitionsResponse) ProtoMessage() {}
 
 func (x *CreatePartitionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[21]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2266,7 +2479,7 @@ func (x *CreatePartitionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreatePartitionsResponse.ProtoReflect.Descriptor instead.
 func (*CreatePartitionsResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{21}
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *CreatePartitionsResponse) GetCreations() []*CreatePartitionsResponse_Creation {
@@ -2288,7 +2501,7 @@ type CreatePartitionRequest struct {
 
 func (x *CreatePartitionRequest) Reset() {
 	*x = CreatePartitionRequest{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[22]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2300,7 +2513,7 @@ func (x *CreatePartitionRequest) String() string {
 func (*CreatePartitionRequest) ProtoMessage() {}
 
 func (x *CreatePartitionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[22]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2313,7 +2526,7 @@ func (x *CreatePartitionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreatePartitionRequest.ProtoReflect.Descriptor instead.
 func (*CreatePartitionRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{22}
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *CreatePartitionRequest) GetKeyspace() string {
@@ -2348,7 +2561,7 @@ type LocateRequest struct {
 
 func (x *LocateRequest) Reset() {
 	*x = LocateRequest{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[23]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2360,7 +2573,7 @@ func (x *LocateRequest) String() string {
 func (*LocateRequest) ProtoMessage() {}
 
 func (x *LocateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[23]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2373,7 +2586,7 @@ func (x *LocateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateRequest.ProtoReflect.Descriptor instead.
 func (*LocateRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{23}
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *LocateRequest) GetKeyspace() string {
@@ -2402,7 +2615,7 @@ type MoveRequest struct {
 
 func (x *MoveRequest) Reset() {
 	*x = MoveRequest{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[24]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2414,7 +2627,7 @@ func (x *MoveRequest) String() string {
 func (*MoveRequest) ProtoMessage() {}
 
 func (x *MoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[24]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2427,7 +2640,7 @@ func (x *MoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveRequest.ProtoReflect.Descriptor instead.
 func (*MoveRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{24}
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *MoveRequest) GetKeyspace() string {
@@ -2464,7 +2677,7 @@ type PinRequest struct {
 
 func (x *PinRequest) Reset() {
 	*x = PinRequest{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[25]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2476,7 +2689,7 @@ func (x *PinRequest) String() string {
 func (*PinRequest) ProtoMessage() {}
 
 func (x *PinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[25]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2489,7 +2702,7 @@ func (x *PinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinRequest.ProtoReflect.Descriptor instead.
 func (*PinRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{25}
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *PinRequest) GetKeyspace() string {
@@ -2543,7 +2756,7 @@ type Location struct {
 
 func (x *Location) Reset() {
 	*x = Location{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[26]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2555,7 +2768,7 @@ func (x *Location) String() string {
 func (*Location) ProtoMessage() {}
 
 func (x *Location) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[26]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2568,7 +2781,7 @@ func (x *Location) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Location.ProtoReflect.Descriptor instead.
 func (*Location) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{26}
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Location) GetVersion() uint64 {
@@ -2668,7 +2881,7 @@ type Ballot struct {
 
 func (x *Ballot) Reset() {
 	*x = Ballot{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[27]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2680,7 +2893,7 @@ func (x *Ballot) String() string {
 func (*Ballot) ProtoMessage() {}
 
 func (x *Ballot) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[27]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2693,7 +2906,7 @@ func (x *Ballot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ballot.ProtoReflect.Descriptor instead.
 func (*Ballot) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{27}
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Ballot) GetGeneration() uint32 {
@@ -2736,7 +2949,7 @@ type Intent struct {
 
 func (x *Intent) Reset() {
 	*x = Intent{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[28]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2748,7 +2961,7 @@ func (x *Intent) String() string {
 func (*Intent) ProtoMessage() {}
 
 func (x *Intent) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[28]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2761,7 +2974,7 @@ func (x *Intent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Intent.ProtoReflect.Descriptor instead.
 func (*Intent) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{28}
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Intent) GetBallot() *Ballot {
@@ -2798,7 +3011,7 @@ type MoveRecord struct {
 
 func (x *MoveRecord) Reset() {
 	*x = MoveRecord{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[29]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2810,7 +3023,7 @@ func (x *MoveRecord) String() string {
 func (*MoveRecord) ProtoMessage() {}
 
 func (x *MoveRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[29]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2823,7 +3036,7 @@ func (x *MoveRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveRecord.ProtoReflect.Descriptor instead.
 func (*MoveRecord) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{29}
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *MoveRecord) GetUnixMs() uint64 {
@@ -2867,7 +3080,7 @@ type StreamHello struct {
 
 func (x *StreamHello) Reset() {
 	*x = StreamHello{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[30]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2879,7 +3092,7 @@ func (x *StreamHello) String() string {
 func (*StreamHello) ProtoMessage() {}
 
 func (x *StreamHello) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[30]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2892,7 +3105,7 @@ func (x *StreamHello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamHello.ProtoReflect.Descriptor instead.
 func (*StreamHello) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{30}
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *StreamHello) GetToken() string {
@@ -2921,7 +3134,7 @@ type CallBatch struct {
 
 func (x *CallBatch) Reset() {
 	*x = CallBatch{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[31]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2933,7 +3146,7 @@ func (x *CallBatch) String() string {
 func (*CallBatch) ProtoMessage() {}
 
 func (x *CallBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[31]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2946,7 +3159,7 @@ func (x *CallBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallBatch.ProtoReflect.Descriptor instead.
 func (*CallBatch) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{31}
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *CallBatch) GetCalls() []*Call {
@@ -2987,6 +3200,7 @@ type Call struct {
 	//	*Call_Locate
 	//	*Call_Move
 	//	*Call_Pin
+	//	*Call_Count
 	Request isCall_Request `protobuf_oneof:"request"`
 	// Asks for `Reply.trace`.
 	Trace         bool `protobuf:"varint,16,opt,name=trace,proto3" json:"trace,omitempty"`
@@ -2996,7 +3210,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[32]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3008,7 +3222,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[32]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3021,7 +3235,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{32}
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Call) GetTag() uint64 {
@@ -3162,6 +3376,15 @@ func (x *Call) GetPin() *PinRequest {
 	return nil
 }
 
+func (x *Call) GetCount() *CountRequest {
+	if x != nil {
+		if x, ok := x.Request.(*Call_Count); ok {
+			return x.Count
+		}
+	}
+	return nil
+}
+
 func (x *Call) GetTrace() bool {
 	if x != nil {
 		return x.Trace
@@ -3226,6 +3449,10 @@ type Call_Pin struct {
 	Pin *PinRequest `protobuf:"bytes,15,opt,name=pin,proto3,oneof"`
 }
 
+type Call_Count struct {
+	Count *CountRequest `protobuf:"bytes,20,opt,name=count,proto3,oneof"`
+}
+
 func (*Call_Get) isCall_Request() {}
 
 func (*Call_Put) isCall_Request() {}
@@ -3252,6 +3479,8 @@ func (*Call_Move) isCall_Request() {}
 
 func (*Call_Pin) isCall_Request() {}
 
+func (*Call_Count) isCall_Request() {}
+
 // What a node sends on a stream.
 type ReplyBatch struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -3270,7 +3499,7 @@ type ReplyBatch struct {
 
 func (x *ReplyBatch) Reset() {
 	*x = ReplyBatch{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[33]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3282,7 +3511,7 @@ func (x *ReplyBatch) String() string {
 func (*ReplyBatch) ProtoMessage() {}
 
 func (x *ReplyBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[33]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3295,7 +3524,7 @@ func (x *ReplyBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplyBatch.ProtoReflect.Descriptor instead.
 func (*ReplyBatch) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{33}
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ReplyBatch) GetReplies() []*Reply {
@@ -3348,6 +3577,7 @@ type Reply struct {
 	//	*Reply_Outcome
 	//	*Reply_Watch
 	//	*Reply_Location
+	//	*Reply_Count
 	Response isReply_Response `protobuf_oneof:"response"`
 	// If the call asked: where its time went, from when the node read it until the reply was queued.
 	// It is empty if the call was refused on arrival, or if the node was too far behind to take it.
@@ -3358,7 +3588,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[34]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3370,7 +3600,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[34]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3383,7 +3613,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{34}
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Reply) GetTag() uint64 {
@@ -3463,6 +3693,15 @@ func (x *Reply) GetLocation() *Location {
 	return nil
 }
 
+func (x *Reply) GetCount() *CountResponse {
+	if x != nil {
+		if x, ok := x.Response.(*Reply_Count); ok {
+			return x.Count
+		}
+	}
+	return nil
+}
+
 func (x *Reply) GetTrace() []*Span {
 	if x != nil {
 		return x.Trace
@@ -3502,6 +3741,10 @@ type Reply_Location struct {
 	Location *Location `protobuf:"bytes,8,opt,name=location,proto3,oneof"`
 }
 
+type Reply_Count struct {
+	Count *CountResponse `protobuf:"bytes,12,opt,name=count,proto3,oneof"`
+}
+
 func (*Reply_Error) isReply_Response() {}
 
 func (*Reply_Get) isReply_Response() {}
@@ -3516,6 +3759,8 @@ func (*Reply_Watch) isReply_Response() {}
 
 func (*Reply_Location) isReply_Response() {}
 
+func (*Reply_Count) isReply_Response() {}
+
 // The time that a request spent in one stage. docs/tracing.md says what to do about each.
 type Span struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3527,7 +3772,7 @@ type Span struct {
 
 func (x *Span) Reset() {
 	*x = Span{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[35]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3539,7 +3784,7 @@ func (x *Span) String() string {
 func (*Span) ProtoMessage() {}
 
 func (x *Span) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[35]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3552,7 +3797,7 @@ func (x *Span) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Span.ProtoReflect.Descriptor instead.
 func (*Span) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{35}
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Span) GetStage() Span_Stage {
@@ -3587,7 +3832,7 @@ type TransferRecord struct {
 
 func (x *TransferRecord) Reset() {
 	*x = TransferRecord{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[36]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3599,7 +3844,7 @@ func (x *TransferRecord) String() string {
 func (*TransferRecord) ProtoMessage() {}
 
 func (x *TransferRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[36]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3612,7 +3857,7 @@ func (x *TransferRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferRecord.ProtoReflect.Descriptor instead.
 func (*TransferRecord) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{36}
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *TransferRecord) GetKeyspace() string {
@@ -3667,7 +3912,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[37]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3679,7 +3924,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[37]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3692,7 +3937,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{37}
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Error) GetReason() Reason {
@@ -3742,7 +3987,7 @@ type Action_Put struct {
 
 func (x *Action_Put) Reset() {
 	*x = Action_Put{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[38]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3754,7 +3999,7 @@ func (x *Action_Put) String() string {
 func (*Action_Put) ProtoMessage() {}
 
 func (x *Action_Put) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[38]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3767,7 +4012,7 @@ func (x *Action_Put) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Action_Put.ProtoReflect.Descriptor instead.
 func (*Action_Put) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{11, 0}
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{13, 0}
 }
 
 func (x *Action_Put) GetKey() []byte {
@@ -3801,7 +4046,7 @@ type Action_Delete struct {
 
 func (x *Action_Delete) Reset() {
 	*x = Action_Delete{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[39]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3813,7 +4058,7 @@ func (x *Action_Delete) String() string {
 func (*Action_Delete) ProtoMessage() {}
 
 func (x *Action_Delete) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[39]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3826,7 +4071,7 @@ func (x *Action_Delete) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Action_Delete.ProtoReflect.Descriptor instead.
 func (*Action_Delete) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{11, 1}
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{13, 1}
 }
 
 func (x *Action_Delete) GetKey() []byte {
@@ -3847,7 +4092,7 @@ type Action_Add struct {
 
 func (x *Action_Add) Reset() {
 	*x = Action_Add{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[40]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3859,7 +4104,7 @@ func (x *Action_Add) String() string {
 func (*Action_Add) ProtoMessage() {}
 
 func (x *Action_Add) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[40]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3872,7 +4117,7 @@ func (x *Action_Add) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Action_Add.ProtoReflect.Descriptor instead.
 func (*Action_Add) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{11, 2}
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{13, 2}
 }
 
 func (x *Action_Add) GetKey() []byte {
@@ -3899,7 +4144,7 @@ type Action_Get struct {
 
 func (x *Action_Get) Reset() {
 	*x = Action_Get{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[41]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3911,7 +4156,7 @@ func (x *Action_Get) String() string {
 func (*Action_Get) ProtoMessage() {}
 
 func (x *Action_Get) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[41]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3924,7 +4169,7 @@ func (x *Action_Get) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Action_Get.ProtoReflect.Descriptor instead.
 func (*Action_Get) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{11, 3}
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{13, 3}
 }
 
 func (x *Action_Get) GetKey() []byte {
@@ -3932,6 +4177,131 @@ func (x *Action_Get) GetKey() []byte {
 		return x.Key
 	}
 	return nil
+}
+
+// Raises an integer, kept as decimal text, to `value`. An absent key is set to `value`. A key
+// that holds as much or more is left alone, and watchers are told nothing.
+type Action_Max struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Value         int64                  `protobuf:"zigzag64,2,opt,name=value,proto3" json:"value,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Action_Max) Reset() {
+	*x = Action_Max{}
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[44]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Action_Max) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Action_Max) ProtoMessage() {}
+
+func (x *Action_Max) ProtoReflect() protoreflect.Message {
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[44]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Action_Max.ProtoReflect.Descriptor instead.
+func (*Action_Max) Descriptor() ([]byte, []int) {
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{13, 4}
+}
+
+func (x *Action_Max) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *Action_Max) GetValue() int64 {
+	if x != nil {
+		return x.Value
+	}
+	return 0
+}
+
+// Removes the lowest keys of a range, which is given as for a scan. Watchers are told of each
+// key. A transaction may have four of these.
+type Action_DeleteRange struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Start  []byte                 `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
+	End    []byte                 `protobuf:"bytes,2,opt,name=end,proto3,oneof" json:"end,omitempty"`
+	Prefix []byte                 `protobuf:"bytes,3,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	// The most keys to remove. Zero, or anything over 1,000, means 1,000.
+	Limit         uint32 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Action_DeleteRange) Reset() {
+	*x = Action_DeleteRange{}
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[45]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Action_DeleteRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Action_DeleteRange) ProtoMessage() {}
+
+func (x *Action_DeleteRange) ProtoReflect() protoreflect.Message {
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[45]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Action_DeleteRange.ProtoReflect.Descriptor instead.
+func (*Action_DeleteRange) Descriptor() ([]byte, []int) {
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{13, 5}
+}
+
+func (x *Action_DeleteRange) GetStart() []byte {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *Action_DeleteRange) GetEnd() []byte {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
+func (x *Action_DeleteRange) GetPrefix() []byte {
+	if x != nil {
+		return x.Prefix
+	}
+	return nil
+}
+
+func (x *Action_DeleteRange) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
 }
 
 // What a get found.
@@ -3945,7 +4315,7 @@ type ActionResult_Got struct {
 
 func (x *ActionResult_Got) Reset() {
 	*x = ActionResult_Got{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[42]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3957,7 +4327,7 @@ func (x *ActionResult_Got) String() string {
 func (*ActionResult_Got) ProtoMessage() {}
 
 func (x *ActionResult_Got) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[42]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3970,7 +4340,7 @@ func (x *ActionResult_Got) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActionResult_Got.ProtoReflect.Descriptor instead.
 func (*ActionResult_Got) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{15, 0}
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{17, 0}
 }
 
 func (x *ActionResult_Got) GetItem() *Item {
@@ -3978,6 +4348,115 @@ func (x *ActionResult_Got) GetItem() *Item {
 		return x.Item
 	}
 	return nil
+}
+
+// What a max left.
+type ActionResult_Max struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// What the key holds now.
+	Value int64 `protobuf:"zigzag64,1,opt,name=value,proto3" json:"value,omitempty"`
+	// Whether the key was written.
+	Raised        bool `protobuf:"varint,2,opt,name=raised,proto3" json:"raised,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ActionResult_Max) Reset() {
+	*x = ActionResult_Max{}
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[47]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ActionResult_Max) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ActionResult_Max) ProtoMessage() {}
+
+func (x *ActionResult_Max) ProtoReflect() protoreflect.Message {
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[47]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ActionResult_Max.ProtoReflect.Descriptor instead.
+func (*ActionResult_Max) Descriptor() ([]byte, []int) {
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{17, 1}
+}
+
+func (x *ActionResult_Max) GetValue() int64 {
+	if x != nil {
+		return x.Value
+	}
+	return 0
+}
+
+func (x *ActionResult_Max) GetRaised() bool {
+	if x != nil {
+		return x.Raised
+	}
+	return false
+}
+
+// What a range delete removed.
+type ActionResult_DeletedRange struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Count uint32                 `protobuf:"varint,1,opt,name=count,proto3" json:"count,omitempty"`
+	// Whether the range still has keys. To remove them, repeat the action with a new request ID.
+	More          bool `protobuf:"varint,2,opt,name=more,proto3" json:"more,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ActionResult_DeletedRange) Reset() {
+	*x = ActionResult_DeletedRange{}
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[48]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ActionResult_DeletedRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ActionResult_DeletedRange) ProtoMessage() {}
+
+func (x *ActionResult_DeletedRange) ProtoReflect() protoreflect.Message {
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[48]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ActionResult_DeletedRange.ProtoReflect.Descriptor instead.
+func (*ActionResult_DeletedRange) Descriptor() ([]byte, []int) {
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{17, 2}
+}
+
+func (x *ActionResult_DeletedRange) GetCount() uint32 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *ActionResult_DeletedRange) GetMore() bool {
+	if x != nil {
+		return x.More
+	}
+	return false
 }
 
 // How one went.
@@ -3993,7 +4472,7 @@ type CreatePartitionsResponse_Creation struct {
 
 func (x *CreatePartitionsResponse_Creation) Reset() {
 	*x = CreatePartitionsResponse_Creation{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[43]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4005,7 +4484,7 @@ func (x *CreatePartitionsResponse_Creation) String() string {
 func (*CreatePartitionsResponse_Creation) ProtoMessage() {}
 
 func (x *CreatePartitionsResponse_Creation) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[43]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4018,7 +4497,7 @@ func (x *CreatePartitionsResponse_Creation) ProtoReflect() protoreflect.Message 
 
 // Deprecated: Use CreatePartitionsResponse_Creation.ProtoReflect.Descriptor instead.
 func (*CreatePartitionsResponse_Creation) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{21, 0}
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{23, 0}
 }
 
 func (x *CreatePartitionsResponse_Creation) GetPartition() []byte {
@@ -4052,7 +4531,7 @@ type Intent_Group struct {
 
 func (x *Intent_Group) Reset() {
 	*x = Intent_Group{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[44]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4064,7 +4543,7 @@ func (x *Intent_Group) String() string {
 func (*Intent_Group) ProtoMessage() {}
 
 func (x *Intent_Group) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[44]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4077,7 +4556,7 @@ func (x *Intent_Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Intent_Group.ProtoReflect.Descriptor instead.
 func (*Intent_Group) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{28, 0}
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{30, 0}
 }
 
 func (x *Intent_Group) GetNodes() []uint32 {
@@ -4107,14 +4586,15 @@ const file_edgeward_v1_edgeward_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1b\n" +
 	"\x06leader\x18\x02 \x01(\rH\x00R\x06leader\x88\x01\x01\x12%\n" +
 	"\x04item\x18\x03 \x01(\v2\x11.edgeward.v1.ItemR\x04itemB\t\n" +
-	"\a_leader\"\xaa\x01\n" +
+	"\a_leader\"\xc4\x01\n" +
 	"\vScanRequest\x12\x1a\n" +
 	"\bkeyspace\x18\x01 \x01(\tR\bkeyspace\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\fR\tpartition\x12\x14\n" +
 	"\x05start\x18\x03 \x01(\fR\x05start\x12\x15\n" +
 	"\x03end\x18\x04 \x01(\fH\x00R\x03end\x88\x01\x01\x12\x16\n" +
 	"\x06prefix\x18\x05 \x01(\fR\x06prefix\x12\x14\n" +
-	"\x05limit\x18\x06 \x01(\rR\x05limitB\x06\n" +
+	"\x05limit\x18\x06 \x01(\rR\x05limit\x12\x18\n" +
+	"\areverse\x18\a \x01(\bR\areverseB\x06\n" +
 	"\x04_end\"\x9b\x01\n" +
 	"\fScanResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1b\n" +
@@ -4122,7 +4602,19 @@ const file_edgeward_v1_edgeward_proto_rawDesc = "" +
 	"\x05items\x18\x03 \x03(\v2\x11.edgeward.v1.ItemR\x05items\x12\x17\n" +
 	"\x04next\x18\x04 \x01(\fH\x01R\x04next\x88\x01\x01B\t\n" +
 	"\a_leaderB\a\n" +
-	"\x05_next\"i\n" +
+	"\x05_next\"\x95\x01\n" +
+	"\fCountRequest\x12\x1a\n" +
+	"\bkeyspace\x18\x01 \x01(\tR\bkeyspace\x12\x1c\n" +
+	"\tpartition\x18\x02 \x01(\fR\tpartition\x12\x14\n" +
+	"\x05start\x18\x03 \x01(\fR\x05start\x12\x15\n" +
+	"\x03end\x18\x04 \x01(\fH\x00R\x03end\x88\x01\x01\x12\x16\n" +
+	"\x06prefix\x18\x05 \x01(\fR\x06prefixB\x06\n" +
+	"\x04_end\"g\n" +
+	"\rCountResponse\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1b\n" +
+	"\x06leader\x18\x02 \x01(\rH\x00R\x06leader\x88\x01\x01\x12\x14\n" +
+	"\x05count\x18\x03 \x01(\x04R\x05countB\t\n" +
+	"\a_leader\"i\n" +
 	"\x0eOutcomeRequest\x12\x1a\n" +
 	"\bkeyspace\x18\x01 \x01(\tR\bkeyspace\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\fR\tpartition\x12\x1d\n" +
@@ -4167,12 +4659,14 @@ const file_edgeward_v1_edgeward_proto_rawDesc = "" +
 	"\aversion\x18\x04 \x01(\x04H\x00R\aversion\x12\x16\n" +
 	"\x05value\x18\x05 \x01(\fH\x00R\x05value\x12\x1a\n" +
 	"\ainteger\x18\x06 \x01(\x12H\x00R\aintegerB\x06\n" +
-	"\x04test\"\x87\x03\n" +
+	"\x04test\"\x9b\x05\n" +
 	"\x06Action\x12+\n" +
 	"\x03put\x18\x01 \x01(\v2\x17.edgeward.v1.Action.PutH\x00R\x03put\x124\n" +
 	"\x06delete\x18\x02 \x01(\v2\x1a.edgeward.v1.Action.DeleteH\x00R\x06delete\x12+\n" +
 	"\x03add\x18\x03 \x01(\v2\x17.edgeward.v1.Action.AddH\x00R\x03add\x12+\n" +
-	"\x03get\x18\x04 \x01(\v2\x17.edgeward.v1.Action.GetH\x00R\x03get\x1aT\n" +
+	"\x03get\x18\x04 \x01(\v2\x17.edgeward.v1.Action.GetH\x00R\x03get\x12+\n" +
+	"\x03max\x18\x05 \x01(\v2\x17.edgeward.v1.Action.MaxH\x00R\x03max\x12D\n" +
+	"\fdelete_range\x18\x06 \x01(\v2\x1f.edgeward.v1.Action.DeleteRangeH\x00R\vdeleteRange\x1aT\n" +
 	"\x03Put\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x1a\n" +
@@ -4184,7 +4678,16 @@ const file_edgeward_v1_edgeward_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05delta\x18\x02 \x01(\x12R\x05delta\x1a\x17\n" +
 	"\x03Get\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\fR\x03keyB\x06\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x1a-\n" +
+	"\x03Max\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x12R\x05value\x1ap\n" +
+	"\vDeleteRange\x12\x14\n" +
+	"\x05start\x18\x01 \x01(\fR\x05start\x12\x15\n" +
+	"\x03end\x18\x02 \x01(\fH\x00R\x03end\x88\x01\x01\x12\x16\n" +
+	"\x06prefix\x18\x03 \x01(\fR\x06prefix\x12\x14\n" +
+	"\x05limit\x18\x04 \x01(\rR\x05limitB\x06\n" +
+	"\x04_endB\x06\n" +
 	"\x04kind\"q\n" +
 	"\x16DeletePartitionRequest\x12\x1a\n" +
 	"\bkeyspace\x18\x01 \x01(\tR\bkeyspace\x12\x1c\n" +
@@ -4205,13 +4708,21 @@ const file_edgeward_v1_edgeward_proto_rawDesc = "" +
 	"\x10failed_condition\x18\x03 \x01(\rH\x01R\x0ffailedCondition\x88\x01\x01\x123\n" +
 	"\aresults\x18\x04 \x03(\v2\x19.edgeward.v1.ActionResultR\aresultsB\t\n" +
 	"\a_leaderB\x13\n" +
-	"\x11_failed_condition\"\xa7\x01\n" +
+	"\x11_failed_condition\"\x98\x03\n" +
 	"\fActionResult\x12\x1a\n" +
 	"\aexisted\x18\x01 \x01(\bH\x00R\aexisted\x12\x12\n" +
 	"\x03sum\x18\x02 \x01(\x12H\x00R\x03sum\x121\n" +
-	"\x03got\x18\x03 \x01(\v2\x1d.edgeward.v1.ActionResult.GotH\x00R\x03got\x1a,\n" +
+	"\x03got\x18\x03 \x01(\v2\x1d.edgeward.v1.ActionResult.GotH\x00R\x03got\x121\n" +
+	"\x03max\x18\x04 \x01(\v2\x1d.edgeward.v1.ActionResult.MaxH\x00R\x03max\x12M\n" +
+	"\rdeleted_range\x18\x05 \x01(\v2&.edgeward.v1.ActionResult.DeletedRangeH\x00R\fdeletedRange\x1a,\n" +
 	"\x03Got\x12%\n" +
-	"\x04item\x18\x01 \x01(\v2\x11.edgeward.v1.ItemR\x04itemB\x06\n" +
+	"\x04item\x18\x01 \x01(\v2\x11.edgeward.v1.ItemR\x04item\x1a3\n" +
+	"\x03Max\x12\x14\n" +
+	"\x05value\x18\x01 \x01(\x12R\x05value\x12\x16\n" +
+	"\x06raised\x18\x02 \x01(\bR\x06raised\x1a8\n" +
+	"\fDeletedRange\x12\x14\n" +
+	"\x05count\x18\x01 \x01(\rR\x05count\x12\x12\n" +
+	"\x04more\x18\x02 \x01(\bR\x04moreB\x06\n" +
 	"\x04kind\"\x85\x01\n" +
 	"\fWatchRequest\x12\x1a\n" +
 	"\bkeyspace\x18\x01 \x01(\tR\bkeyspace\x12\x1c\n" +
@@ -4316,7 +4827,7 @@ const file_edgeward_v1_edgeward_proto_rawDesc = "" +
 	"\x04site\x18\x02 \x01(\tR\x04site\"H\n" +
 	"\tCallBatch\x12'\n" +
 	"\x05calls\x18\x01 \x03(\v2\x11.edgeward.v1.CallR\x05calls\x12\x12\n" +
-	"\x04ping\x18\x02 \x01(\bR\x04ping\"\xc9\x06\n" +
+	"\x04ping\x18\x02 \x01(\bR\x04ping\"\xfc\x06\n" +
 	"\x04Call\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x1d\n" +
 	"\n" +
@@ -4334,7 +4845,8 @@ const file_edgeward_v1_edgeward_proto_rawDesc = "" +
 	"\x10expire_partition\x18\f \x01(\v2#.edgeward.v1.ExpirePartitionRequestH\x00R\x0fexpirePartition\x124\n" +
 	"\x06locate\x18\r \x01(\v2\x1a.edgeward.v1.LocateRequestH\x00R\x06locate\x12.\n" +
 	"\x04move\x18\x0e \x01(\v2\x18.edgeward.v1.MoveRequestH\x00R\x04move\x12+\n" +
-	"\x03pin\x18\x0f \x01(\v2\x17.edgeward.v1.PinRequestH\x00R\x03pin\x12\x14\n" +
+	"\x03pin\x18\x0f \x01(\v2\x17.edgeward.v1.PinRequestH\x00R\x03pin\x121\n" +
+	"\x05count\x18\x14 \x01(\v2\x19.edgeward.v1.CountRequestH\x00R\x05count\x12\x14\n" +
 	"\x05trace\x18\x10 \x01(\bR\x05traceB\t\n" +
 	"\arequest\"\xb7\x01\n" +
 	"\n" +
@@ -4343,7 +4855,7 @@ const file_edgeward_v1_edgeward_proto_rawDesc = "" +
 	"\x0fcatalog_version\x18\x02 \x01(\x04R\x0ecatalogVersion\x12\x14\n" +
 	"\x05avoid\x18\x03 \x01(\bR\x05avoid\x12\x12\n" +
 	"\x04pong\x18\x04 \x01(\bR\x04pong\x12(\n" +
-	"\x05error\x18\x0f \x01(\v2\x12.edgeward.v1.ErrorR\x05error\"\xb0\x03\n" +
+	"\x05error\x18\x0f \x01(\v2\x12.edgeward.v1.ErrorR\x05error\"\xe4\x03\n" +
 	"\x05Reply\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12*\n" +
 	"\x05error\x18\x02 \x01(\v2\x12.edgeward.v1.ErrorH\x00R\x05error\x12,\n" +
@@ -4352,7 +4864,8 @@ const file_edgeward_v1_edgeward_proto_rawDesc = "" +
 	"\x04scan\x18\x05 \x01(\v2\x19.edgeward.v1.ScanResponseH\x00R\x04scan\x128\n" +
 	"\aoutcome\x18\x06 \x01(\v2\x1c.edgeward.v1.OutcomeResponseH\x00R\aoutcome\x122\n" +
 	"\x05watch\x18\a \x01(\v2\x1a.edgeward.v1.WatchResponseH\x00R\x05watch\x123\n" +
-	"\blocation\x18\b \x01(\v2\x15.edgeward.v1.LocationH\x00R\blocation\x12'\n" +
+	"\blocation\x18\b \x01(\v2\x15.edgeward.v1.LocationH\x00R\blocation\x122\n" +
+	"\x05count\x18\f \x01(\v2\x1a.edgeward.v1.CountResponseH\x00R\x05count\x12'\n" +
 	"\x05trace\x18\x0f \x03(\v2\x11.edgeward.v1.SpanR\x05traceB\n" +
 	"\n" +
 	"\bresponse\"\xe0\x02\n" +
@@ -4445,10 +4958,11 @@ const file_edgeward_v1_edgeward_proto_rawDesc = "" +
 	"\x18REASON_REQUEST_ID_REUSED\x103\x12!\n" +
 	"\x1dREASON_REQUEST_ID_FROM_FUTURE\x104\x12\x1d\n" +
 	"\x19REASON_REQUEST_ID_EXPIRED\x105\x12\x17\n" +
-	"\x13REASON_CHANGES_GONE\x1062\xbe\a\n" +
+	"\x13REASON_CHANGES_GONE\x1062\xfe\a\n" +
 	"\x04Data\x128\n" +
 	"\x03Get\x12\x17.edgeward.v1.GetRequest\x1a\x18.edgeward.v1.GetResponse\x12;\n" +
-	"\x04Scan\x12\x18.edgeward.v1.ScanRequest\x1a\x19.edgeward.v1.ScanResponse\x12D\n" +
+	"\x04Scan\x12\x18.edgeward.v1.ScanRequest\x1a\x19.edgeward.v1.ScanResponse\x12>\n" +
+	"\x05Count\x12\x19.edgeward.v1.CountRequest\x1a\x1a.edgeward.v1.CountResponse\x12D\n" +
 	"\aOutcome\x12\x1b.edgeward.v1.OutcomeRequest\x1a\x1c.edgeward.v1.OutcomeResponse\x12;\n" +
 	"\x06Locate\x12\x1a.edgeward.v1.LocateRequest\x1a\x15.edgeward.v1.Location\x12@\n" +
 	"\x05Watch\x12\x19.edgeward.v1.WatchRequest\x1a\x1a.edgeward.v1.WatchResponse0\x01\x12:\n" +
@@ -4475,7 +4989,7 @@ func file_edgeward_v1_edgeward_proto_rawDescGZIP() []byte {
 }
 
 var file_edgeward_v1_edgeward_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_edgeward_v1_edgeward_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
+var file_edgeward_v1_edgeward_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
 var file_edgeward_v1_edgeward_proto_goTypes = []any{
 	(Compare)(0),                              // 0: edgeward.v1.Compare
 	(Fate)(0),                                 // 1: edgeward.v1.Fate
@@ -4488,134 +5002,148 @@ var file_edgeward_v1_edgeward_proto_goTypes = []any{
 	(*GetResponse)(nil),                       // 8: edgeward.v1.GetResponse
 	(*ScanRequest)(nil),                       // 9: edgeward.v1.ScanRequest
 	(*ScanResponse)(nil),                      // 10: edgeward.v1.ScanResponse
-	(*OutcomeRequest)(nil),                    // 11: edgeward.v1.OutcomeRequest
-	(*OutcomeResponse)(nil),                   // 12: edgeward.v1.OutcomeResponse
-	(*PutRequest)(nil),                        // 13: edgeward.v1.PutRequest
-	(*DeleteRequest)(nil),                     // 14: edgeward.v1.DeleteRequest
-	(*TransactRequest)(nil),                   // 15: edgeward.v1.TransactRequest
-	(*Condition)(nil),                         // 16: edgeward.v1.Condition
-	(*Action)(nil),                            // 17: edgeward.v1.Action
-	(*DeletePartitionRequest)(nil),            // 18: edgeward.v1.DeletePartitionRequest
-	(*ExpirePartitionRequest)(nil),            // 19: edgeward.v1.ExpirePartitionRequest
-	(*WriteResponse)(nil),                     // 20: edgeward.v1.WriteResponse
-	(*ActionResult)(nil),                      // 21: edgeward.v1.ActionResult
-	(*WatchRequest)(nil),                      // 22: edgeward.v1.WatchRequest
-	(*WatchResponse)(nil),                     // 23: edgeward.v1.WatchResponse
-	(*Change)(nil),                            // 24: edgeward.v1.Change
-	(*Edit)(nil),                              // 25: edgeward.v1.Edit
-	(*CreatePartitionsRequest)(nil),           // 26: edgeward.v1.CreatePartitionsRequest
-	(*CreatePartitionsResponse)(nil),          // 27: edgeward.v1.CreatePartitionsResponse
-	(*CreatePartitionRequest)(nil),            // 28: edgeward.v1.CreatePartitionRequest
-	(*LocateRequest)(nil),                     // 29: edgeward.v1.LocateRequest
-	(*MoveRequest)(nil),                       // 30: edgeward.v1.MoveRequest
-	(*PinRequest)(nil),                        // 31: edgeward.v1.PinRequest
-	(*Location)(nil),                          // 32: edgeward.v1.Location
-	(*Ballot)(nil),                            // 33: edgeward.v1.Ballot
-	(*Intent)(nil),                            // 34: edgeward.v1.Intent
-	(*MoveRecord)(nil),                        // 35: edgeward.v1.MoveRecord
-	(*StreamHello)(nil),                       // 36: edgeward.v1.StreamHello
-	(*CallBatch)(nil),                         // 37: edgeward.v1.CallBatch
-	(*Call)(nil),                              // 38: edgeward.v1.Call
-	(*ReplyBatch)(nil),                        // 39: edgeward.v1.ReplyBatch
-	(*Reply)(nil),                             // 40: edgeward.v1.Reply
-	(*Span)(nil),                              // 41: edgeward.v1.Span
-	(*TransferRecord)(nil),                    // 42: edgeward.v1.TransferRecord
-	(*Error)(nil),                             // 43: edgeward.v1.Error
-	(*Action_Put)(nil),                        // 44: edgeward.v1.Action.Put
-	(*Action_Delete)(nil),                     // 45: edgeward.v1.Action.Delete
-	(*Action_Add)(nil),                        // 46: edgeward.v1.Action.Add
-	(*Action_Get)(nil),                        // 47: edgeward.v1.Action.Get
-	(*ActionResult_Got)(nil),                  // 48: edgeward.v1.ActionResult.Got
-	(*CreatePartitionsResponse_Creation)(nil), // 49: edgeward.v1.CreatePartitionsResponse.Creation
-	(*Intent_Group)(nil),                      // 50: edgeward.v1.Intent.Group
+	(*CountRequest)(nil),                      // 11: edgeward.v1.CountRequest
+	(*CountResponse)(nil),                     // 12: edgeward.v1.CountResponse
+	(*OutcomeRequest)(nil),                    // 13: edgeward.v1.OutcomeRequest
+	(*OutcomeResponse)(nil),                   // 14: edgeward.v1.OutcomeResponse
+	(*PutRequest)(nil),                        // 15: edgeward.v1.PutRequest
+	(*DeleteRequest)(nil),                     // 16: edgeward.v1.DeleteRequest
+	(*TransactRequest)(nil),                   // 17: edgeward.v1.TransactRequest
+	(*Condition)(nil),                         // 18: edgeward.v1.Condition
+	(*Action)(nil),                            // 19: edgeward.v1.Action
+	(*DeletePartitionRequest)(nil),            // 20: edgeward.v1.DeletePartitionRequest
+	(*ExpirePartitionRequest)(nil),            // 21: edgeward.v1.ExpirePartitionRequest
+	(*WriteResponse)(nil),                     // 22: edgeward.v1.WriteResponse
+	(*ActionResult)(nil),                      // 23: edgeward.v1.ActionResult
+	(*WatchRequest)(nil),                      // 24: edgeward.v1.WatchRequest
+	(*WatchResponse)(nil),                     // 25: edgeward.v1.WatchResponse
+	(*Change)(nil),                            // 26: edgeward.v1.Change
+	(*Edit)(nil),                              // 27: edgeward.v1.Edit
+	(*CreatePartitionsRequest)(nil),           // 28: edgeward.v1.CreatePartitionsRequest
+	(*CreatePartitionsResponse)(nil),          // 29: edgeward.v1.CreatePartitionsResponse
+	(*CreatePartitionRequest)(nil),            // 30: edgeward.v1.CreatePartitionRequest
+	(*LocateRequest)(nil),                     // 31: edgeward.v1.LocateRequest
+	(*MoveRequest)(nil),                       // 32: edgeward.v1.MoveRequest
+	(*PinRequest)(nil),                        // 33: edgeward.v1.PinRequest
+	(*Location)(nil),                          // 34: edgeward.v1.Location
+	(*Ballot)(nil),                            // 35: edgeward.v1.Ballot
+	(*Intent)(nil),                            // 36: edgeward.v1.Intent
+	(*MoveRecord)(nil),                        // 37: edgeward.v1.MoveRecord
+	(*StreamHello)(nil),                       // 38: edgeward.v1.StreamHello
+	(*CallBatch)(nil),                         // 39: edgeward.v1.CallBatch
+	(*Call)(nil),                              // 40: edgeward.v1.Call
+	(*ReplyBatch)(nil),                        // 41: edgeward.v1.ReplyBatch
+	(*Reply)(nil),                             // 42: edgeward.v1.Reply
+	(*Span)(nil),                              // 43: edgeward.v1.Span
+	(*TransferRecord)(nil),                    // 44: edgeward.v1.TransferRecord
+	(*Error)(nil),                             // 45: edgeward.v1.Error
+	(*Action_Put)(nil),                        // 46: edgeward.v1.Action.Put
+	(*Action_Delete)(nil),                     // 47: edgeward.v1.Action.Delete
+	(*Action_Add)(nil),                        // 48: edgeward.v1.Action.Add
+	(*Action_Get)(nil),                        // 49: edgeward.v1.Action.Get
+	(*Action_Max)(nil),                        // 50: edgeward.v1.Action.Max
+	(*Action_DeleteRange)(nil),                // 51: edgeward.v1.Action.DeleteRange
+	(*ActionResult_Got)(nil),                  // 52: edgeward.v1.ActionResult.Got
+	(*ActionResult_Max)(nil),                  // 53: edgeward.v1.ActionResult.Max
+	(*ActionResult_DeletedRange)(nil),         // 54: edgeward.v1.ActionResult.DeletedRange
+	(*CreatePartitionsResponse_Creation)(nil), // 55: edgeward.v1.CreatePartitionsResponse.Creation
+	(*Intent_Group)(nil),                      // 56: edgeward.v1.Intent.Group
 }
 var file_edgeward_v1_edgeward_proto_depIdxs = []int32{
 	6,  // 0: edgeward.v1.GetResponse.item:type_name -> edgeward.v1.Item
 	6,  // 1: edgeward.v1.ScanResponse.items:type_name -> edgeward.v1.Item
-	20, // 2: edgeward.v1.OutcomeResponse.written:type_name -> edgeward.v1.WriteResponse
-	43, // 3: edgeward.v1.OutcomeResponse.rejected:type_name -> edgeward.v1.Error
-	16, // 4: edgeward.v1.TransactRequest.conditions:type_name -> edgeward.v1.Condition
-	17, // 5: edgeward.v1.TransactRequest.actions:type_name -> edgeward.v1.Action
+	22, // 2: edgeward.v1.OutcomeResponse.written:type_name -> edgeward.v1.WriteResponse
+	45, // 3: edgeward.v1.OutcomeResponse.rejected:type_name -> edgeward.v1.Error
+	18, // 4: edgeward.v1.TransactRequest.conditions:type_name -> edgeward.v1.Condition
+	19, // 5: edgeward.v1.TransactRequest.actions:type_name -> edgeward.v1.Action
 	0,  // 6: edgeward.v1.Condition.compare:type_name -> edgeward.v1.Compare
-	44, // 7: edgeward.v1.Action.put:type_name -> edgeward.v1.Action.Put
-	45, // 8: edgeward.v1.Action.delete:type_name -> edgeward.v1.Action.Delete
-	46, // 9: edgeward.v1.Action.add:type_name -> edgeward.v1.Action.Add
-	47, // 10: edgeward.v1.Action.get:type_name -> edgeward.v1.Action.Get
-	21, // 11: edgeward.v1.WriteResponse.results:type_name -> edgeward.v1.ActionResult
-	48, // 12: edgeward.v1.ActionResult.got:type_name -> edgeward.v1.ActionResult.Got
-	24, // 13: edgeward.v1.WatchResponse.changes:type_name -> edgeward.v1.Change
-	25, // 14: edgeward.v1.Change.edits:type_name -> edgeward.v1.Edit
-	3,  // 15: edgeward.v1.Edit.kind:type_name -> edgeward.v1.Edit.Kind
-	49, // 16: edgeward.v1.CreatePartitionsResponse.creations:type_name -> edgeward.v1.CreatePartitionsResponse.Creation
-	33, // 17: edgeward.v1.Location.ballot:type_name -> edgeward.v1.Ballot
-	34, // 18: edgeward.v1.Location.live_intents:type_name -> edgeward.v1.Intent
-	35, // 19: edgeward.v1.Location.moves:type_name -> edgeward.v1.MoveRecord
-	33, // 20: edgeward.v1.Intent.ballot:type_name -> edgeward.v1.Ballot
-	50, // 21: edgeward.v1.Intent.data_groups:type_name -> edgeward.v1.Intent.Group
-	50, // 22: edgeward.v1.Intent.witness_groups:type_name -> edgeward.v1.Intent.Group
-	4,  // 23: edgeward.v1.MoveRecord.cause:type_name -> edgeward.v1.MoveRecord.Cause
-	38, // 24: edgeward.v1.CallBatch.calls:type_name -> edgeward.v1.Call
-	7,  // 25: edgeward.v1.Call.get:type_name -> edgeward.v1.GetRequest
-	13, // 26: edgeward.v1.Call.put:type_name -> edgeward.v1.PutRequest
-	14, // 27: edgeward.v1.Call.delete:type_name -> edgeward.v1.DeleteRequest
-	9,  // 28: edgeward.v1.Call.scan:type_name -> edgeward.v1.ScanRequest
-	15, // 29: edgeward.v1.Call.transact:type_name -> edgeward.v1.TransactRequest
-	11, // 30: edgeward.v1.Call.outcome:type_name -> edgeward.v1.OutcomeRequest
-	22, // 31: edgeward.v1.Call.watch:type_name -> edgeward.v1.WatchRequest
-	28, // 32: edgeward.v1.Call.create_partition:type_name -> edgeward.v1.CreatePartitionRequest
-	18, // 33: edgeward.v1.Call.delete_partition:type_name -> edgeward.v1.DeletePartitionRequest
-	19, // 34: edgeward.v1.Call.expire_partition:type_name -> edgeward.v1.ExpirePartitionRequest
-	29, // 35: edgeward.v1.Call.locate:type_name -> edgeward.v1.LocateRequest
-	30, // 36: edgeward.v1.Call.move:type_name -> edgeward.v1.MoveRequest
-	31, // 37: edgeward.v1.Call.pin:type_name -> edgeward.v1.PinRequest
-	40, // 38: edgeward.v1.ReplyBatch.replies:type_name -> edgeward.v1.Reply
-	43, // 39: edgeward.v1.ReplyBatch.error:type_name -> edgeward.v1.Error
-	43, // 40: edgeward.v1.Reply.error:type_name -> edgeward.v1.Error
-	8,  // 41: edgeward.v1.Reply.get:type_name -> edgeward.v1.GetResponse
-	20, // 42: edgeward.v1.Reply.write:type_name -> edgeward.v1.WriteResponse
-	10, // 43: edgeward.v1.Reply.scan:type_name -> edgeward.v1.ScanResponse
-	12, // 44: edgeward.v1.Reply.outcome:type_name -> edgeward.v1.OutcomeResponse
-	23, // 45: edgeward.v1.Reply.watch:type_name -> edgeward.v1.WatchResponse
-	32, // 46: edgeward.v1.Reply.location:type_name -> edgeward.v1.Location
-	41, // 47: edgeward.v1.Reply.trace:type_name -> edgeward.v1.Span
-	5,  // 48: edgeward.v1.Span.stage:type_name -> edgeward.v1.Span.Stage
-	2,  // 49: edgeward.v1.Error.reason:type_name -> edgeward.v1.Reason
-	1,  // 50: edgeward.v1.Error.fate:type_name -> edgeward.v1.Fate
-	6,  // 51: edgeward.v1.ActionResult.Got.item:type_name -> edgeward.v1.Item
-	43, // 52: edgeward.v1.CreatePartitionsResponse.Creation.error:type_name -> edgeward.v1.Error
-	7,  // 53: edgeward.v1.Data.Get:input_type -> edgeward.v1.GetRequest
-	9,  // 54: edgeward.v1.Data.Scan:input_type -> edgeward.v1.ScanRequest
-	11, // 55: edgeward.v1.Data.Outcome:input_type -> edgeward.v1.OutcomeRequest
-	29, // 56: edgeward.v1.Data.Locate:input_type -> edgeward.v1.LocateRequest
-	22, // 57: edgeward.v1.Data.Watch:input_type -> edgeward.v1.WatchRequest
-	13, // 58: edgeward.v1.Data.Put:input_type -> edgeward.v1.PutRequest
-	14, // 59: edgeward.v1.Data.Delete:input_type -> edgeward.v1.DeleteRequest
-	15, // 60: edgeward.v1.Data.Transact:input_type -> edgeward.v1.TransactRequest
-	18, // 61: edgeward.v1.Data.DeletePartition:input_type -> edgeward.v1.DeletePartitionRequest
-	19, // 62: edgeward.v1.Data.ExpirePartition:input_type -> edgeward.v1.ExpirePartitionRequest
-	26, // 63: edgeward.v1.Data.CreatePartitions:input_type -> edgeward.v1.CreatePartitionsRequest
-	30, // 64: edgeward.v1.Data.Move:input_type -> edgeward.v1.MoveRequest
-	31, // 65: edgeward.v1.Data.Pin:input_type -> edgeward.v1.PinRequest
-	37, // 66: edgeward.v1.Data.Stream:input_type -> edgeward.v1.CallBatch
-	8,  // 67: edgeward.v1.Data.Get:output_type -> edgeward.v1.GetResponse
-	10, // 68: edgeward.v1.Data.Scan:output_type -> edgeward.v1.ScanResponse
-	12, // 69: edgeward.v1.Data.Outcome:output_type -> edgeward.v1.OutcomeResponse
-	32, // 70: edgeward.v1.Data.Locate:output_type -> edgeward.v1.Location
-	23, // 71: edgeward.v1.Data.Watch:output_type -> edgeward.v1.WatchResponse
-	20, // 72: edgeward.v1.Data.Put:output_type -> edgeward.v1.WriteResponse
-	20, // 73: edgeward.v1.Data.Delete:output_type -> edgeward.v1.WriteResponse
-	20, // 74: edgeward.v1.Data.Transact:output_type -> edgeward.v1.WriteResponse
-	20, // 75: edgeward.v1.Data.DeletePartition:output_type -> edgeward.v1.WriteResponse
-	20, // 76: edgeward.v1.Data.ExpirePartition:output_type -> edgeward.v1.WriteResponse
-	27, // 77: edgeward.v1.Data.CreatePartitions:output_type -> edgeward.v1.CreatePartitionsResponse
-	32, // 78: edgeward.v1.Data.Move:output_type -> edgeward.v1.Location
-	32, // 79: edgeward.v1.Data.Pin:output_type -> edgeward.v1.Location
-	39, // 80: edgeward.v1.Data.Stream:output_type -> edgeward.v1.ReplyBatch
-	67, // [67:81] is the sub-list for method output_type
-	53, // [53:67] is the sub-list for method input_type
-	53, // [53:53] is the sub-list for extension type_name
-	53, // [53:53] is the sub-list for extension extendee
-	0,  // [0:53] is the sub-list for field type_name
+	46, // 7: edgeward.v1.Action.put:type_name -> edgeward.v1.Action.Put
+	47, // 8: edgeward.v1.Action.delete:type_name -> edgeward.v1.Action.Delete
+	48, // 9: edgeward.v1.Action.add:type_name -> edgeward.v1.Action.Add
+	49, // 10: edgeward.v1.Action.get:type_name -> edgeward.v1.Action.Get
+	50, // 11: edgeward.v1.Action.max:type_name -> edgeward.v1.Action.Max
+	51, // 12: edgeward.v1.Action.delete_range:type_name -> edgeward.v1.Action.DeleteRange
+	23, // 13: edgeward.v1.WriteResponse.results:type_name -> edgeward.v1.ActionResult
+	52, // 14: edgeward.v1.ActionResult.got:type_name -> edgeward.v1.ActionResult.Got
+	53, // 15: edgeward.v1.ActionResult.max:type_name -> edgeward.v1.ActionResult.Max
+	54, // 16: edgeward.v1.ActionResult.deleted_range:type_name -> edgeward.v1.ActionResult.DeletedRange
+	26, // 17: edgeward.v1.WatchResponse.changes:type_name -> edgeward.v1.Change
+	27, // 18: edgeward.v1.Change.edits:type_name -> edgeward.v1.Edit
+	3,  // 19: edgeward.v1.Edit.kind:type_name -> edgeward.v1.Edit.Kind
+	55, // 20: edgeward.v1.CreatePartitionsResponse.creations:type_name -> edgeward.v1.CreatePartitionsResponse.Creation
+	35, // 21: edgeward.v1.Location.ballot:type_name -> edgeward.v1.Ballot
+	36, // 22: edgeward.v1.Location.live_intents:type_name -> edgeward.v1.Intent
+	37, // 23: edgeward.v1.Location.moves:type_name -> edgeward.v1.MoveRecord
+	35, // 24: edgeward.v1.Intent.ballot:type_name -> edgeward.v1.Ballot
+	56, // 25: edgeward.v1.Intent.data_groups:type_name -> edgeward.v1.Intent.Group
+	56, // 26: edgeward.v1.Intent.witness_groups:type_name -> edgeward.v1.Intent.Group
+	4,  // 27: edgeward.v1.MoveRecord.cause:type_name -> edgeward.v1.MoveRecord.Cause
+	40, // 28: edgeward.v1.CallBatch.calls:type_name -> edgeward.v1.Call
+	7,  // 29: edgeward.v1.Call.get:type_name -> edgeward.v1.GetRequest
+	15, // 30: edgeward.v1.Call.put:type_name -> edgeward.v1.PutRequest
+	16, // 31: edgeward.v1.Call.delete:type_name -> edgeward.v1.DeleteRequest
+	9,  // 32: edgeward.v1.Call.scan:type_name -> edgeward.v1.ScanRequest
+	17, // 33: edgeward.v1.Call.transact:type_name -> edgeward.v1.TransactRequest
+	13, // 34: edgeward.v1.Call.outcome:type_name -> edgeward.v1.OutcomeRequest
+	24, // 35: edgeward.v1.Call.watch:type_name -> edgeward.v1.WatchRequest
+	30, // 36: edgeward.v1.Call.create_partition:type_name -> edgeward.v1.CreatePartitionRequest
+	20, // 37: edgeward.v1.Call.delete_partition:type_name -> edgeward.v1.DeletePartitionRequest
+	21, // 38: edgeward.v1.Call.expire_partition:type_name -> edgeward.v1.ExpirePartitionRequest
+	31, // 39: edgeward.v1.Call.locate:type_name -> edgeward.v1.LocateRequest
+	32, // 40: edgeward.v1.Call.move:type_name -> edgeward.v1.MoveRequest
+	33, // 41: edgeward.v1.Call.pin:type_name -> edgeward.v1.PinRequest
+	11, // 42: edgeward.v1.Call.count:type_name -> edgeward.v1.CountRequest
+	42, // 43: edgeward.v1.ReplyBatch.replies:type_name -> edgeward.v1.Reply
+	45, // 44: edgeward.v1.ReplyBatch.error:type_name -> edgeward.v1.Error
+	45, // 45: edgeward.v1.Reply.error:type_name -> edgeward.v1.Error
+	8,  // 46: edgeward.v1.Reply.get:type_name -> edgeward.v1.GetResponse
+	22, // 47: edgeward.v1.Reply.write:type_name -> edgeward.v1.WriteResponse
+	10, // 48: edgeward.v1.Reply.scan:type_name -> edgeward.v1.ScanResponse
+	14, // 49: edgeward.v1.Reply.outcome:type_name -> edgeward.v1.OutcomeResponse
+	25, // 50: edgeward.v1.Reply.watch:type_name -> edgeward.v1.WatchResponse
+	34, // 51: edgeward.v1.Reply.location:type_name -> edgeward.v1.Location
+	12, // 52: edgeward.v1.Reply.count:type_name -> edgeward.v1.CountResponse
+	43, // 53: edgeward.v1.Reply.trace:type_name -> edgeward.v1.Span
+	5,  // 54: edgeward.v1.Span.stage:type_name -> edgeward.v1.Span.Stage
+	2,  // 55: edgeward.v1.Error.reason:type_name -> edgeward.v1.Reason
+	1,  // 56: edgeward.v1.Error.fate:type_name -> edgeward.v1.Fate
+	6,  // 57: edgeward.v1.ActionResult.Got.item:type_name -> edgeward.v1.Item
+	45, // 58: edgeward.v1.CreatePartitionsResponse.Creation.error:type_name -> edgeward.v1.Error
+	7,  // 59: edgeward.v1.Data.Get:input_type -> edgeward.v1.GetRequest
+	9,  // 60: edgeward.v1.Data.Scan:input_type -> edgeward.v1.ScanRequest
+	11, // 61: edgeward.v1.Data.Count:input_type -> edgeward.v1.CountRequest
+	13, // 62: edgeward.v1.Data.Outcome:input_type -> edgeward.v1.OutcomeRequest
+	31, // 63: edgeward.v1.Data.Locate:input_type -> edgeward.v1.LocateRequest
+	24, // 64: edgeward.v1.Data.Watch:input_type -> edgeward.v1.WatchRequest
+	15, // 65: edgeward.v1.Data.Put:input_type -> edgeward.v1.PutRequest
+	16, // 66: edgeward.v1.Data.Delete:input_type -> edgeward.v1.DeleteRequest
+	17, // 67: edgeward.v1.Data.Transact:input_type -> edgeward.v1.TransactRequest
+	20, // 68: edgeward.v1.Data.DeletePartition:input_type -> edgeward.v1.DeletePartitionRequest
+	21, // 69: edgeward.v1.Data.ExpirePartition:input_type -> edgeward.v1.ExpirePartitionRequest
+	28, // 70: edgeward.v1.Data.CreatePartitions:input_type -> edgeward.v1.CreatePartitionsRequest
+	32, // 71: edgeward.v1.Data.Move:input_type -> edgeward.v1.MoveRequest
+	33, // 72: edgeward.v1.Data.Pin:input_type -> edgeward.v1.PinRequest
+	39, // 73: edgeward.v1.Data.Stream:input_type -> edgeward.v1.CallBatch
+	8,  // 74: edgeward.v1.Data.Get:output_type -> edgeward.v1.GetResponse
+	10, // 75: edgeward.v1.Data.Scan:output_type -> edgeward.v1.ScanResponse
+	12, // 76: edgeward.v1.Data.Count:output_type -> edgeward.v1.CountResponse
+	14, // 77: edgeward.v1.Data.Outcome:output_type -> edgeward.v1.OutcomeResponse
+	34, // 78: edgeward.v1.Data.Locate:output_type -> edgeward.v1.Location
+	25, // 79: edgeward.v1.Data.Watch:output_type -> edgeward.v1.WatchResponse
+	22, // 80: edgeward.v1.Data.Put:output_type -> edgeward.v1.WriteResponse
+	22, // 81: edgeward.v1.Data.Delete:output_type -> edgeward.v1.WriteResponse
+	22, // 82: edgeward.v1.Data.Transact:output_type -> edgeward.v1.WriteResponse
+	22, // 83: edgeward.v1.Data.DeletePartition:output_type -> edgeward.v1.WriteResponse
+	22, // 84: edgeward.v1.Data.ExpirePartition:output_type -> edgeward.v1.WriteResponse
+	29, // 85: edgeward.v1.Data.CreatePartitions:output_type -> edgeward.v1.CreatePartitionsResponse
+	34, // 86: edgeward.v1.Data.Move:output_type -> edgeward.v1.Location
+	34, // 87: edgeward.v1.Data.Pin:output_type -> edgeward.v1.Location
+	41, // 88: edgeward.v1.Data.Stream:output_type -> edgeward.v1.ReplyBatch
+	74, // [74:89] is the sub-list for method output_type
+	59, // [59:74] is the sub-list for method input_type
+	59, // [59:59] is the sub-list for extension type_name
+	59, // [59:59] is the sub-list for extension extendee
+	0,  // [0:59] is the sub-list for field type_name
 }
 
 func init() { file_edgeward_v1_edgeward_proto_init() }
@@ -4627,36 +5155,42 @@ func file_edgeward_v1_edgeward_proto_init() {
 	file_edgeward_v1_edgeward_proto_msgTypes[2].OneofWrappers = []any{}
 	file_edgeward_v1_edgeward_proto_msgTypes[3].OneofWrappers = []any{}
 	file_edgeward_v1_edgeward_proto_msgTypes[4].OneofWrappers = []any{}
-	file_edgeward_v1_edgeward_proto_msgTypes[6].OneofWrappers = []any{
+	file_edgeward_v1_edgeward_proto_msgTypes[5].OneofWrappers = []any{}
+	file_edgeward_v1_edgeward_proto_msgTypes[6].OneofWrappers = []any{}
+	file_edgeward_v1_edgeward_proto_msgTypes[8].OneofWrappers = []any{
 		(*OutcomeResponse_Written)(nil),
 		(*OutcomeResponse_Rejected)(nil),
 	}
-	file_edgeward_v1_edgeward_proto_msgTypes[7].OneofWrappers = []any{}
-	file_edgeward_v1_edgeward_proto_msgTypes[10].OneofWrappers = []any{
+	file_edgeward_v1_edgeward_proto_msgTypes[9].OneofWrappers = []any{}
+	file_edgeward_v1_edgeward_proto_msgTypes[12].OneofWrappers = []any{
 		(*Condition_Exists)(nil),
 		(*Condition_Version)(nil),
 		(*Condition_Value)(nil),
 		(*Condition_Integer)(nil),
 	}
-	file_edgeward_v1_edgeward_proto_msgTypes[11].OneofWrappers = []any{
+	file_edgeward_v1_edgeward_proto_msgTypes[13].OneofWrappers = []any{
 		(*Action_Put_)(nil),
 		(*Action_Delete_)(nil),
 		(*Action_Add_)(nil),
 		(*Action_Get_)(nil),
+		(*Action_Max_)(nil),
+		(*Action_DeleteRange_)(nil),
 	}
-	file_edgeward_v1_edgeward_proto_msgTypes[13].OneofWrappers = []any{}
-	file_edgeward_v1_edgeward_proto_msgTypes[14].OneofWrappers = []any{}
-	file_edgeward_v1_edgeward_proto_msgTypes[15].OneofWrappers = []any{
+	file_edgeward_v1_edgeward_proto_msgTypes[15].OneofWrappers = []any{}
+	file_edgeward_v1_edgeward_proto_msgTypes[16].OneofWrappers = []any{}
+	file_edgeward_v1_edgeward_proto_msgTypes[17].OneofWrappers = []any{
 		(*ActionResult_Existed)(nil),
 		(*ActionResult_Sum)(nil),
 		(*ActionResult_Got_)(nil),
+		(*ActionResult_Max_)(nil),
+		(*ActionResult_DeletedRange_)(nil),
 	}
-	file_edgeward_v1_edgeward_proto_msgTypes[16].OneofWrappers = []any{}
-	file_edgeward_v1_edgeward_proto_msgTypes[17].OneofWrappers = []any{}
+	file_edgeward_v1_edgeward_proto_msgTypes[18].OneofWrappers = []any{}
 	file_edgeward_v1_edgeward_proto_msgTypes[19].OneofWrappers = []any{}
-	file_edgeward_v1_edgeward_proto_msgTypes[25].OneofWrappers = []any{}
-	file_edgeward_v1_edgeward_proto_msgTypes[26].OneofWrappers = []any{}
-	file_edgeward_v1_edgeward_proto_msgTypes[32].OneofWrappers = []any{
+	file_edgeward_v1_edgeward_proto_msgTypes[21].OneofWrappers = []any{}
+	file_edgeward_v1_edgeward_proto_msgTypes[27].OneofWrappers = []any{}
+	file_edgeward_v1_edgeward_proto_msgTypes[28].OneofWrappers = []any{}
+	file_edgeward_v1_edgeward_proto_msgTypes[34].OneofWrappers = []any{
 		(*Call_Get)(nil),
 		(*Call_Put)(nil),
 		(*Call_Delete)(nil),
@@ -4670,8 +5204,9 @@ func file_edgeward_v1_edgeward_proto_init() {
 		(*Call_Locate)(nil),
 		(*Call_Move)(nil),
 		(*Call_Pin)(nil),
+		(*Call_Count)(nil),
 	}
-	file_edgeward_v1_edgeward_proto_msgTypes[34].OneofWrappers = []any{
+	file_edgeward_v1_edgeward_proto_msgTypes[36].OneofWrappers = []any{
 		(*Reply_Error)(nil),
 		(*Reply_Get)(nil),
 		(*Reply_Write)(nil),
@@ -4679,17 +5214,19 @@ func file_edgeward_v1_edgeward_proto_init() {
 		(*Reply_Outcome)(nil),
 		(*Reply_Watch)(nil),
 		(*Reply_Location)(nil),
+		(*Reply_Count)(nil),
 	}
-	file_edgeward_v1_edgeward_proto_msgTypes[37].OneofWrappers = []any{}
-	file_edgeward_v1_edgeward_proto_msgTypes[38].OneofWrappers = []any{}
-	file_edgeward_v1_edgeward_proto_msgTypes[43].OneofWrappers = []any{}
+	file_edgeward_v1_edgeward_proto_msgTypes[39].OneofWrappers = []any{}
+	file_edgeward_v1_edgeward_proto_msgTypes[40].OneofWrappers = []any{}
+	file_edgeward_v1_edgeward_proto_msgTypes[45].OneofWrappers = []any{}
+	file_edgeward_v1_edgeward_proto_msgTypes[49].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_edgeward_v1_edgeward_proto_rawDesc), len(file_edgeward_v1_edgeward_proto_rawDesc)),
 			NumEnums:      6,
-			NumMessages:   45,
+			NumMessages:   51,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -8,6 +8,8 @@
 //   authorization: Bearer TOKEN   Required. A JWT: see docs/tokens.md.
 //   edgeward-site: NAME           Where the client is. Partitions are created near their clients
 //                                 and follow them. By default, the site of the node that is asked.
+//   edgeward-observer: true       The client only inspects data, as an operator's tool does. Its
+//                                 reads do not draw partitions towards it.
 //
 // A unary call is tried until its gRPC deadline, or for 5 s if it has none.
 //
@@ -47,6 +49,7 @@ const _ = grpc.SupportPackageIsVersion9
 const (
 	Data_Get_FullMethodName              = "/edgeward.v1.Data/Get"
 	Data_Scan_FullMethodName             = "/edgeward.v1.Data/Scan"
+	Data_Count_FullMethodName            = "/edgeward.v1.Data/Count"
 	Data_Outcome_FullMethodName          = "/edgeward.v1.Data/Outcome"
 	Data_Locate_FullMethodName           = "/edgeward.v1.Data/Locate"
 	Data_Watch_FullMethodName            = "/edgeward.v1.Data/Watch"
@@ -71,6 +74,9 @@ type DataClient interface {
 	Get(ctx context.Context, in *GetRequest, opts ...grpc.CallOption) (*GetResponse, error)
 	// Reads one page of a range of keys. Needs read access.
 	Scan(ctx context.Context, in *ScanRequest, opts ...grpc.CallOption) (*ScanResponse, error)
+	// Counts the keys of a range, at about the cost of two gets however many there are. Needs read
+	// access.
+	Count(ctx context.Context, in *CountRequest, opts ...grpc.CallOption) (*CountResponse, error)
 	// Says what became of a write. Needs read access. A player token finds only its subject's writes.
 	Outcome(ctx context.Context, in *OutcomeRequest, opts ...grpc.CallOption) (*OutcomeResponse, error)
 	// Says where a partition is. Needs read access.
@@ -127,6 +133,16 @@ func (c *dataClient) Scan(ctx context.Context, in *ScanRequest, opts ...grpc.Cal
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ScanResponse)
 	err := c.cc.Invoke(ctx, Data_Scan_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *dataClient) Count(ctx context.Context, in *CountRequest, opts ...grpc.CallOption) (*CountResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(CountResponse)
+	err := c.cc.Invoke(ctx, Data_Count_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -275,6 +291,9 @@ type DataServer interface {
 	Get(context.Context, *GetRequest) (*GetResponse, error)
 	// Reads one page of a range of keys. Needs read access.
 	Scan(context.Context, *ScanRequest) (*ScanResponse, error)
+	// Counts the keys of a range, at about the cost of two gets however many there are. Needs read
+	// access.
+	Count(context.Context, *CountRequest) (*CountResponse, error)
 	// Says what became of a write. Needs read access. A player token finds only its subject's writes.
 	Outcome(context.Context, *OutcomeRequest) (*OutcomeResponse, error)
 	// Says where a partition is. Needs read access.
@@ -322,6 +341,9 @@ func (UnimplementedDataServer) Get(context.Context, *GetRequest) (*GetResponse, 
 }
 func (UnimplementedDataServer) Scan(context.Context, *ScanRequest) (*ScanResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Scan not implemented")
+}
+func (UnimplementedDataServer) Count(context.Context, *CountRequest) (*CountResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Count not implemented")
 }
 func (UnimplementedDataServer) Outcome(context.Context, *OutcomeRequest) (*OutcomeResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Outcome not implemented")
@@ -412,6 +434,24 @@ func _Data_Scan_Handler(srv interface{}, ctx context.Context, dec func(interface
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(DataServer).Scan(ctx, req.(*ScanRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Data_Count_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CountRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(DataServer).Count(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Data_Count_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(DataServer).Count(ctx, req.(*CountRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -628,6 +668,10 @@ var Data_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Scan",
 			Handler:    _Data_Scan_Handler,
+		},
+		{
+			MethodName: "Count",
+			Handler:    _Data_Count_Handler,
 		},
 		{
 			MethodName: "Outcome",

@@ -321,7 +321,9 @@ fn task(write: &Write, id: Option<String>) -> Task {
     });
     let steps = actions.iter().map(|action| match *action {
         Action::Put(key, Value::Integer(value)) => step("put", key, value),
-        Action::Put(..) => unreachable!("it is not drawn"),
+        Action::Put(..) | Action::Max(..) | Action::DeleteRange { .. } => {
+            unreachable!("it is not drawn")
+        }
         Action::Delete(key) => step("delete", key, 0),
         Action::Add(key, delta) => step("add", key, delta),
         Action::Get(key) => step("get", key, 0),
@@ -336,6 +338,7 @@ fn written(write: &Write, answer: &Answer) -> Written {
         Action::Delete(_) => Effect::Deleted { existed: result.found },
         Action::Add(..) => Effect::Added { sum: result.sum },
         Action::Get(_) => Effect::Got(result.found.then(|| item(&result.item))),
+        Action::Max(..) | Action::DeleteRange { .. } => unreachable!("it is not drawn"),
     });
     let (version, failed_condition) = (answer.version, answer.failed_condition);
     Written { version, failed_condition, effects: effects.collect() }

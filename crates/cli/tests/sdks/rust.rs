@@ -125,6 +125,7 @@ fn written(response: api::WriteResponse) -> Answer {
         Some(action_result::Kind::Existed(found)) => StepResult { found, ..StepResult::default() },
         Some(action_result::Kind::Sum(sum)) => StepResult { sum, ..StepResult::default() },
         Some(action_result::Kind::Got(got)) => lookup(got.item),
+        Some(other) => unreachable!("no order gives {other:?}"),
     };
     let api::WriteResponse { version, failed_condition, results, .. } = response;
     let results = results.into_iter().map(result).collect();

@@ -57,6 +57,7 @@ impl Query {
                 Request::Get(api::GetRequest { keyspace, partition, key: key_bytes(*key) })
             }
             Self::Scan { keys, limit } => Request::Scan(api::ScanRequest {
+                reverse: false,
                 keyspace,
                 partition,
                 start: key_bytes(keys.start),
@@ -85,6 +86,7 @@ fn api_action((action, value): &(Action, Bytes)) -> api::Action {
         Action::Delete(_) => action::Kind::Delete(action::Delete { key }),
         Action::Add(_, delta) => action::Kind::Add(action::Add { key, delta }),
         Action::Get(_) => action::Kind::Get(action::Get { key }),
+        Action::Max(..) | Action::DeleteRange { .. } => unreachable!("the workload has neither"),
     };
     api::Action { kind: Some(kind) }
 }
@@ -96,6 +98,10 @@ pub fn written(response: &api::WriteResponse) -> Written {
         Some(action_result::Kind::Existed(existed)) => Effect::Deleted { existed: *existed },
         Some(action_result::Kind::Sum(sum)) => Effect::Added { sum: *sum },
         Some(action_result::Kind::Got(got)) => Effect::Got(got.item.as_ref().map(item)),
+        Some(action_result::Kind::Max(max)) => Effect::Max { value: max.value, raised: max.raised },
+        Some(action_result::Kind::DeletedRange(it)) => {
+            Effect::DeletedRange { count: it.count, more: it.more }
+        }
     };
     let effects = response.results.iter().map(effect).collect();
     Written { version: response.version, failed_condition: response.failed_condition, effects }

@@ -50,6 +50,7 @@ fn cost_nanos(answer: &Answer) -> usize {
         Answer::Found(Found { finding, .. }) => match finding {
             Finding::Item(found) => found.iter().map(item).sum(),
             Finding::Items { items, .. } => items.iter().map(item).sum(),
+            Finding::Count(_) => 0,
             Finding::Outcome(outcome) => {
                 cost(postcard::experimental::serialized_size(outcome).unwrap_or_default())
             }

@@ -88,7 +88,9 @@ pub(super) fn rejection(rejection: &Rejection) -> Error {
         Rejection::EmptyKey => Reason::EmptyKey,
         Rejection::KeyTooLarge { .. } => Reason::KeyTooLarge,
         Rejection::ValueTooLarge { .. } => Reason::ValueTooLarge,
-        Rejection::TooManySteps { .. } => Reason::TooManySteps,
+        Rejection::TooManySteps { .. } | Rejection::TooManyRangeDeletes { .. } => {
+            Reason::TooManySteps
+        }
         Rejection::TransactionTooLarge { .. } => Reason::TransactionTooLarge,
         Rejection::PartitionFull { .. } => Reason::PartitionFull,
         Rejection::ResultsFull { .. } => Reason::ResultsFull,
@@ -122,13 +124,17 @@ pub(super) fn item(item: store::Item) -> api::Item {
 }
 
 fn written(written: store::Written, leader: Option<u32>) -> api::WriteResponse {
-    use api::action_result::{Got, Kind};
+    use api::action_result::{DeletedRange, Got, Kind, Max};
     let result = |result| api::ActionResult {
         kind: match result {
             ActionResult::Put => None,
             ActionResult::Deleted { existed } => Some(Kind::Existed(existed)),
             ActionResult::Added { sum } => Some(Kind::Sum(sum)),
             ActionResult::Got(got) => Some(Kind::Got(Got { item: got.map(item) })),
+            ActionResult::Max { value, raised } => Some(Kind::Max(Max { value, raised })),
+            ActionResult::DeletedRange { count, more } => {
+                Some(Kind::DeletedRange(DeletedRange { count, more }))
+            }
         },
     };
     let store::Written { version, failed_condition, results } = written;
@@ -146,6 +152,7 @@ fn found(found: Found, leader: Option<u32>) -> Reply {
             let items = items.into_iter().map(item).collect();
             Reply::Scan(api::ScanResponse { version, leader, items, next })
         }
+        Finding::Count(count) => Reply::Count(api::CountResponse { version, leader, count }),
         Finding::Outcome(outcome) => {
             let outcome = outcome.map(|outcome| match outcome {
                 Ok(it) => Outcome::Written(written(it, leader)),

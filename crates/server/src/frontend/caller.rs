@@ -28,6 +28,8 @@ pub(super) struct Caller {
     pub(super) connection: Arc<Connection>,
     identity: Identity,
     origin: NodeId,
+    /// Whether its reads have no say in where partitions are led.
+    is_observer: bool,
     /// Where the time went of the first request that was served by itself.
     spans: OnceLock<Vec<Span>>,
 }
@@ -58,9 +60,11 @@ impl Caller {
         connection: Arc<Connection>,
         identity: Identity,
         site: Option<&str>,
+        is_observer: bool,
     ) -> Result<Self, Error> {
         let (catalog, origin) = (handle.catalog(), handle.me());
-        let mut caller = Self { handle, connection, identity, origin, spans: OnceLock::new() };
+        let mut caller =
+            Self { handle, connection, identity, origin, is_observer, spans: OnceLock::new() };
         if let Some(name) = site {
             let site = catalog.topology.site_named(name).ok_or_else(|| {
                 Error::new(Reason::NoSuchSite, format!("there is no site named {name:.64}"))
@@ -152,7 +156,11 @@ impl Caller {
         let operation = requests::operation(request, || self.handle.unix_ms())?;
         let asked = Asked::of(&operation);
         let timeout_ms = timeout.min(MAX_TIMEOUT).as_millis() as u32;
-        let mut request = Request { address, origin: self.origin, timeout_ms, operation };
+        let origin = match asked {
+            Asked::Question if self.is_observer => NodeId::NOBODY,
+            _ => self.origin,
+        };
+        let mut request = Request { address, origin, timeout_ms, operation };
         let mut must_exist = false;
         if let Some((player, role)) = self.player().zip(role) {
             must_exist = player.confine(&mut request, role, &self.handle)?;

@@ -16,8 +16,8 @@ use super::refusal::refuse;
 use crate::{AllowedOrigin, console};
 
 const METHODS: &str = "GET, POST, PUT, DELETE";
-const REQUEST_HEADERS: &str =
-    "authorization, content-type, edgeward-site, idempotency-key, if-match, if-none-match";
+const REQUEST_HEADERS: &str = "authorization, content-type, edgeward-observer, edgeward-site, idempotency-key, \
+     if-match, if-none-match";
 /// Chromium keeps a preflight's answer for no longer than this.
 const PREFLIGHT_SECONDS: &str = "7200";
 

@@ -33,6 +33,10 @@ impl Data for Service {
         unary(request, Call::Scan).await
     }
 
+    async fn count(&self, request: Request<api::CountRequest>) -> Answer<api::CountResponse> {
+        unary(request, Call::Count).await
+    }
+
     async fn outcome(&self, request: Request<api::OutcomeRequest>) -> Answer<api::OutcomeResponse> {
         unary(request, Call::Outcome).await
     }

@@ -8,7 +8,7 @@ use axum::http::Version;
 use axum::http::header::{AUTHORIZATION, ORIGIN};
 use axum::middleware::Next;
 use axum::response::Response;
-use edgeward_api::{Error, Reason, SITE_HEADER};
+use edgeward_api::{Error, OBSERVER_HEADER, Reason, SITE_HEADER};
 use edgeward_link::now_us;
 use http_body_util::BodyExt;
 
@@ -77,8 +77,10 @@ impl Gate {
                 return Err(Error::new(Reason::BadToken, message));
             }
         };
+        let site = header(SITE_HEADER);
+        let is_observer = header(OBSERVER_HEADER).is_some_and(|value| value == "true");
         let caller =
-            Caller::new(self.handle.clone(), connection, identity, header(SITE_HEADER).as_deref())?;
+            Caller::new(self.handle.clone(), connection, identity, site.as_deref(), is_observer)?;
         let shown = match caller.identity() {
             Identity::Node => Shown::Certificate,
             Identity::Server(token) => Shown::ServerToken(token),

@@ -34,7 +34,7 @@ use super::http_headers::{self, Preconditions};
 use super::refusal::{error_json, failure, json_response, no_such_route, too_large};
 
 /// The methods that change nothing, and so take GET as well as POST, begin with one of these.
-const QUESTIONS: [&str; 6] = ["Get", "List", "Locate", "Outcome", "Scan", "Watch"];
+const QUESTIONS: [&str; 7] = ["Count", "Get", "List", "Locate", "Outcome", "Scan", "Watch"];
 
 /// The fields of a put or delete that belong to the whole call when it becomes a transaction.
 const TRANSACTION_FIELDS: [&str; 4] = ["keyspace", "partition", "request_id", "timeout_ms"];

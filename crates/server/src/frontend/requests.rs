@@ -50,7 +50,11 @@ pub(super) fn operation(
         |action| Write::Transaction(Transaction { conditions: vec![], actions: vec![action] });
     let (id, write) = match request {
         Request::Get(get) => return read(Read::Get { key: copy_key(&get.key)? }),
-        Request::Scan(scan) => return read(range(&scan)?),
+        Request::Scan(it) => return read(scan(&it)?),
+        Request::Count(it) => {
+            let (start, end) = range(&it.start, it.end.as_deref(), &it.prefix)?;
+            return read(Read::Count { start, end });
+        }
         Request::Outcome(it) => return read(Read::Outcome(request_id(&it.request_id)?)),
         Request::Watch(watch) => {
             let after = watch.after.map_or(Operation::FROM_NOW, Version);
@@ -103,21 +107,29 @@ pub(super) fn site(name: String) -> Result<String, Error> {
     Ok(name)
 }
 
-/// The part of the range that has the prefix.
-fn range(scan: &api::ScanRequest) -> Result<Read, Error> {
-    let prefix = copy_key(&scan.prefix)?;
+fn scan(scan: &api::ScanRequest) -> Result<Read, Error> {
+    let (start, end) = range(&scan.start, scan.end.as_deref(), &scan.prefix)?;
+    let limit = if scan.limit == 0 { DEFAULT_SCAN_KEYS } else { scan.limit };
+    Ok(match scan.reverse {
+        true => Read::ReverseScan { start, end, limit },
+        false => Read::Scan { start, end, limit },
+    })
+}
+
+/// The start and end of the part of a range that has the prefix.
+fn range(
+    start: &[u8],
+    end: Option<&[u8]>,
+    prefix: &Bytes,
+) -> Result<(Bytes, Option<Bytes>), Error> {
+    let prefix = copy_key(prefix)?;
     let past_prefix = prefix.iter().rposition(|byte| *byte != u8::MAX).map(|last| {
         let mut bound = prefix[..=last].to_vec();
         bound[last] += 1;
         Bytes::from(bound)
     });
-    let start = Bytes::copy_from_slice(&scan.start).max(prefix);
-    let end = scan.end.as_deref().map(Bytes::copy_from_slice).into_iter().chain(past_prefix).min();
-    Ok(Read::Scan {
-        start,
-        end,
-        limit: if scan.limit == 0 { DEFAULT_SCAN_KEYS } else { scan.limit },
-    })
+    let end = end.map(Bytes::copy_from_slice).into_iter().chain(past_prefix).min();
+    Ok((Bytes::copy_from_slice(start).max(prefix), end))
 }
 
 fn condition(condition: api::Condition) -> Result<Condition, Error> {
@@ -150,12 +162,17 @@ fn condition(condition: api::Condition) -> Result<Condition, Error> {
 
 fn action(action: api::Action) -> Result<Action, Error> {
     use api::action::Kind;
-    let empty = || Error::new(Reason::Malformed, "an action needs one of put, delete, add or get");
-    Ok(match action.kind.ok_or_else(empty)? {
+    let needs = "an action needs one of put, delete, add, get, max or delete_range";
+    Ok(match action.kind.ok_or_else(|| Error::new(Reason::Malformed, needs))? {
         Kind::Put(put) => Action::Put { key: put.key, value: put.value, ttl_ms: put.ttl_ms },
         Kind::Delete(delete) => Action::Delete { key: delete.key },
         Kind::Add(add) => Action::Add { key: add.key, delta: add.delta },
         Kind::Get(get) => Action::Get { key: get.key },
+        Kind::Max(max) => Action::Max { key: max.key, value: max.value },
+        Kind::DeleteRange(it) => {
+            let (start, end) = range(&it.start, it.end.as_deref(), &it.prefix)?;
+            Action::DeleteRange { start, end, limit: it.limit }
+        }
     })
 }
 
@@ -182,8 +199,7 @@ mod tests {
             (start, prefix, key) in (key(), key(), key()), end in prop::option::of(key()),
         ) {
             let wanted = key >= start && end.iter().all(|end| key < end) && key.starts_with(&prefix);
-            let scan = api::ScanRequest { start, end, prefix, ..Default::default() };
-            let Ok(Read::Scan { start, end, .. }) = range(&scan) else { panic!() };
+            let (start, end) = range(&start, end.as_deref(), &prefix).unwrap();
             prop_assert_eq!(key >= start && end.iter().all(|end| key < end), wanted);
         }
 

@@ -14,7 +14,8 @@ use crate::support::{HOUR, KEY, Server, error_of, frame, grant, sign, token};
 /// The only methods that any token for whole keyspaces may call. Each is about the cluster, not about data.
 const FOR_ANY_TOKEN: [&str; 5] =
     ["GetOverview", "GetTopology", "GetStatus", "ListKeyspaces", "Stream"];
-const FOR_READERS: [&str; 5] = ["Get", "Scan", "Outcome", "Locate", "Watch"];
+const FOR_READERS: [&str; 7] =
+    ["Get", "Scan", "Count", "ListPartitions", "Outcome", "Locate", "Watch"];
 
 fn methods() -> Vec<MethodDescriptor> {
     json::descriptors().services().flat_map(|it| it.methods().collect::<Vec<_>>()).collect()
@@ -86,7 +87,7 @@ async fn every_route_refuses_too_small_a_token() {
         if !FOR_READERS.contains(&method.name()) {
             too_small.push(token(Access::Read, &[]));
         }
-        if method.parent_service().name() != "Data" {
+        if method.parent_service().name() != "Data" && !FOR_READERS.contains(&method.name()) {
             too_small.push(token(Access::Write, &[]));
         }
         for (verb, path, body) in routes(method) {

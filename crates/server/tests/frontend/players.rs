@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use edgeward_api::action::DeleteRange;
 use edgeward_api::{Compare, Error, Fate, Reason, RequestId};
 use edgeward_client::{Partition, Transaction, TransferError};
 use http_body_util::BodyExt;
@@ -47,11 +48,22 @@ async fn every_key_that_a_request_names_must_be_in_scope() {
     assert_eq!((page.items.len(), page.next), (2, None));
     assert!(ada.scan("ada/").start("b").await.unwrap().items.is_empty());
 
+    assert_eq!(ada.count("ada/").start("").end("z").await.unwrap().count, 2);
+    let page = ada.scan("ada/").end("z").reverse().limit(1).await.unwrap();
+    assert_eq!((&page.items[0].key[..], page.next), (&b"ada/move"[..], Some("ada/move".into())));
+    let everything =
+        DeleteRange { prefix: "ada/".into(), end: Some("z".into()), ..Default::default() };
+    ada.transact(Transaction::new().max("ada/best", 7).delete_range(everything)).await.unwrap();
+    let left = game.count("").await.unwrap();
+    assert_eq!(left.count, 2);
+
     assert_forbidden(ada.get("bob/hand").await);
     assert_forbidden(ada.put("board/turn", "2").await);
     assert_forbidden(ada.delete("board/turn").await);
     for prefix in ["", "ada", "b"] {
         assert_forbidden(ada.scan(prefix).await);
+        assert_forbidden(ada.count(prefix).await);
+        assert_forbidden(ada.transact(Transaction::new().delete_prefix(prefix)).await);
         assert_forbidden(ada.watch(prefix).next().await);
     }
     for transaction in [
@@ -59,6 +71,8 @@ async fn every_key_that_a_request_names_must_be_in_scope() {
         play().put("bob/hand", "two"),
         play().add("board/turn", 1),
         play().delete("board/turn"),
+        play().max("board/turn", 2),
+        play().delete_prefix("board/"),
         play().get("bob/hand"),
         play().get("ada/move"),
     ] {
@@ -70,7 +84,7 @@ async fn every_key_that_a_request_names_must_be_in_scope() {
     assert_forbidden(ada.pin("z0-s0").await);
     assert_forbidden(ada.client().partition("local", "match2").get("ada/move").await);
     assert_forbidden(ada.client().partition("regional", "match").get("ada/move").await);
-    assert_eq!(game.get("board/turn").await.unwrap().version, 2);
+    assert_eq!(game.get("board/turn").await.unwrap().version, left.version);
 }
 
 #[tokio::test]
@@ -231,4 +245,16 @@ async fn a_player_holds_only_a_few_connections_and_loses_them_when_the_token_end
         }
     };
     tokio::time::timeout(Duration::from_secs(90), all_closed).await.expect("one is still open");
+}
+
+#[tokio::test]
+async fn a_range_delete_cannot_reach_transfer_records() {
+    let server = Server::start().await;
+    let rule = json!({ "access": "edit", "keyspaces": ["local"], "partitions": ["ada"], "key_prefixes": [""] });
+    let token = sign(&KEY, "ada", &json!({ "rules": [rule] }));
+    let ada = server.client_with(&token).await.partition("local", "ada");
+    ada.transact(Transaction::new().delete_prefix("~toys/")).await.unwrap();
+    for prefix in ["", "~", "~transfer/", "~transfer/in/"] {
+        assert_forbidden(ada.transact(Transaction::new().delete_prefix(prefix)).await);
+    }
 }

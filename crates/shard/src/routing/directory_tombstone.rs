@@ -105,7 +105,10 @@ pub(super) fn answer(
         | Operation::Export { .. }
         | Operation::Inspect => return Some(Err(Failure::NoSuchPartition)),
         Operation::Read(Read::Get { .. }) => Finding::Item(None),
-        Operation::Read(Read::Scan { .. }) => Finding::Items { items: Vec::new(), next: None },
+        Operation::Read(Read::Scan { .. } | Read::ReverseScan { .. }) => {
+            Finding::Items { items: Vec::new(), next: None }
+        }
+        Operation::Read(Read::Count { .. }) => Finding::Count(0),
         Operation::Read(Read::Outcome(_)) => Finding::Outcome(None),
     };
     Some(Ok(Answer::Found(Found { version, finding })))

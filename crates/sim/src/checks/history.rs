@@ -173,6 +173,14 @@ impl History {
                 let items = items.iter().map(|found| (number(&found.key), item(found))).collect();
                 Some(history::Operation::Scan(history::Scan { keys, version, items }))
             }
+            (Read::ReverseScan { start, end, .. }, Finding::Items { items, next }) => {
+                let keys = number(next.as_ref().unwrap_or(start))..bound(end);
+                let items = items.iter().rev().map(|it| (number(&it.key), item(it))).collect();
+                Some(history::Operation::Scan(history::Scan { keys, version, items }))
+            }
+            (Read::Count { start, end }, &Finding::Count(count)) => {
+                Some(history::Operation::Count { keys: number(start)..bound(end), version, count })
+            }
             (Read::Outcome(id), Finding::Outcome(Some(Ok(result)))) => {
                 self.attempt(*id, Outcome::Written(written(result)), span.end)
             }
@@ -193,6 +201,10 @@ fn judge(verdict: &history::Verdict) -> Result<u64, Violation> {
 fn record(partition: usize, span: Range<Micros>, operation: history::Operation) -> Record {
     let partition = partition as u32;
     Record { partition, clock: 0, invoked_us: span.start, returned_us: span.end, operation }
+}
+
+fn bound(end: &Option<bytes::Bytes>) -> Key {
+    end.as_ref().map_or(Key::MAX, number)
 }
 
 fn item(item: &Item) -> history::Item {
@@ -224,6 +236,10 @@ fn action(action: &Action) -> history::Action {
         Action::Delete { key } => history::Action::Delete(number(key)),
         Action::Add { key, delta } => history::Action::Add(number(key), *delta),
         Action::Get { key } => history::Action::Get(number(key)),
+        Action::Max { key, value } => history::Action::Max(number(key), *value),
+        Action::DeleteRange { start, end, limit } => {
+            history::Action::DeleteRange { start: number(start), end: bound(end), limit: *limit }
+        }
     }
 }
 
@@ -233,6 +249,10 @@ fn written(written: &Written) -> history::Written {
         ActionResult::Deleted { existed } => history::Effect::Deleted { existed: *existed },
         ActionResult::Added { sum } => history::Effect::Added { sum: *sum },
         ActionResult::Got(found) => history::Effect::Got(found.as_ref().map(item)),
+        &ActionResult::Max { value, raised } => history::Effect::Max { value, raised },
+        &ActionResult::DeletedRange { count, more } => {
+            history::Effect::DeletedRange { count, more }
+        }
     };
     let effects = written.results.iter().map(effect).collect();
     history::Written {

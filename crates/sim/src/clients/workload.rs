@@ -38,6 +38,10 @@ enum Kind {
     Commute,
     Burst,
     Finish,
+    ReverseScan,
+    Count,
+    Max,
+    DeleteRange,
 }
 
 const KINDS: [(Kind, u64); 15] = [
@@ -58,6 +62,10 @@ const KINDS: [(Kind, u64); 15] = [
     (Kind::Finish, 4),
 ];
 
+/// Every run has a few of these, in addition to its own mix of the others.
+const CONSTANT_KINDS: [(Kind, u64); 4] =
+    [(Kind::ReverseScan, 8), (Kind::Count, 8), (Kind::Max, 8), (Kind::DeleteRange, 4)];
+
 pub(super) struct Workload {
     mix: Vec<(Kind, u64)>,
     gap: Micros,
@@ -76,6 +84,7 @@ impl Workload {
     pub(super) fn new(plan: &Plan, topology: &Topology, dice: &mut Dice) -> Self {
         let mut mix = dice.skew(&KINDS);
         mix[0].1 = mix[0].1.max(30);
+        mix.extend(CONSTANT_KINDS);
         Self {
             mix,
             gap: dice.pick(&[8 * MS, 20 * MS, 60 * MS]),
@@ -199,9 +208,14 @@ impl Cluster {
         let any = self.dice.within(0..=TEXT_KEYS + COUNTERS - 1);
         Some(match kind {
             Kind::Get => Operation::Read(Read::Get { key: key(any) }),
-            Kind::Scan => {
-                let end = self.dice.percent(50).then(|| key(any + 6));
-                Operation::Read(Read::Scan { start: key(any), end, limit: self.dice.pick(&[0, 3]) })
+            Kind::Scan | Kind::ReverseScan | Kind::Count => {
+                let (start, end) = (key(any), self.dice.percent(50).then(|| key(any + 6)));
+                let limit = self.dice.pick(&[0, 3]);
+                Operation::Read(match kind {
+                    Kind::Scan => Read::Scan { start, end, limit },
+                    Kind::ReverseScan => Read::ReverseScan { start, end, limit },
+                    _ => Read::Count { start, end },
+                })
             }
             Kind::Lookup => {
                 let latest =
@@ -228,6 +242,15 @@ impl Cluster {
             Kind::DeletePartition if expires => return Write::ExpirePartition(ttl_ms),
             Kind::DeletePartition => return Write::DeletePartition,
             Kind::Add => (vec![], vec![add]),
+            Kind::Max => {
+                (vec![], vec![Action::Max { key: counter, value: self.dice.scale(1..=200) as i64 }])
+            }
+            Kind::DeleteRange => {
+                let (end, limit) = (Some(key(TEXT_KEYS)), self.dice.pick(&[2, 100]));
+                let put = self.dice.percent(50).then(|| self.draw_put_action(partition, None));
+                let delete = Action::DeleteRange { start: any, end, limit };
+                (vec![], put.into_iter().chain([delete]).collect())
+            }
             Kind::Delete => {
                 let exists = Condition { key: any.clone(), test: Test::Exists };
                 (vec![exists], vec![Action::Delete { key: any }])

@@ -1,6 +1,7 @@
 //! A partition's ordered map: a flat list of leaves, which the head names one by one.
 
 mod preload;
+mod ranges;
 
 use bytes::Bytes;
 use smallvec::{SmallVec, smallvec};
@@ -9,9 +10,9 @@ use crate::codec::{Cursor, Encode};
 use crate::deadline::{Deadline, NEVER};
 use crate::large::LargeValues;
 use crate::leaf::{Displaced, Leaf, MAX_SMALL_VALUE_BYTES, Record, Value};
-use crate::limits::{KEY_OVERHEAD_BYTES, MAX_PARTITION_BYTES, MAX_SCAN_BYTES};
+use crate::limits::{KEY_OVERHEAD_BYTES, MAX_PARTITION_BYTES};
 use crate::paged::{Ledger, Paged, Pager, Sealer};
-use crate::{Damage, Finding, Item, PageId, Version};
+use crate::{Damage, Item, PageId, Version};
 
 /// A leaf less full than this joins a neighbour, if together they are at most [`MERGED_FILL`].
 const SPARSE_FILL: usize = 20;
@@ -23,12 +24,14 @@ struct Branch {
     start: Box<[u8]>,
     /// The earliest expiry in the leaf. These are the only index that expiry has.
     next_expiry_ms: u64,
+    /// How many keys the leaf holds, so that a count loads only the leaves at the ends of its range.
+    count: u32,
     leaf: Paged<Leaf>,
 }
 
 impl Default for Branch {
     fn default() -> Self {
-        Self { start: Box::default(), next_expiry_ms: NEVER, leaf: Paged::default() }
+        Self { start: Box::default(), next_expiry_ms: NEVER, count: 0, leaf: Paged::default() }
     }
 }
 
@@ -123,33 +126,6 @@ impl Keys {
         }
     }
 
-    pub(crate) fn scan(
-        &mut self,
-        start: &[u8],
-        end: Option<&[u8]>,
-        limit: usize,
-        pager: &mut Pager,
-    ) -> Result<Finding, Damage> {
-        let before_end = |key: &[u8]| end.is_none_or(|end| key < end);
-        let (mut items, mut size) = (Vec::new(), 0);
-        let first = self.locate(start);
-        for (index, branch) in self.branches.iter_mut().enumerate().skip(first) {
-            if index > first && !before_end(&branch.start) {
-                break;
-            }
-            let records = branch.leaf.load(pager)?.range(start);
-            for record in records.take_while(|record| before_end(record.key)) {
-                size += record.key.len() + record.value.size();
-                if items.len() == limit || size > MAX_SCAN_BYTES {
-                    let next = Some(Bytes::copy_from_slice(record.key));
-                    return Ok(Finding::Items { items, next });
-                }
-                items.push(item(&record, &self.large, pager)?);
-            }
-        }
-        Ok(Finding::Items { items, next: None })
-    }
-
     /// The first `limit` keys that are due. They come in the keys' order, which is the same on
     /// every replica however its leaves are cut.
     pub(crate) fn due(
@@ -160,7 +136,7 @@ impl Keys {
     ) -> Result<Vec<Vec<u8>>, Damage> {
         let mut keys = Vec::new();
         for branch in self.branches.iter_mut().filter(|branch| branch.next_expiry_ms <= now_ms) {
-            let records = branch.leaf.load(pager)?.range(&[]);
+            let records = branch.leaf.load(pager)?.range(&[], None);
             let due = records.filter(|record| record.due_ms().is_some_and(|at| at <= now_ms));
             keys.extend(due.take(limit - keys.len()).map(|record| record.key.to_vec()));
             if keys.len() == limit {
@@ -184,6 +160,7 @@ impl Keys {
         let branch = &mut self.branches[index];
         let (old, overfull) =
             branch.leaf.edit(pager, |leaf| (leaf.put(&record), leaf.is_overfull()))?;
+        branch.count += 1;
         if let Some(due_ms) = record.due_ms() {
             branch.next_expiry_ms = branch.next_expiry_ms.min(due_ms);
             self.next_expiry_ms = self.next_expiry_ms.min(due_ms);
@@ -252,6 +229,7 @@ impl Keys {
             self.large.remove(id, pager.ledger);
         }
         let branch = &mut self.branches[index];
+        branch.count -= 1;
         if let Some(old_ms) = old.due_ms.filter(|&at| at == branch.next_expiry_ms) {
             branch.next_expiry_ms = branch.leaf.load(pager)?.next_expiry_ms();
             if old_ms == self.next_expiry_ms && old_ms != branch.next_expiry_ms {
@@ -267,9 +245,10 @@ impl Keys {
         let (start, upper) = branch.leaf.edit(pager, Leaf::split)?;
         branch.next_expiry_ms = branch.leaf.load(pager)?.next_expiry_ms();
         pager.ledger.memory += start.len();
-        let next_expiry_ms = upper.next_expiry_ms();
+        let (next_expiry_ms, count) = (upper.next_expiry_ms(), upper.len() as u32);
+        branch.count -= count;
         let leaf = Paged::new(upper, pager.ledger);
-        self.branches.insert(index + 1, Branch { start, next_expiry_ms, leaf });
+        self.branches.insert(index + 1, Branch { start, next_expiry_ms, count, leaf });
         Ok(())
     }
 
@@ -292,6 +271,7 @@ impl Keys {
             let sparse = from.leaf.load(pager)?;
             into.leaf.edit(pager, |leaf| leaf.absorb(sparse))?;
             into.next_expiry_ms = into.next_expiry_ms.min(from.next_expiry_ms);
+            into.count += from.count;
         }
         self.remove_branch(index, pager.ledger);
         Ok(())
@@ -333,6 +313,7 @@ impl Keys {
         for branch in &mut self.branches {
             sealer.head.string(&branch.start);
             sealer.head.number(branch.next_expiry_ms.wrapping_add(1)); // "Never" takes one byte.
+            sealer.head.number(branch.count.into());
             branch.leaf.seal(sealer, alone);
         }
         self.large.seal(sealer);
@@ -344,7 +325,8 @@ impl Keys {
             let start: Box<[u8]> = head.string()?.into();
             ledger.memory += start.len();
             let next_expiry_ms = head.number()?.wrapping_sub(1);
-            Some(Branch { start, next_expiry_ms, leaf: Paged::open(head, ledger)? })
+            let count = head.number()?.try_into().ok()?;
+            Some(Branch { start, next_expiry_ms, count, leaf: Paged::open(head, ledger)? })
         })?;
         let (large, next_expiry_ms) = (LargeValues::open(head)?, earliest_expiry_ms(&branches));
         (!branches.is_empty()).then_some(Self { branches, large, size, count, next_expiry_ms })

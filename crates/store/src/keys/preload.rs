@@ -2,6 +2,7 @@
 
 use super::Keys;
 use crate::Damage;
+use crate::key_range::{Direction, KeyRange};
 use crate::leaf::{Record, Value};
 use crate::limits::{MAX_EXPIRED_PER_STEP, MAX_SCAN_BYTES};
 use crate::paged::Pager;
@@ -25,29 +26,26 @@ impl Keys {
         Ok(())
     }
 
-    /// Follows [`Self::scan`]. A leaf that is not at hand is taken to be an average one, so that
-    /// those after it are read at the same time.
-    pub(crate) fn preload_range(
+    /// Follows [`Self::scan`]. A leaf that is not at hand is taken to have values of the average
+    /// size, so that those after it are read at the same time.
+    pub(crate) fn preload_scan(
         &mut self,
-        start: &[u8],
-        end: Option<&[u8]>,
+        range: KeyRange,
+        direction: Direction,
         limit: usize,
         pager: &mut Pager,
     ) -> Result<(), Damage> {
-        let before_end = |key: &[u8]| end.is_none_or(|end| key < end);
-        let average = |total: u64| total as usize / self.branches.len();
-        let (leaf_items, leaf_size) = (average(self.count).max(1), average(self.size));
-        let (mut items, mut size, first) = (0, 0, self.locate(start));
-        for (index, branch) in self.branches.iter_mut().enumerate().skip(first) {
-            if index > first && !before_end(&branch.start) || items > limit || size > MAX_SCAN_BYTES
-            {
+        let leaf_size = self.size as usize / self.branches.len();
+        let (mut items, mut size, span) = (0, 0, self.span(range));
+        for branch in direction.order(self.branches[span].iter_mut()) {
+            if items > limit || size > MAX_SCAN_BYTES {
                 break;
             }
             let Some(leaf) = branch.leaf.preload(pager)? else {
-                (items, size) = (items + leaf_items, size + leaf_size);
+                (items, size) = (items + branch.count as usize, size + leaf_size);
                 continue;
             };
-            for record in leaf.range(start).take_while(|record| before_end(record.key)) {
+            for record in direction.order(leaf.range(range.start, range.end)) {
                 (items, size) = (items + 1, size + record.key.len() + record.value.size());
                 if items > limit || size > MAX_SCAN_BYTES {
                     break;
@@ -55,6 +53,37 @@ impl Keys {
                 if let Value::Large { id, .. } = record.value {
                     self.large.preload(id, pager);
                 }
+            }
+        }
+        Ok(())
+    }
+
+    /// Follows [`Self::count`].
+    pub(crate) fn preload_count(
+        &mut self,
+        range: KeyRange,
+        pager: &mut Pager,
+    ) -> Result<(), Damage> {
+        let span = self.span(range);
+        self.branches[span.start].leaf.preload(pager)?;
+        self.branches[span.end - 1].leaf.preload(pager).map(drop)
+    }
+
+    /// Follows [`Self::lowest`].
+    pub(crate) fn preload_lowest(
+        &mut self,
+        range: KeyRange,
+        limit: usize,
+        pager: &mut Pager,
+    ) -> Result<(), Damage> {
+        let (mut keys, span) = (0, self.span(range));
+        for branch in &mut self.branches[span] {
+            keys += match branch.leaf.preload(pager)? {
+                Some(leaf) => leaf.range(range.start, range.end).len(),
+                None => branch.count as usize,
+            };
+            if keys >= limit {
+                break;
             }
         }
         Ok(())

@@ -251,7 +251,7 @@ impl Contents {
     fn carry_out(&mut self, effects: &[Effect], pager: &mut Pager) -> Result<(), Damage> {
         let version = self.next_version();
         let mut watched = self.history.is_some().then(Edits::default);
-        for &Effect { key, ref value, deadline } in effects {
+        for &Effect { ref key, ref value, deadline } in effects {
             if let Some(value) = value {
                 self.keys.put(key, Entry { value, version, deadline }, pager)?;
                 let expires_at_ms = deadline.map(Deadline::at_ms);

@@ -11,8 +11,9 @@ use self::stages::Progress;
 pub use self::stages::{Export, Stage};
 use crate::deadline::{Deadline, NEVER};
 use crate::history::History;
+use crate::key_range::{Direction, KeyRange};
 use crate::keys::Keys;
-use crate::limits::MAX_TRANSACTION_READ_BYTES;
+use crate::limits::{MAX_SCAN_ITEMS, MAX_TRANSACTION_READ_BYTES, at_most};
 use crate::paged::{Ledger, Pager};
 use crate::read_budget::ReadBudget;
 use crate::results::Results;
@@ -106,12 +107,13 @@ impl State {
         }
         let finding = match read {
             Read::Get { key } => Finding::Item(contents.keys.get(key, &mut pager)?),
-            Read::Scan { start, end, limit } => contents.keys.scan(
-                start,
-                end.as_deref(),
-                preload::scan_limit(*limit),
-                &mut pager,
-            )?,
+            Read::Scan { start, end, limit } | Read::ReverseScan { start, end, limit } => {
+                let (range, limit) = (KeyRange::new(start, end), at_most(*limit, MAX_SCAN_ITEMS));
+                contents.keys.scan(range, direction(read), limit, &mut pager)?
+            }
+            Read::Count { start, end } => {
+                Finding::Count(contents.keys.count(KeyRange::new(start, end), &mut pager)?)
+            }
             Read::Outcome(id) if contents.retention.has_forgotten(*id) => {
                 return Ok(Err(Rejection::RequestIdExpired));
             }
@@ -265,6 +267,13 @@ impl Contents {
             }
             Stage::Restoring | Stage::Retired => NEVER,
         }
+    }
+}
+
+fn direction(scan: &Read) -> Direction {
+    match scan {
+        Read::ReverseScan { .. } => Direction::Descending,
+        _ => Direction::Ascending,
     }
 }
 

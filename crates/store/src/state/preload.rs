@@ -6,10 +6,11 @@
 //! Once a call finds everything at hand, the command or read that follows reads no other page. A
 //! node counts on that, because it cannot wait for the disk halfway through a command.
 
-use super::{Contents, State};
+use super::{Contents, State, direction};
 use crate::body::{ActionView, TestView, WriteView};
 use crate::command::CommandView;
-use crate::limits::MAX_SCAN_ITEMS;
+use crate::key_range::KeyRange;
+use crate::limits::{MAX_EXPIRED_PER_STEP, MAX_RANGE_DELETE_KEYS, MAX_SCAN_ITEMS, at_most};
 use crate::paged::Pager;
 use crate::{Clock, Damage, Pages, Read, Version};
 
@@ -54,8 +55,12 @@ impl State {
         let (contents, mut pager) = self.parts(pages)?;
         match read {
             Read::Get { key } => contents.keys.preload_value(key, &mut pager),
-            Read::Scan { start, end, limit } => {
-                contents.keys.preload_range(start, end.as_deref(), scan_limit(*limit), &mut pager)
+            Read::Scan { start, end, limit } | Read::ReverseScan { start, end, limit } => {
+                let (range, limit) = (KeyRange::new(start, end), at_most(*limit, MAX_SCAN_ITEMS));
+                contents.keys.preload_scan(range, direction(read), limit, &mut pager)
+            }
+            Read::Count { start, end } => {
+                contents.keys.preload_count(KeyRange::new(start, end), &mut pager)
             }
             Read::Outcome(id) => contents.results.preload(*id, &mut pager),
         }
@@ -98,20 +103,18 @@ impl Contents {
                 _ => keys.preload_leaf(key, pager)?,
             }
         }
+        // A range delete looks past every key that expiry or an earlier action has removed.
+        let mut removed = MAX_EXPIRED_PER_STEP + actions.len();
         actions.into_iter().try_for_each(|action| match action {
             ActionView::Put(put) => keys.preload_leaf(put.key, pager),
-            ActionView::Delete { key } | ActionView::Add { key, .. } => {
-                keys.preload_leaf(key, pager)
-            }
+            ActionView::Delete { key }
+            | ActionView::Add { key, .. }
+            | ActionView::Max { key, .. } => keys.preload_leaf(key, pager),
             ActionView::Get { key } => keys.preload_value(key, pager),
+            ActionView::DeleteRange { range, limit } => {
+                removed += at_most(limit, MAX_RANGE_DELETE_KEYS);
+                keys.preload_lowest(range, removed + 1, pager)
+            }
         })
-    }
-}
-
-/// Zero, like too many, stands for the most.
-pub(super) fn scan_limit(limit: u32) -> usize {
-    match limit as usize {
-        limit @ 1..MAX_SCAN_ITEMS => limit,
-        _ => MAX_SCAN_ITEMS,
     }
 }

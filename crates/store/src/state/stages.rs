@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Contents, State};
 use crate::deadline::Deadline;
+use crate::key_range::{Direction, KeyRange};
 use crate::keys::{Entry, weight};
 use crate::limits::{MAX_PARTITION_BYTES, MAX_SCAN_ITEMS};
 use crate::paged::Pager;
@@ -78,7 +79,8 @@ impl State {
         if contents.stage != Stage::Open {
             return Ok(Err(Rejection::Closed));
         }
-        let page = contents.keys.scan(start, None, MAX_SCAN_ITEMS, &mut pager)?;
+        let rest = KeyRange { start, end: None };
+        let page = contents.keys.scan(rest, Direction::Ascending, MAX_SCAN_ITEMS, &mut pager)?;
         let Finding::Items { mut items, next } = page else { unreachable!("a scan gives items") };
         for item in items.iter_mut().filter(|item| item.expires_at_ms.is_some()) {
             let deadline = contents.keys.record(&item.key, &mut pager)?.and_then(|it| it.deadline);

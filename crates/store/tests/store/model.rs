@@ -59,10 +59,16 @@ impl Model {
     pub(crate) fn read(&self, read: &Read) -> Result<Found, Rejection> {
         let finding = match read {
             Read::Get { key } => Finding::Item(self.keys.get(key).cloned()),
-            Read::Scan { start, end, limit } => {
-                let mut rest = (self.keys.values())
-                    .filter(|item| item.key >= start && end.iter().all(|end| item.key < end))
-                    .peekable();
+            Read::Count { start, end } => {
+                Finding::Count(within(&self.keys, start, end).len() as u64)
+            }
+            Read::Scan { start, end, limit } | Read::ReverseScan { start, end, limit } => {
+                let is_reverse = matches!(read, Read::ReverseScan { .. });
+                let mut rest = within(&self.keys, start, end);
+                if is_reverse {
+                    rest.reverse();
+                }
+                let mut rest = rest.into_iter().peekable();
                 let (mut items, mut size) = (Vec::new(), 0);
                 while let Some(item) = rest.next_if(|item| {
                     size += item.key.len() + item.value.len();
@@ -70,7 +76,10 @@ impl Model {
                 }) {
                     items.push(item.clone());
                 }
-                Finding::Items { items, next: rest.next().map(|item| item.key.clone()) }
+                let next =
+                    rest.next().map(|next| if is_reverse { &items[items.len() - 1] } else { next });
+                let next = next.map(|item| item.key.clone());
+                Finding::Items { items, next }
             }
             Read::Outcome(id) if self.has_forgotten(*id) => {
                 return Err(Rejection::RequestIdExpired);
@@ -192,62 +201,102 @@ impl Model {
         })
     }
 
-    /// Acts on a copy of the keys that it touches, which replaces them if all goes well.
+    /// Acts on a copy of the keys, which replaces them if all goes well.
     fn act(&mut self, actions: &[Action]) -> Result<Vec<ActionResult>, Rejection> {
-        let version = Version(self.version.0 + 1);
-        let (mut copy, mut edits, mut results) = (BTreeMap::new(), Vec::new(), Vec::new());
+        let (mut keys, mut provisional) = (self.keys.clone(), self.provisional.clone());
+        let (mut edits, mut results) = (Vec::new(), Vec::new());
         for (index, action) in (0..).zip(actions) {
-            let (Action::Put { key, .. }
-            | Action::Delete { key }
-            | Action::Add { key, .. }
-            | Action::Get { key }) = action;
-            let slot = copy.entry(key).or_insert_with(|| self.keys.get(key).cloned());
-            let mut set = |value: Bytes, expires_at_ms| {
-                edits.push(Edit::Put { key: key.clone(), value: value.clone(), expires_at_ms });
-                Some(Item { key: key.clone(), value, version, expires_at_ms })
-            };
-            results.push(match action {
-                Action::Put { value, ttl_ms, .. } => {
-                    *slot = set(value.clone(), ttl_ms.map(|ttl| self.clock.now_ms + ttl));
-                    ActionResult::Put
+            let (result, new_edits) = self.plan(&keys, index, action)?;
+            for edit in &new_edits {
+                match edit.clone() {
+                    Edit::Put { key, value, expires_at_ms } => {
+                        let version = Version(self.version.0 + 1);
+                        keys.insert(key.clone(), Item { key, value, version, expires_at_ms });
+                    }
+                    Edit::Deleted { key, .. } => {
+                        keys.remove(&key);
+                        provisional.remove(&key);
+                    }
+                    Edit::PartitionDeleted { .. } => unreachable!("no action does that"),
                 }
-                Action::Add { delta, .. } => {
-                    let sum = integer(slot.as_ref())
-                        .ok_or(Rejection::NotAnInteger { action: index })?
-                        .checked_add(*delta)
-                        .ok_or(Rejection::Overflow { action: index })?;
-                    *slot = set(sum.to_string().into(), slot.take().and_then(|i| i.expires_at_ms));
-                    ActionResult::Added { sum }
-                }
-                Action::Delete { .. } => {
-                    let existed = slot.take().is_some();
-                    edits.extend(
-                        existed.then(|| Edit::Deleted { key: key.clone(), expired: false }),
-                    );
-                    ActionResult::Deleted { existed }
-                }
-                Action::Get { .. } => ActionResult::Got(slot.clone()),
-            });
-        }
-        for action in actions {
-            if let Action::Put { key, .. } | Action::Delete { key } = action {
-                self.provisional.remove(key);
             }
-            if let Action::Put { key, ttl_ms: Some(ttl_ms), .. } = action
-                && !self.clock.is_agreed
-            {
-                self.provisional.insert(key.clone(), *ttl_ms);
+            if let Action::Put { key, ttl_ms, .. } = action {
+                provisional.remove(key);
+                provisional
+                    .extend(ttl_ms.filter(|_| !self.clock.is_agreed).map(|it| (key.clone(), it)));
             }
+            edits.extend(new_edits);
+            results.push(result);
         }
-        for (key, item) in copy {
-            self.keys.remove(key);
-            self.keys.extend(item.map(|item| (key.clone(), item)));
-        }
-        if actions.iter().any(|action| !matches!(action, Action::Get { .. })) {
+        (self.keys, self.provisional) = (keys, provisional);
+        if !edits.is_empty() || actions.iter().any(|action| matches!(action, Action::Delete { .. }))
+        {
             self.change(edits);
         }
         Ok(results)
     }
+
+    /// What one action gives, and what it changes.
+    fn plan(
+        &self,
+        keys: &BTreeMap<Bytes, Item>,
+        index: u32,
+        action: &Action,
+    ) -> Result<(ActionResult, Vec<Edit>), Rejection> {
+        let stored = |key| integer(keys.get(key)).ok_or(Rejection::NotAnInteger { action: index });
+        let set = |key: &Bytes, value: i64| {
+            let expires_at_ms = keys.get(key).and_then(|item| item.expires_at_ms);
+            vec![Edit::Put { key: key.clone(), value: value.to_string().into(), expires_at_ms }]
+        };
+        let delete = |item: &Item| Edit::Deleted { key: item.key.clone(), expired: false };
+        Ok(match action {
+            Action::Put { key, value, ttl_ms } => {
+                let expires_at_ms = ttl_ms.map(|ttl| self.clock.now_ms + ttl);
+                (
+                    ActionResult::Put,
+                    vec![Edit::Put { key: key.clone(), value: value.clone(), expires_at_ms }],
+                )
+            }
+            Action::Add { key, delta } => {
+                let sum = stored(key)?
+                    .checked_add(*delta)
+                    .ok_or(Rejection::Overflow { action: index })?;
+                (ActionResult::Added { sum }, set(key, sum))
+            }
+            Action::Max { key, value } if keys.contains_key(key) && stored(key)? >= *value => {
+                (ActionResult::Max { value: stored(key)?, raised: false }, vec![])
+            }
+            Action::Max { key, value } => {
+                (ActionResult::Max { value: *value, raised: true }, set(key, *value))
+            }
+            Action::Delete { key } => {
+                let existed = keys.contains_key(key);
+                (ActionResult::Deleted { existed }, keys.get(key).map(delete).into_iter().collect())
+            }
+            Action::DeleteRange { start, end, limit } => {
+                let limit = if *limit == 0 { MAX_RANGE_DELETE_KEYS } else { *limit as usize };
+                let all = within(keys, start, end);
+                let edits: Vec<_> = all.iter().copied().take(limit).map(delete).collect();
+                (
+                    ActionResult::DeletedRange {
+                        count: edits.len() as u32,
+                        more: all.len() > limit,
+                    },
+                    edits,
+                )
+            }
+            Action::Get { key } => (ActionResult::Got(keys.get(key).cloned()), vec![]),
+        })
+    }
+}
+
+fn within<'a>(
+    keys: &'a BTreeMap<Bytes, Item>,
+    start: &Bytes,
+    end: &Option<Bytes>,
+) -> Vec<&'a Item> {
+    let rest = keys.range(start.clone()..).map(|(_, item)| item);
+    rest.take_while(|item| end.iter().all(|end| item.key < end)).collect()
 }
 
 fn integer(item: Option<&Item>) -> Option<i64> {

@@ -157,3 +157,40 @@ fn leaves_that_are_emptied_beside_stored_ones_do_not_pile_up_in_the_head() {
 fn contains(bytes: &[u8], part: &[u8]) -> bool {
     bytes.windows(part.len()).any(|window| window == part)
 }
+
+#[test]
+fn a_count_over_100_000_keys_reads_two_pages() {
+    let (mut pages, mut state) = (Distant::default(), State::new(Version(0), Retention::default()));
+    let key = |number: usize| Bytes::from(format!("{number:06}"));
+    for first in (0..100_000).step_by(250) {
+        let put = |number| Action::Put { key: key(number), value: "ada".into(), ttl_ms: None };
+        write_cold(&mut state, &mut pages, &transaction((first..first + 250).map(put)));
+    }
+    reopen(&mut state, &mut pages);
+    let (count, before) = (Read::Count { start: key(7), end: Some(key(91_234)) }, pages.reads);
+    pages.preload(|pages| state.preload_for_read(&count, pages));
+    let found = state.read(&count, &mut pages).unwrap().unwrap();
+    assert_eq!((found.finding, pages.reads - before), (Finding::Count(91_227), 2));
+}
+
+#[test]
+fn range_deletes_find_the_leaves_beyond_what_expiry_and_earlier_actions_remove() {
+    let (mut pages, mut state) = (Distant::default(), State::new(Version(0), Retention::default()));
+    for first in (0..5000).step_by(250) {
+        write_cold(
+            &mut state,
+            &mut pages,
+            &transaction((first..first + 250).map(|it| put(it, 2000))),
+        );
+    }
+    let doomed =
+        |number| Action::Put { key: key(number), value: vec![0; 2000].into(), ttl_ms: Some(1) };
+    write_cold(&mut state, &mut pages, &transaction((100..350).map(doomed)));
+    let delete = Action::DeleteRange { start: Bytes::new(), end: None, limit: 0 };
+    write_cold(&mut state, &mut pages, &transaction(vec![delete.clone(); 4]));
+    assert_eq!(state.size(), (5000 - 250 - 4 * 1000) * 2004);
+    assert_eq!(
+        Body::encode(&transaction(vec![delete; 5])),
+        Err(Rejection::TooManyRangeDeletes { limit: 4 })
+    );
+}

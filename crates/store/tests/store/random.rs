@@ -70,9 +70,14 @@ impl Workload {
         match self.random.random_range(0..10) {
             0..3 if !self.sent.is_empty() => Read::Outcome(self.earlier().0),
             3 => Read::Outcome(self.id()),
-            4 => {
-                let end = self.random.random_bool(0.5).then(|| self.key());
-                Read::Scan { start: self.key(), end, limit: self.random.random_range(0..80) }
+            kind @ 4..7 => {
+                let (start, end) = (self.key(), self.random.random_bool(0.5).then(|| self.key()));
+                let limit = self.random.random_range(0..80);
+                match kind {
+                    4 => Read::Scan { start, end, limit },
+                    5 => Read::ReverseScan { start, end, limit },
+                    _ => Read::Count { start, end },
+                }
             }
             _ => Read::Get { key: self.key() },
         }
@@ -141,9 +146,14 @@ impl Workload {
 
     fn action(&mut self) -> Action {
         let key = self.key();
-        match self.random.random_range(0..12) {
+        match self.random.random_range(0..13) {
             0 => Action::Add { key, delta: self.random.random_range(-2..3) },
             1 => Action::Get { key },
+            2 if self.random.random_ratio(1, 10) => {
+                let end = self.random.random_bool(0.5).then(|| self.key());
+                Action::DeleteRange { start: key, end, limit: self.random.random_range(1..30) }
+            }
+            2 => Action::Max { key, value: self.random.random_range(-3..3) },
             _ if self.random.random_bool(self.delete_share) => Action::Delete { key },
             _ => {
                 let ttl_ms = self.random.random_bool(self.ttl_share).then(|| self.duration_ms());

@@ -1,4 +1,4 @@
-//! `edgeward get`, `put`, `del`, `scan`, `watch` and `expire`.
+//! `edgeward get`, `put`, `del`, `scan`, `count`, `watch` and `expire`.
 
 use std::ffi::OsString;
 use std::fmt::Write;
@@ -6,9 +6,11 @@ use std::io::{IsTerminal, Read};
 use std::time::Duration;
 
 use anyhow::Result;
+use bytes::Bytes;
+use edgeward_client::api::action::DeleteRange;
 use edgeward_client::api::action_result::Kind;
 use edgeward_client::api::{Change, Edit, ScanResponse, WriteResponse, edit};
-use edgeward_client::{Operation, RequestId};
+use edgeward_client::{Operation, Partition, RequestId, Transaction};
 
 use super::output::{Output, printable, relative_time};
 use super::{Run, Target, bytes};
@@ -92,11 +94,16 @@ impl Run for Put {
 pub(crate) struct Del {
     #[command(flatten)]
     target: Target,
-    #[arg(required_unless_present = "all")]
+    #[arg(required_unless_present_any = ["all", "prefix", "start", "end"], conflicts_with_all = ["all", "prefix", "start", "end"])]
     key: Option<OsString>,
     /// Delete the whole partition
-    #[arg(long, conflicts_with = "key")]
+    #[arg(long, conflicts_with_all = ["prefix", "start", "end"])]
     all: bool,
+    /// Delete the keys that begin with this, in one write for every 1,000
+    #[arg(long)]
+    prefix: Option<OsString>,
+    #[command(flatten)]
+    bounds: Bounds,
     #[command(flatten)]
     once: Once,
 }
@@ -106,7 +113,13 @@ impl Run for Del {
         let partition = self.target.open(options).await?;
         let delete = match self.key {
             Some(key) => partition.delete(bytes(key)),
-            None => partition.delete_partition(),
+            None if self.all => partition.delete_partition(),
+            None => {
+                let (start, end) = self.bounds.into_bytes();
+                let prefix = bytes(self.prefix.unwrap_or_default());
+                let range = DeleteRange { start, end, prefix, limit: 0 };
+                return delete_range(&partition, range, self.once, output).await;
+            }
         };
         let written = self.once.write(delete).await?;
         let text = match written.results.first().and_then(|result| result.kind.as_ref()) {
@@ -115,6 +128,33 @@ impl Run for Del {
         };
         output.show(&written, &text)?;
         Ok(true)
+    }
+}
+
+/// Only the first write has the request ID that was given.
+async fn delete_range(
+    partition: &Partition,
+    range: DeleteRange,
+    mut once: Once,
+    output: &mut Output,
+) -> Result<bool> {
+    let mut total = 0;
+    loop {
+        let delete = Transaction::new().delete_range(range.clone());
+        let mut written = once.write(partition.transact(delete)).await?;
+        let Some(Kind::DeletedRange(deleted)) = &mut written.results[0].kind else {
+            unreachable!("a range delete says what it deleted");
+        };
+        total += deleted.count;
+        if !deleted.more {
+            deleted.count = total;
+            output.show(
+                &written,
+                &format!("Deleted {total} keys, at version {}.", written.version),
+            )?;
+            return Ok(true);
+        }
+        once.request_id = None;
     }
 }
 
@@ -141,18 +181,55 @@ impl Run for Expire {
     }
 }
 
+/// A part of the keys that have a prefix.
+#[derive(clap::Args)]
+struct Bounds {
+    /// The lowest key
+    #[arg(long, value_name = "KEY")]
+    start: Option<OsString>,
+    /// Only keys below this one
+    #[arg(long, value_name = "KEY")]
+    end: Option<OsString>,
+}
+
+impl Bounds {
+    fn into_bytes(self) -> (Bytes, Option<Bytes>) {
+        (bytes(self.start.unwrap_or_default()), self.end.map(bytes))
+    }
+}
+
+#[derive(clap::Args)]
+pub(crate) struct Count {
+    #[command(flatten)]
+    target: Target,
+    /// Only keys that begin with this
+    prefix: Option<OsString>,
+    #[command(flatten)]
+    bounds: Bounds,
+}
+
+impl Run for Count {
+    async fn run(self, options: &Options, output: &mut Output) -> Result<bool> {
+        let (partition, (start, end)) =
+            (self.target.open(options).await?, self.bounds.into_bytes());
+        let count = partition.count(bytes(self.prefix.unwrap_or_default())).start(start);
+        let counted = end.into_iter().fold(count, |count, end| count.end(end)).await?;
+        output.show(&counted, &counted.count.to_string())?;
+        Ok(true)
+    }
+}
+
 #[derive(clap::Args)]
 pub(crate) struct Scan {
     #[command(flatten)]
     target: Target,
     /// Only keys that begin with this
     prefix: Option<OsString>,
-    /// The first key
-    #[arg(long, value_name = "KEY")]
-    start: Option<OsString>,
-    /// Stop just before this key
-    #[arg(long, value_name = "KEY")]
-    end: Option<OsString>,
+    #[command(flatten)]
+    bounds: Bounds,
+    /// Begin with the highest key
+    #[arg(long)]
+    reverse: bool,
     /// The most keys to list
     #[arg(long, default_value_t = 1000, value_parser = clap::value_parser!(u32).range(1..))]
     limit: u32,
@@ -161,18 +238,20 @@ pub(crate) struct Scan {
 impl Run for Scan {
     async fn run(self, options: &Options, output: &mut Output) -> Result<bool> {
         let partition = self.target.open(options).await?;
-        let [prefix, start] = [self.prefix, self.start].map(|it| bytes(it.unwrap_or_default()));
-        let mut all = ScanResponse { next: Some(start), ..ScanResponse::default() };
-        while let (Some(start), left @ 1..) =
-            (all.next.clone(), self.limit - all.items.len() as u32)
-        {
-            let mut scan = partition.scan(prefix.clone()).start(start).limit(left.min(PAGE_KEYS));
-            if let Some(end) = self.end.clone() {
-                scan = scan.end(bytes(end));
-            }
-            let mut page = scan.await?;
+        let prefix = bytes(self.prefix.unwrap_or_default());
+        let ((mut start, mut end), mut all) = (self.bounds.into_bytes(), ScanResponse::default());
+        while let left @ 1.. = self.limit - all.items.len() as u32 {
+            let scan =
+                partition.scan(prefix.clone()).start(start.clone()).limit(left.min(PAGE_KEYS));
+            let scan = end.iter().cloned().fold(scan, |scan, end| scan.end(end));
+            let mut page = if self.reverse { scan.reverse() } else { scan }.await?;
             all.items.append(&mut page.items);
             all = ScanResponse { items: all.items, ..page };
+            match all.next.clone() {
+                Some(next) if self.reverse => end = Some(next),
+                Some(next) => start = next,
+                None => break,
+            }
         }
         let mut text = "KEY\tVERSION\tEXPIRES\tVALUE\n".to_owned();
         for item in &all.items {
@@ -181,7 +260,8 @@ impl Run for Scan {
             writeln!(text, "{key}\t{}\t{expires}\t{value}", item.version)?;
         }
         if let Some(next) = &all.next {
-            writeln!(text, "There is more, from --start {}", printable(next))?;
+            let flag = if self.reverse { "--end" } else { "--start" };
+            writeln!(text, "There is more, from {flag} {}", printable(next))?;
         }
         output.show(&all, &text)?;
         Ok(true)

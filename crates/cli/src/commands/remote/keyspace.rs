@@ -1,12 +1,15 @@
-//! `edgeward keyspace`.
+//! `edgeward keyspace` and `edgeward ls`.
 
+use std::ffi::OsString;
 use std::time::Duration;
 
 use anyhow::Result;
-use edgeward_client::api::{Keyspace, ListKeyspacesResponse};
+use edgeward_backup::{Admin, Pace};
+use edgeward_client::api::list_partitions_response::Entry;
+use edgeward_client::api::{Keyspace, ListKeyspacesResponse, ListPartitionsResponse};
 
-use super::Run;
-use super::output::Output;
+use super::output::{Output, printable};
+use super::{Run, bytes};
 use crate::connection::Options;
 
 const HEADING: &str = "NAME\tF_D\tF_Z\tRESULTS KEPT\tZONES\n";
@@ -53,6 +56,37 @@ impl Run for Args {
             let rows: String = keyspaces.iter().map(row).collect();
             output.show(&ListKeyspacesResponse { keyspaces }, &format!("{HEADING}{rows}"))?;
         }
+        Ok(true)
+    }
+}
+
+#[derive(clap::Args)]
+pub(crate) struct Ls {
+    keyspace: String,
+    /// Only partitions whose names begin with this
+    #[arg(long)]
+    prefix: Option<OsString>,
+    /// Show the zones of each partition's replicas too
+    #[arg(short, long)]
+    long: bool,
+}
+
+impl Run for Ls {
+    async fn run(self, options: &Options, output: &mut Output) -> Result<bool> {
+        let admin = Admin::new(options.connect().await?, Pace::default(), |_, _| {});
+        let prefix = bytes(self.prefix.unwrap_or_default());
+        let entries = admin.partitions(&self.keyspace, prefix).await?;
+        let line = |entry: &Entry| {
+            let place = match &entry.lost_with {
+                _ if !self.long => String::new(),
+                Some(zone) if entry.zones.is_empty() => format!("lost with {zone}"),
+                _ => entry.zones.join(", "),
+            };
+            format!("{}\t{place}\n", printable(&entry.partition))
+        };
+        let heading = if self.long { "PARTITION\tZONES\n" } else { "" };
+        let text = heading.to_owned() + &entries.iter().map(line).collect::<String>();
+        output.show(&ListPartitionsResponse { entries, ..Default::default() }, &text)?;
         Ok(true)
     }
 }

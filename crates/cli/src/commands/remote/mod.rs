@@ -40,10 +40,12 @@ pub(crate) enum Command {
     Get(Remote<keys::Get>),
     /// Set a key
     Put(Remote<keys::Put>),
-    /// Delete a key, or a whole partition
+    /// Delete a key, a range of keys, or a whole partition
     Del(Remote<keys::Del>),
     /// List a partition's keys in order
     Scan(Remote<keys::Scan>),
+    /// Count a partition's keys, or those of a range
+    Count(Remote<keys::Count>),
     /// Change several keys at once, if conditions hold. Exits with 3 if one does not
     Txn(Remote<txn::Txn>),
     /// Print a partition's changes as they happen
@@ -60,6 +62,8 @@ pub(crate) enum Command {
     Unpin(Remote<placement::Unpin>),
     /// List or create keyspaces
     Keyspace(Remote<keyspace::Args>),
+    /// List a keyspace's partitions in order
+    Ls(Remote<keyspace::Ls>),
     /// Back up a keyspace, or list or verify backups
     Backup(Remote<backup::Args>),
     /// Load a backup. Exits with 3 if partitions were in use, and left alone
@@ -98,6 +102,7 @@ pub(crate) fn run(command: Command) -> Result<ExitCode> {
         Command::Put(remote) => execute(remote),
         Command::Del(remote) => execute(remote),
         Command::Scan(remote) => execute(remote),
+        Command::Count(remote) => execute(remote),
         Command::Txn(remote) => execute(remote),
         Command::Watch(remote) => execute(remote),
         Command::Expire(remote) => execute(remote),
@@ -106,6 +111,7 @@ pub(crate) fn run(command: Command) -> Result<ExitCode> {
         Command::Pin(remote) => execute(remote),
         Command::Unpin(remote) => execute(remote),
         Command::Keyspace(remote) => execute(remote),
+        Command::Ls(remote) => execute(remote),
         Command::Backup(remote) => execute(remote),
         Command::Restore(remote) => execute(remote),
         Command::Lost(remote) => execute(remote),

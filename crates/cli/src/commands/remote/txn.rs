@@ -13,7 +13,8 @@ use crate::connection::Options;
 
 const CONDITIONS: &str = "'exists KEY', 'absent KEY', 'KEY >= INTEGER', 'value KEY = TEXT' or \
                           'version KEY = NUMBER', with any of = != < <= > >=";
-const ACTIONS: &str = "'put KEY VALUE', 'del KEY', 'add KEY INTEGER' or 'get KEY'";
+const ACTIONS: &str = "'put KEY VALUE', 'del KEY', 'del-prefix PREFIX', 'add KEY INTEGER', \
+                       'max KEY INTEGER' or 'get KEY'";
 
 #[derive(clap::Args)]
 #[command(
@@ -56,6 +57,12 @@ impl Run for Txn {
                     if *existed { "deleted" } else { "(absent)" }.into()
                 }
                 Some(Kind::Sum(sum)) => sum.to_string(),
+                Some(Kind::Max(max)) if max.raised => format!("{} (raised)", max.value),
+                Some(Kind::Max(max)) => format!("{} (unchanged)", max.value),
+                Some(Kind::DeletedRange(it)) if it.more => {
+                    format!("{} deleted, and more remain", it.count)
+                }
+                Some(Kind::DeletedRange(it)) => format!("{} deleted", it.count),
                 Some(Kind::Got(got)) => {
                     got.item.as_ref().map_or("(absent)".into(), |it| printable(&it.value))
                 }
@@ -95,6 +102,8 @@ fn action(text: &str) -> Result<Step, String> {
             ["put", key, value] => empty.put(key.to_owned(), value.to_owned()),
             ["del", key] => empty.delete(key.to_owned()),
             ["add", key, delta] => empty.add(key.to_owned(), delta.parse().ok()?),
+            ["max", key, value] => empty.max(key.to_owned(), value.parse().ok()?),
+            ["del-prefix", prefix] => empty.delete_prefix(prefix.to_owned()),
             ["get", key] => empty.get(key.to_owned()),
             _ => return None,
         })

@@ -1,6 +1,7 @@
 //! The cluster service: the topology, keyspaces, signing keys, revocations and this node's status.
 
 mod catalog;
+mod directory_cursor;
 mod membership;
 mod recovery;
 mod reliance;

@@ -1,4 +1,4 @@
-//! The single steps of backups, restores and the recovery from a lost zone.
+//! The single steps of listings, backups, restores and the recovery from a lost zone.
 //!
 //! Each is short and can be repeated. The caller strings them together, so a node keeps no state
 //! for a backup, and any node can take the next step.
@@ -18,14 +18,14 @@ use edgeward_store::{
     Write,
 };
 use edgeward_topology::{NodeId, Topology};
-use futures_util::future::try_join_all;
+use futures_util::future::{join_all, try_join_all};
 use tokio::time::Instant;
 
 use super::catalog::{change_catalog, newest_catalog};
+use super::directory_cursor::DirectoryCursor;
 use crate::frontend::caller::Caller;
 use crate::frontend::{answers, data, requests};
 
-const LISTED_AT_ONCE: u32 = 2000;
 const MAX_INSPECTED: usize = 1000;
 
 pub(super) struct Recovery {
@@ -40,38 +40,45 @@ impl Recovery {
         Self { catalog: caller.handle.catalog(), caller, timeout: data::timeout(request) }
     }
 
-    /// A token is the number of a directory partition, and then a key in it.
+    /// A directory partition that does not answer is left for the next page, unless none answers.
     pub(super) async fn list(
         self,
         request: api::ListPartitionsRequest,
     ) -> Result<api::ListPartitionsResponse, Error> {
-        let api::ListPartitionsRequest { keyspace, page_token } = request;
-        self.admit(&keyspace, page_token.is_empty().then_some("list the partitions")).await?;
+        let api::ListPartitionsRequest { keyspace, page_token, prefix } = request;
+        self.caller.check_keyspace(Access::Read, Some(&keyspace))?;
+        self.check_exists(&keyspace).await?;
         let count = self.topology().file().directory_partitions;
-        let (index, start) = match page_token.first_chunk().map(|it| u16::from_be_bytes(*it)) {
-            None if page_token.is_empty() => (0, Bytes::new()),
-            Some(index) if index < count => (index, page_token.slice(2..)),
-            _ => return Err(Error::new(Reason::Malformed, "this is no page token")),
-        };
-        let scan = Read::Scan { start, end: None, limit: LISTED_AT_ONCE };
-        let Finding::Items { items, next } = self.read(Address::directory(index), scan).await?
-        else {
-            unreachable!("a scan gives items");
-        };
-        let mut entries = Vec::new();
-        for item in items.iter().filter(|item| Listing::is_entry(item)) {
-            let listing = decode(item)?;
-            let is_retired = listing.members.is_empty() && listing.lost_with.is_none();
-            if **listing.address.keyspace() == *keyspace && !is_retired {
-                entries.push(self.entry(listing));
-            }
+        let mut cursor = DirectoryCursor::decode(&page_token, count)?;
+        let scans = cursor.take_scans().into_iter().map(async |(index, start, scan)| {
+            (index, start, self.read(Address::directory(index), scan).await)
+        });
+        let pages = join_all(scans).await;
+        if let [(_, _, Err(error)), ..] = &pages[..]
+            && pages.iter().all(|(_, _, page)| page.is_err())
+        {
+            return Err(error.clone());
         }
-        let token = |index: u16, key: &[u8]| Bytes::from([&index.to_be_bytes(), key].concat());
-        let next_page_token = match next {
-            Some(key) => Some(token(index, &key)),
-            None => (index + 1 < count).then(|| token(index + 1, &[])),
-        };
-        let open_fences = self.open_fences(&keyspace);
+        let mut entries = Vec::new();
+        for (index, start, page) in pages {
+            let Ok(Finding::Items { items, next }) = page else {
+                cursor.resume(index, start);
+                continue;
+            };
+            next.into_iter().for_each(|next| cursor.resume(index, next));
+            for item in items.iter().filter(|item| Listing::is_entry(item)) {
+                let listing = decode(item)?;
+                let is_retired = listing.members.is_empty() && listing.lost_with.is_none();
+                let (its_keyspace, name) = (listing.address.keyspace(), listing.address.name());
+                if **its_keyspace == *keyspace && name.starts_with(&prefix) && !is_retired {
+                    entries.push(self.entry(listing));
+                }
+            }
+            // Decoding a whole page at once would hold up other clients for some milliseconds.
+            tokio::task::yield_now().await;
+        }
+        entries.sort_unstable_by(|a, b| a.partition.cmp(&b.partition));
+        let (next_page_token, open_fences) = (cursor.encode(), self.open_fences(&keyspace));
         Ok(api::ListPartitionsResponse { entries, next_page_token, open_fences })
     }
 
@@ -217,6 +224,10 @@ impl Recovery {
             let action = action.unwrap_or("read partitions");
             self.caller.admin(Some(keyspace), &format!("{action} in keyspace {keyspace:.64}"))?;
         }
+        self.check_exists(keyspace).await
+    }
+
+    async fn check_exists(&self, keyspace: &str) -> Result<(), Error> {
         requests::check_keyspace_name(keyspace)?;
         if !self.catalog.keyspaces.contains_key(keyspace) {
             return Err(self
