@@ -57,6 +57,8 @@ spec:
             httpGet: { path: /readyz, port: metrics }
           resources:
             requests: { cpu: "2", memory: 2Gi }
+            # The node takes this as its memory budget.
+            limits: { memory: 2Gi }
           securityContext:
             allowPrivilegeEscalation: false
             readOnlyRootFilesystem: true

@@ -20,6 +20,7 @@ mod catalog_sync;
 mod cluster;
 mod founding;
 mod lifecycle;
+mod memory;
 mod output;
 mod past;
 mod peers;
@@ -32,6 +33,7 @@ mod view;
 mod watermarks;
 
 pub use cluster::Cluster;
+pub use memory::MemoryBudget;
 pub use output::Output;
 pub use past::Past;
 pub use peers::{Arrival, Detector, OwnPauses, Peer, PeerChange, Route};
@@ -40,7 +42,8 @@ pub use placement::{
     is_lost, place, registrars, regroup, successors, too_few_nodes, unavailable,
 };
 pub use report::{
-    AtRisk, Event, Phase, SETTLING_GRACE, ScrubTotals, SentTotals, Stats, Status, Totals, Trace,
+    AtRisk, Event, MemoryUse, Phase, SETTLING_GRACE, ScrubTotals, SentTotals, Stats, Status,
+    Totals, Trace,
 };
 pub use settings::{PlacementSettings, Settings};
 pub use time::{Instant, Now, TICK, ms};

@@ -80,6 +80,17 @@ pub struct Status {
     pub totals: Totals,
 }
 
+/// What a node uses of the larger shares of its memory budget.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct MemoryUse {
+    /// Cached state.
+    pub cached_bytes: u64,
+    /// What waits for the disk.
+    pub write_backlog_bytes: u64,
+    /// The slots of partitions whose state is not cached.
+    pub unapplied_bytes: u64,
+}
+
 /// What a node holds. Counted in the background, so a second or so old.
 #[derive(Clone, Debug, Default)]
 pub struct Stats {
@@ -103,8 +114,8 @@ pub struct Stats {
     pub live_intents: u64,
     /// The most live intents that one of those has.
     pub live_intents_max: u64,
-    /// Memory used by cached state.
-    pub cached_bytes: u64,
+    /// What it uses of its memory budget.
+    pub memory: MemoryUse,
     /// The busiest partitions that it leads, with their requests a second, busiest first. While no
     /// leader comes or goes, this is up to 15 seconds old.
     pub busiest: Vec<(Address, f32)>,
@@ -158,6 +169,8 @@ pub struct Totals {
     pub scrub: ScrubTotals,
     /// Reads of the state engine that partitions asked for, those of the start included.
     pub page_reads: u64,
+    /// Accepts and pieces of snapshots that were dropped for lack of memory.
+    pub dropped_for_memory: u64,
 }
 
 /// The part of the [`Totals`] that counts what went to other nodes.

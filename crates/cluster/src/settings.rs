@@ -4,16 +4,17 @@ use std::time::Duration;
 
 use edgeward_topology::NodeId;
 
+use crate::memory::MemoryBudget;
+
 /// One node's settings.
 #[derive(Clone, Debug)]
 pub struct Settings {
     /// Which node of the topology this is.
     pub me: NodeId,
-    /// How much partition state is kept in memory.
+    /// How much memory the node may use.
+    pub memory: MemoryBudget,
+    /// How much partition state is kept in memory. It is usually the budget's share.
     pub cache_bytes: usize,
-    /// How far the cache may outgrow that before requests are refused. From half way there, those for
-    /// partitions that are not in memory are. Evicted state that is still to be saved gets a third.
-    pub cache_slack_bytes: usize,
     /// How long the log may grow before it is cut. A node whose partitions are dear to save lets it
     /// grow to eight times this.
     pub checkpoint_bytes: usize,
@@ -55,8 +56,8 @@ impl Settings {
     pub fn new(me: NodeId) -> Self {
         Self {
             me,
-            cache_bytes: 1 << 30,
-            cache_slack_bytes: 192 << 20,
+            memory: MemoryBudget::USUAL,
+            cache_bytes: MemoryBudget::USUAL.cache(),
             checkpoint_bytes: 128 << 20,
             strict: false,
             collect: true,

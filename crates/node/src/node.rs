@@ -217,7 +217,7 @@ impl Node {
 
     /// Its view of itself.
     pub fn status(&self) -> Status {
-        self.cluster.status(self.shard.stats(), self.shard.totals())
+        self.cluster.status(self.shard.stats(self.cluster.view()), self.shard.totals())
     }
 
     /// Its part in one partition, for checks.

@@ -51,7 +51,7 @@ pub(crate) struct Content {
     is_stalled: bool,
     /// When the state was last evicted, its snapshot took at most two to this power in bytes.
     size_log2: u8,
-    /// Its share of the cache.
+    /// The memory that the state takes.
     bytes: u32,
     /// The commands applied since the state was sealed, and what their gets returned.
     unsealed_bytes: u32,
@@ -76,7 +76,7 @@ impl Content {
         self.state.as_deref()
     }
 
-    pub(crate) fn cached_bytes(&self) -> usize {
+    pub(crate) fn state_bytes(&self) -> usize {
         self.bytes as usize
     }
 
@@ -156,7 +156,7 @@ impl Content {
         let log = replica.acceptor().log();
         let state = self.use_state(replica, log.applied() == Slot(0), env)?;
         let result = action(state, log, env.disk());
-        self.account(replica);
+        self.account();
         env.intact(result)
     }
 
@@ -220,7 +220,7 @@ impl Content {
         let result = self.with_state(replica, env, |state, _, pages| action(state, pages));
         self.is_used = was_used;
         if !was_loaded && self.state.is_some() {
-            self.evict(replica);
+            self.evict();
         }
         result
     }
@@ -248,26 +248,20 @@ impl Content {
         Some(result)
     }
 
-    pub(crate) fn finish_applying(&mut self, replica: &Replica, env: &mut Env) {
-        self.account(replica);
+    pub(crate) fn finish_applying(&mut self, env: &mut Env) {
+        self.account();
         self.is_changed = true;
         self.mark_unsaved(env);
     }
 
-    /// Notes that the log has grown by `bytes` which are not applied yet. They count as cached.
-    pub(crate) fn defer(&mut self, bytes: usize) {
-        self.is_used |= bytes > 0;
-        self.set_bytes(self.cached_bytes() + bytes);
+    /// Keeps the state from being evicted, since slots wait to be applied to it.
+    pub(crate) fn mark_used(&mut self) {
+        self.is_used = true;
     }
 
     /// Replaces the state by a snapshot's head, or by nothing. Returns the old state's pages, if they
     /// are known. A snapshot is installed only after [`Self::load_head`] has succeeded.
-    pub(crate) fn replace(
-        &mut self,
-        replica: &Replica,
-        head: Option<&Bytes>,
-        env: &mut Env,
-    ) -> Vec<PageId> {
+    pub(crate) fn replace(&mut self, head: Option<&Bytes>, env: &mut Env) -> Vec<PageId> {
         let old = self.state.take();
         // A changed state that is not in memory was dropped before, and its pages are known.
         if old.is_none() && self.has_head() && !self.is_changed {
@@ -279,7 +273,7 @@ impl Content {
         );
         self.state = head.and_then(|head| env.intact(State::open(head))).map(Box::new);
         self.is_changed = true;
-        self.account(replica);
+        self.account();
         old.map(|old| old.page_ids()).unwrap_or_default()
     }
 
@@ -300,7 +294,7 @@ impl Content {
                 env.disk().set(Item::Head, None);
             }
             self.is_changed = false;
-            self.evict(replica);
+            self.evict();
             return Vec::new();
         }
         if !std::mem::take(&mut self.is_changed) {
@@ -312,7 +306,7 @@ impl Content {
         }
         env.disk().set(Item::Head, Some(sealed.head));
         (self.head, self.unsealed_bytes) = (Head::Saved, 0);
-        self.account(replica);
+        self.account();
         sealed.removed
     }
 
@@ -322,10 +316,10 @@ impl Content {
     }
 
     /// Drops the state from memory. It must have been saved.
-    pub(crate) fn evict(&mut self, replica: &Replica) {
+    pub(crate) fn evict(&mut self) {
         self.size_log2 = self.snapshot_bytes().next_power_of_two().ilog2() as u8;
         self.state = None;
-        self.account(replica);
+        self.account();
     }
 
     /// Notes that the state was, or is about to be, loaded only for scrubbing.
@@ -339,15 +333,10 @@ impl Content {
         std::mem::take(&mut self.is_borrowed)
     }
 
-    /// Brings its share of the cache up to date.
-    pub(crate) fn account(&mut self, replica: &Replica) {
-        // The slots that are kept for other members leave memory when the state does.
-        let log = replica.acceptor().log().bytes();
+    /// Brings what it knows of the state's size up to date.
+    fn account(&mut self) {
         self.is_resident = self.state.as_deref().is_some_and(State::is_resident);
-        self.set_bytes(self.state.as_ref().map_or(0, |state| state.memory() + log));
-    }
-
-    fn set_bytes(&mut self, bytes: usize) {
+        let bytes = self.state.as_deref().map_or(0, State::memory);
         self.bytes = u32::try_from(bytes).unwrap_or(u32::MAX);
     }
 

@@ -27,7 +27,7 @@ const COSTLY_SNAPSHOT_BYTES: u64 = 1 << 20;
 
 /// How many committed slots a follower may leave unapplied, while its log is under this size.
 pub(crate) const MOST_DEFERRED: usize = 14;
-const MOST_DEFERRED_BYTES: usize = 16 << 10;
+pub(crate) const MOST_DEFERRED_BYTES: usize = 16 << 10;
 
 static ROOT: LazyLock<PartitionId> = LazyLock::new(|| Address::root().id());
 
@@ -380,7 +380,7 @@ impl Core {
     }
 
     fn replace_state(&mut self, head: Option<&Bytes>, env: &mut Env) {
-        let old_pages = self.content.replace(&self.replica, head, env);
+        let old_pages = self.content.replace(head, env);
         self.snapshots.add_spare_pages(old_pages);
         self.release_orphaned_pages(env);
         self.snapshots.retain_receivers(|_| false);

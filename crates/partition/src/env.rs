@@ -39,11 +39,11 @@ pub trait ShardView {
     /// The moves that the shard may still start in this second to even out load.
     fn quota(&self) -> &Quota;
 
-    /// By how many bytes the cache is over its size.
-    fn cache_excess(&self) -> usize;
+    /// Whether the shard has the memory to read another partition into its cache.
+    fn has_room_to_load(&self) -> bool;
 
-    /// What the shard's leaders have reserved for the results of writes that are not yet applied.
-    fn reserved_result_bytes(&self) -> usize;
+    /// What the shard's leaders may still reserve for the results of writes that are not yet applied.
+    fn free_result_bytes(&self) -> usize;
 
     /// Whether large answers have used up their share of the thread, given `more` that this call
     /// has spent on them.

@@ -145,10 +145,18 @@ impl Partition {
         self.core.hint(me)
     }
 
-    /// Its share of the cache.
+    /// Its share of the cache. The slots that are kept for other members leave memory when the state
+    /// does, so they count too.
     #[inline]
     pub fn cached_bytes(&self) -> usize {
-        self.core.content().cached_bytes()
+        let content = self.core.content();
+        content.cached().map_or(0, |_| content.state_bytes() + self.core.log().bytes())
+    }
+
+    /// The slots that it holds while its state is not cached. No eviction frees those.
+    #[inline]
+    pub fn unapplied_bytes(&self) -> usize {
+        if self.core.content().cached().is_some() { 0 } else { self.core.log().bytes() }
     }
 
     /// Whether it waits for the disk before it can apply a committed slot. It should be given no
@@ -256,8 +264,6 @@ impl Partition {
     /// Forgets the slots that a replay has applied, so that they do not count as cached.
     pub fn pause_replay(&mut self) {
         self.core.replica_mut().shrink();
-        let (content, replica) = self.core.content_mut();
-        content.account(replica);
     }
 
     /// Begins its life on this node, after it was made or replayed.

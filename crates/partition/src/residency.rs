@@ -33,8 +33,8 @@ pub(crate) fn admit(core: &mut Core, env: &mut Env) -> bool {
         return true;
     }
     // A slow disk also holds eviction up, so whatever is loaded now would stay.
-    let is_far_over = env.shard().cache_excess() > env.view().settings().cache_slack_bytes / 2;
-    let has_no_room = is_far_over && content.cached().is_none() && content.has_head();
+    let has_no_room =
+        content.cached().is_none() && content.has_head() && !env.shard().has_room_to_load();
     // The directory is small, and nodes whose disks are well wait for it too.
     if (has_no_room || env.disk().read_backlog() >= MOST_PAGE_READS)
         && core.descriptor().keyspace != SYSTEM_KEYSPACE

@@ -83,8 +83,10 @@ impl Role {
             let before = core.log().bytes();
             core.replica_mut().handle(from, message, env.outbox());
             self.take_output(core, env);
-            let grown = core.log().bytes().saturating_sub(before);
-            return core.content_mut().0.defer(grown);
+            if core.log().bytes() > before {
+                core.content_mut().0.mark_used();
+            }
+            return;
         }
         // Deferred slots go first, so that they leave the log while it is in the processor's cache.
         self.apply_committed(core, env);
@@ -270,8 +272,7 @@ impl Role {
     }
 
     fn on_applied(&mut self, core: &mut Core, env: &mut Env) {
-        let (content, replica) = core.content_mut();
-        content.finish_applying(replica, env);
+        core.content_mut().0.finish_applying(env);
         if let Self::Leading(leading) = self {
             leading.on_state_changed(core, env);
         }
@@ -304,8 +305,7 @@ impl Role {
             leading.announce_commit(core, env);
         }
         core.replica_mut().shrink();
-        let (content, replica) = core.content_mut();
-        content.evict(replica);
+        core.content_mut().0.evict();
         true
     }
 

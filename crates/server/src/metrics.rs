@@ -260,7 +260,9 @@ fn register_status(registry: &mut Registry, status: &Status) {
         ("tombstones", "Partitions that have left", stats.tombstones),
         ("live_intents", "Summed over the partitions led here", stats.live_intents),
         ("live_intents_max", "The most that one of those has", stats.live_intents_max),
-        ("cached_bytes", "Memory used by cached state", stats.cached_bytes),
+        ("cached_bytes", "Memory used by cached state", stats.memory.cached_bytes),
+        ("write_backlog_bytes", "Waiting for the disk", stats.memory.write_backlog_bytes),
+        ("unapplied_bytes", "Slots of uncached partitions", stats.memory.unapplied_bytes),
     ];
     for (name, help, value) in gauges {
         registry.register(name, help, ConstGauge::new(value as i64));
@@ -280,6 +282,7 @@ fn register_status(registry: &mut Registry, status: &Status) {
         ("scrub_passes", "Times the scrubber reached its last replica", totals.scrub.passes),
         ("comparisons", "Checksums that every replica gave", totals.scrub.comparisons),
         ("page_reads", "Reads of the disk that one partition waited for", totals.page_reads),
+        ("dropped_for_memory", "Accepts and snapshot pieces dropped", totals.dropped_for_memory),
         ("snapshot_bytes", "Snapshots sent to other nodes", totals.sent.snapshot_bytes),
     ];
     for (name, help, value) in counters {

@@ -61,9 +61,16 @@ async fn serve(config: Config, naps: Naps, connections: Handle) -> Result<(), Se
     }
     let (handle, port) = NodeHandle::new(me, Arc::new(Catalog::founding(config.topology.clone())));
     let tls = (!config.plaintext).then(|| load_tls(&config)).transpose()?;
-    let peers = Peers::new(handle.clone(), cluster, tls.clone(), connections.clone());
+    let peers = Peers::new(
+        handle.clone(),
+        cluster,
+        tls.clone(),
+        connections.clone(),
+        config.settings.memory,
+    );
     let mut services = listen(&config, &handle, &peers, tls.clone(), &connections).await?;
-    tracing::info!(node = %me, cluster = format_args!("{cluster:x}"), "starting");
+    let memory_mb = config.settings.memory.total() >> 20;
+    tracing::info!(node = %me, cluster = format_args!("{cluster:x}"), memory_mb, "starting");
     if config.plaintext {
         tracing::warn!("TLS is off: whoever reaches the peer address can act as any node");
     }
@@ -124,8 +131,13 @@ async fn listen(
     services.spawn_on(peers.listen(listener, Pool::new(handle)), connections);
 
     let founding_key = config.secrets.founding_key()?;
-    let frontend =
-        Frontend::with_tls(handle.clone(), &founding_key, config.max_connections, tls.clone());
+    let frontend = Frontend::with_tls(
+        handle.clone(),
+        &founding_key,
+        config.max_connections,
+        config.settings.memory,
+        tls.clone(),
+    );
     let frontend = frontend.with_origins(&config.public.origins);
     let loopback_plaintext = config.public.loopback_plaintext;
     let clients = Clients { handle: handle.clone(), frontend, tls, loopback_plaintext };

@@ -17,9 +17,6 @@ use crate::partitions::{Index, Partitions};
 use crate::shard::Shard;
 use crate::traffic::Traffic;
 
-/// A window is an eighth of the usual log, and no more than this.
-const MOST_WINDOW_BYTES: usize = 16 << 20;
-
 /// A shard that is being rebuilt.
 pub struct Replay<'a, S> {
     partitions: Partitions,
@@ -69,7 +66,11 @@ impl<'a, S: FnMut(Save) -> Result<(), Error>> Replay<'a, S> {
             self.window_bytes += size + size_of::<(Index, Lsn, LogRecord)>();
             self.window.push((index, lsn, record));
         }
-        if self.window_bytes > MOST_WINDOW_BYTES.min(view.settings().checkpoint_bytes / 8) {
+        // Nothing waits for the disk yet, so the window can have half of that share.
+        let settings = view.settings();
+        if self.window_bytes
+            > (settings.checkpoint_bytes / 8).min(settings.memory.write_backlog() / 2)
+        {
             self.replay_window(view)?;
         }
         Ok(())

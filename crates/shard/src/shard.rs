@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use edgeward_cluster::{Arrival, Event, Instant, PeerChange, Phase, Stats, Totals, View};
+use edgeward_cluster::{
+    Arrival, Event, Instant, MemoryUse, PeerChange, Phase, Stats, Totals, View,
+};
 use edgeward_partition::{Input, Partition};
 use edgeward_paxos::{Accept, Envelope, Member, Message, PartitionId, Reach, Replica};
 use edgeward_schema::{Header, Health, Load, Operation, PeerMessage, Request, Ticket};
@@ -108,7 +110,7 @@ impl Shard {
         let is_unsettled =
             |id| is_busy && self.partitions.table().get(id).is_some_and(|it| !it.is_settled());
         self.backlog.defer(header, &mut messages, is_unsettled);
-        while self.backlog.is_overfull() {
+        while self.backlog.is_overfull(view.settings().memory) {
             let released = self.backlog.take();
             self.inbox(view).on_released(released);
         }
@@ -212,10 +214,14 @@ impl Shard {
     }
 
     /// What it holds.
-    pub fn stats(&self) -> Stats {
-        let (mut stats, usage) = (self.background.stats().clone(), self.partitions.usage());
-        (stats.leading, stats.cached_bytes) = (usage.leading().into(), usage.cached_bytes() as u64);
-        stats
+    pub fn stats(&self, view: View) -> Stats {
+        let usage = self.partitions.usage();
+        let memory = MemoryUse {
+            cached_bytes: usage.cached_bytes() as u64,
+            write_backlog_bytes: self.partitions.write_backlog(view).bytes() as u64,
+            unapplied_bytes: usage.unapplied_bytes() as u64,
+        };
+        Stats { leading: usage.leading().into(), memory, ..self.background.stats().clone() }
     }
 
     /// What it has done since it started.

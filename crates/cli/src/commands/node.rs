@@ -5,8 +5,11 @@ use std::net::IpAddr;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use edgeward_node::{PlacementSettings, Settings};
-use edgeward_server::{AllowedOrigin, Config, PublicAccess, PublicCertificateFiles};
+use edgeward_node::{MemoryBudget, PlacementSettings, Settings};
+use edgeward_server::{
+    AllowedOrigin, Config, LEAST_MEMORY_MB, PublicAccess, PublicCertificateFiles,
+    default_memory_budget,
+};
 use edgeward_topology::NodeId;
 use tracing_appender::non_blocking::NonBlockingBuilder;
 use tracing_subscriber::EnvFilter;
@@ -65,7 +68,11 @@ struct Tuning {
     /// which costs the least CPU; add some when that thread nears a full core
     #[arg(long, env = "EDGEWARD_IO_THREADS", value_name = "COUNT", default_value_t = 0)]
     io_threads: u8,
-    /// Memory for partitions' cached state
+    /// The node's memory budget [default: its cgroup's limit, or else 4096]
+    #[arg(long, env = "EDGEWARD_MEMORY_MB", value_name = "MIB")]
+    #[arg(value_parser = clap::value_parser!(u32).range(i64::from(LEAST_MEMORY_MB)..))]
+    memory_mb: Option<u32>,
+    /// Cache less of partitions' state than the budget allows
     #[arg(long, env = "EDGEWARD_CACHE_MB", value_name = "MIB")]
     cache_mb: Option<u32>,
     /// How much log is kept, and so replayed at a restart; up to 8 times this if saving is dear
@@ -166,11 +173,14 @@ impl From<Public> for PublicAccess {
 impl Tuning {
     fn settings(&self, me: NodeId) -> Settings {
         let usual = Settings::new(me);
+        let memory =
+            self.memory_mb.map(bytes).map_or_else(default_memory_budget, MemoryBudget::new);
         let seconds = |seconds: u32| Duration::from_secs(seconds.into());
         let snapshot_rate = self.snapshot_mb_per_s.map(|mebibytes| bytes(mebibytes) as u64);
         let scrub_rate = self.scrub_kb_per_s.map(|kibibytes| u64::from(kibibytes) << 10);
         Settings {
-            cache_bytes: self.cache_mb.map_or(usual.cache_bytes, bytes),
+            memory,
+            cache_bytes: self.cache_mb.map_or(usize::MAX, bytes).min(memory.cache()),
             checkpoint_bytes: self.checkpoint_mb.map_or(usual.checkpoint_bytes, bytes),
             placement: PlacementSettings {
                 follow: !self.no_follow,

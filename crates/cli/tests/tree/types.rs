@@ -26,6 +26,7 @@ const PLAIN: &[&str] = &[
     "LeaderSummary",
     "Listing",
     "Mark",
+    "MemoryUse",
     "Now",
     "PeerChange",
     "Place",

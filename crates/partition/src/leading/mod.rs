@@ -38,7 +38,7 @@ use watchers::Watchers;
 pub use watchers::{KEEP_CHANGES_MS, WATCH_WAIT};
 use writes::Writes;
 
-use crate::core::Core;
+use crate::core::{Core, MOST_DEFERRED_BYTES};
 use crate::describe::{self, Shortfall};
 use crate::effect::{Effect, RequestKey};
 use crate::env::Env;
@@ -223,6 +223,11 @@ impl Leading {
         env: &mut Env,
     ) {
         self.writes.on_applied(slot, result, &mut self.generation, core, env);
+        // Followers cannot evict a write until they know that it is committed.
+        if core.log().get(slot).is_some_and(|entry| entry.value.len() >= MOST_DEFERRED_BYTES) {
+            self.reads.on_commit();
+            self.announce_commit(core, env);
+        }
     }
 
     /// One or more slots have been applied.

@@ -7,8 +7,6 @@
 
 use edgeward_paxos::Slot;
 
-/// The most that all the partitions led by one node may have reserved.
-const MAX_RESERVED_BYTES: usize = 128 << 20;
 /// Results up to this size are bounded well enough by the number of requests.
 const SMALL_RESULT_BYTES: usize = 4 << 10;
 
@@ -29,11 +27,10 @@ pub(super) struct PendingResults {
 }
 
 impl PendingResults {
-    /// Whether a result of `bytes` may be reserved, on a node that has reserved `node_total`. A
+    /// Whether a result of `bytes` may be reserved, on a node that has `free` bytes left. A
     /// partition may hold only as much as it leaves free, so a greedy one is refused first.
-    pub(super) fn has_room(&self, bytes: usize, node_total: usize) -> bool {
-        bytes <= SMALL_RESULT_BYTES
-            || self.reserved() + bytes <= MAX_RESERVED_BYTES.saturating_sub(node_total)
+    pub(super) fn has_room(&self, bytes: usize, free: usize) -> bool {
+        bytes <= SMALL_RESULT_BYTES || self.reserved() + bytes <= free
     }
 
     /// Records a proposal, and returns how much it has reserved.
@@ -71,17 +68,18 @@ mod tests {
     use super::*;
 
     const MIB: usize = 1 << 20;
+    const SHARE: usize = 128 * MIB;
 
     #[test]
     fn a_greedy_partition_leaves_room_for_others() {
         let (mut greedy, mut total, mut slot) = (PendingResults::default(), 0, Slot(0));
-        while greedy.has_room(MIB, total) {
+        while greedy.has_room(MIB, SHARE - total) {
             slot = slot.next();
             total += greedy.push(slot, 20, MIB);
         }
-        assert_eq!(total, MAX_RESERVED_BYTES / 2);
-        assert!(PendingResults::default().has_room(MIB, total));
-        assert!(greedy.has_room(SMALL_RESULT_BYTES, MAX_RESERVED_BYTES));
+        assert_eq!(total, SHARE / 2);
+        assert!(PendingResults::default().has_room(MIB, SHARE - total));
+        assert!(greedy.has_room(SMALL_RESULT_BYTES, 0));
     }
 
     #[test]

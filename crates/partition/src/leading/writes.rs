@@ -73,7 +73,7 @@ impl Writes {
             None if body.keys_read().is_empty() => 0,
             None => MAX_TRANSACTION_READ_BYTES,
         };
-        if !self.results.has_room(result_bytes, env.shard().reserved_result_bytes()) {
+        if !self.results.has_room(result_bytes, env.shard().free_result_bytes()) {
             return Err(Failure::Overloaded);
         }
         let (head, encoded) = Command::encode_write(id, body, clock);

@@ -208,12 +208,12 @@ impl ShardView for Requests {
         &self.1
     }
 
-    fn cache_excess(&self) -> usize {
-        0
+    fn has_room_to_load(&self) -> bool {
+        true
     }
 
-    fn reserved_result_bytes(&self) -> usize {
-        0
+    fn free_result_bytes(&self) -> usize {
+        usize::MAX
     }
 
     fn is_out_of_answer_time(&self, _: Duration) -> bool {

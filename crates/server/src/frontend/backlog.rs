@@ -12,12 +12,10 @@ use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use slab::Slab;
 use tokio::sync::Notify;
 
-/// More than large replies can take of their pool, and than one stream can hold of small ones.
-const CAPACITY_BYTES: usize = 256 << 20;
-
 /// The backlogs of all of a node's connections.
-#[derive(Default)]
 pub(super) struct Backlogs {
+    /// More than large replies can take of their pool.
+    capacity_bytes: usize,
     bytes: AtomicUsize,
     each: Mutex<Slab<Weak<Backlog>>>,
 }
@@ -38,6 +36,10 @@ pub(super) struct Charge {
 }
 
 impl Backlogs {
+    pub(super) fn new(capacity_bytes: usize) -> Self {
+        Self { capacity_bytes, bytes: AtomicUsize::new(0), each: Mutex::default() }
+    }
+
     fn each(&self) -> MutexGuard<'_, Slab<Weak<Backlog>>> {
         self.each.lock().expect("nothing panics while it is held")
     }
@@ -53,7 +55,7 @@ impl Backlogs {
         let mut kept_bytes = 0;
         for (bytes, backlog) in staying {
             kept_bytes += bytes;
-            if kept_bytes > CAPACITY_BYTES {
+            if kept_bytes > self.capacity_bytes {
                 backlog.is_evicted.store(true, Relaxed);
                 backlog.eviction.notify_one();
             }
@@ -100,7 +102,7 @@ impl Charge {
         let Backlog { all, bytes: own, .. } = &*self.backlog;
         self.bytes += bytes;
         own.fetch_add(bytes, Relaxed);
-        if all.bytes.fetch_add(bytes, Relaxed) + bytes > CAPACITY_BYTES {
+        if all.bytes.fetch_add(bytes, Relaxed) + bytes > all.capacity_bytes {
             all.make_room();
         }
     }
@@ -125,10 +127,10 @@ mod tests {
 
     #[test]
     fn the_longest_backlog_is_evicted_whoever_adds_the_last_byte() {
-        let all = Arc::default();
+        let all = Arc::new(Backlogs::new(256 << 20));
         let backlogs = [(); 3].map(|()| Backlog::new(&all));
         let evicted = || backlogs.each_ref().map(|backlog| backlog.is_evicted());
-        let quarter = CAPACITY_BYTES / 4;
+        let quarter = all.capacity_bytes / 4;
         let held = (backlogs[0].charge(quarter), backlogs[1].charge(3 * quarter));
         assert_eq!(evicted(), [false; 3]);
         let mut modest = backlogs[2].charge(1);

@@ -40,6 +40,7 @@ use edgeward_api::cluster_server::ClusterServer;
 use edgeward_api::console_server::ConsoleServer;
 use edgeward_api::data_server::DataServer;
 use edgeward_api::{DESCRIPTORS, MAX_REQUEST_BYTES};
+use edgeward_node::MemoryBudget;
 use edgeward_token::PublicKey;
 use hyper::body::Incoming;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
@@ -87,7 +88,7 @@ impl Frontend {
     /// Lets in the holders of tokens that `founding_key`, or a key in the catalog, verifies. For a
     /// cluster without TLS.
     pub fn new(handle: NodeHandle, founding_key: &PublicKey, max_connections: u32) -> Self {
-        Self::with_tls(handle, founding_key, max_connections, None)
+        Self::with_tls(handle, founding_key, max_connections, MemoryBudget::USUAL, None)
     }
 
     /// `tls` is for the questions that it puts to other nodes.
@@ -95,6 +96,7 @@ impl Frontend {
         handle: NodeHandle,
         founding_key: &PublicKey,
         max_connections: u32,
+        memory: MemoryBudget,
         tls: Option<Tls>,
     ) -> Self {
         let (keys, is_plaintext) = (Arc::new(Keyring::new(founding_key)), tls.is_none());
@@ -128,8 +130,8 @@ impl Frontend {
             handle,
             router,
             origins: Arc::default(),
-            pools: Arc::default(),
-            backlogs: Arc::default(),
+            pools: Arc::new(Pools::new(memory)),
+            backlogs: Arc::new(Backlogs::new(memory.unread_replies())),
             admits_nodes: is_plaintext,
         }
     }

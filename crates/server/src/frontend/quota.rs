@@ -10,6 +10,7 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
 use edgeward_api::{Error, Reason};
+use edgeward_node::MemoryBudget;
 
 const SHARE: usize = 2;
 /// Pools count in units of about this much memory. A small request is one.
@@ -30,10 +31,11 @@ pub(super) enum Pool {
 }
 
 impl Pool {
-    fn capacity(self) -> usize {
+    /// In units.
+    fn capacity(self, memory: MemoryBudget) -> usize {
         match self {
             Self::Calls | Self::Watches => 48 << 10,
-            Self::Replies | Self::Uploads => 192 << 10,
+            Self::Replies | Self::Uploads => memory.uploads() / UNIT_BYTES,
         }
     }
 
@@ -58,14 +60,22 @@ impl Pool {
     }
 }
 
-/// What is in use, for each [`Pool`].
-#[derive(Default)]
-pub(super) struct Pools([AtomicUsize; 4]);
+/// What all connections use of each [`Pool`].
+pub(super) struct Pools {
+    used: [AtomicUsize; 4],
+    memory: MemoryBudget,
+}
+
+impl Pools {
+    pub(super) fn new(memory: MemoryBudget) -> Self {
+        Self { used: Default::default(), memory }
+    }
+}
 
 /// One connection's use of the pools. Whatever it still holds is freed when it is dropped.
 pub(super) struct Quota {
     all: Arc<Pools>,
-    own: Pools,
+    own: [AtomicUsize; 4],
 }
 
 /// Room that has been taken. It is a plain value, since a stream holds thousands.
@@ -78,13 +88,15 @@ pub(super) struct Room {
 
 impl Quota {
     pub(super) fn new(all: Arc<Pools>) -> Self {
-        Self { all, own: Pools::default() }
+        Self { all, own: Default::default() }
     }
 
     pub(super) fn take(&self, pool: Pool, bytes: usize) -> Result<Room, Error> {
-        let (all, own) = (&self.all.0[pool as usize], &self.own.0[pool as usize]);
-        let (free, units) =
-            (pool.capacity().saturating_sub(all.load(Relaxed)), 1 + bytes / UNIT_BYTES);
+        let (all, own) = (&self.all.used[pool as usize], &self.own[pool as usize]);
+        let (free, units) = (
+            pool.capacity(self.all.memory).saturating_sub(all.load(Relaxed)),
+            1 + bytes / UNIT_BYTES,
+        );
         if own.load(Relaxed) + units > pool.reserve().max(SHARE * free) {
             return Err(pool.refusal());
         }
@@ -94,14 +106,14 @@ impl Quota {
     }
 
     pub(super) fn give_back(&self, room: Room) {
-        self.all.0[room.pool as usize].fetch_sub(room.units, Relaxed);
-        self.own.0[room.pool as usize].fetch_sub(room.units, Relaxed);
+        self.all.used[room.pool as usize].fetch_sub(room.units, Relaxed);
+        self.own[room.pool as usize].fetch_sub(room.units, Relaxed);
     }
 }
 
 impl Drop for Quota {
     fn drop(&mut self) {
-        for (all, own) in self.all.0.iter().zip(&self.own.0) {
+        for (all, own) in self.all.used.iter().zip(&self.own) {
             all.fetch_sub(own.load(Relaxed), Relaxed);
         }
     }
@@ -113,7 +125,7 @@ mod tests {
 
     #[test]
     fn greedy_connections_leave_room_for_a_modest_one() {
-        let pools = Arc::new(Pools::default());
+        let pools = Arc::new(Pools::new(MemoryBudget::USUAL));
         let greedy: Vec<_> = (0..20).map(|_| Quota::new(pools.clone())).collect();
         while greedy.iter().filter(|quota| quota.take(Pool::Calls, 200).is_ok()).count() > 0 {}
         let fill = |quota: &Quota| (0..).take_while(|_| quota.take(Pool::Calls, 0).is_ok()).count();

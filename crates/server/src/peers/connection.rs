@@ -12,7 +12,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
 use tokio::task::JoinHandle;
 
 use super::handshake::Stream;
-use super::{Arrival, INBOX_BYTES, Network, PeerError, Wire, framing};
+use super::{Arrival, Network, PeerError, Wire, framing};
 use crate::listener::Counted;
 
 const READ_BYTES: usize = 32 << 10;
@@ -125,7 +125,7 @@ async fn read<F: Wire>(
         if frames.is_empty() {
             continue;
         }
-        let bytes = (before - buffer.len()).min(INBOX_BYTES) as u32;
+        let bytes = (before - buffer.len()).min(network.inbox_bytes) as u32;
         let room = network.inbox_room.clone().acquire_many_owned(bytes).await;
         let arrival = Arrival { from: peer, frames, _room: room.expect("it is never closed") };
         if network.inbox.send(arrival).is_err() {

@@ -16,7 +16,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::sync::{Arc, Mutex};
 
-use edgeward_node::Lane;
+use edgeward_node::{Lane, MemoryBudget};
 use edgeward_topology::NodeId;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
@@ -29,9 +29,6 @@ use crate::NodeHandle;
 use crate::listener::{Throttle, accept};
 use crate::tls::Tls;
 use crate::unauthenticated::Pool;
-
-/// How much may wait for the node before connections stop reading.
-const INBOX_BYTES: usize = 64 << 20;
 
 /// Frames that one read brought from one peer.
 pub(crate) struct Arrival<F> {
@@ -48,7 +45,9 @@ pub(crate) struct Network<F> {
     runtime: Handle,
     links: Mutex<HashMap<usize, LinkHandle<F>>>,
     inbox: mpsc::UnboundedSender<Arrival<F>>,
+    /// Connections stop reading while `inbox_bytes` wait for the node.
     inbox_room: Arc<Semaphore>,
+    inbox_bytes: usize,
     warnings: Throttle,
 }
 
@@ -87,11 +86,28 @@ enum PeerError {
 
 impl<F: Wire> Peers<F> {
     /// Connections will run on `runtime`. Without `tls`, peers are taken at their word.
-    pub(crate) fn new(handle: NodeHandle, cluster: u64, tls: Option<Tls>, runtime: Handle) -> Self {
+    pub(crate) fn new(
+        handle: NodeHandle,
+        cluster: u64,
+        tls: Option<Tls>,
+        runtime: Handle,
+        memory: MemoryBudget,
+    ) -> Self {
         let (inbox, arrivals) = mpsc::unbounded_channel();
-        let inbox_room = Arc::new(Semaphore::new(INBOX_BYTES));
+        let inbox_bytes = memory.peer_queue();
+        let inbox_room = Arc::new(Semaphore::new(inbox_bytes));
         let (links, warnings) = Default::default();
-        let network = Network { handle, cluster, tls, runtime, links, inbox, inbox_room, warnings };
+        let network = Network {
+            handle,
+            cluster,
+            tls,
+            runtime,
+            links,
+            inbox,
+            inbox_room,
+            inbox_bytes,
+            warnings,
+        };
         Self { arrivals, network: Arc::new(network), queues: Vec::new() }
     }
 

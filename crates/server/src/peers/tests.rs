@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use edgeward_node::{Catalog, MAX_FRAME_BYTES};
+use edgeward_node::{Catalog, MAX_FRAME_BYTES, MemoryBudget};
 use edgeward_topology::{Topology, TopologyFile};
 use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -60,7 +60,13 @@ impl World {
 
     fn peers(&self, node: u16, cluster: u64, tls: Option<Tls>) -> Peers<Note> {
         let catalog = Arc::new(Catalog::founding(self.topology.clone()));
-        Peers::new(NodeHandle::new(NodeId(node), catalog).0, cluster, tls, Handle::current())
+        Peers::new(
+            NodeHandle::new(NodeId(node), catalog).0,
+            cluster,
+            tls,
+            Handle::current(),
+            MemoryBudget::USUAL,
+        )
     }
 
     fn deaf(&self, node: u16) -> Peers<Note> {

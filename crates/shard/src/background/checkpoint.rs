@@ -8,7 +8,7 @@ use edgeward_storage::Lsn;
 
 use super::checkpoint_schedule::{Mark, Schedule, Step};
 use crate::disk::{Disk, Key};
-use crate::partitions::Partitions;
+use crate::partitions::{Partitions, Work};
 use crate::traffic::Traffic;
 
 /// Once the log has been idle for this long, everything is saved, so that a restart has nothing to
@@ -18,8 +18,6 @@ const IDLE_AFTER: Duration = ms(5000);
 /// be saved too, but scrubbing makes a steady trickle of them. The gap grows to this as the log
 /// stays idle, since most come soon, when quiet leaders announce their last commits.
 const UNLOGGED_GAP: Duration = ms(30_000);
-/// Saving waits while the engine is this far behind.
-const MAX_UNSAVED_BYTES: usize = 32 << 20;
 
 #[derive(Default)]
 pub(crate) struct Checkpointer {
@@ -39,7 +37,7 @@ impl Checkpointer {
         view: View,
     ) -> bool {
         self.plan(partitions, view);
-        if partitions.disk().engine().unsaved_bytes() > MAX_UNSAVED_BYTES {
+        if !partitions.has_room_for(Work::Save, view) {
             return false;
         }
         match self.schedule.next_step() {

@@ -4,7 +4,7 @@
 use edgeward_cluster::View;
 use edgeward_partition::Partition;
 
-use crate::partitions::{Index, Partitions};
+use crate::partitions::{Index, Partitions, Work};
 use crate::scheduler::STEP;
 use crate::traffic::Traffic;
 
@@ -26,10 +26,8 @@ impl Evictor {
     ) -> bool {
         let count = partitions.table().len();
         for _ in 0..STEP {
-            let is_engine_behind =
-                partitions.disk().engine().unsaved_bytes() > view.settings().cache_slack_bytes / 3;
             if partitions.usage().cache_excess(view) == 0
-                || is_engine_behind
+                || !partitions.has_room_for(Work::Save, view)
                 || self.visited >= count
             {
                 self.visited = 0;

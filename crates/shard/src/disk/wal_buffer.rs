@@ -15,6 +15,7 @@ const MAX_INITIAL_CAPACITY: usize = 256 << 10;
 pub(crate) struct WalBuffer {
     batch: Batch,
     in_flight: VecDeque<InFlight>,
+    in_flight_bytes: usize,
     synced: Lsn,
     /// The position once everything pushed is synced.
     pushed: Position,
@@ -37,6 +38,7 @@ struct PushTimes {
 
 struct InFlight {
     last: Lsn,
+    bytes: usize,
     write: WriteId,
     position: Position,
     since: Instant,
@@ -50,6 +52,7 @@ impl WalBuffer {
         Self {
             batch: Batch::after(found.synced),
             in_flight: VecDeque::new(),
+            in_flight_bytes: 0,
             synced: found.synced,
             pushed: found,
             position: found,
@@ -101,10 +104,11 @@ impl WalBuffer {
         self.timestamp_records(now);
         let PushTimes { dated, sum_us, first, .. } = std::mem::take(&mut self.push_times);
         let push_times = [Instant((sum_us / u128::from(dated)) as u64), first.unwrap_or(now)];
-        let position = self.pushed;
-        self.in_flight.push_back(InFlight { last, write, position, since: now, push_times });
+        let (position, bytes) = (self.pushed, self.batch.size());
+        self.in_flight_bytes += bytes;
+        self.in_flight.push_back(InFlight { last, bytes, write, position, since: now, push_times });
         self.bytes_written += self.batch.size_on_disk() as u64;
-        let next = Batch::after(last).with_room(self.batch.size().min(MAX_INITIAL_CAPACITY));
+        let next = Batch::after(last).with_room(bytes.min(MAX_INITIAL_CAPACITY));
         Some(std::mem::replace(&mut self.batch, next))
     }
 
@@ -113,6 +117,7 @@ impl WalBuffer {
         let mut write = None;
         while let Some(done) = self.in_flight.pop_front_if(|batch| batch.last <= through) {
             (self.synced, self.position, write) = (done.last, done.position, Some(done.write));
+            self.in_flight_bytes -= done.bytes;
             let wait_us =
                 |since: Instant| now.0.saturating_sub(since.0).try_into().unwrap_or(u32::MAX);
             let [mean_us, longest_us] = done.push_times.map(wait_us);
@@ -148,9 +153,14 @@ impl WalBuffer {
         self.bytes_written
     }
 
-    /// The size of the batch that waits for its turn.
-    pub(crate) fn backlog(&self) -> usize {
+    #[inline]
+    pub(crate) fn next_batch_bytes(&self) -> usize {
         self.batch.size()
+    }
+
+    #[inline]
+    pub(crate) fn unsynced_bytes(&self) -> usize {
+        self.batch.size() + self.in_flight_bytes
     }
 
     /// How long the oldest unfinished sync has taken.

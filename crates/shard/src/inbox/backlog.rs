@@ -6,13 +6,11 @@
 
 use std::collections::VecDeque;
 
+use edgeward_cluster::MemoryBudget;
 use edgeward_paxos::{Message, PartitionId};
 use edgeward_schema::{Header, PeerMessage};
 
 use crate::scheduler::STEP;
-
-/// Beyond this the oldest are taken at once, which slows their senders down too.
-const MAX_BYTES: usize = 32 << 20;
 
 #[derive(Default)]
 pub(crate) struct Backlog {
@@ -26,15 +24,15 @@ pub(crate) type Released = (Vec<Header>, Vec<PeerMessage>);
 impl Backlog {
     pub(crate) fn check_invariants(&self) {
         assert_eq!(self.bytes, self.waiting.iter().map(|(_, it)| it.size()).sum::<usize>());
-        assert!(!self.is_overfull());
     }
 
     pub(crate) fn is_empty(&self) -> bool {
         self.waiting.is_empty()
     }
 
-    pub(crate) fn is_overfull(&self) -> bool {
-        self.bytes > MAX_BYTES
+    /// The oldest messages must then be taken at once, which slows their senders down too.
+    pub(crate) fn is_overfull(&self, budget: MemoryBudget) -> bool {
+        self.bytes > budget.peer_queue()
     }
 
     /// Takes out of a frame the messages that can wait. If none is waiting yet, one step's worth

@@ -16,7 +16,7 @@ pub(crate) use backlog::{Backlog, Released};
 pub(crate) use waiting::Waiting;
 
 use crate::background::Background;
-use crate::partitions::Partitions;
+use crate::partitions::{Partitions, Work};
 use crate::requests::{ReplyTo, Vote, meant_for_other_run};
 use crate::routing::Router;
 use crate::traffic::Traffic;
@@ -165,8 +165,14 @@ impl<'a> Inbox<'a> {
             }
             _ if !admission::takes_messages(self.partitions.disk(), view) => {}
             PeerMessage::Paxos(id, message) => self.on_paxos(Some(header), id, message),
+            PeerMessage::SnapshotStep(_, ref step)
+                if !matches!(**step, SnapshotStep::Want { .. })
+                    && !self.partitions.has_room_for(Work::Snapshot, view) =>
+            {
+                self.traffic.totals_mut().dropped_for_memory += 1;
+            }
             PeerMessage::SnapshotStep(id, ref step) if self.must_wait(id, step) => {
-                self.waiting.hold(id, Some(header), message);
+                self.waiting.hold(id, Some(header), message, view.settings().memory);
             }
             message => self.give_to_partition(header.from, message),
         }
@@ -192,7 +198,18 @@ impl<'a> Inbox<'a> {
             return;
         };
         if self.waiting.has_line(id) || partitions.table()[index].is_stalled() {
-            return self.waiting.hold(id, header, PeerMessage::Paxos(id, message));
+            return self.waiting.hold(
+                id,
+                header,
+                PeerMessage::Paxos(id, message),
+                view.settings().memory,
+            );
+        }
+        if let Message::Accept(accept) = &message
+            && !partitions.has_room_to_accept(index, accept, *view)
+        {
+            traffic.totals_mut().dropped_for_memory += 1;
+            return;
         }
         if matches!(message, Message::Prepare { .. }) {
             partitions.storm_mut().note_candidate(view.now());

@@ -3,12 +3,10 @@
 
 use std::collections::VecDeque;
 
+use edgeward_cluster::MemoryBudget;
 use edgeward_paxos::PartitionId;
 use edgeward_schema::{Header, PeerMessage};
 use rustc_hash::FxHashMap;
-
-/// Beyond this, peers' messages are dropped, which the protocol always allows.
-const MAX_BYTES: usize = 64 << 20;
 
 #[derive(Default)]
 pub(crate) struct Waiting {
@@ -29,8 +27,15 @@ impl Waiting {
         !self.lines.is_empty() && self.lines.contains_key(&id)
     }
 
-    pub(super) fn hold(&mut self, id: PartitionId, header: Option<&Header>, message: PeerMessage) {
-        if header.is_none() || self.bytes < MAX_BYTES {
+    /// Beyond the budget, peers' messages are dropped, which the protocol always allows.
+    pub(super) fn hold(
+        &mut self,
+        id: PartitionId,
+        header: Option<&Header>,
+        message: PeerMessage,
+        budget: MemoryBudget,
+    ) {
+        if header.is_none() || self.bytes < budget.peer_queue() {
             self.bytes += size(&message);
             self.lines.entry(id).or_default().push_back((header.copied(), message));
         }
@@ -60,14 +65,16 @@ mod tests {
     #[test]
     fn when_it_is_full_it_drops_peers_messages_but_never_this_nodes_own() {
         let (mut waiting, id, peer) = (Waiting::default(), PartitionId(1, 1), Header::default());
-        let frame = vec![0; MAX_BYTES].into();
+        let budget = MemoryBudget::new(1 << 20);
+        let frame = vec![0; budget.peer_queue()].into();
         waiting.hold(
             id,
             Some(&peer),
             PeerMessage::Relay { to: NodeId(0), lane: Lane::Bulk, frame },
+            budget,
         );
-        waiting.hold(id, Some(&peer), PeerMessage::Where(id));
-        waiting.hold(id, None, PeerMessage::Where(id));
+        waiting.hold(id, Some(&peer), PeerMessage::Where(id), budget);
+        waiting.hold(id, None, PeerMessage::Where(id), budget);
         let from_peer = waiting.take(id).into_iter().map(|(header, _)| header.is_some());
         assert_eq!(from_peer.collect::<Vec<_>>(), [true, false]);
         waiting.check_invariants();

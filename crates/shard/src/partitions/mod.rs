@@ -3,6 +3,7 @@
 mod index;
 mod lines;
 mod queues;
+mod room;
 mod storm;
 mod surroundings;
 mod table;
@@ -10,14 +11,18 @@ mod usage;
 
 use edgeward_cluster::View;
 use edgeward_partition::{Effect, Effects, Env, Input, Partition, Priority};
-use edgeward_paxos::{Configuration, Floor, Intents, Member, Outbox, PartitionId, Reach, Replica};
-use edgeward_schema::{Pace, PeerMessage, Response};
+use edgeward_paxos::{
+    Accept, Configuration, Floor, Intents, Member, Outbox, PartitionId, Reach, Replica,
+};
+use edgeward_schema::{Descriptor, Pace, PeerMessage, Response, SYSTEM_KEYSPACE};
 use edgeward_storage::{Error, Reader};
 use edgeward_topology::NodeId;
 use rustc_hash::FxHashSet;
 
 pub(crate) use index::Index;
 use queues::Queues;
+pub(crate) use room::Work;
+use room::WriteBacklog;
 use storm::Storm;
 use surroundings::Surroundings;
 use table::Table;
@@ -49,7 +54,8 @@ impl Partitions {
     /// Starts with the partitions that have a saved row.
     pub(crate) fn load(me: Member, reader: &dyn Reader) -> Result<Self, Error> {
         let (effects, queues, storm, configurations) = Default::default();
-        let (table, outbox, usage) = (Table::load(reader)?, Outbox::new(me), Usage::new());
+        let (table, outbox) = (Table::load(reader)?, Outbox::new(me));
+        let usage = Usage::new(table.iter().map(Partition::unapplied_bytes).sum());
         Ok(Self { table, disk: Disk::new(), outbox, effects, queues, storm, usage, configurations })
     }
 
@@ -60,6 +66,10 @@ impl Partitions {
             assert!(self.disk.engine().page_reads().is_waiting(id), "nothing would wake {id}");
         }
         assert_eq!(self.usage.cached_bytes(), self.table.iter().map(Partition::cached_bytes).sum());
+        assert_eq!(
+            self.usage.unapplied_bytes(),
+            self.table.iter().map(Partition::unapplied_bytes).sum()
+        );
         assert_eq!(
             self.usage.leading() as usize,
             self.table.iter().filter(|it| it.is_leading()).count()
@@ -104,6 +114,31 @@ impl Partitions {
         &mut self.usage
     }
 
+    /// Whether the shard has the memory for more of this work. The answer changes as the disk works.
+    #[inline]
+    pub(crate) fn has_room_for(&self, work: Work, view: View) -> bool {
+        self.write_backlog(view).has_room_for(work, view.settings().memory)
+    }
+
+    #[inline]
+    pub(crate) fn write_backlog(&self, view: View) -> WriteBacklog {
+        WriteBacklog::new(&self.disk, self.usage.cache_excess(view))
+    }
+
+    /// Whether a follower has the memory for the values in `accept`. Those above a hole stay in
+    /// memory until the hole is filled, which no disk can do, so they have a share of their own.
+    #[inline]
+    pub(crate) fn has_room_to_accept(&self, index: Index, accept: &Accept, view: View) -> bool {
+        let acceptor = self.table[index].replica().acceptor();
+        let has_room = self.has_room_for(Work::Accept, view)
+            && (self.usage.unapplied_bytes() <= view.settings().memory.unapplied_slots()
+                || accept.first <= acceptor.log().matched().next());
+        // The directory is small, and nodes that have memory to spare wait for it too.
+        has_room
+            || accept.values.is_empty()
+            || Descriptor::of(acceptor.intents().floor()).keyspace == SYSTEM_KEYSPACE
+    }
+
     /// Makes one call to a partition, and then acts on its effects in order.
     #[inline]
     pub(crate) fn run<T>(
@@ -113,14 +148,17 @@ impl Partitions {
         view: View,
         call: impl FnOnce(&mut Partition, &mut Env) -> T,
     ) -> T {
+        let has_room_to_load = self.has_room_for(Work::Load, view);
         let (partition, _) = self.table.entry_mut(index);
-        let (id, cached_before) = (partition.replica().id(), partition.cached_bytes());
+        let memory =
+            |partition: &Partition| [partition.cached_bytes(), partition.unapplied_bytes()];
+        let (id, memory_before) = (partition.replica().id(), memory(partition));
         let (requests, rng) = traffic.lend();
-        let shard = Surroundings::new(requests, &self.storm, &self.usage, view);
+        let shard = Surroundings::new(requests, &self.storm, &self.usage, has_room_to_load, view);
         let (disk, outbox) = (&mut self.disk.of(id), &mut self.outbox);
         let result =
             call(partition, &mut Env::new(id, view, &shard, disk, outbox, &mut self.effects, rng));
-        self.usage.on_resized(cached_before, partition.cached_bytes());
+        self.usage.on_resized(memory_before, memory(partition));
         if !self.effects.is_empty() {
             self.apply_effects(index, traffic, view);
         }

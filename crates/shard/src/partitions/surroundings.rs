@@ -15,6 +15,7 @@ pub(super) struct Surroundings<'a> {
     requests: &'a Requests,
     storm: &'a Storm,
     usage: &'a Usage,
+    has_room_to_load: bool,
     view: View<'a>,
 }
 
@@ -24,9 +25,10 @@ impl<'a> Surroundings<'a> {
         requests: &'a Requests,
         storm: &'a Storm,
         usage: &'a Usage,
+        has_room_to_load: bool,
         view: View<'a>,
     ) -> Self {
-        Self { requests, storm, usage, view }
+        Self { requests, storm, usage, has_room_to_load, view }
     }
 }
 
@@ -61,12 +63,13 @@ impl ShardView for Surroundings<'_> {
         self.usage.quota()
     }
 
-    fn cache_excess(&self) -> usize {
-        self.usage.cache_excess(self.view)
+    fn has_room_to_load(&self) -> bool {
+        self.has_room_to_load
     }
 
-    fn reserved_result_bytes(&self) -> usize {
-        self.usage.reserved_result_bytes()
+    fn free_result_bytes(&self) -> usize {
+        let share = self.view.settings().memory.pending_results();
+        share.saturating_sub(self.usage.reserved_result_bytes())
     }
 
     fn is_out_of_answer_time(&self, more: Duration) -> bool {

@@ -20,6 +20,7 @@ pub(crate) struct Usage {
     background_moves: u32,
     quota: Quota,
     cached_bytes: usize,
+    unapplied_bytes: usize,
     /// What leaders have reserved for the results of writes that are proposed and not yet applied.
     reserved_result_bytes: usize,
     snapshots: Pacer,
@@ -31,12 +32,14 @@ pub(crate) struct Usage {
 }
 
 impl Usage {
-    pub(super) fn new() -> Self {
+    /// `unapplied_bytes` is what the saved rows hold.
+    pub(super) fn new(unapplied_bytes: usize) -> Self {
         Self {
             leading: 0,
             background_moves: 0,
             quota: Quota::default(),
             cached_bytes: 0,
+            unapplied_bytes,
             reserved_result_bytes: 0,
             snapshots: Pacer::new(*SNAPSHOT_BURST.start()),
             large_answers: Pacer::new(LARGE_ANSWER_BURST),
@@ -93,10 +96,15 @@ impl Usage {
         self.cached_bytes.saturating_sub(view.settings().cache_bytes)
     }
 
-    /// A partition's share of the cache has gone from `before` to `after`.
+    pub(crate) fn unapplied_bytes(&self) -> usize {
+        self.unapplied_bytes
+    }
+
+    /// A partition's cached and unapplied bytes have gone from `before` to `after`.
     #[inline]
-    pub(super) fn on_resized(&mut self, before: usize, after: usize) {
-        self.cached_bytes = self.cached_bytes + after - before;
+    pub(super) fn on_resized(&mut self, before: [usize; 2], after: [usize; 2]) {
+        self.cached_bytes = self.cached_bytes + after[0] - before[0];
+        self.unapplied_bytes = self.unapplied_bytes + after[1] - before[1];
     }
 
     pub(super) fn reserved_result_bytes(&self) -> usize {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use edgeward_cluster::{
-    Arrival, Cluster, Now, Past, PeerChange, Route, Settings, TICK, first_floor, ms,
+    Arrival, Cluster, MemoryBudget, Now, Past, PeerChange, Route, Settings, TICK, first_floor, ms,
 };
 use edgeward_paxos::{Ballot, Configuration, Floor, Member};
 use edgeward_schema::{
@@ -209,7 +209,9 @@ impl Script {
 fn starting_cluster(now: Now) -> Cluster {
     let file = TopologyFile::grid([1, 7, 1], |_, _| 0, |_| Default::default());
     let topology = Topology::new(TopologyFile { directory_partitions: 1, ..file });
-    let (settings, disk) = (Settings::new(NodeId(ME)), (Past::default(), Lsn(0)));
+    // Requests are then refused once 32 MiB wait for the log.
+    let settings = Settings { memory: MemoryBudget::new(1 << 30), ..Settings::new(NodeId(ME)) };
+    let disk = (Past::default(), Lsn(0));
     let mut cluster =
         Cluster::new(settings, member(ME), topology.expect("a grid is valid"), disk, RUN_ID, now);
     for node in 0..ME {

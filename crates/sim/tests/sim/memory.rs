@@ -1,11 +1,12 @@
 //! What a node keeps in memory when its saves fall behind, and when it starts again afterwards.
 
-use edgeward_node::{Address, Failure};
+use edgeward_node::{Address, Failure, MemoryBudget};
 use edgeward_sim::{Cluster, Harm, Plan, Violation, Way};
 use edgeward_topology::{NodeId, Tolerance};
 
 const PARTITIONS: usize = 16;
-/// A filled partition takes a little more than a sixth of this.
+/// How far the cache can outgrow its size before requests are refused, which is half of the write
+/// backlog. A filled partition takes a little more than a sixth of this.
 const SLACK: usize = 6 << 20;
 
 fn three_nodes(cache_bytes: usize, checkpoint_bytes: usize) -> Result<Cluster, Violation> {
@@ -20,14 +21,14 @@ fn three_nodes_with(
     let mut plan = Plan::calm([1, 3, 1], &vec![Tolerance::LOCAL; partitions]);
     plan.partitions.iter_mut().for_each(|partition| partition.is_large = true);
     let settings = &mut plan.settings;
-    (settings.cache_bytes, settings.cache_slack_bytes) = (cache_bytes, SLACK);
+    (settings.cache_bytes, settings.memory) = (cache_bytes, MemoryBudget::new(16 * SLACK));
     (settings.checkpoint_bytes, settings.placement.follow) = (checkpoint_bytes, false);
     let mut cluster = Cluster::start(plan)?;
     cluster.settle().map(|()| cluster)
 }
 
 fn cached(cluster: &Cluster, node: NodeId) -> usize {
-    cluster.node(node).expect("it runs").status().stats.cached_bytes as usize
+    cluster.node(node).expect("it runs").status().stats.memory.cached_bytes as usize
 }
 
 fn other_than(cluster: &Cluster, node: NodeId) -> NodeId {
@@ -56,6 +57,31 @@ fn restart(cluster: &mut Cluster, node: NodeId) -> Result<usize, Violation> {
     cluster.wait_until(|cluster| cluster.node(node).is_some())?;
     assert_eq!(cluster.node(node).expect("it runs").status().member, member, "it lost its disk");
     Ok(cached(cluster, node))
+}
+
+#[test]
+fn a_follower_whose_disk_is_behind_keeps_to_its_budget_and_catches_up() -> Result<(), Violation> {
+    let node = NodeId(2);
+    let mut cluster = three_nodes_with(2 * PARTITIONS, 0, 128 << 20)?;
+    cluster.inflict(Harm::StalledSaves.on(node));
+    for partition in 0..2 * PARTITIONS {
+        cluster.fill(partition, cluster.site_of(NodeId(0)))?;
+        cluster.wait(300)?;
+        let stats = cluster.node(node).expect("it runs").status().stats;
+        // The last Accept that it took, and the last save that it began, may each go over.
+        let held = (stats.memory.write_backlog_bytes + stats.memory.unapplied_bytes) as usize;
+        assert!(held < 3 * SLACK, "it holds {held} bytes after {partition} partitions");
+    }
+    cluster.heal();
+    cluster.wait(10_000)?;
+    for partition in 0..2 * PARTITIONS {
+        let [leader, follower] = [NodeId(0), node].map(|node| {
+            let replica = cluster.replica(node, partition);
+            replica.expect("it is a member").acceptor().log().matched()
+        });
+        assert_eq!(follower, leader, "partition {partition} has not caught up");
+    }
+    cluster.finish()
 }
 
 #[test]

@@ -54,7 +54,7 @@ fn large_results_leave_memory_at_once_and_an_idle_partition_when_they_expire()
     start_reading(&mut cluster, 0, 24);
     cluster.wait(500)?;
     assert_eq!(result_bytes(&mut cluster, 0)? / MIB, 24);
-    let cached = cluster.node(LEADER).expect("it runs").status().stats.cached_bytes;
+    let cached = cluster.node(LEADER).expect("it runs").status().stats.memory.cached_bytes;
     assert!(cached < 16 * MIB, "{cached} bytes are in memory");
     // The next leader must know of the results too.
     cluster.inflict_for(Harm::PowerCut.on(LEADER), 5000);

@@ -54,8 +54,9 @@ fn stats(stats: &Stats) -> api::Stats {
         partitions,
     });
     mirror!(stats => Stats {
-        leading, replicas, witnessing, tombstones, live_intents, live_intents_max, cached_bytes,
+        leading, replicas, witnessing, tombstones, live_intents, live_intents_max,
         catalog_version, leading_system;
+        cached_bytes: stats.memory.cached_bytes,
         leaderless: stats.at_risk.leaderless,
         short_of_replicas: stats.at_risk.short_of_replicas,
         stranded: stranded.collect()

@@ -1,0 +1,73 @@
+//! A node's one memory budget, and the share of it that each use gets.
+//!
+//! The shares add up to 40 of 64 parts. The rest is for the table of partitions, the state engine,
+//! the copies that are made on the way to the disk, and what the allocator has yet to give back.
+
+/// How much memory a node may use. Every limit on bytes in memory is derived from it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct MemoryBudget {
+    total: usize,
+}
+
+impl MemoryBudget {
+    /// The budget of a node that has been given no limit. A larger one enlarges only the cache,
+    /// because longer queues would add delay and no throughput.
+    pub const USUAL: Self = Self::new(4 << 30);
+
+    /// A budget of `total` bytes.
+    pub const fn new(total: usize) -> Self {
+        Self { total }
+    }
+
+    /// The whole budget.
+    pub fn total(self) -> usize {
+        self.total
+    }
+
+    /// For the state of partitions.
+    pub fn cache(self) -> usize {
+        self.parts(16) + self.total.saturating_sub(Self::USUAL.total) / 2
+    }
+
+    /// For everything that waits for the disk: log records that are not synced, saves that are not
+    /// written, the pages of arriving snapshots, and changed state that no longer fits in the cache.
+    pub fn write_backlog(self) -> usize {
+        self.parts(8)
+    }
+
+    /// For the slots that a follower cannot apply yet, because it lacks an earlier one.
+    pub fn unapplied_slots(self) -> usize {
+        self.parts(2)
+    }
+
+    /// For the requests that the node has yet to answer.
+    pub fn requests(self) -> usize {
+        self.parts(2)
+    }
+
+    /// For what the gets of proposed transactions may add to the remembered results.
+    pub fn pending_results(self) -> usize {
+        self.parts(2)
+    }
+
+    /// For the requests that have not arrived whole. Large unread replies have a pool of the same
+    /// size, which is part of [`Self::unread_replies`].
+    pub fn uploads(self) -> usize {
+        self.parts(3)
+    }
+
+    /// For all the replies that clients have not read.
+    pub fn unread_replies(self) -> usize {
+        self.parts(4)
+    }
+
+    /// For each of the three queues in which peers' messages wait: for the node's turn, for the
+    /// scheduler, and for a partition's pages.
+    pub fn peer_queue(self) -> usize {
+        self.parts(1)
+    }
+
+    fn parts(self, count: usize) -> usize {
+        self.total.min(Self::USUAL.total) / 64 * count
+    }
+}

@@ -1,0 +1,63 @@
+//! Decides which work a shard has the memory for.
+//!
+//! Whatever a shard writes stays in memory until the disk has it, so a slow disk would fill any
+//! amount. All of it counts against one share of the budget, the *write backlog*. As that fills, the
+//! shard puts off one kind of work after another. The disk empties it with no help from any peer.
+
+use edgeward_cluster::MemoryBudget;
+
+use crate::disk::Disk;
+
+/// Work that adds to the write backlog, in the order in which it is put off.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Work {
+    /// Saving a partition, for a checkpoint or to evict it.
+    Save,
+    /// Reading a partition into the cache for a request.
+    Load,
+    /// Storing the pages of a snapshot. A repair goes on while requests hold the cache over its size.
+    Snapshot,
+    /// Taking a request, from a client or a peer.
+    Request,
+    /// Accepting another leader's values. That leader does not feel this node's backlog, so a
+    /// follower can bound it only by dropping Accepts.
+    Accept,
+}
+
+/// The write backlog, in bytes.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct WriteBacklog {
+    /// What has been given to the log or the engine.
+    queued: usize,
+    /// The part of that which is in the log's next batch.
+    next_batch: usize,
+    /// Cached state beyond the cache's size, which must be saved before it can be evicted.
+    cache_excess: usize,
+}
+
+impl WriteBacklog {
+    #[inline]
+    pub(super) fn new(disk: &Disk, cache_excess: usize) -> Self {
+        let queued = disk.wal().unsynced_bytes() + disk.engine().unsaved_bytes();
+        Self { queued, next_batch: disk.wal().next_batch_bytes(), cache_excess }
+    }
+
+    pub(crate) fn bytes(self) -> usize {
+        self.queued + self.cache_excess
+    }
+
+    #[inline]
+    pub(super) fn has_room_for(self, work: Work, budget: MemoryBudget) -> bool {
+        let (all, quarter) = (self.bytes(), budget.write_backlog() / 4);
+        match work {
+            // A save only moves bytes from the cache to the queue, and it is what makes room.
+            Work::Save => self.queued <= quarter,
+            // A batch is one buffer, which for a moment takes three times its size as it grows.
+            _ if self.next_batch > quarter => false,
+            Work::Load => all <= 2 * quarter,
+            Work::Snapshot => self.queued <= 2 * quarter && all <= 4 * quarter,
+            Work::Request => all <= 3 * quarter,
+            Work::Accept => all <= 4 * quarter,
+        }
+    }
+}
