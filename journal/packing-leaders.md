@@ -1,22 +1,22 @@
-# Packing a site's leaders: not yet decided
+# Packing a site's leaders
 
-**The problem.** A site's leaders are spread over its nodes, so each node sends thin frames and syncs few writes at a time.
-If they were led from as few nodes as the load needs, each frame and each sync would carry more. The price is that a lost node
-takes more leaders with it, and that a zone's data gathers on its first copyset.
+## The problem
 
-**What we built.** It took about 30 lines in [the placement function](one-placement-function.md). A site's first node is given
-leaders until it has 15,000 requests a second or 3,072 leaders, and sheds them above 20,000 or 4,096. A later node gives up its
-leaders if an earlier one has room for them all. Those limits are guesses.
+A site's leaders were spread over its nodes, so each node sent thin frames and synced few writes at a time. The city's 54 busy nodes drove
+[their naps](batching-by-need.md) to the limit and queued for one disk, and `peak` had never met its write p99 of 15 ms. The same load on one node a site did.
 
-**What we measured.** Only the simulator's fleet, once: 3 zones of 3 sites of 3 nodes, 11,250 partitions, and 25,000 writes a second.
+## The choice
 
-| | spread | packed |
-|---|---|---|
-| frames a second, mean for each node | 3,487 | 1,619 |
-| recovery from the loss of a zone, p99 in ms | 443 | 497 |
+A site's leaders go to its first node for as long as that has room. They spread to the next node when it is *busy* or *crowded*, and come back when it
+has room again. Followers come from the leader's [copyset](teams.md) as before, so no two replicas share a site.
 
-Work takes no time in that simulator, so it shows neither the gain in CPU nor what a busier node does to latency and failover.
+Our first patch counted requests: 15,000 a second to a node. That is a guess at one machine's speed and one size of write, so we looked for something to measure.
 
-**The choice.** Leaders stay spread, and the rule is not in the code, because it has not been run on real processes. It needs
-alternated runs of `peak`, `node-loss` and `site-loss`. The lab's `kill` and `chaos` faults would also have to choose nodes that
-lead, and two tests that expect a few hundred quiet leaders to spread would need a load that fills a node.
+| signal | verdict |
+|---|---|
+| the share of time for which the thread runs | Naps hold it at 60% over a wide range. Five packed nodes of one run were all at 59 to 61%, with naps from 290 to 950 µs. |
+| the length of the naps | It also grows while a node waits for a core. The idle nodes of that run napped for over 900 µs. |
+| **the running share times the CPU time of a turn** | Kept. It is how long an input waits for the thread's other work. It was 12 to 15 µs on the idle nodes, 210 to 370 on the packed ones, and 550 on the one with the hot partition. |
+
+A node is busy at 700 µs, which is where its naps have reached their limit. It is crowded if it leads over 4,096 partitions, which bounds a failover, or if its cache
+is full, so that a site's data is not left on one disk. The first of those two is still a count.

@@ -17,7 +17,7 @@ use crate::founding::Founding;
 use crate::output::{Output, Outputs};
 use crate::past::Past;
 use crate::peers::{Arrival, PeerChange, Route};
-use crate::placement::partners;
+use crate::placement::{SATURATED_US, partners};
 use crate::report::{Event, Phase, Stats, Status, Totals};
 use crate::rollback::RollbackCheck;
 use crate::settings::Settings;
@@ -287,8 +287,19 @@ impl Cluster {
         self.known.peers_mut().relax(self.clock.instant);
     }
 
+    /// Takes one second's measurement of [`Load::busy_us`].
+    pub fn on_busy(&mut self, busy_us: u16) {
+        let mean = &mut self.known.load_mut().busy_us;
+        // One second, such as that of a failover, can raise the mean only so far.
+        let most = mean.saturating_mul(2).max(SATURATED_US / 4);
+        *mean = *mean - mean.div_ceil(3) + busy_us.min(most) / 3;
+    }
+
     /// The fields of a frame's header that are the same for all peers. `load` is the shard's.
     pub fn header(&mut self, load: Load) -> Header {
+        let own = self.known.load_mut();
+        let load = Load { busy_us: own.busy_us, ..load };
+        *own = load;
         if load.partitions > 0 {
             self.founding = Founding::Proven;
         }

@@ -47,8 +47,6 @@ pub struct PlacementSettings {
     /// How long a partition must stay where it was moved before it is given to its
     /// leader's copyset.
     pub copyset_after: Duration,
-    /// The requests a second, as leader, at which a node counts as full.
-    pub full_rate: u32,
 }
 
 impl Settings {
@@ -65,7 +63,6 @@ impl Settings {
                 follow: true,
                 repair_after: Duration::from_secs(20),
                 copyset_after: Duration::from_secs(30),
-                full_rate: 100_000,
             },
             snapshot_bytes_per_second: 24 << 20,
             scrub_bytes_per_second: 1 << 20,

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use edgeward_paxos::{Member, Reach};
-use edgeward_schema::{Catalog, Facts, Health, Position};
+use edgeward_schema::{Catalog, Facts, Health, Load, Position};
 use edgeward_topology::{NodeId, SiteId, Topology, ZoneId};
 
 use crate::agreed_time::AgreedTime;
@@ -30,6 +30,8 @@ pub(crate) struct Knowledge {
     zone: ZoneId,
     /// How far this node's log has been synced.
     position: Position,
+    /// What this node last told its peers.
+    load: Load,
     catalog: Arc<Catalog>,
     lifecycle: Lifecycle,
     time: AgreedTime,
@@ -145,6 +147,11 @@ impl<'a> View<'a> {
         &self.known.peers
     }
 
+    /// What a node, which may be this one, last said of its load.
+    pub fn load(self, node: NodeId) -> Load {
+        if node == self.me().node { self.known.load } else { self.peers().load(node) }
+    }
+
     /// See [`Detector::reach`].
     #[inline]
     pub fn reach(self, member: Member) -> Reach {
@@ -226,6 +233,7 @@ impl Knowledge {
             site: SiteId::default(),
             zone: ZoneId::default(),
             position,
+            load: Load::default(),
             catalog: Arc::new(catalog),
             lifecycle: Lifecycle::new(),
             time: AgreedTime::new(me.node, now),
@@ -261,6 +269,10 @@ impl Knowledge {
 
     pub(crate) fn set_position(&mut self, position: Position) {
         self.position = position;
+    }
+
+    pub(crate) fn load_mut(&mut self) -> &mut Load {
+        &mut self.load
     }
 
     pub(crate) fn lifecycle(&self) -> &Lifecycle {

@@ -96,6 +96,11 @@ impl Node {
         self.cluster.set_disk_low(is_low);
     }
 
+    /// Says, once a second, how long inputs have had to wait for the thread to finish other work.
+    pub fn handle_busy(&mut self, busy_us: u64) {
+        self.cluster.on_busy(busy_us.try_into().unwrap_or(u16::MAX));
+    }
+
     /// Starts handing off what it leads. The phase becomes [`Phase::Left`] when that is done.
     pub fn leave(&mut self, now: Now) {
         self.cluster.set_clock(now);
@@ -136,7 +141,7 @@ impl Node {
         while self.shard.flush(self.cluster.view()) {
             self.exchange();
         }
-        let header = self.cluster.header(self.shard.load());
+        let header = self.cluster.header(self.shard.load(self.cluster.view()));
         self.shard.traffic_mut().seal_frames(header, self.cluster.view());
         self.exchange();
     }
@@ -285,7 +290,7 @@ impl Node {
         if *self.phase() == Phase::Leaving {
             if let Some(last) = self.last_record {
                 self.cluster.finish_leaving(self.shard.disk().synced() >= last);
-            } else if self.cluster.has_lingered(self.shard.load().partitions > 0)
+            } else if self.cluster.has_lingered(self.shard.load(self.cluster.view()).partitions > 0)
                 && !self.shard.wind_down(self.cluster.view())
             {
                 self.stop(now);

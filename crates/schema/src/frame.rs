@@ -118,12 +118,15 @@ pub enum Pace {
     Fast,
 }
 
-/// How busy a node is as a leader, and how much it holds.
+/// How busy a node is, and how much it holds.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Load {
     pub partitions: u32,
     pub replicas: u32,
-    pub requests_per_second: u32,
+    /// How long an input waits for the node's thread to finish other work, on average.
+    pub busy_us: u16,
+    /// How much of its cache is in use.
+    pub cache_percent: u8,
     /// The votes in this frame waited about this long, which is how a leader can tell a slow disk
     /// from a slow link.
     pub sync_wait: SyncWait,

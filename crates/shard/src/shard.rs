@@ -208,9 +208,15 @@ impl Shard {
     }
 
     /// How busy it is, for peers.
-    pub fn load(&self) -> Load {
-        let sync_wait = self.disk().wal().sync_wait();
-        Load { sync_wait, ..self.background.load(self.partitions.usage().leading()) }
+    pub fn load(&self, view: View) -> Load {
+        let (usage, cache_bytes) = (self.partitions.usage(), view.settings().cache_bytes);
+        Load {
+            partitions: usage.leading(),
+            replicas: self.background.stats().replicas as u32,
+            cache_percent: (100 * usage.cached_bytes() / cache_bytes.max(1)).min(100) as u8,
+            sync_wait: self.disk().wal().sync_wait(),
+            ..Load::default()
+        }
     }
 
     /// What it holds.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use edgeward_node::{
     Frame, Incarnation, Instant, Member, Node, Now, PageRead, PageReadResult, Phase, Request,
-    Settings, Ticket, Trace,
+    SATURATED_US, Settings, Ticket, Trace,
 };
 use edgeward_paxos::Record;
 use edgeward_storage::simulated::Drive;
@@ -50,6 +50,8 @@ pub(crate) struct Process {
     /// When it last flushed, and how often at that time.
     flushes: (Micros, u32),
     check_invariants_at: Micros,
+    /// When it was last told how busy it is, and how many requests it had served by then.
+    measured: (Micros, u64),
     appending: Option<Batch>,
     saving: VecDeque<Save>,
     reading: Vec<PageRead>,
@@ -270,6 +272,7 @@ impl Cluster {
             flush_at: Micros::MAX,
             flushes: (started, 0),
             check_invariants_at: started,
+            measured: (started, 0),
             appending: None,
             saving: VecDeque::new(),
             reading: Vec::new(),
@@ -301,8 +304,21 @@ impl Cluster {
         }
     }
 
+    /// Work takes no time here, so a node is told that it is busy in proportion to its requests.
+    fn report_busy(&mut self, id: NodeId) {
+        let (now, full_rate) = (self.agenda.now(), self.plan.full_rate);
+        let Process { node, measured, .. } = self.running(id);
+        if now >= measured.0 + 1000 * MS {
+            let totals = node.status().totals;
+            let (then, before) = std::mem::replace(measured, (now, totals.writes + totals.reads));
+            let rate = (measured.1 - before) * 1000 * MS / (now - then);
+            node.handle_busy(rate * u64::from(SATURATED_US) / full_rate);
+        }
+    }
+
     fn flush(&mut self, id: NodeId) -> Result<(), Violation> {
         let now = self.take_inbox(id);
+        self.report_busy(id);
         let is_low = self.faults.any(id, |harm| matches!(harm, Harm::LowDisk | Harm::FullDisk));
         let is_leaving = self.faults.has(id, Harm::Leave);
         let step_time = self.plan.step_time;

@@ -10,6 +10,8 @@ use crate::agenda::{MS, Micros};
 use crate::dice::Dice;
 use crate::stopwatch::USUAL_STEP;
 
+const USUAL_FULL_RATE: u64 = 100_000;
+
 /// Everything about a cluster that is fixed before it starts.
 #[derive(Clone, Debug)]
 pub struct Plan {
@@ -26,6 +28,8 @@ pub struct Plan {
     pub mistake: Option<edgeward_paxos::Mistake>,
     /// How long results are kept, and so how soon a deleted partition retires.
     pub result_ttl_ms: u64,
+    /// The requests a second, as leader, at which a node reports that its thread is saturated.
+    pub full_rate: u64,
     pub(crate) directory_partitions: u16,
     /// Zones stand in a line, this far apart on top of the least round trip.
     pub(crate) zone_step_ms: u32,
@@ -76,6 +80,7 @@ impl Plan {
             #[cfg(feature = "mistakes")]
             mistake: None,
             result_ttl_ms: Keyspace::new(Tolerance::LOCAL).result_ttl_ms,
+            full_rate: USUAL_FULL_RATE,
             directory_partitions: 2,
             zone_step_ms: 10,
             weather: Weather { jitter: 100, encoded: 1000, ..Weather::default() },
@@ -96,10 +101,13 @@ impl Plan {
             expires: dice.percent(20),
         };
         let count = 1 + seed % 5;
+        let partitions = (0..count).map(partition).collect();
+        let (settings, full_rate) = draw_settings(dice);
         Self {
             seed,
-            partitions: (0..count).map(partition).collect(),
-            settings: draw_settings(dice),
+            partitions,
+            settings,
+            full_rate,
             result_ttl_ms: dice.pick(&[1500, 120_000, 120_000, 120_000]),
             directory_partitions: dice.pick(&[1, 1, 2, 3]),
             zone_step_ms: dice.pick(&[0, 10, 25]),
@@ -175,7 +183,8 @@ fn draw_shape(dice: &mut Dice) -> ([usize; 3], Vec<Tolerance>) {
     ([zones, nodes / per_site, per_site], tolerances)
 }
 
-fn draw_settings(dice: &mut Dice) -> Settings {
+/// Returns the settings, and [`Plan::full_rate`].
+fn draw_settings(dice: &mut Dice) -> (Settings, u64) {
     let usual = Settings::new(NodeId(0));
     let mut it = Settings { trace: true, scrub_bytes_per_second: 64 << 20, ..usual };
     it.cache_bytes = dice.pick(&[0, 4 << 10, 1 << 20, it.cache_bytes]);
@@ -186,8 +195,8 @@ fn draw_settings(dice: &mut Dice) -> Settings {
     // Soon, so that faults meet it.
     it.placement.copyset_after = Duration::from_millis(500);
     it.snapshot_bytes_per_second = dice.pick(&[1 << 20, it.snapshot_bytes_per_second]);
-    it.placement.full_rate = dice.pick(&[30, it.placement.full_rate, it.placement.full_rate]);
+    let full_rate = dice.pick(&[30, USUAL_FULL_RATE, USUAL_FULL_RATE]);
     it.mesh_limit = dice.pick(&[0, it.mesh_limit, it.mesh_limit]);
     it.scrub_every = Duration::from_secs(dice.pick(&[0, 2, 3600]));
-    it
+    (it, full_rate)
 }

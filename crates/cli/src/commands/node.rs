@@ -92,10 +92,6 @@ struct Tuning {
     /// The least time between the starts of two passes of that
     #[arg(long, env = "EDGEWARD_SCRUB_EVERY_S", value_name = "SECONDS")]
     scrub_every_s: Option<u32>,
-    /// The requests a second, as leader, at which this node counts as full
-    #[arg(long, env = "EDGEWARD_FULL_RATE", value_name = "RATE")]
-    #[arg(value_parser = clap::value_parser!(u32).range(1..))]
-    full_rate: Option<u32>,
     /// In a cluster of more nodes than this, those that share no partition talk through gateways
     #[arg(long, env = "EDGEWARD_MESH_LIMIT", value_name = "NODES")]
     mesh_limit: Option<usize>,
@@ -185,7 +181,6 @@ impl Tuning {
             placement: PlacementSettings {
                 follow: !self.no_follow,
                 repair_after: self.repair_after_s.map_or(usual.placement.repair_after, seconds),
-                full_rate: self.full_rate.unwrap_or(usual.placement.full_rate),
                 ..usual.placement
             },
             snapshot_bytes_per_second: snapshot_rate.unwrap_or(usual.snapshot_bytes_per_second),

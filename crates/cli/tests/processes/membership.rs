@@ -5,6 +5,7 @@ use std::fs;
 use edgeward_client::Client;
 use edgeward_local::loopback_addresses;
 use edgeward_topology::{NodeId, TopologyFile};
+use futures_util::future::join_all;
 
 use crate::clients::{check, run};
 use crate::players::Players;
@@ -12,11 +13,15 @@ use crate::support::{PATIENCE, ROUND_TRIP_MS, TestCluster, until};
 
 /// Starts only the founders of a grid. Each of the other nodes has its certificate waiting.
 fn founded(shape: [usize; 3], is_founder: impl Fn(u16) -> bool) -> TestCluster {
+    founded_with(shape, is_founder, &[])
+}
+
+fn founded_with(shape: [usize; 3], is_founder: impl Fn(u16) -> bool, args: &[&str]) -> TestCluster {
     let file = TopologyFile::grid(shape, |_, _| ROUND_TRIP_MS, loopback_addresses());
     let mut file = TopologyFile { directory_partitions: 4, ..file };
     let sites = file.zones.iter_mut().flat_map(|zone| &mut zone.sites);
     sites.flat_map(|site| &mut site.nodes).for_each(|node| node.added = !is_founder(node.id.0));
-    let cluster = TestCluster::create(file, &[]);
+    let cluster = TestCluster::create(file, args);
     fs::write(cluster.topology_path(), file_of(&cluster, &is_founder)).unwrap();
     start(&cluster, cluster.nodes().iter().map(|node| node.0).filter(|it| is_founder(*it)));
     cluster
@@ -61,12 +66,23 @@ async fn client_of(cluster: &TestCluster, node: u16) -> Client {
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn a_new_node_and_a_new_site_take_their_share() {
     // Node 1 joins node 0 at its site, and node 6 is alone at a new one.
-    let cluster = founded([1, 4, 2], |node| [0, 2, 4].contains(&node));
+    let cluster = founded_with([1, 4, 2], |node| [0, 2, 4].contains(&node), &["--cache-mb", "1"]);
     let client = client_of(&cluster, 0).await;
     let players = Players::start(&client, &["local"], 300).await;
+    // A node that has room keeps all of its site's leaders, so 300 more partitions fill its cache.
+    let large: Vec<_> =
+        (0..300).map(|it| client.partition("local", format!("large{it}"))).collect();
+    join_all(large.iter().map(|it| async { it.put("key", vec![0; 16 << 10]).await.unwrap() }))
+        .await;
+    let reader = tokio::spawn(async move {
+        for partition in large.iter().cycle() {
+            partition.get("key").await.unwrap();
+        }
+    });
     grow(&cluster, |node| [0, 1, 2, 4, 6].contains(&node), &[1, 6]);
-    cluster.until_metric(NodeId(1), "partitions_leading", |leading| leading >= 75.0);
-    cluster.until_metric(NodeId(6), "partitions_held", |held| held >= 120.0);
+    cluster.until_metric(NodeId(1), "partitions_leading", |leading| leading >= 150.0);
+    cluster.until_metric(NodeId(6), "partitions_held", |held| held >= 240.0);
+    reader.abort();
 
     // A dead node is drained and removed like any other.
     destroy(&cluster, [2]);

@@ -8,6 +8,7 @@ use edgeward_schema::{Failure, Keyspace};
 use edgeward_topology::{NodeId, SiteId, Topology, ZoneId};
 
 use super::copysets::preference;
+use super::room::{has_room, is_full};
 use crate::report::Phase;
 use crate::time::ms;
 use crate::view::View;
@@ -44,7 +45,8 @@ impl<'a> Placer<'a> {
         Self { keeps_members: false, keyspace: self.keyspace.clone(), ..*self }
     }
 
-    /// The node that should lead at `site`: a member if there is one, so that nothing is copied.
+    /// The node that should lead at `site`: a member if there is one, so that nothing is copied, and
+    /// otherwise the first that has room. If none has, the partitions are dealt out among them.
     pub fn transferee_at(&self, site: SiteId) -> Result<NodeId, Failure> {
         let site = self.topology.site(site);
         let tolerance = self.keyspace.tolerance;
@@ -56,8 +58,11 @@ impl<'a> Placer<'a> {
         let holds = self.topology.check_holds(tolerance, |zone| self.keyspace.allows(zone));
         holds.map_err(|error| Failure::CannotPlace(error.to_string()))?;
         let usable = self.rotated(&site.nodes).filter(|node| self.is_usable(*node));
-        let transferee =
-            usable.min_by_key(|node| (is_full(*node, self.view), !self.holds_data(*node)));
+        let transferee = usable.min_by_key(|node| {
+            let load = self.view.load(*node);
+            let rank = site.nodes.iter().position(|it| it == node).filter(|_| has_room(load));
+            (is_full(load), !self.holds_data(*node), rank.unwrap_or(usize::MAX))
+        });
         transferee.filter(|_| !self.view.is_dark(site.zone)).ok_or_else(|| {
             Failure::NotPlaced(format!("no node at {} is up and takes partitions", site.name))
         })
@@ -271,11 +276,6 @@ pub(super) fn may_be_given_more(node: NodeId, view: View) -> bool {
         && view.topology().is_active(node)
         && view.peers().is_confirmed(view.peers().member(node))
         && !view.peers().just_returned(node, SETTLE, view.now())
-}
-
-/// Whether a node is too near its limit to be given more.
-pub(super) fn is_full(node: NodeId, view: View) -> bool {
-    view.peers().load(node).requests_per_second > view.settings().placement.full_rate / 4 * 3
 }
 
 /// For when [`Placer::configure`] finds nothing.

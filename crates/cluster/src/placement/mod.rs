@@ -9,6 +9,7 @@ mod groups;
 mod place;
 mod quota;
 mod registrars;
+mod room;
 mod rule;
 #[cfg(test)]
 mod tests;
@@ -20,4 +21,5 @@ pub use groups::{Placer, SETTLE, is_lost, regroup, successors, too_few_nodes, un
 pub use place::{Profile, Target, Wish, place};
 pub use quota::Quota;
 pub use registrars::registrars;
+pub use room::SATURATED_US;
 pub use rule::Rule;

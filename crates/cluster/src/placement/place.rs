@@ -9,8 +9,9 @@ use edgeward_paxos::{Configuration, PartitionId};
 use edgeward_schema::{Failure, SYSTEM_KEYSPACE};
 use edgeward_topology::{NodeId, SiteId};
 
-use super::groups::{Placer, is_full};
+use super::groups::Placer;
 use super::quota::Quota;
+use super::room::is_full;
 use super::rule::Rule;
 use crate::report::Phase;
 use crate::time::ms;
@@ -38,7 +39,9 @@ pub struct Profile<'a> {
     pub rate: f32,
     /// Whether every member is up, and none lacks what the leader inherited.
     pub is_fully_replicated: bool,
-    /// Whether it was moved here, is small, and has yet to be offered its leader's copyset.
+    /// Whether a snapshot of it is cheap enough to send only for the sake of fuller frames.
+    pub is_small: bool,
+    /// Whether it was moved here, and has yet to be offered its leader's copyset.
     pub awaits_copyset: bool,
     /// Whether a handoff was declared and then given up. Only another handoff can collect its intent.
     pub has_abandoned_hop: bool,
@@ -80,7 +83,8 @@ pub fn place(partition: &Profile, quota: &Quota, view: View) -> Result<Option<Ta
         Some(Wish::Asked(site)) => Some(led_by(placer.transferee_at(site)?, Rule::Move)),
         Some(Wish::Drawn(site)) => {
             // A node that has shed its leaders, or lost them for being slow, would only do so again.
-            let has_room = |node: &NodeId| !is_full(*node, view) && !view.is_short_of_cpu(*node);
+            let has_room =
+                |node: &NodeId| !is_full(view.load(*node)) && !view.is_short_of_cpu(*node);
             let leader = placer.transferee_at(site).ok().filter(|it| is_free && has_room(it));
             Some(leader.and_then(|leader| led_by(leader, Rule::Follow)))
         }
@@ -115,8 +119,10 @@ pub fn place(partition: &Profile, quota: &Quota, view: View) -> Result<Option<Ta
         (target.configuration != *present || partition.has_abandoned_hop).then_some(target)
     };
     let shed = || {
-        let leader = quota.shed_to(partition.rate).filter(|_| is_free && partition.led_for > DWELL);
-        led_by(leader?, Rule::Shed)
+        let (leader, rule) = quota.shed_to(partition.rate).filter(|_| partition.led_for > DWELL)?;
+        let keeps_pin = partition.pinned.is_some() && partition.pinned == view.site_of(leader);
+        let is_worth_it = rule == Rule::Shed || partition.is_small;
+        ((is_free || keeps_pin) && is_worth_it).then(|| led_by(leader, rule))?
     };
     let followers = || improve_followers(partition, &placer, quota, view);
     Ok(pin().or_else(repair).or_else(shed).or_else(followers))
@@ -133,7 +139,7 @@ fn improve_followers(
     let (leader, present) = (view.me().node, partition.configuration);
     let (configuration, rule) = if partition.is_due_for_copyset(quota, view) {
         (placer.by_copysets().configure(leader)?, Rule::JoinCopyset)
-    } else if partition.is_fully_replicated && !partition.awaits_copyset {
+    } else if partition.is_fully_replicated && !(partition.awaits_copyset && partition.is_small) {
         (quota.with_newcomer(present, view)?, Rule::Fill)
     } else {
         return None;
@@ -153,6 +159,7 @@ impl Profile<'_> {
     /// Whether [`place`] would offer it its leader's copyset now.
     pub fn is_due_for_copyset(&self, quota: &Quota, view: View) -> bool {
         self.awaits_copyset
+            && self.is_small
             && self.is_fully_replicated
             && self.led_for >= view.settings().placement.copyset_after
             && quota.allows_new_followers()

@@ -7,14 +7,14 @@ use edgeward_paxos::Configuration;
 use edgeward_schema::Load;
 use edgeward_topology::NodeId;
 
-use super::groups::{is_full, may_be_given_more};
+use super::groups::may_be_given_more;
+use super::room::{BUSY_US, SATURATED_US, has_room, is_crowded, is_full};
 use super::rule::Rule;
 use crate::view::View;
 
-const MOVES_PER_SECOND: u32 = 32;
+const MOVES_PER_SECOND: u32 = 128;
 const PARTS_OF_A_GAP: u32 = 8;
-/// Smaller differences between two nodes, in requests a second and in partitions, are left alone.
-const LEAST_RATE_GAP: u32 = 1000;
+/// A smaller difference between two nodes, in partitions, is left alone.
 const LEAST_COUNT_GAP: u32 = 32;
 
 /// The moves that a node may still start in this second only to even out load. The default is none.
@@ -30,24 +30,34 @@ pub struct Quota {
 /// Who may be given leaders, how many, and with how many requests a second between them.
 #[derive(Clone, Copy, Debug)]
 struct Shed {
+    rule: Rule,
     to: NodeId,
     leaders: u32,
     rate: f32,
 }
 
 impl Quota {
-    /// For the next second of a node whose load is `own`.
-    pub fn new(own: Load, view: View) -> Self {
+    /// For the next second of a node that serves `rate` requests a second as leader.
+    pub fn new(rate: f32, view: View) -> Self {
         // New followers need snapshots, and do nothing for a node that is short of CPU.
         let new_followers = if view.is_short_of_cpu(view.me().node) { 0 } else { MOVES_PER_SECOND };
         // Each reason for a node to give up leaders is one function here, the most pressing first.
-        let shed = shed_by_rate(own, view).or_else(|| shed_by_count(own, view));
+        let own = view.load(view.me().node);
+        let excess = relieve_thread(own, view).or_else(|| relieve_memory(own, view));
+        let share =
+            excess.map(|it| (Rule::Shed, it)).or_else(|| Some((Rule::Pack, pack(own, view)?)));
+        let shed = share.map(|(rule, (to, share))| {
+            let part = share / PARTS_OF_A_GAP as f32;
+            let leaders = ((part * own.partitions as f32).ceil() as u32).min(MOVES_PER_SECOND);
+            // A partition's rate fades but never reaches zero, which an idle node must allow for.
+            Shed { rule, to, leaders, rate: part * rate + 1.0 }
+        });
         Self { shed, newcomer: choose_newcomer(view), new_followers }
     }
 
     /// Counts a handoff that has begun, of a partition with `rate` requests a second.
     pub fn spend(&mut self, rule: Rule, rate: f32) {
-        if let (Rule::Shed, Some(shed)) = (rule, &mut self.shed) {
+        if let (Rule::Shed | Rule::Pack, Some(shed)) = (rule, &mut self.shed) {
             (shed.leaders, shed.rate) = (shed.leaders - 1, shed.rate - rate);
         }
         if let (Rule::Fill, Some((_, replicas))) = (rule, &mut self.newcomer) {
@@ -56,14 +66,14 @@ impl Quota {
         self.new_followers -= u32::from(matches!(rule, Rule::JoinCopyset | Rule::Fill));
     }
 
-    /// Whether the node has leaders to give away.
+    /// Whether the node has more leaders than is good for it.
     pub fn is_shedding(&self) -> bool {
-        self.shed_to(0.0).is_some()
+        self.shed_to(0.0).is_some_and(|(_, rule)| rule == Rule::Shed)
     }
 
-    /// Who may be given a leader that serves `rate` requests a second.
-    pub(super) fn shed_to(&self, rate: f32) -> Option<NodeId> {
-        self.shed.filter(|shed| shed.leaders > 0 && rate <= shed.rate).map(|shed| shed.to)
+    /// Who may be given a leader that serves `rate` requests a second, and why.
+    pub(super) fn shed_to(&self, rate: f32) -> Option<(NodeId, Rule)> {
+        self.shed.filter(|shed| shed.leaders > 0 && rate <= shed.rate).map(|it| (it.to, it.rule))
     }
 
     pub(super) fn allows_new_followers(&self) -> bool {
@@ -91,28 +101,44 @@ impl Quota {
     }
 }
 
-/// A busy node sheds to the idlest of its site, or of its zone if the whole site is full.
-fn shed_by_rate(own: Load, view: View) -> Option<Shed> {
-    let (topology, full_rate) = (view.topology(), view.settings().placement.full_rate);
-    let (site, own) = (&topology.site(view.site()).nodes, own.requests_per_second);
-    let is_site_full = own > full_rate && takers(site, view).all(|node| is_full(node, view));
+/// A node, and the share of this node's load that it should get in the end.
+type Share = (NodeId, f32);
+
+/// A busy node sheds within its site, and a saturated one within its zone if the whole site is full.
+fn relieve_thread(own: Load, view: View) -> Option<Share> {
+    let topology = view.topology();
+    let site = &topology.site(view.site()).nodes;
+    let is_site_full =
+        own.busy_us > SATURATED_US && takers(site, view).all(|node| is_full(view.load(node)));
     let nodes = if is_site_full { &topology.zone(view.zone()).nodes } else { site };
-    let to = takers(nodes, view).min_by_key(|node| rate(*node, view))?;
-    // A node with plenty of room gains nothing by shedding, and each move breaks up a copyset.
-    let gap = gap(own, rate(to, view), LEAST_RATE_GAP).filter(|_| own > full_rate / 5)?;
-    Some(Shed { to, leaders: MOVES_PER_SECOND, rate: (gap / PARTS_OF_A_GAP) as f32 })
+    even_out(nodes, |load| load.busy_us.into(), view).filter(|_| own.busy_us > BUSY_US)
 }
 
-/// A node that leads many partitions sheds quiet ones in its site. It sheds only to a node that is no
-/// busier, or [`shed_by_rate`] would send them back.
-fn shed_by_count(own: Load, view: View) -> Option<Shed> {
-    let count = |node| view.peers().load(node).partitions;
-    let site = takers(&view.topology().site(view.site()).nodes, view);
-    let idler = site.filter(|node| rate(*node, view) <= own.requests_per_second);
-    let to = idler.min_by_key(|node| count(*node))?;
-    let leaders = gap(own.partitions, count(to), LEAST_COUNT_GAP)? / PARTS_OF_A_GAP;
-    let rate = (LEAST_RATE_GAP / PARTS_OF_A_GAP) as f32;
-    Some(Shed { to, leaders: leaders.min(MOVES_PER_SECOND), rate })
+/// A crowded node sheds within its site, but not to a busy node, which would send the leaders back.
+fn relieve_memory(own: Load, view: View) -> Option<Share> {
+    let site = &view.topology().site(view.site()).nodes;
+    let count = |load: Load| if load.busy_us > BUSY_US { u32::MAX } else { load.partitions };
+    let may_shed = is_crowded(own) && own.busy_us <= BUSY_US && own.partitions > LEAST_COUNT_GAP;
+    even_out(site, count, view).filter(|_| may_shed)
+}
+
+/// A node gives its leaders to an earlier node of its site for as long as that has room.
+fn pack(own: Load, view: View) -> Option<Share> {
+    let site = &view.topology().site(view.site()).nodes;
+    let earlier = &site[..site.iter().position(|node| *node == view.me().node)?];
+    let to = takers(earlier, view).find(|node| has_room(view.load(*node)))?;
+    let share = f32::from(BUSY_US - view.load(to).busy_us) / f32::from(own.busy_us.max(1));
+    has_room(own).then_some((to, share))
+}
+
+/// Chooses the first of `nodes` with room, or else the least loaded by `measure`, if this node has
+/// over half as much again.
+fn even_out(nodes: &[NodeId], measure: impl Fn(Load) -> u32, view: View) -> Option<Share> {
+    let own = measure(view.load(view.me().node));
+    let lighter = takers(nodes, view).map(|node| (node, view.load(node)));
+    let lighter = lighter.filter(|(_, load)| measure(*load) < own / 3 * 2);
+    let (to, load) = lighter.min_by_key(|(_, it)| (!has_room(*it)).then(|| measure(*it)))?;
+    Some((to, (own - measure(load)) as f32 / own as f32 / 2.0))
 }
 
 /// Only added nodes are filled, because an even count among the founders would break up copysets.
@@ -136,20 +162,11 @@ fn takers(nodes: &[NodeId], view: View) -> impl Iterator<Item = NodeId> {
         .filter(move |it| may_be_given_more(*it, view) && !view.is_short_of_cpu(*it))
 }
 
-/// How far `own` is above `other`, if that is over `least` and over half of `other`.
-fn gap(own: u32, other: u32, least: u32) -> Option<u32> {
-    own.checked_sub(other).filter(|gap| *gap > least.max(other / 2))
-}
-
 /// Whether `node` holds a quarter more replicas than `other`, and then some.
 fn is_fuller(node: NodeId, other: NodeId, view: View) -> bool {
     replicas(node, view) > replicas(other, view) / 4 * 5 + LEAST_COUNT_GAP / 2
 }
 
-fn rate(node: NodeId, view: View) -> u32 {
-    view.peers().load(node).requests_per_second
-}
-
 fn replicas(node: NodeId, view: View) -> u32 {
-    view.peers().load(node).replicas
+    view.load(node).replicas
 }

@@ -18,8 +18,10 @@ pub enum Rule {
     Pin,
     /// A member is lost or draining, members share a site, or a nearer zone could hold a group.
     Repair,
-    /// The leader's node has more than its share of the load.
+    /// The leader's node is busy or crowded, and another has less to do.
     Shed,
+    /// An earlier node of the leader's site has room for the partition.
+    Pack,
     /// The partition has stayed where it was moved, so it takes its leader's copyset for followers.
     /// Otherwise every node would in time share partitions with every other, and frames would be thin.
     JoinCopyset,
@@ -35,7 +37,7 @@ impl Rule {
             Self::Move | Self::Pin => Reason::Asked,
             Self::Follow => Reason::Followed,
             Self::Drain => Reason::Drained,
-            Self::Shed | Self::JoinCopyset | Self::Fill => Reason::Balanced,
+            Self::Shed | Self::Pack | Self::JoinCopyset | Self::Fill => Reason::Balanced,
         }
     }
 }

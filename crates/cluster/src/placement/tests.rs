@@ -29,8 +29,10 @@ enum Given {
     Draining(u16),
     Added(u16),
     Stopping(u16),
-    /// Requests a second.
+    /// Requests a second. Each 200 of them make the node's thread 7 µs busier.
     Serves(u16, u32),
+    FullCache(u16),
+    Large,
     Leads(u16, u32),
     Holds(u16, u32),
     Members([u16; 3]),
@@ -82,6 +84,7 @@ impl Placed {
             led_for: LONG,
             rate: 1.0,
             is_fully_replicated: true,
+            is_small: true,
             awaits_copyset: self.awaits_copyset,
             has_abandoned_hop: false,
         };
@@ -97,6 +100,7 @@ impl Placed {
                 Given::Pinned(site) => profile.pinned = Some(SiteId(site)),
                 Given::Rate(rate) => profile.rate = rate,
                 Given::Moved(seconds) => profile.led_for = Duration::from_secs(seconds),
+                Given::Large => profile.is_small = false,
                 Given::Unfilled => profile.is_fully_replicated = false,
                 Given::AbandonedHop => profile.has_abandoned_hop = !self.has_handed_off,
                 _ => {}
@@ -124,10 +128,13 @@ impl Placed {
 }
 
 fn load(node: NodeId, givens: &[Given]) -> Load {
-    let mut load = Load::default();
+    let mut load = Load { partitions: 1, ..Load::default() };
     for given in givens {
         match *given {
-            Given::Serves(it, rate) if it == node.0 => load.requests_per_second = rate,
+            Given::Serves(it, rate) if it == node.0 => {
+                load.busy_us = (rate * 7 / 200).min(u16::MAX.into()) as u16;
+            }
+            Given::FullCache(it) if it == node.0 => load.cache_percent = 100,
             Given::Leads(it, count) if it == node.0 => load.partitions = count,
             Given::Holds(it, count) if it == node.0 => load.replicas = count,
             _ => {}
@@ -154,6 +161,7 @@ fn knowledge(me: NodeId, givens: &[Given]) -> Knowledge {
     let mut known =
         Knowledge::new(Settings::new(me), Member::founding(me), position, catalog, watermarks, now);
     known.lifecycle_mut().begin_serving();
+    *known.load_mut() = load(me, givens);
     if givens.iter().any(|it| matches!(it, Given::Stopping(node) if *node == me.0)) {
         known.lifecycle_mut().leave(now.instant);
     }
@@ -184,7 +192,8 @@ fn knowledge(me: NodeId, givens: &[Given]) -> Knowledge {
 fn at<T>(node: NodeId, givens: &[Given], action: impl FnOnce(&mut Quota, View) -> T) -> T {
     let known = knowledge(node, givens);
     let view = known.view(Instant(0) + LONG);
-    action(&mut Quota::new(load(node, givens), view), view)
+    let rate = f32::from(view.load(node).busy_us) * 200.0 / 7.0;
+    action(&mut Quota::new(rate, view), view)
 }
 
 /// A rule, a leader and the members.
@@ -215,18 +224,31 @@ const CASES: &[(&[Given], &[Handoff])] = {
         (&[Wiped(3), Drawn(2)], &[(ReplaceDisk, 0, [0, 3, 6]), (Follow, 6, [0, 3, 6])]),
         (&[Wiped(3), Pinned(2)], &[(ReplaceDisk, 0, [0, 3, 6]), (Pin, 6, [0, 3, 6])]),
         (&[Wiped(3), Draining(0), Down(2, 1)], &[(ReplaceDisk, 0, [0, 3, 6]), (Drain, 1, [1, 3, 6])]),
-        (&[Wiped(3), Leads(0, 99), Moved(11)], &[(ReplaceDisk, 0, [0, 3, 6]), (Shed, 1, [1, 3, 6])]),
+        (&[Wiped(3), Leads(0, 5000), Moved(11)], &[(ReplaceDisk, 0, [0, 3, 6]), (Shed, 1, [1, 3, 6])]),
         (&[Wiped(3), Stopping(0)], &[(Drain, 6, [0, 3, 6])]),
         // Load.
         (&[Serves(0, 30_000), Moved(11)], &[(Shed, 1, [1, 3, 6])]),
         (&[Serves(0, 30_000), Moved(9)], &[]),
-        (&[Serves(0, 30_000), Pinned(0)], &[]),
+        (&[Serves(0, 30_000), Pinned(0), Moved(11)], &[(Shed, 1, [1, 3, 6])]),
+        (&[Serves(0, 110_000), Serves(1, 90_000), Serves(2, 90_000), Pinned(0)], &[]),
         (&[Serves(0, 30_000), Rate(25_000.0)], &[]),
         (&[Serves(0, 30_000), Serves(1, 25_000), Serves(2, 25_000)], &[]),
         (&[Serves(0, 15_000)], &[]),
         (&[Serves(0, 110_000), Serves(1, 90_000), Serves(2, 90_000), Moved(11)], &[(Shed, 3, [0, 3, 6])]),
-        (&[Leads(0, 30)], &[]),
-        (&[Leads(0, 99), Serves(1, 10), Serves(2, 10)], &[]),
+        (&[Serves(0, 30_000), Serves(1, 14_000), Moved(11)], &[(Shed, 1, [1, 3, 6])]),
+        (&[Serves(0, 30_000), Serves(1, 16_000), Moved(11)], &[(Shed, 2, [2, 3, 6])]),
+        (&[Leads(0, 4000)], &[]),
+        (&[Leads(0, 99), FullCache(0), Moved(11)], &[(Shed, 1, [1, 3, 6])]),
+        (&[Leads(0, 30), FullCache(0)], &[]),
+        (&[Leads(0, 5000), Serves(1, 25_000), Serves(2, 25_000)], &[]),
+        // A site's first node with room gets its leaders.
+        (&[Asked(3)], &[(Move, 9, [0, 3, 9]), (JoinCopyset, 9, [1, 4, 9])]),
+        (&[Asked(3), Serves(9, 16_000)], &[(Move, 10, [0, 3, 10]), (JoinCopyset, 10, [2, 7, 10])]),
+        (&[Members([2, 3, 6])], &[(Pack, 0, [0, 3, 6])]),
+        (&[Members([2, 3, 6]), Leads(0, 4000)], &[(Pack, 1, [1, 3, 6]), (JoinCopyset, 1, [1, 4, 9])]),
+        (&[Members([1, 3, 6]), Serves(0, 16_000)], &[]),
+        (&[Members([1, 3, 6]), FullCache(0)], &[]),
+        (&[Members([1, 3, 6]), Large], &[]),
         // Followers.
         (&[Members([0, 4, 7])], &[]),
         (&[Members([0, 4, 7]), Moved(20)], &[]),

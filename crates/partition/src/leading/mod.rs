@@ -168,7 +168,7 @@ impl Leading {
                 self.generation.on_new_ballot(core, None, view);
                 (from != view.me().node).then(|| {
                     self.controls.set_arrival(Some((from, reason)));
-                    self.placement.on_moved_here(from, reason, core, env);
+                    self.placement.on_moved_here(from, reason, env.view());
                     (from, reason)
                 })
             }

@@ -20,8 +20,9 @@ use crate::priority::Priority;
 
 /// A leader that cannot commit for this long makes way, in case another node can.
 const RESIGN_AFTER: Duration = ms(1000);
-/// A larger partition keeps its followers after a move. There are few, and each snapshot is costly.
-const MAX_COPYSET_SNAPSHOT_BYTES: u64 = 1 << 20;
+/// A larger partition keeps its followers after a move, and is not packed. There are few, and each
+/// snapshot is costly.
+const SMALL_BYTES: u64 = 1 << 20;
 
 /// How a leader has decided to end its leadership.
 #[derive(Clone, Copy, Debug)]
@@ -82,16 +83,9 @@ impl Placement {
     }
 
     /// Another node has handed off to this one.
-    pub(super) fn on_moved_here(
-        &mut self,
-        from: NodeId,
-        reason: Reason,
-        core: &mut Core,
-        env: &mut Env,
-    ) {
-        self.awaits_copyset = matches!(reason, Reason::Asked | Reason::Followed | Reason::Balanced)
-            && core.content().snapshot_bytes() <= MAX_COPYSET_SNAPSHOT_BYTES;
-        self.demand.set_drawn_from(env.view().site_of(from).filter(|_| reason == Reason::Followed));
+    pub(super) fn on_moved_here(&mut self, from: NodeId, reason: Reason, view: View) {
+        self.awaits_copyset = matches!(reason, Reason::Asked | Reason::Followed | Reason::Balanced);
+        self.demand.set_drawn_from(view.site_of(from).filter(|_| reason == Reason::Followed));
     }
 
     /// Counts a request. If the requests have gone elsewhere, the partition follows them at once,
@@ -214,9 +208,8 @@ impl Placement {
             led_for: view.now() - self.led_since,
             rate: self.rate(view.now()),
             is_fully_replicated: describe::is_fully_replicated(core, view),
-            // The size may not have been known at the handoff, while the head was being read.
-            awaits_copyset: self.awaits_copyset
-                && core.content().snapshot_bytes() <= MAX_COPYSET_SNAPSHOT_BYTES,
+            is_small: core.content().snapshot_bytes() <= SMALL_BYTES,
+            awaits_copyset: self.awaits_copyset,
             has_abandoned_hop: !leader.is_declaring()
                 && core.intents().newest().0 > leader.ballot(),
         }

@@ -29,17 +29,34 @@ pub(crate) struct Naps {
     length_us: u64,
     /// When the nap after the last turn ends.
     end_us: u64,
+    /// Since the naps' length was last adjusted.
     period: Period,
+    /// Since the node was last told how busy it is.
+    report: Period,
     /// Tells the park hook until when to sleep. Zero means not at all.
     until_us: Arc<AtomicU64>,
 }
 
-/// The time since the naps' length was last adjusted.
+/// A stretch of the thread's time.
 #[derive(Default)]
 struct Period {
     start_us: u64,
     times_at_start: Option<ThreadTimes>,
     turns: u64,
+}
+
+impl Period {
+    /// Begins the next period, and gives the one that has ended to `judge`.
+    fn end<T>(
+        &mut self,
+        now_us: u64,
+        judge: impl FnOnce(ThreadTimes, ThreadTimes, u64, u64) -> Option<T>,
+    ) -> Option<T> {
+        let times = ThreadTimes::of_this_thread();
+        let next = Self { start_us: now_us, times_at_start: times, turns: 0 };
+        let Self { start_us, times_at_start, turns } = std::mem::replace(self, next);
+        judge(times?, times_at_start?, now_us - start_us, turns)
+    }
 }
 
 impl Naps {
@@ -64,21 +81,18 @@ impl Naps {
     /// Plans the nap that follows a turn which had input.
     pub(super) fn on_turn(&mut self, start_us: u64, end_us: u64) {
         self.period.turns += 1;
-        if end_us >= self.period.start_us + PERIOD_US {
-            self.end_period(end_us);
+        self.report.turns += 1;
+        let elapsed_us = end_us.saturating_sub(self.period.start_us);
+        if elapsed_us >= PERIOD_US {
+            let was_busy = self.period.end(end_us, ThreadTimes::was_busy_since);
+            self.length_us = next_length_us(self.length_us, was_busy == Some(true), elapsed_us);
         }
         self.end_us = nap_end_us(start_us, end_us, self.length_us);
     }
 
-    fn end_period(&mut self, now_us: u64) {
-        let times = ThreadTimes::of_this_thread();
-        let next = Period { start_us: now_us, times_at_start: times, turns: 0 };
-        let Period { start_us, times_at_start, turns } = std::mem::replace(&mut self.period, next);
-        let elapsed_us = now_us - start_us;
-        let was_busy = times
-            .zip(times_at_start)
-            .and_then(|(times, earlier)| times.was_busy_since(earlier, elapsed_us, turns));
-        self.length_us = next_length_us(self.length_us, was_busy == Some(true), elapsed_us);
+    /// How long inputs have waited for the thread's work since the last call, if that is known.
+    pub(super) fn take_busy_us(&mut self, now_us: u64) -> Option<u64> {
+        self.report.end(now_us, ThreadTimes::busy_us_since)
     }
 
     /// When the next turn may come, if that is still ahead.

@@ -259,7 +259,7 @@ impl NodeRun {
     }
 
     /// Publishes the status, and acts on the phase.
-    fn report(&mut self, driver: &Driver, now_us: u64) -> Result<(), Ending> {
+    fn report(&mut self, driver: &mut Driver, now_us: u64) -> Result<(), Ending> {
         let (phase, metrics) = (self.node.phase().clone(), &driver.port.shared.metrics);
         if self.reported_phase.replace(phase.clone()).as_ref() != Some(&phase) {
             tracing::info!(?phase, "new phase");
@@ -269,6 +269,10 @@ impl NodeRun {
         }
         metrics.disk_low.set(self.disk_is_low.into());
         metrics.nap.set(driver.naps.length_us() as i64);
+        if let Some(busy_us) = driver.naps.take_busy_us(now_us) {
+            metrics.busy.set(busy_us as i64);
+            self.node.handle_busy(busy_us);
+        }
         metrics.note_time(
             self.node.agreed_ms(edgeward_node::Instant(now_us)),
             driver.port.shared.wall_ms(),

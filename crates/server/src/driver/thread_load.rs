@@ -42,6 +42,15 @@ impl ThreadTimes {
             elapsed_us < MOST_TURN_GAP_US * turns && (lacks_slack || lacks_cores)
         })
     }
+
+    /// How long an input waited for the thread's work in that time: the chance that it found the
+    /// thread running, times the CPU time of a turn. The running share alone says little, since naps
+    /// hold it at [`MOST_RUNNING_PERCENT`] over a wide range of loads.
+    pub(super) fn busy_us_since(self, earlier: Self, elapsed_us: u64, turns: u64) -> Option<u64> {
+        let running_us = self.running_us.saturating_sub(earlier.running_us);
+        let per_turn_us = running_us.checked_div(turns)?;
+        (per_turn_us * running_us).checked_div(elapsed_us).filter(|_| self.thread == earlier.thread)
+    }
 }
 
 #[cfg(test)]
@@ -61,6 +70,16 @@ mod tests {
         assert!(is_busy(5000, 720_000, 25_000));
         assert!(is_busy(2250, 360_000, 420_000));
         assert!(!is_busy(50, 10_000, 100_000));
+    }
+
+    #[test]
+    fn longer_turns_show_more_load_at_the_same_running_share() {
+        let start = ThreadTimes { thread: thread::current().id(), running_us: 0, waiting_us: 0 };
+        let busy_us = |turns, running_us| {
+            ThreadTimes { running_us, ..start }.busy_us_since(start, 1_000_000, turns)
+        };
+        assert_eq!([busy_us(6000, 600_000), busy_us(500, 600_000)], [Some(60), Some(720)]);
+        assert_eq!([busy_us(10, 10_000), busy_us(0, 10_000)], [Some(10), None]);
     }
 
     #[test]

@@ -10,7 +10,7 @@ mod sweep;
 
 use edgeward_cluster::{Instant, Stats, View, ms};
 use edgeward_paxos::{Member, PartitionId, Reach};
-use edgeward_schema::{Health, Load, Scrub};
+use edgeward_schema::{Health, Scrub};
 
 use checkpoint::Checkpointer;
 use evict::Evictor;
@@ -59,10 +59,6 @@ impl Background {
         self.sweeper.stats()
     }
 
-    pub(crate) fn load(&self, leading: u32) -> Load {
-        self.placements.load(leading, self.stats())
-    }
-
     /// Whether clients are turned away, because the node is starved and its partitions have lost a
     /// disk. It could serve few of them anyway, and the next lost disk would be one too many.
     pub(crate) fn must_put_repairs_first(&self, view: View) -> bool {
@@ -106,7 +102,7 @@ impl Background {
         if now >= self.second_at {
             self.second_at = now + ms(1000);
             partitions.repeat_deletion_notices(traffic, view);
-            self.placements.on_second(self.sweeper.stats(), traffic.totals(), partitions, view);
+            self.placements.on_second(traffic.totals(), partitions, view);
             self.idleness.observe(partitions.disk(), traffic.totals(), now);
             // Only what has been saved can leave memory.
             if self.checkpointer.is_idle() && self.idleness.take(partitions.disk(), now) {

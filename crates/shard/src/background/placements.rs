@@ -6,9 +6,9 @@
 
 use std::time::Duration;
 
-use edgeward_cluster::{Instant, Phase, Quota, Stats, Totals, View, ms};
+use edgeward_cluster::{Instant, Phase, Quota, Totals, View, ms};
 use edgeward_partition::{Input, Priority};
-use edgeward_schema::{Health, Load};
+use edgeward_schema::Health;
 
 use crate::partitions::{Index, Partitions};
 use crate::traffic::Traffic;
@@ -38,25 +38,13 @@ pub(crate) struct Placements {
 }
 
 impl Placements {
-    pub(crate) fn load(&self, leading: u32, stats: &Stats) -> Load {
-        let (replicas, requests_per_second) = (stats.replicas as u32, self.rate as u32);
-        Load { partitions: leading, replicas, requests_per_second, ..Load::default() }
-    }
-
     /// Measures the load, and renews the quota and the patrol.
-    pub(crate) fn on_second(
-        &mut self,
-        stats: &Stats,
-        totals: &Totals,
-        partitions: &mut Partitions,
-        view: View,
-    ) {
+    pub(crate) fn on_second(&mut self, totals: &Totals, partitions: &mut Partitions, view: View) {
         let (now, served) = (view.now(), totals.writes + totals.reads);
         let (then, served_then) = std::mem::replace(&mut self.measured, (now, served));
         let rate = (served - served_then) as f32 / (now - then).as_secs_f32().max(0.001);
         self.rate += (rate - self.rate) / 3.0;
-        let usage = partitions.usage_mut();
-        usage.set_quota(Quota::new(self.load(usage.leading(), stats), view));
+        partitions.usage_mut().set_quota(Quota::new(self.rate, view));
         self.left_to_patrol = partitions.table().len().min(PATROLLED_PER_SECOND);
     }
 

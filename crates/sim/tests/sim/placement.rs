@@ -101,27 +101,29 @@ fn a_clear_majority_draws_the_leader_once() -> Result<(), Violation> {
 }
 
 #[test]
-fn a_crowded_nodes_leaders_spread_over_its_site() -> Result<(), Violation> {
-    let mut town = Town::new([1, 3, 3], 150)?;
-    // Leaders gather on the one node that the site has left, and stay there when the rest return.
-    let others = town.cluster.all().iter().filter(|node| town.cluster.site_of(*node) == HOME);
-    let others: edgeward_sim::Nodes = others.skip(1).collect();
-    town.cluster.isolate(others);
-    town.play(&[(HOME, 60)], MINUTE / 2)?;
+fn a_sites_leaders_spread_as_its_load_grows_and_are_packed_again_as_it_falls()
+-> Result<(), Violation> {
+    // A node is busy at a fifth of its full rate.
+    let mut plan = Plan::calm([1, 3, 3], &[Tolerance::LOCAL; 150]);
+    plan.full_rate = 1500;
+    let mut town = Town::from(plan)?;
+    assert_eq!(town.play(&[(HOME, 60)], MINUTE / 3)?, [0; 150]);
     assert_eq!(town.most_led_by_one(), 150);
 
-    town.cluster.heal();
-    town.play(&[(HOME, 60)], MINUTE)?;
+    town.play(&[(HOME, 240)], MINUTE / 2)?;
     assert!(town.most_led_by_one() <= 75, "{} on one node", town.most_led_by_one());
     assert_eq!(town.sites(), [HOME].into());
-    assert_eq!(town.play(&[(HOME, 60)], MINUTE / 2)?, [0; 150], "and then they rest");
+    assert_eq!(town.play(&[(HOME, 240)], MINUTE / 3)?, [0; 150], "and then they rest");
+
+    town.play(&[(HOME, 60)], MINUTE)?;
+    assert_eq!(town.most_led_by_one(), 150);
     town.cluster.finish()
 }
 
 #[test]
 fn a_full_sites_leaders_spread_over_its_zone_and_no_further() -> Result<(), Violation> {
     let mut plan = Plan::calm([2, 3, 1], &[Tolerance::LOCAL; 60]);
-    plan.settings.placement.full_rate = 1500;
+    plan.full_rate = 1500;
     let mut town = Town::from(plan)?;
     town.play(&[(HOME, 2400)], MINUTE / 2)?;
     assert!(town.most_led_by_one() * 40 <= 1600, "{} on one node", town.most_led_by_one());

@@ -1,0 +1,35 @@
+//! Whether a node has room for more leaders.
+//!
+//! A site's leaders are packed onto its first nodes, because each frame and each sync then carries
+//! more writes. A node is given leaders while it has room, and sheds them only once it is busy or
+//! crowded. The gap between those limits keeps a leader from going back and forth.
+
+use edgeward_schema::Load;
+
+/// An input that waits this long for a node's thread shows that batching no longer absorbs the load.
+pub(super) const BUSY_US: u16 = 700;
+/// At this point a client is better served by another site than by waiting.
+pub const SATURATED_US: u16 = 5 * BUSY_US;
+/// The followers of a lost node can elect this many leaders within the time allowed for a failover.
+const MOST_LEADERS: u32 = 4096;
+const FULL_CACHE_PERCENT: u8 = 90;
+
+pub(super) fn has_room(load: Load) -> bool {
+    is_well_under(load.busy_us, BUSY_US)
+        && is_well_under(load.partitions, MOST_LEADERS)
+        && is_well_under(load.cache_percent, FULL_CACHE_PERCENT)
+}
+
+/// Whether the node holds so much that the other nodes of its site should share that, busy or not.
+pub(super) fn is_crowded(load: Load) -> bool {
+    load.partitions > MOST_LEADERS || load.cache_percent > FULL_CACHE_PERCENT
+}
+
+/// Whether the node should be given nothing, even if it is the only one at its site.
+pub(super) fn is_full(load: Load) -> bool {
+    !is_well_under(load.busy_us, SATURATED_US)
+}
+
+fn is_well_under<T: Into<u64>>(value: T, limit: T) -> bool {
+    4 * value.into() < 3 * limit.into()
+}
