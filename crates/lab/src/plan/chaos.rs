@@ -100,11 +100,14 @@ impl<'a> Dealer<'a> {
         let destroys =
             matches!(trouble, Trouble::WipedDisk | Trouble::OldDisk | Trouble::CorruptDisk);
         let is_past = |time: Option<&u64>| time.is_none_or(|&time| time <= during.start);
-        let candidates = self.topology.nodes().filter(|node| {
+        let is_eligible = |node: &&Node| {
             is_past(self.node_free_at_us.get(&node.id))
                 && (!destroys || is_past(self.zone_repaired_at_us.get(&node.zone)))
-        });
-        let node = candidates.choose(self.rng)?;
+        };
+        let candidates = || self.topology.nodes().filter(is_eligible);
+        // A site's leaders are on its first node, or on the next while that one is in trouble.
+        let site = candidates().choose(self.rng)?.site;
+        let node = candidates().find(|node| node.site == site)?;
         self.node_free_at_us.insert(node.id, during.end + RESPITE_US);
         if destroys {
             self.zone_repaired_at_us.insert(node.zone, during.end + REPAIR_US);
