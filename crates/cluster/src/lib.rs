@@ -39,7 +39,8 @@ pub use past::Past;
 pub use peers::{Arrival, Detector, OwnPauses, Peer, PeerChange, Route};
 pub use placement::{
     Demand, Placer, Profile, Quota, Rule, SATURATED_US, SETTLE, Target, Wish, first_floor,
-    founding_floors, is_lost, place, registrars, regroup, successors, too_few_nodes, unavailable,
+    first_successor, founding_floors, is_lost, place, registrars, regroup, successors,
+    too_few_nodes, unavailable,
 };
 pub use report::{
     AtRisk, Event, MemoryUse, Phase, SETTLING_GRACE, ScrubTotals, SentTotals, Stats, Status,

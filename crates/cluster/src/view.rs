@@ -164,6 +164,12 @@ impl<'a> View<'a> {
         self.reach(member) == Reach::Up
     }
 
+    /// Whether the partitions that the member leads should look for another leader.
+    #[inline]
+    pub fn has_failed(self, member: Member) -> bool {
+        !self.is_up(member)
+    }
+
     /// Whether a zone seems to have gone as a whole, so that its unmonitored nodes are suspect too.
     pub fn is_dark(self, zone: ZoneId) -> bool {
         let nodes = &self.topology().zone(zone).nodes;

@@ -118,12 +118,16 @@ impl Core {
         self.known_leader
     }
 
-    /// The known leader, unless it is this node, or has been outbid, gone silent or restarted since.
+    /// The known leader, unless it is this node, or has been outbid, failed or restarted since.
     pub(crate) fn live_leader(&self, view: View) -> Option<KnownLeader> {
+        self.last_leader(view).filter(|known| !view.has_failed(known.member))
+    }
+
+    /// The same, even if its node has failed.
+    pub(crate) fn last_leader(&self, view: View) -> Option<KnownLeader> {
         self.known_leader.filter(|known| {
             known.member != view.me()
                 && known.ballot >= self.promised()
-                && view.is_up(known.member)
                 && view.boot_of(known.member.node).is_none_or(|boot| boot == known.boot)
         })
     }

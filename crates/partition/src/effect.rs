@@ -66,8 +66,13 @@ pub enum Effect {
     SnapshotPriority(Priority),
     /// Queue it for [`crate::Input::FetchTurn`].
     WantsFetchTurn,
-    /// Queue it for [`crate::Input::PreVoteTurn`].
-    WantsPreVoteTurn(Need),
+    /// Queue it for [`crate::Input::ElectionTurn`].
+    WantsElectionTurn {
+        /// The partitions with which it shares a pre-vote, which must come first.
+        cohort: Option<Cohort>,
+        /// Whether a request waits for the election.
+        is_awaited: bool,
+    },
     /// It has sent this many bytes of a snapshot.
     SnapshotSent(usize),
     /// This many bytes count against the node's rate for snapshots.
@@ -87,8 +92,6 @@ pub enum Effect {
     BackgroundMoveEnded,
     /// It has lost its leader or a data group, and so adds to a wave of failovers.
     NeedsFailover,
-    /// The members of this configuration have agreed that this leader is gone.
-    WonPreVote(Member, Configuration),
 
     /// The root partition has committed this catalog.
     Catalog(Box<Catalog>),
@@ -111,17 +114,8 @@ pub enum DirectoryTask {
     Vouch(u64),
 }
 
-/// What a pre-vote is for, the least pressing first.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Need {
-    /// The replica wants to learn what became of a move or an election. After a wave of failovers
-    /// thousands are unfinished only because their snapshots are queued.
-    News,
-    /// The partition has no leader.
-    Leader,
-    /// The partition has no leader, and a request waits for one.
-    LeaderNow,
-}
+/// Names the partitions that have lost the same leader, and whose only live configuration is the same.
+pub type Cohort = (Member, Configuration);
 
 /// The effects of one call. A partition can only append to them.
 #[derive(Debug, Default)]

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use edgeward_cluster::{Instant, Quota, Trace, View};
-use edgeward_paxos::{Ballot, Configuration, Member, Outbox, PartitionId, Record};
+use edgeward_paxos::{Ballot, Outbox, PartitionId, Record};
 use edgeward_schema::{
     Answer, Failure, KnownLeader, Lane, Pace, PeerMessage, PreVote, Request, SnapshotStep,
 };
@@ -26,15 +26,12 @@ pub trait ShardView {
     /// The ballot that the request's sender believes the partition to have reached.
     fn ballot_heard_of(&self, key: RequestKey) -> Option<Ballot>;
 
-    /// Whether the request came straight from a client, and has not been tried anywhere else.
+    /// Whether this node may pass the request on, and has not yet tried to in vain.
     fn is_untried(&self, key: RequestKey) -> bool;
 
     /// A retry that fell due at `due` is put off until this time, because the shard is working
     /// through a wave of failovers and late answers are probably only queued.
     fn retries_held_until(&self, due: Instant) -> Instant;
-
-    /// Whether another partition with this configuration has just won a pre-vote against `leader`.
-    fn has_cohort_pre_vote(&self, leader: Member, configuration: &Configuration) -> bool;
 
     /// The moves that the shard may still start in this second to even out load.
     fn quota(&self) -> &Quota;

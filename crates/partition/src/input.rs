@@ -38,8 +38,11 @@ pub enum Input<'a> {
     Sweep(Visit<'a>),
     /// It must save itself, so that the log can be cut.
     Checkpoint,
-    /// It may start a pre-vote.
-    PreVoteTurn,
+    /// It may begin an election.
+    ElectionTurn {
+        /// Whether the pre-vote that it shares with its cohort was won.
+        has_cohort_won: bool,
+    },
     /// It may start a handoff, if it should be placed differently.
     PlacementTurn,
     /// It may send one piece of a snapshot.

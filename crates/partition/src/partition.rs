@@ -11,7 +11,6 @@ use edgeward_storage::Lsn;
 use crate::core::{Core, MOST_DEFERRED};
 use crate::describe::{self, Shortfall};
 use crate::effect::RequestKey;
-use crate::election::Election;
 use crate::env::{Env, StoredRecord};
 use crate::input::Input;
 use crate::leading::LeaderSummary;
@@ -67,7 +66,9 @@ impl Partition {
                 role.apply_committed(core, env);
                 core.save(env);
             }
-            (Input::PreVoteTurn, _) => role.on_pre_vote_turn(core, env),
+            (Input::ElectionTurn { has_cohort_won }, _) => {
+                role.on_election_turn(has_cohort_won, core, env);
+            }
             (Input::SnapshotReleased(to, snapshot), _) => {
                 if let Some(sender) = core.snapshots_mut().0.sender() {
                     sender.on_released(to, snapshot, env);
@@ -133,11 +134,6 @@ impl Partition {
     /// Whether no election or handoff is due, under way, or still to be collected.
     pub fn is_settled(&self) -> bool {
         self.role.election().is_none() && self.core.intents().above().is_empty()
-    }
-
-    /// Whether it still wants the [`Input::PreVoteTurn`] that it asked for.
-    pub fn awaits_pre_vote_turn(&self) -> bool {
-        self.role.election().is_some_and(Election::awaits_turn)
     }
 
     /// Where it is, as far as this node knows.

@@ -4,7 +4,7 @@
 //! the calls go one way: from [`Role`], to the role's own type, to the [`Core`].
 
 use edgeward_cluster::{Event, Instant, Phase, View};
-use edgeward_paxos::{Ballot, Intents, Member, Message, Notice, Origin, Snapshot};
+use edgeward_paxos::{Ballot, Form, Intents, Member, Message, Notice, Origin, Snapshot};
 use edgeward_schema::{
     PeerMessage, PreVote, PreVoteReply, Reason, SYSTEM_KEYSPACE, TransferReason,
 };
@@ -12,7 +12,7 @@ use edgeward_schema::{
 use crate::core::Core;
 use crate::describe::Shortfall;
 use crate::effect::{Effect, RequestKey};
-use crate::election::{self, Election, Trouble};
+use crate::election::{self, Election, Situation, Trouble};
 use crate::env::Env;
 use crate::input::Visit;
 use crate::leading::{self, Leading, StepDown};
@@ -57,8 +57,9 @@ impl Role {
         if let Self::Leading(leading) = self {
             return leading.shortfall(core, view);
         }
-        Trouble::of(core, view).needs_leader().then(|| {
-            let is_reachable = election::has_reachable_quorums(core, view);
+        let situation = Situation::of(core, view);
+        situation.trouble().needs_leader().then(|| {
+            let is_reachable = situation.has_quorums();
             let is_between_leaders = is_reachable
                 && core.known_leader().is_none_or(|known| view.is_up(known.member))
                 && self.election().is_none_or(|election| election.is_fresh(view.now()));
@@ -90,7 +91,7 @@ impl Role {
         }
         // Deferred slots go first, so that they leave the log while it is in the processor's cache.
         self.apply_committed(core, env);
-        let is_promise = matches!(message, Message::Promise(_));
+        let is_promise = matches!(message, Message::Promise(_) | Message::CohortPromise { .. });
         core.replica_mut().handle(from, message, env.outbox());
         self.drain_outbox(core, env);
         // A promise that leaves it a candidate changes nothing either, and its timer is set.
@@ -164,9 +165,7 @@ impl Role {
             }
         } else {
             election::monitor_leader(self.has_failed_election(), core, env);
-            if self.election_mut().is_none_or(|election| election.on_sweep(core, view)) {
-                self.check_leader(core, env);
-            }
+            self.check_leader(core, env);
         }
         // A replica that missed the news of a move or of a retirement would otherwise believe in its
         // leader, and keep its data, for as long as that node stays up.
@@ -200,11 +199,18 @@ impl Role {
         }
     }
 
-    /// Its turn in the shard's queue of pre-votes, which it may no longer need.
-    pub(crate) fn on_pre_vote_turn(&mut self, core: &mut Core, env: &mut Env) {
-        self.election_mut().into_iter().for_each(Election::begin_turn);
-        self.check_leader(core, env);
-        self.election_mut().into_iter().for_each(Election::end_turn);
+    /// Its turn in the shard's queue of elections, which it may no longer need.
+    pub(crate) fn on_election_turn(
+        &mut self,
+        has_cohort_won: bool,
+        core: &mut Core,
+        env: &mut Env,
+    ) {
+        if let Some(election) = self.election_mut() {
+            election.on_turn(has_cohort_won, core, env);
+            self.take_output(core, env);
+            self.check_leader(core, env);
+        }
     }
 
     pub(crate) fn on_transfer_reason(&mut self, reason: Reason, env: &mut Env) {
@@ -224,13 +230,15 @@ impl Role {
     ) -> bool {
         let view = env.view();
         let expects_election = || {
-            Trouble::of(core, view).needs_leader()
-                && election::has_reachable_quorums(core, view)
+            Situation::of(core, view).expects_election()
                 && !self.election().is_some_and(Election::was_overruled)
         };
-        // At the successor it can leave in the first Accept, and it hurries the election along.
-        let has_better_place =
-            || env.shard().is_untried(key) && election::has_nearby_successor(core, view);
+        // The first successor campaigns as soon as it has a request, which leaves in its first Accept.
+        let has_better_place = || {
+            election::failed_leader(core, view).is_some()
+                && env.shard().is_untried(key)
+                && election::successor(core, view).is_some_and(|first| first != view.me())
+        };
         let should_wait = is_behind || expects_election() && !has_better_place();
         if should_wait {
             self.begin_election(env.now()).expect("a leader serves").park(key, env.now());
@@ -383,7 +391,7 @@ impl Role {
         env.wake_now();
         // It needs no pre-vote, because nobody else leads.
         if let StepDown::CampaignAbove(rival) = how {
-            core.replica_mut().campaign(rival, configuration, env.outbox());
+            core.replica_mut().campaign(rival, configuration, Form::Single, env.outbox());
             self.drain_outbox(core, env);
             self.check_leader(core, env);
         }
@@ -401,16 +409,14 @@ impl Role {
         if self.leading().is_some() {
             return;
         }
-        let trouble = Trouble::of(core, env.view());
-        if trouble == Trouble::None && matches!(self, Self::Follower) {
+        let situation = Situation::of(core, env.view());
+        if situation.trouble() == Trouble::None && matches!(self, Self::Follower) {
             return;
         }
         let election = self.begin_election(env.now()).expect("it does not lead");
-        election.advance(trouble, core, env);
+        election.advance(situation, core, env);
         if election.is_over() {
             *self = Self::Follower;
-        } else if trouble != Trouble::Campaigning && core.replica().is_candidate() {
-            self.drain_outbox(core, env);
         }
     }
 
@@ -445,7 +451,7 @@ impl Role {
         core: &mut Core,
         env: &mut Env,
     ) {
-        if !self.election_mut().is_some_and(|it| it.count_reply(from, reply, core, env.now())) {
+        if !self.election_mut().is_some_and(|it| it.count_reply(from, reply, core)) {
             return;
         }
         if let Some(intents) = &reply.intents {

@@ -4,8 +4,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::outbox::Port;
 use crate::{
-    Accept, Ballot, Chosen, Floor, Intents, Log, Member, Message, Mistake, Notice, Probe, Promise,
-    ReadRound, Record, Slot, Snapshot, Values,
+    Accept, Ballot, Chosen, Configuration, Floor, Intents, Log, Member, Message, Mistake, Notice,
+    Probe, Promise, ReadRound, Record, Slot, Snapshot, Values,
 };
 
 /// A member with a hole stops taking later slots at this size, which keeps its memory and its
@@ -168,16 +168,58 @@ impl Acceptor {
         (ballot, intents, commit): (Ballot, &Intents, Slot),
         port: &mut Port<'_>,
     ) {
-        if self.refuses(from, ballot, port) {
+        if self.promise(from, ballot, intents, port) {
+            port.send(from, self.promise_message(ballot, commit));
+        }
+    }
+
+    /// Does what the `Prepare` would do for which the message stands.
+    pub(crate) fn handle_cohort_prepare(
+        &mut self,
+        from: Member,
+        (ballot, floor, commit): (Ballot, Ballot, Slot),
+        configuration: Configuration,
+        port: &mut Port<'_>,
+    ) {
+        // A `Prepare` would have brought that floor. One that is higher here would have ignored it.
+        if self.intents.floor().ballot < floor {
+            return port.send(from, Message::FloorWanted { ballot });
+        }
+        let intents = Intents::new(self.intents.floor().clone()).with(ballot, configuration);
+        if !self.promise(from, ballot, &intents, port) {
             return;
+        }
+        // A higher floor or another intent must reach the candidate, so that it expands.
+        if self.intents.are_only(floor, ballot) || port.makes(Mistake::CohortHidingIntents) {
+            let entries = self.log.from(commit.next()).cloned().collect();
+            port.send(from, Message::CohortPromise { ballot, chosen: self.log.chosen(), entries });
+        } else {
+            port.send(from, self.promise_message(ballot, commit));
+        }
+    }
+
+    /// Promises `ballot` and learns `intents`, unless it must refuse. Returns whether it promised.
+    fn promise(
+        &mut self,
+        from: Member,
+        ballot: Ballot,
+        intents: &Intents,
+        port: &mut Port<'_>,
+    ) -> bool {
+        if self.refuses(from, ballot, port) {
+            return false;
         }
         self.learn(intents, port);
         if ballot > self.promised {
             self.change(Record::Promised(ballot), port);
         }
+        true
+    }
+
+    fn promise_message(&self, ballot: Ballot, commit: Slot) -> Message {
         let entries = self.log.from(commit.next()).cloned().collect();
         let (intents, chosen) = (self.intents.clone(), self.log.chosen());
-        port.send(from, Message::Promise(Box::new(Promise { ballot, intents, chosen, entries })));
+        Message::Promise(Box::new(Promise { ballot, intents, chosen, entries }))
     }
 
     pub(crate) fn handle_fetch(&self, from: Member, ballot: Ballot, port: &mut Port<'_>) {

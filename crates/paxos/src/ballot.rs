@@ -48,7 +48,7 @@ pub struct Member {
 
 impl Member {
     /// The node, with the disk that it had when the cluster was founded.
-    pub fn founding(node: NodeId) -> Self {
+    pub const fn founding(node: NodeId) -> Self {
         Self { node, incarnation: Incarnation::FOUNDING }
     }
 }
@@ -69,8 +69,8 @@ pub struct Ballot {
 
 impl Ballot {
     /// The ballot of a generation's first floor.
-    pub fn origin(generation: u32) -> Self {
-        Self { generation, ..Self::default() }
+    pub const fn origin(generation: u32) -> Self {
+        Self { generation, round: 0, candidate: Member::founding(NodeId(0)), hop: 0 }
     }
 
     /// The ballot with which `candidate` outbids this one.

@@ -3,13 +3,21 @@
 use std::collections::BTreeMap;
 
 use crate::configuration::is_majority;
-use crate::intents::members_of;
 use crate::leader::Inheritance;
 use crate::outbox::Port;
 use crate::{
-    Acceptor, Ballot, Chosen, Configuration, Entry, Member, Message, Mistake, Origin, Probe,
-    Promise, Slot, Snapshot, Value,
+    Acceptor, Ballot, Chosen, Configuration, Entry, Intents, Member, Message, Mistake, Origin,
+    Probe, Slot, Snapshot, Value,
 };
+
+/// How a candidate first asks for promises. Whatever it asks later, it asks singly.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Form {
+    /// With [`Message::Prepare`].
+    Single,
+    /// With [`Message::CohortPrepare`], unless it knows of an intent above its floor.
+    Cohort,
+}
 
 /// A replica that is campaigning. Its floor and intents are its own acceptor's.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -39,14 +47,15 @@ impl Candidate {
     pub(crate) fn start(
         ballot: Ballot,
         configuration: Configuration,
+        form: Form,
         acceptor: &mut Acceptor,
         port: &mut Port<'_>,
     ) -> Self {
         // Promising first means that no Prepare leaves before this ballot is on disk, so a restart
         // cannot lead to campaigning with it twice.
         let me = port.me();
-        let intents = acceptor.intents().clone().with(ballot, configuration.clone());
-        acceptor.handle_prepare(me, (ballot, &intents, acceptor.log().last()), port);
+        let (floor, last) = (acceptor.intents().floor().ballot, acceptor.log().last());
+        acceptor.handle_cohort_prepare(me, (ballot, floor, last), configuration.clone(), port);
         let mut candidate = Self {
             ballot,
             configuration,
@@ -57,40 +66,56 @@ impl Candidate {
             claimed: Slot(0),
             fetching: false,
         };
-        candidate.expand(acceptor, port);
+        candidate.expand(form, acceptor, port);
         candidate
     }
 
+    /// `intents` is `None` if the voter has only those that this candidate sent it.
     pub(crate) fn handle_promise(
         &mut self,
         from: Member,
-        promise: Promise,
+        (ballot, chosen, entries): (Ballot, Chosen, Vec<Entry>),
+        intents: Option<&Intents>,
         acceptor: &mut Acceptor,
         port: &mut Port<'_>,
     ) {
-        if promise.ballot != self.ballot || self.voters.contains(&from) {
+        if ballot != self.ballot || self.voters.contains(&from) {
             return;
         }
         self.voters.push(from);
         self.voters.sort_unstable();
-        if !port.makes(Mistake::NotExpanding) {
-            acceptor.learn(&promise.intents, port);
-        }
-        if from != port.me() && promise.chosen.through > self.longest.0.through {
-            self.longest = (promise.chosen, from);
+        if from != port.me() && chosen.through > self.longest.0.through {
+            self.longest = (chosen, from);
             // A snapshot that is already on its way may now be too short.
             self.fetching = false;
         }
-        promise.entries.into_iter().for_each(|entry| self.report(entry, promise.chosen));
-        if self.expand(acceptor, port) {
+        entries.into_iter().for_each(|entry| self.report(entry, chosen));
+        if let Some(intents) = intents.filter(|_| !port.makes(Mistake::NotExpanding)) {
+            acceptor.learn(intents, port);
+        }
+        if self.expand(Form::Single, acceptor, port) {
             port.probe(Probe::Expanded);
+        }
+    }
+
+    /// Asks a member again, with the floor that it lacks.
+    pub(crate) fn handle_floor_wanted(
+        &mut self,
+        from: Member,
+        ballot: Ballot,
+        acceptor: &Acceptor,
+        port: &mut Port<'_>,
+    ) {
+        if ballot == self.ballot && !self.voters.contains(&from) {
+            self.asked.retain(|member| *member != from);
+            self.expand(Form::Single, acceptor, port);
         }
     }
 
     /// Asks again whoever has not answered.
     pub(crate) fn resend(&mut self, acceptor: &Acceptor, port: &mut Port<'_>) {
         self.asked.retain(|member| *member == port.me() || self.voters.contains(member));
-        self.expand(acceptor, port);
+        self.expand(Form::Single, acceptor, port);
         if self.fetching {
             port.send(self.longest.1, Message::Fetch { ballot: self.ballot });
         }
@@ -139,16 +164,26 @@ impl Candidate {
     }
 
     /// Sends Prepare to the members of live intents not yet asked, and says if there were any.
-    fn expand(&mut self, acceptor: &Acceptor, port: &mut Port<'_>) -> bool {
-        let mut members = members_of(acceptor.intents().below(self.ballot));
-        members.retain(|member| !self.asked.contains(member));
-        for member in &members {
-            let (intents, commit) = (Box::new(acceptor.intents().clone()), acceptor.log().commit());
-            port.send(*member, Message::Prepare { ballot: self.ballot, intents, commit });
+    fn expand(&mut self, form: Form, acceptor: &Acceptor, port: &mut Port<'_>) -> bool {
+        let (ballot, intents, commit) = (self.ballot, acceptor.intents(), acceptor.log().commit());
+        let (floor, asked_before) = (intents.floor().ballot, self.asked.len());
+        for member in intents.below(ballot).flat_map(Configuration::members) {
+            if !self.asked.contains(member) {
+                self.asked.push(*member);
+            }
         }
-        self.asked.extend(&members);
-        self.claimed = self.claimed.max(acceptor.log().commit());
-        !members.is_empty()
+        self.asked[asked_before..].sort_unstable();
+        for member in &self.asked[asked_before..] {
+            let prepare = if form == Form::Cohort && intents.are_only(floor, ballot) {
+                let configuration = self.configuration.clone();
+                Message::CohortPrepare { ballot, floor, commit, configuration }
+            } else {
+                Message::Prepare { ballot, intents: Box::new(intents.clone()), commit }
+            };
+            port.send(*member, prepare);
+        }
+        self.claimed = self.claimed.max(commit);
+        self.asked.len() > asked_before
     }
 
     fn has_quorums(&self, acceptor: &Acceptor, port: &Port<'_>) -> bool {

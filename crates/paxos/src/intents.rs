@@ -89,6 +89,12 @@ impl Intents {
         self
     }
 
+    /// Whether these are the floor of ballot `floor`, and an intent for `ballot` alone.
+    pub(crate) fn are_only(&self, floor: Ballot, ballot: Ballot) -> bool {
+        self.floor.ballot == floor
+            && matches!(&self.above[..], [only] if (only.lowest, only.highest) == (ballot, ballot))
+    }
+
     /// Whether [`Self::merge`] would change anything.
     pub(crate) fn lacks(&self, other: &Self) -> bool {
         let (ours, theirs) = (&self.floor, &other.floor);

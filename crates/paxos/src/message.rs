@@ -42,6 +42,13 @@ pub enum Message {
     Collected { floor: Ballot },
     /// The sender has promised a higher ballot than the one it was asked about.
     Refused { promised: Ballot, floor: Box<Floor> },
+    /// A `Prepare` whose intents are the floor of ballot `floor` and the candidate's own, for
+    /// `configuration`. Nothing else in it differs between partitions, so it fits in a [`crate::Bulk`].
+    CohortPrepare { ballot: Ballot, floor: Ballot, commit: Slot, configuration: Configuration },
+    /// A `Promise` whose intents are exactly those of the `CohortPrepare` that it answers.
+    CohortPromise { ballot: Ballot, chosen: Chosen, entries: Vec<Entry> },
+    /// The sender lacks the floor of a `CohortPrepare`, and has promised nothing. Send a `Prepare`.
+    FloorWanted { ballot: Ballot },
 }
 
 /// Slots to accept.
@@ -132,7 +139,10 @@ impl Message {
             | Self::Fetch { .. }
             | Self::Declared { .. }
             | Self::Collected { .. }
-            | Self::Refused { .. } => None,
+            | Self::Refused { .. }
+            | Self::CohortPrepare { .. }
+            | Self::CohortPromise { .. }
+            | Self::FloorWanted { .. } => None,
         }
     }
 
@@ -144,6 +154,7 @@ impl Message {
         let values = match self {
             Self::Accept(accept) => sum(accept.values.iter()),
             Self::Promise(promise) => sum(promise.entries.iter().map(|entry| &entry.value)),
+            Self::CohortPromise { entries, .. } => sum(entries.iter().map(|entry| &entry.value)),
             Self::Snapshot(snapshot) => snapshot.image.len(),
             Self::Handoff(handoff) => sum(handoff.values.iter()),
             _ => 0,

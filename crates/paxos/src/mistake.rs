@@ -32,6 +32,8 @@ pub enum Mistake {
     VotingBeforeSync,
     /// A read joins a round of confirmation that was sent before the read arrived.
     JoiningSentRound,
+    /// An acceptor answers a cohort in bulk, although it knows an intent that the candidate may not.
+    CohortHidingIntents,
     /// A router tells a request that its partition is absent, although the request arrived after the
     /// directory was asked. The `shard` crate makes this one.
     JoiningSentLookup,
@@ -39,7 +41,7 @@ pub enum Mistake {
 
 impl Mistake {
     /// Those that a replica makes, which this crate's tests must catch.
-    pub const OF_REPLICAS: [Self; 14] = [
+    pub const OF_REPLICAS: [Self; 15] = [
         Self::NotExpanding,
         Self::CollectingAtFirstAccept,
         Self::HandingOffUndeclared,
@@ -54,5 +56,6 @@ impl Mistake {
         Self::SnapshotKeepingOldBallot,
         Self::VotingBeforeSync,
         Self::JoiningSentRound,
+        Self::CohortHidingIntents,
     ];
 }

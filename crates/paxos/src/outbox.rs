@@ -162,6 +162,13 @@ impl Outbox {
         self.held.len()
     }
 
+    /// Answers a message for a partition of which the node has no record, and cannot start one.
+    pub fn answer_without_record(&mut self, from: Member, id: PartitionId, message: &Message) {
+        if let Message::CohortPrepare { ballot, .. } = *message {
+            self.port(id).send_at_once(from, Message::FloorWanted { ballot });
+        }
+    }
+
     /// Gives back the room that a burst left.
     pub fn shrink(&mut self) {
         self.held.shrink_to_fit();

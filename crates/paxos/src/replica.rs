@@ -7,8 +7,9 @@ use crate::candidate::Candidate;
 use crate::leader::{Inheritance, inherit};
 use crate::outbox::Port;
 use crate::{
-    Acceptor, Ballot, Configuration, Floor, Handoff, Intents, Leader, Member, Message, Mistake,
-    Notice, Origin, Outbox, PartitionId, Probe, Reach, ReadRound, Record, Slot, Snapshot, Value,
+    Acceptor, Ballot, Configuration, Floor, Form, Handoff, Intents, Leader, Member, Message,
+    Mistake, Notice, Origin, Outbox, PartitionId, Probe, Promise, Reach, ReadRound, Record, Slot,
+    Snapshot, Value,
 };
 
 /// After any call that takes the outbox, the owner drains its notices, and only then takes
@@ -141,7 +142,18 @@ impl Replica {
                 acceptor.handle_prepare(from, (ballot, &intents, commit), port);
             }
             (Message::Promise(promise), Role::Candidate(candidate)) => {
-                candidate.handle_promise(from, *promise, acceptor, port);
+                let Promise { ballot, intents, chosen, entries } = *promise;
+                let promise = (ballot, chosen, entries);
+                candidate.handle_promise(from, promise, Some(&intents), acceptor, port);
+            }
+            (Message::CohortPrepare { ballot, floor, commit, configuration }, _) => {
+                acceptor.handle_cohort_prepare(from, (ballot, floor, commit), configuration, port);
+            }
+            (Message::CohortPromise { ballot, chosen, entries }, Role::Candidate(candidate)) => {
+                candidate.handle_promise(from, (ballot, chosen, entries), None, acceptor, port);
+            }
+            (Message::FloorWanted { ballot }, Role::Candidate(candidate)) => {
+                candidate.handle_floor_wanted(from, ballot, acceptor, port);
             }
             (Message::Fetch { ballot }, _) => acceptor.handle_fetch(from, ballot, port),
             (Message::Snapshot(snapshot), _) => self.handle_snapshot(from, *snapshot, port),
@@ -178,14 +190,20 @@ impl Replica {
     }
 
     /// Campaigns above `rival` and every ballot that it knows of itself.
-    pub fn campaign(&mut self, rival: Ballot, configuration: Configuration, outbox: &mut Outbox) {
+    pub fn campaign(
+        &mut self,
+        rival: Ballot,
+        configuration: Configuration,
+        form: Form,
+        outbox: &mut Outbox,
+    ) {
         let port = &mut outbox.port(self.id);
         assert!(configuration.holds_data(port.me()), "a candidate must hold data");
         let own = self.acceptor.promised().max(self.acceptor.intents().newest().0);
         // Only a floor may bring a new generation, since this one's intents say nothing about it.
         let highest = if rival.generation == own.generation { own.max(rival) } else { own };
         let ballot = highest.next_round(port.me());
-        let candidate = Candidate::start(ballot, configuration, &mut self.acceptor, port);
+        let candidate = Candidate::start(ballot, configuration, form, &mut self.acceptor, port);
         self.role = Role::Candidate(Box::new(candidate));
     }
 

@@ -4,7 +4,7 @@ use std::fmt;
 
 use bytes::Bytes;
 use edgeward_paxos::{
-    Ballot, Configuration, Floor, Intents, Member, Message, PartitionId, Slot, Snapshot,
+    Ballot, Bulk, Configuration, Floor, Intents, Member, Message, PartitionId, Slot, Snapshot,
 };
 use edgeward_storage::Lsn;
 use edgeward_store::PageId;
@@ -137,6 +137,12 @@ pub struct Load {
 pub enum PeerMessage {
     Paxos(PartitionId, Message),
     Failover(PartitionId, Box<PreVote>),
+    /// Has this leader's node failed? It is the pre-vote of every partition that the node led.
+    CohortPreVote(Member),
+    /// The answer, which is sent only if the sender does not hear that node either.
+    CohortPreVoteGranted(Member),
+    /// Many partitions' Prepares, or their Promises.
+    Cohort(Box<Bulk>),
     SnapshotStep(PartitionId, Box<SnapshotStep>),
     /// Travels beside a handoff, with what the transferee would like to know but can do without.
     TransferReason(PartitionId, Box<TransferReason>),
@@ -210,8 +216,8 @@ pub struct PreVoteReply {
     pub leader: Option<KnownLeader>,
     /// From a leader: whether it is keeping the asker up to date.
     pub is_following: bool,
-    /// From a candidate: whether the snapshot that it needs is arriving.
-    pub is_fetching: bool,
+    /// Whether the voter is campaigning itself.
+    pub is_candidate: bool,
 }
 
 /// That a member leads a ballot, for as long as it is in this boot.
@@ -337,6 +343,14 @@ impl Frame {
         })
     }
 
+    /// Its bulk messages, for traces.
+    pub fn bulks(&self) -> impl Iterator<Item = &Bulk> {
+        self.messages.iter().filter_map(|message| match message {
+            PeerMessage::Cohort(bulk) => Some(&**bulk),
+            _ => None,
+        })
+    }
+
     /// Whether it starts a snapshot, for traces.
     pub fn has_offer(&self) -> bool {
         self.snapshot_steps().any(|step| matches!(step, SnapshotStep::Offer { .. }))
@@ -448,6 +462,7 @@ impl PeerMessage {
                 SnapshotStep::Want { pages, .. } => 20 * pages.len(),
                 SnapshotStep::Pages(pages) => sum(pages),
             },
+            Self::Cohort(bulk) => bulk.size(),
             Self::Relay { frame, .. } => frame.len(),
             Self::Forward(forward) => forward.request.size(),
             Self::Reply(reply) => match &reply.outcome {

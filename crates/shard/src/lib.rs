@@ -18,6 +18,7 @@
 //! - `disk` turns changes into log records and saves.
 
 mod background;
+mod bulk;
 mod disk;
 mod inbox;
 mod lag;

@@ -11,6 +11,7 @@ use edgeward_schema::{Header, Health, Load, Operation, PeerMessage, Request, Tic
 use edgeward_storage::{Batch, Lsn};
 
 use crate::background::Background;
+use crate::bulk::{Packer, unpack};
 use crate::disk::Disk;
 use crate::inbox::{Backlog, Inbox, Waiting};
 use crate::partitions::Partitions;
@@ -106,6 +107,7 @@ impl Shard {
         mut messages: Vec<PeerMessage>,
         view: View,
     ) {
+        unpack(&mut messages);
         let is_busy = self.partitions.storm().is_on(view.now()) || !self.backlog.is_empty();
         let is_unsettled =
             |id| is_busy && self.partitions.table().get(id).is_some_and(|it| !it.is_settled());
@@ -158,6 +160,7 @@ impl Shard {
         let Self { partitions, traffic, router, background, .. } = self;
         traffic.lag_mut().forget_lost(view.now());
         router.on_tick(partitions.storm().until(), traffic, view);
+        partitions.elections_mut().on_tick(traffic, view);
         background.on_tick(router, partitions, traffic, view);
     }
 
@@ -267,7 +270,7 @@ impl Shard {
             Class::Scrub => background.scrub(partitions, traffic, view),
             // Elections that are under way are finished before many more begin, so that each is
             // quick, and finds its partition still in the processor's cache.
-            Class::Elections => partitions.give_pre_vote_turn(traffic, view) && backlog.is_empty(),
+            Class::Elections => partitions.give_election_turn(traffic, view) && backlog.is_empty(),
         }
     }
 
@@ -286,12 +289,12 @@ impl Shard {
     fn has_failover_work(&self, view: View) -> bool {
         !self.backlog.is_empty()
             || self.traffic.requests().has_stranded()
-            || self.partitions.storm().has_elections_waiting() && view.health() != Health::Unwell
+            || self.partitions.elections().has_turns() && view.health() != Health::Unwell
     }
 
     /// Returns whether the outbox had released anything.
     fn send_released(&mut self, view: View) -> bool {
-        let (mut own_votes, mut has_sent) = (Vec::new(), false);
+        let (mut own_votes, mut packer, mut has_sent) = (Vec::new(), Packer::default(), false);
         while let Some(Envelope { to, partition: id, message }) =
             self.partitions.outbox_mut().poll_send()
         {
@@ -307,10 +310,15 @@ impl Shard {
                         view,
                     );
                 }
-                message => self.traffic.send_paxos(to, id, message, view),
+                message => {
+                    if let Some(alone) = packer.pack(to.node, id, message) {
+                        self.traffic.send_paxos(to, id, alone, view);
+                    }
+                }
             }
             has_sent = true;
         }
+        packer.finish().for_each(|(to, bulk)| self.traffic.send(to, bulk, view));
         self.inbox(view).on_own_votes(own_votes);
         has_sent
     }
@@ -319,7 +327,10 @@ impl Shard {
     fn is_needless(&self, to: Member, id: PartitionId, message: &Message, view: View) -> bool {
         let is_wasted = || self.partitions.storm().is_on(view.now()) && !view.is_up(to);
         match message {
-            Message::Prepare { .. } | Message::Declare { .. } | Message::Collect(_) => is_wasted(),
+            Message::Prepare { .. }
+            | Message::CohortPrepare { .. }
+            | Message::Declare { .. }
+            | Message::Collect(_) => is_wasted(),
             Message::Accept(accept) if accept.introduction.is_some() => {
                 is_wasted()
                     || accept.values.is_empty()

@@ -90,6 +90,11 @@ impl Cluster {
         self.machines[node.index()].process.as_ref().map(|process| &process.node)
     }
 
+    /// The simulated time, in milliseconds.
+    pub fn now_ms(&self) -> u64 {
+        self.agenda.now() / 1000
+    }
+
     /// How often each rare state has been reached.
     pub fn tally(&self) -> &Tally {
         &self.tally

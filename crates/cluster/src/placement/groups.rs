@@ -339,6 +339,23 @@ pub fn successors(
     members.filter(move |member| Some(*member) != last_leader).chain(last_leader)
 }
 
+/// The member that campaigns first once `last_leader` no longer leads. Every node can work that out,
+/// so requests go straight to it.
+pub fn first_successor(
+    configuration: &Configuration,
+    id: PartitionId,
+    last_leader: Option<NodeId>,
+    view: View,
+) -> Option<Member> {
+    let last_leader = configuration.members().iter().find(|it| Some(it.node) == last_leader);
+    let can_commit = |member: &Member| {
+        let mut groups = configuration.data_groups();
+        groups.any(|group| group.contains(member) && is_majority(group, |it| view.is_up(it)))
+    };
+    successors(configuration, id, last_leader.copied())
+        .find(|it| !view.has_failed(*it) && !view.peers().is_leaving(it.node) && can_commit(it))
+}
+
 fn rotated<T: Copy>(items: &[T], hash: u64) -> impl Iterator<Item = T> + use<'_, T> {
     let (first, second) = items.split_at((hash >> 16) as usize % items.len().max(1));
     second.iter().chain(first).copied()

@@ -1,8 +1,9 @@
 //! The role of a replica whose leader is gone, or that has seen a move or an election never finish.
 //!
-//! It holds the requests that come meanwhile, waits for its turn, and campaigns only if it wins a
-//! pre-vote. The successors are ranked by a rule that all of them know, so normally only one of them
-//! asks, and only one campaigns.
+//! The replica holds the requests that come meanwhile, and campaigns only after a pre-vote. All nodes
+//! can work out the *first successor*, which gets the requests and asks at once. Every other attempt
+//! comes after a randomized election timeout, as in Raft. A partition that nobody is using first gives
+//! a silent leader some seconds to come back.
 
 mod parked;
 mod pre_vote;
@@ -10,53 +11,64 @@ mod situation;
 
 use std::time::Duration;
 
-use edgeward_cluster::{Instant, Phase, SETTLING_GRACE, View, ms, regroup, successors};
-use edgeward_paxos::{Ballot, Configuration, Member, is_majority};
+use edgeward_cluster::{Instant, Phase, SETTLING_GRACE, View, ms, regroup};
+use edgeward_paxos::{Ballot, Configuration, Form, Member, is_majority};
 use edgeward_schema::{Pace, PreVoteReply, Reason};
 use rand::Rng;
 
 use parked::{HANDOFF_WITHIN, Parked};
 use pre_vote::Round;
 pub(crate) use pre_vote::reply;
-pub(crate) use situation::{Trouble, has_nearby_successor, has_reachable_quorums, monitor_leader};
-use situation::{own_configuration, round_trip};
+pub(crate) use situation::{Situation, Trouble, failed_leader, monitor_leader, successor};
+use situation::{may_wait_for_leader, own_configuration, own_group, round_trip};
 
 use crate::core::Core;
-use crate::effect::{DirectoryTask, Effect, Need, RequestKey};
+use crate::effect::{Cohort, DirectoryTask, Effect, RequestKey};
 use crate::env::Env;
 
-/// Each of these three comes with a few round trips on top.
-const PRE_VOTE_WITHIN: Duration = ms(60);
-const ELECTION_WITHIN: Duration = ms(600);
-const RANK_STEP: Duration = ms(120);
-/// How long a move may take before a bystander asks what became of it.
-const INQUIRE_AFTER: Duration = ms(2000);
+/// The least election timeout while a request waits, besides three round trips.
+const ELECTION_TIMEOUT: Duration = ms(100);
+/// The same while none waits, and for a campaign.
+const BACKGROUND_TIMEOUT: Duration = ms(1000);
+/// The least time for which an idle partition waits for a silent leader. With its random quarter and
+/// another successor's timeout, the wait stays under 10 s.
+const IDLE_WAIT: Duration = ms(6000);
 /// How long a candidate may fetch a snapshot before the member that sends it would rather lead itself.
 const FETCH_WITHIN: Duration = ms(2000);
-const LONGEST_BACKOFF: Duration = ms(8000);
 
 pub(crate) struct Election {
-    /// The trouble and the promised ballot as last seen, and since when both have been so.
-    seen: (Trouble, Ballot),
+    seen: Situation,
+    /// When the situation last changed, or the last attempt began.
     since: Instant,
+    step: Step,
+    /// Attempts that came to nothing. They count until there is a leader.
+    failures: u32,
+    /// From 0 to 1. It is drawn for each attempt, and stretches that attempt's timeouts.
+    jitter: f32,
     /// The highest ballot that a voter has promised.
     rival: Ballot,
-    round: Option<Round>,
-    /// Pre-votes and campaigns that came to nothing. They count until there is a leader.
-    failures: u32,
-    /// When it may next ask, or resend.
-    next_try: Instant,
-    turn: Turn,
     setbacks: Setbacks,
+    /// When a Prepare or a handoff is next repeated.
+    resend_at: Instant,
     parked: Parked,
     /// Why the leader is handing off to this node, if it has said so.
     transfer_reason: Option<Reason>,
 }
 
+enum Step {
+    /// It waits for its timeout, or it is a candidate.
+    Waiting,
+    /// It waits in the shard's queue of elections.
+    Queued {
+        is_awaited: bool,
+    },
+    PreVoting(Round),
+}
+
 /// What has gone wrong so far.
 #[derive(Default)]
 struct Setbacks {
-    /// It is backing off because too few members were up.
+    /// Too few members were up, so this replica may have missed an election in other zones.
     was_cut_off: bool,
     /// A voter could still hear a leader that this node cannot.
     was_overruled: bool,
@@ -64,33 +76,25 @@ struct Setbacks {
     was_outbid: bool,
 }
 
-/// Its place in the shard's queue of pre-votes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-enum Turn {
-    None,
-    Waiting(Need),
-    Now,
-}
-
 impl Election {
     pub(crate) fn new(now: Instant) -> Self {
         Self {
-            seen: (Trouble::None, Ballot::default()),
+            seen: Situation::CALM,
             since: now,
-            rival: Ballot::default(),
-            round: None,
+            step: Step::Waiting,
             failures: 0,
-            next_try: now,
-            turn: Turn::None,
+            jitter: 0.0,
+            rival: Ballot::default(),
             setbacks: Setbacks::default(),
+            resend_at: now,
             parked: Parked::default(),
             transfer_reason: None,
         }
     }
 
     pub(crate) fn check_invariants(&self, core: &Core) {
-        assert_ne!(self.turn, Turn::Now, "a turn lasts for one call");
-        assert!(self.round.is_none() || !core.replica().is_candidate(), "a pre-vote comes first");
+        let is_waiting = matches!(self.step, Step::Waiting);
+        assert!(is_waiting || !core.replica().is_candidate(), "a pre-vote comes first");
     }
 
     pub(crate) fn has_failed(&self) -> bool {
@@ -106,13 +110,9 @@ impl Election {
         !self.has_failed() && !self.setbacks.was_outbid && now - self.since < SETTLING_GRACE
     }
 
-    pub(crate) fn awaits_turn(&self) -> bool {
-        self.turn != Turn::None
-    }
-
     /// Whether it has nothing left to do, so that the replica can go back to following.
     pub(crate) fn is_over(&self) -> bool {
-        self.seen.0 == Trouble::None && self.parked.is_empty()
+        self.seen.trouble() == Trouble::None && self.parked.is_empty()
     }
 
     pub(crate) fn park(&mut self, key: RequestKey, now: Instant) {
@@ -124,235 +124,204 @@ impl Election {
         env.wake(env.now() + HANDOFF_WITHIN);
     }
 
-    pub(crate) fn begin_turn(&mut self) {
-        self.turn = Turn::Now;
-    }
-
-    pub(crate) fn end_turn(&mut self) {
-        self.turn = Turn::None;
-    }
-
     /// This node leads now. Gives back the parked requests, and returns why it was handed off to.
     pub(crate) fn end(self, env: &mut Env) -> Option<Reason> {
         self.parked.end(env);
         self.transfer_reason
     }
 
-    /// Peers have gone down or come up. Returns whether [`Self::advance`] has anything to do.
-    pub(crate) fn on_sweep(&mut self, core: &Core, view: View) -> bool {
-        if self.setbacks.was_cut_off && has_reachable_quorums(core, view) {
-            // The members are back, and all of them start again from their ranks.
-            (self.since, self.next_try, self.round) = (view.now(), view.now(), None);
-            (self.setbacks.was_cut_off, self.failures) = (false, 0);
+    /// Takes the next step if it is due, and otherwise sets the timer for it.
+    pub(crate) fn advance(&mut self, situation: Situation, core: &mut Core, env: &mut Env) {
+        self.observe(situation, env);
+        self.release_parked(core, env);
+        match (situation.trouble(), &self.step) {
+            (Trouble::None, _) => {}
+            (Trouble::Campaigning, _) => self.advance_campaign(core, env),
+            (_, Step::Queued { is_awaited }) if *is_awaited || self.parked.is_empty() => {}
+            (_, Step::Queued { .. }) => self.queue(core, env),
+            (_, Step::Waiting | Step::PreVoting(_)) => self.queue_if_due(core, env),
         }
-        // A lost zone sets off a sweep for each of its nodes, and one is enough to join the queue.
-        !(self.turn >= Turn::Waiting(Need::Leader) && has_reachable_quorums(core, view))
     }
 
-    /// Takes the next step for `trouble` if it is due, and otherwise sets the timer for it. If that
-    /// step is to campaign, the caller must take the replica's output.
-    pub(crate) fn advance(&mut self, trouble: Trouble, core: &mut Core, env: &mut Env) {
-        let now = env.now();
-        self.observe(trouble, core.promised(), env);
-        let awaits_handoff = self.release_parked(core, env);
-        let next = match trouble {
-            Trouble::None => None,
-            Trouble::Campaigning => Some(self.advance_campaign(core, env)),
-            Trouble::Unfinished | Trouble::Leaderless => self.start_pre_vote_if_due(core, env),
-        };
-        let next = next.into_iter().chain(awaits_handoff.then(|| now + HANDOFF_WITHIN)).min();
-        next.into_iter().for_each(|at| env.wake(at));
+    /// Campaigns if its cohort has won a pre-vote, and otherwise begins a pre-vote of its own. The
+    /// caller must then take the replica's output.
+    pub(crate) fn on_turn(&mut self, has_cohort_won: bool, core: &mut Core, env: &mut Env) {
+        let view = env.view();
+        if !matches!(self.step, Step::Queued { .. }) || self.seen != Situation::of(core, view) {
+            return;
+        }
+        if let Some((_, configuration)) = self.cohort(core, view) {
+            let is_won = has_cohort_won && *view.phase() == Phase::Serving;
+            match is_won.then(|| regroup(&configuration, |it| view.is_up(it), view)).flatten() {
+                Some(configuration) => {
+                    return self.campaign(configuration, Form::Cohort, core, env);
+                }
+                None => self.fail(core, env),
+            }
+        }
+        let rival = self.other_candidate(core, view);
+        self.restart(Step::PreVoting(Round::new(env.rng().random(), view.me(), rival)), env);
+        self.advance_pre_vote(core, env);
     }
 
     /// Returns whether the reply belongs to the round that is under way.
-    pub(crate) fn count_reply(
-        &mut self,
-        from: Member,
-        reply: &PreVoteReply,
-        core: &Core,
-        now: Instant,
-    ) -> bool {
-        let Some(round) = self.round.as_mut().filter(|it| it.is_answered_by(reply)) else {
+    pub(crate) fn count_reply(&mut self, from: Member, reply: &PreVoteReply, core: &Core) -> bool {
+        let Step::PreVoting(round) = &mut self.step else { return false };
+        if !round.is_answered_by(reply) {
             return false;
-        };
+        }
         self.rival = self.rival.max(reply.promised);
-        // A candidate that is fetching a snapshot would have to start again if it were outbid, and
-        // rivals would share one sender's bandwidth. But that sender needs no snapshot in order to
-        // lead, and its commits do not wait for those that it owes.
+        // A candidate is let finish. But if it is slow to fetch a snapshot from this replica, then
+        // this one had better lead: it needs no snapshot, and its commits do not wait for any.
         let is_sender = core.snapshots().is_fetched_by(from, core.promised());
-        let objects = reply.is_fetching && !(is_sender && now - self.since > FETCH_WITHIN);
+        let objects = reply.is_candidate && !is_sender;
         round.count(from, objects, reply.leader, core.intents().floor().ballot);
         true
     }
 
     /// The leader itself has answered the pre-vote.
     pub(crate) fn give_way(&mut self, core: &Core, env: &mut Env) {
-        self.round = None;
-        self.back_off(Duration::ZERO, core, env);
+        self.fail(core, env);
+        self.restart(Step::Waiting, env);
     }
 
     /// Asks the members of any intents that have come to light, and campaigns if the pre-vote is won.
     /// The caller must then take the replica's output.
     pub(crate) fn advance_pre_vote(&mut self, core: &mut Core, env: &mut Env) {
-        let (Some(mut round), view) = (self.round.take(), env.view()) else { return };
-        round.ask(self.local_quorum(core, view), core, env);
-        let is_overruled = round.is_overruled();
-        self.setbacks.was_overruled = is_overruled && self.has_failed();
-        match self.configuration_if_won(&round, core, view).filter(|_| !is_overruled) {
-            None => self.round = Some(round),
-            Some(configuration) => {
-                if let Some(leader) = self.silent_leader(core, view) {
-                    let floor = core.intents().floor().configuration.clone();
-                    env.push(Effect::WonPreVote(leader, floor));
-                }
-                self.campaign(configuration, core, env);
-            }
+        let (view, has_failed) = (env.view(), self.has_failed());
+        let Step::PreVoting(round) = &mut self.step else { return };
+        // No other zone can object to a new partition's first leader, so none is asked at first.
+        let is_new = core.promised().round == 0 && !has_failed && !self.setbacks.was_cut_off;
+        let only = is_new.then(|| own_group(core, view)).flatten();
+        round.ask(only, core, env);
+        self.setbacks.was_overruled = round.is_overruled() && has_failed;
+        if let Some(configuration) = configuration_if_won(round, only, core, view) {
+            self.campaign(configuration, Form::Single, core, env);
         }
     }
 
-    /// Starts the clock again if the trouble or the promised ballot has changed.
-    fn observe(&mut self, trouble: Trouble, promised: Ballot, env: &mut Env) {
-        let (before, _) = self.seen;
-        if (before, trouble) == (Trouble::None, Trouble::Leaderless) {
-            env.push(Effect::NeedsFailover);
-        }
-        if std::mem::replace(&mut self.seen, (trouble, promised)) == (trouble, promised) {
+    /// Starts the clock again if the situation has changed.
+    fn observe(&mut self, new: Situation, env: &mut Env) {
+        let old = std::mem::replace(&mut self.seen, new);
+        if old == new {
             return;
         }
-        if !trouble.needs_leader() {
+        if (old.trouble(), new.trouble()) == (Trouble::None, Trouble::Leaderless) {
+            env.push(Effect::NeedsFailover);
+        }
+        if !new.trouble().needs_leader() || new.has_quorums() && !old.has_quorums() {
             (self.failures, self.setbacks.was_overruled) = (0, false);
         }
-        self.setbacks.was_outbid = trouble == Trouble::Leaderless
-            && (self.setbacks.was_outbid || before == Trouble::Campaigning);
-        (self.since, self.round, self.next_try) = (env.now(), None, env.now());
+        self.setbacks.was_cut_off |= !new.has_quorums();
+        self.setbacks.was_outbid = new.trouble() == Trouble::Leaderless
+            && (self.setbacks.was_outbid || old.trouble() == Trouble::Campaigning);
+        self.restart(Step::Waiting, env);
     }
 
-    /// Returns whether any requests stay that wait only for a handoff, and so must leave in time.
-    fn release_parked(&mut self, core: &Core, env: &mut Env) -> bool {
+    fn restart(&mut self, step: Step, env: &mut Env) {
+        (self.step, self.since, self.resend_at) = (step, env.now(), env.now());
+        self.jitter = env.rng().random();
+    }
+
+    fn release_parked(&mut self, core: &Core, env: &mut Env) {
         if self.parked.is_empty() {
-            return false;
+            return;
         }
-        let view = env.view();
-        let expects_election = self.seen.0.needs_leader()
-            && has_reachable_quorums(core, view)
-            && !self.was_overruled();
-        self.parked.release(expects_election, core.hint(view.me()).ballot, env);
-        !expects_election && !self.parked.is_empty()
+        let expects_election = self.seen.expects_election() && !self.was_overruled();
+        // Requests that have timed out are dropped too, so that they do not hurry anything.
+        self.parked.release(expects_election, core, env);
     }
 
-    /// Resends, or gives the campaign up. Returns when to look again.
-    fn advance_campaign(&mut self, core: &mut Core, env: &mut Env) -> Instant {
-        let (now, round_trip) = (env.now(), round_trip(core, env.view()));
-        let held_until = env.shard().retries_held_until(self.since);
+    /// Resends, or gives the campaign up.
+    fn advance_campaign(&mut self, core: &mut Core, env: &mut Env) {
+        let (now, held_until) = (env.now(), env.shard().retries_held_until(self.since));
         if now < held_until && now > self.since {
-            return held_until;
+            return env.wake(held_until);
         }
-        if now - self.since > ELECTION_WITHIN * 2 + round_trip * 6
-            && !core.snapshots().is_receiving()
-        {
+        let timeout = self.timeout(BACKGROUND_TIMEOUT, core, env.view());
+        if now - self.since >= timeout && !core.snapshots().is_receiving() {
             self.failures += 1;
             core.replica_mut().resign();
-            return now;
+            return env.wake_now();
         }
-        self.resend_if_due(PRE_VOTE_WITHIN * 2 + round_trip * 2, core, env)
+        env.wake(if now - self.since < timeout { self.since } else { now } + timeout);
+        self.resend_if_due(core, env);
     }
 
-    /// Repeats a Prepare or a handoff every `interval`. Returns when it is next due.
-    fn resend_if_due(&mut self, interval: Duration, core: &mut Core, env: &mut Env) -> Instant {
+    /// Repeats a Prepare or a handoff.
+    fn resend_if_due(&mut self, core: &mut Core, env: &mut Env) {
         let (view, now) = (env.view(), env.now());
-        if now >= self.next_try {
-            self.next_try = now + interval;
+        if now >= self.resend_at {
+            self.resend_at = now + ELECTION_TIMEOUT + round_trip(core, view) * 2;
             if now > self.since {
                 core.replica_mut().resend(&|member| view.reach(member), env.outbox());
             }
         }
-        self.next_try
+        env.wake(self.resend_at);
     }
 
-    /// Returns when to look again, or `None` while it waits for its turn.
-    fn start_pre_vote_if_due(&mut self, core: &mut Core, env: &mut Env) -> Option<Instant> {
-        let (view, shard, now) = (env.view(), env.shard(), env.now());
-        let (round_trip, held) =
-            (round_trip(core, view), |at| shard.retries_held_until(at).max(at));
-        if self.round.take_if(|round| now >= held(round.until())).is_some() {
-            self.back_off(round_trip, core, env);
-        }
+    fn queue_if_due(&mut self, core: &mut Core, env: &mut Env) {
         // A pre-vote waits for the rival's reply, so the rival is monitored in case that never comes.
-        let rival = self.other_candidate(core, view);
+        let rival = self.other_candidate(core, env.view());
         rival.inspect(|rival| env.monitor(rival.node, Pace::Fast));
-        if let Some(round) = &self.round {
-            return Some(held(round.until()));
+        let due = self.since + self.patience(rival, core, env.view());
+        if env.now() < due {
+            if core.replica().has_handed_off() {
+                self.resend_if_due(core, env);
+            }
+            return env.wake(due);
         }
-        let patience = self.patience(round_trip, core, view);
-        let earliest = if patience.is_zero() { now } else { held(self.since + patience) };
-        if core.replica().has_handed_off() && now < earliest {
-            return Some(self.resend_if_due(PRE_VOTE_WITHIN + round_trip * 2, core, env));
+        if matches!(self.step, Step::PreVoting(_)) {
+            self.fail(core, env);
         }
-        if now < earliest.max(self.next_try) {
-            return Some(earliest.max(self.next_try));
-        }
-        if self.turn != Turn::Now {
-            self.ask_for_turn(core, env);
-            return None;
-        }
-        let until = now + (PRE_VOTE_WITHIN + round_trip * 2) * (1 + self.failures.min(4));
-        self.round = Some(Round::new(env.rng().random(), until, view.me(), rival));
-        match self.configuration_of_cohort(core, env).filter(|_| patience.is_zero()) {
-            Some(configuration) => self.campaign(configuration, core, env),
-            None => self.advance_pre_vote(core, env),
-        }
-        Some(until)
+        self.queue(core, env);
     }
 
-    fn ask_for_turn(&mut self, core: &Core, env: &mut Env) {
-        let need = match self.seen.0 {
-            _ if !self.parked.is_empty() => Need::LeaderNow,
-            Trouble::Unfinished if !core.replica().has_handed_off() => Need::News,
-            _ => Need::Leader,
-        };
-        if Turn::Waiting(need) > self.turn {
-            self.turn = Turn::Waiting(need);
-            env.push(Effect::WantsPreVoteTurn(need));
-        }
+    fn queue(&mut self, core: &Core, env: &mut Env) {
+        let is_awaited = !self.parked.is_empty();
+        self.step = Step::Queued { is_awaited };
+        env.push(Effect::WantsElectionTurn { cohort: self.cohort(core, env.view()), is_awaited });
     }
 
-    fn back_off(&mut self, round_trip: Duration, core: &Core, env: &mut Env) {
-        let is_reachable = has_reachable_quorums(core, env.view());
-        (self.failures, self.setbacks.was_cut_off) = (self.failures + 1, !is_reachable);
-        // While quorums seem to be there, the next try may well work.
-        let (base, longest) = match self.seen.0 {
-            Trouble::Leaderless if is_reachable => (ms(10), ELECTION_WITHIN + round_trip),
-            Trouble::Leaderless => (ms(200), LONGEST_BACKOFF / 4),
-            _ => (ms(500), LONGEST_BACKOFF),
-        };
-        let wait = (base * (1 << self.failures.min(8))).min(longest);
-        self.next_try = env.now() + wait.mul_f32(env.rng().random_range(0.5..1.0));
+    fn fail(&mut self, core: &Core, env: &mut Env) {
+        self.failures += 1;
         // The members that it asks may all have been replaced while it was away.
-        if self.failures % 8 == 4 && !is_reachable {
+        if self.failures % 4 == 2 && !self.seen.has_quorums() {
             env.push(Effect::Directory(DirectoryTask::Inquire));
         }
         monitor_leader(true, core, env);
     }
 
-    /// How long after the trouble began it is this node's turn.
-    fn patience(&self, round_trip: Duration, core: &Core, view: View) -> Duration {
-        let ((trouble, promised), one_election) = (self.seen, ELECTION_WITHIN + round_trip * 4);
-        let own = own_configuration(core, view.me()).filter(|_| trouble == Trouble::Leaderless);
-        let Some(configuration) = own else {
-            return if core.replica().has_handed_off() { one_election } else { INQUIRE_AFTER };
-        };
-        // A new partition's first leader is whichever member its first request reaches.
-        if promised.round == 0 && !self.parked.is_empty() {
-            return Duration::ZERO;
+    /// How long after `since` the next attempt is due.
+    fn patience(&self, rival: Option<Member>, core: &Core, view: View) -> Duration {
+        if rival.is_some_and(|rival| core.snapshots().is_fetched_by(rival, core.promised())) {
+            return FETCH_WITHIN;
         }
-        let ranked = successors(configuration, core.id(), core.known_leader().map(|it| it.member));
-        let ahead = ranked.take_while(|member| *member != view.me());
-        let ahead = ahead.filter(|it| view.is_up(*it) && !view.peers().is_leaving(it.node)).count();
-        // With a hole in its log it would have to fetch a snapshot first.
-        let has_hole = core.log().matched() < core.log().last();
-        let steps = ahead as u32 + u32::from(has_hole) + u32::from(self.has_failed());
-        let rivals_time = self.other_candidate(core, view).map_or(Duration::ZERO, |_| one_election);
-        (RANK_STEP + round_trip * 3) * steps + rivals_time
+        let (is_awaited, is_fresh) = (!self.parked.is_empty(), self.is_first_attempt());
+        let is_idle = !is_awaited && is_fresh && may_wait_for_leader(core, view);
+        let idle = IDLE_WAIT.mul_f32(if is_idle { 1.0 + self.jitter / 4.0 } else { 0.0 });
+        // A new partition's first leader is whichever member its first request reaches.
+        let is_first =
+            || is_awaited && core.promised().round == 0 || successor(core, view) == Some(view.me());
+        if is_fresh && self.seen.expects_election() && rival.is_none() && is_first() {
+            return idle;
+        }
+        let is_pressing = is_awaited && self.seen.trouble() == Trouble::Leaderless;
+        idle + self.timeout(
+            if is_pressing { ELECTION_TIMEOUT } else { BACKGROUND_TIMEOUT },
+            core,
+            view,
+        )
+    }
+
+    fn is_first_attempt(&self) -> bool {
+        !self.has_failed() && matches!(self.step, Step::Waiting)
+    }
+
+    /// From once to twice `least` with its round trips, and up to four times that after failures.
+    fn timeout(&self, least: Duration, core: &Core, view: View) -> Duration {
+        let least = (least + round_trip(core, view) * 3) * (1 << self.failures.min(2));
+        least.mul_f32(1.0 + self.jitter)
     }
 
     /// The node that it last promised to, if that is up and has not been seen to win.
@@ -365,52 +334,39 @@ impl Election {
         (is_campaigning && candidate != view.me() && view.is_up(candidate)).then_some(candidate)
     }
 
-    fn campaign(&mut self, configuration: Configuration, core: &mut Core, env: &mut Env) {
-        self.round = None;
-        core.leave_holes_to_snapshots(&configuration);
-        core.replica_mut().campaign(self.rival, configuration, env.outbox());
-        env.wake_now();
+    /// The cohort with which it can share a pre-vote, if all that it needs to ask is whether its own
+    /// group agrees that the leader's node has failed.
+    fn cohort(&self, core: &Core, view: View) -> Option<Cohort> {
+        let leader = failed_leader(core, view)?;
+        let is_plain = !self.has_failed() && !self.setbacks.was_cut_off;
+        own_group(core, view).filter(|_| is_plain && self.seen.trouble() == Trouble::Leaderless)?;
+        Some((leader, core.intents().floor().configuration.clone()))
     }
 
-    /// Only a first pre-vote may be left to this node's own group.
-    fn local_quorum<'a>(&self, core: &'a Core, view: View) -> Option<&'a [Member]> {
-        let is_first = self.seen.0 == Trouble::Leaderless && !self.has_failed();
-        is_first.then(|| situation::local_quorum(core, view))?
+    fn campaign(&mut self, next: Configuration, form: Form, core: &mut Core, env: &mut Env) {
+        self.step = Step::Waiting;
+        core.leave_holes_to_snapshots(&next);
+        core.replica_mut().campaign(self.rival, next, form, env.outbox());
     }
+}
 
-    /// The leader, if a pre-vote would ask nothing but whether the local quorum still hears that node.
-    fn silent_leader(&self, core: &Core, view: View) -> Option<Member> {
-        let leader = core.known_leader().filter(|known| known.ballot >= core.promised())?.member;
-        (!view.is_up(leader) && self.local_quorum(core, view).is_some()).then_some(leader)
+/// The configuration to campaign with, once `round` has a quorum in every live intent, or a majority
+/// of the `only` group that it asks.
+fn configuration_if_won(
+    round: &Round,
+    only: Option<&[Member]>,
+    core: &Core,
+    view: View,
+) -> Option<Configuration> {
+    let is_leaderless = Situation::of(core, view).trouble() == Trouble::Leaderless;
+    if round.is_overruled() || !is_leaderless || *view.phase() != Phase::Serving {
+        return None;
     }
-
-    /// A dead node led thousands of partitions with the same members, and one pre-vote does for all.
-    fn configuration_of_cohort(&self, core: &Core, env: &Env) -> Option<Configuration> {
-        let (view, floor) = (env.view(), &core.intents().floor().configuration);
-        let leader = self.silent_leader(core, view)?;
-        let applies =
-            *view.phase() == Phase::Serving && env.shard().has_cohort_pre_vote(leader, floor);
-        applies.then(|| regroup(floor, |member| view.is_up(member), view))?
-    }
-
-    fn configuration_if_won(
-        &self,
-        round: &Round,
-        core: &Core,
-        view: View,
-    ) -> Option<Configuration> {
-        if Trouble::of(core, view) != Trouble::Leaderless || *view.phase() != Phase::Serving {
-            return None;
-        }
-        let (own, voted) = (own_configuration(core, view.me())?, |member| round.has_voted(member));
-        match self.local_quorum(core, view) {
-            Some(group) if !is_majority(group, voted) => None,
-            Some(_) => regroup(own, |member| view.is_up(member), view),
-            None => {
-                let is_alive = |it| voted(it) || own.holds_data(it) && view.is_up(it);
-                let is_won = core.intents().live().all(|live| live.is_election_quorum(voted));
-                regroup(own, is_alive, view).filter(|_| is_won)
-            }
-        }
-    }
+    let (own, voted) = (own_configuration(core, view.me())?, |member| round.has_voted(member));
+    let is_won = match only {
+        Some(group) => is_majority(group, voted),
+        None => core.intents().live().all(|live| live.is_election_quorum(voted)),
+    };
+    let is_alive = |it| voted(it) || own.holds_data(it) && view.is_up(it);
+    is_won.then(|| regroup(own, is_alive, view))?
 }

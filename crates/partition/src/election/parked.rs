@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use edgeward_cluster::{Instant, ms};
-use edgeward_paxos::Ballot;
 
+use crate::core::Core;
 use crate::effect::{Effect, RequestKey};
 use crate::env::Env;
 
@@ -30,18 +30,21 @@ impl Parked {
         self.keys.push(key);
     }
 
-    /// Gives back the requests that have nothing more to wait for. `known` is the highest ballot that
-    /// this replica knows of.
-    pub(super) fn release(&mut self, expects_election: bool, known: Ballot, env: &mut Env) {
-        let may_wait = env.now() - self.since < HANDOFF_WITHIN;
+    /// Gives back the requests that have nothing more to wait for.
+    pub(super) fn release(&mut self, expects_election: bool, core: &Core, env: &mut Env) {
+        let (me, until) = (env.view().me(), self.since + HANDOFF_WITHIN);
+        let may_wait = env.now() < until;
         self.keys.retain(|key| {
             let Some(heard_of) = env.shard().ballot_heard_of(*key) else { return false };
-            let stays = expects_election || may_wait && heard_of > known;
+            let stays = expects_election || may_wait && heard_of > core.hint(me).ballot;
             if !stays {
                 env.push(Effect::Unparked(*key));
             }
             stays
         });
+        if !expects_election && !self.is_empty() {
+            env.wake(until);
+        }
     }
 
     pub(super) fn end(self, env: &mut Env) {

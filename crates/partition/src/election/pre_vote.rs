@@ -2,7 +2,7 @@
 //!
 //! Its replies tell the asker of newer floors, and of a leader that others can still hear.
 
-use edgeward_cluster::{Instant, View};
+use edgeward_cluster::View;
 use edgeward_paxos::{Ballot, Configuration, Member};
 use edgeward_schema::{KnownLeader, PreVote, PreVoteReply};
 
@@ -13,7 +13,6 @@ use crate::env::Env;
 pub(super) struct Round {
     /// Drawn at random, and repeated by the replies.
     number: u32,
-    until: Instant,
     asked: Vec<Member>,
     voters: Vec<Member>,
     /// Leaders that voters still hear, and candidates that may be about to win.
@@ -21,12 +20,8 @@ pub(super) struct Round {
 }
 
 impl Round {
-    pub(super) fn new(number: u32, until: Instant, me: Member, rival: Option<Member>) -> Self {
-        Self { number, until, asked: vec![me], voters: vec![me], objections: Vec::from_iter(rival) }
-    }
-
-    pub(super) fn until(&self) -> Instant {
-        self.until
+    pub(super) fn new(number: u32, me: Member, rival: Option<Member>) -> Self {
+        Self { number, asked: vec![me], voters: vec![me], objections: Vec::from_iter(rival) }
     }
 
     pub(super) fn is_answered_by(&self, reply: &PreVoteReply) -> bool {
@@ -90,6 +85,6 @@ pub(crate) fn reply(asker: Member, number: u32, core: &Core, view: View) -> PreV
             None => core.live_leader(view).filter(hears),
         },
         is_following: replica.leader().is_some_and(|leader| leader.sends_to(asker)),
-        is_fetching: replica.is_candidate() && core.snapshots().is_arriving(view.now()),
+        is_candidate: replica.is_candidate(),
     }
 }

@@ -2,12 +2,13 @@
 
 use std::time::Duration;
 
-use edgeward_cluster::{View, successors};
-use edgeward_paxos::{Configuration, Member};
-use edgeward_schema::Pace;
+use edgeward_cluster::{View, first_successor};
+use edgeward_paxos::{Ballot, Configuration, Member};
+use edgeward_schema::{Pace, SYSTEM_KEYSPACE};
 
 use crate::core::Core;
 use crate::env::Env;
+use crate::priority::Priority;
 
 /// Why a replica cannot simply follow.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -21,15 +22,22 @@ pub(crate) enum Trouble {
 }
 
 impl Trouble {
-    pub(crate) fn of(core: &Core, view: View) -> Self {
-        let has_leftover_data = || {
-            !core.log().is_empty() && !core.intents().floor().configuration.holds_data(view.me())
+    fn of(core: &Core, view: View) -> Self {
+        let (me, intents, leader) = (view.me(), core.intents(), core.live_leader(view));
+        let has_leftover_data =
+            || !core.log().is_empty() && !intents.floor().configuration.holds_data(me);
+        // A leader sees to its own data members until it has collected, however long that takes.
+        let is_cared_for = || {
+            let (newest, configuration) = intents.newest();
+            leader.is_some_and(|leader| leader.ballot >= newest)
+                && configuration.holds_data(me)
+                && !core.replica().has_handed_off()
         };
         if core.replica().is_candidate() {
             Self::Campaigning
-        } else if core.holds_data(view.me()) && core.live_leader(view).is_none() {
+        } else if leader.is_none() && core.holds_data(me) {
             Self::Leaderless
-        } else if !core.intents().above().is_empty() || has_leftover_data() {
+        } else if (!intents.above().is_empty() || has_leftover_data()) && !is_cared_for() {
             Self::Unfinished
         } else {
             Self::None
@@ -41,19 +49,63 @@ impl Trouble {
     }
 }
 
-/// Whether enough members of every live intent are up to elect a leader.
-pub(crate) fn has_reachable_quorums(core: &Core, view: View) -> bool {
-    core.intents().live().all(|live| live.is_election_quorum(|member| view.is_up(member)))
+/// All that an election's next step depends on. Its timeout starts again when any of this changes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Situation {
+    trouble: Trouble,
+    promised: Ballot,
+    has_quorums: bool,
 }
 
-/// Whether the leader is down, and another node of this zone is first in line to succeed it.
-pub(crate) fn has_nearby_successor(core: &Core, view: View) -> bool {
-    let lost = core.known_leader().map(|known| known.member).filter(|it| !view.is_up(*it));
-    let floor = &core.intents().floor().configuration;
-    let first = || successors(floor, core.id(), lost).find(|it| view.is_up(*it));
-    lost.is_some()
-        && !core.replica().is_candidate()
-        && first().is_some_and(|first| first != view.me() && view.is_near(first.node))
+impl Situation {
+    pub(crate) const CALM: Self =
+        Self { trouble: Trouble::None, promised: Ballot::origin(0), has_quorums: true };
+
+    pub(crate) fn of(core: &Core, view: View) -> Self {
+        let trouble = Trouble::of(core, view);
+        if trouble == Trouble::None {
+            return Self::CALM;
+        }
+        let has_quorums =
+            core.intents().live().all(|it| it.is_election_quorum(|it| view.is_up(it)));
+        Self { trouble, promised: core.promised(), has_quorums }
+    }
+
+    pub(crate) fn trouble(self) -> Trouble {
+        self.trouble
+    }
+
+    /// Whether enough members of every live intent are up to elect a leader.
+    pub(crate) fn has_quorums(self) -> bool {
+        self.has_quorums
+    }
+
+    pub(crate) fn expects_election(self) -> bool {
+        self.trouble.needs_leader() && self.has_quorums
+    }
+}
+
+/// The known leader, if its node has failed and nothing else is known against it.
+pub(crate) fn failed_leader(core: &Core, view: View) -> Option<Member> {
+    core.last_leader(view).map(|known| known.member).filter(|it| view.has_failed(*it))
+}
+
+/// The first successor, as far as this replica knows.
+pub(crate) fn successor(core: &Core, view: View) -> Option<Member> {
+    let last_leader = core.known_leader().map(|known| known.member.node);
+    first_successor(own_configuration(core, view.me())?, core.id(), last_leader, view)
+}
+
+/// Whether the leader is only silent, and nothing is lost by waiting for it while no request does.
+/// A watch is such a request. A partition does not wait if it is in the middle of a move, has lost a
+/// disk or the majority of a data group, or is the root or part of the directory.
+pub(super) fn may_wait_for_leader(core: &Core, view: View) -> bool {
+    let (intents, is_up) = (core.intents(), |member| view.is_up(member));
+    failed_leader(core, view).is_some()
+        && core.descriptor().keyspace != SYSTEM_KEYSPACE
+        && (intents.above().is_empty() && !core.replica().has_handed_off())
+        && intents.floor().configuration.is_replication_quorum(is_up)
+        && Priority::of(intents, view) < Priority::DiskLost
 }
 
 /// A data member monitors the leader's group closely, since that holds the first successors. Once a
@@ -84,11 +136,11 @@ pub(super) fn own_configuration(core: &Core, me: Member) -> Option<&Configuratio
     newest.or(Some(&core.intents().floor().configuration).filter(|it| it.holds_data(me)))
 }
 
-/// This node's own group, if that is all that a first pre-vote need ask.
+/// This node's own group, if that is all that a pre-vote need ask.
 ///
 /// The leader's group hears the leader best. So it is enough if this is that group, or if that group
 /// has gone as a whole. Asking other zones would then only cost a long round trip.
-pub(super) fn local_quorum<'a>(core: &'a Core, view: View) -> Option<&'a [Member]> {
+pub(super) fn own_group<'a>(core: &'a Core, view: View) -> Option<&'a [Member]> {
     let (me, is_up) = (view.me(), |member| view.is_up(member));
     let own = own_configuration(core, me).filter(|_| core.intents().above().is_empty())?;
     let leaders = own.groups().next()?;

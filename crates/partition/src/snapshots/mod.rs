@@ -10,7 +10,7 @@ mod timing;
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use edgeward_cluster::{Instant, Phase};
+use edgeward_cluster::Phase;
 use edgeward_paxos::{Ballot, Member, Replica, Snapshot};
 use edgeward_schema::SnapshotStep;
 use edgeward_store::{PageId, State};
@@ -46,11 +46,6 @@ impl Snapshots {
 
     pub(crate) fn is_receiving(&self) -> bool {
         self.incoming().is_some()
-    }
-
-    /// Whether pages have come lately.
-    pub(crate) fn is_arriving(&self, now: Instant) -> bool {
-        self.incoming().is_some_and(|incoming| incoming.is_arriving(now))
     }
 
     /// Whether `member` is a candidate that waits for a snapshot from this node.

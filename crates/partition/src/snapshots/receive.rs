@@ -62,10 +62,6 @@ impl Incoming {
         rank(&self.snapshot) > rank(other)
     }
 
-    pub(super) fn is_arriving(&self, now: Instant) -> bool {
-        now - self.active_at < RETRY_AFTER * 3
-    }
-
     pub(super) fn is_abandoned(&self, now: Instant) -> bool {
         now - self.active_at > RECEIVER_GIVES_UP
     }

@@ -200,10 +200,6 @@ impl ShardView for Requests {
         due
     }
 
-    fn has_cohort_pre_vote(&self, _: Member, _: &Configuration) -> bool {
-        false
-    }
-
     fn quota(&self) -> &Quota {
         &self.1
     }

@@ -67,8 +67,8 @@ fn a_reply_from_the_leader_itself_ends_the_round() {
 }
 
 #[test]
-fn a_candidate_that_is_fetching_a_snapshot_is_let_finish() {
+fn a_candidate_is_let_finish() {
     let (mut asker, grant, _) = asking();
-    assert!(!reply(&mut asker, 2, PreVoteReply { is_fetching: true, ..grant.clone() }));
+    assert!(!reply(&mut asker, 2, PreVoteReply { is_candidate: true, ..grant.clone() }));
     assert!(!reply(&mut asker, 0, grant));
 }

@@ -80,6 +80,22 @@ fn an_undeclared_handoff_races_an_election() {
     .explore();
 }
 
+/// n1 hands off to n4, while n3 asks as one of a cohort. It must find the handoff's intent and expand.
+#[test]
+fn a_handoff_races_the_election_of_a_cohort() {
+    Scenario {
+        opening: "found 4 n1,n2,n3 \n campaign n1 n1,n2,n3 \n run \n catch-up n1 n4 \n run \n \
+                  propose n1 x \n lose n1>n3",
+        moves: "declare n1 n4 n1,n2,n4; campaign-in-cohort n3 n1,n2,n3",
+        repeats: false,
+        lost: &["n3>n1", "n3>* collect"],
+        outcomes: vec![("the candidate wins after the transferee", |it| {
+            it.has_led("1.n1.1") && it.has_led("2.n3.0")
+        })],
+    }
+    .explore();
+}
+
 /// Two data groups and a witness, of one node each. n1 replaces n2 with n4 while n2 campaigns.
 #[test]
 fn a_zone_is_replaced_while_it_campaigns() {
@@ -370,6 +386,7 @@ fn is_spent(packet: &Packet, recipient: &Node) -> bool {
     let ballot = match &*packet.message {
         Message::Promise(promise) => promise.ballot,
         Message::Accepted { ballot, .. }
+        | Message::CohortPromise { ballot, .. }
         | Message::Confirmed { ballot, .. }
         | Message::Collected { floor: ballot } => *ballot,
         Message::Declared { .. } => return !recipient.leader().is_some_and(Leader::is_declaring),

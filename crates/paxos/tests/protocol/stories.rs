@@ -18,7 +18,7 @@
 
 use std::fmt::Write;
 
-use edgeward_paxos::{Ballot, Member, Notice, Origin};
+use edgeward_paxos::{Ballot, Form, Member, Notice, Origin};
 
 use crate::harness::{Action, Event, Packet, World, configuration, members};
 
@@ -59,10 +59,15 @@ impl Story {
     pub(crate) fn parse(&self, line: &str) -> (Member, Action) {
         let words: Vec<_> = line.split_whitespace().collect();
         let action = match (words[0], &words[2..]) {
-            ("campaign", [place]) => Action::Campaign(Ballot::default(), configuration(place)),
+            ("campaign", [place]) => {
+                Action::Campaign(Ballot::default(), configuration(place), Form::Single)
+            }
+            ("campaign-in-cohort", [place]) => {
+                Action::Campaign(Ballot::default(), configuration(place), Form::Cohort)
+            }
             ("campaign", [place, rival]) => {
                 let rival = self.world.node(members(rival)[0]).promised_on_disk();
-                Action::Campaign(rival, configuration(place))
+                Action::Campaign(rival, configuration(place), Form::Single)
             }
             ("propose", [value]) => Action::Propose((*value).to_owned().into()),
             ("propose", [value, mebibytes]) => {

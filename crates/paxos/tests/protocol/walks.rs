@@ -5,13 +5,14 @@
 use std::collections::BTreeSet;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
-use edgeward_paxos::{Ballot, Configuration, Member, Mistake, Notice, Probe};
+use edgeward_paxos::{Ballot, Configuration, Form, Member, Mistake, Notice, Probe};
 use edgeward_topology::Tolerance;
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 use rayon::prelude::*;
 
+use crate::cohorts::forms_differ;
 use crate::harness::{Action, Event, Packet, Violation, World, member};
 
 /// A family of walks.
@@ -23,10 +24,19 @@ struct Search {
     seeds: u64,
     /// Whether the name may start again in a new generation.
     recreates: bool,
+    /// How candidates first ask.
+    form: Form,
 }
 
 const fn search(nodes: u16, (f_d, f_z): (u8, u8), ticks: u32, seeds: u64) -> Search {
-    Search { nodes, tolerance: Tolerance { f_d, f_z }, ticks, seeds, recreates: false }
+    Search {
+        nodes,
+        tolerance: Tolerance { f_d, f_z },
+        ticks,
+        seeds,
+        recreates: false,
+        form: Form::Single,
+    }
 }
 
 /// Small clusters collide most often, so these are the ones that must catch the mistakes.
@@ -60,6 +70,35 @@ fn generations_never_mix() {
 }
 
 #[test]
+fn cohorts_stay_safe_and_recover() {
+    for search in SMALL {
+        check(Search { seeds: search.seeds / 4, form: Form::Cohort, ..search });
+    }
+}
+
+/// From wherever a walk has led, an election goes the same way in both forms.
+#[test]
+fn a_cohorts_messages_mean_what_the_single_ones_mean() {
+    let differs = |mistake| {
+        let walks = (0..2000).into_par_iter().flat_map_iter(|seed| SMALL.map(|it| (it, seed)));
+        walks.find_first(|(search, seed)| {
+            let search = Search { ticks: *seed as u32 % search.ticks, ..*search };
+            let mut walk = Walk::new(search, *seed, mistake);
+            walk.roam().unwrap();
+            let (candidate, place) = walk.pick_place();
+            let mut voters = Vec::from_iter((1..=search.nodes).map(member));
+            voters.retain(|voter| *voter != candidate && walk.random.random_ratio(5, 6));
+            voters.shuffle(&mut walk.random);
+            let rival =
+                if walk.random.random() { walk.highest_promise() } else { Ballot::default() };
+            forms_differ(&walk.world, (candidate, rival, &place), &voters)
+        })
+    };
+    assert!(differs(None).is_none(), "{:?}", differs(None));
+    assert!(differs(Some(Mistake::CohortHidingIntents)).is_some());
+}
+
+#[test]
 fn large_clusters_stay_safe_and_recover() {
     for search in LARGE {
         check(search);
@@ -73,7 +112,9 @@ fn every_planted_mistake_breaks_a_safety_property() {
         let walks = (0..SMALL[1].seeds).flat_map(|seed| SMALL.map(|search| (search, seed)));
         let walks: Vec<_> = walks.filter(|(search, seed)| *seed < search.seeds).collect();
         let found = walks.par_iter().by_exponential_blocks().find_map_first(|(search, seed)| {
-            let mut walk = Walk::new(*search, *seed, Some(mistake));
+            let form =
+                if mistake == Mistake::CohortHidingIntents { Form::Cohort } else { Form::Single };
+            let mut walk = Walk::new(Search { form, ..*search }, *seed, Some(mistake));
             let violation = catch_unwind(AssertUnwindSafe(|| walk.roam())).ok()?.err()?;
             Some((violation, search.tolerance, seed))
         });
@@ -205,7 +246,10 @@ impl Walk {
         self.drain()?;
         let (leader, place) = self.pick_place();
         all.iter().try_for_each(|other| self.step(leader, Action::Ask(*other)))?;
-        self.step(leader, Action::Campaign(self.highest_promise(), place.clone()))?;
+        self.step(
+            leader,
+            Action::Campaign(self.highest_promise(), place.clone(), self.search.form),
+        )?;
         for action in [Action::Propose("last".into()), Action::Resend, Action::Resend] {
             self.drain()?;
             self.step(leader, action)?;
@@ -237,9 +281,11 @@ impl Walk {
         let value = format!("v{}", self.trace.len()).into();
         let (at, action) = match urge {
             Urge::Campaign if self.random.random() => {
-                (transferee, Action::Campaign(Ballot::default(), place))
+                (transferee, Action::Campaign(Ballot::default(), place, self.search.form))
             }
-            Urge::Campaign => (transferee, Action::Campaign(self.highest_promise(), place)),
+            Urge::Campaign => {
+                (transferee, Action::Campaign(self.highest_promise(), place, self.search.form))
+            }
             Urge::Write if self.random.random_ratio(1, 8) => (leader, Action::Queue(value)),
             Urge::Write => (leader, Action::Propose(value)),
             Urge::Read => (leader, Action::Read),

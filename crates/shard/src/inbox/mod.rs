@@ -16,7 +16,7 @@ pub(crate) use backlog::{Backlog, Released};
 pub(crate) use waiting::Waiting;
 
 use crate::background::Background;
-use crate::partitions::{Partitions, Work};
+use crate::partitions::{Partitions, Work, grants_pre_vote};
 use crate::requests::{ReplyTo, Vote, meant_for_other_run};
 use crate::routing::Router;
 use crate::traffic::Traffic;
@@ -165,6 +165,14 @@ impl<'a> Inbox<'a> {
             }
             _ if !admission::takes_messages(self.partitions.disk(), view) => {}
             PeerMessage::Paxos(id, message) => self.on_paxos(Some(header), id, message),
+            PeerMessage::CohortPreVote(leader) => {
+                if grants_pre_vote(leader, view) {
+                    self.traffic.send(from, PeerMessage::CohortPreVoteGranted(leader), view);
+                }
+            }
+            PeerMessage::CohortPreVoteGranted(leader) => {
+                self.partitions.elections_mut().on_vote(header.from, leader);
+            }
             PeerMessage::SnapshotStep(_, ref step)
                 if !matches!(**step, SnapshotStep::Want { .. })
                     && !self.partitions.has_room_for(Work::Snapshot, view) =>
@@ -195,7 +203,7 @@ impl<'a> Inbox<'a> {
             _ => {}
         }
         let Some(index) = partitions.find_or_add(id, message.floor(), traffic, *view) else {
-            return;
+            return partitions.outbox_mut().answer_without_record(from, id, &message);
         };
         if self.waiting.has_line(id) || partitions.table()[index].is_stalled() {
             return self.waiting.hold(
@@ -211,7 +219,7 @@ impl<'a> Inbox<'a> {
             traffic.totals_mut().dropped_for_memory += 1;
             return;
         }
-        if matches!(message, Message::Prepare { .. }) {
+        if matches!(message, Message::Prepare { .. } | Message::CohortPrepare { .. }) {
             partitions.storm_mut().note_candidate(view.now());
         }
         partitions.handle(index, Input::Message(from, message), traffic, *view);

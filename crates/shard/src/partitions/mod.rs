@@ -1,5 +1,6 @@
 //! A shard's partitions: this runs each call to one of them, and acts on its effects.
 
+mod elections;
 mod index;
 mod lines;
 mod queues;
@@ -19,6 +20,8 @@ use edgeward_storage::{Error, Reader};
 use edgeward_topology::NodeId;
 use rustc_hash::FxHashSet;
 
+use elections::Elections;
+pub(crate) use elections::grants_pre_vote;
 pub(crate) use index::Index;
 use queues::Queues;
 pub(crate) use room::Work;
@@ -44,6 +47,7 @@ pub(crate) struct Partitions {
     outbox: Outbox,
     effects: Effects,
     queues: Queues,
+    elections: Elections,
     storm: Storm,
     usage: Usage,
     /// Most partitions have one of a few configurations, and share its memory.
@@ -53,10 +57,20 @@ pub(crate) struct Partitions {
 impl Partitions {
     /// Starts with the partitions that have a saved row.
     pub(crate) fn load(me: Member, reader: &dyn Reader) -> Result<Self, Error> {
-        let (effects, queues, storm, configurations) = Default::default();
+        let (effects, queues, elections, storm, configurations) = Default::default();
         let (table, outbox) = (Table::load(reader)?, Outbox::new(me));
         let usage = Usage::new(table.iter().map(Partition::unapplied_bytes).sum());
-        Ok(Self { table, disk: Disk::new(), outbox, effects, queues, storm, usage, configurations })
+        Ok(Self {
+            table,
+            disk: Disk::new(),
+            outbox,
+            effects,
+            queues,
+            elections,
+            storm,
+            usage,
+            configurations,
+        })
     }
 
     pub(crate) fn check_invariants(&self) {
@@ -96,6 +110,14 @@ impl Partitions {
 
     pub(crate) fn queues_mut(&mut self) -> &mut Queues {
         &mut self.queues
+    }
+
+    pub(crate) fn elections(&self) -> &Elections {
+        &self.elections
+    }
+
+    pub(crate) fn elections_mut(&mut self) -> &mut Elections {
+        &mut self.elections
     }
 
     pub(crate) fn storm(&self) -> &Storm {
@@ -235,11 +257,11 @@ impl Partitions {
         self.table.entry_mut(index).1.leave_unsaved();
     }
 
-    /// Gives one partition its turn at a pre-vote, and says whether any was waiting.
-    pub(crate) fn give_pre_vote_turn(&mut self, traffic: &mut Traffic, view: View) -> bool {
-        let next =
-            self.storm.next_in_line(view.now(), |index| self.table[index].awaits_pre_vote_turn());
-        next.inspect(|index| self.handle(*index, Input::PreVoteTurn, traffic, view)).is_some()
+    /// Lets one partition begin its election, and says whether any was waiting.
+    pub(crate) fn give_election_turn(&mut self, traffic: &mut Traffic, view: View) -> bool {
+        let Some((index, has_cohort_won)) = self.elections.pop() else { return false };
+        self.handle(index, Input::ElectionTurn { has_cohort_won }, traffic, view);
+        true
     }
 
     /// Gives one partition of at least this priority its placement turn, and returns its priority.
@@ -334,6 +356,7 @@ impl Partitions {
         self.outbox.shrink();
         self.effects.shrink();
         self.queues.shrink();
+        self.elections.shrink();
     }
 
     fn apply_effects(&mut self, index: Index, traffic: &mut Traffic, view: View) {
@@ -347,9 +370,8 @@ impl Partitions {
             match effect {
                 None => {}
                 Some(Effect::NeedsFailover) => self.storm.add_replica(now),
-                Some(Effect::WantsPreVoteTurn(need)) => self.storm.join_line(index, need),
-                Some(Effect::WonPreVote(leader, of)) => {
-                    self.storm.set_cohort_pre_vote(leader, &of, now);
+                Some(Effect::WantsElectionTurn { cohort, is_awaited }) => {
+                    self.elections.join((index, is_awaited), cohort, traffic, view);
                 }
                 Some(Effect::DeletionNotice(node)) => {
                     self.tell_of_deletion(index, node, traffic, view);

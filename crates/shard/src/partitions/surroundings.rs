@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use edgeward_cluster::{Instant, Quota, View};
 use edgeward_partition::{RequestKey, ShardView};
-use edgeward_paxos::{Ballot, Configuration, Member};
+use edgeward_paxos::Ballot;
 use edgeward_schema::Request;
 
 use super::storm::Storm;
@@ -48,15 +48,11 @@ impl ShardView for Surroundings<'_> {
     fn is_untried(&self, key: RequestKey) -> bool {
         self.requests
             .get(key)
-            .is_some_and(|it| it.is_from_client() && it.misses() == 0 && it.searches() == 0)
+            .is_some_and(|it| it.may_forward() && it.misses() == 0 && it.searches() <= 1)
     }
 
     fn retries_held_until(&self, due: Instant) -> Instant {
         self.storm.holds_until(due)
-    }
-
-    fn has_cohort_pre_vote(&self, leader: Member, configuration: &Configuration) -> bool {
-        self.storm.has_cohort_pre_vote(leader, configuration, self.view.now())
     }
 
     fn quota(&self) -> &Quota {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use edgeward_cluster::{View, ms};
 use edgeward_partition::{RequestKey, WATCH_WAIT};
 use edgeward_paxos::Floor;
-use edgeward_schema::{Forward, Operation, PeerMessage, Stage};
+use edgeward_schema::{Forward, Operation, Pace, PeerMessage, Stage};
 use edgeward_topology::NodeId;
 use slotmap::Key;
 
@@ -49,5 +49,7 @@ pub(super) fn forward(
     let fence = view.catalog().latest_fence(request.address.keyspace());
     let forward = Forward { request_key, request, run_id, ballot, relay, floor, fence };
     traffic.totals_mut().forwards += 1;
+    // If that node fails, the request must go to its successor as soon as the members know.
+    traffic.monitor(to, Pace::Fast, view);
     traffic.send(to, PeerMessage::Forward(Box::new(forward)), view);
 }

@@ -17,12 +17,10 @@ mod recheck;
 
 use std::time::Duration;
 
-use edgeward_cluster::{Instant, TICK, View, ms, successors, unavailable};
+use edgeward_cluster::{Instant, TICK, View, first_successor, ms, successors, unavailable};
 use edgeward_partition::{Input, Partition, RequestKey};
 use edgeward_paxos::PartitionId;
-use edgeward_schema::{
-    Answer, Failure, Fate, Hint, Operation, Outcome, Pace, Reply, Response, Stage,
-};
+use edgeward_schema::{Answer, Failure, Fate, Hint, Operation, Outcome, Reply, Response, Stage};
 use edgeward_topology::NodeId;
 use rustc_hash::FxHashMap;
 use slotmap::KeyData;
@@ -39,6 +37,9 @@ use crate::traffic::Traffic;
 
 /// The pause before going round the same nodes again.
 const REST: Duration = ms(40);
+/// How long a request waits for a partition whose members are all down. That costs no message, whereas
+/// a refusal brings a retry, and each retry asks the directory again.
+const DARK_WAIT: Duration = ms(1000);
 
 pub(crate) struct Router {
     run_id: u32,
@@ -183,10 +184,8 @@ impl Router {
                 traffic.fail(key, Failure::Unavailable("none was found in time".into()), view);
                 continue;
             }
-            if let Some(to) = pending.forwarded_to() {
+            if pending.forwarded_to().is_some() {
                 pending.add_miss();
-                // If that node is really gone, later requests should know better.
-                traffic.monitor(to, Pace::Fast, view);
             }
             traffic.requests_mut().reroute(key);
         }
@@ -343,6 +342,10 @@ impl Router {
         }
         // The first search may have got no further than this zone, whose hint can be as stale.
         if searches > 1 && targets.is_empty() && !is_defunct(hint, view.topology()) {
+            let until = view.now() + REST;
+            if until < pending.arrived_at() + DARK_WAIT.min(pending.timeout() / 2) {
+                return pending.set_place(Place::Resting { until });
+            }
             return traffic.fail(key, unavailable([&hint.configuration].into_iter(), view), view);
         }
         hints.remove(id);
@@ -386,14 +389,17 @@ impl Router {
     }
 }
 
-/// The nodes to try for a partition, the best first. After the leader come the members in the order
-/// in which they would campaign, so that a request waits where it will be served.
+/// The nodes to try for a partition, the best first: the leader, or its first successor if it has
+/// failed, so that a request waits where it will be served. The nearest members come next.
 fn targets(id: PartitionId, hint: &Hint, view: View) -> Vec<NodeId> {
+    let first = hint.leader.and_then(|leader| match view.has_failed(view.peers().member(leader)) {
+        true => first_successor(&hint.configuration, id, Some(leader), view).map(|it| it.node),
+        false => Some(leader),
+    });
     let members = successors(&hint.configuration, id, None).filter(|it| view.is_up(*it));
-    let mut targets: Vec<_> =
-        members.map(|it| it.node).filter(|it| Some(*it) != hint.leader).collect();
+    let mut targets: Vec<_> = members.map(|it| it.node).filter(|it| Some(*it) != first).collect();
     targets.sort_by_key(|node| view.peers().round_trip(*node));
-    targets.splice(..0, hint.leader.filter(|leader| view.peers().is_node_up(*leader)));
+    targets.splice(..0, first);
     targets.retain(|node| *node != view.me().node);
     targets.sort_by_cached_key(|node| view.zone_of(*node).is_none_or(|zone| view.is_dark(zone)));
     targets

@@ -93,7 +93,8 @@ mod tests {
             let (mut cluster, _, follower) = settled()?;
             cluster.crash(follower, false);
             let machine = &cluster.machines[follower.index()];
-            machine.drive.mutilate_log();
+            // One blow may fall beyond the last record, and do no damage.
+            (0..8).for_each(|_| machine.drive.mutilate_log());
             if tells_check {
                 cluster.checks.disks.damaged(machine.member);
             }

@@ -1,7 +1,7 @@
 //! Faults that wait for one step of a move, an election or a read. Left to chance, few would hit one.
 
 use edgeward_node::{Frame, Lane};
-use edgeward_paxos::Message;
+use edgeward_paxos::{Bulk, Message};
 use edgeward_topology::NodeId;
 
 use crate::agenda::Event;
@@ -130,6 +130,8 @@ impl Cluster {
             Step::Snapshot => lane == Lane::Bulk || frame.has_offer(),
             Step::Want => frame.has_want(),
             Step::Forward => frame.has_forward(),
+            Step::Prepare if frame.bulks().any(Bulk::holds_prepares) => true,
+            Step::Promise if !frame.bulks().all(Bulk::holds_prepares) => true,
             _ => frame.paxos_messages().any(|(_, message)| Step::of(message) == Some(step)),
         };
         let at = self.nemesis.ambushes.iter().position(|ambush| takes(ambush.step))?;

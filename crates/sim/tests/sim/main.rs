@@ -5,6 +5,7 @@ mod checkpoints;
 mod clocks;
 mod cold;
 mod creations;
+mod failover;
 mod followers;
 mod health;
 mod incarnations;

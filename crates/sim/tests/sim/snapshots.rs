@@ -1,6 +1,6 @@
 //! Large snapshots on a slow budget: what is sent, and in which order.
 
-use edgeward_node::Phase;
+use edgeward_node::{Operation, Phase};
 use edgeward_sim::{Ambush, Blow, Cluster, Harm, Plan, Step, Violation, Way};
 use edgeward_topology::{NodeId, Tolerance};
 
@@ -136,7 +136,10 @@ fn a_candidates_fetch_goes_before_other_snapshots() -> Result<(), Violation> {
         let at_return = snapshot_bytes(&cluster);
         (1..5).try_for_each(|partition| cluster.put(partition))?;
         cluster.wait_until(|it| snapshot_bytes(it) > at_return + SIZE / 5)?;
+        // Their first pieces had their turns together, and leave together.
+        cluster.wait(100)?;
         cluster.inflict(Harm::PowerCut.on(NODES[0]));
+        cluster.start_asking(source, 0, Operation::Locate);
         let before = snapshot_bytes(&cluster);
         let leader = cluster.await_leader(0, cluster.all())?;
         let cost = snapshot_bytes(&cluster) - before;

@@ -38,6 +38,9 @@ fn a_starved_zone_stops_electing_and_is_quick_again_afterwards() -> Result<(), V
     cluster.wait(60_000)?;
     let leader = cluster.leader(0).expect("it has one");
     cluster.inflict(Harm::PowerCut.on(leader));
+    // Only a partition that is in use must have a leader so soon. `failover` tests the idle ones.
+    let asked = (all - leader).iter().next().expect("there are two");
+    (0..PARTITIONS).for_each(|it| cluster.start_asking(asked, it, Operation::Locate));
     cluster.wait(300)?;
     assert!((0..PARTITIONS).all(|partition| cluster.leader(partition).is_some()));
     cluster.heal();

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use edgeward_paxos::Value;
 use edgeward_paxos::{
-    Ballot, Blob, Configuration, Floor, Member, Mistake, Notice, Origin, PartitionId, Slot,
+    Ballot, Blob, Configuration, Floor, Form, Member, Mistake, Notice, Origin, PartitionId, Slot,
 };
 use edgeward_topology::NodeId;
 
@@ -24,7 +24,7 @@ const PARTITION: PartitionId = PartitionId(1, 1);
 pub(crate) enum Action {
     Receive(Packet),
     /// Campaigns above this rival.
-    Campaign(Ballot, Configuration),
+    Campaign(Ballot, Configuration, Form),
     /// Proposes and flushes.
     Propose(Value),
     /// Proposes, and leaves the value waiting for a flush.

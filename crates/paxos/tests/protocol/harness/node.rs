@@ -131,6 +131,8 @@ impl Node {
         }
         if let Some(memory) = &mut self.memory {
             memory.replica.handle(from, message, &mut self.outbox);
+        } else {
+            self.outbox.answer_without_record(from, PARTITION, &message);
         }
     }
 
@@ -138,8 +140,8 @@ impl Node {
         let Some(Holding { replica, .. }) = &mut self.memory else { return };
         let outbox = &mut self.outbox;
         match (action, replica.leader().map(Leader::ballot)) {
-            (Action::Campaign(rival, configuration), _) => {
-                replica.campaign(rival, configuration, outbox);
+            (Action::Campaign(rival, configuration, form), _) => {
+                replica.campaign(rival, configuration, form, outbox);
             }
             (Action::Resend, _) => {
                 replica.flush(outbox);

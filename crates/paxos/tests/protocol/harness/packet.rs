@@ -30,8 +30,9 @@ impl Packet {
             Message::Accepted { .. } => "accepted",
             Message::Confirm { .. } => "confirm",
             Message::Confirmed { .. } => "confirmed",
-            Message::Prepare { .. } => "prepare",
-            Message::Promise(_) => "promise",
+            Message::Prepare { .. } | Message::CohortPrepare { .. } => "prepare",
+            Message::Promise(_) | Message::CohortPromise { .. } => "promise",
+            Message::FloorWanted { .. } => "floor-wanted",
             Message::Fetch { .. } => "fetch",
             Message::Snapshot(_) => "snapshot",
             Message::Declare { .. } => "declare",
@@ -84,6 +85,11 @@ impl fmt::Debug for Packet {
                 let values = Self::list(it.entries.iter().map(|entry| &entry.value));
                 write!(f, "{} commit={} {values}", it.ballot, it.chosen.through.0)
             }
+            Message::CohortPromise { ballot, chosen, entries } => {
+                let values = Self::list(entries.iter().map(|entry| &entry.value));
+                write!(f, "{ballot} commit={} {values} in bulk", chosen.through.0)
+            }
+            Message::CohortPrepare { ballot, .. } => write!(f, "{ballot} in bulk"),
             Message::Snapshot(it) => write!(f, "{} through={}", it.ballot, it.chosen.through.0),
             Message::Handoff(it) => {
                 write!(f, "{} from={} {}", it.ballot, it.first.0, Self::list(&it.values))
@@ -91,6 +97,7 @@ impl fmt::Debug for Packet {
             Message::Collect(floor) => write!(f, "{}", floor.ballot),
             Message::Prepare { ballot, .. }
             | Message::Fetch { ballot }
+            | Message::FloorWanted { ballot }
             | Message::Declare { hop: ballot, .. }
             | Message::Declared { hop: ballot }
             | Message::Collected { floor: ballot }

@@ -1,0 +1,191 @@
+//! Which partitions elect when a leader's node goes silent, how soon, and at what cost.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use edgeward_node::{Answer, Failure, Operation};
+use edgeward_sim::{Cluster, Harm, Nodes, Plan, Rare, Violation};
+use edgeward_store::{Action, Transaction, Write};
+use edgeward_topology::{NodeId, Tolerance, ZoneId};
+
+const PARTITIONS: usize = 60;
+const LEADER: NodeId = NodeId(0);
+/// The root and the directory's partitions never wait, and any of them may have been led there.
+const SYSTEM: u64 = 3;
+
+/// A cluster in which one node leads every partition, and is idle.
+fn led_by_one(shape: [usize; 3], tolerance: Tolerance) -> Result<Cluster, Violation> {
+    let mut plan = Plan::calm(shape, &[tolerance; PARTITIONS]);
+    plan.settings.placement.follow = false;
+    let mut cluster = Cluster::start(plan)?;
+    for partition in 0..PARTITIONS {
+        cluster.put(partition)?;
+        cluster.move_to(partition, LEADER)?;
+    }
+    cluster.settle()?;
+    // The monitoring that all this needed has to lapse.
+    cluster.wait(60_000)?;
+    Ok(cluster)
+}
+
+fn elections(cluster: &Cluster) -> u64 {
+    cluster.tally().get(Rare::Reelected)
+}
+
+fn taken_over(cluster: &Cluster) -> Vec<usize> {
+    (0..PARTITIONS).filter(|it| cluster.leader(*it).is_some_and(|it| it != LEADER)).collect()
+}
+
+/// Counts the lines of the transcript from now on that hold each of `words`.
+fn count_lines<const N: usize>(
+    cluster: &mut Cluster,
+    words: [&'static str; N],
+) -> Rc<RefCell<[usize; N]>> {
+    let counts = Rc::new(RefCell::new([0; N]));
+    let shared = counts.clone();
+    cluster.tell(Box::new(move |line| {
+        for (count, word) in shared.borrow_mut().iter_mut().zip(words) {
+            *count += usize::from(line.contains(word));
+        }
+    }));
+    counts
+}
+
+#[test]
+fn a_pause_changes_only_the_leaders_that_a_request_waits_for() -> Result<(), Violation> {
+    let mut cluster = led_by_one([1, 5, 1], Tolerance::LOCAL)?;
+    let before = elections(&cluster);
+    cluster.inflict_for(Harm::Pause.on(LEADER), 4000);
+    // Members and other nodes are asked, whichever of them is the first successor.
+    (0..20).for_each(|it| cluster.start_asking(NodeId(1 + it as u16 % 4), it, Operation::Locate));
+    cluster.wait(1000)?;
+    assert_eq!(taken_over(&cluster), Vec::from_iter(0..20));
+    cluster.wait(20_000)?;
+    assert_eq!(taken_over(&cluster), Vec::from_iter(0..20));
+    assert!(elections(&cluster) - before <= 20 + SYSTEM);
+    cluster.finish()
+}
+
+#[test]
+fn idle_partitions_share_a_pre_vote_and_are_led_within_ten_seconds() -> Result<(), Violation> {
+    let mut cluster = led_by_one([1, 3, 1], Tolerance::LOCAL)?;
+    let counts = count_lines(&mut cluster, [" Question {", " Prepare {"]);
+    cluster.inflict(Harm::PowerCut.on(LEADER));
+    cluster.wait(10_000)?;
+    assert_eq!(*counts.borrow(), [0, 0], "some partitions asked for themselves");
+    for survivor in [NodeId(1), NodeId(2)] {
+        let led = (0..PARTITIONS).filter(|it| cluster.leader(*it) == Some(survivor)).count();
+        assert!(led >= PARTITIONS / 3, "{survivor} leads only {led}");
+    }
+    assert_eq!(taken_over(&cluster).len(), PARTITIONS);
+    cluster.heal();
+    cluster.finish()
+}
+
+#[test]
+fn with_no_request_a_dead_leaders_keys_expire_and_its_replicas_are_replaced()
+-> Result<(), Violation> {
+    let mut cluster = led_by_one([1, 4, 1], Tolerance::LOCAL)?;
+    let actions = vec![Action::Put { key: "k00".into(), value: "1".into(), ttl_ms: Some(2000) }];
+    let put = cluster.identify(&Write::Transaction(Transaction { conditions: vec![], actions }));
+    cluster.ask(LEADER, 0, put)?.expect("nothing has failed yet");
+    cluster.inflict(Harm::PowerCut.on(LEADER));
+    // The new leader's own note is one slot, and the expiry is another.
+    let last = |cluster: &Cluster| {
+        let replicas = cluster.all().iter().filter_map(|node| cluster.replica(node, 0));
+        replicas.map(|it| it.acceptor().log().last().0).max().expect("it has members")
+    };
+    let written = last(&cluster);
+    cluster.wait(10_000)?;
+    assert_eq!(last(&cluster), written + 2);
+
+    cluster.settle()?;
+    assert!((0..PARTITIONS).all(|it| cluster.members(it) == cluster.all() - LEADER));
+    cluster.heal();
+    cluster.finish()
+}
+
+#[test]
+fn a_watched_partition_does_not_wait() -> Result<(), Violation> {
+    let mut cluster = led_by_one([1, 5, 1], Tolerance::LOCAL)?;
+    let Ok(Answer::Located(at)) = cluster.ask(LEADER, 0, Operation::Locate)? else { panic!() };
+    let outsider = (cluster.all() - cluster.members(0)).iter().next().expect("there are two");
+    let watch = Operation::Changes { after: at.version, prefix: Default::default() };
+    cluster.start_asking(outsider, 0, watch);
+    cluster.wait(100)?;
+    cluster.inflict(Harm::PowerCut.on(LEADER));
+    cluster.wait(300)?;
+    assert_eq!(taken_over(&cluster), [0]);
+    cluster.heal();
+    cluster.finish()
+}
+
+#[test]
+fn a_partition_that_has_lost_a_disk_does_not_wait() -> Result<(), Violation> {
+    let mut cluster = led_by_one([3, 3, 1], Tolerance::REGIONAL)?;
+    // The leader hears nothing of the new disk, and so cannot replace the old one first.
+    cluster.inflict(Harm::PowerCut.on(LEADER));
+    cluster.wipe(NodeId(8));
+    cluster.wait(4000)?;
+    assert_eq!(taken_over(&cluster).len(), PARTITIONS);
+    cluster.heal();
+    cluster.finish()
+}
+
+#[test]
+fn a_partition_in_the_middle_of_a_move_does_not_wait() -> Result<(), Violation> {
+    let mut cluster = led_by_one([1, 4, 1], Tolerance::LOCAL)?;
+    let (followers, outsider) = (cluster.members(0) - LEADER, cluster.all() - cluster.members(0));
+    cluster.start_move(0, outsider.iter().next().expect("there is one"));
+    let has_intent = |it: &Cluster, node| {
+        it.replica(node, 0).is_some_and(|it| !it.acceptor().intents().above().is_empty())
+    };
+    cluster.wait_until(|it| followers.iter().all(|node| has_intent(it, node)))?;
+    cluster.inflict(Harm::PowerCut.on(LEADER));
+    cluster.wait(300)?;
+    assert_eq!(taken_over(&cluster), [0]);
+    cluster.heal();
+    cluster.finish()
+}
+
+#[test]
+fn a_zone_that_returns_deposes_none_of_its_successors() -> Result<(), Violation> {
+    // Its candidates would win a tie, since they have the higher numbers.
+    let mut cluster = led_by_one([3, 3, 1], Tolerance::REGIONAL)?;
+    let doomed = cluster.zone(ZoneId(2));
+    (0..PARTITIONS).try_for_each(|it| cluster.move_to(it, NodeId(6 + it as u16 % 3)))?;
+    cluster.settle()?;
+    doomed.iter().for_each(|node| cluster.isolate(node));
+    cluster.wait(5000)?;
+    let before = elections(&cluster);
+    cluster.heal();
+    cluster.settle()?;
+    assert_eq!(elections(&cluster), before);
+    cluster.finish()
+}
+
+#[test]
+fn requests_for_a_dark_zone_wait_without_asking_the_directory() -> Result<(), Violation> {
+    let mut plan = Plan::calm([3, 3, 1], &[Tolerance::LOCAL, Tolerance::REGIONAL]);
+    plan.settings.placement.follow = false;
+    let (mut cluster, asked) = (Cluster::start(plan)?, NodeId(3));
+    cluster.put(0)?;
+    cluster.move_to(0, LEADER)?;
+    cluster.settle()?;
+    let dark: Nodes = cluster.zone(ZoneId(0));
+    cluster.inflict(Harm::PowerCut.on(dark));
+    cluster.wait(5000)?;
+    let lookups =
+        |it: &Cluster| it.node(asked).expect("it runs").status().totals.directory_requests;
+    cluster.try_put(asked, 0)?.expect_err("its zone is dark");
+
+    // A client that retries at once makes only a few attempts in a few seconds.
+    let (before, until) = (lookups(&cluster), cluster.now_ms() + 5000);
+    while cluster.now_ms() < until {
+        let refusal = cluster.try_put(asked, 0)?;
+        assert!(matches!(&refusal, Err(Failure::Unavailable(why)) if why.contains("z0")));
+    }
+    assert!(lookups(&cluster) - before <= 12, "{} lookups", lookups(&cluster) - before);
+    cluster.heal();
+    cluster.finish()
+}
