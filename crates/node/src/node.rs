@@ -254,7 +254,7 @@ impl Node {
         matches!(self.phase(), Phase::Untrusted(_))
     }
 
-    fn receive(&mut self, Frame { header, mut messages }: Frame, route: Route) {
+    fn receive(&mut self, Frame { header, delivery, mut messages }: Frame, route: Route) {
         let arrival = self.cluster.on_frame(&header, &messages, route);
         self.exchange();
         if arrival == Arrival::Ignored {
@@ -278,7 +278,7 @@ impl Node {
             }
             self.exchange();
         }
-        self.shard.on_frame(&header, arrival, messages, self.cluster.view());
+        self.shard.on_frame(&header, &delivery, messages, self.cluster.view());
         self.exchange();
     }
 

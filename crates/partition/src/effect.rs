@@ -54,6 +54,8 @@ pub enum Effect {
     Wake(Instant),
     /// Give it [`crate::Input::Flush`] before this turn ends.
     Flush,
+    /// It waits for a peer, so give it [`crate::Input::Lost`] the next time that any link has a loss.
+    AwaitsAnswers,
     /// It has changed since it was saved, so give it [`crate::Input::Checkpoint`] in the next round.
     Unsaved,
     /// A snapshot has left pages that the next checkpoint would delete.
@@ -61,11 +63,7 @@ pub enum Effect {
     /// Queue it for [`crate::Input::PlacementTurn`].
     WantsPlacementTurn(Priority),
     /// Queue it for [`crate::Input::SnapshotTurn`].
-    WantsSnapshotTurn(Priority),
-    /// If it is queued for a snapshot turn, that turn now has this priority.
-    SnapshotPriority(Priority),
-    /// Queue it for [`crate::Input::FetchTurn`].
-    WantsFetchTurn,
+    WantsSnapshotTurn(Receiver, Rank),
     /// Queue it for [`crate::Input::ElectionTurn`].
     WantsElectionTurn {
         /// The partitions with which it shares a pre-vote, which must come first.
@@ -75,8 +73,10 @@ pub enum Effect {
     },
     /// It has sent this many bytes of a snapshot.
     SnapshotSent(usize),
-    /// This many bytes count against the node's rate for snapshots.
-    SnapshotCharge(usize),
+    /// This many bytes count against the rates for snapshots.
+    SnapshotCharge(Receiver, usize),
+    /// It has received a part of a snapshot, for which the sender was charged this many bytes.
+    SnapshotArrived(usize),
 
     /// This node has begun to lead the partition.
     BecameLeader,
@@ -90,8 +90,6 @@ pub enum Effect {
     BackgroundMoveBegan,
     /// That reconfiguration has finished or was given up.
     BackgroundMoveEnded,
-    /// It has lost its leader or a data group, and so adds to a wave of failovers.
-    NeedsFailover,
 
     /// The root partition has committed this catalog.
     Catalog(Box<Catalog>),
@@ -99,6 +97,33 @@ pub enum Effect {
     Event(Event),
     /// A step that the simulator wants to see.
     Trace(Box<Trace>),
+}
+
+/// The node that a snapshot goes to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Receiver {
+    /// The snapshot can afford to keep to the rate that this node asks for.
+    Paced(NodeId),
+    /// A client or an election waits for the snapshot, or its partition has lost a disk.
+    Unpaced(NodeId),
+}
+
+impl Receiver {
+    /// Which node it is.
+    pub fn node(self) -> NodeId {
+        let (Self::Paced(node) | Self::Unpaced(node)) = self;
+        node
+    }
+}
+
+/// A snapshot's place in the shard's queue, the least pressing first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Rank {
+    /// It goes to a follower. At the same priority, a member goes before a learner.
+    #[allow(missing_docs, reason = "the variant describes its fields")]
+    Follower { priority: Priority, is_member: bool },
+    /// It goes to a candidate, which cannot lead without it.
+    Candidate,
 }
 
 /// What a partition needs of the directory.

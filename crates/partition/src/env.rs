@@ -29,10 +29,6 @@ pub trait ShardView {
     /// Whether this node may pass the request on, and has not yet tried to in vain.
     fn is_untried(&self, key: RequestKey) -> bool;
 
-    /// A retry that fell due at `due` is put off until this time, because the shard is working
-    /// through a wave of failovers and late answers are probably only queued.
-    fn retries_held_until(&self, due: Instant) -> Instant;
-
     /// The moves that the shard may still start in this second to even out load.
     fn quota(&self) -> &Quota;
 

@@ -29,6 +29,9 @@ pub enum Input<'a> {
     Flush,
     /// A time that the partition asked to be woken at has come.
     Timer,
+    /// Messages to or from these peers were lost. The partition repeats what they have not answered,
+    /// and appends [`crate::Effect::AwaitsAnswers`] again if it still waits for any peer.
+    Lost(&'a [NodeId]),
     /// Pages that it asked for have been read.
     PagesRead,
     /// The outbox has released the head of a snapshot for this member.
@@ -45,10 +48,8 @@ pub enum Input<'a> {
     },
     /// It may start a handoff, if it should be placed differently.
     PlacementTurn,
-    /// It may send one piece of a snapshot.
-    SnapshotTurn,
-    /// It may send one piece of the snapshot that a candidate is fetching.
-    FetchTurn,
+    /// It may send this node an offer, or one piece of a snapshot.
+    SnapshotTurn(NodeId),
 }
 
 /// What the directory said about a partition.

@@ -32,7 +32,7 @@ mod scrub;
 mod snapshots;
 
 pub use describe::Shortfall;
-pub use effect::{Cohort, DirectoryTask, Effect, Effects, RequestKey};
+pub use effect::{Cohort, DirectoryTask, Effect, Effects, Rank, Receiver, RequestKey};
 pub use env::{Disk, Env, Item, ShardView, StoredRecord};
 pub use input::{DirectoryNews, Input, Visit};
 pub use leading::{KEEP_CHANGES_MS, LeaderSummary, WATCH_WAIT};

@@ -61,6 +61,7 @@ impl Partition {
             (Input::Flush, _) => role.on_flush(core, env),
             (Input::PagesRead, _) => role.on_pages_read(core, env),
             (Input::Timer, _) => role.on_timer(core, env),
+            (Input::Lost(peers), _) => role.on_lost(peers, core, env),
             (Input::Sweep(visit), _) => role.on_sweep(visit, core, env),
             (Input::Checkpoint, _) => {
                 role.apply_committed(core, env);
@@ -74,21 +75,14 @@ impl Partition {
                     sender.on_released(to, snapshot, env);
                 }
             }
-            (Input::SnapshotTurn, _) => {
+            (Input::SnapshotTurn(to), _) => {
                 let size = core.content().snapshot_bytes() as usize;
                 if let (snapshots, replica) = core.snapshots_mut()
                     && let Some(sender) = snapshots.sender()
                 {
-                    sender.on_turn(replica, size, env);
+                    sender.on_turn(to, replica, size, env);
                 }
                 core.make_offers(env);
-            }
-            (Input::FetchTurn, _) => {
-                let (promised, (snapshots, _)) = (core.promised(), core.snapshots_mut());
-                snapshots
-                    .sender()
-                    .into_iter()
-                    .for_each(|sender| sender.on_fetch_turn(promised, env));
             }
             (Input::Directory(news), Role::Leading(leading)) => {
                 leading.on_directory(news, core, env);

@@ -11,8 +11,6 @@ use edgeward_paxos::{Configuration, Intents, Member};
 pub enum Priority {
     /// The partition would only be better placed.
     Routine,
-    /// A member that should hold the data lacks it.
-    Unfilled,
     /// A member's disk is lost.
     DiskLost,
     /// The partition is at least halfway to losing its election quorum. With f_z = 0 and f_d = 1,

@@ -4,10 +4,11 @@
 //! the calls go one way: from [`Role`], to the role's own type, to the [`Core`].
 
 use edgeward_cluster::{Event, Instant, Phase, View};
-use edgeward_paxos::{Ballot, Form, Intents, Member, Message, Notice, Origin, Snapshot};
+use edgeward_paxos::{Ballot, Form, Intents, Member, Message, Notice, Origin, Reach, Snapshot};
 use edgeward_schema::{
     PeerMessage, PreVote, PreVoteReply, Reason, SYSTEM_KEYSPACE, TransferReason,
 };
+use edgeward_topology::NodeId;
 
 use crate::core::Core;
 use crate::describe::Shortfall;
@@ -137,8 +138,8 @@ impl Role {
         core.replica_mut().flush(env.outbox());
         self.drain_outbox(core, env);
         core.make_offers(env);
-        if let Self::Leading(leading) = self {
-            leading.expect_answers(core, env);
+        if self.leading().is_some() {
+            env.push(Effect::AwaitsAnswers);
         }
     }
 
@@ -146,19 +147,33 @@ impl Role {
         if let Some(snapshot) = core.retry_snapshots(env) {
             self.on_snapshot(snapshot, core, env);
         }
-        core.close_idle_snapshots(env);
-        if self.leading_mut().is_some_and(|leading| leading.resend_if_due(core, env)) {
-            self.drain_outbox(core, env);
-            self.leading_mut().into_iter().for_each(|it| it.expect_answers(core, env));
+        // A member whose snapshot came to nothing needs another.
+        let silent = core.snapshots_mut().0.forget_silent_receivers(env.view());
+        if !silent.is_empty() {
+            self.resend(&silent, core, env);
         }
+        core.close_idle_snapshots(env);
         if let Some(how) = self.leading_mut().and_then(|leading| leading.on_timer(core, env)) {
             self.step_down(how, core, env);
         }
         self.check_leader(core, env);
     }
 
+    /// Repeats whatever these peers have not answered.
+    pub(crate) fn on_lost(&mut self, peers: &[NodeId], core: &mut Core, env: &mut Env) {
+        let (snapshots, replica) = core.snapshots_mut();
+        snapshots.on_lost(peers, replica, env);
+        self.resend(peers, core, env);
+    }
+
     pub(crate) fn on_sweep(&mut self, visit: Visit, core: &mut Core, env: &mut Env) {
-        let view = env.view();
+        let (view, (snapshots, replica)) = (env.view(), core.snapshots_mut());
+        snapshots.sender().into_iter().for_each(|sender| sender.on_sweep(replica, env));
+        // A leader stops waiting for past members that are gone.
+        let is_gone = |member| view.reach(member) == Reach::Gone;
+        if replica.leader().is_some_and(|it| it.untold(replica.acceptor()).any(is_gone)) {
+            self.resend(&[], core, env);
+        }
         if let Self::Leading(leading) = self {
             if let Some(how) = leading.on_sweep(visit, core, env) {
                 self.step_down(how, core, env);
@@ -279,6 +294,22 @@ impl Role {
         }
     }
 
+    /// Has the replica repeat what these peers have not answered. It does so even if they are down: what
+    /// is lost then leaves a gap, which is reported when they are back.
+    fn resend(&mut self, peers: &[NodeId], core: &mut Core, env: &mut Env) {
+        let (view, replica) = (env.view(), core.replica_mut());
+        let reach = |member: Member| match view.reach(member) {
+            Reach::Gone => Reach::Gone,
+            _ if peers.contains(&member.node) => Reach::Up,
+            _ => Reach::Down,
+        };
+        if replica.is_waiting() {
+            replica.resend(&reach, env.outbox());
+            env.push(Effect::AwaitsAnswers);
+            self.drain_outbox(core, env);
+        }
+    }
+
     fn on_applied(&mut self, core: &mut Core, env: &mut Env) {
         core.content_mut().0.finish_applying(env);
         if let Self::Leading(leading) = self {
@@ -345,6 +376,7 @@ impl Role {
                     let reason = self.leading().expect("it has just led").transfer_reason();
                     let reason = Box::new(TransferReason { reason });
                     env.send(transferee.node, PeerMessage::TransferReason(core.id(), reason));
+                    env.push(Effect::AwaitsAnswers);
                     self.end_leading(core, env);
                     self.follow(transferee, ballot, core, env);
                     leading::deregister(transferee.node, core, env);
@@ -391,6 +423,7 @@ impl Role {
         env.wake_now();
         // It needs no pre-vote, because nobody else leads.
         if let StepDown::CampaignAbove(rival) = how {
+            env.push(Effect::AwaitsAnswers);
             core.replica_mut().campaign(rival, configuration, Form::Single, env.outbox());
             self.drain_outbox(core, env);
             self.check_leader(core, env);

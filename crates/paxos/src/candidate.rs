@@ -7,7 +7,7 @@ use crate::leader::Inheritance;
 use crate::outbox::Port;
 use crate::{
     Acceptor, Ballot, Chosen, Configuration, Entry, Intents, Member, Message, Mistake, Origin,
-    Probe, Slot, Snapshot, Value,
+    Probe, Reach, Slot, Snapshot, Value,
 };
 
 /// How a candidate first asks for promises. Whatever it asks later, it asks singly.
@@ -113,10 +113,16 @@ impl Candidate {
     }
 
     /// Asks again whoever has not answered.
-    pub(crate) fn resend(&mut self, acceptor: &Acceptor, port: &mut Port<'_>) {
-        self.asked.retain(|member| *member == port.me() || self.voters.contains(member));
+    pub(crate) fn resend(
+        &mut self,
+        acceptor: &Acceptor,
+        reach: &impl Fn(Member) -> Reach,
+        port: &mut Port<'_>,
+    ) {
+        let is_due = |member| member != port.me() && reach(member) == Reach::Up;
+        self.asked.retain(|member| !is_due(*member) || self.voters.contains(member));
         self.expand(Form::Single, acceptor, port);
-        if self.fetching {
+        if self.fetching && reach(self.longest.1) == Reach::Up {
             port.send(self.longest.1, Message::Fetch { ballot: self.ballot });
         }
     }

@@ -84,6 +84,15 @@ impl Replica {
         matches!(self.role, Role::HandedOff(_))
     }
 
+    /// Whether some node owes it an answer, so that [`Self::resend`] has a purpose.
+    pub fn is_waiting(&self) -> bool {
+        match &self.role {
+            Role::Follower => false,
+            Role::Candidate(_) | Role::HandedOff(_) => true,
+            Role::Leader(leader) => leader.is_waiting(&self.acceptor),
+        }
+    }
+
     /// The next committed value to apply.
     pub fn next_committed(&mut self) -> Option<(Slot, &Value)> {
         self.acceptor.log.next_committed()
@@ -261,13 +270,15 @@ impl Replica {
         leader.resume_collecting(acceptor, port);
     }
 
-    /// Repeats whatever has gone unanswered. Call it every few round trips while something waits.
+    /// Repeats whatever has gone unanswered. Call it when messages may have been lost. It sends
+    /// only to the members for which `reach` gives [`Reach::Up`].
     pub fn resend(&mut self, reach: &impl Fn(Member) -> Reach, outbox: &mut Outbox) {
         let port = &mut outbox.port(self.id);
         match &mut self.role {
             Role::Follower => {}
-            Role::Candidate(candidate) => candidate.resend(&self.acceptor, port),
+            Role::Candidate(candidate) => candidate.resend(&self.acceptor, reach, port),
             Role::Leader(leader) => leader.resend(&mut self.acceptor, reach, port),
+            Role::HandedOff(sent) if reach(sent.0) != Reach::Up => {}
             Role::HandedOff(sent) => port.send(sent.0, Message::Handoff(Box::new(sent.1.clone()))),
         }
     }

@@ -21,9 +21,12 @@ pub const WIRE_VERSION: u16 = 7;
 pub const MAX_FRAME_BYTES: usize = 64 << 20;
 
 /// Which connection a frame should take, so that commits never queue behind a snapshot.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 pub enum Lane {
     /// Small and urgent.
+    #[default]
     Commit,
     /// Snapshots.
     Bulk,
@@ -33,7 +36,25 @@ pub enum Lane {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Frame {
     pub header: Header,
+    pub delivery: Delivery,
     pub messages: Vec<PeerMessage>,
+}
+
+/// A frame's number, and the acknowledgement of the frames that went the other way.
+///
+/// A frame is numbered if it has a message for which [`PeerMessage::is_for_node`] is false. Each run
+/// of a process counts from one, for each peer and lane.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Delivery {
+    pub lane: Lane,
+    /// The number of this frame, or else of the last numbered one in its lane.
+    pub number: u64,
+    /// Set if the receiver must send an acknowledgement, even if it has nothing else to send.
+    pub is_probe: bool,
+    /// The receiver's run that the sender last heard from, and for each lane the highest number that
+    /// it knows that run to have used.
+    pub known_run_id: u32,
+    pub known: [u64; 2],
 }
 
 /// Why bytes are not a frame.
@@ -130,6 +151,8 @@ pub struct Load {
     /// The votes in this frame waited about this long, which is how a leader can tell a slow disk
     /// from a slow link.
     pub sync_wait: SyncWait,
+    /// How fast each peer may send it the snapshots that can afford to wait.
+    pub snapshot_bytes_per_second: u32,
 }
 
 /// One thing inside a frame.
@@ -158,6 +181,8 @@ pub enum PeerMessage {
     Ended(PartitionId, Box<Floor>),
     /// The answer to `Ended`.
     Noted(PartitionId),
+    /// Messages between us were lost, so send again whatever I have not answered.
+    Lost,
     /// How far had my disk come before this run?
     WatermarkWanted,
     /// The answer, for the asker's run ID.

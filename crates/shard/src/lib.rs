@@ -21,6 +21,7 @@ mod background;
 mod bulk;
 mod disk;
 mod inbox;
+mod intake;
 mod lag;
 mod links;
 mod pacer;

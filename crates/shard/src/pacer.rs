@@ -20,6 +20,11 @@ impl Pacer {
         self.burst = burst;
     }
 
+    /// Whether it still owes time for the turns that it has given.
+    pub(crate) fn is_busy(&self, now: Instant) -> bool {
+        now < self.busy_until
+    }
+
     /// When the next turn may begin.
     pub(crate) fn next_turn(&self) -> Instant {
         Instant(self.busy_until.0.saturating_sub(self.burst.as_micros() as u64))

@@ -2,19 +2,17 @@
 
 use std::time::Duration;
 
-use edgeward_cluster::{
-    Arrival, Event, Instant, MemoryUse, PeerChange, Phase, Stats, Totals, View,
-};
+use edgeward_cluster::{Event, Instant, MemoryUse, PeerChange, Phase, Stats, Totals, View};
 use edgeward_partition::{Input, Partition};
-use edgeward_paxos::{Accept, Envelope, Member, Message, PartitionId, Reach, Replica};
-use edgeward_schema::{Header, Health, Load, Operation, PeerMessage, Request, Ticket};
+use edgeward_paxos::{Envelope, Message, PartitionId, Reach, Replica};
+use edgeward_schema::{Delivery, Header, Health, Load, Operation, PeerMessage, Request, Ticket};
 use edgeward_storage::{Batch, Lsn};
 
 use crate::background::Background;
 use crate::bulk::{Packer, unpack};
 use crate::disk::Disk;
-use crate::inbox::{Backlog, Inbox, Waiting};
-use crate::partitions::Partitions;
+use crate::inbox::{Backlog, Inbox, Waiting, takes_messages};
+use crate::partitions::{Partitions, Work};
 use crate::requests::ReplyTo;
 use crate::routing::Router;
 use crate::scheduler::{Class, STEP, Scheduler, Stopwatch};
@@ -99,16 +97,21 @@ impl Shard {
         self.inbox(view).on_requests(requests);
     }
 
-    /// Takes those messages of a frame that are not for the node itself.
+    /// Takes those messages of a frame that are not for the node itself, unless it has taken them
+    /// before. A forwarded request that was served twice could be refused once and applied once.
     pub fn on_frame(
         &mut self,
         header: &Header,
-        arrival: Arrival,
+        delivery: &Delivery,
         mut messages: Vec<PeerMessage>,
         view: View,
     ) {
+        let (links, run_id) = (self.traffic.links_mut(), self.router.run_id());
+        if !links.admit((header, delivery), &messages, run_id, view.now()) {
+            return;
+        }
         unpack(&mut messages);
-        let is_busy = self.partitions.storm().is_on(view.now()) || !self.backlog.is_empty();
+        let is_busy = self.backlog.is_busy(view.now());
         let is_unsettled =
             |id| is_busy && self.partitions.table().get(id).is_some_and(|it| !it.is_settled());
         self.backlog.defer(header, &mut messages, is_unsettled);
@@ -116,7 +119,7 @@ impl Shard {
             let released = self.backlog.take();
             self.inbox(view).on_released(released);
         }
-        self.inbox(view).on_frame(header, arrival, messages);
+        self.inbox(view).on_frame(header, messages);
     }
 
     /// Everything to append to the log. Calling this only while the log is idle is group commit.
@@ -129,6 +132,8 @@ impl Shard {
     pub fn on_synced(&mut self, through: Lsn, now: Instant) {
         if let Some(write) = self.disk_mut().wal_mut().handle_synced(through, now) {
             self.partitions.outbox_mut().handle_synced(write);
+            let wait = Duration::from_micros(self.disk().wal().sync_wait().longest_us.into());
+            self.partitions.usage_mut().intake_mut().on_sync(wait);
         }
     }
 
@@ -159,19 +164,26 @@ impl Shard {
     pub fn on_tick(&mut self, view: View) {
         let Self { partitions, traffic, router, background, .. } = self;
         traffic.lag_mut().forget_lost(view.now());
-        router.on_tick(partitions.storm().until(), traffic, view);
+        let takes_messages = takes_messages(partitions.disk(), view);
+        let has_room = [Work::Request, Work::Snapshot].map(|it| partitions.has_room_for(it, view));
+        for peer in traffic.links_mut().on_tick(takes_messages, has_room == [true; 2], view) {
+            partitions.on_lost(peer);
+        }
+        router.on_tick(traffic, view);
         partitions.elections_mut().on_tick(traffic, view);
         background.on_tick(router, partitions, traffic, view);
     }
 
     /// Gives each class of background work its share of time. `gap` is the time since the last turn.
     pub fn run_background(&mut self, gap: Duration, stopwatch: Stopwatch, view: View) {
-        let has_work_left = self.has_failover_work(view);
-        self.partitions.storm_mut().note_turn(view.now(), has_work_left);
-        self.partitions.usage_mut().on_turn(gap);
+        if self.has_failover_work(view) {
+            self.backlog.note_work_left(view.now());
+        }
+        self.partitions.queues_mut().snapshots().on_turn(gap);
         let mut scheduler = std::mem::take(&mut self.scheduler);
         scheduler.run(stopwatch, |class| self.step(class, view));
         self.scheduler = scheduler;
+        self.partitions.usage_mut().intake_mut().on_turn(stopwatch() - view.now(), view.now());
         // This comes after eviction, so that even with no cache a partition gets to use its pages.
         self.inbox(view).resume_waiting();
     }
@@ -218,6 +230,7 @@ impl Shard {
             replicas: self.background.stats().replicas as u32,
             cache_percent: (100 * usage.cached_bytes() / cache_bytes.max(1)).min(100) as u8,
             sync_wait: self.disk().wal().sync_wait(),
+            snapshot_bytes_per_second: usage.intake().rate(),
             ..Load::default()
         }
     }
@@ -258,15 +271,18 @@ impl Shard {
         // record of a clean stop must stay in the log.
         let may_save = *view.phase() != Phase::Checking && !view.is_stopped();
         let Self { partitions, traffic, background, backlog, .. } = self;
+        let is_calm = !backlog.holds_routine_work(view.now());
         match class {
             Class::Backlog => self.take_backlog(view),
             Class::Checkpoint => may_save && background.checkpoint(partitions, traffic, view),
             Class::Eviction => may_save && background.evict(partitions, traffic, view),
             _ if view.health() == Health::Unwell => false,
             Class::Sweep => background.sweeper().step(partitions, traffic, view),
-            Class::Timers => partitions.fire_timers(traffic, view),
-            Class::Placement => background.place(partitions, traffic, view),
-            Class::Snapshots => partitions.give_snapshot_turn(traffic, view),
+            Class::Timers => {
+                partitions.resend(traffic, view) | partitions.fire_timers(traffic, view)
+            }
+            Class::Placement => background.place(is_calm, partitions, traffic, view),
+            Class::Snapshots => partitions.give_snapshot_turn(is_calm, traffic, view),
             Class::Scrub => background.scrub(partitions, traffic, view),
             // Elections that are under way are finished before many more begin, so that each is
             // quick, and finds its partition still in the processor's cache.
@@ -300,7 +316,11 @@ impl Shard {
         {
             match message {
                 _ if to == view.me() => own_votes.push(PeerMessage::Paxos(id, message)),
-                _ if view.reach(to) == Reach::Gone || self.is_needless(to, id, &message, view) => {}
+                _ if view.reach(to) == Reach::Gone || self.is_superseded(id, &message) => {}
+                // The peer is told of the drop once it is back.
+                _ if is_for_new_ballot(&message) && !view.is_up(to) => {
+                    self.traffic.links_mut().note_dropped(to.node);
+                }
                 Message::Snapshot(snapshot) => {
                     let index = self.partitions.table().find(id).expect("it sent a snapshot");
                     self.partitions.handle(
@@ -323,25 +343,24 @@ impl Shard {
         has_sent
     }
 
-    /// Whether a message is better lost than sent, which the protocol always allows.
-    fn is_needless(&self, to: Member, id: PartitionId, message: &Message, view: View) -> bool {
-        let is_wasted = || self.partitions.storm().is_on(view.now()) && !view.is_up(to);
-        match message {
-            Message::Prepare { .. }
-            | Message::CohortPrepare { .. }
-            | Message::Declare { .. }
-            | Message::Collect(_) => is_wasted(),
-            Message::Accept(accept) if accept.introduction.is_some() => {
-                is_wasted()
-                    || accept.values.is_empty()
-                        && self.replica(id).is_some_and(|it| is_superseded(accept, it))
-            }
-            _ => false,
-        }
+    /// Whether the message only introduces a ballot, and a proposal behind it does that too.
+    fn is_superseded(&self, id: PartitionId, message: &Message) -> bool {
+        let Message::Accept(accept) = message else { return false };
+        let next = || self.replica(id)?.acceptor().log().get(accept.first);
+        accept.introduction.is_some()
+            && accept.values.is_empty()
+            && next().is_some_and(|entry| entry.ballot == accept.ballot)
     }
 }
 
-/// Whether a proposal is behind `accept` that introduces the same ballot.
-fn is_superseded(accept: &Accept, replica: &Replica) -> bool {
-    replica.acceptor().log().get(accept.first).is_some_and(|entry| entry.ballot == accept.ballot)
+/// After a failure, thousands of these would go to the nodes that have failed.
+fn is_for_new_ballot(message: &Message) -> bool {
+    match message {
+        Message::Prepare { .. }
+        | Message::CohortPrepare { .. }
+        | Message::Declare { .. }
+        | Message::Collect(_) => true,
+        Message::Accept(accept) => accept.introduction.is_some(),
+        _ => false,
+    }
 }

@@ -200,6 +200,15 @@ impl Traffic {
         &mut self.totals
     }
 
+    pub(crate) fn links(&self) -> &Links {
+        &self.links
+    }
+
+    #[inline]
+    pub(crate) fn links_mut(&mut self) -> &mut Links {
+        &mut self.links
+    }
+
     pub(crate) fn lag_mut(&mut self) -> &mut Lag {
         &mut self.lag
     }

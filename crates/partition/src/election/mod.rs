@@ -48,8 +48,6 @@ pub(crate) struct Election {
     /// The highest ballot that a voter has promised.
     rival: Ballot,
     setbacks: Setbacks,
-    /// When a Prepare or a handoff is next repeated.
-    resend_at: Instant,
     parked: Parked,
     /// Why the leader is handing off to this node, if it has said so.
     transfer_reason: Option<Reason>,
@@ -86,7 +84,6 @@ impl Election {
             jitter: 0.0,
             rival: Ballot::default(),
             setbacks: Setbacks::default(),
-            resend_at: now,
             parked: Parked::default(),
             transfer_reason: None,
         }
@@ -206,9 +203,6 @@ impl Election {
         if old == new {
             return;
         }
-        if (old.trouble(), new.trouble()) == (Trouble::None, Trouble::Leaderless) {
-            env.push(Effect::NeedsFailover);
-        }
         if !new.trouble().needs_leader() || new.has_quorums() && !old.has_quorums() {
             (self.failures, self.setbacks.was_overruled) = (0, false);
         }
@@ -219,7 +213,7 @@ impl Election {
     }
 
     fn restart(&mut self, step: Step, env: &mut Env) {
-        (self.step, self.since, self.resend_at) = (step, env.now(), env.now());
+        (self.step, self.since) = (step, env.now());
         self.jitter = env.rng().random();
     }
 
@@ -232,32 +226,15 @@ impl Election {
         self.parked.release(expects_election, core, env);
     }
 
-    /// Resends, or gives the campaign up.
+    /// Gives the campaign up once its time is over.
     fn advance_campaign(&mut self, core: &mut Core, env: &mut Env) {
-        let (now, held_until) = (env.now(), env.shard().retries_held_until(self.since));
-        if now < held_until && now > self.since {
-            return env.wake(held_until);
-        }
-        let timeout = self.timeout(BACKGROUND_TIMEOUT, core, env.view());
+        let (now, timeout) = (env.now(), self.timeout(BACKGROUND_TIMEOUT, core, env.view()));
         if now - self.since >= timeout && !core.snapshots().is_receiving() {
             self.failures += 1;
             core.replica_mut().resign();
             return env.wake_now();
         }
         env.wake(if now - self.since < timeout { self.since } else { now } + timeout);
-        self.resend_if_due(core, env);
-    }
-
-    /// Repeats a Prepare or a handoff.
-    fn resend_if_due(&mut self, core: &mut Core, env: &mut Env) {
-        let (view, now) = (env.view(), env.now());
-        if now >= self.resend_at {
-            self.resend_at = now + ELECTION_TIMEOUT + round_trip(core, view) * 2;
-            if now > self.since {
-                core.replica_mut().resend(&|member| view.reach(member), env.outbox());
-            }
-        }
-        env.wake(self.resend_at);
     }
 
     fn queue_if_due(&mut self, core: &mut Core, env: &mut Env) {
@@ -266,9 +243,6 @@ impl Election {
         rival.inspect(|rival| env.monitor(rival.node, Pace::Fast));
         let due = self.since + self.patience(rival, core, env.view());
         if env.now() < due {
-            if core.replica().has_handed_off() {
-                self.resend_if_due(core, env);
-            }
             return env.wake(due);
         }
         if matches!(self.step, Step::PreVoting(_)) {
@@ -346,6 +320,7 @@ impl Election {
     fn campaign(&mut self, next: Configuration, form: Form, core: &mut Core, env: &mut Env) {
         self.step = Step::Waiting;
         core.leave_holes_to_snapshots(&next);
+        env.push(Effect::AwaitsAnswers);
         core.replica_mut().campaign(self.rival, next, form, env.outbox());
     }
 }

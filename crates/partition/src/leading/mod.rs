@@ -12,7 +12,6 @@ mod placement;
 mod publication;
 mod reads;
 mod reconfiguration;
-mod resend;
 mod watchers;
 mod writes;
 
@@ -33,7 +32,6 @@ pub(crate) use placement::StepDown;
 use publication::Publication;
 pub(crate) use publication::deregister;
 use reads::Reads;
-use resend::Resend;
 use watchers::Watchers;
 pub use watchers::{KEEP_CHANGES_MS, WATCH_WAIT};
 use writes::Writes;
@@ -59,7 +57,6 @@ pub(crate) struct Leading {
     large_answers: LargeAnswers,
     controls: Controls,
     expiry: Expiry,
-    resend: Resend,
     placement: Placement,
     publication: Publication,
     /// When the members that are up must hold what this ballot inherited, or be reported as missing.
@@ -89,7 +86,6 @@ impl Leading {
             large_answers: LargeAnswers::default(),
             controls: Controls::default(),
             expiry: Expiry::default(),
-            resend: Resend::default(),
             placement: Placement::new(now),
             publication: Publication::new(is_new_to_zone, now),
             filled_by: now,
@@ -139,7 +135,6 @@ impl Leading {
         let (view, partition, ballot) = (env.view(), core.id(), core.leader().ballot());
         self.controls.put_back(self.placement.reconfigurer_mut().end(env));
         self.reads.reroute(env);
-        self.resend.on_progress();
         self.publication.on_new_ballot(env.now());
         let is_intact = core.intents().live().flat_map(|it| it.members()).all(|it| view.is_up(*it));
         self.filled_by = if is_intact { env.now() + SETTLING_GRACE } else { env.now() };
@@ -232,7 +227,6 @@ impl Leading {
 
     /// One or more slots have been applied.
     pub(crate) fn on_state_changed(&mut self, core: &mut Core, env: &mut Env) {
-        self.resend.on_progress();
         self.reads.on_commit();
         self.watchers.on_change(&mut self.generation, &mut self.large_answers, core, env);
         self.expiry.on_change(&mut self.generation, core, env);
@@ -296,16 +290,6 @@ impl Leading {
         self.on_progress(core, env);
     }
 
-    /// Sets the timer for a resend, after something was sent.
-    pub(crate) fn expect_answers(&mut self, core: &Core, env: &mut Env) {
-        self.resend.expect_answers(core, env);
-    }
-
-    /// Returns whether it resent. The caller must then take the output, and expect answers again.
-    pub(crate) fn resend_if_due(&mut self, core: &mut Core, env: &mut Env) -> bool {
-        self.resend.on_timer(core, env)
-    }
-
     pub(crate) fn on_timer(&mut self, core: &mut Core, env: &mut Env) -> Option<StepDown> {
         self.publication.on_timer(self.generation.is_confirmed(), env);
         self.generation.resolve_doubt(core, env);
@@ -313,7 +297,7 @@ impl Leading {
         self.expiry.on_timer(&mut self.generation, core, env);
         self.placement.on_timer(&mut self.controls, core, env);
         let step_down = self.placement.stuck_since().and_then(|_| self.review(core, env));
-        let next = self.resend.next_at().into_iter().chain(self.publication.next_at()).min();
+        let next = self.publication.next_at();
         next.filter(|_| step_down.is_none()).inspect(|at| env.wake(*at));
         step_down
     }
@@ -324,7 +308,6 @@ impl Leading {
         core: &mut Core,
         env: &mut Env,
     ) -> Option<StepDown> {
-        let view = env.view();
         if visit.register_all && self.generation.is_system() {
             self.publication.republish(core, env);
         }
@@ -333,15 +316,6 @@ impl Leading {
         if visit.register_all || !visit.register_with.is_empty() {
             let is_due = |node| visit.register_all || visit.register_with.contains(&node);
             publication::register(is_due, core, env);
-        }
-        if resend::awaits_answers(core, view) {
-            self.resend.expect_answers(core, env);
-        }
-        // A disk may have been lost since its snapshots were queued.
-        if let (snapshots, replica) = core.snapshots_mut()
-            && let Some(sender) = snapshots.sender()
-        {
-            env.push(Effect::SnapshotPriority(sender.priority(replica, view)));
         }
         self.review(core, env)
     }

@@ -151,7 +151,6 @@ impl Placement {
         {
             self.stuck_since = None;
             if !self.reconfigurer.is_rescuing(core, view) {
-                env.push(Effect::NeedsFailover);
                 self.reconfigurer.rescue(controls, core, env);
             }
         } else {

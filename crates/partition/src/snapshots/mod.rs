@@ -10,14 +10,15 @@ mod timing;
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use edgeward_cluster::Phase;
+use edgeward_cluster::{Phase, View};
 use edgeward_paxos::{Ballot, Member, Replica, Snapshot};
 use edgeward_schema::SnapshotStep;
 use edgeward_store::{PageId, State};
+use edgeward_topology::NodeId;
 
 use receive::Incoming;
 use send::Sender;
-use timing::RETRY_AFTER;
+use timing::{CHECK_EVERY, OVERHEAD_BYTES};
 
 use crate::content::Content;
 use crate::effect::Effect;
@@ -93,16 +94,19 @@ impl Snapshots {
         replica: &Replica,
         env: &mut Env,
     ) -> Option<(Member, Box<Snapshot>)> {
+        let size = |pages: &[Bytes]| pages.iter().map(Bytes::len).sum::<usize>();
         match step {
             // Paxos refuses or acknowledges this one without looking at its pages.
             SnapshotStep::Offer { snapshot, .. } if !is_needed(&snapshot, replica) => {
                 return Some((from, snapshot));
             }
             SnapshotStep::Offer { snapshot, pages } => {
+                env.push(Effect::SnapshotArrived(OVERHEAD_BYTES + size(&pages)));
                 self.begin_receiving(from, snapshot, env)?;
                 self.take_offered_pages(pages, content, replica, env);
             }
             SnapshotStep::Pages(pages) => {
+                env.push(Effect::SnapshotArrived(size(&pages)));
                 let Active { incoming, spare, .. } = self.0.as_deref_mut()?;
                 spare.extend(incoming.as_mut()?.take_pages(pages, content, env));
             }
@@ -114,18 +118,28 @@ impl Snapshots {
         self.finish_or_ask(content, replica, env)
     }
 
-    /// Asks again for pages that have not come, and gives up on peers that have gone silent. Returns
-    /// a snapshot that Paxos should now be given, with its sender.
+    /// Repeats the offers and the questions that these peers have not answered.
+    pub(crate) fn on_lost(&mut self, peers: &[NodeId], replica: &Replica, env: &mut Env) {
+        if let Some(Active { sender, incoming, .. }) = self.0.as_deref_mut() {
+            sender.on_lost(peers, replica, env);
+            incoming.iter_mut().for_each(|incoming| incoming.on_lost(peers, env));
+        }
+    }
+
+    /// Ends the snapshots whose receivers have long asked for nothing, and returns those nodes.
+    pub(crate) fn forget_silent_receivers(&mut self, view: View) -> Vec<NodeId> {
+        self.sender().map(|sender| sender.forget_silent_receivers(view)).unwrap_or_default()
+    }
+
+    /// Takes more pages from this node's own disk, or gives up on a sender that has gone silent.
+    /// Returns a snapshot that Paxos should now be given, with its sender.
     pub(crate) fn on_timer(
         &mut self,
         content: &mut Content,
         replica: &Replica,
         env: &mut Env,
     ) -> Option<(Member, Box<Snapshot>)> {
-        let Active { sender, incoming, .. } = self.0.as_deref_mut()?;
-        sender.forget_silent_receivers(env.now());
-        incoming.take_if(|incoming| incoming.is_abandoned(env.now()));
-        incoming.as_mut()?.ask_again_if_stalled(env);
+        self.0.as_mut()?.incoming.take_if(|incoming| incoming.is_abandoned(env.now()));
         self.reuse_pages(content, replica, env)
     }
 
@@ -145,9 +159,9 @@ impl Snapshots {
     pub(crate) fn close_if_idle(&mut self, content: &mut Content, env: &mut Env) {
         let Some(active) = &self.0 else { return };
         if self.is_under_way() {
-            env.wake(env.now() + RETRY_AFTER);
+            env.wake(env.now() + CHECK_EVERY);
         } else if active.spare.is_empty() {
-            self.0 = None;
+            self.0.take_if(|active| active.sender.is_empty());
         } else {
             env.push(Effect::SparePages);
             content.mark_unsaved(env);
@@ -195,7 +209,8 @@ impl Snapshots {
         };
         needed.iter().for_each(|page| _ = active.spare.remove(page));
         active.spare.iter().for_each(|page| env.disk().set(Item::Page(*page), None));
-        self.0 = None;
+        active.spare.clear();
+        self.0.take_if(|active| active.sender.is_empty());
     }
 
     /// `None` if the offer is malformed, or older than the snapshot that is arriving.
@@ -206,7 +221,7 @@ impl Snapshots {
             return None;
         }
         *incoming = Some(Incoming::new(from, new, &state, incoming.take(), env.now()));
-        env.wake(env.now() + RETRY_AFTER);
+        env.wake(env.now() + CHECK_EVERY);
         Some(())
     }
 
@@ -238,7 +253,7 @@ impl Snapshots {
             return None;
         };
         let taken = incoming.reuse_pages(content, env);
-        let has_news = !taken.is_empty() || incoming.is_complete();
+        let has_news = !taken.is_empty() || !incoming.has_pages_to_reuse();
         spare.extend(taken);
         has_news.then(|| self.finish_or_ask(content, replica, env))?
     }
@@ -258,8 +273,9 @@ impl Snapshots {
         incoming.take_if(|_| content.load_head(replica, env)).map(Incoming::into_snapshot)
     }
 
+    /// A snapshot that only waits for its first turn needs no pages, and no timer.
     fn is_under_way(&self) -> bool {
-        self.0.as_ref().is_some_and(|it| !it.sender.is_empty() || it.incoming.is_some())
+        self.0.as_ref().is_some_and(|it| it.sender.has_offers() || it.incoming.is_some())
     }
 
     fn incoming(&self) -> Option<&Incoming> {

@@ -8,9 +8,11 @@ use edgeward_cluster::{Instant, ms};
 use edgeward_paxos::{Member, Snapshot};
 use edgeward_schema::{Lane, SnapshotStep};
 use edgeward_store::{PageId, State};
+use edgeward_topology::NodeId;
 
-use super::timing::{RECEIVER_GIVES_UP, RETRY_AFTER, WINDOW_PAGES, pages_to_read};
+use super::timing::{RECEIVER_GIVES_UP, WINDOW_PAGES, pages_to_read};
 use crate::content::Content;
+use crate::effect::Effect;
 use crate::env::{Env, Item, StoredRecord};
 
 /// A receiver takes about this much at a time from its own disk, with a pause between.
@@ -126,10 +128,11 @@ impl Incoming {
         }
     }
 
-    pub(super) fn ask_again_if_stalled(&mut self, env: &mut Env) {
-        if env.now() - self.active_at > RETRY_AFTER {
+    pub(super) fn on_lost(&mut self, peers: &[NodeId], env: &mut Env) {
+        if peers.contains(&self.from.node) {
             self.ask(env);
         }
+        env.push(Effect::AwaitsAnswers);
     }
 
     fn take_page(&mut self, page: Bytes, content: &mut Content, env: &mut Env) -> Option<PageId> {
@@ -147,5 +150,6 @@ impl Incoming {
         self.awaited = pages.len();
         let want = SnapshotStep::Want { pages, asked_us: env.now().0 };
         env.send_snapshot_step(self.from.node, Lane::Commit, want);
+        env.push(Effect::AwaitsAnswers);
     }
 }

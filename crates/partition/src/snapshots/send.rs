@@ -1,21 +1,21 @@
 //! The sender's side of a snapshot: it offers the head, and sends the pages that are asked for, one
 //! piece in each turn that the shard gives it.
 //!
-//! A turn may have to wait for the disk. It is charged to the node's rate when it is given, by an
+//! A turn may have to wait for the disk. It is charged to the rates when it is given, by an
 //! estimate, so that the shard does not give out turns faster than their pieces may leave. Only one
 //! piece is read for each receiver at a time, and it leaves as soon as it has been read.
 
 use std::collections::{BTreeSet, VecDeque};
-use std::time::Duration;
 
 use bytes::Bytes;
 use edgeward_cluster::{Instant, View};
-use edgeward_paxos::{Ballot, Member, Replica, Snapshot};
+use edgeward_paxos::{Ballot, Member, Replica, Slot, Snapshot};
 use edgeward_schema::{Lane, SnapshotStep};
 use edgeward_store::PageId;
+use edgeward_topology::NodeId;
 
-use super::timing::{RECEIVER_GIVES_UP, RETRY_AFTER, SENDER_GIVES_UP, WINDOW_PAGES, pages_to_read};
-use crate::effect::Effect;
+use super::timing::{CHECK_EVERY, OVERHEAD_BYTES, SENDER_GIVES_UP, WINDOW_PAGES, pages_to_read};
+use crate::effect::{Effect, Rank, Receiver};
 use crate::env::Env;
 use crate::priority::Priority;
 
@@ -23,10 +23,6 @@ use crate::priority::Priority;
 const INLINE_PAGES: usize = 16;
 /// Pages are sent in pieces of about this size.
 const PIECE_BYTES: usize = 256 << 10;
-/// What a snapshot is charged besides its bytes, for the work at both ends.
-const OVERHEAD_BYTES: usize = 8 << 10;
-/// A receiver is passed over for no longer than this, so that it does not give up.
-const LONGEST_YIELD: Duration = RECEIVER_GIVES_UP.checked_div(2).expect("two is not zero");
 
 /// The snapshots that a partition is sending, at most one to each node.
 #[derive(Default)]
@@ -43,58 +39,47 @@ struct Outgoing {
     offer: Option<Offer>,
     /// Whether it was given a turn that it has not used yet, because it waits for the disk.
     has_turn: bool,
-    /// What has been charged to the node's rate for bytes that have not left yet.
+    /// What has been charged to the rates for bytes that have not left yet.
     prepaid: usize,
     wanted: VecDeque<PageId>,
     /// When the receiver asked for those, by its own clock.
     asked_us: u64,
-    /// The pages that may still be on their way, and when each left.
-    in_flight: VecDeque<(Instant, PageId)>,
     active_at: Instant,
-    /// When it began, or was last sent a piece.
-    served_at: Instant,
+    /// How it last joined the shard's queue, if it ever has.
+    place: Option<(Receiver, Rank)>,
 }
 
 /// The sealed state that a receiver is being sent. Its pages stay in the engine meanwhile.
 struct Offer {
     pages: BTreeSet<PageId>,
     size: usize,
-    /// The head, from when the outbox releases it until the pages that go with it have been read.
-    released: Option<Box<Snapshot>>,
+    /// The last slot that it includes.
+    through: Slot,
+    /// `None` until the outbox releases it.
+    head: Option<Box<Snapshot>>,
+    /// Whether the head is to be sent, once the pages that go with it have been read.
+    is_head_due: bool,
+    has_left: bool,
+    /// The run of the receiver that has asked for pages, if any has.
+    answered_by: Option<u32>,
 }
 
 impl Sender {
-    /// Lets the queued offers be made, and sends one piece. The state takes about `size` bytes.
-    ///
-    /// The receivers take turns, but members go first, because the partition is exposed until they
-    /// have its state. The others get enough not to give up.
-    pub(crate) fn on_turn(&mut self, replica: &Replica, size: usize, env: &mut Env) {
-        for queued in self.outgoing.iter_mut().filter(|it| it.offer.is_none() && !it.is_offer_due())
-        {
-            env.push(Effect::SnapshotCharge(OVERHEAD_BYTES));
-            // The size may be twice too much.
-            queued.take_turn((size / 2).min(PIECE_BYTES), env);
-        }
-        let goes_first = |it: &Outgoing| {
-            it.wants_turn() && (it.fills(replica) || env.now() - it.served_at > LONGEST_YIELD)
-        };
-        let first = self.outgoing.iter().position(goes_first);
-        let Some(at) = first.or_else(|| self.outgoing.iter().position(Outgoing::wants_turn)) else {
-            return;
-        };
-        self.outgoing[at].begin_piece(env);
-        self.outgoing.rotate_left(at + 1);
-        if self.outgoing.iter().any(Outgoing::wants_turn) {
-            env.push(Effect::WantsSnapshotTurn(self.priority(replica, env.view())));
-        }
-    }
-
-    /// Sends one piece to the candidate that is fetching a snapshot.
-    pub(crate) fn on_fetch_turn(&mut self, promised: Ballot, env: &mut Env) {
-        let is_due = |it: &&mut Outgoing| it.is_fetch(promised) && it.wants_turn();
-        if let Some(outgoing) = self.outgoing.iter_mut().find(is_due) {
-            outgoing.begin_piece(env);
-            env.push(Effect::WantsFetchTurn);
+    /// Lets the offer to `to` be made, or sends it one piece. The state takes about `size` bytes.
+    pub(crate) fn on_turn(&mut self, to: NodeId, replica: &Replica, size: usize, env: &mut Env) {
+        let Some(outgoing) = self.outgoing.iter_mut().find(|it| it.to.node == to) else { return };
+        match &outgoing.offer {
+            _ if !outgoing.wants_turn() => {}
+            None => {
+                outgoing.charge(OVERHEAD_BYTES, env);
+                // The size may be twice too much.
+                outgoing.take_turn((size / 2).min(PIECE_BYTES), env);
+            }
+            Some(offer) => {
+                let estimate = offer.size * outgoing.wanted.len() / offer.pages.len();
+                outgoing.take_turn(estimate.min(PIECE_BYTES), env);
+                outgoing.send_piece(replica, env);
+            }
         }
     }
 
@@ -103,32 +88,51 @@ impl Sender {
         if let Some(outgoing) = self.outgoing_to(to)
             && let Some(offer) = &mut outgoing.offer
         {
-            offer.released = Some(snapshot);
+            (offer.head, offer.is_head_due) = (Some(snapshot), true);
             outgoing.send_head(env);
         }
     }
 
-    /// The place of its next turn in the shard's queue.
-    pub(crate) fn priority(&self, replica: &Replica, view: View) -> Priority {
-        let fills = self.outgoing.iter().any(|it| it.fills(replica));
-        let least = if fills { Priority::Unfilled } else { Priority::Routine };
-        Priority::of(replica.acceptor().intents(), view).max(least)
+    /// A disk may have been lost since the snapshots were queued, or their ballot may have ended.
+    pub(crate) fn on_sweep(&mut self, replica: &Replica, env: &mut Env) {
+        let (promised, view) = (replica.acceptor().promised(), env.view());
+        let is_stale = |it: &mut Outgoing| it.offer.is_none() && it.ballot != promised;
+        if self.outgoing.extract_if(.., is_stale).count() > 0 {
+            env.wake_now();
+        }
+        let has_moved = |it: &&mut Outgoing| it.place != Some(it.place_now(replica, view));
+        self.outgoing.iter_mut().filter(has_moved).for_each(|it| it.ask_for_turn(replica, env));
     }
 
     /// Sends the heads and the pieces that were waiting for the disk.
     pub(super) fn on_pages_read(&mut self, replica: &Replica, env: &mut Env) {
-        for at in 0..self.outgoing.len() {
-            let outgoing = &mut self.outgoing[at];
+        for outgoing in &mut self.outgoing {
             outgoing.send_head(env);
-            if outgoing.send_piece(env) && outgoing.wants_turn() {
-                let is_fetch = outgoing.is_fetch(replica.acceptor().promised());
-                self.ask_for_turn(is_fetch, replica, env);
+            outgoing.send_piece(replica, env);
+        }
+    }
+
+    /// Repeats the offers that these peers have not answered, or have forgotten in a restart. A
+    /// receiver that has answered asks again for lost pieces by itself.
+    pub(super) fn on_lost(&mut self, peers: &[NodeId], replica: &Replica, env: &mut Env) {
+        for outgoing in self.outgoing.iter_mut().filter(|it| !it.has_arrived(replica)) {
+            let Some(offer) = &mut outgoing.offer else { continue };
+            let run_id = env.view().peers().run_id(outgoing.to.node);
+            let is_answered = offer.answered_by.is_some() && offer.answered_by == run_id;
+            if peers.contains(&outgoing.to.node) && offer.has_left && !is_answered {
+                offer.is_head_due = true;
+                outgoing.send_head(env);
             }
+            env.push(Effect::AwaitsAnswers);
         }
     }
 
     pub(super) fn is_empty(&self) -> bool {
         self.outgoing.is_empty()
+    }
+
+    pub(super) fn has_offers(&self) -> bool {
+        self.outgoing.iter().any(|outgoing| outgoing.offer.is_some())
     }
 
     pub(super) fn is_fetched_by(&self, member: Member, promised: Ballot) -> bool {
@@ -143,14 +147,10 @@ impl Sender {
         is_awaited: bool,
         env: &mut Env,
     ) {
-        let (view, now) = (env.view(), env.now());
-        let patience = RETRY_AFTER + view.margin(&[to]) + view.peers().round_trip(to.node) * 2;
-        if self.outgoing_to(to).is_some_and(|it| it.ballot == ballot && it.is_alive(patience, now))
-        {
+        if self.outgoing_to(to).is_some_and(|it| it.ballot == ballot && !it.has_arrived(replica)) {
             return;
         }
-        self.outgoing.retain(|other| other.to.node != to.node);
-        self.outgoing.push(Outgoing {
+        let mut new = Outgoing {
             to,
             ballot,
             is_awaited,
@@ -159,15 +159,15 @@ impl Sender {
             prepaid: 0,
             wanted: VecDeque::new(),
             asked_us: 0,
-            in_flight: VecDeque::new(),
-            active_at: now,
-            served_at: now,
-        });
-        env.push(match is_awaited {
-            true => Effect::Flush,
-            false => Effect::WantsSnapshotTurn(self.priority(replica, view)),
-        });
-        env.wake(now + SENDER_GIVES_UP);
+            active_at: env.now(),
+            place: None,
+        };
+        match is_awaited {
+            true => env.push(Effect::Flush),
+            false => new.ask_for_turn(replica, env),
+        }
+        self.outgoing.retain(|other| other.to.node != to.node);
+        self.outgoing.push(new);
     }
 
     pub(super) fn has_offers_due(&self) -> bool {
@@ -182,8 +182,16 @@ impl Sender {
         env: &mut Env,
     ) {
         for outgoing in self.outgoing.iter_mut().filter(|it| it.is_offer_due()) {
-            outgoing.offer =
-                Some(Offer { pages: pages.iter().copied().collect(), size, released: None });
+            outgoing.offer = Some(Offer {
+                pages: pages.iter().copied().collect(),
+                size,
+                through: replica.acceptor().log().commit(),
+                head: None,
+                is_head_due: false,
+                has_left: false,
+                answered_by: None,
+            });
+            env.wake(env.now() + CHECK_EVERY);
             (outgoing.has_turn, outgoing.active_at) = (false, env.now());
             replica.send_snapshot(outgoing.to, outgoing.ballot, head.clone(), env.outbox());
             if !outgoing.is_awaited {
@@ -202,40 +210,29 @@ impl Sender {
         asked_us: u64,
         env: &mut Env,
     ) {
-        let (view, now) = (env.view(), env.now());
         let Some(outgoing) = self.outgoing_to(from) else { return };
-        // A question that is late or repeated names pages that have arrived since.
-        let Some(offer) = outgoing.offer.as_ref().filter(|_| asked_us > outgoing.asked_us) else {
+        // A question that has been overtaken names pages that have arrived since.
+        let Some(offer) = outgoing.offer.as_mut().filter(|_| asked_us >= outgoing.asked_us) else {
             return;
         };
-        // So does a question that crossed a piece on its way.
-        let flight = RETRY_AFTER / 2 + view.peers().round_trip(from.node);
-        outgoing.in_flight.retain(|(left_at, _)| now - *left_at < flight);
-        let is_in_flight = |page| outgoing.in_flight.iter().any(|(_, other)| *other == page);
+        let is_first = offer.answered_by.is_none();
+        offer.answered_by = env.view().peers().run_id(from.node);
         let pages = pages.into_iter().take(WINDOW_PAGES);
-        outgoing.wanted =
-            pages.filter(|it| offer.pages.contains(it) && !is_in_flight(*it)).collect();
-        (outgoing.asked_us, outgoing.active_at) = (asked_us, now);
-        let is_fetch = outgoing.is_fetch(replica.acceptor().promised());
+        outgoing.wanted = pages.filter(|it| offer.pages.contains(it)).collect();
+        (outgoing.asked_us, outgoing.active_at) = (asked_us, env.now());
+        // The offer's turn has paid for a first piece, unless that went with the offer.
+        outgoing.has_turn |= is_first && outgoing.prepaid > 0 && !outgoing.wanted.is_empty();
+        outgoing.ask_for_turn(replica, env);
         // The piece that was being read may have become another.
-        outgoing.send_piece(env);
-        self.ask_for_turn(is_fetch, replica, env);
+        outgoing.send_piece(replica, env);
     }
 
     pub(super) fn retain(&mut self, keep: impl Fn(Member) -> bool) {
         self.outgoing.retain(|outgoing| keep(outgoing.to));
     }
 
-    pub(super) fn forget_silent_receivers(&mut self, now: Instant) {
-        self.outgoing.retain(|outgoing| outgoing.is_alive(SENDER_GIVES_UP, now));
-    }
-
-    fn ask_for_turn(&self, is_fetch: bool, replica: &Replica, env: &mut Env) {
-        if is_fetch {
-            env.push(Effect::WantsFetchTurn);
-        }
-        // A fetch joins this queue too. It is an ordinary snapshot once its candidate is outbid.
-        env.push(Effect::WantsSnapshotTurn(self.priority(replica, env.view())));
+    pub(super) fn forget_silent_receivers(&mut self, view: View) -> Vec<NodeId> {
+        self.outgoing.extract_if(.., |it| it.is_silent(view)).map(|it| it.to.node).collect()
     }
 
     fn outgoing_to(&mut self, to: Member) -> Option<&mut Outgoing> {
@@ -249,20 +246,20 @@ impl Outgoing {
     }
 
     fn wants_turn(&self) -> bool {
-        !self.wanted.is_empty() && !self.has_turn
+        !self.has_turn && (!self.wanted.is_empty() || self.offer.is_none() && !self.is_awaited)
     }
 
-    /// Whether it waits for its turn or its disk here, or its receiver was heard from within
-    /// `patience`.
-    fn is_alive(&self, patience: Duration, now: Instant) -> bool {
-        self.offer.as_ref().is_none_or(|offer| offer.released.is_some())
-            || !self.wanted.is_empty()
-            || now - self.active_at < patience
+    /// Whether its receiver has voted for all that was offered.
+    fn has_arrived(&self, replica: &Replica) -> bool {
+        let offered = replica.leader().zip(self.offer.as_ref());
+        offered.is_some_and(|(leader, offer)| leader.holds(self.to, offer.through))
     }
 
-    /// Whether it goes to a member, and not to a learner or a candidate.
-    fn fills(&self, replica: &Replica) -> bool {
-        replica.leader().is_some_and(|leader| leader.configuration().holds_data(self.to))
+    /// Whether it has long stood still, and not because it waits for its turn or its disk here.
+    fn is_silent(&self, view: View) -> bool {
+        self.offer.as_ref().is_some_and(|offer| !offer.is_head_due)
+            && (self.wanted.is_empty() || !view.is_up(self.to))
+            && view.now() - self.active_at >= SENDER_GIVES_UP
     }
 
     /// Whether it goes to the candidate that this node has promised, which cannot lead without it.
@@ -270,49 +267,74 @@ impl Outgoing {
         self.ballot == promised && promised.candidate == self.to && promised.hop == 0
     }
 
+    fn place_now(&self, replica: &Replica, view: View) -> (Receiver, Rank) {
+        let is_member = replica.leader().is_some_and(|it| it.configuration().holds_data(self.to));
+        let priority = Priority::of(replica.acceptor().intents(), view);
+        let is_paced = !self.is_awaited && priority == Priority::Routine;
+        let rank = match self.is_fetch(replica.acceptor().promised()) {
+            true => Rank::Candidate,
+            false => Rank::Follower { priority, is_member },
+        };
+        (
+            if is_paced { Receiver::Paced(self.to.node) } else { Receiver::Unpaced(self.to.node) },
+            rank,
+        )
+    }
+
+    fn ask_for_turn(&mut self, replica: &Replica, env: &mut Env) {
+        if self.wants_turn() {
+            let (receiver, rank) = *self.place.insert(self.place_now(replica, env.view()));
+            env.push(Effect::WantsSnapshotTurn(receiver, rank));
+        }
+    }
+
+    fn charge(&self, bytes: usize, env: &mut Env) {
+        if let Some((receiver, _)) = self.place {
+            env.push(Effect::SnapshotCharge(receiver, bytes));
+        }
+    }
+
     fn take_turn(&mut self, estimate: usize, env: &mut Env) {
-        env.push(Effect::SnapshotCharge(estimate.saturating_sub(self.prepaid)));
+        self.charge(estimate.saturating_sub(self.prepaid), env);
         (self.has_turn, self.prepaid) = (true, self.prepaid.max(estimate));
     }
 
     fn pay(&mut self, bytes: usize, env: &mut Env) {
-        env.push(Effect::SnapshotCharge(bytes.saturating_sub(self.prepaid)));
+        self.charge(bytes.saturating_sub(self.prepaid), env);
         self.prepaid = self.prepaid.saturating_sub(bytes);
     }
 
-    /// Sends a released head, unless the pages that go with it are being read.
+    /// Sends a head that is due, unless the pages that go with it are being read.
     fn send_head(&mut self, env: &mut Env) {
-        let Some(offer) = self.offer.as_mut().filter(|it| it.released.is_some()) else { return };
+        let Some(offer) = self.offer.as_mut().filter(|it| it.is_head_due) else { return };
         let inline = if offer.pages.len() <= INLINE_PAGES { offer.piece_pages() } else { 0 };
         let Some(mut pages) = env.read_pages(offer.pages.iter().take(inline)) else { return };
-        let snapshot = offer.released.take().expect("it was just seen");
+        let snapshot = offer.head.clone().expect("it is due only once it has been released");
         let bytes = cut_to_piece(&mut pages, snapshot.image.len());
         let lane = if self.is_awaited && bytes < PIECE_BYTES { Lane::Commit } else { Lane::Bulk };
-        self.active_at = env.now();
+        if !offer.has_left {
+            self.active_at = env.now();
+        }
+        // A receiver that has restarted has another clock.
+        (offer.is_head_due, offer.has_left, self.asked_us) = (false, true, 0);
         env.push(Effect::SnapshotSent(bytes));
+        env.push(Effect::AwaitsAnswers);
         env.send_snapshot_step(self.to.node, lane, SnapshotStep::Offer { snapshot, pages });
     }
 
-    fn begin_piece(&mut self, env: &mut Env) {
-        let offer = self.offer.as_ref().expect("only offered pages are wanted");
-        let estimate = offer.size * self.wanted.len() / offer.pages.len();
-        self.take_turn(estimate.min(PIECE_BYTES), env);
-        self.send_piece(env);
-    }
-
-    /// Uses its turn, unless it has none or the piece is being read. Returns whether it did.
-    fn send_piece(&mut self, env: &mut Env) -> bool {
-        let Some(offer) = self.offer.as_ref().filter(|_| self.has_turn) else { return false };
+    /// Uses its turn and asks for the next, unless it has none or the piece is being read.
+    fn send_piece(&mut self, replica: &Replica, env: &mut Env) {
+        let Some(offer) = self.offer.as_ref().filter(|_| self.has_turn) else { return };
         let Some(mut pages) = env.read_pages(self.wanted.iter().take(offer.piece_pages())) else {
-            return false;
+            return;
         };
-        let (bytes, now) = (cut_to_piece(&mut pages, 0), env.now());
-        self.in_flight.extend(self.wanted.drain(..pages.len()).map(|page| (now, page)));
-        (self.has_turn, self.active_at, self.served_at) = (false, now, now);
+        let bytes = cut_to_piece(&mut pages, 0);
+        self.wanted.drain(..pages.len());
+        (self.has_turn, self.active_at) = (false, env.now());
         self.pay(bytes, env);
         env.push(Effect::SnapshotSent(bytes));
         env.send_snapshot_step(self.to.node, Lane::Bulk, SnapshotStep::Pages(pages));
-        true
+        self.ask_for_turn(replica, env);
     }
 }
 

@@ -8,8 +8,10 @@ use edgeward_cluster::ms;
 pub(super) const WINDOW_PAGES: usize = 64;
 /// Either end reads no more than this many pages from its disk at once.
 const MOST_READ_PAGES: usize = 32;
-/// After this long with no progress, a receiver asks again and a sender may offer again.
-pub(super) const RETRY_AFTER: Duration = ms(700);
+/// What a snapshot is charged besides its bytes, for the work at both ends.
+pub(super) const OVERHEAD_BYTES: usize = 8 << 10;
+/// Each end checks this often whether it should give up. Nothing is sent again on this timer.
+pub(super) const CHECK_EVERY: Duration = ms(2000);
 /// A sender forgets a receiver that has asked for nothing for this long.
 pub(super) const SENDER_GIVES_UP: Duration = ms(5000);
 /// A receiver waits longer. A sender with a long queue is slow but alive, and the pages that have

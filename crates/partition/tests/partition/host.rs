@@ -196,10 +196,6 @@ impl ShardView for Requests {
         false
     }
 
-    fn retries_held_until(&self, due: Instant) -> Instant {
-        due
-    }
-
     fn quota(&self) -> &Quota {
         &self.1
     }

@@ -7,10 +7,12 @@ use edgeward_partition::{Effect, Input, Item, Partition};
 use edgeward_paxos::{Configuration, Floor, Intents};
 use edgeward_schema::{PeerMessage, Row, SnapshotStep, decode};
 use edgeward_store::{PageId, State};
+use edgeward_topology::NodeId;
 
 use crate::group::{ALL, Group};
 use crate::host::{Host, member};
 
+const TURN: Input = Input::SnapshotTurn(NodeId(2));
 const VALUE_BYTES: usize = 64 << 10;
 const PIECE_BYTES: usize = 256 << 10;
 
@@ -26,12 +28,10 @@ fn behind_after(mut group: Group, shared: usize, missed: usize) -> Group {
         group.write(&format!("k{number}"), VALUE_BYTES, between);
     }
     group.hosts.iter_mut().for_each(Host::evict);
-    for _ in 0..3 {
-        group.hosts[0].wait(1000);
-        group.settle(&ALL);
-    }
+    group.hosts[0].handle(Input::Lost(&[NodeId(2)]));
+    group.settle(&ALL);
     let effects = std::mem::take(&mut group.hosts[0].effects);
-    assert!(effects.iter().any(|it| matches!(it, Effect::WantsSnapshotTurn(_))));
+    assert!(effects.iter().any(|it| matches!(it, Effect::WantsSnapshotTurn(..))));
     group.hosts.iter_mut().for_each(Host::evict);
     group
 }
@@ -51,13 +51,13 @@ fn take_step(host: &mut Host) -> SnapshotStep {
 }
 
 fn charged(host: &Host) -> usize {
-    let charge = |it: &Effect| if let Effect::SnapshotCharge(bytes) = it { *bytes } else { 0 };
+    let charge = |it: &Effect| if let Effect::SnapshotCharge(_, bytes) = it { *bytes } else { 0 };
     host.effects.iter().map(charge).sum()
 }
 
 /// Gives the leader a turn, lets it read, and returns what it sends.
 fn turn(group: &mut Group) -> SnapshotStep {
-    group.hosts[0].handle(Input::SnapshotTurn);
+    group.hosts[0].handle(TURN);
     group.hosts[0].finish_all_reads();
     take_step(&mut group.hosts[0])
 }
@@ -86,7 +86,7 @@ fn offer_and_ask(group: &mut Group) -> BTreeSet<PageId> {
 fn send_the_rest(group: &mut Group) -> Vec<Bytes> {
     let mut all = Vec::new();
     loop {
-        group.hosts[0].handle(Input::SnapshotTurn);
+        group.hosts[0].handle(TURN);
         group.hosts[0].finish_all_reads();
         let Some(SnapshotStep::Pages(pages)) = take_steps(&mut group.hosts[0]).pop() else {
             return all;
@@ -100,7 +100,7 @@ fn send_the_rest(group: &mut Group) -> Vec<Bytes> {
 fn a_small_state_is_offered_with_its_pages_once_they_have_been_read() {
     let mut group = behind(0, 3);
     let leader = &mut group.hosts[0];
-    leader.handle(Input::SnapshotTurn);
+    leader.handle(TURN);
     assert_eq!(leader.disk.asked, [Item::Head].into());
     assert!(charged(leader) > VALUE_BYTES, "turns would be given out faster than they are paid");
     leader.finish_reads();
@@ -119,16 +119,16 @@ fn only_one_piece_is_read_at_a_time_and_each_byte_is_charged_once() {
     let mut group = behind(0, 20);
     offer_and_ask(&mut group);
     let leader = &mut group.hosts[0];
-    (0..5).for_each(|_| leader.handle(Input::SnapshotTurn));
+    (0..5).for_each(|_| leader.handle(TURN));
     assert!((1..=PIECE_BYTES / VALUE_BYTES + 1).contains(&leader.disk.asked.len()));
     assert!((PIECE_BYTES..PIECE_BYTES + VALUE_BYTES).contains(&charged(leader)));
     assert!(take_steps(leader).is_empty());
 
-    leader.effects.retain(|it| !matches!(it, Effect::WantsSnapshotTurn(_)));
+    leader.effects.retain(|it| !matches!(it, Effect::WantsSnapshotTurn(..)));
     leader.disk.finish_reads();
     leader.handle(Input::PagesRead);
     assert!(leader.disk.asked.is_empty(), "it read on without a turn");
-    assert!(leader.effects.iter().any(|it| matches!(it, Effect::WantsSnapshotTurn(_))));
+    assert!(leader.effects.iter().any(|it| matches!(it, Effect::WantsSnapshotTurn(..))));
     let SnapshotStep::Pages(first) = take_step(leader) else { panic!("that was no piece") };
     let sent: usize = first.iter().chain(&send_the_rest(&mut group)).map(Bytes::len).sum();
     assert_eq!(sent / VALUE_BYTES, 20);
@@ -141,10 +141,8 @@ fn offered_pages_outlive_the_writes_that_replace_them_until_the_snapshot_is_over
     let (offered, commit) = (offer_and_ask(&mut group), group.commit(0));
     (0..20).for_each(|number| group.write(&format!("k{number}"), VALUE_BYTES, &ALL));
     group.hosts[0].evict();
-    assert_eq!(
-        BTreeSet::from_iter(send_the_rest(&mut group).iter().map(|it| PageId::of(it))),
-        offered
-    );
+    assert!(!send_the_rest(&mut group).is_empty());
+    assert_eq!(group.hosts[2].disk.logged_pages(), offered);
     assert!(group.commit(2) >= commit);
     group.settle(&ALL);
 
@@ -215,8 +213,6 @@ fn a_sender_ignores_a_repeated_question_and_pages_that_it_never_offered() {
     let mut group = behind(0, 20);
     let offered = offer_and_ask(&mut group);
     send_the_rest(&mut group);
-    // The pages no longer count as being on their way, and the offer still stands.
-    group.hosts[0].wait(500);
     for (pages, asked_us) in [(Vec::from_iter(offered), 1), (vec![PageId(7)], u64::MAX)] {
         group.hosts[0].handle(Input::Snapshot(member(2), SnapshotStep::Want { pages, asked_us }));
         assert!(send_the_rest(&mut group).is_empty());

@@ -122,7 +122,7 @@ impl Leader {
 
     /// Only such members are given up on. A late frame from a node's earlier disk makes a present
     /// one seem gone for a moment, and one that is really gone is replaced, which ends this ballot.
-    pub(super) fn is_past(&self, member: Member) -> bool {
+    fn is_past(&self, member: Member) -> bool {
         self.has_collected() && !self.configuration.members().contains(&member)
     }
 

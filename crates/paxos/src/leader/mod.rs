@@ -57,7 +57,7 @@ pub struct Leader {
     /// Proposed since the last flush.
     unsent: Values,
     window_bytes: usize,
-    /// The last slot that had been sent when `resend` was last called.
+    /// The last slot that had been sent when a follower last had to be sent its slots again.
     overdue: Slot,
     reads: reads::Reads,
     collection: collection::Collection,
@@ -72,8 +72,6 @@ struct Follower {
     member: Member,
     /// Whether it has answered, and so needs no introduction.
     joined: bool,
-    /// Whether `matched` has grown since the last resend.
-    progressed: bool,
     matched: Slot,
     /// Just after the slots last sent to fill its hole.
     retransmitted_until: Slot,
@@ -83,7 +81,7 @@ struct Follower {
 impl Follower {
     fn new(member: Member) -> Self {
         let (matched, retransmitted_until, confirmed) = Default::default();
-        Self { member, joined: false, progressed: false, matched, retransmitted_until, confirmed }
+        Self { member, joined: false, matched, retransmitted_until, confirmed }
     }
 }
 
@@ -123,17 +121,13 @@ impl Leader {
         self.inherited
     }
 
-    /// Whether anything is still owed by a member that is up, so that `resend` has a purpose.
-    pub fn is_waiting(&self, acceptor: &Acceptor, reach: &impl Fn(Member) -> Reach) -> bool {
+    /// Whether any node still owes it an answer, so that `resend` has a purpose.
+    pub fn is_waiting(&self, acceptor: &Acceptor) -> bool {
         let lags = |follower: &Follower| !follower.joined || follower.matched < self.last_sent();
-        self.followers.iter().any(|follower| lags(follower) && reach(follower.member) == Reach::Up)
+        self.followers.iter().any(lags)
             || self.reads.is_waiting()
             || self.declaration.is_some()
-            || self.untold(acceptor).any(|member| match reach(member) {
-                Reach::Up => true,
-                Reach::Gone => !self.has_collected() || self.is_past(member),
-                Reach::Down => false,
-            })
+            || self.untold(acceptor).next().is_some()
     }
 
     pub(crate) fn start(from: Inheritance, acceptor: &mut Acceptor, port: &mut Port<'_>) -> Self {
@@ -183,8 +177,8 @@ impl Leader {
         port: &mut Port<'_>,
     ) {
         self.resend_slots(acceptor, reach, port);
-        self.resend_reads(port);
-        self.resend_declaration(acceptor, port);
+        self.resend_reads(reach, port);
+        self.send_declaration(acceptor, |member| reach(member) == Reach::Up, port);
         self.resend_floor(acceptor, reach, port);
     }
 

@@ -29,7 +29,6 @@ impl Leader {
         // learner may have discarded them.
         follower.matched = if is_voter { was_matched.max(matched) } else { matched }.min(last);
         let has_grown = follower.matched > was_matched;
-        follower.progressed |= has_grown;
         // Links keep their order, so a vote above a hole means a loss. The leader retransmits at
         // once, but only once: if that is lost too, `resend` sends it again. After a snapshot or a
         // retransmission, only this answer's own progress counts, or a retransmission that does not
@@ -47,6 +46,10 @@ impl Leader {
             let is_quorum = |bits: &&u64| self.configuration.is_replication_quorum_of_bits(**bits);
             let through = self.commit.plus(self.votes.iter().take_while(is_quorum).count());
             self.commit_through(Chosen { through, by: ballot }, acceptor);
+        }
+        // A follower that waited for a snapshot may have had no room for the slots above its hole.
+        if was_joined && has_grown && first == end {
+            self.overdue = last;
         }
         let is_behind = matched.next() < first || matched < self.commit.max(self.overdue);
         if may_have_hole && is_behind && from != port.me() {
@@ -101,7 +104,7 @@ impl Leader {
         assert_eq!(acceptor.log.commit(), self.commit, "a leader holds all that it commits");
     }
 
-    /// Resends to each member that has stood still since the last call with slots outstanding.
+    /// Resends to each member that is up and has slots outstanding.
     pub(super) fn resend_slots(
         &mut self,
         acceptor: &Acceptor,
@@ -109,19 +112,18 @@ impl Leader {
         port: &mut Port<'_>,
     ) {
         for at in 0..self.followers.len() {
-            let follower = &mut self.followers[at];
-            let progressed = std::mem::take(&mut follower.progressed);
-            let is_late = !follower.joined || !progressed && follower.matched < self.overdue;
-            if !is_late || follower.member == port.me() || reach(follower.member) != Reach::Up {
+            let follower = &self.followers[at];
+            let lags = !follower.joined || follower.matched < self.last_sent();
+            if !lags || follower.member == port.me() || reach(follower.member) != Reach::Up {
                 continue;
             }
             if follower.joined {
+                self.overdue = self.last_sent();
                 self.retransmit(at, acceptor, port);
             } else {
                 self.send_unvoted(at, acceptor, port);
             }
         }
-        self.overdue = self.last_sent();
     }
 
     /// Sends a member what it lacks: as slots if they are still here, otherwise as a snapshot.

@@ -262,7 +262,7 @@ impl Walk {
         assert!(self.world.ledger.has_answered_a_read, "no read is answered");
         let (leading, acceptor) = (node.leader().unwrap(), node.acceptor().unwrap());
         assert!(leading.has_collected() && acceptor.intents().live().count() == 1, "intents creep");
-        assert!(!leading.is_waiting(acceptor, &|_| edgeward_paxos::Reach::Up), "it never settles");
+        assert!(!leading.is_waiting(acceptor), "it never settles");
         for other in all {
             self.step(other, Action::Ask(leader))?;
             let holds_data = !self.world.node(other).acceptor().unwrap().log().is_empty();

@@ -115,13 +115,15 @@ impl Background {
         self.may_scrub = has_time;
     }
 
+    /// Unless the shard `is_calm`, only partitions that have lost a disk get a turn.
     pub(crate) fn place(
         &mut self,
+        is_calm: bool,
         partitions: &mut Partitions,
         traffic: &mut Traffic,
         view: View,
     ) -> bool {
-        self.placements.step(partitions, traffic, view)
+        self.placements.step(is_calm, partitions, traffic, view)
     }
 
     pub(crate) fn checkpoint(

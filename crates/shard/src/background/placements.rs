@@ -51,6 +51,7 @@ impl Placements {
     /// Gives one partition its turn, and returns whether there was any to give it to.
     pub(crate) fn step(
         &mut self,
+        is_calm: bool,
         partitions: &mut Partitions,
         traffic: &mut Traffic,
         view: View,
@@ -62,7 +63,7 @@ impl Placements {
             || partitions.usage().quota().is_shedding();
         let must_wait = now < self.routine_at && view.is_short_of_cpu(me) && !is_giving_up_leaders;
         let least = match under_way {
-            ..MAX_ROUTINE if !must_wait => Priority::Routine,
+            ..MAX_ROUTINE if is_calm && !must_wait => Priority::Routine,
             ..MAX_DISK_LOST => Priority::DiskLost,
             MAX_DISK_LOST..MAX_CRITICAL => Priority::Critical,
             MAX_CRITICAL.. => return false,
@@ -79,7 +80,7 @@ impl Placements {
 
     /// Gives the next leader in the table a turn, and returns whether it did.
     fn patrol(&mut self, partitions: &mut Partitions, traffic: &mut Traffic, view: View) -> bool {
-        let may_patrol = view.health() == Health::Well && !partitions.storm().is_on(view.now());
+        let may_patrol = view.health() == Health::Well;
         while may_patrol && self.left_to_patrol > 0 {
             self.left_to_patrol -= 1;
             self.hand = (self.hand + 1) % partitions.table().len() as u32;

@@ -27,6 +27,6 @@ pub(super) fn refusal(
 
 /// Whether peers' messages may be given to partitions. An unchecked or stalled disk must not vote.
 #[inline]
-pub(super) fn takes_messages(disk: &Disk, view: View) -> bool {
+pub(crate) fn takes_messages(disk: &Disk, view: View) -> bool {
     view.health() != Health::Unwell && !disk.is_untrusted()
 }

@@ -5,17 +5,26 @@
 //! protocol that is only a slow network.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
-use edgeward_cluster::MemoryBudget;
+use edgeward_cluster::{Instant, MemoryBudget, ms};
 use edgeward_paxos::{Message, PartitionId};
 use edgeward_schema::{Header, PeerMessage};
 
 use crate::scheduler::STEP;
 
+/// A node counts as busy for this long after it last had work left over, since each step of an
+/// election is followed by a round trip with nothing to do.
+const BUSY_FOR: Duration = ms(250);
+/// Snapshots and handoffs that can wait do so for no longer than this, however long it stays busy.
+const LONGEST_HOLD: Duration = ms(2000);
+
 #[derive(Default)]
 pub(crate) struct Backlog {
     waiting: VecDeque<(Header, PeerMessage)>,
     bytes: usize,
+    busy_until: Instant,
+    hold_until: Instant,
 }
 
 /// Messages that have waited, and the header of the frame that each came in.
@@ -28,6 +37,23 @@ impl Backlog {
 
     pub(crate) fn is_empty(&self) -> bool {
         self.waiting.is_empty()
+    }
+
+    /// A turn has begun with messages, elections or stranded requests left over from the last.
+    pub(crate) fn note_work_left(&mut self, now: Instant) {
+        if now >= self.busy_until {
+            self.hold_until = now + LONGEST_HOLD;
+        }
+        self.busy_until = now + BUSY_FOR;
+    }
+
+    pub(crate) fn is_busy(&self, now: Instant) -> bool {
+        now < self.busy_until || !self.is_empty()
+    }
+
+    /// Whether the work that nobody waits for should give way to a failover.
+    pub(crate) fn holds_routine_work(&self, now: Instant) -> bool {
+        now < self.busy_until.min(self.hold_until)
     }
 
     /// The oldest messages must then be taken at once, which slows their senders down too.

@@ -4,7 +4,7 @@ mod admission;
 mod backlog;
 mod waiting;
 
-use edgeward_cluster::{Arrival, View};
+use edgeward_cluster::View;
 use edgeward_partition::{Input, Partition};
 use edgeward_paxos::{Member, Message, PartitionId};
 use edgeward_schema::{
@@ -12,6 +12,7 @@ use edgeward_schema::{
     SnapshotStep, Ticket, Timing,
 };
 
+pub(crate) use admission::takes_messages;
 pub(crate) use backlog::{Backlog, Released};
 pub(crate) use waiting::Waiting;
 
@@ -72,21 +73,15 @@ impl<'a> Inbox<'a> {
         }
     }
 
-    pub(crate) fn on_frame(
-        &mut self,
-        header: &Header,
-        arrival: Arrival,
-        messages: Vec<PeerMessage>,
-    ) {
-        self.take_each(messages, |inbox, message| inbox.on_message(header, arrival, message));
+    pub(crate) fn on_frame(&mut self, header: &Header, messages: Vec<PeerMessage>) {
+        self.take_each(messages, |inbox, message| inbox.on_message(header, message));
     }
 
     pub(crate) fn on_released(&mut self, (headers, messages): Released) {
         let mut headers = headers.iter();
         self.take_each(messages, |inbox, message| {
             let header = headers.next().expect("there is a header for each");
-            // Only requests and their answers mind being repeated, and those never wait.
-            inbox.on_message(header, Arrival::Repeated, message);
+            inbox.on_message(header, message);
         });
     }
 
@@ -112,7 +107,7 @@ impl<'a> Inbox<'a> {
             // They are admitted again, since the node may have stopped voting meanwhile.
             for (header, message) in self.waiting.take(id) {
                 match header {
-                    Some(header) => self.on_message(&header, Arrival::Repeated, message),
+                    Some(header) => self.on_message(&header, message),
                     None => self.on_own_vote(message),
                 }
             }
@@ -150,20 +145,26 @@ impl<'a> Inbox<'a> {
         self.on_paxos(None, id, vote);
     }
 
-    fn on_message(&mut self, header: &Header, arrival: Arrival, message: PeerMessage) {
+    fn on_message(&mut self, header: &Header, message: PeerMessage) {
         let (from, view) = (header.from.node, self.view);
         match message {
             // The sender may speak for partitions that have been replaced.
-            _ if view.catalog().has_fenced_since(header.catalog_version, from) => {}
-            // If it were served twice, a request could be refused once and applied once.
-            PeerMessage::Forward(_) | PeerMessage::Reply(_) if arrival == Arrival::Repeated => {}
+            _ if view.catalog().has_fenced_since(header.catalog_version, from) => {
+                self.traffic.links_mut().note_dropped(from);
+            }
+            PeerMessage::Lost => {
+                self.traffic.links_mut().note_report(from, view.now());
+                self.partitions.on_lost(from);
+            }
             PeerMessage::Forward(forward) => self.on_forward(header, *forward),
             PeerMessage::Reply(reply) => self.router.on_reply(from, *reply, self.traffic, view),
             PeerMessage::Register(id, hint) => self.router.locator().on_register(id, *hint, view),
             PeerMessage::There(id, hint) => {
                 self.router.locator().on_there(id, hint.map(|it| *it), self.traffic, view);
             }
-            _ if !admission::takes_messages(self.partitions.disk(), view) => {}
+            _ if !takes_messages(self.partitions.disk(), view) => {
+                self.traffic.links_mut().note_dropped(from);
+            }
             PeerMessage::Paxos(id, message) => self.on_paxos(Some(header), id, message),
             PeerMessage::CohortPreVote(leader) => {
                 if grants_pre_vote(leader, view) {
@@ -178,9 +179,10 @@ impl<'a> Inbox<'a> {
                     && !self.partitions.has_room_for(Work::Snapshot, view) =>
             {
                 self.traffic.totals_mut().dropped_for_memory += 1;
+                self.traffic.links_mut().note_dropped(from);
             }
             PeerMessage::SnapshotStep(id, ref step) if self.must_wait(id, step) => {
-                self.waiting.hold(id, Some(header), message, view.settings().memory);
+                self.hold(id, Some(header), message);
             }
             message => self.give_to_partition(header.from, message),
         }
@@ -203,26 +205,29 @@ impl<'a> Inbox<'a> {
             _ => {}
         }
         let Some(index) = partitions.find_or_add(id, message.floor(), traffic, *view) else {
+            // These have overtaken the message that introduces the partition.
+            if matches!(message, Message::Accept(_) | Message::Confirm { .. }) {
+                traffic.links_mut().note_dropped(from.node);
+            }
             return partitions.outbox_mut().answer_without_record(from, id, &message);
         };
         if self.waiting.has_line(id) || partitions.table()[index].is_stalled() {
-            return self.waiting.hold(
-                id,
-                header,
-                PeerMessage::Paxos(id, message),
-                view.settings().memory,
-            );
+            return self.hold(id, header, PeerMessage::Paxos(id, message));
         }
         if let Message::Accept(accept) = &message
             && !partitions.has_room_to_accept(index, accept, *view)
         {
             traffic.totals_mut().dropped_for_memory += 1;
-            return;
-        }
-        if matches!(message, Message::Prepare { .. } | Message::CohortPrepare { .. }) {
-            partitions.storm_mut().note_candidate(view.now());
+            return traffic.links_mut().note_dropped(from.node);
         }
         partitions.handle(index, Input::Message(from, message), traffic, *view);
+    }
+
+    fn hold(&mut self, id: PartitionId, header: Option<&Header>, message: PeerMessage) {
+        let budget = self.view.settings().memory;
+        if let (false, Some(header)) = (self.waiting.hold(id, header, message, budget), header) {
+            self.traffic.links_mut().note_dropped(header.from.node);
+        }
     }
 
     fn give_to_partition(&mut self, from: Member, message: PeerMessage) {

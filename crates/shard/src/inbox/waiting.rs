@@ -27,18 +27,20 @@ impl Waiting {
         !self.lines.is_empty() && self.lines.contains_key(&id)
     }
 
-    /// Beyond the budget, peers' messages are dropped, which the protocol always allows.
+    /// Returns whether it had room. Beyond the budget, peers' messages are dropped.
     pub(super) fn hold(
         &mut self,
         id: PartitionId,
         header: Option<&Header>,
         message: PeerMessage,
         budget: MemoryBudget,
-    ) {
-        if header.is_none() || self.bytes < budget.peer_queue() {
+    ) -> bool {
+        let has_room = header.is_none() || self.bytes < budget.peer_queue();
+        if has_room {
             self.bytes += size(&message);
             self.lines.entry(id).or_default().push_back((header.copied(), message));
         }
+        has_room
     }
 
     pub(super) fn take(&mut self, id: PartitionId) -> VecDeque<(Option<Header>, PeerMessage)> {

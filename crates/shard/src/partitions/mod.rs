@@ -1,11 +1,12 @@
 //! A shard's partitions: this runs each call to one of them, and acts on its effects.
 
+mod awaiting;
 mod elections;
 mod index;
 mod lines;
 mod queues;
 mod room;
-mod storm;
+mod snapshot_queue;
 mod surroundings;
 mod table;
 mod usage;
@@ -26,7 +27,6 @@ pub(crate) use index::Index;
 use queues::Queues;
 pub(crate) use room::Work;
 use room::WriteBacklog;
-use storm::Storm;
 use surroundings::Surroundings;
 use table::Table;
 use usage::Usage;
@@ -48,7 +48,6 @@ pub(crate) struct Partitions {
     effects: Effects,
     queues: Queues,
     elections: Elections,
-    storm: Storm,
     usage: Usage,
     /// Most partitions have one of a few configurations, and share its memory.
     configurations: FxHashSet<Configuration>,
@@ -57,7 +56,7 @@ pub(crate) struct Partitions {
 impl Partitions {
     /// Starts with the partitions that have a saved row.
     pub(crate) fn load(me: Member, reader: &dyn Reader) -> Result<Self, Error> {
-        let (effects, queues, elections, storm, configurations) = Default::default();
+        let (effects, queues, elections, configurations) = Default::default();
         let (table, outbox) = (Table::load(reader)?, Outbox::new(me));
         let usage = Usage::new(table.iter().map(Partition::unapplied_bytes).sum());
         Ok(Self {
@@ -67,7 +66,6 @@ impl Partitions {
             effects,
             queues,
             elections,
-            storm,
             usage,
             configurations,
         })
@@ -120,14 +118,6 @@ impl Partitions {
         &mut self.elections
     }
 
-    pub(crate) fn storm(&self) -> &Storm {
-        &self.storm
-    }
-
-    pub(crate) fn storm_mut(&mut self) -> &mut Storm {
-        &mut self.storm
-    }
-
     pub(crate) fn usage(&self) -> &Usage {
         &self.usage
     }
@@ -176,7 +166,7 @@ impl Partitions {
             |partition: &Partition| [partition.cached_bytes(), partition.unapplied_bytes()];
         let (id, memory_before) = (partition.replica().id(), memory(partition));
         let (requests, rng) = traffic.lend();
-        let shard = Surroundings::new(requests, &self.storm, &self.usage, has_room_to_load, view);
+        let shard = Surroundings::new(requests, &self.usage, has_room_to_load, view);
         let (disk, outbox) = (&mut self.disk.of(id), &mut self.outbox);
         let result =
             call(partition, &mut Env::new(id, view, &shard, disk, outbox, &mut self.effects, rng));
@@ -251,6 +241,21 @@ impl Partitions {
         times.len() == STEP
     }
 
+    /// Messages to or from `peer` were lost, so whoever waits for that peer must resend.
+    pub(crate) fn on_lost(&mut self, peer: NodeId) {
+        self.queues.awaiting().on_lost(peer);
+    }
+
+    /// Tells one step's worth of partitions of the losses, and says whether there were any to tell.
+    pub(crate) fn resend(&mut self, traffic: &mut Traffic, view: View) -> bool {
+        let Some((indexes, peers)) = self.queues.awaiting().take(STEP) else { return false };
+        for index in indexes {
+            self.table.entry_mut(index).1.leave_awaiting();
+            self.handle(index, Input::Lost(&peers), traffic, view);
+        }
+        true
+    }
+
     /// Saves a partition that a checkpoint took from the queue.
     pub(crate) fn checkpoint(&mut self, index: Index, traffic: &mut Traffic, view: View) {
         self.handle(index, Input::Checkpoint, traffic, view);
@@ -271,30 +276,22 @@ impl Partitions {
         traffic: &mut Traffic,
         view: View,
     ) -> Option<Priority> {
-        let (line, index) =
-            self.queues.pop_placement(least, self.storm.is_on(view.now()), view.now())?;
+        let (line, index) = self.queues.pop_placement(least)?;
         self.table.entry_mut(index).1.leave_placements(line);
         self.handle(index, Input::PlacementTurn, traffic, view);
         Some(line)
     }
 
-    /// Gives one partition its turn to send a snapshot if the node's rate allows, and says whether it
-    /// did. Clients wait for those that candidates fetch, so these go first, and in a storm too.
-    pub(crate) fn give_snapshot_turn(&mut self, traffic: &mut Traffic, view: View) -> bool {
-        let now = view.now();
-        if !self.usage.may_send_snapshot(now) {
-            return false;
-        }
-        if let Some(index) = self.queues.pop_fetch() {
-            self.table.entry_mut(index).1.leave_fetches();
-            self.handle(index, Input::FetchTurn, traffic, view);
-        } else if let Some((line, index)) = self.queues.pop_snapshot(self.storm.is_on(now), now) {
-            self.table.entry_mut(index).1.leave_snapshots(line);
-            self.handle(index, Input::SnapshotTurn, traffic, view);
-        } else {
-            return false;
-        }
-        true
+    /// Gives one partition its turn to send a snapshot if the rates allow, and says whether it did.
+    pub(crate) fn give_snapshot_turn(
+        &mut self,
+        may_pace: bool,
+        traffic: &mut Traffic,
+        view: View,
+    ) -> bool {
+        let next = self.queues.snapshots().pop(may_pace, view);
+        next.inspect(|(to, index)| self.handle(*index, Input::SnapshotTurn(*to), traffic, view))
+            .is_some()
     }
 
     /// Gives back the memory of a partition that has gone quiet.
@@ -360,16 +357,15 @@ impl Partitions {
     }
 
     fn apply_effects(&mut self, index: Index, traffic: &mut Traffic, view: View) {
-        let (mut effects, now) = (std::mem::take(&mut self.effects), view.now());
+        let mut effects = std::mem::take(&mut self.effects);
         for effect in effects.drain() {
             let effect = apply_to_traffic(effect, traffic, view)
                 .and_then(|effect| {
-                    self.queues.apply(effect, index, &mut self.table.entry_mut(index).1, now)
+                    self.queues.apply(effect, index, &mut self.table.entry_mut(index).1, view)
                 })
                 .and_then(|effect| self.usage.apply(effect, view));
             match effect {
                 None => {}
-                Some(Effect::NeedsFailover) => self.storm.add_replica(now),
                 Some(Effect::WantsElectionTurn { cohort, is_awaited }) => {
                     self.elections.join((index, is_awaited), cohort, traffic, view);
                 }

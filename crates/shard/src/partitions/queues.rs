@@ -4,12 +4,14 @@ use std::cmp::Reverse;
 use std::collections::binary_heap::PeekMut;
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap, VecDeque};
 
-use edgeward_cluster::Instant;
+use edgeward_cluster::{Instant, View};
 use edgeward_partition::{DirectoryTask, Effect, Priority};
 use edgeward_topology::NodeId;
 
+use super::awaiting::Awaiting;
 use super::index::Index;
 use super::lines::{InLines, Lines};
+use super::snapshot_queue::SnapshotQueue;
 
 /// The time of a timer that is not set. An `Option` would cost eight bytes for every partition.
 const UNSET: Instant = Instant(u64::MAX);
@@ -21,10 +23,9 @@ pub(crate) struct Queues {
     timers: BinaryHeap<Reverse<(Instant, Index)>>,
     unflushed: Vec<Index>,
     unsaved: Vec<Index>,
+    awaiting: Awaiting,
     placements: Lines,
-    snapshots: Lines,
-    /// Those whose snapshot a candidate is fetching.
-    fetches: VecDeque<Index>,
+    snapshots: SnapshotQueue,
     directory_tasks: VecDeque<(DirectoryTask, Index)>,
     /// For each node, the partitions whose end it has yet to acknowledge.
     ///
@@ -39,16 +40,14 @@ pub(super) struct Places {
     due: Instant,
     in_unflushed: bool,
     in_unsaved: bool,
-    in_fetches: bool,
+    in_awaiting: bool,
     in_placements: InLines,
-    in_snapshots: InLines,
 }
 
 impl Default for Places {
     fn default() -> Self {
-        let (in_unflushed, in_unsaved, in_fetches, in_placements, in_snapshots) =
-            Default::default();
-        Self { due: UNSET, in_unflushed, in_unsaved, in_fetches, in_placements, in_snapshots }
+        let (in_unflushed, in_unsaved, in_awaiting, in_placements) = Default::default();
+        Self { due: UNSET, in_unflushed, in_unsaved, in_awaiting, in_placements }
     }
 }
 
@@ -70,16 +69,12 @@ impl Places {
         self.in_unsaved = false;
     }
 
-    pub(super) fn leave_fetches(&mut self) {
-        self.in_fetches = false;
+    pub(super) fn leave_awaiting(&mut self) {
+        self.in_awaiting = false;
     }
 
     pub(super) fn leave_placements(&mut self, line: Priority) {
         self.in_placements.leave(line);
-    }
-
-    pub(super) fn leave_snapshots(&mut self, line: Priority) {
-        self.in_snapshots.leave(line);
     }
 }
 
@@ -91,7 +86,7 @@ impl Queues {
         effect: Effect,
         index: Index,
         places: &mut Places,
-        now: Instant,
+        view: View,
     ) -> Option<Effect> {
         let joins = |is_in: &mut bool| !std::mem::replace(is_in, true);
         match effect {
@@ -101,19 +96,15 @@ impl Queues {
             }
             Effect::Flush if joins(&mut places.in_unflushed) => self.unflushed.push(index),
             Effect::Unsaved if joins(&mut places.in_unsaved) => self.unsaved.push(index),
-            Effect::WantsFetchTurn if joins(&mut places.in_fetches) => {
-                self.fetches.push_back(index);
-            }
+            Effect::AwaitsAnswers if joins(&mut places.in_awaiting) => self.awaiting.join(index),
             Effect::WantsPlacementTurn(line) => {
-                self.placements.join(line, index, &mut places.in_placements, now);
+                self.placements.join(line, index, &mut places.in_placements);
             }
-            Effect::SnapshotPriority(_) if !places.in_snapshots.is_waiting() => {}
-            Effect::WantsSnapshotTurn(line) | Effect::SnapshotPriority(line) => {
-                self.snapshots.join(line, index, &mut places.in_snapshots, now);
-            }
+            Effect::WantsSnapshotTurn(to, rank) => self.snapshots.join(to, rank, index),
+            Effect::SnapshotCharge(to, bytes) => self.snapshots.charge(to, bytes, view),
             Effect::Directory(task) => self.directory_tasks.push_back((task, index)),
             // The partition is in that queue already.
-            Effect::Wake(_) | Effect::Flush | Effect::Unsaved | Effect::WantsFetchTurn => {}
+            Effect::Wake(_) | Effect::Flush | Effect::Unsaved | Effect::AwaitsAnswers => {}
             other => return Some(other),
         }
         None
@@ -123,6 +114,10 @@ impl Queues {
     pub(super) fn pop_timer(&mut self, now: Instant) -> Option<(Instant, Index)> {
         let first = self.timers.peek_mut().filter(|first| first.0.0 <= now)?;
         Some(PeekMut::pop(first).0)
+    }
+
+    pub(super) fn awaiting(&mut self) -> &mut Awaiting {
+        &mut self.awaiting
     }
 
     pub(super) fn pop_unflushed(&mut self) -> Option<Index> {
@@ -138,25 +133,12 @@ impl Queues {
         std::mem::take(&mut self.unsaved)
     }
 
-    pub(super) fn pop_placement(
-        &mut self,
-        least: Priority,
-        is_in_storm: bool,
-        now: Instant,
-    ) -> Option<(Priority, Index)> {
-        self.placements.next(least, is_in_storm, now)
+    pub(super) fn pop_placement(&mut self, least: Priority) -> Option<(Priority, Index)> {
+        self.placements.next(least)
     }
 
-    pub(super) fn pop_snapshot(
-        &mut self,
-        is_in_storm: bool,
-        now: Instant,
-    ) -> Option<(Priority, Index)> {
-        self.snapshots.next(Priority::Routine, is_in_storm, now)
-    }
-
-    pub(super) fn pop_fetch(&mut self) -> Option<Index> {
-        self.fetches.pop_front()
+    pub(crate) fn snapshots(&mut self) -> &mut SnapshotQueue {
+        &mut self.snapshots
     }
 
     pub(crate) fn push_directory_task(&mut self, task: DirectoryTask, index: Index) {

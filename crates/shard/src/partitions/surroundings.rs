@@ -7,13 +7,11 @@ use edgeward_partition::{RequestKey, ShardView};
 use edgeward_paxos::Ballot;
 use edgeward_schema::Request;
 
-use super::storm::Storm;
 use super::usage::Usage;
 use crate::requests::{PendingRequest, Requests};
 
 pub(super) struct Surroundings<'a> {
     requests: &'a Requests,
-    storm: &'a Storm,
     usage: &'a Usage,
     has_room_to_load: bool,
     view: View<'a>,
@@ -23,12 +21,11 @@ impl<'a> Surroundings<'a> {
     #[inline]
     pub(super) fn new(
         requests: &'a Requests,
-        storm: &'a Storm,
         usage: &'a Usage,
         has_room_to_load: bool,
         view: View<'a>,
     ) -> Self {
-        Self { requests, storm, usage, has_room_to_load, view }
+        Self { requests, usage, has_room_to_load, view }
     }
 }
 
@@ -49,10 +46,6 @@ impl ShardView for Surroundings<'_> {
         self.requests
             .get(key)
             .is_some_and(|it| it.may_forward() && it.misses() == 0 && it.searches() <= 1)
-    }
-
-    fn retries_held_until(&self, due: Instant) -> Instant {
-        self.storm.holds_until(due)
     }
 
     fn quota(&self) -> &Quota {

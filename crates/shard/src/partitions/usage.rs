@@ -1,15 +1,13 @@
 //! What a shard's partitions use between them.
 
-use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use edgeward_cluster::{Instant, Quota, View, ms};
 use edgeward_partition::Effect;
 
+use crate::intake::Intake;
 use crate::pacer::Pacer;
 
-/// One turn may use the budget for snapshots that gathered since the last, within these bounds.
-const SNAPSHOT_BURST: RangeInclusive<Duration> = ms(20)..=ms(250);
 const LARGE_ANSWER_BURST: Duration = ms(50);
 
 /// Sums of the partitions' effects.
@@ -23,7 +21,7 @@ pub(crate) struct Usage {
     unapplied_bytes: usize,
     /// What leaders have reserved for the results of writes that are proposed and not yet applied.
     reserved_result_bytes: usize,
-    snapshots: Pacer,
+    intake: Intake,
     large_answers: Pacer,
     /// Whether a snapshot has left pages that the next checkpoint would delete.
     has_spare_pages: bool,
@@ -41,7 +39,7 @@ impl Usage {
             cached_bytes: 0,
             unapplied_bytes,
             reserved_result_bytes: 0,
-            snapshots: Pacer::new(*SNAPSHOT_BURST.start()),
+            intake: Intake::default(),
             large_answers: Pacer::new(LARGE_ANSWER_BURST),
             has_spare_pages: false,
             stats_are_stale: true,
@@ -62,10 +60,7 @@ impl Usage {
             Effect::ResultsReleased(bytes) => self.reserved_result_bytes -= bytes,
             Effect::SparePages => self.has_spare_pages = true,
             Effect::LargeAnswer(cost) => _ = self.large_answers.book(view.now(), cost),
-            Effect::SnapshotCharge(bytes) => {
-                let micros = bytes as u64 * 1_000_000 / view.settings().snapshot_bytes_per_second;
-                self.snapshots.book(view.now(), Duration::from_micros(micros));
-            }
+            Effect::SnapshotArrived(bytes) => self.intake.on_arrived(bytes),
             other => return Some(other),
         }
         None
@@ -118,13 +113,12 @@ impl Usage {
         pacer.next_turn() > now
     }
 
-    /// `gap` is the time since the last turn.
-    pub(crate) fn on_turn(&mut self, gap: Duration) {
-        self.snapshots.set_burst(gap.clamp(*SNAPSHOT_BURST.start(), *SNAPSHOT_BURST.end()));
+    pub(crate) fn intake(&self) -> &Intake {
+        &self.intake
     }
 
-    pub(super) fn may_send_snapshot(&self, now: Instant) -> bool {
-        self.snapshots.next_turn() <= now
+    pub(crate) fn intake_mut(&mut self) -> &mut Intake {
+        &mut self.intake
     }
 
     pub(crate) fn has_spare_pages(&self) -> bool {

@@ -6,7 +6,7 @@
 //! An attempt is a proposal on this node, or a forward to another. Each one adds a doubt, and only a
 //! reply that rules that attempt out takes its doubt away. A timeout, a lost peer or a change of leader
 //! never does. Two other rules make one reply speak for one attempt: a frame that may have been seen
-//! before is not served again (see [`edgeward_cluster::Arrival`]), and a write that was meant for an
+//! before is not served again (see `links/ledger`), and a write that was meant for an
 //! earlier run of a process is not served by a later one.
 
 use edgeward_schema::{Failure, Fate, Operation, Outcome, Response};

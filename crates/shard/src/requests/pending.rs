@@ -66,8 +66,8 @@ pub(crate) enum DirectoryRequest {
 pub(crate) enum Place {
     /// A partition, a search or the router's queue has it, and will hand it on.
     Held,
-    /// It is routed again at `until`, unless `to` answers first.
-    Forwarded { to: NodeId, until: Instant },
+    /// From `until` on, it is routed again if the link to `to` may have lost something `since` it left.
+    Forwarded { to: NodeId, since: Instant, until: Instant },
     /// It is routed again at `until`.
     Resting { until: Instant },
 }

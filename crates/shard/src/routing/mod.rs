@@ -17,7 +17,7 @@ mod recheck;
 
 use std::time::Duration;
 
-use edgeward_cluster::{Instant, TICK, View, first_successor, ms, successors, unavailable};
+use edgeward_cluster::{TICK, View, first_successor, ms, successors, unavailable};
 use edgeward_partition::{Input, Partition, RequestKey};
 use edgeward_paxos::PartitionId;
 use edgeward_schema::{Answer, Failure, Fate, Hint, Operation, Outcome, Reply, Response, Stage};
@@ -26,7 +26,7 @@ use rustc_hash::FxHashMap;
 use slotmap::KeyData;
 
 pub use directory_tombstone::Listing;
-use forward::forward;
+use forward::{forward, may_be_lost};
 use hints::is_defunct;
 use locator::Locator;
 use recheck::Recheck;
@@ -168,13 +168,15 @@ impl Router {
     }
 
     /// Fails the requests whose time would be up by the next tick, and moves on those that have
-    /// stalled. No forward counts as stalled before `storm_until`.
-    pub(crate) fn on_tick(&mut self, storm_until: Instant, traffic: &mut Traffic, view: View) {
+    /// stalled.
+    pub(crate) fn on_tick(&mut self, traffic: &mut Traffic, view: View) {
         let (now, is_late) =
             (view.now(), |pending: &PendingRequest| pending.deadline() < view.now() + TICK);
         let is_due = |pending: &PendingRequest| match pending.place() {
             _ if is_late(pending) => true,
-            Place::Forwarded { until, .. } => until.max(storm_until) <= now,
+            Place::Forwarded { to, since, until } => {
+                until <= now && may_be_lost(to, since, traffic, now)
+            }
             Place::Resting { until } => until <= now,
             Place::Held => false,
         };

@@ -1,7 +1,7 @@
 //! Requests for a partition that another node leads, and what their clients may be told.
 
-use edgeward_cluster::{Arrival, TICK, ms};
-use edgeward_schema::{Failure, Forward, Operation, Outcome, PeerMessage, Reply};
+use edgeward_cluster::{TICK, ms};
+use edgeward_schema::{Delivery, Failure, Forward, Operation, Outcome, PeerMessage, Reply};
 
 use crate::script::{RUN_ID, Script, TIMEOUT, done, hint, nothing, read, reply, request, write};
 
@@ -59,6 +59,26 @@ fn a_refusal_reaches_the_client_only_if_no_other_attempt_is_open() {
 }
 
 #[test]
+fn a_forward_that_was_acknowledged_is_sent_again_only_after_a_loss() {
+    let mut script = Script::with_hint();
+    script.ask(1, write());
+    script.forwarded();
+    let acknowledgement = Delivery { known_run_id: RUN_ID, known: [1, 0], ..Delivery::default() };
+    for _ in 0..10 {
+        script.receive(1, acknowledgement, vec![]);
+        script.run(ms(100));
+    }
+    assert!(script.sent().is_empty());
+    assert_eq!(script.answers(), [], "an acknowledgement is no answer");
+
+    // This heartbeat shows that a frame has not arrived, which may have held the reply.
+    script.receive(1, Delivery { number: 2, ..acknowledgement }, vec![]);
+    script.run(TICK * 2);
+    let sent = script.sent();
+    assert!(matches!(sent[..], [(1, PeerMessage::Lost), (_, PeerMessage::Forward(_))]), "{sent:?}");
+}
+
+#[test]
 fn an_earlier_attempt_can_answer_a_request_but_cannot_fail_it() {
     for (result, expected) in
         [(nothing(), vec![(1, nothing())]), (Err(Failure::Overloaded), vec![])]
@@ -103,7 +123,7 @@ fn a_reply_does_not_count_if_it_is_for_an_earlier_run_or_may_have_been_seen() {
     script.ask(1, write());
     let refusal = reply(&script.forwarded().1, done(Err(Failure::Overloaded)));
     script.hear(1, PeerMessage::Reply(Box::new(Reply { run_id: RUN_ID - 1, ..refusal.clone() })));
-    script.receive(1, Arrival::Repeated, PeerMessage::Reply(Box::new(refusal)));
+    script.hear_again(1, PeerMessage::Reply(Box::new(refusal)));
     assert_eq!(script.answers(), []);
 }
 
@@ -115,7 +135,7 @@ fn a_peers_request_is_sent_back_with_a_hint_and_only_once() {
         panic!("it was not redirected");
     };
     assert_eq!(told.leader, hint(1, [1, 2, 3]).leader);
-    script.receive(0, Arrival::Repeated, from_peer(write(), RUN_ID));
+    script.hear_again(0, from_peer(write(), RUN_ID));
     assert!(script.sent().is_empty());
 }
 

@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use edgeward_cluster::{
-    Arrival, Cluster, MemoryBudget, Now, Past, PeerChange, Route, Settings, TICK, first_floor, ms,
+    Cluster, MemoryBudget, Now, Past, PeerChange, Route, Settings, TICK, first_floor, ms,
 };
 use edgeward_paxos::{Ballot, Configuration, Floor, Member};
 use edgeward_schema::{
-    Address, Answer, Failure, Forward, Header, Health, Hint, Operation, Outcome, Pace, PeerMessage,
-    Position, Reply, Request, Response, Ticket,
+    Address, Answer, Delivery, Failure, Forward, Header, Health, Hint, Operation, Outcome, Pace,
+    PeerMessage, Position, Reply, Request, Response, Ticket,
 };
 use edgeward_shard::{Replay, Shard};
 use edgeward_storage::Lsn;
@@ -78,6 +78,8 @@ pub(crate) struct Script {
     /// It only supplies the view, in which all nodes are up. It is told nothing that the shard does.
     pub(crate) cluster: Cluster,
     sent: Vec<(u16, PeerMessage)>,
+    /// The number of the last frame that each peer has sent.
+    numbers: [u64; ME as usize],
     now: Now,
 }
 
@@ -89,7 +91,8 @@ impl Script {
         let (replay, _) = Replay::new(member(ME), &*reader, |_| Ok(()), SmallRng::seed_from_u64(0))
             .expect("it is empty");
         let shard = replay.finish(Position::default(), 0, RUN_ID, cluster.view()).expect("so too");
-        let mut script = Self { shard, cluster, sent: Vec::new(), now };
+        let mut script =
+            Self { shard, cluster, sent: Vec::new(), numbers: Default::default(), now };
         script.run(ms(2000));
         script.cluster.advance_start(std::iter::empty());
         script.check_health();
@@ -111,11 +114,18 @@ impl Script {
     }
 
     pub(crate) fn hear(&mut self, from: u16, message: PeerMessage) {
-        self.receive(from, Arrival::New, message);
+        self.numbers[from as usize] += 1;
+        self.hear_again(from, message);
     }
 
-    pub(crate) fn receive(&mut self, from: u16, arrival: Arrival, message: PeerMessage) {
-        self.shard.on_frame(&header(from), arrival, vec![message], self.cluster.view());
+    /// Takes a frame with the same number as the last one from this peer.
+    pub(crate) fn hear_again(&mut self, from: u16, message: PeerMessage) {
+        let delivery = Delivery { number: self.numbers[from as usize], ..Delivery::default() };
+        self.receive(from, delivery, vec![message]);
+    }
+
+    pub(crate) fn receive(&mut self, from: u16, delivery: Delivery, messages: Vec<PeerMessage>) {
+        self.shard.on_frame(&header(from), &delivery, messages, self.cluster.view());
         self.turn();
     }
 

@@ -118,7 +118,11 @@ fn reused_pages_that_no_checkpoint_covered_survive_a_power_cut() -> Result<(), V
 fn a_candidates_fetch_goes_before_other_snapshots() -> Result<(), Violation> {
     let mut has_fetched = false;
     // One of the two followers ranks first, and campaigns although it has missed everything.
-    for (absent, source) in [(NODES[1], NODES[2]), (NODES[2], NODES[1])] {
+    // Whether it does so before the other depends on when it finds the leader to be down.
+    let roles = [(NODES[1], NODES[2]), (NODES[2], NODES[1])];
+    for ((absent, source), cut_ms) in
+        [100, 300, 500, 700].into_iter().flat_map(|it| roles.map(|roles| (roles, it)))
+    {
         let mut cluster = three_nodes(5, 1 << 20)?;
         (0..5).try_for_each(|partition| cluster.put(partition))?;
         cluster.move_to(0, NODES[0])?;
@@ -137,7 +141,7 @@ fn a_candidates_fetch_goes_before_other_snapshots() -> Result<(), Violation> {
         (1..5).try_for_each(|partition| cluster.put(partition))?;
         cluster.wait_until(|it| snapshot_bytes(it) > at_return + SIZE / 5)?;
         // Their first pieces had their turns together, and leave together.
-        cluster.wait(100)?;
+        cluster.wait(cut_ms)?;
         cluster.inflict(Harm::PowerCut.on(NODES[0]));
         cluster.start_asking(source, 0, Operation::Locate);
         let before = snapshot_bytes(&cluster);

@@ -1,14 +1,20 @@
 //! Batches the messages for each peer into frames, and decides which way the frames go.
 //!
 //! A frame for a peer with no connection is relayed. Peers that go on monitoring each other open a
-//! connection of their own, but never wait for it.
+//! connection of their own, but never wait for it. Whichever way a frame goes, its [`Ledger`] sees to
+//! it that the frame is served at most once, and that both ends learn of its loss.
+
+mod ledger;
+mod window;
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use edgeward_cluster::{Instant, Totals, View, ms};
-use edgeward_schema::{Frame, Header, Lane, PeerMessage};
+use edgeward_schema::{Delivery, Frame, Header, Lane, PeerMessage};
 use edgeward_topology::NodeId;
+
+use ledger::Ledger;
 
 /// Frames are cut at about this size.
 const FRAME_BYTES: usize = 1 << 20;
@@ -19,6 +25,8 @@ const FAR_PERIOD_US: u64 = 2000;
 const PATIENT_PERIOD_US: u64 = 8000;
 /// How often a monitored peer is sent an empty frame directly, to get a connection opened.
 const CONNECT_EVERY: Duration = ms(200);
+/// A peer that has not acknowledged a frame after this long, plus a round trip, is probed.
+const PROBE_AFTER: Duration = ms(40);
 
 #[derive(Default)]
 pub(crate) struct Links {
@@ -42,6 +50,7 @@ struct Link {
     sent: u64,
     sent_at: Instant,
     connect_at: Instant,
+    ledger: Ledger,
 }
 
 /// How soon a peer is owed a frame.
@@ -88,6 +97,66 @@ impl Links {
         if queue.is_empty() {
             queue.push(PeerMessage::Catalog(Box::new((**view.catalog()).clone())));
         }
+    }
+
+    /// Takes in what a frame says about its link, and returns whether its `messages` may be served.
+    #[inline]
+    pub(crate) fn admit(
+        &mut self,
+        (header, delivery): (&Header, &Delivery),
+        messages: &[PeerMessage],
+        own_run_id: u32,
+        now: Instant,
+    ) -> bool {
+        if delivery.is_probe {
+            self.heartbeat(header.from.node);
+        }
+        let ledger = &mut link(&mut self.table, header.from.node).ledger;
+        ledger.acknowledge(delivery, own_run_id, now);
+        ledger.admit(header.run_id, delivery, is_numbered(messages))
+    }
+
+    /// Has a message to or from `peer` that was dropped on purpose reported like a lost frame.
+    pub(crate) fn note_dropped(&mut self, peer: NodeId) {
+        link(&mut self.table, peer).ledger.note_dropped();
+    }
+
+    /// The peer has reported a loss.
+    pub(crate) fn note_report(&mut self, peer: NodeId, now: Instant) {
+        link(&mut self.table, peer).ledger.note_report(now);
+    }
+
+    /// Whether the link to `peer` has lost nothing `since` then, and has worked both ways `lately`.
+    pub(crate) fn is_sound(&self, peer: NodeId, since: Instant, lately: Instant) -> bool {
+        let link = self.table.get(peer.index()).and_then(Option::as_ref);
+        link.is_some_and(|link| link.ledger.is_sound(since, lately))
+    }
+
+    /// Sends the probes and the reports of losses that are due, and returns the peers that were sent
+    /// such a report. A report waits until both ends could act on the resends that it will cause,
+    /// and that of a deliberate drop also until this node `has_room` again.
+    pub(crate) fn on_tick(
+        &mut self,
+        takes_messages: bool,
+        has_room: bool,
+        view: View,
+    ) -> Vec<NodeId> {
+        let (now, peers, mut lost) = (view.now(), view.peers(), Vec::new());
+        for peer in (0..self.table.len() as u16).map(NodeId) {
+            let Some(link) = &mut self.table[peer.index()] else { continue };
+            link.ledger.note_disk(peers.member(peer));
+            // A peer that is down is sent heartbeats anyway, and is probed once it is back.
+            let is_up = peers.is_node_up(peer);
+            let wait = || PROBE_AFTER + peers.round_trip(peer) + peers.margin([peer], now);
+            let must_probe = is_up && link.ledger.begin_probes(wait, now);
+            if link.ledger.take_loss(takes_messages && is_up, has_room, now) {
+                self.send(peer, Lane::Commit, PeerMessage::Lost, view);
+                lost.push(peer);
+            } else if must_probe {
+                self.heartbeat(peer);
+            }
+        }
+        lost
     }
 
     /// Turns everything that may leave into frames. `header` has the fields that are the same for all.
@@ -183,12 +252,13 @@ impl Link {
             let queue = &mut self.queues[lane as usize];
             let room = if peer.is_in_touch() { queue.len().min(1024) } else { 0 };
             let mut messages = std::mem::replace(queue, Vec::with_capacity(room));
-            let mut is_owed = lane == Lane::Commit;
+            let mut is_owed = lane == Lane::Commit || self.ledger.is_probe_due(lane);
             while std::mem::take(&mut is_owed) || !messages.is_empty() {
                 let rest = messages.split_off(fitting(&messages));
                 self.sent += u64::from(lane == Lane::Commit);
                 let sequence = if lane == Lane::Commit { self.sent } else { 0 };
-                emit(lane, Frame { header: Header { sequence, ..header }, messages });
+                let delivery = self.ledger.stamp(lane, is_numbered(&messages), view.now());
+                emit(lane, Frame { header: Header { sequence, ..header }, delivery, messages });
                 messages = rest;
             }
         }
@@ -201,6 +271,12 @@ fn link(table: &mut Vec<Option<Box<Link>>>, to: NodeId) -> &mut Link {
         table.resize_with(to.index() + 1, || None);
     }
     table[to.index()].get_or_insert_default()
+}
+
+/// Messages for the node itself may be repeated freely, and their senders have ways to ask again. So
+/// heartbeats need no acknowledgement, and a relayed frame is acknowledged only from end to end.
+fn is_numbered(messages: &[PeerMessage]) -> bool {
+    !messages.iter().all(PeerMessage::is_for_node)
 }
 
 /// How many of the messages go in the next frame.

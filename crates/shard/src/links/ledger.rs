@@ -1,0 +1,155 @@
+//! Numbers and acknowledges the frames between this node and one peer, whichever path they take.
+//!
+//! No frame is kept to be sent again. The receiver finds a loss as a gap in the numbers, and tells the
+//! sender with [`PeerMessage::Lost`]. Since either a question or its answer may have been in the frame,
+//! both ends then repeat whatever they still await from the other. If the notice is lost too, it leaves
+//! a gap of its own.
+//!
+//! An acknowledgement says only that the receiver knows of a frame, so that the sender may stop
+//! probing for it. It is never a vote, and nothing outside this module sees it.
+//!
+//! [`PeerMessage::Lost`]: edgeward_schema::PeerMessage::Lost
+
+use std::time::Duration;
+
+use edgeward_cluster::Instant;
+use edgeward_paxos::Member;
+use edgeward_schema::{Delivery, Lane};
+
+use super::window::Window;
+
+/// Frames of this many runs of the peer may still be on their way.
+const RUNS_KEPT: usize = 8;
+/// The wait before a probe doubles this many times at most.
+const MOST_DOUBLINGS: u32 = 4;
+
+#[derive(Default)]
+pub(super) struct Ledger {
+    /// One for each lane, since the lanes overtake each other.
+    outgoing: [Outgoing; 2],
+    /// The peer's runs, the one that spoke last first.
+    runs: Vec<(u32, [Window; 2])>,
+    /// Whether something was lost that has yet to be reported.
+    has_loss: bool,
+    /// The same for a message that was dropped on purpose.
+    has_dropped: bool,
+    /// The frame in the commit lane that carries the last report.
+    report: u64,
+    /// When either end last reported a loss.
+    reported_at: Option<Instant>,
+    heard_at: Instant,
+    /// The peer with the disk that it was last known to have.
+    member: Option<Member>,
+}
+
+#[derive(Default)]
+struct Outgoing {
+    sent: u64,
+    acknowledged: u64,
+    /// While a frame is unacknowledged: when it left, or when the last acknowledgement or probe did.
+    waiting_since: Instant,
+    /// Probes since the last acknowledgement.
+    probes: u32,
+    is_probe_due: bool,
+}
+
+impl Ledger {
+    /// What the next frame in `lane` says about the link.
+    pub(super) fn stamp(&mut self, lane: Lane, is_numbered: bool, now: Instant) -> Delivery {
+        let outgoing = &mut self.outgoing[lane as usize];
+        if is_numbered {
+            if outgoing.sent == outgoing.acknowledged {
+                outgoing.waiting_since = now;
+            }
+            outgoing.sent += 1;
+        }
+        let highest =
+            |(run_id, lanes): &(u32, [Window; 2])| (*run_id, lanes.each_ref().map(Window::highest));
+        let (known_run_id, known) = self.runs.first().map(highest).unwrap_or_default();
+        let is_probe = std::mem::take(&mut outgoing.is_probe_due);
+        Delivery { lane, number: outgoing.sent, is_probe, known_run_id, known }
+    }
+
+    /// Takes the acknowledgement in a frame, unless it is for an earlier run of this node.
+    pub(super) fn acknowledge(&mut self, delivery: &Delivery, own_run_id: u32, now: Instant) {
+        self.heard_at = now;
+        let known = if delivery.known_run_id == own_run_id { delivery.known } else { [0; 2] };
+        for (outgoing, known) in self.outgoing.iter_mut().zip(known) {
+            if known > outgoing.acknowledged && known <= outgoing.sent {
+                (outgoing.acknowledged, outgoing.waiting_since, outgoing.probes) = (known, now, 0);
+            }
+        }
+    }
+
+    /// Notes a frame from the peer's run `run_id`, and returns whether it is numbered and new.
+    #[inline]
+    pub(super) fn admit(&mut self, run_id: u32, delivery: &Delivery, is_numbered: bool) -> bool {
+        match self.runs.iter().position(|(known, _)| *known == run_id) {
+            Some(at) => self.runs[..=at].rotate_right(1),
+            None => {
+                self.runs.truncate(RUNS_KEPT - 1);
+                self.runs.insert(0, (run_id, Default::default()));
+            }
+        }
+        let window = &mut self.runs[0].1[delivery.lane as usize];
+        if !is_numbered {
+            window.expect(delivery.number);
+        }
+        is_numbered && window.admit(delivery.number)
+    }
+
+    /// A message to or from the peer was dropped on purpose.
+    pub(super) fn note_dropped(&mut self) {
+        self.has_dropped = true;
+    }
+
+    /// Nothing is sent to a disk that seems to be gone. So when the peer turns out to have another
+    /// disk than was thought, messages for that disk may have been dropped.
+    pub(super) fn note_disk(&mut self, member: Member) {
+        self.has_loss |= self.member.replace(member).is_some_and(|before| before != member);
+    }
+
+    pub(super) fn note_report(&mut self, now: Instant) {
+        self.reported_at = Some(now);
+    }
+
+    /// Returns whether a loss must be reported now, in the next frame of the commit lane.
+    ///
+    /// A report waits until the last one has been acknowledged. So if a full queue causes the losses,
+    /// the resends come no faster than that queue drains.
+    pub(super) fn take_loss(&mut self, may_report: bool, has_room: bool, now: Instant) -> bool {
+        self.has_loss |= has_room && std::mem::take(&mut self.has_dropped);
+        for window in self.runs.first_mut().into_iter().flat_map(|(_, lanes)| lanes) {
+            self.has_loss |= window.check_for_loss();
+        }
+        let commit = &self.outgoing[Lane::Commit as usize];
+        let is_due = self.has_loss && may_report && commit.acknowledged >= self.report;
+        if is_due {
+            (self.has_loss, self.report) = (false, commit.sent + 1);
+            self.note_report(now);
+        }
+        is_due
+    }
+
+    /// Returns whether the peer must be asked for an acknowledgement, as in QUIC (RFC 9002, 6.2).
+    /// The loss of a lane's last frame would otherwise leave no gap.
+    pub(super) fn begin_probes(&mut self, wait: impl Fn() -> Duration, now: Instant) -> bool {
+        for outgoing in self.outgoing.iter_mut().filter(|it| it.acknowledged < it.sent) {
+            if now - outgoing.waiting_since >= wait() * (1 << outgoing.probes.min(MOST_DOUBLINGS)) {
+                (outgoing.waiting_since, outgoing.is_probe_due) = (now, true);
+                outgoing.probes = outgoing.probes.saturating_add(1);
+            }
+        }
+        self.outgoing.iter().any(|outgoing| outgoing.is_probe_due)
+    }
+
+    pub(super) fn is_probe_due(&self, lane: Lane) -> bool {
+        self.outgoing[lane as usize].is_probe_due
+    }
+
+    /// Whether the link has lost nothing `since` then, and has worked both ways `lately`.
+    pub(super) fn is_sound(&self, since: Instant, lately: Instant) -> bool {
+        let has_lost = self.has_loss || self.reported_at >= Some(since);
+        !has_lost && self.heard_at >= lately && self.outgoing[Lane::Commit as usize].probes <= 1
+    }
+}
