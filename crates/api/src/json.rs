@@ -148,9 +148,13 @@ fn read_value(kind: &Kind, json: &Json) -> Result<Value, String> {
                 format!("expected one of: {}", known.join(", "))
             });
         }
-        Kind::Bool => (json.as_bool().map(Value::Bool), "true or false"),
+        // A query string has only text.
+        Kind::Bool => {
+            let value = json.as_bool().or_else(|| json.as_str()?.parse().ok());
+            (value.map(Value::Bool), "true or false")
+        }
         Kind::String => (json.as_str().map(|text| Value::String(text.into())), "a string"),
-        Kind::Bytes => (read_bytes(json), r#"a string, or {"base64": "..."}"#),
+        Kind::Bytes => (read_bytes(json).map(Value::Bytes), r#"a string, or {"base64": "..."}"#),
         Kind::Float => (json.as_f64().map(|number| Value::F32(number as f32)), "a number"),
         Kind::Double => (json.as_f64().map(Value::F64), "a number"),
         Kind::Uint32 | Kind::Fixed32 => (read_integer(json).map(Value::U32), "a 32-bit count"),
@@ -174,7 +178,8 @@ fn read_integer<T: std::str::FromStr>(json: &Json) -> Option<T> {
     }
 }
 
-fn read_bytes(json: &Json) -> Option<Value> {
+/// Undoes [`write_bytes`].
+pub fn read_bytes(json: &Json) -> Option<bytes::Bytes> {
     let decode = |object: &Map<String, Json>| {
         let text = object.get("base64").filter(|_| object.len() == 1)?.as_str()?;
         BASE64_STANDARD.decode(text).ok()
@@ -183,7 +188,7 @@ fn read_bytes(json: &Json) -> Option<Value> {
         Json::String(text) => text.as_bytes().to_vec(),
         other => decode(other.as_object()?)?,
     };
-    Some(Value::Bytes(bytes.into()))
+    Some(bytes.into())
 }
 
 #[cfg(test)]

@@ -125,7 +125,7 @@ pub enum Rejection {
     TransactionTooLarge { size: u64, limit: u64 },
     #[error("the partition would grow past its limit of {limit} bytes: delete keys or split it")]
     PartitionFull { limit: u64 },
-    #[error("action {action} needs a decimal integer, and its key holds something else")]
+    #[error("the key of action {action} holds a value that is not a decimal integer")]
     NotAnInteger { action: u32 },
     #[error("action {action} overflows a 64-bit integer")]
     Overflow { action: u32 },
