@@ -21,7 +21,7 @@ test("the demo's link shows players, and partitions that follow them", () =>
     await page.goto(demo.link);
     await sees("#figures", "9 of 9");
     assert(!page.url().includes(demo.key), "the key stays in the address bar");
-    await sees("#latency-key", /local [\d.]+ ms.*regional [\d.]+ ms/);
+    await sees("#latency-key", /local [\d.]+ ms.*regional [\d.]+ ms.*visitors/);
     await page.locator("#panel li", { hasText: "followed" }).first().getByRole("link").click();
     await sees("#panel", /Leader.*live intent.*Data in.*2 of 3.*followed/);
     await page.getByText("Whole cluster").click();
@@ -59,6 +59,9 @@ test("the demo's door needs its key, and a node has no buttons", () =>
     const headers = { authorization: `Bearer ${token}` };
     for (const path of ["/demo/state", "/v1/get-overview", "/v1/get-topology", "/v1/locate"]) {
       assert.equal((await fetch(demo.origin + path)).status, 401, path);
+    }
+    for (const path of ["/v1/list-partitions", "/v1/scan", "/v1/count", "/v1/watch"]) {
+      assert.equal((await fetch(demo.origin + path, { method: "POST" })).status, 401, path);
     }
     const kill = "/demo/kill/zone/greater-paris";
     assert.equal((await fetch(demo.origin + kill, { method: "POST", headers })).status, 401);
@@ -100,6 +103,68 @@ test("a node's console asks for a token, shows names as text, and outlives the n
     await demo.post("/demo/revive/node/4");
     await sees("#figures", "9 of 9");
     assert(!demo.logs().includes(token.split(".").at(-1)), "a node logged the token");
+  }));
+
+test("the data page lists partitions in order, and its keys follow writes without drawing them", () =>
+  withPage(browser, {}, async (page, sees) => {
+    const puts = Array.from({ length: 250 }, (_, number) => `put item/${1000 + number} ${number}`);
+    demo.run("txn", "local/shop-2", ...puts, "--site", "seattle");
+    demo.run("put", "local/shop-10", "<b>sign</b>", "open");
+    await page.goto(demo.link);
+    await page.getByRole("link", { name: "Data", exact: true }).click();
+    await page.locator("#keyspaces").getByText("local").click();
+    await page.getByLabel("Prefix of partitions").fill("shop-");
+    await sees("#partitions", /^2 partitionsshop-10.*shop-2greater-seattle$/);
+    await page.getByText("shop-10").click();
+    await sees("#keys", /1 key,.*<b>sign<\/b>open/);
+    await page.getByText("shop-2").click();
+    await sees("#keys", "the first 200 of 250 keys");
+    // Each of these makes the page count the keys again, from the other side of the world.
+    for (let number = 1; number <= 8; number++) {
+      demo.run("put", "local/shop-2", `z${number}`, "", "--site", "seattle");
+      await sees("#keys", `of ${250 + number} keys`);
+    }
+    demo.run("txn", "local/shop-2", "put item/1000 sold", "del item/1001", "--site", "seattle");
+    await sees("#keys tbody", /^item\/1000sold\d+neveritem\/1002/);
+    await page.getByText("Show more").click();
+    await sees("#keys", /Live: 257 keys/);
+    await page.getByLabel("Prefix of keys").fill("z");
+    await sees("#keys", /Live: 8 keys/);
+    demo.run("del", "local/shop-2", "--all", "--site", "seattle");
+    await sees("#keys", /Live: 0 keys/);
+    await page.getByText("Where it is").click();
+    await sees("#panel", /in seattle.*It has never moved/);
+  }));
+
+test("a player's token shows that player's keys, and nothing else", () =>
+  withPage(browser, TRUSTING, async (page, sees) => {
+    demo.run("txn", "local/match-1", "put ada/hand ace", "put bob/hand king");
+    const rule = ["--keyspace", "local", "--partition", "match-1", "--key-prefix", "ada/"];
+    const token = demo.run("token", "create", "ada", "--access", "read", ...rule).match(/eyJ\S+/)[0];
+    await page.goto(`${demo.node(4)}/console/#token=${token}`);
+    await sees("#source", "only its own data");
+    await page.locator("#keyspaces").getByText("local").click();
+    await sees("#partitions", "a player token cannot");
+    await page.getByLabel("Find a partition").fill("local/match-1");
+    await page.keyboard.press("Enter");
+    await sees("#keys", "needs a token with read access to keys");
+    await page.getByLabel("Prefix of keys").fill("ada/");
+    await sees("#keys tbody", /^ada\/handace1never$/);
+    demo.run("put", "local/match-1", "ada/hand", "two");
+    await sees("#keys tbody", /^ada\/handtwo2never$/);
+  }));
+
+test("a node's page shows its state and its peers, and says when it is gone", () =>
+  withPage(browser, {}, async (page, sees) => {
+    await page.goto(demo.link);
+    await page.locator("#labels").getByText("greater-seattle").click();
+    await page.locator("#panel").getByText("n7", { exact: true }).click();
+    await sees("#panel", /n7 in .*Stateserving.*Leads\d+ partition.*Write latency here.*Peers.*n6/);
+    await page.getByLabel("Kill node 7").click();
+    await sees("#panel", "n7 does not answer. It was last seen like this");
+    await page.getByLabel("Revive node 7").click();
+    await page.locator("#panel .card.bad").waitFor({ state: "detached" });
+    await sees("#figures", "9 of 9");
   }));
 
 for (const hasPositions of [true, false]) {

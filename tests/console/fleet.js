@@ -55,6 +55,7 @@ function overview(round) {
     nodes: columns(range(960).filter(isUp).map(node)),
     near_writes: peak(20),
     far_writes: peak(36),
+    visitor_writes: peak(40),
     moves: range(64).map((index) => move(64 * round + index)),
     slowest: [],
     busiest: range(24).map((index) => ({

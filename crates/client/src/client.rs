@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use edgeward_api::console_client::ConsoleClient;
 use edgeward_api::{
-    Error, GetOverviewRequest, GetStatusRequest, Keyspace, ListKeyspacesRequest, NodeStatus,
-    Overview, Reason, Topology, call, reply,
+    Error, GetNodeReportRequest, GetOverviewRequest, GetStatusRequest, Keyspace,
+    ListKeyspacesRequest, NodeReport, NodeStatus, Overview, Reason, Topology, call, reply,
 };
 
 use crate::dispatch::{Observer, Pending, Tracer};
@@ -105,6 +105,16 @@ impl Client {
         let ask = async {
             let channel = self.tasks.shared.dialer.channel(Some(node), &address).await?;
             Ok(ConsoleClient::new(channel).get_overview(GetOverviewRequest::default()).await?)
+        };
+        self.in_time(ask).await
+    }
+
+    /// What the console shows of one node, by way of the nearest that is serving.
+    pub async fn node_report(&self, node: u32) -> Result<NodeReport, Error> {
+        let (nearest, address) = self.choose(None)?;
+        let ask = async {
+            let channel = self.tasks.shared.dialer.channel(Some(nearest), &address).await?;
+            Ok(ConsoleClient::new(channel).get_node_report(GetNodeReportRequest { node }).await?)
         };
         self.in_time(ask).await
     }

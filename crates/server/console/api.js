@@ -47,18 +47,60 @@ export function learnAddresses(zones) {
 /** Throws an error with the API's `reason`. If a node is silent, the next question goes elsewhere. */
 export async function ask(path, method = "GET") {
   const asked = current;
-  let response, body;
+  const options = { method, signal: AbortSignal.timeout(TIMEOUT_MS) };
   try {
-    const headers = { authorization: `Bearer ${sessionStorage.getItem("token")}` };
-    const signal = AbortSignal.timeout(TIMEOUT_MS);
-    response = await fetch(origins[asked] + path, { method, headers, signal, cache: "no-store" });
-    body = await response.json();
-  } catch {
-    body = { error: { reason: "unreachable", message: `${origins[asked]} does not answer` } };
+    return await readJson(await send(origins[asked], path, options));
+  } catch (error) {
+    if (ASK_ANOTHER.includes(error.reason) && current === asked) {
+      current = (current + 1) % origins.length;
+    }
+    throw error;
   }
-  if (!body.error) return body;
-  if (ASK_ANOTHER.includes(body.error.reason) && current === asked) {
-    current = (current + 1) % origins.length;
-  }
-  throw Object.assign(new Error(body.error.message), body.error, { status: response?.status });
 }
+
+/** Calls a method that shows data. Only the node that served the page lets it do that. */
+export async function read(method, fields, signal) {
+  const limit = AbortSignal.timeout(2 * TIMEOUT_MS);
+  return readJson(await post(method, fields, AbortSignal.any([signal, limit])));
+}
+
+/** Gives the steps of a watch, several at a time if they come fast. It ends only by throwing. */
+export async function* watch(fields, signal) {
+  const response = await post("watch", fields, signal);
+  const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
+  for (let unfinished = ""; ; ) {
+    const { value } = await reader.read().catch(() => ({}));
+    if (value === undefined) throw unreachable(location.origin);
+    const lines = (unfinished + value).split("\n");
+    unfinished = lines.pop();
+    if (lines.length > 0) yield lines.map((line) => checked(JSON.parse(line)));
+  }
+}
+
+function post(method, fields, signal) {
+  // Looking at a partition must not draw it away from its players.
+  const headers = { "edgeward-observer": "true" };
+  const options = { method: "POST", headers, body: JSON.stringify(fields), signal };
+  return send(location.origin, `/v1/${method}`, options);
+}
+
+async function send(origin, path, options) {
+  const authorization = `Bearer ${sessionStorage.getItem("token")}`;
+  const headers = { authorization, ...options.headers };
+  const response = await fetch(origin + path, { ...options, headers, cache: "no-store" }).catch(
+    () => Promise.reject(unreachable(origin)),
+  );
+  if (!response.ok) checked(await readJson(response), response.status);
+  return response;
+}
+
+const readJson = (response) =>
+  response.json().catch(() => Promise.reject(unreachable(new URL(response.url).origin)));
+
+function checked(body, status) {
+  if (body.error) throw Object.assign(new Error(body.error.message), body.error, { status });
+  return body;
+}
+
+const unreachable = (origin) =>
+  Object.assign(new Error(`${origin} does not answer`), { reason: "unreachable" });

@@ -1,6 +1,6 @@
 // The two charts. They show what this tab has seen: the cluster keeps no history.
 
-import { HISTORY_MS } from "./cluster.js";
+import { HISTORY_MS, LATENCIES } from "./cluster.js";
 import { $, h, update } from "./dom.js";
 import { brief, millis } from "./numbers.js";
 import { Painter } from "./paint.js";
@@ -8,35 +8,33 @@ import { Painter } from "./paint.js";
 const [LEFT, TOP, BOTTOM] = [46, 8, 18];
 /** Readings further apart than this are not joined: nobody was looking, or no node answered. */
 const GAP_MS = 5000;
-/** Other keyspaces count with the one whose writes cross as many zones: none, or some. */
-const CLASSES = { near: "local", far: "regional" };
 const [latency, writes] = ["#latency", "#writes"].map((id) => new Painter($(id)));
 
 export function drawCharts(history) {
   drawLatency(history);
   drawWrites(history);
-  const key = ([name, title]) => {
-    const now = history.at(-1)[name];
+  const key = ({ field, title, colour }) => {
+    const now = history.at(-1)[field];
     const figures = now
       ? [h("b", millis(now.p50)), h("span.muted", `, p99 ${millis(now.p99)}`)]
       : "–";
-    return h("span", h(`span.${name}`, `${title} `), figures);
+    return h("span", h(`span.${colour}`, `${title} `), figures);
   };
-  update($("#latency-key"), Object.entries(CLASSES).map(key));
+  update($("#latency-key"), LATENCIES.map(key));
 }
 
 /** The median as a line, and a band from there to the 99th percentile. */
 function drawLatency(history) {
   const ticks = [1, 10, 100, 1000].map((ms) => [ms, ms < 1000 ? `${ms} ms` : "1 s"]);
   const place = drawFrame(latency, history, (ms) => Math.log10(ms) / 3, ticks);
-  const note = "The band reaches p99, and counts writes that come from other zones.";
+  const note = "The band reaches p99. Visitors write from outside the leader's zone.";
   const middle = { x: (LEFT + latency.width) / 2, y: latency.height - 6 };
   if (latency.width > 480) latency.text(note, middle, { size: 10 });
-  for (const name of Object.keys(CLASSES)) {
-    for (const run of runs(history.filter((reading) => reading[name]))) {
-      const points = (quantile) => run.map((reading) => place(reading, reading[name][quantile]));
-      latency.line([...points("p99"), ...points("p50").reverse()], { fill: name, alpha: 0.11 });
-      latency.line(points("p50"), { stroke: name, width: 2 });
+  for (const { field, colour } of LATENCIES) {
+    for (const run of runs(history.filter((reading) => reading[field]))) {
+      const points = (quantile) => run.map((reading) => place(reading, reading[field][quantile]));
+      latency.line([...points("p99"), ...points("p50").reverse()], { fill: colour, alpha: 0.11 });
+      latency.line(points("p50"), { stroke: colour, width: 2 });
     }
   }
 }

@@ -5,6 +5,16 @@ import { sum } from "./numbers.js";
 export const HISTORY_MS = 120_000;
 const MOVES_KEPT = 60;
 
+/**
+ * The histograms of writes. Other keyspaces count with the one whose writes cross as many zones:
+ * none, or some. Visitors are clients outside the leader's zone, in any keyspace.
+ */
+export const LATENCIES = [
+  { field: "near_writes", title: "local", colour: "near" },
+  { field: "far_writes", title: "regional", colour: "far" },
+  { field: "visitor_writes", title: "visitors", colour: "muted" },
+];
+
 export class Cluster {
   /** One reading for each overview, oldest first. */
   history = [];
@@ -80,8 +90,7 @@ export class Cluster {
       at,
       writes: this.total(this.all, "writes_per_s"),
       down: this.down(this.all).length,
-      near: quantiles(overview.near_writes),
-      far: quantiles(overview.far_writes),
+      ...Object.fromEntries(LATENCIES.map(({ field }) => [field, quantiles(overview[field])])),
     });
   }
 }
@@ -99,7 +108,7 @@ export function tint(keyspace) {
   return keyspace === "local" ? "near" : keyspace === "regional" ? "far" : "text";
 }
 
-function quantiles(buckets) {
+export function quantiles(buckets) {
   const total = sum(buckets, (count) => count);
   const quantile = (share) => {
     let rest = total * share;

@@ -152,7 +152,7 @@ function moveRows(cluster) {
 }
 
 /** The row names the longest stage, and its tooltip lists them all. */
-function slowRow(request) {
+export function slowRow(request) {
   const { trace, node, is_write } = request;
   const longest = trace.reduce((a, b) => (b.micros > a.micros ? b : a));
   const title = trace.map(({ stage, micros }) => `${stage}: ${millis(micros / 1000)}`).join("\n");

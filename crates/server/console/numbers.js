@@ -8,9 +8,11 @@ export const plural = (number, noun) => `${count(number)} ${noun}${number === 1 
 const compact = new Intl.NumberFormat("en", { notation: "compact" });
 export const brief = (number) => compact.format(number);
 
-export function ago(ms) {
+export function duration(ms) {
   const seconds = Math.max(0, Math.round(ms / 1000));
-  if (seconds < 100) return `${seconds} s ago`;
-  if (seconds < 6000) return `${Math.round(seconds / 60)} min ago`;
-  return `${count(seconds / 3600)} h ago`;
+  if (seconds < 100) return `${seconds} s`;
+  if (seconds < 6000) return `${Math.round(seconds / 60)} min`;
+  return `${count(seconds / 3600)} h`;
 }
+
+export const ago = (ms) => `${duration(ms)} ago`;

@@ -17,3 +17,18 @@ export function readable(escaped) {
 
 export const partitionPage = (keyspace, name) => `#/partition/${keyspace}/${escapeName(name)}`;
 export const zonePage = (zone) => `#/zone/${encodeURIComponent(zone.name)}`;
+export const nodePage = (id) => `#/node/${id}`;
+/** Both names must be escaped already. */
+export const dataPage = (...names) => ["#/data", ...names].join("/");
+
+/** The API's form of a name that came from a URL. */
+export function unescapeName(escaped) {
+  const byte = (_, hex) => String.fromCharCode(parseInt(hex, 16));
+  return { base64: btoa(binary(escaped).replace(/%([0-9a-f]{2})/gi, byte)) };
+}
+
+/** One character for each byte of a name, key or value, so that strings compare as the store's do. */
+export function binary(bytes) {
+  if (typeof bytes !== "string") return atob(bytes.base64);
+  return Array.from(new TextEncoder().encode(bytes), (byte) => String.fromCharCode(byte)).join("");
+}

@@ -4,7 +4,7 @@ import { tint } from "./cluster.js";
 import { h } from "./dom.js";
 import { route } from "./home.js";
 import { ago, count, plural } from "./numbers.js";
-import { readable } from "./pages.js";
+import { dataPage, nodePage, readable } from "./pages.js";
 
 const CAUSES = {
   asked: "as a client asked",
@@ -17,14 +17,14 @@ const CAUSES = {
 
 /** While there is an `error`, `location` is the last that was known, if any. */
 export function partitionPanel(cluster, { keyspace, name, location, error }) {
-  const title = h("h1", h(`span.${tint(keyspace)}`, readable(keyspace)), "/", readable(name));
+  const title = h("h1.grow", h(`span.${tint(keyspace)}`, readable(keyspace)), "/", readable(name));
   const trouble =
     error && h("div.card.bad", error.message, location && ". It was last seen like this.");
   return [
     h(
       "section",
       h("a.back", { href: "#/" }, "← Whole cluster"),
-      title,
+      h("div.row.wrap", title, h("a.back", { href: dataPage(keyspace, name) }, "Its keys →")),
       trouble,
       location ? facts(location) : !error && h("p.muted", "Looking for it…"),
     ),
@@ -38,7 +38,7 @@ function facts({ leader, site, zone, version, bytes, whole, pinned, election_zon
     "dl.facts",
     fact(
       "Leader",
-      h("b", `n${leader} in ${site}`),
+      h("a", { href: nodePage(leader) }, h("b", `n${leader} in ${site}`)),
       `, ${zone}`,
       pinned && ` (pinned to ${pinned})`,
     ),

@@ -4,6 +4,7 @@ import { isDemo } from "./api.js";
 import { h } from "./dom.js";
 import { busyRows } from "./home.js";
 import { brief, count, plural } from "./numbers.js";
+import { nodePage } from "./pages.js";
 
 export function zonePanel(cluster, zone) {
   const isHere = (busy) => cluster.nodes.get(busy.leader)?.site.zone === zone;
@@ -35,8 +36,8 @@ function siteCard(cluster, site) {
     h(
       "li.row",
       h(`i.${cluster.health(node)}`),
-      h("span", { title: node.client_address }, `n${node.id}`),
-      h("span.grow.muted", describe(cluster, node)),
+      h("a", { href: nodePage(node.id) }, `n${node.id}`),
+      h("a.grow.muted", { href: nodePage(node.id) }, describe(cluster, node)),
       buttons(cluster, "node", node.id, [node]),
     );
   return h(

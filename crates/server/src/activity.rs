@@ -30,6 +30,7 @@ pub(crate) struct Recent {
     pub(crate) reads_per_s: u32,
     pub(crate) near_writes: Vec<u32>,
     pub(crate) far_writes: Vec<u32>,
+    pub(crate) visitor_writes: Vec<u32>,
     pub(crate) moves_per_min: u32,
     pub(crate) moves: Vec<(Address, MoveRecord)>,
     pub(crate) slow: Vec<Slow>,
@@ -42,6 +43,7 @@ struct Records {
     rates: [u32; 2],
     near_writes: Counts<LATENCY_SECONDS, BUCKETS>,
     far_writes: Counts<LATENCY_SECONDS, BUCKETS>,
+    visitor_writes: Counts<LATENCY_SECONDS, BUCKETS>,
     move_counts: Counts<MOVE_SECONDS, 1>,
     moves: VecDeque<(Address, MoveRecord)>,
     /// The slowest request of each second, with that second and its time. The newest is first.
@@ -63,9 +65,16 @@ impl Activity {
         }
     }
 
-    pub(crate) fn note_write(&self, tolerance: Tolerance, took_us: u64, now_us: u64) {
+    pub(crate) fn note_write(
+        &self,
+        tolerance: Tolerance,
+        is_visitor: bool,
+        took_us: u64,
+        now_us: u64,
+    ) {
         let bucket = (((took_us as f32 / 100.0).log2() * 4.0) as usize).min(BUCKETS - 1);
         match tolerance.f_z {
+            _ if is_visitor => self.records().visitor_writes.add(bucket, now_us),
             0 => self.records().near_writes.add(bucket, now_us),
             _ => self.records().far_writes.add(bucket, now_us),
         }
@@ -102,6 +111,7 @@ impl Activity {
             reads_per_s: records.rates[1],
             near_writes: records.near_writes.sum(now_us),
             far_writes: records.far_writes.sum(now_us),
+            visitor_writes: records.visitor_writes.sum(now_us),
             moves_per_min,
             moves: records.moves.iter().take(moves_per_min as usize).cloned().collect(),
         }
@@ -155,13 +165,15 @@ mod tests {
     fn a_write_lands_in_the_documented_bucket_and_is_forgotten() {
         let (activity, start) = (Activity::default(), 100 * SECOND_US);
         for (f_z, took_us) in [(0, 0), (0, 3300), (1, 60_000), (1, u64::MAX)] {
-            activity.note_write(Tolerance { f_d: 1, f_z }, took_us, start);
+            activity.note_write(Tolerance { f_d: 1, f_z }, false, took_us, start);
         }
+        activity.note_write(Tolerance::LOCAL, true, 60_000, start);
         let filled = |counts: &[u32]| (0..BUCKETS).filter(|i| counts[*i] > 0).collect::<Vec<_>>();
         let recent = activity.recent(start + 3 * SECOND_US);
         // Bucket 20 is from 3.2 to 3.8 ms, and bucket 36 from 51 to 61 ms.
         assert_eq!(filled(&recent.near_writes), [0, 20]);
         assert_eq!(filled(&recent.far_writes), [36, 63]);
+        assert_eq!(filled(&recent.visitor_writes), [36]);
         assert!(filled(&activity.recent(start + 4 * SECOND_US).near_writes).is_empty());
     }
 }

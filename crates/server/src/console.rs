@@ -6,8 +6,10 @@ use axum::http::header;
 use axum::response::Redirect;
 use axum::routing::get;
 
-/// The routes that the page calls. None of them changes anything, or shows a key or a value.
-const QUESTIONS: [&str; 3] = ["/v1/get-overview", "/v1/get-topology", "/v1/locate"];
+/// The routes that the page may call on any node. None of them changes anything, or shows a key or a
+/// value: the page reads those only from the node that served it.
+const QUESTIONS: [&str; 4] =
+    ["/v1/get-node-report", "/v1/get-overview", "/v1/get-topology", "/v1/locate"];
 
 /// Partitions' names come from clients, so nothing but these files may run. The page may connect
 /// anywhere, because it turns to the other nodes when its own dies.
@@ -28,11 +30,14 @@ const FILES: &[(&str, &[u8])] = &files![
     "api.js",
     "chart.js",
     "cluster.js",
+    "data.js",
     "dom.js",
     "home.js",
+    "keys.js",
     "layout.js",
     "main.js",
     "map.js",
+    "node.js",
     "numbers.js",
     "pages.js",
     "paint.js",

@@ -60,6 +60,16 @@ pub(crate) struct Credit {
     pub(crate) bytes: OwnedSemaphorePermit,
 }
 
+/// One request whose latency is measured.
+#[derive(Clone, Copy)]
+pub(crate) struct Sample<'a> {
+    pub(crate) keyspace: &'a Arc<str>,
+    pub(crate) is_write: bool,
+    pub(crate) origin: NodeId,
+    pub(crate) leader: Option<NodeId>,
+    pub(crate) took_us: u64,
+}
+
 const NOT_AGREED: i64 = i64::MIN;
 
 pub(crate) struct Shared {
@@ -254,10 +264,19 @@ impl Shared {
         self.weight.fetch_sub(weight, Relaxed);
     }
 
-    pub(crate) fn time_write(&self, keyspace: &str, took_us: u64, now_us: u64) {
-        self.metrics.commit.observe_us(took_us);
-        if let Some(keyspace) = self.catalog.borrow().keyspaces.get(keyspace) {
-            self.activity.note_write(keyspace.tolerance, took_us, now_us);
+    /// Adds a read or a write that succeeded to the histograms of latency.
+    pub(crate) fn time_request(&self, sample: Sample, now_us: u64) {
+        let Sample { keyspace, is_write, origin, leader, took_us } = sample;
+        let catalog = self.catalog.borrow();
+        // Only the catalog's keyspaces become labels, so clients cannot add series.
+        let Some(settings) = catalog.keyspaces.get(&**keyspace) else { return };
+        let zone = |node| catalog.topology.node(node).map(|node| node.zone);
+        // A request that has no say in placement names no site, and counts as from this node's.
+        let is_visitor = zone(origin).or(zone(self.me)) != zone(leader.unwrap_or(self.me));
+        let metric = if is_write { &self.metrics.commit } else { &self.metrics.read };
+        metric.observe_us(keyspace, is_visitor, took_us);
+        if is_write {
+            self.activity.note_write(settings.tolerance, is_visitor, took_us, now_us);
         }
     }
 

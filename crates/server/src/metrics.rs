@@ -1,6 +1,9 @@
 //! What the server counts, and how that and the node's status look to Prometheus.
 
+use std::sync::Arc;
+
 use edgeward_node::{Event, Phase, Reason, Status};
+use prometheus_client::encoding::EncodeLabelSet;
 use prometheus_client::encoding::text::encode;
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
@@ -47,6 +50,40 @@ impl Seconds {
     }
 }
 
+/// A histogram of seconds for each keyspace, with visitors' requests apart.
+pub(crate) struct Latencies(Family<Caller, Histogram, fn() -> Histogram>);
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, EncodeLabelSet)]
+struct Caller {
+    keyspace: Arc<str>,
+    /// Whether the client was outside the zone of the partition's leader.
+    visitor: bool,
+}
+
+impl Default for Latencies {
+    fn default() -> Self {
+        Self(Family::new_with_constructor(|| Seconds::default().0))
+    }
+}
+
+impl Latencies {
+    pub(crate) fn observe_us(&self, keyspace: &Arc<str>, visitor: bool, micros: u64) {
+        self.0
+            .get_or_create(&Caller { keyspace: keyspace.clone(), visitor })
+            .observe(micros as f64 * 1e-6);
+    }
+
+    /// A series that appears only with its first event hides that event from `rate`.
+    fn register(&self, name: &str, help: &str, registry: &mut Registry) {
+        for (keyspace, visitor) in
+            ["local", "regional"].into_iter().flat_map(|it| [(it, false), (it, true)])
+        {
+            drop(self.0.get_or_create(&Caller { keyspace: keyspace.into(), visitor }));
+        }
+        registry.register(name, help, self.0.clone());
+    }
+}
+
 struct Zones(Histogram);
 
 impl Default for Zones {
@@ -57,8 +94,8 @@ impl Default for Zones {
 
 #[derive(Default)]
 pub(crate) struct Metrics {
-    pub(crate) commit: Seconds,
-    pub(crate) read: Seconds,
+    pub(crate) commit: Latencies,
+    pub(crate) read: Latencies,
     pub(crate) sync: Seconds,
     pub(crate) save: Seconds,
     pub(crate) turn: Seconds,
@@ -157,9 +194,17 @@ impl Metrics {
     }
 
     fn register_histograms(&self, registry: &mut Registry) {
+        self.commit.register(
+            "commit_seconds",
+            "From a write's arrival to its answer, sampled",
+            registry,
+        );
+        self.read.register(
+            "read_seconds",
+            "From a read's arrival to its answer, sampled",
+            registry,
+        );
         let histograms = [
-            ("commit_seconds", "From a write's arrival to its answer, sampled", &self.commit.0),
-            ("read_seconds", "From a read's arrival to its answer, sampled", &self.read.0),
             ("sync_seconds", "Writing and syncing one batch of the log", &self.sync.0),
             ("save_seconds", "Saving one batch of state", &self.save.0),
             ("turn_seconds", "One turn of the node's thread", &self.turn.0),

@@ -81,3 +81,25 @@ fn a_creation_a_slow_disk_a_far_leader_and_a_move_are_each_named() {
     let stages = stages.map(|(name, ms)| (name.to_owned(), ms.parse().unwrap())).collect();
     expect(&stages, "forward", FAR_MS);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn metrics_keep_keyspaces_and_visitors_apart() {
+    let cluster = TestCluster::running(3, &[]);
+    let client = cluster.client_of(&[NodeId(0)], "z0-s0").await;
+    for (keyspace, site) in [("local", "z1-s0"), ("regional", "z0-s1")] {
+        let partition = client.partition(keyspace, "ada");
+        partition.create(site).await.unwrap();
+        partition.pin(site).await.unwrap();
+        // One request in eight is timed.
+        let puts = (0..100).map(|_| partition.put("gold", "1").into_future());
+        futures_util::future::try_join_all(puts).await.unwrap();
+    }
+    let metrics = cluster.metrics(NodeId(0)).unwrap();
+    let is_counted = |keyspace, visitor| {
+        let series =
+            format!(r#"commit_seconds_count{{keyspace="{keyspace}",visitor="{visitor}"}} "#);
+        !metrics.split_once(&series).expect(&metrics).1.starts_with("0\n")
+    };
+    assert!(is_counted("local", true) && !is_counted("local", false), "{metrics}");
+    assert!(is_counted("regional", false), "{metrics}");
+}

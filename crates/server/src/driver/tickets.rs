@@ -2,9 +2,10 @@
 
 use edgeward_api::overview::Slow;
 use edgeward_node::{Address, Failure, Operation, Request, Response, Ticket, Timing};
+use edgeward_topology::NodeId;
 use slab::Slab;
 
-use crate::handle::{Shared, weight};
+use crate::handle::{Sample, Shared, weight};
 use crate::{ReplySink, Trace};
 
 const INDEX_BITS: u32 = 22;
@@ -39,6 +40,7 @@ struct OpenTicket {
     kind: Kind,
     arrived_us: u64,
     address: Address,
+    origin: NodeId,
     /// Whether it counts in the histograms of latency.
     is_sampled: bool,
 }
@@ -92,6 +94,7 @@ impl Tickets {
             kind,
             arrived_us: now_us,
             address: request.address.clone(),
+            origin: request.origin,
             is_sampled: is_sampled(self.serial),
         });
         ticket
@@ -107,13 +110,18 @@ impl Tickets {
         for (ticket, response, timing) in responses {
             let open = self.open.try_remove((ticket.0 % (1 << INDEX_BITS)) as usize);
             let open = open.filter(|open| open.ticket == ticket).expect("a request has one answer");
-            if open.is_sampled && response.result.is_ok() {
-                let keyspace = open.address.keyspace();
-                match open.kind {
-                    Kind::Write => shared.time_write(keyspace, now_us - open.arrived_us, now_us),
-                    Kind::Read => shared.metrics.read.observe_us(now_us - open.arrived_us),
-                    Kind::OtherChange | Kind::OtherQuery => {}
-                }
+            if open.is_sampled
+                && response.result.is_ok()
+                && matches!(open.kind, Kind::Write | Kind::Read)
+            {
+                let sample = Sample {
+                    keyspace: open.address.keyspace(),
+                    is_write: matches!(open.kind, Kind::Write),
+                    origin: open.origin,
+                    leader: response.leader,
+                    took_us: now_us - open.arrived_us,
+                };
+                shared.time_request(sample, now_us);
             }
             weight += open.weight;
             let group = &mut self.groups[open.group];

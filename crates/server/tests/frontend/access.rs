@@ -12,8 +12,8 @@ use serde_json::json;
 use crate::support::{HOUR, KEY, Server, error_of, frame, grant, sign, token};
 
 /// The only methods that any token for whole keyspaces may call. Each is about the cluster, not about data.
-const FOR_ANY_TOKEN: [&str; 5] =
-    ["GetOverview", "GetTopology", "GetStatus", "ListKeyspaces", "Stream"];
+const FOR_ANY_TOKEN: [&str; 6] =
+    ["GetNodeReport", "GetOverview", "GetTopology", "GetStatus", "ListKeyspaces", "Stream"];
 const FOR_READERS: [&str; 7] =
     ["Get", "Scan", "Count", "ListPartitions", "Outcome", "Locate", "Watch"];
 

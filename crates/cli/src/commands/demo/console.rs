@@ -5,20 +5,23 @@
 //! key from the printed link. That key is made up for this run, and is no token: it opens only the
 //! routes below.
 
+use std::convert::Infallible;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use axum::Router;
-use axum::extract::{Path, Query, Request, State};
+use axum::body::{Body, Bytes};
+use axum::extract::{FromRequest, Path, Query, Request, State};
 use axum::http::{StatusCode, header};
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
-use edgeward_client::api::json::to_json;
-use edgeward_client::{Error, Reason};
+use edgeward_client::api::json::{from_json, to_json};
+use edgeward_client::{Error, Reason, api};
 use edgeward_local::Cluster;
 use edgeward_topology::{NodeId, Topology};
+use futures_util::{StreamExt, stream};
 use serde::Deserialize;
 use serde_json::{Value as Json, json};
 use tokio::net::TcpListener;
@@ -41,6 +44,25 @@ struct Stage {
 struct PartitionName {
     keyspace: String,
     partition: String,
+}
+
+#[derive(Deserialize)]
+struct NodeNumber {
+    node: u32,
+}
+
+/// A request of the API, from a body in the JSON that a node would take.
+struct Asked<M>(M);
+
+impl<M: prost::Message + prost::Name + Default, S: Send + Sync> FromRequest<S> for Asked<M> {
+    type Rejection = Response;
+
+    async fn from_request(request: Request, state: &S) -> Result<Self, Response> {
+        let body =
+            Bytes::from_request(request, state).await.map_err(IntoResponse::into_response)?;
+        let json = serde_json::from_slice(&body).map_err(|it| Error::new(Reason::Malformed, it));
+        json.and_then(|json| from_json(&json)).map(Self).map_err(|error| answer(Err(error)))
+    }
 }
 
 #[derive(Deserialize)]
@@ -77,6 +99,12 @@ impl Console {
             .route("/v1/get-overview", get(overview))
             .route("/v1/get-topology", get(topology))
             .route("/v1/locate", get(locate))
+            .route("/v1/get-node-report", get(node_report))
+            .route("/v1/list-keyspaces", post(keyspaces))
+            .route("/v1/list-partitions", post(partitions))
+            .route("/v1/scan", post(scan))
+            .route("/v1/count", post(count))
+            .route("/v1/watch", post(watch))
             .route("/demo/state", get(state))
             .route("/demo/{act}/{extent}/{name}", post(act))
             .route_layer(from_fn_with_state(expected, admit))
@@ -106,6 +134,48 @@ async fn topology(State(stage): State<Stage>) -> Response {
 async fn locate(State(stage): State<Stage>, Query(name): Query<PartitionName>) -> Response {
     let partition = stage.town.onlooker().partition(name.keyspace, name.partition);
     answer(partition.locate().await.map(|location| to_json(&location)))
+}
+
+async fn node_report(State(stage): State<Stage>, Query(asked): Query<NodeNumber>) -> Response {
+    answer(stage.town.onlooker().node_report(asked.node).await.map(|report| to_json(&report)))
+}
+
+async fn keyspaces(State(stage): State<Stage>) -> Response {
+    let keyspaces = stage.town.onlooker().keyspaces().await;
+    answer(keyspaces.map(|keyspaces| to_json(&api::ListKeyspacesResponse { keyspaces })))
+}
+
+async fn partitions(
+    State(stage): State<Stage>,
+    Asked(asked): Asked<api::ListPartitionsRequest>,
+) -> Response {
+    let client = stage.town.onlooker();
+    let page =
+        client.in_time(async { Ok(client.cluster(None).await?.list_partitions(asked).await?) });
+    answer(page.await.map(|page| to_json(&page)))
+}
+
+async fn scan(State(stage): State<Stage>, Asked(asked): Asked<api::ScanRequest>) -> Response {
+    let partition = stage.town.onlooker().partition(asked.keyspace, asked.partition);
+    answer(partition.scan(asked.prefix).limit(asked.limit).await.map(|page| to_json(&page)))
+}
+
+async fn count(State(stage): State<Stage>, Asked(asked): Asked<api::CountRequest>) -> Response {
+    let partition = stage.town.onlooker().partition(asked.keyspace, asked.partition);
+    answer(partition.count(asked.prefix).await.map(|count| to_json(&count)))
+}
+
+/// One line for each step. The page begins again if the lines end.
+async fn watch(State(stage): State<Stage>, Asked(asked): Asked<api::WatchRequest>) -> Response {
+    let mut watch =
+        stage.town.onlooker().partition(asked.keyspace, asked.partition).watch(asked.prefix);
+    let first = match watch.next().await {
+        Ok(first) => first,
+        Err(error) => return answer(Err(error)),
+    };
+    let rest = stream::unfold(watch, async |mut watch| Some((watch.next().await.ok()?, watch)));
+    let line = |step| Ok::<_, Infallible>(format!("{}\n", to_json(&step)));
+    Body::from_stream(stream::iter([first]).chain(rest).map(line)).into_response()
 }
 
 async fn state(State(Stage { cluster, town }): State<Stage>) -> Response {

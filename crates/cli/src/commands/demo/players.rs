@@ -67,7 +67,7 @@ impl Town {
         };
         let clients = futures_util::future::try_join_all(topology.sites().iter().map(connect));
         let clients = tokio::time::timeout(CONNECT_TIMEOUT, clients).await??;
-        let onlooker = builder().timeout(LOOK_TIMEOUT).connect().await?;
+        let onlooker = builder().observer().timeout(LOOK_TIMEOUT).connect().await?;
         let players = Mutex::new((0..count.into()).map(Player::new).collect());
         let town = Arc::new(Self { cluster, clients, onlooker, players });
         for index in 0..count.into() {

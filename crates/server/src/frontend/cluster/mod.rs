@@ -19,7 +19,7 @@ use tonic::{Request, Response, Status};
 
 use self::catalog::change_catalog;
 use self::recovery::Recovery;
-use self::status::status;
+pub(super) use self::status::status;
 pub(crate) use self::unreplicated::drop_replication;
 use super::answers::number;
 use super::caller::Caller;

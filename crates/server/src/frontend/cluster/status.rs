@@ -13,7 +13,7 @@ macro_rules! mirror {
     };
 }
 
-pub(super) fn status(handle: &NodeHandle) -> api::NodeStatus {
+pub(crate) fn status(handle: &NodeHandle) -> api::NodeStatus {
     use api::node_status::{Peer, Phase as Shown};
     let (catalog, counts) = (handle.catalog(), handle.counts());
     let (site, zone) = place(handle.me(), &catalog.topology);

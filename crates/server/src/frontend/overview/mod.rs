@@ -12,7 +12,9 @@ use std::time::Duration;
 
 use edgeward_api::console_server::Console;
 use edgeward_api::get_overview_request::Scope;
-use edgeward_api::{Access, GetOverviewRequest, Overview};
+use edgeward_api::{
+    Access, Error, GetNodeReportRequest, GetOverviewRequest, NodeReport, Overview, Reason,
+};
 use edgeward_topology::{NodeId, Topology, Zone};
 use futures_util::StreamExt;
 use futures_util::future::join_all;
@@ -21,6 +23,7 @@ use tokio::time::{Instant, timeout};
 use tonic::{Request, Response, Status};
 
 use super::caller::Caller;
+use super::cluster::status;
 use super::other_nodes::OtherNodes;
 use crate::NodeHandle;
 
@@ -52,18 +55,44 @@ impl Console for Service {
         &self,
         request: Request<GetOverviewRequest>,
     ) -> Result<Response<Overview>, Status> {
-        let mut overview = match request.get_ref().scope() {
+        let overview = match request.get_ref().scope() {
             Scope::Node => summary::of_node(&self.handle),
             Scope::Zone => self.zone.get(self.gather_zone()).await,
             Scope::Cluster => self.cluster.get(self.gather_cluster()).await,
         };
-        let caller = Caller::of(&request);
-        let may_read = |keyspace: &str| caller.check_keyspace(Access::Read, Some(keyspace)).is_ok();
-        overview.moves.retain(|it| may_read(&it.keyspace));
-        overview.busiest.retain(|it| may_read(&it.keyspace));
-        overview.slowest.retain(|it| may_read(&it.keyspace));
-        Ok(Response::new(overview))
+        Ok(Response::new(visible_to(&Caller::of(&request), overview)))
     }
+
+    async fn get_node_report(
+        &self,
+        request: Request<GetNodeReportRequest>,
+    ) -> Result<Response<NodeReport>, Status> {
+        let number = request.get_ref().node;
+        let is_known = |node: &NodeId| self.handle.catalog().topology.node(*node).is_some();
+        let node = u16::try_from(number).ok().map(NodeId).filter(is_known);
+        let node = node
+            .ok_or_else(|| Error::new(Reason::Malformed, format!("there is no node n{number}")))?;
+        let (status, overview) = match node == self.handle.me() {
+            true => (Some(status(&self.handle)), Some(summary::of_node(&self.handle))),
+            // In turn, so that the two questions share one connection.
+            false => match self.others.status(node, DELEGATE_TIMEOUT).await {
+                None => (None, None),
+                status => (status, self.others.ask(node, Scope::Node, DELEGATE_TIMEOUT).await),
+            },
+        };
+        let silent = || Error::new(Reason::Unavailable, format!("{node} does not answer"));
+        let overview = Some(visible_to(&Caller::of(&request), overview.ok_or_else(silent)?));
+        Ok(Response::new(NodeReport { status, overview }))
+    }
+}
+
+/// Leaves out the partitions that the caller may not read.
+fn visible_to(caller: &Caller, mut overview: Overview) -> Overview {
+    let may_read = |keyspace: &str| caller.check_keyspace(Access::Read, Some(keyspace)).is_ok();
+    overview.moves.retain(|it| may_read(&it.keyspace));
+    overview.busiest.retain(|it| may_read(&it.keyspace));
+    overview.slowest.retain(|it| may_read(&it.keyspace));
+    overview
 }
 
 impl Service {

@@ -41,6 +41,7 @@ pub(super) fn of_node(handle: &NodeHandle) -> Overview {
         }),
         near_writes: recent.near_writes,
         far_writes: recent.far_writes,
+        visitor_writes: recent.visitor_writes,
         moves_per_min: recent.moves_per_min,
         moves: recent.moves.iter().map(moved).collect(),
         busiest: stats.busiest.iter().map(busy).collect(),
@@ -54,6 +55,7 @@ pub(super) fn merge(handle: &NodeHandle, parts: impl Iterator<Item = Overview>) 
     for part in parts {
         add_buckets(&mut all.near_writes, &part.near_writes);
         add_buckets(&mut all.far_writes, &part.far_writes);
+        add_buckets(&mut all.visitor_writes, &part.visitor_writes);
         all.moves_per_min = all.moves_per_min.saturating_add(part.moves_per_min);
         append(all.nodes.get_or_insert_default(), part.nodes.unwrap_or_default());
         all.moves.extend(part.moves);
