@@ -135,3 +135,20 @@ groups:
         annotations:
           summary: "The certificate of {{ $labels.instance }} expires within two weeks"
           description: "Run `edgeward certs issue`, and copy the new files to the node. If it has a public certificate, check that one too."
+  # These use the metrics of `edgeward backup schedule`, which must be scraped too.
+  - name: edgeward-backup
+    rules:
+      - alert: EdgewardBackupTooOld
+        expr: time() - edgeward_backup_last_complete_seconds > 2 * edgeward_backup_interval_seconds
+        for: 15m
+        labels: { severity: critical }
+        annotations:
+          summary: "Keyspace {{ $labels.keyspace }} has had no complete backup for two intervals"
+          description: "The log of `edgeward backup schedule` says why. If a zone is lost for good, `local` data goes back to the last backup."
+      - alert: EdgewardBackupsNotRunning
+        expr: absent(edgeward_backup_last_complete_seconds)
+        for: 30m
+        labels: { severity: critical }
+        annotations:
+          summary: "No backup schedule is being scraped"
+          description: "Start `edgeward backup schedule`, and scrape its --metrics address."

@@ -82,6 +82,8 @@ Older entries use older words. [The usual names](usual-names.md) lists what each
 - [Founding and joining](founding-and-joining.md): a join token, and why no restart can found a wiped node.
 - [The demo's build time](demo-build-time.md): which optimisations a first look can do without.
 - [Backup snapshots](backup-snapshots.md): one version of a large, busy partition.
+- [Listing partitions](listing-partitions.md): from twelve seconds to one round trip, and backups with it.
+- [Who runs scheduled backups](scheduled-backups.md): one process outside the nodes, and what retention may delete.
 - [The runbooks, taken literally](runbooks-taken-literally.md): a mistyped number that could delete a last copy, and what counts as a repeat.
 - [Safe removal](safe-removal.md): when a node may be removed, or an old disk deleted.
 - [A rolling restart that failed requests](rolling-restart.md): and why the busy machine was not to blame.

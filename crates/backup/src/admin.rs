@@ -11,7 +11,7 @@ use edgeward_client::api::{
     ListPartitionsRequest,
 };
 use edgeward_client::{Client, ClusterClient, Error, Fate, Reason};
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 /// Longer than a node keeps trying.
@@ -20,18 +20,24 @@ const PAUSE: Duration = Duration::from_millis(200);
 /// What a call is charged besides its keys and values, so that tiny partitions are paced too.
 const CALL_BYTES: usize = 4 << 10;
 
+/// The pages that a backup or an export holds at once should take about this much together.
+const FETCHED_BYTES: usize = 64 << 20;
+const MAX_PAGE_BYTES: usize = 1 << 20;
+
 /// How hard the cluster is worked.
 #[derive(Clone, Copy, Debug)]
 pub struct Pace {
     /// Of keys and values.
     pub bytes_per_second: u64,
-    /// How many partitions are under way at once.
+    /// How many partitions a backup or an export reads at once. Large ones are read fewer at a time.
+    pub reads: usize,
+    /// How many partitions any other work has under way at once.
     pub parallel: usize,
 }
 
 impl Default for Pace {
     fn default() -> Self {
-        Self { bytes_per_second: 32 << 20, parallel: 64 }
+        Self { bytes_per_second: 32 << 20, reads: 1000, parallel: 64 }
     }
 }
 
@@ -42,6 +48,10 @@ pub struct Admin {
     /// With a number, so that many calls that fail together replace it only once.
     connection: Mutex<(u64, Option<ClusterClient>)>,
     next_turn: Cell<Instant>,
+    /// Room for pages, in bytes. Its lock keeps a waiting call from fixing its estimate too early.
+    room: (Mutex<()>, Semaphore),
+    /// The number of pages so far and their bytes, beginning with one of the largest size.
+    fetched: Cell<(usize, usize)>,
     progress: Box<dyn Fn(u64, u64)>,
 }
 
@@ -56,7 +66,14 @@ impl Admin {
     /// `progress` is told how many partitions are done, and of how many.
     pub fn new(client: Client, pace: Pace, progress: impl Fn(u64, u64) + 'static) -> Self {
         let (connection, next_turn) = (Mutex::default(), Cell::new(Instant::now()));
-        Self { client, pace, connection, next_turn, progress: Box::new(progress) }
+        let room = (Mutex::default(), Semaphore::new(FETCHED_BYTES));
+        let fetched = Cell::new((1, MAX_PAGE_BYTES));
+        Self { client, pace, connection, next_turn, room, fetched, progress: Box::new(progress) }
+    }
+
+    /// The cluster's name.
+    pub fn cluster(&self) -> String {
+        self.client.topology().cluster.clone()
     }
 
     pub(crate) fn count(&self, done: &Cell<u64>, total: u64) {
@@ -64,9 +81,8 @@ impl Admin {
         (self.progress)(done.get(), total);
     }
 
-    /// Waits until these items are within the pace.
-    pub(crate) async fn pay_for(&self, items: &[Item]) {
-        let bytes: usize = items.iter().map(|item| item.key.len() + item.value.len()).sum();
+    /// Waits until a call with this many bytes of keys and values is within the pace.
+    pub(crate) async fn pay(&self, bytes: usize) {
         let seconds = (CALL_BYTES + bytes) as f64 / self.pace.bytes_per_second.max(1) as f64;
         let turn = self.next_turn.get().max(Instant::now());
         self.next_turn.set(turn + Duration::from_secs_f64(seconds));
@@ -155,8 +171,26 @@ impl Admin {
         request: ExportPartitionRequest,
     ) -> Result<ExportPartitionResponse, Error> {
         let page = self.call(async |mut it| it.export_partition(request.clone()).await).await?;
-        self.pay_for(&page.items).await;
+        let ((pages, bytes), size) = (self.fetched.get(), size(&page.items));
+        self.fetched.set((pages + 1, bytes + size));
+        self.pay(size).await;
         Ok(page)
+    }
+
+    /// Waits until there is room for one more page, and keeps that room until the permit is dropped.
+    pub(crate) async fn reserve_page(&self) -> SemaphorePermit<'_> {
+        let _first_in_line = self.room.0.lock().await;
+        self.room.1.acquire_many(self.mean_page_bytes() as u32).await.expect("it is never closed")
+    }
+
+    /// How many pages may be held at once, if they are like those so far.
+    pub(crate) fn pages_at_once(&self) -> usize {
+        (FETCHED_BYTES / self.mean_page_bytes()).min(self.pace.reads)
+    }
+
+    fn mean_page_bytes(&self) -> usize {
+        let (pages, bytes) = self.fetched.get();
+        bytes.div_ceil(pages)
     }
 
     async fn connect(&self) -> Result<(u64, ClusterClient), Error> {
@@ -167,4 +201,9 @@ impl Admin {
         };
         Ok((*number, cluster.clone()))
     }
+}
+
+/// The bytes of the keys and values.
+pub(crate) fn size(items: &[Item]) -> usize {
+    items.iter().map(|item| item.key.len() + item.value.len()).sum()
 }

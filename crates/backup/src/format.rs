@@ -109,6 +109,11 @@ impl Backup {
         Self::find(place).await?.context(absent)
     }
 
+    /// The manifest goes first, so that a backup which is half deleted never looks complete.
+    pub(crate) async fn delete(place: &Place) -> Result<()> {
+        place.clear(MANIFEST).await
+    }
+
     /// Reads every byte, and checks it against the manifest.
     pub async fn verify(&self) -> Result<()> {
         self.verify_each(|_| {}).await

@@ -3,22 +3,27 @@
 //! `take` reads a keyspace into a [`Place`], in the files that `format` describes. `restore` loads
 //! them again, and `lost` does so for the partitions that `survey` finds to have gone with a zone,
 //! once `salvage` has saved what is left of them elsewhere.
+//! `schedule` keeps a series of backups, and `lines` exports and imports JSON lines.
 //! Nodes keep no state for any of this, so every command can be stopped and run again.
 
 mod admin;
 mod format;
+mod lines;
 mod lost;
 mod place;
 mod restore;
 mod salvage;
+mod schedule;
 mod survey;
 mod take;
 
 pub use admin::{Admin, Pace};
 pub use format::{Backup, Manifest};
+pub use lines::{Copied, check_lines, export, import};
 pub use lost::{Recovery, Replacement, Saved, replace, saved};
 pub use place::Place;
 pub use restore::{Restored, Target, restore};
 pub use salvage::salvage;
+pub use schedule::Series;
 pub use survey::{Loss, Remnant, Survey, survey};
 pub use take::take;

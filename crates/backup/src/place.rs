@@ -45,7 +45,11 @@ impl Place {
             bail!("{location} is neither a folder nor s3://BUCKET/PREFIX");
         }
         let path = Path::from_absolute_path(resolve(&std::path::absolute(location)?))?;
-        Ok(Self { store: Arc::new(LocalFileSystem::new().with_fsync(true)), path, name })
+        Ok(Self {
+            store: Arc::new(LocalFileSystem::new().with_fsync(true).with_automatic_cleanup(true)),
+            path,
+            name,
+        })
     }
 
     /// The places directly inside, in order of name.
@@ -54,6 +58,25 @@ impl Place {
         let mut paths = listed.with_context(|| format!("cannot list {self}"))?.common_prefixes;
         paths.sort();
         Ok(paths.iter().filter_map(Path::filename).map(|name| self.child(name)).collect())
+    }
+
+    /// The last part of its path.
+    pub(crate) fn file_name(&self) -> &str {
+        self.path.filename().unwrap_or_default()
+    }
+
+    /// Deletes the files directly inside, beginning with `first`.
+    pub(crate) async fn clear(&self, first: &str) -> Result<()> {
+        let clear = async {
+            let mut files = self.store.list_with_delimiter(Some(&self.path)).await?.objects;
+            files.sort_by_key(|file| file.location.filename() != Some(first));
+            for file in files {
+                self.store.delete(&file.location).await?;
+            }
+            object_store::Result::Ok(())
+        };
+        let cleared: object_store::Result<()> = clear.await;
+        cleared.with_context(|| format!("cannot delete {self}"))
     }
 
     pub(crate) fn child(&self, name: &str) -> Self {

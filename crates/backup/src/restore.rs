@@ -4,6 +4,7 @@
 //! of its restore, so there is no list of what is done: to resume, everything is sent again.
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
 
 use anyhow::{Result, anyhow, bail, ensure};
 use bytes::Bytes;
@@ -14,11 +15,12 @@ use edgeward_client::api::{Item, Keyspace, PartitionSummary, RestorePartitionReq
 use edgeward_client::{Error, Reason};
 use futures_util::{StreamExt, TryStreamExt, stream};
 
+use crate::admin::size;
 use crate::format::Image;
 use crate::{Admin, Backup};
 
 /// A part ends with the key that takes it past this. Small parts keep other commits flowing.
-const PART_BYTES: usize = 256 << 10;
+pub(crate) const PART_BYTES: usize = 256 << 10;
 /// What a key counts toward that, besides its bytes and its value's.
 const KEY_OVERHEAD_BYTES: usize = 32;
 
@@ -33,6 +35,8 @@ pub struct Target {
     /// Where new partitions go. If empty, to their old site or zone if there is one of that name,
     /// and otherwise anywhere.
     pub sites: Vec<String>,
+    /// The partitions to restore. If empty, all that the backup has.
+    pub partitions: BTreeSet<Bytes>,
 }
 
 /// What a restore did.
@@ -49,10 +53,20 @@ pub struct Restored {
 /// Verifies the whole backup, and only then restores it.
 pub async fn restore(admin: &Admin, backup: &Backup, target: &Target) -> Result<Restored> {
     let replaces = if target.overwrite { Replaces::Anything } else { Replaces::Empty };
-    let total = backup.manifest.partitions;
+    let is_wanted = |name: &Bytes| target.partitions.is_empty() || target.partitions.contains(name);
+    let (mut total, mut absent) = (0, target.partitions.clone());
+    let visit = |image: &Image| {
+        total += u64::from(is_wanted(&image.name));
+        absent.remove(&image.name);
+    };
+    backup.verify_each(visit).await?;
+    if let Some(name) = absent.first() {
+        bail!("{} has no partition named {}", backup.place, name.escape_ascii());
+    }
     let mut loader = Loader::new(admin, &target.keyspace, replaces, target.sites.clone(), total)?;
-    loader.mark = hash(format!("{}/{}", backup.manifest.name, target.label).as_bytes());
-    backup.verify().await?;
+    // Rolling partitions back is another restore than the one that may have loaded the whole backup.
+    let extent = if target.partitions.is_empty() { "" } else { "+partitions" };
+    loader.mark = hash(format!("{}{extent}/{}", backup.manifest.name, target.label).as_bytes());
     if admin.keyspace(&target.keyspace).await?.is_none() {
         let (name, it) = (target.keyspace.clone(), backup.manifest.clone());
         let (f_d, f_z, result_ttl_ms, zones) = (it.f_d, it.f_z, it.result_ttl_ms, it.zones);
@@ -62,7 +76,8 @@ pub async fn restore(admin: &Admin, backup: &Backup, target: &Target) -> Result<
         created.map_err(|error| anyhow!("cannot create {}: {error}; {advice}", keyspace.name))?;
     }
     for number in 0..backup.manifest.segments.len() {
-        loader.load_all(backup.segment(number).await?).await?;
+        let images = backup.segment(number).await?;
+        loader.load_all(images.into_iter().filter(|image| is_wanted(&image.name))).await?;
     }
     Ok(loader.finish())
 }
@@ -182,7 +197,7 @@ impl<'a> Loader<'a> {
     }
 
     async fn send(&self, part: &RestorePartitionRequest) -> Result<Outcome, Error> {
-        self.admin.pay_for(&part.items).await;
+        self.admin.pay(size(&part.items)).await;
         let response = self.admin.call(async |mut it| it.restore_partition(part.clone()).await);
         Ok(response.await?.outcome())
     }

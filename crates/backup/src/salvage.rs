@@ -8,6 +8,7 @@ use anyhow::{Result, anyhow, bail, ensure};
 use bytes::Bytes;
 use edgeward_client::api::{ExportPartitionRequest, ExportPartitionResponse};
 
+use crate::admin::size;
 use crate::format::{Image, Writer};
 use crate::take::{describe, unix_ms};
 use crate::{Admin, Backup, Place, Remnant, Survey};
@@ -46,7 +47,7 @@ async fn read(
         let mut page = page.await?;
         let version = page.summary.as_ref().map_or(0, |it| it.version);
         ensure!(version == remnant.version, "it is changing, so it may not be lost");
-        admin.pay_for(&page.items).await;
+        admin.pay(size(&page.items)).await;
         items.append(&mut page.items);
         match page.next.take() {
             Some(next) => start = next,

@@ -15,6 +15,7 @@ use edgeward_client::api::edit::Kind;
 use edgeward_client::api::{ExportPartitionRequest, ExportPartitionResponse, WatchResponse};
 use edgeward_client::{Error, Fate, Reason, Watch};
 use futures_util::{StreamExt, TryStreamExt, stream};
+use rand::seq::SliceRandom;
 use tokio::sync::{Semaphore, mpsc};
 use tokio::time::timeout;
 
@@ -30,8 +31,20 @@ const LARGE_ATTEMPTS: usize = 3;
 /// Backs a keyspace up into a new folder of `root`. A partition that cannot be read fails the
 /// backup, unless it may be `partial`.
 pub async fn take(admin: &Admin, keyspace: &str, root: &Place, partial: bool) -> Result<Backup> {
-    let mut writer = Writer::new(root, describe(admin, keyspace).await?);
-    let entries = admin.list(keyspace).await?.entries;
+    take_as(admin, describe(admin, keyspace).await?, root, partial).await
+}
+
+pub(crate) async fn take_as(
+    admin: &Admin,
+    manifest: Manifest,
+    root: &Place,
+    partial: bool,
+) -> Result<Backup> {
+    let keyspace = &manifest.keyspace.clone();
+    let mut writer = Writer::new(root, manifest);
+    let mut entries = admin.list(keyspace).await?.entries;
+    // Partitions with like names have like sizes, and the next page's size is guessed from the mean.
+    entries.shuffle(&mut rand::rng());
     let (done, total, missing) = (Cell::new(0), entries.len() as u64, RefCell::new(Vec::new()));
     let large = Semaphore::new(LARGE_AT_ONCE);
     let (sender, mut images) = mpsc::channel(1);
@@ -39,7 +52,8 @@ pub async fn take(admin: &Admin, keyspace: &str, root: &Place, partial: bool) ->
     let read_all = async {
         let sender = sender;
         let read_one = async |name: Bytes| {
-            let source = Source { admin, keyspace, name: &name };
+            let _room = admin.reserve_page().await;
+            let source = Source::new(admin, keyspace, &name);
             let name = name.escape_ascii();
             match source.read(&large, &sender).await {
                 Ok(()) => {}
@@ -54,7 +68,7 @@ pub async fn take(admin: &Admin, keyspace: &str, root: &Place, partial: bool) ->
             Ok(())
         };
         let names = stream::iter(entries).map(|entry| Ok(entry.partition));
-        names.try_for_each_concurrent(admin.pace.parallel, &read_one).await
+        names.try_for_each_concurrent(admin.pace.reads, &read_one).await
     };
     let write_all = async {
         while let Some(image) = images.recv().await {
@@ -86,7 +100,7 @@ pub(crate) async fn describe(admin: &Admin, name: &str) -> Result<Manifest> {
 }
 
 /// One partition that is being read.
-struct Source<'a> {
+pub(crate) struct Source<'a> {
     admin: &'a Admin,
     keyspace: &'a str,
     name: &'a Bytes,
@@ -101,11 +115,24 @@ struct Overlay {
     keys: BTreeMap<Bytes, Option<Held>>,
 }
 
-impl Source<'_> {
+impl<'a> Source<'a> {
+    pub(crate) fn new(admin: &'a Admin, keyspace: &'a str, name: &'a Bytes) -> Self {
+        Self { admin, keyspace, name }
+    }
+
+    pub(crate) fn name(&self) -> &Bytes {
+        self.name
+    }
+
+    /// It is the whole partition unless it has a `next`.
+    pub(crate) async fn first_page(&self) -> Result<ExportPartitionResponse, Error> {
+        self.page(Bytes::new()).await
+    }
+
     /// Sends the image, unless the partition is deleted.
     async fn read(&self, large: &Semaphore, images: &mpsc::Sender<Image>) -> Result<(), Error> {
         let read_at_ms = unix_ms();
-        let first = self.page(Bytes::new()).await?;
+        let first = self.first_page().await?;
         let (_permit, page) = match first.next {
             None => (None, first),
             Some(_) => (large.acquire().await.ok(), self.read_large().await?),
@@ -118,7 +145,7 @@ impl Source<'_> {
     }
 
     /// Gives the whole partition as if it were one page.
-    async fn read_large(&self) -> Result<ExportPartitionResponse, Error> {
+    pub(crate) async fn read_large(&self) -> Result<ExportPartitionResponse, Error> {
         for _ in 0..LARGE_ATTEMPTS {
             match self.try_large().await {
                 Err(error) if error.reason() == Reason::ChangesGone => {}

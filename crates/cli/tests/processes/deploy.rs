@@ -6,7 +6,7 @@ use edgeward_topology::{NodeId, Tolerance, Topology};
 
 use crate::support::{BINARY, TestCluster};
 
-fn words_starting<'a>(text: &'a str, prefix: &'a str) -> impl Iterator<Item = &'a str> {
+pub(crate) fn words_starting<'a>(text: &'a str, prefix: &'a str) -> impl Iterator<Item = &'a str> {
     text.split(|c: char| !c.is_alphanumeric() && c != '_')
         .filter(move |word| word.starts_with(prefix))
 }
@@ -18,7 +18,10 @@ fn alerts_and_the_dashboard_use_only_metrics_that_exist() {
     serde_json::from_str::<serde_json::Value>(dashboard).unwrap();
     let known: Vec<_> = words_starting(&metrics, "edgeward_").collect();
     for text in [dashboard, include_str!("../../../../deploy/alerts.yml")] {
-        words_starting(text, "edgeward_").for_each(|name| assert!(known.contains(&name), "{name}"));
+        // The test of the schedule looks for the metrics of backups.
+        let names =
+            words_starting(text, "edgeward_").filter(|it| !it.starts_with("edgeward_backup_"));
+        names.for_each(|name| assert!(known.contains(&name), "{name}"));
     }
 }
 

@@ -1,15 +1,15 @@
 //! `edgeward backup` and `edgeward restore`.
 
-use std::cell::Cell;
-use std::io::{IsTerminal, stderr};
-use std::time::{Duration, Instant};
+use std::ffi::OsString;
 
 use anyhow::Result;
-use edgeward_backup::{Admin, Backup, Pace, Place, Target};
+use edgeward_backup::{Backup, Place, Target};
 use serde_json::json;
 
-use super::Run;
 use super::output::{Output, printable, relative_time};
+use super::pacing::Pacing;
+use super::schedule::Schedule;
+use super::{Run, bytes};
 use crate::connection::Options;
 
 const HEADING: &str = "BACKUP\tSTARTED\tPARTITIONS\tKEYS\tMIB\tSTATE\n";
@@ -34,6 +34,8 @@ enum Action {
         #[command(flatten)]
         pacing: Pacing,
     },
+    /// Keep running, back up keyspaces at an interval, and delete old backups
+    Schedule(Schedule),
     /// List the backups in a location
     List { location: String },
     /// Read a whole backup, and check every checksum. It needs no cluster
@@ -47,6 +49,9 @@ pub(crate) struct Restore {
     /// It is created if need be [default: the backup's own]
     #[arg(long, value_name = "KEYSPACE")]
     into: Option<String>,
+    /// Restore only this partition, such as to roll one player back. It may be given several times
+    #[arg(long, value_name = "NAME")]
+    partition: Vec<OsString>,
     /// Replace partitions that have keys, and lose what they hold now
     #[arg(long)]
     overwrite: bool,
@@ -58,16 +63,6 @@ pub(crate) struct Restore {
     at: Vec<String>,
     #[command(flatten)]
     pacing: Pacing,
-}
-
-#[derive(clap::Args)]
-pub(super) struct Pacing {
-    /// The most mebibytes a second to copy
-    #[arg(long, value_name = "MIB", default_value_t = 32, value_parser = clap::value_parser!(u32).range(1..))]
-    rate: u32,
-    /// How many partitions to work on at once
-    #[arg(long, value_name = "COUNT", default_value_t = 64, value_parser = clap::value_parser!(u16).range(1..=1000))]
-    parallel: u16,
 }
 
 impl Run for Args {
@@ -82,6 +77,7 @@ impl Run for Args {
                 }
                 Ok(backup.manifest.missing.is_empty())
             }
+            Action::Schedule(schedule) => schedule.run(options).await,
             Action::List { location } => list(&Place::open(&location)?, output).await,
             Action::Verify { backup } => {
                 let backup = open(&backup).await?;
@@ -94,10 +90,11 @@ impl Run for Args {
 
 impl Run for Restore {
     async fn run(self, options: &Options, output: &mut Output) -> Result<bool> {
-        let Self { backup, into, overwrite, label, at: sites, pacing } = self;
+        let Self { backup, into, partition, overwrite, label, at: sites, pacing } = self;
         let (backup, admin) = (open(&backup).await?, pacing.connect(options).await?);
         let keyspace = into.unwrap_or_else(|| backup.manifest.keyspace.clone());
-        let target = Target { keyspace, overwrite, label, sites };
+        let partitions = partition.into_iter().map(bytes).collect();
+        let target = Target { keyspace, overwrite, label, sites, partitions };
         let restored = edgeward_backup::restore(&admin, &backup, &target).await?;
         let (loaded, done_before) = (restored.loaded, restored.done_before);
         let occupied: Vec<_> = restored.occupied.iter().map(|name| printable(name)).collect();
@@ -122,23 +119,6 @@ impl Run for Restore {
             occupied.iter().try_for_each(|name| output.line(format!("  {keyspace}/{name}")))?;
         }
         Ok(occupied.is_empty())
-    }
-}
-
-impl Pacing {
-    pub(super) async fn connect(&self, options: &Options) -> Result<Admin> {
-        let (bytes_per_second, parallel) = (u64::from(self.rate) << 20, self.parallel.into());
-        let (is_terminal, shown_at) = (stderr().is_terminal(), Cell::new(Instant::now()));
-        let gap = if is_terminal { Duration::from_millis(200) } else { Duration::from_secs(10) };
-        let progress = move |done, total| {
-            if is_terminal && done == total {
-                eprint!("\x1b[K");
-            } else if shown_at.get().elapsed() >= gap {
-                shown_at.set(Instant::now());
-                eprint!("{done} of {total} partitions{}", if is_terminal { '\r' } else { '\n' });
-            }
-        };
-        Ok(Admin::new(options.connect().await?, Pace { bytes_per_second, parallel }, progress))
     }
 }
 

@@ -8,8 +8,9 @@ use futures_util::future::try_join_all;
 use serde_json::{Value as Json, json};
 
 use super::Run;
-use super::backup::{Pacing, open, show};
+use super::backup::{open, show};
 use super::output::{Output, printable};
+use super::pacing::Pacing;
 use crate::connection::Options;
 
 #[derive(clap::Args)]

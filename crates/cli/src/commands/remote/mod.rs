@@ -6,9 +6,13 @@ mod grant;
 mod invite;
 mod keys;
 mod keyspace;
+mod lines;
 mod lost;
 mod output;
+mod pacing;
 mod placement;
+mod progress;
+mod schedule;
 mod signing_key;
 mod status;
 mod token;
@@ -64,7 +68,11 @@ pub(crate) enum Command {
     Keyspace(Remote<keyspace::Args>),
     /// List a keyspace's partitions in order
     Ls(Remote<keyspace::Ls>),
-    /// Back up a keyspace, or list or verify backups
+    /// Write a keyspace's partitions and keys as JSON lines
+    Export(Remote<lines::Export>),
+    /// Write the keys in a file of JSON lines to a keyspace
+    Import(Remote<lines::Import>),
+    /// Back up a keyspace once or on a schedule, or list or verify backups
     Backup(Remote<backup::Args>),
     /// Load a backup. Exits with 3 if partitions were in use, and left alone
     Restore(Remote<backup::Restore>),
@@ -112,6 +120,8 @@ pub(crate) fn run(command: Command) -> Result<ExitCode> {
         Command::Unpin(remote) => execute(remote),
         Command::Keyspace(remote) => execute(remote),
         Command::Ls(remote) => execute(remote),
+        Command::Export(remote) => execute(remote),
+        Command::Import(remote) => execute(remote),
         Command::Backup(remote) => execute(remote),
         Command::Restore(remote) => execute(remote),
         Command::Lost(remote) => execute(remote),

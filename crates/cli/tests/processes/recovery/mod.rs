@@ -1,9 +1,11 @@
 //! Backups, restores, a zone that is gone for good, and partitions that retire.
 
 mod backup;
+mod lines;
 mod lost;
 mod recorders;
 mod retire;
+mod schedule;
 
 use std::io;
 use std::process::{Command, Output};

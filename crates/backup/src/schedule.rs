@@ -1,0 +1,136 @@
+//! One keyspace's scheduled backups, and their retention.
+//!
+//! The folder of backups is the only state, so a schedule that is restarted carries on where it was.
+//! Retention deletes only backups that a schedule made, and only those that are older than the
+//! complete ones which it keeps.
+
+use anyhow::Result;
+
+use crate::take::{describe, take_as};
+use crate::{Admin, Backup, Place};
+
+/// Ends the name of every scheduled backup.
+const SUFFIX: &str = "-scheduled";
+/// What lies between that and the keyspace: a time and a random number.
+const STAMP_BYTES: usize = "-20270101T040500Z-9f2c41d7".len();
+
+/// The scheduled backups of one keyspace in one location.
+pub struct Series<'a> {
+    root: &'a Place,
+    keyspace: &'a str,
+    /// Oldest first, each with its manifest unless it was never finished.
+    members: Vec<(Place, Option<Backup>)>,
+}
+
+impl<'a> Series<'a> {
+    /// Another cluster's backups are left out, and so are those whose manifests cannot be read.
+    pub async fn open(root: &'a Place, cluster: &str, keyspace: &'a str) -> Result<Self> {
+        let is_member = |place: &Place| {
+            let stamp =
+                place.file_name().strip_prefix(keyspace).and_then(|it| it.strip_suffix(SUFFIX));
+            stamp.is_some_and(|stamp| stamp.len() == STAMP_BYTES)
+        };
+        let mut members = Vec::new();
+        for place in root.children().await?.into_iter().filter(is_member) {
+            match Backup::find(place.clone()).await {
+                Ok(Some(backup)) if backup.manifest.cluster != cluster => {}
+                Ok(found) => members.push((place, found)),
+                Err(_) => {}
+            }
+        }
+        Ok(Self { root, keyspace, members })
+    }
+
+    /// When the newest backup began, in milliseconds since 1970, even if it is partial.
+    pub fn newest_ms(&self) -> Option<u64> {
+        self.members.iter().filter_map(|(_, it)| Some(it.as_ref()?.manifest.started_ms)).max()
+    }
+
+    /// When the newest backup that lacks no partition began.
+    pub fn newest_complete_ms(&self) -> Option<u64> {
+        self.complete().map(|(_, backup)| backup.manifest.started_ms).max()
+    }
+
+    /// Takes a backup and reads it back. One that does not read back is deleted, so that it never
+    /// takes the place of a sound one.
+    pub async fn extend(&mut self, admin: &Admin, partial: bool) -> Result<&Backup> {
+        let mut manifest = describe(admin, self.keyspace).await?;
+        manifest.name += SUFFIX;
+        let place = self.root.child(&manifest.name);
+        let verified = async {
+            let backup = take_as(admin, manifest, self.root, partial).await?;
+            backup.verify().await.map(|()| backup)
+        };
+        match verified.await {
+            Ok(backup) => self.members.push((place, Some(backup))),
+            Err(error) => return Backup::delete(&place).await.and(Err(error)),
+        }
+        Ok(self.members.last().and_then(|(_, it)| it.as_ref()).expect("it was just added"))
+    }
+
+    /// Deletes whatever is older than the newest `keep` complete backups, and returns its places.
+    pub async fn prune(&mut self, keep: usize) -> Result<Vec<Place>> {
+        assert!(keep > 0, "the newest complete backup is always kept");
+        let oldest_kept = self.complete().rev().nth(keep - 1).map_or(0, |(index, _)| index);
+        let doomed: Vec<_> = self.members.drain(..oldest_kept).map(|(place, _)| place).collect();
+        for place in &doomed {
+            Backup::delete(place).await?;
+        }
+        Ok(doomed)
+    }
+
+    fn complete(&self) -> impl DoubleEndedIterator<Item = (usize, &Backup)> {
+        let finished =
+            self.members.iter().enumerate().filter_map(|(at, it)| Some((at, it.1.as_ref()?)));
+        finished.filter(|(_, backup)| backup.manifest.missing.is_empty())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Manifest;
+    use crate::format::{FORMAT, Writer};
+
+    #[tokio::test]
+    async fn retention_keeps_the_newest_complete_backups_and_all_that_are_not_its_own() -> Result<()>
+    {
+        let folder = tempfile::tempdir()?;
+        let root = Place::open(&folder.path().to_string_lossy())?;
+        let name =
+            |keyspace, day, suffix| format!("{keyspace}-2027010{day}T000000Z-00000000{suffix}");
+        let made = [
+            (name("local", 1, ""), "ours", 0),
+            (name("local-2", 1, SUFFIX), "ours", 0),
+            (name("local", 1, SUFFIX), "theirs", 0),
+            (name("local", 3, SUFFIX), "ours", 0),
+            (name("local", 4, SUFFIX), "ours", 0),
+            (name("local", 5, SUFFIX), "ours", 0),
+            (name("local", 6, SUFFIX), "ours", 1),
+            (name("local", 7, SUFFIX), "ours", 1),
+        ];
+        for (started_ms, (name, cluster, missing)) in (0..).zip(made) {
+            let (cluster, missing) = (cluster.into(), vec![String::new(); missing]);
+            let manifest = Manifest {
+                format: FORMAT,
+                name,
+                cluster,
+                missing,
+                started_ms,
+                ..Manifest::default()
+            };
+            Writer::new(&root, manifest).finish().await?;
+        }
+        root.child(&name("local", 2, SUFFIX)).write("segment-000000", "unfinished".into()).await?;
+
+        let mut series = Series::open(&root, "ours", "local").await?;
+        assert_eq!((series.newest_complete_ms(), series.newest_ms()), (Some(5), Some(7)));
+        assert!(series.prune(4).await?.is_empty());
+        let deleted = series.prune(2).await?;
+        assert!(
+            deleted.iter().map(Place::file_name).eq([2, 3].map(|it| name("local", it, SUFFIX)))
+        );
+        assert_eq!(root.children().await?.len(), 7);
+        Ok(())
+    }
+}

@@ -1,0 +1,81 @@
+//! Listing, exporting and importing a keyspace, and rolling one partition back.
+
+use std::fs;
+use std::time::Duration;
+
+use serde_json::{Value as Json, json};
+
+use super::text;
+use crate::support::TestCluster;
+
+fn read_lines(cluster: &TestCluster, file: &str) -> Vec<Json> {
+    let text = fs::read_to_string(cluster.folder().join(file)).unwrap();
+    text.lines().map(|line| serde_json::from_str(line).unwrap()).collect()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn what_is_exported_and_imported_exports_the_same() {
+    let cluster = TestCluster::running(1, &[]);
+    let client = cluster.client().await;
+    let player = |it| json!({ "partition": format!("p{it:03}"), "key": "gold", "value": "1" });
+    let rank = |it| json!({ "partition": "board", "key": format!("{it:05}"), "value": "-" });
+    let stale = json!({ "partition": "p000", "key": "old", "value": "", "expires_at_ms": 1 });
+    let lines = (0..40).rev().map(player).chain((0..12_000).map(rank)).chain([stale]);
+    let lines: String = lines.map(|line| format!("{line}\n")).collect();
+    fs::write(cluster.folder().join("bad"), format!("{lines}{{\"partition\": 7}}")).unwrap();
+    cluster.refused("import local bad", "in line 12042");
+    assert_eq!(cluster.run("ls local")["entries"], json!([]));
+    fs::write(cluster.folder().join("first"), lines).unwrap();
+    assert_eq!(cluster.run("import local first"), json!({ "keys": 12_040, "expired": 1 }));
+
+    let odd = client.partition("local", &b"\xff\n"[..]);
+    odd.put(&b"\x00\xfe"[..], &b"\x80"[..]).await.unwrap();
+    odd.put_for("session", "1", Duration::from_secs(3600)).await.unwrap();
+    odd.expire(Some(Duration::from_secs(7200))).await.unwrap();
+    odd.pin("z0-s2").await.unwrap();
+    let listed = cluster.run("ls local --prefix p01");
+    let names = listed["entries"].as_array().unwrap().iter().map(|it| it["partition"].clone());
+    assert!(names.eq((10..20).map(|it| json!(format!("p0{it}")))), "{listed}");
+
+    assert_eq!(cluster.run("export local --to one")["keys"], 12_042);
+    cluster.run("keyspace create copy");
+    cluster.run("import copy one");
+    cluster.run("export copy --to two");
+    let [one, two] = ["one", "two"].map(|file| read_lines(&cluster, file));
+    assert_eq!((one.len(), two.len()), (42 + 12_042, 42 + 12_042));
+    for (mut one, mut two) in one.into_iter().zip(two) {
+        let [first, second] = [&mut one, &mut two].map(|line| {
+            line["site"].take();
+            line["expires_at_ms"].take().as_u64()
+        });
+        assert_eq!((one, first.is_some()), (two, second.is_some()));
+        assert!(first.unwrap_or(0).abs_diff(second.unwrap_or(0)) < 600_000);
+    }
+    assert_eq!(cluster.run("count copy/board --start 02000")["count"], 10_000);
+    let deleted = cluster.run("del copy/board --end 02500");
+    assert_eq!(deleted["results"][0]["deleted_range"]["count"], 2500);
+    let top = cluster.run("scan copy/board --reverse --limit 1500");
+    assert_eq!([&top["items"][0]["key"], &top["items"][1499]["key"]], ["11999", "10500"]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn one_partition_is_rolled_back_and_the_others_are_left_alone() {
+    let cluster = TestCluster::running(1, &[]);
+    let client = cluster.client().await;
+    let [ada, bob] = ["ada", "bob"].map(|name| client.partition("local", name));
+    let give = async |gold: &'static str| {
+        tokio::try_join!(ada.put("gold", gold), bob.put("gold", gold)).unwrap();
+    };
+    give("1").await;
+    let backup = cluster.back_up("local", "");
+    cluster.run(&format!("restore {backup} --overwrite"));
+    give("2").await;
+    ada.put("stolen", "sword").await.unwrap();
+
+    let restore = format!("restore {backup} --overwrite --partition ada");
+    cluster.refused(&format!("{restore} --partition cy"), "has no partition named cy");
+    assert_eq!(text(&ada, "gold").await.unwrap(), "2");
+    assert_eq!(cluster.run(&restore)["loaded"], 1);
+    assert_eq!([text(&ada, "gold").await.unwrap(), text(&bob, "gold").await.unwrap()], ["1", "2"]);
+    assert_eq!(text(&ada, "stolen").await, None);
+}

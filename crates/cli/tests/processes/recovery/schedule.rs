@@ -1,0 +1,48 @@
+//! Backups on a schedule.
+
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::TcpStream;
+use std::process::Stdio;
+
+use crate::deploy::words_starting;
+use crate::support::TestCluster;
+
+fn scrape(address: &str) -> String {
+    let (mut stream, mut text) = (TcpStream::connect(address).unwrap(), String::new());
+    stream.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").unwrap();
+    stream.read_to_string(&mut text).unwrap();
+    text
+}
+
+#[test]
+fn a_schedule_prunes_its_own_backups_and_reports_the_keyspace_that_has_none() {
+    let cluster = TestCluster::running(1, &[]);
+    cluster.run("put local/ada gold 1");
+    let by_hand = cluster.back_up("local", "");
+    let words =
+        "backup schedule local absent --to backups --every 1s --keep 2 --metrics 127.0.0.1:0";
+    let child = cluster.operator(words).stderr(Stdio::piped()).spawn().unwrap();
+    let mut schedule = scopeguard::guard(child, |mut it| drop((it.kill(), it.wait())));
+    let mut log = BufReader::new(schedule.stderr.take().unwrap()).lines().map(Result::unwrap);
+    let address = log.next().unwrap().split('/').nth(2).unwrap().to_owned();
+    // The other keyspace fails once a second, so the lines never stop.
+    let lines: Vec<_> =
+        log.by_ref().take(200).take_while(|it| !it.starts_with("Deleted")).collect();
+    assert_eq!(lines.iter().filter(|line| line.starts_with("Took")).count(), 3, "{lines:?}");
+
+    let metrics = scrape(&address);
+    drop(schedule);
+    let has = |line: &str| metrics.contains(&format!("edgeward_backup_{line}"));
+    assert!(has("last_complete_seconds{keyspace=\"absent\"} 0\n"), "{metrics}");
+    assert!(!has("last_complete_seconds{keyspace=\"local\"} 0\n"), "{metrics}");
+    assert!(!has("failures_total{keyspace=\"absent\"} 0\n"), "{metrics}");
+    for name in words_starting(include_str!("../../../../../deploy/alerts.yml"), "edgeward_backup_")
+    {
+        assert!(metrics.contains(&format!("{name}{{keyspace=\"local\"}}")), "{name}");
+    }
+    let listed = cluster.run("backup list backups");
+    let complete =
+        listed["backups"].as_array().unwrap().iter().filter(|it| it["state"] == "complete");
+    assert!(complete.count() >= 3, "{listed}");
+    cluster.run(&format!("backup verify {by_hand}"));
+}
