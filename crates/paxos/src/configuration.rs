@@ -5,16 +5,23 @@ use std::sync::Arc;
 
 use edgeward_topology::Tolerance;
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use crate::Member;
 
 /// A group of 2·f_d+1 members in each of 2·f_z+1 zones. The first f_z+1 groups hold data, and the
 /// rest are witnesses.
+///
+/// It is one pointer, because every replica holds one, and most of them hold one of a few.
 #[derive(Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
-#[serde(try_from = "(u8, Arc<[Member]>)", into = "(u8, Arc<[Member]>)")]
-pub struct Configuration {
-    group_size: u8,
-    members: Arc<[Member]>,
+#[serde(try_from = "Groups")]
+pub struct Configuration(Arc<Groups>);
+
+#[derive(PartialEq, Eq, Hash, Serialize, Deserialize)]
+struct Groups {
+    size: u8,
+    /// Three groups of three need no second allocation.
+    members: SmallVec<[Member; 9]>,
 }
 
 impl Configuration {
@@ -24,32 +31,33 @@ impl Configuration {
         assert!(groups.iter().all(|group| group.len() == group_size), "uneven groups");
         // Sorted, so that equal configurations compare equal and their intents can merge.
         groups.iter_mut().for_each(|group| group.sort_unstable());
-        Self::try_from((group_size as u8, groups.concat().into())).expect("a valid configuration")
+        Self::try_from(Groups { size: group_size as u8, members: groups.concat().into() })
+            .expect("a valid configuration")
     }
 
     /// The failures that it survives.
     pub fn tolerance(&self) -> Tolerance {
-        Tolerance { f_d: self.group_size / 2, f_z: (self.groups().len() / 2) as u8 }
+        Tolerance { f_d: self.0.size / 2, f_z: (self.groups().len() / 2) as u8 }
     }
 
     /// Every member: those that hold data, then the witnesses.
     pub fn members(&self) -> &[Member] {
-        &self.members
+        &self.0.members
     }
 
     /// The members that hold data.
     pub fn data_members(&self) -> &[Member] {
-        &self.members[..self.tolerance().data_groups() * usize::from(self.group_size)]
+        &self.0.members[..self.tolerance().data_groups() * usize::from(self.0.size)]
     }
 
     /// Every group: those that hold data, then the witnesses.
     pub fn groups(&self) -> std::slice::ChunksExact<'_, Member> {
-        self.members.chunks_exact(self.group_size.into())
+        self.0.members.chunks_exact(self.0.size.into())
     }
 
     /// The groups that hold data.
     pub fn data_groups(&self) -> std::slice::ChunksExact<'_, Member> {
-        self.data_members().chunks_exact(self.group_size.into())
+        self.data_members().chunks_exact(self.0.size.into())
     }
 
     /// Whether `member` is one of those that hold data.
@@ -64,7 +72,7 @@ impl Configuration {
 
     /// The same, for voters given as one bit for each of [`Self::data_members`].
     pub fn is_replication_quorum_of_bits(&self, bits: u64) -> bool {
-        let size = u32::from(self.group_size);
+        let size = u32::from(self.0.size);
         let group = |index: u32| (bits >> (index * size)) & ((1 << size) - 1);
         (0..self.data_groups().len() as u32).all(|index| group(index).count_ones() > size / 2)
     }
@@ -77,6 +85,11 @@ impl Configuration {
         let majorities = self.groups().filter(|group| is_majority(group, &voted)).count();
         majorities >= self.tolerance().data_groups()
     }
+
+    #[inline]
+    pub(crate) fn prefetch(&self) {
+        edgeward_prefetch::value(&*self.0);
+    }
 }
 
 /// Whether more than half of a group pass the test.
@@ -84,11 +97,11 @@ pub fn is_majority(group: &[Member], voted: impl Fn(Member) -> bool) -> bool {
     group.iter().filter(|member| voted(**member)).count() > group.len() / 2
 }
 
-impl TryFrom<(u8, Arc<[Member]>)> for Configuration {
+impl TryFrom<Groups> for Configuration {
     type Error = &'static str;
 
-    fn try_from((group_size, members): (u8, Arc<[Member]>)) -> Result<Self, Self::Error> {
-        let size = usize::from(group_size);
+    fn try_from(groups: Groups) -> Result<Self, Self::Error> {
+        let (size, members) = (usize::from(groups.size), &groups.members);
         if size % 2 == 0 || members.len() % size != 0 || (members.len() / size) % 2 == 0 {
             return Err("a configuration needs an odd number of groups of one odd size");
         }
@@ -99,13 +112,7 @@ impl TryFrom<(u8, Arc<[Member]>)> for Configuration {
         if (0..members.len()).any(repeats) {
             return Err("a configuration names a node twice");
         }
-        Ok(Self { group_size, members })
-    }
-}
-
-impl From<Configuration> for (u8, Arc<[Member]>) {
-    fn from(configuration: Configuration) -> Self {
-        (configuration.group_size, configuration.members)
+        Ok(Self(Arc::new(groups)))
     }
 }
 

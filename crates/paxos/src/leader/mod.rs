@@ -188,7 +188,7 @@ impl Leader {
             Step::Parts => prefetch::value(self),
             Step::Lists => {
                 prefetch::slice(&self.followers);
-                prefetch::slice(self.configuration.members());
+                self.configuration.prefetch();
                 prefetch::queue(&self.votes);
             }
             Step::Record | Step::Key => {}
