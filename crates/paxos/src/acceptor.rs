@@ -67,19 +67,10 @@ impl Acceptor {
     }
 
     pub(crate) fn change(&mut self, record: Record, port: &mut Port<'_>) {
-        let before = self.promised;
         if let Some(notice) = self.apply(&record) {
             port.notify(notice);
         }
-        self.keep_echo_rule(before, port);
         port.write(record);
-    }
-
-    /// Follows every change of the promise. Nobody leads round zero, so a creation changes no epoch.
-    fn keep_echo_rule(&self, before: Ballot, port: &mut Port<'_>) {
-        if before.round > 0 && !before.same_round(self.promised) {
-            port.echoes().raise_epoch();
-        }
     }
 
     /// Merges a floor and intents, from whoever they come: a floor is true wherever it is found,
@@ -125,8 +116,7 @@ impl Acceptor {
     ) -> Message {
         assert!(ballot >= self.promised, "accepting below the promise");
         let end = first.plus(values.len());
-        let before = std::mem::replace(&mut self.promised, ballot);
-        self.keep_echo_rule(before, port);
+        self.promised = ballot;
         // Leaders repeat what a slow disk has not answered, and writing it again would slow that
         // disk further. Earlier records have those values, and the vote waits for them too.
         let is_held = |offset: &usize| self.log.holds(first.plus(*offset), ballot);
@@ -168,8 +158,7 @@ impl Acceptor {
     ) {
         if !self.refuses(from, ballot, port) {
             self.log.learn(Chosen { through: commit, by: ballot });
-            let epoch = self.promised.same_round(ballot).then(|| port.echoes().epoch());
-            port.send(from, Message::Confirmed { ballot, round, epoch });
+            port.send(from, Message::Confirmed { ballot, round });
         }
     }
 

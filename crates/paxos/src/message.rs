@@ -4,7 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::{Ballot, Chosen, Configuration, Entry, Epoch, Floor, Intents, ReadRound, Slot, Value};
+use crate::{Ballot, Chosen, Configuration, Entry, Floor, Intents, ReadRound, Slot, Value};
 
 /// The values of consecutive slots. A quiet partition sends one at a time.
 pub type Values = SmallVec<[Value; 1]>;
@@ -20,9 +20,8 @@ pub enum Message {
     Accepted { ballot: Ballot, first: Slot, end: Slot, matched: Slot },
     /// Leader to data member: have you promised anything higher? Also brings the commit point.
     Confirm { ballot: Ballot, round: ReadRound, commit: Slot },
-    /// Nothing higher was promised when that round arrived. While the sender's `epoch` lasts, it
-    /// promises no rival.
-    Confirmed { ballot: Ballot, round: ReadRound, epoch: Option<Epoch> },
+    /// Nothing higher was promised when that round arrived.
+    Confirmed { ballot: Ballot, round: ReadRound },
     /// Candidate to member. `intents` includes the candidate's own, and `commit` is what it has.
     Prepare { ballot: Ballot, intents: Box<Intents>, commit: Slot },
     /// The answer to `Prepare`.

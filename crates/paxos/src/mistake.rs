@@ -34,12 +34,6 @@ pub enum Mistake {
     JoiningSentRound,
     /// An acceptor answers a cohort in bulk, although it knows an intent that the candidate may not.
     CohortHidingIntents,
-    /// The reply to an echo confirms a read whatever its epoch.
-    TrustingPlainEcho,
-    /// The reply to an echo confirms reads that arrived after the echo left.
-    JoiningSentEcho,
-    /// An owner starts its epochs and echoes from the same number in each run.
-    ReusingEpochs,
     /// A router tells a request that its partition is absent, although the request arrived after the
     /// directory was asked. The `shard` crate makes this one.
     JoiningSentLookup,
@@ -47,7 +41,7 @@ pub enum Mistake {
 
 impl Mistake {
     /// Those that a replica makes, which this crate's tests must catch.
-    pub const OF_REPLICAS: [Self; 17] = [
+    pub const OF_REPLICAS: [Self; 15] = [
         Self::NotExpanding,
         Self::CollectingAtFirstAccept,
         Self::HandingOffUndeclared,
@@ -63,7 +57,5 @@ impl Mistake {
         Self::VotingBeforeSync,
         Self::JoiningSentRound,
         Self::CohortHidingIntents,
-        Self::TrustingPlainEcho,
-        Self::JoiningSentEcho,
     ];
 }

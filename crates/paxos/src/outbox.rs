@@ -4,10 +4,7 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 
-use crate::echo::Question;
-use crate::{
-    Ballot, Echo, Echoes, Epoch, Member, Message, Mistake, PartitionId, ReadRound, Record, Slot,
-};
+use crate::{Ballot, Member, Message, Mistake, PartitionId, Record};
 
 /// The sequence number of a log record that an outbox has issued. It does not name a client's write.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -94,7 +91,6 @@ pub struct Outbox {
     held: VecDeque<(WriteId, Envelope)>,
     ready: VecDeque<Envelope>,
     notices: VecDeque<Notice>,
-    echoes: Echoes,
     #[cfg(feature = "mistakes")]
     mistake: Option<Mistake>,
 }
@@ -110,7 +106,6 @@ impl Outbox {
             held: VecDeque::new(),
             ready: VecDeque::new(),
             notices: VecDeque::new(),
-            echoes: Echoes::new(0),
             #[cfg(feature = "mistakes")]
             mistake: None,
         }
@@ -157,27 +152,6 @@ impl Outbox {
         released.map(|(_, envelope)| envelope).or_else(|| self.ready.pop_front())
     }
 
-    /// Its epoch and its echoes. The owner must replace them at each start, before any message.
-    pub fn echoes_mut(&mut self) -> &mut Echoes {
-        &mut self.echoes
-    }
-
-    /// The next `Confirmed` that the reply to `echo` stands for, which the owner gives to its replica
-    /// as a message from `from`. What the reply does not prove is sent as a `Confirm`.
-    pub fn poll_confirmed(
-        &mut self,
-        from: Member,
-        (echo, epoch): (Echo, Epoch),
-    ) -> Option<(PartitionId, Message)> {
-        loop {
-            let question = self.echoes.pop(from, echo, self.makes(Mistake::JoiningSentEcho))?;
-            if question.epoch == epoch || self.makes(Mistake::TrustingPlainEcho) {
-                return Some((question.partition, question.as_confirmed()));
-            }
-            self.port(question.partition).send(from, question.as_confirm());
-        }
-    }
-
     /// The next notice from the replica that was called last.
     pub fn poll_notice(&mut self) -> Option<Notice> {
         self.notices.pop_front()
@@ -199,7 +173,6 @@ impl Outbox {
     pub fn shrink(&mut self) {
         self.held.shrink_to_fit();
         self.ready.shrink_to_fit();
-        self.echoes.shrink();
     }
 
     pub(crate) fn port(&mut self, partition: PartitionId) -> Port<'_> {
@@ -240,21 +213,6 @@ impl Port<'_> {
     pub(crate) fn send_after_sync(&mut self, to: Member, message: Message) {
         let envelope = Envelope { to, partition: self.partition, message };
         self.outbox.held.push_back((self.outbox.issued, envelope));
-    }
-
-    pub(crate) fn echoes(&mut self) -> &mut Echoes {
-        &mut self.outbox.echoes
-    }
-
-    /// Has an echo stand in for a `Confirm` to a member whose last `Confirmed` named `epoch`.
-    pub(crate) fn ask_by_echo(
-        &mut self,
-        to: Member,
-        (ballot, round, commit): (Ballot, ReadRound, Slot),
-        epoch: Epoch,
-    ) {
-        let partition = self.partition;
-        self.outbox.echoes.ask(to, Question { partition, ballot, round, commit, epoch });
     }
 
     pub(crate) fn notify(&mut self, notice: Notice) {

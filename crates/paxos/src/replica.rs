@@ -144,8 +144,8 @@ impl Replica {
             (Message::Confirm { ballot, round, commit }, _) => {
                 acceptor.handle_confirm(from, (ballot, round, commit), port);
             }
-            (Message::Confirmed { ballot, round, epoch }, Role::Leader(leader)) => {
-                leader.handle_confirmed(from, (ballot, round), epoch);
+            (Message::Confirmed { ballot, round }, Role::Leader(leader)) => {
+                leader.handle_confirmed(from, ballot, round);
             }
             (Message::Prepare { ballot, intents, commit }, _) => {
                 acceptor.handle_prepare(from, (ballot, &intents, commit), port);
@@ -229,11 +229,6 @@ impl Replica {
     /// Starts a read, which may be answered once [`Leader::may_read`]. Panics unless it leads.
     pub fn begin_read(&mut self, outbox: &Outbox) -> ReadRound {
         self.leading().0.begin_read(outbox)
-    }
-
-    /// Has the next flush tell the followers of the commit point. Panics unless it leads.
-    pub fn announce_commit(&mut self, outbox: &Outbox) {
-        self.leading().0.announce_commit(outbox);
     }
 
     /// Sends the proposals and the round of confirmation gathered since the last flush.

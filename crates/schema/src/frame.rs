@@ -4,8 +4,7 @@ use std::fmt;
 
 use bytes::Bytes;
 use edgeward_paxos::{
-    Ballot, Bulk, Configuration, Echo, Epoch, Floor, Intents, Member, Message, PartitionId, Slot,
-    Snapshot,
+    Ballot, Bulk, Configuration, Floor, Intents, Member, Message, PartitionId, Slot, Snapshot,
 };
 use edgeward_storage::Lsn;
 use edgeward_store::PageId;
@@ -160,10 +159,6 @@ pub struct Load {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum PeerMessage {
     Paxos(PartitionId, Message),
-    /// Stands in for the `Confirm` messages of any number of partitions.
-    Echo(Echo),
-    /// The answer.
-    EchoReply(Echo, Epoch),
     Failover(PartitionId, Box<PreVote>),
     /// Has this leader's node failed? It is the pre-vote of every partition that the node led.
     CohortPreVote(Member),
@@ -396,11 +391,6 @@ impl Frame {
         self.snapshot_steps().any(|step| matches!(step, SnapshotStep::Want { .. }))
     }
 
-    /// Whether it has an echo, for traces.
-    pub fn has_echo(&self) -> bool {
-        self.messages.iter().any(|message| matches!(message, PeerMessage::Echo(_)))
-    }
-
     /// Whether it passes on a request, for traces.
     pub fn has_forward(&self) -> bool {
         self.messages.iter().any(|message| matches!(message, PeerMessage::Forward(_)))
@@ -484,12 +474,7 @@ impl PeerMessage {
 
     /// Whether it may wait a few milliseconds for company on a long link.
     pub fn can_wait(&self) -> bool {
-        matches!(
-            self,
-            Self::Paxos(_, Message::Confirm { .. } | Message::Confirmed { .. })
-                | Self::Echo(_)
-                | Self::EchoReply(..)
-        )
+        matches!(self, Self::Paxos(_, Message::Confirm { .. } | Message::Confirmed { .. }))
     }
 
     /// Roughly its encoded size.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use edgeward_cluster::{Event, Instant, MemoryUse, PeerChange, Phase, Stats, Totals, View};
 use edgeward_partition::{Input, Partition};
-use edgeward_paxos::{Echoes, Envelope, Message, PartitionId, Reach, Replica};
+use edgeward_paxos::{Envelope, Message, PartitionId, Reach, Replica};
 use edgeward_schema::{Delivery, Header, Health, Load, Operation, PeerMessage, Request, Ticket};
 use edgeward_storage::{Batch, Lsn};
 
@@ -34,13 +34,7 @@ pub struct Shard {
 }
 
 impl Shard {
-    pub(crate) fn new(
-        mut partitions: Partitions,
-        traffic: Traffic,
-        run_id: u32,
-        now: Instant,
-    ) -> Self {
-        *partitions.outbox_mut().echoes_mut() = Echoes::new(run_id);
+    pub(crate) fn new(partitions: Partitions, traffic: Traffic, run_id: u32, now: Instant) -> Self {
         let (router, background) = (Router::new(run_id), Background::new(now));
         Self {
             partitions,
@@ -206,9 +200,6 @@ impl Shard {
                     | self.send_released(view)
         };
         if !has_worked {
-            while let Some((to, echo)) = self.partitions.outbox_mut().echoes_mut().poll_echo() {
-                self.traffic.send(to.node, PeerMessage::Echo(echo), view);
-            }
             self.disk_mut().close_save(None);
             self.disk_mut().wal_mut().timestamp_records(view.now());
         }

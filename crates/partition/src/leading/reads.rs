@@ -20,7 +20,7 @@ const READS_AHEAD: usize = 32;
 #[derive(Default)]
 pub(super) struct Reads {
     waiting: VecDeque<(ReadRound, RequestKey)>,
-    /// Whether something was committed since the followers were last told.
+    /// Whether something was committed after the last round was sent. A round carries the commit.
     has_unannounced_commit: bool,
 }
 
@@ -37,6 +37,7 @@ impl Reads {
     #[inline]
     pub(super) fn begin(&mut self, key: RequestKey, core: &mut Core, env: &mut Env) {
         self.waiting.push_back((core.replica_mut().begin_read(env.outbox()), key));
+        self.has_unannounced_commit = false;
     }
 
     pub(super) fn on_commit(&mut self) {
@@ -47,7 +48,7 @@ impl Reads {
     /// write of every quiet partition in memory, where no eviction reaches it.
     pub(super) fn announce_commit(&mut self, core: &mut Core, env: &mut Env) {
         if std::mem::take(&mut self.has_unannounced_commit) {
-            core.replica_mut().announce_commit(env.outbox());
+            core.replica_mut().begin_read(env.outbox());
             env.push(Effect::Flush);
         }
     }

@@ -73,8 +73,6 @@ impl Group {
         let request = self.hosts[0].request(put);
         self.settle(between);
         assert!(matches!(self.hosts[0].answer(request), Some(Ok(_))));
-        // An echo does not carry the commit, so new epochs force a Confirm.
-        self.hosts[1..].iter_mut().for_each(|host| host.set_epoch(1000 * self.writes as u32));
         self.hosts[0].request(Operation::Locate);
         self.settle(between);
     }

@@ -74,14 +74,7 @@ impl Host {
                 }
             }
         }
-        while let Some((to, echo)) = self.outbox.echoes_mut().poll_echo() {
-            self.effects.push(Effect::Send(to.node, Lane::Commit, PeerMessage::Echo(echo)));
-        }
         result
-    }
-
-    pub(crate) fn set_epoch(&mut self, epoch: u32) {
-        *self.outbox.echoes_mut() = edgeward_paxos::Echoes::new(epoch);
     }
 
     pub(crate) fn handle(&mut self, input: Input) {
@@ -92,16 +85,6 @@ impl Host {
         let from = member(from);
         match message {
             PeerMessage::Paxos(_, message) => self.handle(Input::Message(from, message)),
-            PeerMessage::Echo(echo) => {
-                let reply = PeerMessage::EchoReply(echo, self.outbox.echoes_mut().epoch());
-                self.effects.push(Effect::Send(from.node, Lane::Commit, reply));
-            }
-            PeerMessage::EchoReply(echo, epoch) => {
-                while let Some((_, confirmed)) = self.outbox.poll_confirmed(from, (echo, epoch)) {
-                    self.handle(Input::Message(from, confirmed));
-                }
-                self.call(|_, _| ());
-            }
             PeerMessage::Failover(_, pre_vote) => self.handle(Input::PreVote(from, *pre_vote)),
             PeerMessage::SnapshotStep(_, step) => self.handle(Input::Snapshot(from, *step)),
             _ => {}

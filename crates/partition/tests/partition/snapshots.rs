@@ -143,7 +143,6 @@ fn offered_pages_outlive_the_writes_that_replace_them_until_the_snapshot_is_over
     group.hosts[0].evict();
     assert!(!send_the_rest(&mut group).is_empty());
     assert_eq!(group.hosts[2].disk.logged_pages(), offered);
-    group.hosts[2].finish_all_reads();
     assert!(group.commit(2) >= commit);
     group.settle(&ALL);
 

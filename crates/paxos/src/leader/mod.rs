@@ -12,9 +12,7 @@ use edgeward_prefetch::{self as prefetch, Step};
 pub(crate) use handoff::inherit;
 
 use crate::outbox::Port;
-use crate::{
-    Acceptor, Ballot, Chosen, Configuration, Epoch, Member, ReadRound, Slot, Value, Values,
-};
+use crate::{Acceptor, Ballot, Chosen, Configuration, Member, ReadRound, Slot, Value, Values};
 
 /// How much may be proposed and not yet committed.
 const WINDOW_SLOTS: usize = 16_384;
@@ -78,14 +76,12 @@ struct Follower {
     /// Just after the slots last sent to fill its hole.
     retransmitted_until: Slot,
     confirmed: ReadRound,
-    /// From its last `Confirmed`.
-    epoch: Option<Epoch>,
 }
 
 impl Follower {
     fn new(member: Member) -> Self {
-        let (matched, retransmitted_until, confirmed, epoch) = Default::default();
-        Self { member, joined: false, matched, retransmitted_until, confirmed, epoch }
+        let (matched, retransmitted_until, confirmed) = Default::default();
+        Self { member, joined: false, matched, retransmitted_until, confirmed }
     }
 }
 

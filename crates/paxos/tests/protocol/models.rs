@@ -8,10 +8,10 @@
 
 use std::num::NonZero;
 
-use edgeward_paxos::{Leader, Member, Message, Mistake};
+use edgeward_paxos::{Leader, Member, Message};
 use stateright::{Checker, Model, Property};
 
-use crate::harness::{Action, Body, Event, Node, Packet, Violation, World, member};
+use crate::harness::{Action, Event, Node, Packet, World, member};
 use crate::stories::{Story, is_match};
 
 #[test]
@@ -138,47 +138,6 @@ fn a_read_races_an_election() {
     Scenario {
         opening: "found 3 n1,n2,n3 \n campaign n1 n1,n2,n3 \n run",
         moves: "read n1; campaign n3 n1,n2,n3; propose n3 x; read n3",
-        repeats: false,
-        lost: &["collect"],
-        outcomes: vec![("a read is answered beside a write", |it| {
-            it.has_read() && it.committed("x")
-        })],
-    }
-    .explore();
-}
-
-/// n1 knows its followers' epochs, so it sends echoes. n3 deposes it unheard, and n2 restarts.
-fn echoes_and_an_election() -> Scenario {
-    Scenario {
-        opening: "found 3 n1,n2,n3 \n campaign n1 n1,n2,n3 \n run \n read n1 \n run",
-        moves: "read n1; read n1; campaign n3 n1,n2,n3; propose n3 x; crash n2",
-        repeats: false,
-        lost: &["collect", "n3>n1"],
-        outcomes: vec![("a read is answered beside a write", |it| {
-            it.has_read() && it.committed("x")
-        })],
-    }
-}
-
-#[test]
-fn echoes_race_an_election_and_a_restart() {
-    echoes_and_an_election().explore();
-}
-
-#[test]
-fn each_part_of_the_echo_rule_is_needed() {
-    for mistake in [Mistake::TrustingPlainEcho, Mistake::JoiningSentEcho, Mistake::ReusingEpochs] {
-        let violation = echoes_and_an_election().violation_with(mistake);
-        assert_eq!(violation, Some(Violation::StaleRead), "{mistake:?}");
-    }
-}
-
-/// A handoff changes no epoch, so it is only by stopping that n1 keeps its reads from going stale.
-#[test]
-fn echoes_race_a_handoff() {
-    Scenario {
-        opening: "found 3 n1,n2,n3 \n campaign n1 n1,n2,n3 \n run \n read n1 \n run",
-        moves: "read n1; declare n1 n2 n1,n2,n3; propose n2 x; read n1; read n2",
         repeats: false,
         lost: &["collect"],
         outcomes: vec![("a read is answered beside a write", |it| {
@@ -329,27 +288,11 @@ impl Scenario {
         self.lost.iter().any(|filter| is_match(filter, packet))
     }
 
-    fn explore(self) {
-        let checker = self.check(None);
-        if let Some(path) = checker.discovery("safe") {
-            let violation = path.last_state().world.ledger.violation;
-            panic!("{violation:?} after {:?}", path.into_actions());
-        }
-        checker.assert_properties();
-    }
-
-    /// What goes wrong, in the fewest steps, if every node makes this mistake.
-    fn violation_with(mut self, mistake: Mistake) -> Option<Violation> {
-        self.outcomes.clear();
-        self.check(Some(mistake)).discovery("safe")?.last_state().world.ledger.violation
-    }
-
-    fn check(mut self, mistake: Option<Mistake>) -> impl Checker<Exploration> {
+    fn explore(mut self) {
         if std::env::var("EDGEWARD_MODELS").is_ok_and(|size| size == "whole") {
             self.lost = &[];
         }
-        let mut story = Story::with_mistake(self.opening, mistake);
-        story.world.ledger.has_answered_a_read = false;
+        let story = Story::new(self.opening);
         let moves = self.moves.split(';').map(|line| story.parse(line)).collect();
         let mut network = story.network;
         network.retain(|packet| !self.loses(packet));
@@ -360,7 +303,11 @@ impl Scenario {
         let checker = model.checker().threads(threads).spawn_bfs().join();
         let name = std::thread::current().name().unwrap_or_default().to_owned();
         println!("{name}: {} states, depth {}", checker.unique_state_count(), checker.max_depth());
-        checker
+        if let Some(path) = checker.discovery("safe") {
+            let violation = path.last_state().world.ledger.violation;
+            panic!("{violation:?} after {:?}", path.into_actions());
+        }
+        checker.assert_properties();
     }
 }
 
@@ -436,8 +383,7 @@ impl Model for Exploration {
 
 /// Whether it answers a ballot that its recipient can never again campaign or lead in.
 fn is_spent(packet: &Packet, recipient: &Node) -> bool {
-    let Body::Message(message) = &*packet.body else { return false };
-    let ballot = match message {
+    let ballot = match &*packet.message {
         Message::Promise(promise) => promise.ballot,
         Message::Accepted { ballot, .. }
         | Message::CohortPromise { ballot, .. }

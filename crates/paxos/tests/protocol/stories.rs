@@ -18,7 +18,7 @@
 
 use std::fmt::Write;
 
-use edgeward_paxos::{Ballot, Form, Member, Mistake, Notice, Origin};
+use edgeward_paxos::{Ballot, Form, Member, Notice, Origin};
 
 use crate::harness::{Action, Event, Packet, World, configuration, members};
 
@@ -44,15 +44,11 @@ pub(crate) struct Story {
 impl Story {
     /// Plays a script that starts with `found`.
     pub(crate) fn new(script: &str) -> Self {
-        Self::with_mistake(script, None)
-    }
-
-    pub(crate) fn with_mistake(script: &str, mistake: Option<Mistake>) -> Self {
         let (first, rest) = script.trim_start().split_once('\n').unwrap();
         let ["found", count, place] = first.split_whitespace().collect::<Vec<_>>()[..] else {
             panic!("a story starts with `found`")
         };
-        let world = World::new(count.parse().unwrap(), configuration(place), mistake);
+        let world = World::new(count.parse().unwrap(), configuration(place), None);
         let (network, held, delivered, output) = Default::default();
         let mut story = Self { world, network, held, delivered, output };
         story.output = story.play(rest);

@@ -181,17 +181,6 @@ impl<'a> Inbox<'a> {
                 self.traffic.totals_mut().dropped_for_memory += 1;
                 self.traffic.links_mut().note_dropped(from);
             }
-            PeerMessage::Echo(echo) => {
-                let epoch = self.partitions.outbox_mut().echoes_mut().epoch();
-                self.traffic.send(from, PeerMessage::EchoReply(echo, epoch), view);
-            }
-            PeerMessage::EchoReply(echo, epoch) => {
-                let outbox = self.partitions.outbox_mut();
-                let confirmed =
-                    std::iter::from_fn(|| outbox.poll_confirmed(header.from, (echo, epoch)));
-                let messages = confirmed.map(|(id, it)| PeerMessage::Paxos(id, it)).collect();
-                self.on_frame(header, messages);
-            }
             PeerMessage::SnapshotStep(id, ref step) if self.must_wait(id, step) => {
                 self.hold(id, Some(header), message);
             }

@@ -132,7 +132,6 @@ impl Cluster {
             Step::Forward => frame.has_forward(),
             Step::Prepare if frame.bulks().any(Bulk::holds_prepares) => true,
             Step::Promise if !frame.bulks().all(Bulk::holds_prepares) => true,
-            Step::Confirm if frame.has_echo() => true,
             _ => frame.paxos_messages().any(|(_, message)| Step::of(message) == Some(step)),
         };
         let at = self.nemesis.ambushes.iter().position(|ambush| takes(ambush.step))?;

@@ -15,7 +15,7 @@ use edgeward_topology::NodeId;
 
 pub(crate) use ledger::{Ledger, Violation};
 pub(crate) use node::Node;
-pub(crate) use packet::{Body, Packet};
+pub(crate) use packet::Packet;
 
 const PARTITION: PartitionId = PartitionId(1, 1);
 
@@ -105,7 +105,7 @@ impl World {
         if let Some(intents) = told {
             node.learn(&intents);
         }
-        node.act(action, &self.origin, &mut self.ledger, &mut events);
+        node.act(action, &self.origin, &mut self.ledger);
         node.settle(&mut self.ledger, &mut events);
         self.ledger.check(&self.nodes, self.origin.ballot.generation);
         events

@@ -4,18 +4,17 @@ use std::collections::VecDeque;
 
 use edgeward_paxos::Value;
 use edgeward_paxos::{
-    Acceptor, Ballot, Echoes, Floor, Intents, Leader, Member, Message, Mistake, Notice, Outbox,
-    Reach, ReadRound, Record, Replica, Slot, WriteId,
+    Acceptor, Ballot, Floor, Intents, Leader, Member, Message, Mistake, Notice, Outbox, Reach,
+    ReadRound, Record, Replica, Slot, WriteId,
 };
 
-use super::{Action, Body, Event, Ledger, PARTITION, Packet, Violation};
+use super::{Action, Event, Ledger, PARTITION, Packet, Violation};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Node {
     pub(crate) me: Member,
     pub(super) has_slow_disk: bool,
     mistake: Option<Mistake>,
-    run_id: u32,
     outbox: Outbox,
     memory: Option<Holding>,
     /// What a restart would find. Each record is replayed into it as it is synced.
@@ -43,7 +42,7 @@ impl Node {
     pub(super) fn new(me: Member, mistake: Option<Mistake>) -> Self {
         let (memory, disk, unsynced, reads) = Default::default();
         let outbox = outbox(me, mistake);
-        Self { me, has_slow_disk: false, mistake, run_id: 0, outbox, memory, disk, unsynced, reads }
+        Self { me, has_slow_disk: false, mistake, outbox, memory, disk, unsynced, reads }
     }
 
     pub(crate) fn replica(&self) -> Option<&Replica> {
@@ -79,27 +78,9 @@ impl Node {
         self.memory.as_mut().unwrap().replica.learn(intents, &mut self.outbox);
     }
 
-    pub(super) fn act(
-        &mut self,
-        action: Action,
-        origin: &Floor,
-        ledger: &mut Ledger,
-        events: &mut Vec<Event>,
-    ) {
+    pub(super) fn act(&mut self, action: Action, origin: &Floor, ledger: &mut Ledger) {
         match action {
-            Action::Receive(packet) => match (*packet.body).clone() {
-                Body::Message(message) => self.receive(packet.from, message),
-                Body::Echo(echo) => {
-                    let reply = Body::EchoReply(echo, self.outbox.echoes_mut().epoch());
-                    events.push(Event::Sent(Packet::new(self.me, packet.from, reply)));
-                }
-                Body::EchoReply(echo, epoch) => {
-                    while let Some((_, it)) = self.outbox.poll_confirmed(packet.from, (echo, epoch))
-                    {
-                        self.receive(packet.from, it);
-                    }
-                }
-            },
+            Action::Receive(packet) => self.receive(packet.from, (*packet.message).clone()),
             Action::Recreate(_) => self.learn(&Intents::new(origin.clone())),
             Action::Sync(count) => self.sync(count),
             Action::Checkpoint => self.checkpoint(),
@@ -124,21 +105,13 @@ impl Node {
             match envelope.to == self.me {
                 true => self.receive(self.me, envelope.message),
                 false => {
-                    events.push(Event::Sent(Packet::new(
-                        self.me,
-                        envelope.to,
-                        Body::Message(envelope.message),
-                    )));
+                    events.push(Event::Sent(Packet::new(self.me, envelope.to, envelope.message)));
                 }
             }
         }
-        while let Some((to, echo)) = self.outbox.echoes_mut().poll_echo() {
-            events.push(Event::Sent(Packet::new(self.me, to, Body::Echo(echo))));
-        }
         if self.unsynced.is_empty() {
             // Its counters would make equal states look different to the model checker.
-            let mut old = std::mem::replace(&mut self.outbox, outbox(self.me, self.mistake));
-            std::mem::swap(self.outbox.echoes_mut(), old.echoes_mut());
+            self.outbox = outbox(self.me, self.mistake);
             if self.mistake.is_none() && !self.disk_matches_memory() {
                 ledger.violate(Violation::ReplayDiffers);
             }
@@ -266,10 +239,6 @@ impl Node {
 
     fn crash(&mut self) {
         self.outbox = outbox(self.me, self.mistake);
-        if !self.outbox.makes(Mistake::ReusingEpochs) {
-            self.run_id += 1 << 16;
-        }
-        *self.outbox.echoes_mut() = Echoes::new(self.run_id);
         self.unsynced.clear();
         self.reads.clear();
         self.memory = self.disk.clone();

@@ -5,39 +5,27 @@ use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
 use edgeward_paxos::Value;
-use edgeward_paxos::{Echo, Epoch, Member, Message};
+use edgeward_paxos::{Member, Message};
 use xxhash_rust::xxh3::Xxh3;
-
-#[derive(Clone, Hash)]
-pub(crate) enum Body {
-    Message(Message),
-    Echo(Echo),
-    EchoReply(Echo, Epoch),
-}
 
 #[derive(Clone)]
 pub(crate) struct Packet {
     pub(crate) from: Member,
     pub(crate) to: Member,
-    pub(crate) body: Arc<Body>,
+    pub(crate) message: Arc<Message>,
     /// Stands for the whole packet when states are sorted, compared and hashed.
     pub(crate) digest: u64,
 }
 
 impl Packet {
-    pub(crate) fn new(from: Member, to: Member, body: Body) -> Self {
+    pub(crate) fn new(from: Member, to: Member, message: Message) -> Self {
         let mut hasher = Xxh3::new();
-        (from, to, &body).hash(&mut hasher);
-        Self { from, to, body: Arc::new(body), digest: hasher.finish() }
+        (from, to, &message).hash(&mut hasher);
+        Self { from, to, message: Arc::new(message), digest: hasher.finish() }
     }
 
     pub(crate) fn kind(&self) -> &'static str {
-        let message = match &*self.body {
-            Body::Message(message) => message,
-            Body::Echo(_) => return "echo",
-            Body::EchoReply(..) => return "echo-reply",
-        };
-        match message {
+        match *self.message {
             Message::Accept(_) => "accept",
             Message::Accepted { .. } => "accepted",
             Message::Confirm { .. } => "confirm",
@@ -83,15 +71,14 @@ impl Hash for Packet {
 impl fmt::Debug for Packet {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{}>{} {} ", self.from, self.to, self.kind())?;
-        let Body::Message(message) = &*self.body else { return Ok(()) };
-        match message {
+        match &*self.message {
             Message::Accept(it) => {
                 write!(f, "{} from={} {}", it.ballot, it.first.0, Self::list(&it.values))
             }
             Message::Accepted { ballot, matched, .. } => {
                 write!(f, "{ballot} matched={}", matched.0)
             }
-            Message::Confirm { ballot, round, .. } | Message::Confirmed { ballot, round, .. } => {
+            Message::Confirm { ballot, round, .. } | Message::Confirmed { ballot, round } => {
                 write!(f, "{ballot} round={}", round.0)
             }
             Message::Promise(it) => {
