@@ -16,7 +16,9 @@ Retention is the one part of Edgeward that deletes the last copy of something, s
 
 - It counts backups, and not days. A rule such as "delete after a week" would delete every backup during a week's outage.
 - A backup counts only if it lacks no partition, and has been read back.
-- It deletes only folders that a schedule named, and leaves alone any whose manifest is another cluster's or cannot be read.
+- It deletes only folders that a schedule named, and leaves alone any whose manifest is another cluster's, cannot be read, or is dated in the future.
+  The first version took a backup at once whenever the newest was in the future. That one stayed the newest, so it would have
+  taken backups without a pause, and pruned the whole history within minutes.
 - It deletes a manifest first, so a backup that is half deleted never looks complete.
 
 **Not done.** There is no thinning, such as hourly backups for a day and daily ones for a month. Two schedules with two locations give that.

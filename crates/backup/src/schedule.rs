@@ -6,7 +6,7 @@
 
 use anyhow::Result;
 
-use crate::take::{describe, take_as};
+use crate::take::{describe, take_as, unix_ms};
 use crate::{Admin, Backup, Place};
 
 /// Ends the name of every scheduled backup.
@@ -23,7 +23,8 @@ pub struct Series<'a> {
 }
 
 impl<'a> Series<'a> {
-    /// Another cluster's backups are left out, and so are those whose manifests cannot be read.
+    /// Leaves out another cluster's backups, those whose manifests cannot be read, and those that a
+    /// wrong clock dated in the future, which would pass for the newest until that time came.
     pub async fn open(root: &'a Place, cluster: &str, keyspace: &'a str) -> Result<Self> {
         let is_member = |place: &Place| {
             let stamp =
@@ -34,6 +35,7 @@ impl<'a> Series<'a> {
         for place in root.children().await?.into_iter().filter(is_member) {
             match Backup::find(place.clone()).await {
                 Ok(Some(backup)) if backup.manifest.cluster != cluster => {}
+                Ok(Some(backup)) if backup.manifest.started_ms > unix_ms() => {}
                 Ok(found) => members.push((place, found)),
                 Err(_) => {}
             }
@@ -108,8 +110,9 @@ mod tests {
             (name("local", 5, SUFFIX), "ours", 0),
             (name("local", 6, SUFFIX), "ours", 1),
             (name("local", 7, SUFFIX), "ours", 1),
+            (name("local", 8, SUFFIX), "ours", 0),
         ];
-        for (started_ms, (name, cluster, missing)) in (0..).zip(made) {
+        for (started_ms, (name, cluster, missing)) in (0..8).chain([u64::MAX]).zip(made) {
             let (cluster, missing) = (cluster.into(), vec![String::new(); missing]);
             let manifest = Manifest {
                 format: FORMAT,
@@ -130,7 +133,7 @@ mod tests {
         assert!(
             deleted.iter().map(Place::file_name).eq([2, 3].map(|it| name("local", it, SUFFIX)))
         );
-        assert_eq!(root.children().await?.len(), 7);
+        assert_eq!(root.children().await?.len(), 8);
         Ok(())
     }
 }

@@ -6,7 +6,7 @@ use std::sync::LazyLock;
 use axum::Router;
 use axum::http::header;
 use axum::routing::get;
-use edgeward_api::{SITE_HEADER, schema};
+use edgeward_api::{OBSERVER_HEADER, SITE_HEADER, schema};
 use heck::{ToKebabCase, ToLowerCamelCase};
 use prost_reflect::MethodDescriptor;
 use serde_json::{Map, Value as Json, json};
@@ -105,6 +105,10 @@ fn by_key(name: &str) -> Json {
 fn operation(method: &MethodDescriptor, id: &str, mut parameters: Vec<Json>) -> Json {
     parameters.push(parameter("timeout_ms", "query", "How long the node may keep trying."));
     parameters.push(parameter(SITE_HEADER, "header", "The site at which the client is."));
+    if is_question(method) {
+        let meaning = "If `true`, the read does not draw the partition towards the client.";
+        parameters.push(parameter(OBSERVER_HEADER, "header", meaning));
+    }
     if !is_question(method) && method.input().get_field_by_name("request_id").is_some() {
         parameters.push(parameter("Idempotency-Key", "header", "The write's request ID."));
     }

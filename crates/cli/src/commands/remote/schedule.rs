@@ -104,10 +104,9 @@ impl Schedule {
         Ok(self.time_to_next(&series))
     }
 
-    /// A backup from the future, which a wrong clock made, puts nothing off.
     fn time_to_next(&self, series: &Series) -> Duration {
         let newest = UNIX_EPOCH + Duration::from_millis(series.newest_ms().unwrap_or(0));
-        let age = SystemTime::now().duration_since(newest).unwrap_or(self.every);
+        let age = SystemTime::now().duration_since(newest).unwrap_or_default();
         self.every.saturating_sub(age)
     }
 

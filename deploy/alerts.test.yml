@@ -1,0 +1,17 @@
+# `scripts/check-deploy` runs these with promtool.
+rule_files: [alerts.yml]
+tests:
+  - name: a backup that stops is reported after two intervals and a quarter of an hour
+    interval: 1m
+    input_series:
+      - { series: 'edgeward_backup_last_complete_seconds{keyspace="local"}', values: 0x200 }
+      - { series: 'edgeward_backup_interval_seconds{keyspace="local"}', values: 3600x200 }
+    promql_expr_test:
+      - { expr: 'count(ALERTS{alertstate="firing"})', eval_time: 130m, exp_samples: [] }
+      - expr: 'count by (alertname) (ALERTS{alertstate="firing"})'
+        eval_time: 140m
+        exp_samples: [{ labels: '{alertname="EdgewardBackupTooOld"}', value: 1 }]
+      # The schedule's process ends after 200 minutes.
+      - expr: 'count by (alertname) (ALERTS{alertstate="firing"})'
+        eval_time: 240m
+        exp_samples: [{ labels: '{alertname="EdgewardBackupsNotRunning"}', value: 1 }]
