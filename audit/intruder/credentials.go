@@ -36,13 +36,13 @@ import (
 
 // needs is the access that the .proto asks for. Any method that is not here needs admin.
 var needs = map[pb.Access][]protoreflect.Name{
-	pb.Access_ACCESS_READ:  {"Get", "Scan", "Outcome", "Locate", "Watch"},
+	pb.Access_ACCESS_READ:  {"Get", "Scan", "Count", "Outcome", "Locate", "Watch", "ListPartitions"},
 	pb.Access_ACCESS_EDIT:  {"Put", "Delete", "Transact", "Stream"},
 	pb.Access_ACCESS_WRITE: {"DeletePartition", "ExpirePartition", "CreatePartitions", "Move", "Pin"},
 }
 
 // Any token may call the first two, and any but a player's the others.
-var anyToken = []protoreflect.Name{"GetTopology", "ListKeyspaces", "GetStatus", "GetOverview"}
+var anyToken = []protoreflect.Name{"GetTopology", "ListKeyspaces", "GetStatus", "GetOverview", "GetNodeReport"}
 
 func (in *Intruder) sign(grant token.Grant) string {
 	return in.founding.Sign(token.Claims("intruder", grant))
