@@ -16,7 +16,7 @@ use crate::catalog_sync::CatalogSync;
 use crate::founding::Founding;
 use crate::output::{Output, Outputs};
 use crate::past::Past;
-use crate::peers::{Arrival, PeerChange, Route};
+use crate::peers::{Liveness, PeerChange, Probe, Relay, Route, Signal};
 use crate::placement::{SATURATED_US, partners};
 use crate::report::{Event, Phase, Stats, Status, Totals};
 use crate::rollback::RollbackCheck;
@@ -24,6 +24,8 @@ use crate::settings::Settings;
 use crate::time::{Instant, Now, ms};
 use crate::view::{Knowledge, View};
 
+/// How many nodes of its zone monitor each node closely, besides those that share partitions with it.
+const OBSERVERS: usize = 8;
 /// How often the watermarks of peers are logged, unless they show a new boot.
 const LOG_WATERMARKS_EVERY: Duration = ms(1000);
 
@@ -112,14 +114,18 @@ impl Cluster {
     /// The next thing for the node to do.
     #[inline]
     pub fn poll_output(&mut self) -> Option<Output> {
-        self.outputs
-            .pop()
-            .or_else(|| self.known.peers_mut().poll_heartbeat().map(Output::Heartbeat))
+        self.outputs.pop().or_else(|| {
+            let signal = self.known.peers_mut().poll_signal()?;
+            Some(self.output_for(signal))
+        })
     }
 
     /// Learns from a frame's header, and from what its messages say of disks. The node must act on
     /// the outputs before it counts any vote in the frame, so that a watermark covers every vote.
-    pub fn on_frame(&mut self, header: &Header, messages: &[PeerMessage], route: Route) -> Arrival {
+    ///
+    /// Returns whether the frame's messages may be read. They may not if it is from a disk that its
+    /// node no longer has, or from a node that is not in the cluster.
+    pub fn on_frame(&mut self, header: &Header, messages: &[PeerMessage], route: Route) -> bool {
         let (from, clock) = (header.from.node, self.clock);
         let (news, must_tell) =
             self.known.peers_mut().compare_incarnations(header, messages, clock);
@@ -128,7 +134,7 @@ impl Cluster {
             self.outputs.send(from, PeerMessage::Incarnations(all));
         }
         self.log_incarnations(news);
-        let arrival = self.known.peers_mut().on_header(header, route, clock.instant);
+        let is_current = self.known.peers_mut().on_header(header, route, clock.instant);
         if self.known.watermarks_mut().see(header) {
             self.log_watermarks();
         }
@@ -138,14 +144,14 @@ impl Cluster {
         if theirs < own && view.topology().is_removed(from) {
             self.outputs.push(Output::TellRemoved(from));
         }
-        if arrival == Arrival::Ignored || matches!(view.phase(), Phase::Untrusted(_)) {
-            return Arrival::Ignored;
+        if !is_current || matches!(view.phase(), Phase::Untrusted(_)) {
+            return false;
         }
         self.founding.on_header(header);
         if self.catalog_sync.on_header(theirs, own, view.peers().round_trip(from), clock.instant) {
             self.outputs.send(from, PeerMessage::CatalogWanted);
         }
-        arrival
+        true
     }
 
     /// Takes a message for which [`PeerMessage::is_for_node`] holds.
@@ -171,14 +177,18 @@ impl Cluster {
             PeerMessage::TimeReply { run_id, reply } if run_id == self.run_id => {
                 self.known.time_mut().handle_reply(from.node, *reply, clock.instant);
             }
-            // This node is a gateway into the receiver's zone, or an exit from the sender's.
-            PeerMessage::Relay { to, lane, .. } if view.is_near(to) => {
-                self.outputs.push(Output::Send(to, lane, message));
+            PeerMessage::Relay(mut relayed) => {
+                let next = self.known.gateways().next_hop(from.node, relayed.to, view.peers());
+                if let Some((next, hops_left)) = next.zip(relayed.hops_left.checked_sub(1)) {
+                    relayed.hops_left = hops_left;
+                    self.outputs.push(Output::Send(
+                        next,
+                        relayed.lane,
+                        PeerMessage::Relay(relayed),
+                    ));
+                }
             }
-            PeerMessage::Relay { to, lane, .. } if view.is_near(from.node) => {
-                let gateway = view.zone_of(to).and_then(|zone| self.known.gateways().of(zone));
-                self.outputs.push(Output::Send(gateway.unwrap_or(to), lane, message));
-            }
+            PeerMessage::Suspect(node) => self.known.peers_mut().on_warning(node, clock.instant),
             PeerMessage::CatalogWanted => {
                 let catalog = PeerMessage::Catalog(Box::new(Catalog::clone(view.catalog())));
                 self.outputs.push(Output::Send(from.node, Lane::Bulk, catalog));
@@ -316,7 +326,10 @@ impl Cluster {
             catalog_version: view.catalog().version,
             incarnation_number: incarnations.latest(view.me().node).number,
             incarnations_checksum: incarnations.checksum(),
-            load,
+            load: Load {
+                is_slow: view.peers().liveness(view.me().node).0 == Liveness::Slow,
+                ..load
+            },
         }
     }
 
@@ -410,12 +423,35 @@ impl Cluster {
         }
     }
 
-    /// Any node of the zone may be sent a request at any moment, so all of them are monitored closely.
+    fn output_for(&mut self, signal: Signal) -> Output {
+        let view = self.known.view(self.clock.instant);
+        match signal {
+            Signal::Heartbeat(to) => Output::Heartbeat(to),
+            Signal::Warn(to, of) => Output::Send(to, Lane::Commit, PeerMessage::Suspect(of)),
+            Signal::Probe(to, probe) => {
+                let (gateways, ends) = (self.known.gateways(), (view.me().node, to));
+                if probe == Probe::All {
+                    for via in gateways.third_parties(ends, view.topology(), view.peers()) {
+                        self.outputs.push(Output::Probe(to, Some(Relay::Detour(via))));
+                    }
+                }
+                Output::Probe(
+                    to,
+                    gateways.usual_relay(to, view.peers(), view.now()).map(Relay::Usual),
+                )
+            }
+        }
+    }
+
+    /// Any node of the zone may be sent a request at any moment, so all of them are monitored. Only a few
+    /// are monitored closely, since whoever finds a neighbour to be down warns the others.
     /// Partners in nearby zones are where new partitions go, and gateways carry news between zones.
     fn monitor_surroundings(&mut self) {
         let (catalog, me, zone) =
             (self.view().catalog().clone(), self.view().me(), self.view().zone());
-        catalog.topology.zone(zone).nodes.iter().for_each(|node| self.monitor(*node, Pace::Fast));
+        let nodes = &catalog.topology.zone(zone).nodes;
+        nodes.iter().for_each(|node| self.monitor(*node, Pace::Slow));
+        observed_by(me.node, nodes).for_each(|node| self.monitor(node, Pace::Fast));
         partners(&catalog.topology, me.node).for_each(|node| self.monitor(node, Pace::Slow));
         self.known.choose_gateways(self.clock.instant);
     }
@@ -433,6 +469,16 @@ impl Cluster {
             self.outputs.log(LogRecord::Incarnations(news));
         }
     }
+}
+
+/// The neighbours that `me` monitors closely. They are spread round the zone's list, and so over its
+/// sites, and each of them has `me` among its own. In a zone of up to nine nodes they are all the others.
+fn observed_by(me: NodeId, nodes: &[NodeId]) -> impl Iterator<Item = NodeId> {
+    let place = nodes.iter().position(|node| *node == me).unwrap_or(0);
+    let stride = (nodes.len() / (OBSERVERS + 1)).max(1);
+    let distances =
+        (1..=OBSERVERS / 2).map(move |step| step * stride).filter(|it| *it < nodes.len());
+    distances.flat_map(|it| [it, nodes.len() - it]).map(move |it| nodes[(place + it) % nodes.len()])
 }
 
 /// A node that was added knows that the cluster has it only once it is sent the catalog.

@@ -11,6 +11,7 @@
 //! - `placement` says, as pure functions of the view, where a partition should be;
 //! - `view` is what is published;
 //! - `peers` is the failure detector, and knows which disk each node has;
+//! - `timeouts` derives every timeout for liveness and failover;
 //! - `lifecycle` is the node's own phase and health, and `agreed_time` is the time of day.
 //!
 //! The other files hold plain data that any of these may use.
@@ -29,6 +30,7 @@ mod report;
 mod rollback;
 mod settings;
 mod time;
+pub mod timeouts;
 mod view;
 mod watermarks;
 
@@ -36,7 +38,7 @@ pub use cluster::Cluster;
 pub use memory::MemoryBudget;
 pub use output::Output;
 pub use past::Past;
-pub use peers::{Arrival, Detector, OwnPauses, Peer, PeerChange, Route};
+pub use peers::{Detector, Liveness, OwnPauses, Peer, PeerChange, Relay, Route};
 pub use placement::{
     Demand, Placer, Profile, Quota, Rule, SATURATED_US, SETTLE, Target, Wish, first_floor,
     first_successor, founding_floors, is_lost, place, registrars, regroup, successors,

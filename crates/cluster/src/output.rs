@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use edgeward_schema::{Lane, LogRecord, PeerMessage};
 use edgeward_topology::NodeId;
 
+use crate::peers::Relay;
 use crate::report::Event;
 
 /// One thing to do. The node does them in order, before it gives its shard any more input.
@@ -14,6 +15,8 @@ pub enum Output {
     Send(NodeId, Lane, PeerMessage),
     /// Send this peer a frame at once, even if it is empty.
     Heartbeat(NodeId),
+    /// Send this peer an empty frame through this relay or straight, whatever way its messages go.
+    Probe(NodeId, Option<Relay>),
     /// Send the catalog to this peer, which has been removed and does not know it.
     TellRemoved(NodeId),
     /// Append a record to the write-ahead log.

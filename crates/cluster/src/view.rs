@@ -9,7 +9,7 @@ use edgeward_topology::{NodeId, SiteId, Topology, ZoneId};
 
 use crate::agreed_time::AgreedTime;
 use crate::lifecycle::Lifecycle;
-use crate::peers::{Detector, Gateways, Peer};
+use crate::peers::{Detector, Gateways, Peer, Relay};
 use crate::report::Phase;
 use crate::settings::Settings;
 use crate::time::{Instant, Now};
@@ -170,19 +170,14 @@ impl<'a> View<'a> {
         !self.is_up(member)
     }
 
-    /// Whether a zone seems to have gone as a whole, so that its unmonitored nodes are suspect too.
+    /// See [`Detector::is_dark`].
     pub fn is_dark(self, zone: ZoneId) -> bool {
-        let nodes = &self.topology().zone(zone).nodes;
-        let peers = nodes.iter().filter_map(|node| self.peers().get(*node));
-        zone != self.zone()
-            && peers.filter(|peer| peer.is_down()).count() >= 2
-            && !nodes.iter().any(|node| self.was_just_heard(*node))
+        self.peers().is_dark(zone)
     }
 
-    /// Whether the node was heard from so lately that nobody should suspect it yet.
+    /// Whether the node is monitored closely, and is not even suspect.
     pub fn was_just_heard(self, node: NodeId) -> bool {
-        let own = self.peers().own_pauses().margin();
-        self.peers().get(node).is_some_and(|peer| peer.was_just_heard(self.now, own))
+        self.peers().get(node).is_some_and(Peer::was_just_heard)
     }
 
     /// Whether a node, which may be this one, has lately been late again and again. A node that is
@@ -206,11 +201,10 @@ impl<'a> View<'a> {
         }
     }
 
-    /// Who is to relay frames for `node`, if there is no connection to it.
-    pub fn relay_for(self, node: NodeId) -> Option<NodeId> {
-        let is_stranger = !self.is_near(node) && !self.peers().get(node)?.is_connected(self.now);
-        let zone = self.zone_of(node).filter(|_| is_stranger)?;
-        self.known.gateways.first_relay(node, zone, self.peers())
+    /// Who is to relay frames for `node`, if they do not go straight to it.
+    #[inline]
+    pub fn relay_for(self, node: NodeId) -> Option<Relay> {
+        self.known.gateways.route(node, self.peers(), self.now)
     }
 
     /// What a checkpoint saves about the node itself. `boot` is the last boot count that was logged.

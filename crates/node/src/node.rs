@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use edgeward_cluster::{
-    Arrival, Cluster, Event, Instant, Now, Output, Phase, Route, Settings, Status, Trace,
+    Cluster, Event, Instant, Now, Output, Phase, Route, Settings, Status, Trace,
 };
 use edgeward_paxos::{PartitionId, Replica};
 use edgeward_schema::{
@@ -255,19 +255,20 @@ impl Node {
     }
 
     fn receive(&mut self, Frame { header, delivery, mut messages }: Frame, route: Route) {
-        let arrival = self.cluster.on_frame(&header, &messages, route);
+        let may_read = self.cluster.on_frame(&header, &messages, route);
         self.exchange();
-        if arrival == Arrival::Ignored {
+        if !may_read {
             return;
         }
         for message in messages.extract_if(.., |message| message.is_for_node()) {
             match message {
                 // A relayed frame holds no others, so none can go round in circles.
-                PeerMessage::Relay { .. } if route == Route::Relayed => {}
-                PeerMessage::Relay { to, frame, .. } if to == self.cluster.view().me().node => {
-                    Frame::decode(&frame)
+                PeerMessage::Relay(_) if route != Route::Direct => {}
+                PeerMessage::Relay(relayed) if relayed.to == self.cluster.view().me().node => {
+                    let route = relayed.detour.map_or(Route::Relayed, Route::Detour);
+                    Frame::decode(&relayed.frame)
                         .into_iter()
-                        .for_each(|it| self.receive(it, Route::Relayed));
+                        .for_each(|it| self.receive(it, route));
                 }
                 PeerMessage::Intents(id, intents) => {
                     if let Some(own) = self.shard.replica(id) {
@@ -325,6 +326,7 @@ impl Node {
             match output {
                 Output::Send(to, lane, message) => traffic.send_in(lane, to, message, view),
                 Output::Heartbeat(to) => traffic.heartbeat(to),
+                Output::Probe(to, relay) => traffic.probe(to, relay),
                 Output::TellRemoved(to) => traffic.tell_removed(to, view),
                 Output::Event(event) => traffic.report(event),
                 Output::Log(record) => _ = shard.disk_mut().append(&record),

@@ -69,7 +69,8 @@ pub struct Header {
     /// Drawn at random when the process starts.
     pub run_id: u32,
     pub position: Position,
-    /// Counts this run's frames to this peer in the commit lane. Zero in the bulk lane.
+    /// Counts this run's frames to this peer in the commit lane, so that the receiver believes only
+    /// the newest header. Zero in the bulk lane.
     pub sequence: u64,
     pub health: Health,
     /// Set if its disk will not vote again unless an operator adopts it.
@@ -87,14 +88,41 @@ pub struct Header {
 /// What the sender of a frame says about its link to the receiver.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct LinkReport {
-    /// How often it wants to hear from the receiver.
+    /// How often it wants to hear from the receiver. It sends as often itself.
     pub wants: Pace,
     /// How much longer than usual it would wait for that.
     pub margin_ms: u16,
-    /// Set if it has been waiting to hear from the receiver in vain.
-    pub deaf: bool,
-    /// Set if it has heard from the receiver in the last few seconds.
-    pub hears: bool,
+    pub hearing: Hearing,
+    /// Set if the receiver has been answering much more slowly than the rest of their zone.
+    pub finds_slow: bool,
+    /// Its monotonic clock.
+    pub sent_at_us: u64,
+    /// The `sent_at_us` of the oldest frame that this one is the first to answer, plus the time for
+    /// which the sender held that frame on purpose.
+    pub echo_us: Option<u64>,
+}
+
+/// The path by which a node hears a peer, which is the one that the peer is to use.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Hearing {
+    #[default]
+    AsUsual,
+    /// By the detour on which the peer hands its frames to this node first.
+    Through(NodeId),
+    /// It has been waiting in vain, and the peer is to try every path.
+    Nothing,
+}
+
+/// A frame on its way through other nodes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Relayed {
+    pub to: NodeId,
+    pub lane: Lane,
+    /// The first node of its path, if that path goes round a bad link.
+    pub detour: Option<NodeId>,
+    /// How many more nodes may pass it on. Their views may differ, so it could go round in circles.
+    pub hops_left: u8,
+    pub frame: Bytes,
 }
 
 /// A node's word on which disk it has. The greater of two is the later.
@@ -153,6 +181,8 @@ pub struct Load {
     pub sync_wait: SyncWait,
     /// How fast each peer may send it the snapshots that can afford to wait.
     pub snapshot_bytes_per_second: u32,
+    /// Set if most of its neighbours find it much slower than the rest of their zone.
+    pub is_slow: bool,
 }
 
 /// One thing inside a frame.
@@ -196,12 +226,9 @@ pub enum PeerMessage {
     IntentsWanted(PartitionId),
     /// The answer.
     Intents(PartitionId, Box<Intents>),
-    /// An encoded frame on its way through an exit or a gateway, between nodes that have no connection.
-    Relay {
-        to: NodeId,
-        lane: Lane,
-        frame: Bytes,
-    },
+    Relay(Box<Relayed>),
+    /// The sender has found this neighbour to be down. The receiver checks for itself.
+    Suspect(NodeId),
     CatalogWanted,
     Catalog(Box<Catalog>),
     Scrub(PartitionId, Box<Scrub>),
@@ -463,7 +490,8 @@ impl PeerMessage {
             Self::WatermarkWanted
                 | Self::Watermark { .. }
                 | Self::Intents(..)
-                | Self::Relay { .. }
+                | Self::Relay(_)
+                | Self::Suspect(_)
                 | Self::CatalogWanted
                 | Self::Catalog(_)
                 | Self::Incarnations(_)
@@ -488,7 +516,7 @@ impl PeerMessage {
                 SnapshotStep::Pages(pages) => sum(pages),
             },
             Self::Cohort(bulk) => bulk.size(),
-            Self::Relay { frame, .. } => frame.len(),
+            Self::Relay(relayed) => relayed.frame.len(),
             Self::Forward(forward) => forward.request.size(),
             Self::Reply(reply) => match &reply.outcome {
                 Outcome::Done(response) => response.size(),

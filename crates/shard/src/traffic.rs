@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use edgeward_cluster::{Event, Instant, Totals, Trace, View};
+use edgeward_cluster::{Event, Instant, Relay, Totals, Trace, View};
 use edgeward_partition::RequestKey;
 use edgeward_paxos::{Member, Message, PartitionId};
 use edgeward_schema::{
@@ -68,6 +68,11 @@ impl Traffic {
     /// Has a peer sent a frame, even if there is nothing to put in it.
     pub fn heartbeat(&mut self, to: NodeId) {
         self.links.heartbeat(to);
+    }
+
+    /// Has a peer sent an empty frame through `relay` or straight, whatever way its messages go.
+    pub fn probe(&mut self, to: NodeId, relay: Option<Relay>) {
+        self.links.probe(to, relay);
     }
 
     /// Sends the catalog to a peer that has been removed.

@@ -18,6 +18,7 @@
 //! ```
 
 mod agenda;
+mod bad_link;
 mod checks;
 mod clients;
 mod cluster;
@@ -39,6 +40,7 @@ mod traffic;
 mod transcript;
 mod writes;
 
+pub use bad_link::BadLink;
 pub use checks::Violation;
 pub use cluster::Cluster;
 pub use faults::{Ambush, Blow, End, Fault, Harm, Step, Way};

@@ -83,6 +83,10 @@ impl Cluster {
             Some(Tolerance { f_d: 1, f_z: 2 }) => self.tally.note(Rare::SurvivedTwoZones),
             _ => {}
         }
+        if self.well() == self.all() && self.dice.percent(10) {
+            self.check_a_bad_link()?;
+            self.recover()?;
+        }
         self.read_back()?;
         if self.dice.percent(5) {
             self.check_remains()?;

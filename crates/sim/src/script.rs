@@ -280,9 +280,20 @@ impl Cluster {
         partition: Option<usize>,
         operation: impl Fn(&mut Self) -> Operation,
     ) -> Result<Answer, Violation> {
+        self.insist_at(Nodes::default(), partition, operation)
+    }
+
+    /// The same at `nodes`, whatever strikes them, unless there are none.
+    pub(crate) fn insist_at(
+        &mut self,
+        nodes: Nodes,
+        partition: Option<usize>,
+        operation: impl Fn(&mut Self) -> Operation,
+    ) -> Result<Answer, Violation> {
         let limit = self.agenda.now() + COMMIT_WITHIN;
         loop {
-            let node = self.dice.pick_from(self.well().iter()).expect("some node is well");
+            let nodes = if nodes.is_empty() { self.well() } else { nodes };
+            let node = self.dice.pick_from(nodes.iter()).expect("some node is well");
             let operation = operation(self);
             match self.call(node, partition, operation)? {
                 Ok(answer) => return Ok(answer),

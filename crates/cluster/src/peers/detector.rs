@@ -4,18 +4,21 @@ use std::time::Duration;
 
 use edgeward_paxos::{Configuration, Member, Reach};
 use edgeward_schema::{Header, Health, IncarnationRecord, Load, Pace, PeerMessage};
-use edgeward_topology::{NodeId, NodeState, Topology};
+use edgeward_topology::{NodeId, NodeState, Topology, ZoneId};
 
-use super::incarnations::{Exchange, Incarnations};
+use super::incarnations::Incarnations;
 use super::own_pauses::OwnPauses;
-use super::peer::{Liveness, Peer, Place, Route};
-use super::runs::Arrival;
+use super::path::Route;
+use super::peer::{Liveness, Peer, Place};
+use super::table::{Signal, Table};
+use super::third_zones::detour_round_trip;
 use crate::time::{Instant, Now, TICK, ms};
+use crate::timeouts::SLOW_HEARTBEAT;
 
 /// The least time for which a peer stays monitored.
-const RELAX_EVERY: Duration = ms(500);
+const RELAX_EVERY: Duration = SLOW_HEARTBEAT.checked_div(2).expect("two is not zero");
 
-/// A peer that went down, came up, or restarted.
+/// A peer that went down, came up, restarted, or began or ceased to be slow.
 #[derive(Clone, Copy, Debug)]
 pub struct PeerChange {
     /// Which peer.
@@ -28,15 +31,14 @@ pub struct PeerChange {
 pub struct Detector {
     me: Member,
     incarnations: Incarnations,
-    /// By node number.
-    table: Vec<Option<Box<(Peer, Exchange)>>>,
-    /// The peers that this node monitors, or that monitor it.
-    in_touch: Vec<NodeId>,
-    /// The peers that must be sent a frame at once.
-    heartbeats: Vec<NodeId>,
+    table: Table,
     changes: Vec<PeerChange>,
     pauses: OwnPauses,
     relax_at: Instant,
+    /// How long a neighbour may take to answer, if it is not to count as late.
+    late_after: Duration,
+    /// What this node's neighbours make of it, and since when.
+    own: (Liveness, Instant),
 }
 
 impl Detector {
@@ -52,12 +54,28 @@ impl Detector {
         };
         // Unless the peer is being heard, `member` may well be the newer of the two disks.
         let has_other_disk = peer.member() != member
-            && (self.incarnations.has_replaced(member) || peer.liveness() == Liveness::Up);
-        match peer.liveness() {
+            && (self.incarnations.has_replaced(member) || peer.is_known_up());
+        match peer.is_down() {
             _ if peer.place().is_removed || has_other_disk => Reach::Gone,
-            Liveness::Down => Reach::Down,
-            Liveness::Up | Liveness::Unknown => Reach::Up,
+            true => Reach::Down,
+            false => Reach::Up,
         }
+    }
+
+    /// The node's state, and since when. This node itself is `Up` or `Slow`.
+    pub fn liveness(&self, node: NodeId) -> (Liveness, Instant) {
+        match self.get(node) {
+            Some(peer) => peer.liveness(),
+            None if node == self.me.node => self.own,
+            None => (Liveness::Gone, Instant::default()),
+        }
+    }
+
+    /// Whether a zone has gone as a whole: several of its nodes are down, and none answers.
+    pub fn is_dark(&self, zone: ZoneId) -> bool {
+        let of_zone = || self.table.in_zone(zone);
+        of_zone().filter(|peer| peer.is_down() && !peer.place().is_near).count() >= 2
+            && !of_zone().any(|peer| peer.is_answering() && peer.is_known_up())
     }
 
     /// Whether the node is up with whatever disk, as far as is known.
@@ -73,17 +91,17 @@ impl Detector {
 
     /// Whether the node has said that it is handing off what it leads.
     pub fn is_leaving(&self, node: NodeId) -> bool {
-        self.lately_heard(node).is_some_and(|peer| peer.report().health == Health::Leaving)
+        self.table.lately_heard(node).is_some_and(|peer| peer.report().health == Health::Leaving)
     }
 
     /// Whether the node is down by this node's judgement, and not by its own word.
-    pub fn is_suspect(&self, node: NodeId) -> bool {
+    pub fn is_silent(&self, node: NodeId) -> bool {
         self.get(node).is_some_and(|peer| peer.is_down() && peer.report().health != Health::Unwell)
     }
 
     /// Whether the node has been neither heard from nor given up on.
     pub fn is_undecided(&self, node: NodeId) -> bool {
-        self.is_peer(node) && self.lately_heard(node).is_none()
+        self.is_peer(node) && self.table.lately_heard(node).is_none()
     }
 
     /// The node with its latest disk.
@@ -99,13 +117,13 @@ impl Detector {
 
     /// How busy the node last said that it was.
     pub fn load(&self, node: NodeId) -> Load {
-        self.lately_heard(node).map(|peer| peer.report().load).unwrap_or_default()
+        self.table.lately_heard(node).map(|peer| peer.report().load).unwrap_or_default()
     }
 
-    /// The round trip to the node, by the topology.
+    /// The round trip to the node, by the topology and the path in use.
     #[inline]
     pub fn round_trip(&self, node: NodeId) -> Duration {
-        self.get(node).map(|peer| peer.place().round_trip).unwrap_or_default()
+        self.get(node).map(Peer::round_trip).unwrap_or_default()
     }
 
     /// The longest round trip to any of `members`.
@@ -124,9 +142,9 @@ impl Detector {
     /// know best, so no member of their groups may have news that has yet to arrive.
     pub fn knows_disks(&self, next: &Configuration, current: &[Member]) -> bool {
         let has_news = |member: &Member| {
-            self.entry(member.node).is_some_and(|(peer, exchange)| {
+            self.table.get(member.node).is_some_and(|(peer, exchange)| {
                 let theirs = peer.report().incarnations_checksum;
-                peer.liveness() == Liveness::Up && exchange.has_news(theirs, &self.incarnations)
+                peer.is_known_up() && exchange.has_news(theirs, &self.incarnations)
             })
         };
         next.groups().all(|group| {
@@ -139,8 +157,8 @@ impl Detector {
 
     /// When [`crate::Cluster::on_tick`] should next be called. A failover does not wait for a tick.
     pub fn next_tick(&self, now: Instant) -> Instant {
-        let peers = self.in_touch.iter().filter_map(|node| self.get(*node));
-        let first = peers.filter_map(|peer| peer.timeout_at(now, self.pauses.margin())).min();
+        let own = self.pauses.margin();
+        let first = self.table.in_touch().filter_map(|peer| peer.judge_at(own, now)).min();
         let judge_at = |at: Instant| at.max(self.pauses.judge_from()).max(now + ms(2));
         first.map_or(now + TICK, |at| judge_at(at).min(now + TICK))
     }
@@ -148,7 +166,7 @@ impl Detector {
     /// `None` for this node itself, and for a node that is not in the topology.
     #[inline]
     pub fn get(&self, node: NodeId) -> Option<&Peer> {
-        self.entry(node).map(|(peer, _)| peer)
+        self.table.get(node).map(|(peer, _)| peer)
     }
 
     /// This node's own late turns.
@@ -157,19 +175,16 @@ impl Detector {
     }
 
     pub(crate) fn new(me: Member, now: Instant) -> Self {
-        let (incarnations, table, in_touch, heartbeats, changes) = Default::default();
-        let pauses = OwnPauses::new(now);
-        Self { me, incarnations, table, in_touch, heartbeats, changes, pauses, relax_at: now }
+        let (incarnations, table, changes) = Default::default();
+        let (pauses, relax_at, late_after, own) =
+            (OwnPauses::new(now), now, Duration::MAX, (Liveness::Up, now));
+        Self { me, incarnations, table, changes, pauses, relax_at, late_after, own }
     }
 
     pub(crate) fn check_invariants(&self) {
-        for (peer, _) in self.table.iter().flatten().map(Box::as_ref) {
-            let node = peer.member().node;
-            assert_eq!(peer.member(), self.incarnations.latest(node).member);
-            // Only the peers on this list are judged and sent heartbeats.
-            assert!(!peer.is_in_touch() || self.in_touch.contains(&node), "{node} is not listed");
-            assert!(peer.is_monitored() || peer.liveness() == Liveness::Unknown);
-            assert!(peer.is_down() || !peer.is_silent(), "{node} is silent, and counts as up");
+        self.table.check_invariants();
+        for member in self.table.all().map(Peer::member) {
+            assert_eq!(member, self.incarnations.latest(member.node).member);
         }
     }
 
@@ -177,10 +192,11 @@ impl Detector {
     pub(crate) fn set_topology(&mut self, topology: &Topology) {
         let home = topology.node(self.me.node).expect("a node is in its own topology").zone;
         for node in topology.nodes().filter(|node| node.id != self.me.node) {
-            self.table.resize_with(self.table.len().max(node.id.index() + 1), || None);
-            let new = || (Peer::new(self.incarnations.latest(node.id).member), Exchange::default());
-            self.table[node.id.index()].get_or_insert_with(|| new().into()).0.set_place(Place {
+            let new = || Peer::new(self.incarnations.latest(node.id).member);
+            self.table.get_or_add(node.id, new).set_place(Place {
+                zone: node.zone,
                 round_trip: topology.round_trip(home, node.zone),
+                detour: detour_round_trip(topology, home, node.zone),
                 is_near: node.zone == home,
                 is_removed: node.state == NodeState::Removed,
             });
@@ -193,37 +209,49 @@ impl Detector {
 
     /// Whether the member is known to be up, and willing to take on more.
     pub(crate) fn is_confirmed(&self, member: Member) -> bool {
-        let is_confirmed = |peer: &Peer| peer.member() == member && peer.liveness() == Liveness::Up;
+        let is_confirmed = |peer: &Peer| peer.member() == member && peer.is_known_up();
         member == self.me
             || self.get(member.node).is_some_and(is_confirmed) && !self.is_leaving(member.node)
     }
 
     /// Whether the node has said that its disk will not vote again unless an operator adopts it.
     pub(crate) fn is_in_doubt(&self, node: NodeId) -> bool {
-        self.lately_heard(node).is_some_and(|peer| peer.report().in_doubt)
+        self.table.lately_heard(node).is_some_and(|peer| peer.report().in_doubt)
     }
 
     /// How long the node has been down, or `None` if it is not.
     pub(crate) fn down_for(&self, node: NodeId, now: Instant) -> Option<Duration> {
-        self.get(node).filter(|peer| peer.is_down()).map(|peer| peer.judged_for(now))
+        self.get(node).filter(|peer| peer.is_down()).map(|peer| now - peer.liveness().1)
     }
 
     /// Whether the node came back from being down less than `span` ago.
     pub(crate) fn just_returned(&self, node: NodeId, span: Duration, now: Instant) -> bool {
-        self.get(node).is_some_and(|peer| peer.has_returned() && peer.judged_for(now) < span)
+        self.get(node).and_then(Peer::returned_at).is_some_and(|at| now - at < span)
     }
 
     /// The peers that are monitored, and whether each is up.
     pub(crate) fn monitored(&self) -> impl Iterator<Item = (NodeId, bool)> {
-        let peers = self.in_touch.iter().filter_map(|node| self.get(*node));
-        peers.filter(|peer| peer.is_monitored()).map(|peer| (peer.member().node, !peer.is_down()))
+        let peers = self.table.in_touch().filter(|peer| peer.is_monitored());
+        peers.map(|peer| (peer.member().node, !peer.is_down()))
     }
 
     pub(crate) fn monitor(&mut self, node: NodeId, pace: Pace, now: Instant) {
-        let peer = self.entry_mut(node).filter(|(peer, _)| !peer.place().is_removed);
+        let peer = self.table.get_mut(node).filter(|(peer, _)| !peer.place().is_removed);
         if peer.is_some_and(|(peer, _)| peer.monitor(pace, now)) {
-            keep_in_touch(node, &mut self.in_touch, &mut self.heartbeats);
+            self.table.keep_in_touch(node);
+            let (place, own) =
+                (self.get(node).expect("it is a peer").place(), self.pauses.margin());
+            if pace == Pace::Fast && self.is_dark(place.zone) {
+                self.table.get_mut(node).expect("it is a peer").0.suspect(own, now);
+            }
         }
+    }
+
+    /// A neighbour has found `node` to be down. This node checks, and does not take its word.
+    pub(crate) fn on_warning(&mut self, node: NodeId, now: Instant) {
+        let own = self.pauses.margin();
+        let peer = self.table.get_mut(node).filter(|(peer, _)| peer.pace() == Pace::Slow);
+        peer.into_iter().for_each(|(peer, _)| peer.suspect(own, now));
     }
 
     /// Relaxes the monitoring of peers that no partition has asked for lately.
@@ -232,28 +260,28 @@ impl Detector {
         // monitored in passing, the first would be forgotten again before the last had answered.
         if now >= self.relax_at {
             self.relax_at = now + RELAX_EVERY;
-            for node in &self.in_touch {
-                self.table[node.index()].as_mut().expect("it is in touch").0.relax();
-            }
+            self.table.relax();
         }
     }
 
-    pub(crate) fn on_header(&mut self, header: &Header, route: Route, now: Instant) -> Arrival {
-        let node = header.from.node;
-        let Some((peer, _)) = self.entry_mut(node) else { return Arrival::Ignored };
-        let standing = |peer: &Peer| (peer.liveness(), peer.report().boot, peer.report().in_doubt);
-        let (before, asked, was_silent) = (standing(peer), peer.asked(), peer.is_silent());
-        let arrival = peer.hear(header, route, now);
-        if arrival == Arrival::Ignored {
-            return arrival;
+    /// Returns whether the frame is from the present disk and process of a node of the cluster.
+    pub(crate) fn on_header(&mut self, header: &Header, route: Route, now: Instant) -> bool {
+        let (node, limits) = (header.from.node, (self.pauses.margin(), self.late_after));
+        let Some((peer, _)) = self.table.get_mut(node) else { return false };
+        let standing = |peer: &Peer| (peer.verdict(), peer.report().boot, peer.report().in_doubt);
+        let paths = |peer: &Peer| (peer.link().hearing(), peer.link().detour());
+        let (before, pace, paths_before) = (standing(peer), peer.pace(), paths(peer));
+        if !peer.hear(header, route, limits, now) {
+            return false;
         }
-        let must_answer = peer.asked() > asked || was_silent;
+        let must_answer = peer.pace() > pace || paths(peer) != paths_before;
         let change = (before != standing(peer)).then(|| PeerChange { node, up: !peer.is_down() });
+        self.table.probe_if_due(node, now);
         self.changes.extend(change);
         if must_answer {
-            keep_in_touch(node, &mut self.in_touch, &mut self.heartbeats);
+            self.table.keep_in_touch(node);
         }
-        arrival
+        true
     }
 
     /// Begins a turn, and returns how long ago the last one began.
@@ -261,32 +289,34 @@ impl Detector {
         self.pauses.on_turn(now)
     }
 
-    /// Judges who has gone silent, and queues the heartbeats that are due.
+    /// Judges who has gone silent, and queues the heartbeats and probes that are due.
     pub(crate) fn on_tick(&mut self, now: Instant) {
-        self.in_touch.retain(|&node| {
-            let (peer, _) = &mut **self.table[node.index()].as_mut().expect("it is in touch");
-            if self.pauses.may_judge(now) && peer.judge(now, self.pauses.margin()) {
-                self.changes.push(PeerChange { node, up: false });
-            }
-            if peer.is_heartbeat_due(now) {
-                self.heartbeats.push(node);
-            }
-            peer.is_in_touch()
-        });
+        if self.pauses.may_judge(now) {
+            let down = self.table.judge(self.pauses.margin(), now);
+            self.changes.extend(down.into_iter().map(|node| PeerChange { node, up: false }));
+        }
+        self.table.signal_due(now);
+        let (late_after, is_slow) = self.table.compare_neighbours();
+        let own = if is_slow { Liveness::Slow } else { Liveness::Up };
+        self.late_after = late_after;
+        if own != self.own.0 {
+            self.own = (own, now);
+            self.table.heartbeat_all();
+        }
     }
 
     pub(crate) fn on_sent(&mut self, node: NodeId, now: Instant) {
-        self.entry_mut(node).expect("frames go only to peers").0.on_sent(now);
+        self.table.get_mut(node).expect("frames go only to peers").0.on_sent(now);
     }
 
     /// Tells every peer in touch at once, after a change in this node's health.
     pub(crate) fn heartbeat_all(&mut self) {
-        self.heartbeats.extend(&self.in_touch);
+        self.table.heartbeat_all();
     }
 
     #[inline]
-    pub(crate) fn poll_heartbeat(&mut self) -> Option<NodeId> {
-        self.heartbeats.pop()
+    pub(crate) fn poll_signal(&mut self) -> Option<Signal> {
+        self.table.poll_signal()
     }
 
     pub(crate) fn take_changes(&mut self) -> Vec<PeerChange> {
@@ -301,10 +331,11 @@ impl Detector {
         let news = self.incarnations.merge(told);
         for node in news.iter().map(|it| it.member.node) {
             let latest = self.incarnations.latest(node).member;
-            let Some((peer, _)) = self.entry_mut(node) else { continue };
+            let Some((peer, _)) = self.table.get_mut(node) else { continue };
             peer.change_disk(latest);
-            if let liveness @ (Liveness::Up | Liveness::Down) = peer.liveness() {
-                self.changes.push(PeerChange { node, up: liveness == Liveness::Up });
+            if peer.verdict() != Liveness::Unknown {
+                let up = !peer.is_down();
+                self.changes.push(PeerChange { node, up });
             }
         }
         news
@@ -341,32 +372,11 @@ impl Detector {
             }
         }
         let (is_same, own_margin) = (theirs == self.incarnations.checksum(), self.pauses.margin());
-        let (peer, exchange) = self.entry_mut(node).expect("it is a peer");
+        let (peer, exchange) = self.table.get_mut(node).expect("it is a peer");
         if is_same || was_told {
             exchange.on_merged(theirs);
         }
-        let wait = || peer.place().round_trip + peer.margin(own_margin, now.instant);
+        let wait = || peer.round_trip() + peer.margin(own_margin, now.instant);
         (news, !is_same && exchange.may_tell(wait(), now.instant))
     }
-
-    /// What a peer said of itself holds only while it is monitored, or nobody would hear of a change.
-    fn lately_heard(&self, node: NodeId) -> Option<&Peer> {
-        self.get(node).filter(|peer| peer.liveness() != Liveness::Unknown)
-    }
-
-    #[inline]
-    fn entry(&self, node: NodeId) -> Option<&(Peer, Exchange)> {
-        self.table.get(node.index())?.as_deref()
-    }
-
-    fn entry_mut(&mut self, node: NodeId) -> Option<&mut (Peer, Exchange)> {
-        self.table.get_mut(node.index())?.as_deref_mut()
-    }
-}
-
-fn keep_in_touch(node: NodeId, in_touch: &mut Vec<NodeId>, heartbeats: &mut Vec<NodeId>) {
-    if !in_touch.contains(&node) {
-        in_touch.push(node);
-    }
-    heartbeats.push(node);
 }

@@ -1,26 +1,39 @@
-//! The way to strangers in other zones.
+//! The way to strangers in other zones, and round bad links.
 //!
 //! Visitors, directory lookups and moves would in time connect every node to every other, and each
 //! first contact would wait some long round trips for a handshake. So in a large cluster a frame for
 //! a stranger goes to a *gateway* in the stranger's zone, which passes it on. A node has gateways of
 //! its own only in the nearest zones. For each other zone, one node is the *exit* for all of its own.
+//!
+//! Gateways are always connected, so a detour goes through them too: to the gateway in a third zone,
+//! from there to that node's gateway in the receiver's zone, and on to the receiver.
 
 use edgeward_schema::Pace;
 use edgeward_topology::{NodeId, Topology, Zone, ZoneId};
 
 use super::detector::Detector;
 use super::peer::Peer;
+use super::third_zones::{NEAR_ZONES, third_zones};
 use crate::time::Instant;
 
-/// A zone's loss sends its load to its neighbours all at once, which is too much for one exit.
-const NEAR_ZONES: usize = 2;
 /// How many of a zone's nodes are tried as the gateway before the zone is taken to be dark.
 const GATEWAY_CANDIDATES: usize = 3;
 
-/// The way into each zone. Where there is none, frames go straight to their nodes.
+/// The way into each other zone that has a node to relay.
 #[derive(Default)]
 pub(crate) struct Gateways {
     by_zone: Vec<Option<Way>>,
+    /// Whether the cluster is so small that frames go straight to their nodes, but for detours.
+    is_mesh: bool,
+}
+
+/// The node that a frame is handed to, if it does not go straight to its receiver.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Relay {
+    /// An exit or a gateway, because there is no connection to the receiver.
+    Usual(NodeId),
+    /// The first node of a way round a bad link.
+    Detour(NodeId),
 }
 
 #[derive(Clone, Copy)]
@@ -32,7 +45,7 @@ struct Way {
 
 impl Gateways {
     /// Picks a way into each other zone, and monitors the gateways that this node uses. A small
-    /// cluster uses none, but monitors them all the same, since they also carry news between zones.
+    /// cluster uses them only for detours, and to carry news between zones.
     pub(crate) fn choose(
         me: NodeId,
         topology: &Topology,
@@ -55,10 +68,10 @@ impl Gateways {
                 // A whole zone waits for an exit to notice that its gateway has died.
                 (place, exit, if exit.is_none() { Pace::Fast } else { Pace::None })
             };
-            let gateway = choose_gateway(zone, place, pace, peers, now).filter(|_| !is_mesh);
+            let gateway = choose_gateway(zone, place, pace, peers, now);
             by_zone[zone.id.index()] = gateway.map(|gateway| Way { exit, gateway });
         }
-        Self { by_zone }
+        Self { by_zone, is_mesh }
     }
 
     /// The nodes whose clocks speak for each zone: all of this node's own, and a few of any other.
@@ -72,14 +85,63 @@ impl Gateways {
         topology.zones().iter().filter(|zone| !zone.nodes.is_empty()).map(choose).collect()
     }
 
-    pub(crate) fn of(&self, zone: ZoneId) -> Option<NodeId> {
-        self.way_into(zone).map(|way| way.gateway)
+    /// How this node's own frames go to a peer.
+    #[inline]
+    pub(crate) fn route(&self, to: NodeId, peers: &Detector, now: Instant) -> Option<Relay> {
+        let peer = peers.get(to)?;
+        // The first frames to a peer take the detour that the gateway into its zone needs.
+        let gateway = || peers.get(self.way_into(peer.place().zone)?.gateway);
+        let known =
+            if peer.is_answering() { Some(peer) } else { gateway().filter(|_| !peer.is_down()) };
+        match peer.link().detour().or_else(|| known?.link().detour()).filter(|via| *via != to) {
+            Some(via) => Some(Relay::Detour(via)),
+            None => self.usual_relay(to, peers, now).map(Relay::Usual),
+        }
     }
 
-    /// Who is to relay frames for a node of `zone` to which there is no connection.
-    pub(crate) fn first_relay(&self, to: NodeId, zone: ZoneId, peers: &Detector) -> Option<NodeId> {
-        let way = self.way_into(zone).filter(|way| way.gateway != to || way.exit.is_some())?;
-        Some(way.exit.unwrap_or(way.gateway)).filter(|relay| may_relay(*relay, peers))
+    /// Who relays this node's frames for a peer that has asked for no detour, if there is no connection.
+    pub(crate) fn usual_relay(&self, to: NodeId, peers: &Detector, now: Instant) -> Option<NodeId> {
+        let peer = peers.get(to).filter(|peer| !self.is_mesh && !peer.is_connected(now))?;
+        let way = self.way_into(peer.place().zone);
+        let way = way.filter(|way| way.gateway != to || way.exit.is_some())?;
+        let relay =
+            Some(way.exit.unwrap_or(way.gateway)).filter(|relay| may_relay(*relay, peers))?;
+        Some(peers.get(relay)?.link().detour().unwrap_or(relay))
+    }
+
+    /// Where this node passes on another's frame for `to`. It came from the node `from`.
+    pub(crate) fn next_hop(&self, from: NodeId, to: NodeId, peers: &Detector) -> Option<NodeId> {
+        let is_exit = peers.get(from)?.place().is_near;
+        let way = self.way_into(peers.get(to)?.place().zone);
+        let next = way.map_or(to, |way| way.exit.filter(|_| !is_exit).unwrap_or(way.gateway));
+        Some(peers.get(next)?.link().detour().unwrap_or(next)).filter(|next| *next != from)
+    }
+
+    /// The third parties through which `to` is probed. For a peer in another zone they are the gateways
+    /// of the two zones that are least out of the way, and a neighbour, in case only one site's link is
+    /// bad. For a neighbour they are two others, on other sites if there are any.
+    pub(crate) fn third_parties(
+        &self,
+        (me, to): (NodeId, NodeId),
+        topology: &Topology,
+        peers: &Detector,
+    ) -> Vec<NodeId> {
+        let ((home, place), (theirs, _)) = (home_of(me, topology), home_of(to, topology));
+        let is_usable = |node: &NodeId| {
+            let is_direct = |peer: &Peer| peer.is_answering() && peer.link().detour().is_none();
+            *node != to && peers.get(*node).is_some_and(is_direct)
+        };
+        let site = |node| topology.node(node).map(|node| node.site);
+        let mut near =
+            Vec::from_iter(from_place(&home.nodes, place + to.index(), 1).filter(is_usable));
+        near.sort_by_key(|node| [me, to].map(site).contains(&site(*node)));
+        if home.id == theirs.id {
+            near.truncate(2);
+            return near;
+        }
+        let ways = third_zones(topology, home.id, theirs.id).into_iter();
+        let gateways = ways.filter_map(|(_, zone)| Some(self.way_into(zone)?.gateway));
+        gateways.filter(is_usable).take(2).chain(near.first().copied()).collect()
     }
 
     fn way_into(&self, zone: ZoneId) -> Option<Way> {
@@ -110,7 +172,7 @@ fn choose_gateway(
 /// A node that has yet to answer, or is still checking its disk, will do as a relay. Otherwise a cold
 /// start would connect everybody to everybody.
 fn may_relay(node: NodeId, peers: &Detector) -> bool {
-    peers.is_node_up(node) || peers.get(node).is_some_and(Peer::is_only_unwell)
+    peers.is_node_up(node) || peers.get(node).is_some_and(Peer::is_answering)
 }
 
 /// The node's zone, and its place in that zone's list.

@@ -1,18 +1,29 @@
-//! Other nodes: who is alive, with which disk, and how to reach those in other zones.
+//! Other nodes: who is alive, with which disk, and how to reach them.
 //!
 //! Liveness is kept for pairs of nodes and never for partitions, so a quiet partition costs nothing.
 //! It only decides when to act. A wrong judgement costs time, and never safety.
+//!
+//! A peer that falls silent is first *suspect*. It is then probed through third parties, as in SWIM,
+//! and is *down* only if it does not answer that way either. If it does answer, the link is bad and the
+//! peer is not, and the path that worked becomes a *detour* for all frames, as in Nifty.
 
 mod detector;
 mod gateways;
 mod incarnations;
+mod link;
+mod monitor;
 mod own_pauses;
+mod path;
 mod peer;
-mod runs;
-mod timeout_margin;
+mod response_time;
+mod table;
+mod third_zones;
 
 pub use detector::{Detector, PeerChange};
 pub(crate) use gateways::Gateways;
+pub use gateways::Relay;
+pub(crate) use link::Probe;
 pub use own_pauses::OwnPauses;
-pub use peer::{Peer, Route};
-pub use runs::Arrival;
+pub use path::Route;
+pub use peer::{Liveness, Peer};
+pub(crate) use table::Signal;

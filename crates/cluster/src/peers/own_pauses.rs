@@ -2,13 +2,14 @@
 
 use std::time::Duration;
 
-use super::timeout_margin::TimeoutMargin;
-use crate::time::{Instant, TICK, ms};
+use super::response_time::Margin;
+use crate::time::{Instant, TICK};
+use crate::timeouts::{DETECTION, HEARTBEAT, SLOW_HEARTBEAT};
 
 /// After this long between two turns, silence from peers is more likely this node's own deafness.
-const PAUSE: Duration = ms(90);
+const PAUSE: Duration = HEARTBEAT.saturating_mul(2);
 /// The timeout margin of a node that gets only a few turns a second.
-const STARVED: Duration = ms(700);
+const STARVED: Duration = DETECTION.saturating_mul(6);
 
 /// How late this node's own turns have been.
 pub struct OwnPauses {
@@ -16,21 +17,21 @@ pub struct OwnPauses {
     /// No peer is judged before this, so that its frames can first be read.
     judge_from: Instant,
     /// A node that has stood still expects the same of its peers.
-    margin: TimeoutMargin,
+    margin: Margin,
 }
 
 impl OwnPauses {
     /// Whether the node gets only a few turns a second.
     pub fn is_starved(&self, now: Instant) -> bool {
         // The margin outlasts the starving by up to a minute, so the last pause must be recent too.
-        now < self.judge_from + ms(1000) && self.margin.left(now) > STARVED
+        now < self.judge_from + SLOW_HEARTBEAT && self.margin.left(now) > STARVED
     }
 
     pub(super) fn new(now: Instant) -> Self {
-        Self { turn_at: now, judge_from: now, margin: TimeoutMargin::default() }
+        Self { turn_at: now, judge_from: now, margin: Margin::default() }
     }
 
-    pub(crate) fn margin(&self) -> TimeoutMargin {
+    pub(crate) fn margin(&self) -> Margin {
         self.margin
     }
 

@@ -1,52 +1,47 @@
-//! What is known about one other node.
+//! What is known about one other node, and what is concluded from it.
 
 use std::time::Duration;
 
 use edgeward_paxos::Member;
 use edgeward_schema::{Header, Health, LinkReport, Load, Pace};
+use edgeward_storage::Lsn;
+use edgeward_topology::ZoneId;
 
-use super::runs::{Arrival, Runs};
-use super::timeout_margin::TimeoutMargin;
+use super::link::{Link, Probe};
+use super::monitor::Monitor;
+use super::path::Route;
+use super::response_time::{Margin, ResponseTime};
 use crate::time::{Instant, ms};
+use crate::timeouts::{self, DETECTION, SLOW_HEARTBEAT};
 
-/// How often a heartbeat is sent on an idle link, and how long a silence means death. Each spacing is
-/// a little under a whole number of ticks, so that a tick that comes early does not skip a heartbeat.
-const NEAR: (Duration, Duration) = (ms(35), ms(125));
-const FAR: (Duration, Duration) = (ms(75), ms(260));
-const SLOW: (Duration, Duration) = (ms(990), ms(3500));
-/// Allowed for a first connection, besides its round trips.
-const CONNECTING: Duration = ms(500);
 /// A connection is counted on for this long after it last delivered a frame.
 const CONNECTED_FOR: Duration = ms(20_000);
-/// A move between zones has its old and new members monitor each other for a second or two. That is
-/// not worth connections, which would outlive it by minutes.
-const PASSING: Duration = ms(4000);
-/// Heartbeats are spaced further by one part in this many of their receiver's timeout margin. They are
-/// much of the work of a starved machine.
-const MARGIN_PER_SPACING: u32 = 4;
 
-/// How a frame came.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Route {
-    /// On a connection from its sender.
-    Direct,
-    /// Through a gateway.
-    Relayed,
-}
-
+/// What the failure detector says of a node.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(super) enum Liveness {
-    /// It is not monitored, or has not been for long enough.
+pub enum Liveness {
+    /// It is not monitored, or has yet to answer. It is presumed to be up.
     #[default]
     Unknown,
+    /// It and this node hear each other, perhaps by a detour.
     Up,
+    /// It is up, but most of its neighbours find it much slower than the rest of their zone.
+    Slow,
+    /// It or this node has stopped hearing the other, and other paths are being tried.
+    Suspect,
+    /// No path works, or it has said that it cannot vote.
     Down,
+    /// It has been removed from the cluster.
+    Gone,
 }
 
 /// Where the topology puts a peer.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Place {
+    pub(super) zone: ZoneId,
     pub(super) round_trip: Duration,
+    /// The round trip by way of the nearest third party.
+    pub(super) detour: Duration,
     /// Whether it is in this node's zone.
     pub(super) is_near: bool,
     pub(super) is_removed: bool,
@@ -60,6 +55,8 @@ pub(super) struct Report {
     pub(super) in_doubt: bool,
     pub(super) load: Load,
     pub(super) incarnations_checksum: u32,
+    /// How far its log has been synced, and when that last changed.
+    pub(super) synced: (Lsn, Instant),
 }
 
 /// What a node knows about one other node.
@@ -68,67 +65,54 @@ pub struct Peer {
     member: Member,
     place: Place,
     report: Report,
-    judgement: Judgement,
+    verdict: Verdict,
     monitor: Monitor,
-    margins: Margins,
-    runs: Runs,
+    link: Link,
+    /// The ID of the process that is speaking, and the sequence number of its newest frame.
+    run: Option<(u32, u64)>,
     /// When a frame last came from this disk, and when one last came straight from the node.
     heard_at: Option<Instant>,
     heard_directly_at: Option<Instant>,
-    sent_at: Instant,
 }
 
 #[derive(Default)]
-struct Judgement {
+struct Verdict {
+    /// Never [`Liveness::Suspect`] or [`Liveness::Gone`], which follow from the link and the place.
     liveness: Liveness,
     since: Instant,
-    /// Whether it is up, and had failed before.
-    has_returned: bool,
-    /// Whether it is down after having been up, or for its silence.
+    /// When it last came back after a failure.
+    returned_at: Option<Instant>,
+    /// Whether it is down after having been up, or for its silence. A peer that is first met while it
+    /// starts has not failed, as far as this node knows.
     has_failed: bool,
-    /// Whether it has been silent for longer than its timeout.
-    is_silent: bool,
-}
-
-#[derive(Default)]
-struct Monitor {
-    /// How closely this node monitors it, and the most that was asked for in this sweep and the last.
-    wanted: Pace,
-    wanted_lately: [Pace; 2],
-    /// How closely it monitors this node.
-    asked: Pace,
-    since: Instant,
-    /// When monitoring was last asked for.
-    renewed_at: Instant,
-    /// Silence before this is not held against it, because it had not been asked to speak.
-    excused_until: Instant,
-}
-
-#[derive(Default)]
-struct Margins {
-    /// For its late heartbeats.
-    earned: TimeoutMargin,
-    /// The margin that this node last told it of, and that it last told this node of.
-    given: Duration,
-    received: Duration,
 }
 
 impl Peer {
+    /// Whether this node monitors it, or it monitors this node.
+    pub fn is_in_touch(&self) -> bool {
+        self.monitor.pace() != Pace::None
+    }
+
+    /// Whether it is monitored for more than a passing reason, or may only have lost its gateway.
+    pub fn deserves_connection(&self, has_messages: bool, now: Instant) -> bool {
+        self.is_monitored() && (self.monitor.is_lasting(has_messages, now) || self.is_down())
+    }
+
+    /// What the next frame tells it about the link.
+    pub fn link_report(&self, now: Instant) -> LinkReport {
+        self.link.report(self.monitor.wanted(), now)
+    }
+
     pub(super) fn new(member: Member) -> Self {
-        let (place, report, judgement, monitor, margins, runs, sent_at) = Default::default();
+        let (place, report, verdict, monitor, link, run) = Default::default();
         let (heard_at, heard_directly_at) = (None, None);
-        Self {
-            member,
-            place,
-            report,
-            judgement,
-            monitor,
-            margins,
-            runs,
-            heard_at,
-            heard_directly_at,
-            sent_at,
-        }
+        Self { member, place, report, verdict, monitor, link, run, heard_at, heard_directly_at }
+    }
+
+    pub(super) fn check_invariants(&self) {
+        self.link.check_invariants();
+        assert!(self.is_monitored() || self.verdict.liveness == Liveness::Unknown);
+        assert!(self.is_in_touch() || self.link.suspect_since().is_none());
     }
 
     #[inline]
@@ -149,13 +133,56 @@ impl Peer {
         &self.report
     }
 
-    #[inline]
-    pub(super) fn liveness(&self) -> Liveness {
-        self.judgement.liveness
+    pub(super) fn link(&self) -> &Link {
+        &self.link
     }
 
-    pub(crate) fn is_down(&self) -> bool {
-        self.liveness() == Liveness::Down
+    pub(super) fn pace(&self) -> Pace {
+        self.monitor.pace()
+    }
+
+    /// Its state, and since when.
+    pub(super) fn liveness(&self) -> (Liveness, Instant) {
+        match self.link.suspect_since() {
+            _ if self.place.is_removed => (Liveness::Gone, self.verdict.since),
+            Some(since) if self.is_monitored() && !self.is_down() => (Liveness::Suspect, since),
+            _ => (self.verdict.liveness, self.verdict.since),
+        }
+    }
+
+    /// Its state, with a suspicion left aside, since most come to nothing.
+    #[inline]
+    pub(super) fn verdict(&self) -> Liveness {
+        self.verdict.liveness
+    }
+
+    #[inline]
+    pub(super) fn is_down(&self) -> bool {
+        self.verdict.liveness == Liveness::Down
+    }
+
+    #[inline]
+    pub(super) fn is_known_up(&self) -> bool {
+        matches!(self.verdict.liveness, Liveness::Up | Liveness::Slow)
+    }
+
+    /// Whether it is monitored, and frames get through both ways. It may be unwell.
+    pub(super) fn is_answering(&self) -> bool {
+        self.verdict.liveness != Liveness::Unknown
+            && !self.place.is_removed
+            && self.link.suspect_since().is_none()
+    }
+
+    pub(crate) fn was_just_heard(&self) -> bool {
+        self.is_known_up() && self.is_answering() && self.monitor.pace() == Pace::Fast
+    }
+
+    pub(crate) fn earned_margin(&self) -> Margin {
+        self.response().margin()
+    }
+
+    pub(super) fn returned_at(&self) -> Option<Instant> {
+        self.verdict.returned_at.filter(|_| self.is_known_up())
     }
 
     /// Its boot count, if this disk has been heard from.
@@ -163,230 +190,204 @@ impl Peer {
         self.heard_at.map(|_| self.report.boot)
     }
 
-    /// Whether it can pass frames on, even if it is still checking its disk or has no room there.
-    pub(super) fn is_only_unwell(&self) -> bool {
-        self.report.health == Health::Unwell && !self.is_silent() && !self.place.is_removed
-    }
-
-    /// Whether this node monitors it, or it monitors this node.
-    pub fn is_in_touch(&self) -> bool {
-        self.monitor.wanted.max(self.monitor.asked) != Pace::None
-    }
-
-    /// How long its liveness has been what it is.
-    pub(super) fn judged_for(&self, now: Instant) -> Duration {
-        now - self.judgement.since
-    }
-
-    pub(super) fn has_returned(&self) -> bool {
-        self.judgement.has_returned
-    }
-
-    pub(super) fn is_silent(&self) -> bool {
-        self.judgement.is_silent
-    }
-
     /// `None` until this disk has been heard from.
     pub(super) fn run_id(&self) -> Option<u32> {
-        self.runs.run_id()
+        self.run.map(|(run_id, _)| run_id)
     }
 
     pub(super) fn is_monitored(&self) -> bool {
-        self.monitor.wanted != Pace::None
+        self.monitor.wanted() != Pace::None
     }
 
-    /// How closely it monitors this node.
-    pub(super) fn asked(&self) -> Pace {
-        self.monitor.asked
+    pub(super) fn response(&self) -> &ResponseTime {
+        self.link.response()
     }
 
-    pub(crate) fn earned_margin(&self) -> TimeoutMargin {
-        self.margins.earned
+    /// By the topology, for the path that is in use.
+    #[inline]
+    pub(super) fn round_trip(&self) -> Duration {
+        if self.link.is_detoured() { self.place.detour } else { self.place.round_trip }
     }
 
     /// Its own margin or this node's, since what starves one often starves the other.
-    pub(super) fn margin(&self, own: TimeoutMargin, now: Instant) -> Duration {
-        self.margins.earned.max(own).left(now)
+    pub(super) fn margin(&self, own: Margin, now: Instant) -> Duration {
+        self.response().margin().max(own).left(now)
     }
 
-    pub(crate) fn was_just_heard(&self, now: Instant, own: TimeoutMargin) -> bool {
-        let timeout = self.timing(Pace::Fast).1 + self.margin(own, now);
-        self.liveness() == Liveness::Up
-            && self.heard_at.is_some_and(|at| now - at < timeout * 2 / 3)
-    }
-
-    pub(crate) fn is_connected(&self, now: Instant) -> bool {
+    pub(super) fn is_connected(&self, now: Instant) -> bool {
         self.heard_directly_at.is_some_and(|at| now - at < CONNECTED_FOR)
-    }
-
-    /// Whether it is monitored for more than a passing reason, or may only have lost its gateway.
-    pub fn deserves_connection(&self, has_messages: bool, now: Instant) -> bool {
-        // Monitoring lingers on a quiet node, so its age counts only up to its last use.
-        let used_at = if has_messages { now } else { self.monitor.renewed_at };
-        self.is_monitored()
-            && (used_at - self.monitor.since >= PASSING || self.liveness() == Liveness::Down)
     }
 
     /// Returns whether the monitoring became closer, which the peer must be told.
     pub(super) fn monitor(&mut self, pace: Pace, now: Instant) -> bool {
-        let monitor = &mut self.monitor;
-        (monitor.wanted_lately[0], monitor.renewed_at) = (monitor.wanted_lately[0].max(pace), now);
-        if pace <= monitor.wanted {
-            return false;
+        let before = self.monitor.pace();
+        let is_closer = self.monitor.renew(pace, now);
+        if self.monitor.pace() > before {
+            let round_trip = self.round_trip();
+            self.link.excuse_until(match self.is_known_up() || self.is_connected(now) {
+                true => now + round_trip,
+                false => now + timeouts::first_contact(round_trip),
+            });
         }
-        monitor.excused_until = match self.judgement.liveness {
-            Liveness::Up => now + self.place.round_trip,
-            Liveness::Unknown | Liveness::Down => now + CONNECTING + self.place.round_trip * 4,
-        };
-        if std::mem::replace(&mut monitor.wanted, pace) == Pace::None {
-            monitor.since = now;
-        }
-        true
+        is_closer
     }
 
-    /// Lowers the pace to the closest that was asked for in the last two sweeps.
-    pub(super) fn relax(&mut self) {
-        let [this_sweep, last_sweep] = self.monitor.wanted_lately;
+    /// Returns whether the monitoring became less close, which the peer must be told.
+    pub(super) fn relax(&mut self) -> bool {
+        let before = self.monitor.wanted();
         // If it were forgotten, a dead peer would count as up, and be chosen again and again.
-        let least = if self.liveness() == Liveness::Down { Pace::Slow } else { Pace::None };
-        let wanted = this_sweep.max(last_sweep).max(least);
-        self.monitor.wanted = if self.place.is_removed { Pace::None } else { wanted };
-        self.monitor.wanted_lately = [Pace::None, this_sweep];
-        if !self.is_monitored() {
-            (self.judgement.liveness, self.judgement.is_silent) = (Liveness::Unknown, false);
+        self.monitor.relax(if self.is_down() { Pace::Slow } else { Pace::None });
+        if self.place.is_removed {
+            self.monitor = Monitor::default();
         }
+        if !self.is_monitored() {
+            self.verdict.liveness = Liveness::Unknown;
+        }
+        self.forget_link_if_unused();
+        self.monitor.wanted() < before && !self.place.is_removed
     }
 
     /// What was heard from the old disk says nothing of the new one.
     pub(super) fn change_disk(&mut self, member: Member) {
         if std::mem::replace(&mut self.member, member) != member {
-            self.runs.end_current();
-            (self.heard_at, self.report.in_doubt) = (None, false);
+            (self.run, self.heard_at, self.report.in_doubt) = (None, None, false);
         }
     }
 
-    pub(super) fn hear(&mut self, header: &Header, route: Route, now: Instant) -> Arrival {
+    /// Takes in a frame's header, and returns whether the frame is from this peer's present disk and
+    /// process. An answer that takes longer than `late_after` counts as late.
+    pub(super) fn hear(
+        &mut self,
+        header: &Header,
+        route: Route,
+        (own, late_after): (Margin, Duration),
+        now: Instant,
+    ) -> bool {
         if self.place.is_removed || header.from != self.member {
-            return Arrival::Ignored;
+            return false;
         }
         if self.run_id() != Some(header.run_id) {
             // A higher boot count proves a restart. Otherwise there is no telling a late frame from
             // a new process, so the one that is speaking keeps the name until it falls silent.
             let has_restarted = header.position.boot > self.report.boot;
-            if !has_restarted && self.heard_at.is_some_and(|at| now - at < NEAR.1) {
-                return Arrival::Ignored;
+            if !has_restarted && self.heard_at.is_some_and(|at| now - at < DETECTION) {
+                return false;
             }
-            self.runs.switch_to(header.run_id);
-            (self.report.boot, self.monitor.asked) = (header.position.boot, Pace::None);
+            self.run = Some((header.run_id, 0));
+            self.link.forget();
+            self.report.boot = header.position.boot;
         }
-        self.note_delay(header.sequence, now);
         self.heard_at = Some(now);
         if route == Route::Direct {
             self.heard_directly_at = Some(now);
         }
-        if header.sequence > self.runs.highest() {
-            self.believe(header, now);
+        let is_newest = Some((header.run_id, header.sequence)) > self.run;
+        if is_newest {
+            self.run = Some((header.run_id, header.sequence));
+            let Header { position, health, in_doubt, load, incarnations_checksum, .. } = *header;
+            let (boot, before) = (position.boot, self.report.synced);
+            let synced = if before.0 == position.synced { before } else { (position.synced, now) };
+            self.report = Report { boot, health, in_doubt, load, incarnations_checksum, synced };
+            self.monitor.set_asked(header.link.wants);
         }
-        self.runs.see(header.sequence)
+        let gap = self.timeout(own, now);
+        let patience = timeouts::suspicion(Pace::Fast, self.margin(own, now)) + self.confirmation();
+        let report = is_newest.then_some(header.link);
+        if let Some(took) = self.link.hear(route, report, (gap, patience), now) {
+            self.record(took, late_after, now);
+        }
+        self.forget_link_if_unused();
+        if is_newest && self.is_monitored() {
+            self.believe(now);
+        }
+        true
     }
 
-    /// Returns whether it has just been found to be down.
-    pub(super) fn judge(&mut self, now: Instant, own: TimeoutMargin) -> bool {
-        let (last, margin) = (self.heard_at.unwrap_or_default(), self.margin(own, now));
-        if now - last > SLOW.1 + margin {
-            self.monitor.asked = Pace::None;
+    /// Somebody has a reason to think that it is down. This does not wait for its next heartbeat.
+    pub(super) fn suspect(&mut self, own: Margin, now: Instant) {
+        if self.is_monitored() {
+            self.link.suspect(self.confirmation() + self.margin(own, now), now);
         }
-        let silence = now - last.max(self.monitor.excused_until);
-        if !self.is_monitored() || silence <= self.timing(self.monitor.wanted).1 + margin {
-            return false;
-        }
-        (self.judgement.is_silent, self.judgement.has_failed) = (true, true);
-        self.judgement.set(Liveness::Down, now)
     }
 
-    /// When it will be found to be down, unless it is heard first.
-    pub(super) fn timeout_at(&self, now: Instant, own: TimeoutMargin) -> Option<Instant> {
-        let last = self.heard_at.filter(|_| self.liveness() == Liveness::Up)?;
-        let timeout = self.timing(self.monitor.wanted).1 + self.margin(own, now);
-        Some(last.max(self.monitor.excused_until) + timeout + ms(1))
-    }
-
-    pub(super) fn is_heartbeat_due(&self, now: Instant) -> bool {
-        // Asking to be told often takes only a rare reminder, unless there has been no answer.
-        let reminder = match (self.monitor.wanted, self.liveness()) {
-            (Pace::Fast, Liveness::Unknown | Liveness::Down) => Pace::Fast,
-            (wanted, _) => wanted.min(Pace::Slow),
-        };
-        let pace = self.monitor.asked.max(reminder);
-        pace != Pace::None && now - self.sent_at >= self.spacing(pace, self.margins.received)
-    }
-
-    /// What the next frame tells it about the link.
-    pub fn link_report(&self, now: Instant) -> LinkReport {
-        let margin = self.margins.earned.left(now);
-        LinkReport {
-            wants: self.monitor.wanted,
-            margin_ms: margin.as_millis() as u16,
-            deaf: self.is_silent(),
-            hears: self.heard_at.is_some_and(|at| now - at < SLOW.1 + margin),
+    /// Suspects it if it has been silent for too long, and gives it up if it has then not answered.
+    pub(super) fn judge(&mut self, own: Margin, now: Instant) {
+        if self.link.silent_at(self.timeout(own, now)).is_some_and(|at| now >= at) {
+            // If it is alive, it is probing too, or is about to be told to by a frame that takes the
+            // usual path. Either way, the frames cross that path and the detour at most once each.
+            let transit = (self.place.round_trip + self.place.detour) / 2;
+            self.link.suspect(timeouts::confirmation(transit), now);
         }
+        if self.is_monitored() && self.link.is_dead(now) {
+            self.verdict.set(Liveness::Down, now);
+            self.verdict.has_failed = true;
+        }
+        if self.link.is_dead(now) && now - self.heard_at.unwrap_or_default() > SLOW_HEARTBEAT * 3 {
+            self.monitor.set_asked(Pace::None);
+        }
+        self.forget_link_if_unused();
+    }
+
+    /// When [`Self::judge`] will next have something to do, unless it is heard first.
+    pub(super) fn judge_at(&self, own: Margin, now: Instant) -> Option<Instant> {
+        let at = self.link.deadline().or_else(|| self.link.silent_at(self.timeout(own, now)));
+        at.filter(|_| self.is_monitored() && !self.is_down())
+    }
+
+    pub(super) fn take_probe(&mut self, now: Instant) -> Option<Probe> {
+        self.link.take_probe(self.monitor.pace(), now)
     }
 
     pub(super) fn on_sent(&mut self, now: Instant) {
-        (self.sent_at, self.margins.given) = (now, self.margins.earned.left(now));
+        self.link.on_sent(now);
     }
 
-    /// Takes in the newest header.
-    fn believe(&mut self, header: &Header, now: Instant) {
-        let Header { position, health, in_doubt, load, incarnations_checksum, link, .. } = *header;
-        self.report = Report { boot: position.boot, health, in_doubt, load, incarnations_checksum };
-        (self.monitor.asked, self.margins.received) = (link.wants, ms(link.margin_ms.into()));
-        self.judgement.is_silent = false;
-        // A link that works only one way is of no use. A peer that does not monitor this node cannot
-        // know that it is deaf, but this node can, once it has been calling for long enough.
-        let is_overdue = self.liveness() == Liveness::Down || now - self.monitor.since > SLOW.1;
-        let is_up = health != Health::Unwell && !link.deaf && (link.hears || !is_overdue);
-        if self.is_monitored() {
-            self.judgement.set(if is_up { Liveness::Up } else { Liveness::Down }, now);
+    /// How long a silence makes it suspect.
+    fn timeout(&self, own: Margin, now: Instant) -> Duration {
+        timeouts::suspicion(self.monitor.pace(), self.margin(own, now))
+    }
+
+    /// How long a probe and its answer take, if both go by a detour.
+    fn confirmation(&self) -> Duration {
+        timeouts::confirmation(self.place.detour)
+    }
+
+    fn record(&mut self, took: Duration, late_after: Duration, now: Instant) {
+        // One lost packet costs another round trip, and is no sign of a starved machine.
+        let delay = took.saturating_sub(self.round_trip() * 2);
+        let sync = Duration::from_micros(self.report.load.sync_wait.mean_us.into());
+        // An idle node goes on reporting its last sync.
+        let sync = if now - self.report.synced.1 <= sync * 2 { sync } else { Duration::ZERO };
+        let late_after = if self.place.is_near { late_after } else { Duration::MAX };
+        self.link.response_mut().note_delay(delay, now);
+        self.link.response_mut().record(took + sync, late_after, now);
+    }
+
+    /// Acts on the newest header. A peer that was down must also hear this node in order to be up.
+    fn believe(&mut self, now: Instant) {
+        if self.report.health == Health::Unwell {
+            self.verdict.set(Liveness::Down, now);
+        } else if self.link.suspect_since().is_none() {
+            let is_slow = self.report.load.is_slow;
+            self.verdict.set(if is_slow { Liveness::Slow } else { Liveness::Up }, now);
         }
     }
 
-    /// Real failures must add no margin. So a restart does not count, nor does the part of a silence
-    /// that lost frames explain: behind a cut link a peer goes on sending at its usual pace.
-    fn note_delay(&mut self, sequence: u64, now: Instant) {
-        let highest = self.runs.highest();
-        let is_next = highest > 0 && sequence > highest;
-        if let Some(last) = self.heard_at.filter(|_| is_next && self.monitor.wanted == Pace::Fast) {
-            let missing = (sequence - highest - 1).min(u16::MAX.into()) as u32;
-            let explained = self.spacing(Pace::Fast, self.margins.given) * (1 + 2 * missing);
-            let expected_at = last.max(self.monitor.excused_until) + explained;
-            self.margins.earned.note_delay(now - expected_at, now);
-        }
-    }
-
-    fn spacing(&self, pace: Pace, margin: Duration) -> Duration {
-        self.timing(pace).0 + margin / MARGIN_PER_SPACING
-    }
-
-    fn timing(&self, pace: Pace) -> (Duration, Duration) {
-        match pace {
-            Pace::Fast if self.place.is_near => NEAR,
-            Pace::Fast => FAR,
-            Pace::Slow | Pace::None => SLOW,
+    fn forget_link_if_unused(&mut self) {
+        if !self.is_in_touch() {
+            self.link.forget();
         }
     }
 }
 
-impl Judgement {
-    /// Returns whether that is a change.
-    fn set(&mut self, liveness: Liveness, now: Instant) -> bool {
-        let is_news = liveness != self.liveness;
-        if is_news {
-            // A peer that is first met while it starts has not failed, as far as this node knows.
-            self.has_returned = self.liveness == Liveness::Down && self.has_failed;
-            self.has_failed = self.liveness == Liveness::Up || self.is_silent;
-            (self.liveness, self.since) = (liveness, now);
+impl Verdict {
+    fn set(&mut self, liveness: Liveness, now: Instant) {
+        match std::mem::replace(&mut self.liveness, liveness) {
+            before if before == liveness => return,
+            Liveness::Down => self.returned_at = self.has_failed.then_some(now),
+            Liveness::Unknown => (self.returned_at, self.has_failed) = (None, false),
+            _ => self.has_failed = true,
         }
-        is_news
+        self.since = now;
     }
 }

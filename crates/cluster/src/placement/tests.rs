@@ -3,9 +3,7 @@
 use std::time::Duration;
 
 use edgeward_paxos::{Configuration, Incarnation, Member};
-use edgeward_schema::{
-    Address, Catalog, Failure, Header, Health, IncarnationRecord, LinkReport, Load, Pace,
-};
+use edgeward_schema::{Address, Catalog, Failure, Header, Health, IncarnationRecord, Load, Pace};
 use edgeward_topology::{NodeId, NodeState, SiteId, Topology, TopologyFile};
 use rand::prelude::*;
 
@@ -168,7 +166,7 @@ fn knowledge(me: NodeId, givens: &[Given]) -> Knowledge {
     for node in (0..NODES).map(NodeId).filter(|node| *node != me) {
         let (mut header, mut at) = (Header::default(), Instant(0));
         (header.from, header.load) = (Member::founding(node), load(node, givens));
-        (header.sequence, header.link) = (1, LinkReport { hears: true, ..LinkReport::default() });
+        header.sequence = 1;
         for given in givens {
             match *given {
                 Given::Down(it, seconds) if it == node.0 => {

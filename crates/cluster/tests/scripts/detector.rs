@@ -1,9 +1,9 @@
 //! The failure detector.
 
-use edgeward_cluster::{Arrival, TICK, ms};
+use edgeward_cluster::{Liveness, Relay, Route, TICK, ms};
 use edgeward_paxos::{Incarnation, Member, Reach};
-use edgeward_schema::{Header, Health, LogRecord, Pace};
-use edgeward_topology::NodeId;
+use edgeward_schema::{Header, Health, Hearing, Load, LogRecord, Pace};
+use edgeward_topology::{NodeId, ZoneId};
 
 use crate::script::{NEIGHBOURS, Script, member};
 
@@ -31,35 +31,88 @@ fn a_node_that_stood_still_listens_before_it_blames_anybody() {
 
 #[test]
 fn a_late_peer_is_given_longer_but_one_whose_frames_were_lost_is_not() {
-    for (lost_frames, expected) in [(0, Reach::Up), (20, Reach::Down)] {
+    for (answer_took, expected) in [(ms(400), Reach::Up), (ms(2), Reach::Down)] {
         let mut script = Script::serving();
         script.run(ms(400), &[2]);
-        script.headers[1].sequence += lost_frames;
-        script.hear(1, []);
+        script.answer(1, answer_took);
         script.run(ms(200), &[2]);
         assert_eq!(script.reach(1), expected);
     }
 }
 
 #[test]
-fn a_peer_that_speaks_is_down_if_it_is_unwell_or_cannot_hear() {
+fn a_peer_that_speaks_is_down_if_it_is_unwell_or_no_path_reaches_it() {
     let mut script = Script::serving();
     script.headers[1].health = Health::Unwell;
-    script.headers[2].link.deaf = true;
+    script.headers[2].link.hearing = Hearing::Nothing;
     script.run(TICK, NEIGHBOURS);
+    assert_eq!([1, 2].map(|node| script.liveness(node)), [Liveness::Down, Liveness::Suspect]);
+    script.run(ms(160), NEIGHBOURS);
     assert_eq!(script.changes, [(1, false), (2, false)]);
-    let is_suspect = |node| script.cluster.view().peers().is_suspect(NodeId(node));
-    assert_eq!([1, 2].map(is_suspect), [false, true], "only node 1 is down by its own word");
+    let is_silent = |node| script.cluster.view().peers().is_silent(NodeId(node));
+    assert_eq!([1, 2].map(is_silent), [false, true], "only node 1 is down by its own word");
 }
 
 #[test]
-fn a_frame_that_was_overtaken_is_taken_once_and_its_header_is_not_believed() {
+fn a_peer_that_answers_through_a_third_party_is_not_down_and_is_sent_its_frames_that_way() {
+    let (mut script, via) = (Script::serving(), NodeId(2));
+    script.run(ms(80), &[2]);
+    assert_eq!(script.liveness(1), Liveness::Suspect);
+    assert!(script.probes.contains(&(1, Some(Relay::Detour(via)))));
+
+    (script.routes[1], script.headers[1].link.hearing) =
+        (Route::Detour(via), Hearing::Through(via));
+    script.probes.clear();
+    script.run(ms(2000), NEIGHBOURS);
+    assert_eq!((script.liveness(1), &script.changes[..]), (Liveness::Up, &[][..]));
+    assert_eq!(script.cluster.view().relay_for(NodeId(1)), Some(Relay::Detour(via)));
+    assert_eq!(script.probes.iter().filter(|it| **it == (1, None)).count(), 50);
+}
+
+#[test]
+fn a_zone_is_dark_within_a_quarter_second_even_if_few_of_its_nodes_are_monitored_closely() {
+    let (mut script, far) = (Script::serving(), [3, 4, 5]);
+    for (node, pace) in far.into_iter().zip([Pace::Fast, Pace::Slow, Pace::Slow]) {
+        script.headers[usize::from(node)].link.wants = Pace::None;
+        script.cluster.monitor(NodeId(node), pace);
+    }
+    script.run(ms(1000), &[1, 2, 3, 4, 5]);
+    assert!(!script.cluster.view().is_dark(ZoneId(1)));
+    script.run(ms(240), NEIGHBOURS);
+    assert_eq!(far.map(|node| script.reach(node)), [Reach::Down; 3]);
+    assert!(script.cluster.view().is_dark(ZoneId(1)));
+}
+
+#[test]
+fn a_node_is_slow_if_most_of_its_neighbours_find_it_so_and_nobody_is_if_all_are_late() {
+    let finds_slow = |script: &Script, node| {
+        let view = script.cluster.view();
+        view.peers().get(NodeId(node)).expect("it is a peer").link_report(view.now()).finds_slow
+    };
+    for (took, expected) in [([60, 2], [true, false]), ([60, 60], [false, false])] {
+        let mut script = Script::serving();
+        for _ in 0..500 {
+            script.stand_still(TICK);
+            NEIGHBOURS.iter().zip(took).for_each(|(node, took)| script.answer(*node, ms(took)));
+        }
+        assert_eq!([1, 2].map(|node| finds_slow(&script, node)), expected);
+    }
+    let mut script = Script::serving();
+    for (node, expected) in [(1, Liveness::Up), (2, Liveness::Slow)] {
+        script.headers[node].link.finds_slow = true;
+        script.run(TICK, NEIGHBOURS);
+        assert_eq!(script.liveness(0), expected);
+    }
+    assert!(script.cluster.header(Load::default()).load.is_slow);
+}
+
+#[test]
+fn a_frame_that_was_overtaken_is_read_but_its_header_is_not_believed() {
     let mut script = Script::serving();
     script.headers[1].sequence += 1;
     let overtaken = Header { health: Health::Unwell, ..script.headers[1] };
     script.hear(1, []);
-    assert_eq!(script.receive(overtaken, []), Arrival::New);
-    assert_eq!(script.receive(overtaken, []), Arrival::Repeated);
+    assert!(script.receive(overtaken, []));
     assert_eq!(script.changes, []);
 }
 
@@ -69,8 +122,8 @@ fn a_quick_restart_is_reported_and_the_old_runs_frames_are_then_ignored() {
     let old = script.headers[1];
     script.headers[1] = Header { run_id: 2, sequence: 0, ..old };
     script.headers[1].position.boot += 1;
-    assert_eq!(script.hear(1, []), Arrival::New);
-    assert_eq!(script.receive(Header { sequence: old.sequence + 1, ..old }, []), Arrival::Ignored);
+    assert!(script.hear(1, []));
+    assert!(!script.receive(Header { sequence: old.sequence + 1, ..old }, []));
     assert_eq!(script.changes, [(1, true)]);
 }
 
@@ -80,12 +133,12 @@ fn a_replaced_disk_is_gone_for_good() {
     let (old, from) = (script.headers[1], Member { incarnation: Incarnation(9), ..member(1) });
     script.headers[1] =
         Header { from, run_id: 2, incarnation_number: 5, incarnations_checksum: 1, ..old };
-    assert_eq!(script.hear(1, []), Arrival::New);
+    assert!(script.hear(1, []));
     assert!(script.cluster.view().is_up(from));
     assert!(script.logged.iter().any(|it| matches!(it, LogRecord::Incarnations(_))));
 
     script.run(ms(500), &[2]);
-    assert_eq!(script.receive(Header { sequence: old.sequence + 1, ..old }, []), Arrival::Ignored);
+    assert!(!script.receive(Header { sequence: old.sequence + 1, ..old }, []));
     assert_eq!(script.reach(1), Reach::Gone);
 }
 
@@ -102,10 +155,13 @@ fn a_monitor_that_nobody_renews_ends_unless_the_peer_is_down() {
 }
 
 #[test]
-fn heartbeats_go_as_often_as_each_peer_asks() {
+fn heartbeats_go_as_often_as_either_end_wants() {
     let mut script = Script::serving();
-    script.headers[2].link.wants = Pace::Slow;
-    script.run(ms(2000), NEIGHBOURS);
+    script.headers[1].link.wants = Pace::Slow;
+    script.headers[8].link.wants = Pace::Slow;
+    script.run(TICK, &[1, 2, 7, 8]);
+    script.heartbeats.clear();
+    script.run(ms(2000), &[1, 2, 7, 8]);
     let count = |node| script.heartbeats.iter().filter(|to| **to == node).count();
-    assert_eq!([1, 2].map(count), [50, 2]);
+    assert_eq!([1, 7, 8].map(count), [50, 50, 2]);
 }

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use edgeward_cluster::{Arrival, Cluster, Now, Output, Past, Phase, Route, Settings, TICK, ms};
+use edgeward_cluster::{
+    Cluster, Liveness, Now, Output, Past, Phase, Relay, Route, Settings, TICK, ms,
+};
 use edgeward_paxos::{Member, Reach};
 use edgeward_schema::{Header, LinkReport, LogRecord, Pace, PeerMessage, Position};
 use edgeward_storage::Lsn;
@@ -44,8 +46,11 @@ pub(crate) struct Script {
     pub(crate) cluster: Cluster,
     /// The header of each node's next frame, but for its sequence number, which is counted up.
     pub(crate) headers: Vec<Header>,
+    /// How each node's frames come.
+    pub(crate) routes: [Route; 12],
     pub(crate) sent: Vec<(u16, PeerMessage)>,
     pub(crate) heartbeats: Vec<u16>,
+    pub(crate) probes: Vec<(u16, Option<Relay>)>,
     pub(crate) logged: Vec<LogRecord>,
     /// Each peer that was reported as changed, and whether as up.
     pub(crate) changes: Vec<(u16, bool)>,
@@ -65,12 +70,13 @@ impl Script {
             from: member(node),
             run_id: 1,
             position: position(1, 10),
-            link: LinkReport { wants: Pace::Fast, hears: true, ..LinkReport::default() },
+            link: LinkReport { wants: Pace::Fast, ..LinkReport::default() },
             ..Header::default()
         };
-        let (sent, heartbeats, logged, changes) = Default::default();
-        let headers = (0..12).map(header).collect();
-        let mut script = Self { cluster, headers, sent, heartbeats, logged, changes, now };
+        let (sent, heartbeats, probes, logged, changes) = Default::default();
+        let (headers, routes) = ((0..12).map(header).collect(), [Route::Direct; 12]);
+        let mut script =
+            Self { cluster, headers, routes, sent, heartbeats, probes, logged, changes, now };
         script.turn();
         script
     }
@@ -79,9 +85,9 @@ impl Script {
     pub(crate) fn serving() -> Self {
         let mut script = Self::start(Start::default());
         script.pass_check();
-        script.run(A_WHILE, NEIGHBOURS);
+        script.run(A_WHILE * 2, NEIGHBOURS);
         assert_eq!(script.phase(), Phase::Serving);
-        (script.sent, script.heartbeats, script.changes) = Default::default();
+        (script.sent, script.heartbeats, script.probes, script.changes) = Default::default();
         script
     }
 
@@ -102,22 +108,31 @@ impl Script {
     }
 
     /// Takes `node`'s next frame.
-    pub(crate) fn hear<const N: usize>(&mut self, node: u16, told: [PeerMessage; N]) -> Arrival {
+    pub(crate) fn hear<const N: usize>(&mut self, node: u16, told: [PeerMessage; N]) -> bool {
         self.headers[usize::from(node)].sequence += 1;
         self.receive(self.headers[usize::from(node)], told)
+    }
+
+    /// Takes a frame in which `node` answers one that was sent `took` ago.
+    pub(crate) fn answer(&mut self, node: u16, took: Duration) {
+        let asked_at_us = self.now.instant.0 - took.as_micros() as u64;
+        self.headers[usize::from(node)].link.echo_us = Some(asked_at_us);
+        self.hear(node, []);
+        self.headers[usize::from(node)].link.echo_us = None;
     }
 
     pub(crate) fn receive<const N: usize>(
         &mut self,
         header: Header,
         messages: [PeerMessage; N],
-    ) -> Arrival {
-        let arrival = self.cluster.on_frame(&header, &messages, Route::Direct);
-        if arrival != Arrival::Ignored {
+    ) -> bool {
+        let may_read =
+            self.cluster.on_frame(&header, &messages, self.routes[header.from.node.index()]);
+        if may_read {
             messages.into_iter().for_each(|message| self.cluster.on_message(&header, message));
         }
         self.turn();
-        arrival
+        may_read
     }
 
     /// Lets time pass. In each tick, the `speaking` nodes send a frame.
@@ -152,6 +167,7 @@ impl Script {
                     cluster.on_sent(to);
                 }
                 Output::Log(record) => self.logged.push(record),
+                Output::Probe(to, relay) => self.probes.push((to.0, relay)),
                 Output::TellRemoved(_) | Output::Event(_) | Output::Distrust(_) => {}
             }
         }
@@ -164,6 +180,10 @@ impl Script {
 
     pub(crate) fn reach(&self, node: u16) -> Reach {
         self.cluster.view().reach(member(node))
+    }
+
+    pub(crate) fn liveness(&self, node: u16) -> Liveness {
+        self.cluster.view().peers().liveness(NodeId(node)).0
     }
 
     pub(crate) fn has_logged_boot(&self) -> bool {

@@ -462,7 +462,7 @@ impl Leading {
 fn wait_or_refuse(key: RequestKey, stuck_since: Instant, core: &Core, env: &mut Env) {
     let (view, members) = (env.view(), core.leader().configuration().members());
     let may_be_false_alarm = env.now() - stuck_since < FALSE_ALARM
-        && members.iter().any(|member| view.peers().is_suspect(member.node));
+        && members.iter().any(|member| view.peers().is_silent(member.node));
     env.push(match may_be_false_alarm {
         true => Effect::RetryLater(key),
         false => Effect::Fail(key, unavailable(core.intents().live(), view)),

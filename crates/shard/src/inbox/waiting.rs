@@ -59,8 +59,7 @@ fn size(message: &PeerMessage) -> usize {
 
 #[cfg(test)]
 mod tests {
-    use edgeward_schema::Lane;
-    use edgeward_topology::NodeId;
+    use edgeward_schema::SnapshotStep;
 
     use super::*;
 
@@ -72,7 +71,7 @@ mod tests {
         waiting.hold(
             id,
             Some(&peer),
-            PeerMessage::Relay { to: NodeId(0), lane: Lane::Bulk, frame },
+            PeerMessage::SnapshotStep(id, Box::new(SnapshotStep::Pages(vec![frame]))),
             budget,
         );
         waiting.hold(id, Some(&peer), PeerMessage::Where(id), budget);

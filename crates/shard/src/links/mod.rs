@@ -1,8 +1,8 @@
 //! Batches the messages for each peer into frames, and decides which way the frames go.
 //!
-//! A frame for a peer with no connection is relayed. Peers that go on monitoring each other open a
-//! connection of their own, but never wait for it. Whichever way a frame goes, its [`Ledger`] sees to
-//! it that the frame is served at most once, and that both ends learn of its loss.
+//! A frame for a peer with no connection, or behind a bad link, is relayed. Peers that go on monitoring
+//! each other open a connection of their own, but never wait for it. Whichever way a frame goes, its
+//! [`Ledger`] sees to it that the frame is served at most once, and that both ends learn of its loss.
 
 mod ledger;
 mod window;
@@ -10,8 +10,8 @@ mod window;
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use edgeward_cluster::{Instant, Totals, View, ms};
-use edgeward_schema::{Delivery, Frame, Header, Lane, PeerMessage};
+use edgeward_cluster::{Instant, Relay, Totals, View, ms};
+use edgeward_schema::{Delivery, Frame, Header, Lane, PeerMessage, Relayed};
 use edgeward_topology::NodeId;
 
 use ledger::Ledger;
@@ -27,6 +27,8 @@ const PATIENT_PERIOD_US: u64 = 8000;
 const CONNECT_EVERY: Duration = ms(200);
 /// A peer that has not acknowledged a frame after this long, plus a round trip, is probed.
 const PROBE_AFTER: Duration = ms(40);
+/// The longest path has an exit and a gateway for each of two long links, and a detour inside a zone.
+const MOST_RELAYS: u8 = 6;
 
 #[derive(Default)]
 pub(crate) struct Links {
@@ -34,6 +36,8 @@ pub(crate) struct Links {
     table: Vec<Option<Box<Link>>>,
     /// The peers that are owed a frame.
     owed: Vec<NodeId>,
+    /// The empty frames that are to test a path.
+    probes: Vec<(NodeId, Option<Relay>)>,
     frames: VecDeque<(NodeId, Lane, Frame)>,
     /// The peers that frames were made for, which the failure detector has yet to be told of.
     sent_to: Vec<NodeId>,
@@ -44,7 +48,7 @@ struct Link {
     /// One for each lane.
     queues: [Vec<PeerMessage>; 2],
     owed: Owed,
-    /// Whether others' frames are queued here, which must not be wrapped a second time.
+    /// Whether others' frames are queued here.
     carries_relays: bool,
     /// How many frames have left in the commit lane, and when the last did.
     sent: u64,
@@ -81,7 +85,7 @@ impl Links {
         if view.peers().is_peer(to) {
             let link =
                 self.owe(to, if message.can_wait() { Owed::Patiently } else { Owed::Promptly });
-            link.carries_relays |= matches!(message, PeerMessage::Relay { .. });
+            link.carries_relays |= matches!(message, PeerMessage::Relay(_));
             link.queues[lane as usize].push(message);
         }
     }
@@ -89,6 +93,10 @@ impl Links {
     /// Has `to` sent a frame, even if there is nothing to put in it.
     pub(crate) fn heartbeat(&mut self, to: NodeId) {
         self.owe(to, Owed::Promptly);
+    }
+
+    pub(crate) fn probe(&mut self, to: NodeId, relay: Option<Relay>) {
+        self.probes.push((to, relay));
     }
 
     /// The catalog is the only thing that a removed node is sent.
@@ -161,13 +169,22 @@ impl Links {
 
     /// Turns everything that may leave into frames. `header` has the fields that are the same for all.
     pub(crate) fn seal(&mut self, header: Header, totals: &mut Totals, view: View) {
+        while let Some((to, relay)) = self.probes.pop() {
+            let frame = link(&mut self.table, to).empty_frame(to, header, view);
+            match relay {
+                Some(relay) => self.send_through(relay, to, Lane::Commit, &frame, view),
+                None => self.frames.push_back((to, Lane::Commit, frame)),
+            }
+        }
         self.owed.sort_unstable();
         // Relayed frames go first, because they join their relays' queues.
         for at in 0..self.owed.len() {
             let to = self.owed[at];
-            if let Some(relay) =
-                view.relay_for(to).filter(|_| !link(&mut self.table, to).carries_relays)
-            {
+            // Others' frames are not read if they are wrapped twice, but behind a bad link they are lost
+            // either way, and this node's own messages must not be lost with them.
+            let carries_relays = link(&mut self.table, to).carries_relays;
+            let may_wrap = |relay: &Relay| !carries_relays || matches!(relay, Relay::Detour(_));
+            if let Some(relay) = view.relay_for(to).filter(may_wrap) {
                 self.relay(to, relay, header, view);
             }
         }
@@ -210,24 +227,32 @@ impl Links {
         link
     }
 
-    fn relay(&mut self, to: NodeId, relay: NodeId, header: Header, view: View) {
+    fn relay(&mut self, to: NodeId, relay: Relay, header: Header, view: View) {
         let (link, now) = (link(&mut self.table, to), view.now());
         let has_messages = link.queues.iter().any(|queue| !queue.is_empty());
         let peer = view.peers().get(to).expect("frames go only to peers");
-        let must_connect = peer.deserves_connection(has_messages, now) && now >= link.connect_at;
-        let mut wrapped = Vec::new();
-        link.seal(to, header, view, |lane, frame| {
-            let mut bytes = Vec::new();
-            frame.encode(&mut bytes);
-            wrapped.push((lane, PeerMessage::Relay { to, lane, frame: bytes.into() }));
-        });
+        let must_connect = matches!(relay, Relay::Usual(_))
+            && peer.deserves_connection(has_messages, now)
+            && now >= link.connect_at;
+        let mut frames = Vec::new();
+        link.seal(to, header, view, |lane, frame| frames.push((lane, frame)));
         if must_connect {
             link.connect_at = now + CONNECT_EVERY;
-            // This frame leaves at once. If it waited for its turn, it would be relayed like the rest.
-            link.seal(to, header, view, |lane, frame| self.frames.push_back((to, lane, frame)));
+            self.frames.push_back((to, Lane::Commit, link.empty_frame(to, header, view)));
         }
         self.sent_to.push(to);
-        wrapped.into_iter().for_each(|(lane, message)| self.send(relay, lane, message, view));
+        frames.iter().for_each(|(lane, frame)| self.send_through(relay, to, *lane, frame, view));
+    }
+
+    fn send_through(&mut self, relay: Relay, to: NodeId, lane: Lane, frame: &Frame, view: View) {
+        let (first, detour) = match relay {
+            Relay::Usual(first) => (first, None),
+            Relay::Detour(first) => (first, Some(first)),
+        };
+        let mut bytes = Vec::new();
+        frame.encode(&mut bytes);
+        let relayed = Relayed { to, lane, detour, hops_left: MOST_RELAYS, frame: bytes.into() };
+        self.send(first, lane, PeerMessage::Relay(Box::new(relayed)), view);
     }
 }
 
@@ -240,6 +265,14 @@ impl Link {
         let period_us =
             if self.owed == Owed::Patiently { PATIENT_PERIOD_US } else { FAR_PERIOD_US };
         Instant((self.sent_at.0 + 1).next_multiple_of(period_us))
+    }
+
+    /// It says nothing of the numbered frames, since it may overtake them on a quicker path.
+    fn empty_frame(&mut self, to: NodeId, header: Header, view: View) -> Frame {
+        let peer = view.peers().get(to).expect("frames go only to peers");
+        self.sent += 1;
+        let header = Header { link: peer.link_report(view.now()), sequence: self.sent, ..header };
+        Frame { header, delivery: Delivery::default(), messages: Vec::new() }
     }
 
     /// Empties the queues into frames, of which there is at least one, in the commit lane.

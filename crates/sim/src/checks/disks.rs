@@ -93,8 +93,11 @@ mod tests {
             let (mut cluster, _, follower) = settled()?;
             cluster.crash(follower, false);
             let machine = &cluster.machines[follower.index()];
-            // One blow may fall beyond the last record, and do no damage.
-            (0..8).for_each(|_| machine.drive.mutilate_log());
+            // Damage that falls behind the last record is taken for a torn append, and rightly so.
+            let last = cluster.disk(follower).last;
+            while machine.drive.inspect().is_ok_and(|disk| disk.last == last) {
+                machine.drive.mutilate_log();
+            }
             if tells_check {
                 cluster.checks.disks.damaged(machine.member);
             }

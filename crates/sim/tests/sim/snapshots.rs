@@ -136,7 +136,7 @@ fn a_candidates_fetch_goes_before_other_snapshots() -> Result<(), Violation> {
         // first one's leader.
         cluster.heal();
         cluster.wait_until(|it| it.node(absent).is_some_and(|it| *it.phase() == Phase::Serving))?;
-        cluster.inflict(Harm::Cut(absent.into(), Way::Out).on(NODES[0]));
+        cluster.inflict(Harm::Cut(cluster.all(), Way::Out).on(NODES[0]));
         let at_return = snapshot_bytes(&cluster);
         (1..5).try_for_each(|partition| cluster.put(partition))?;
         cluster.wait_until(|it| snapshot_bytes(it) > at_return + SIZE / 5)?;
@@ -170,10 +170,13 @@ fn a_member_that_has_the_data_does_not_wait_out_a_long_fetch() -> Result<(), Vio
         cluster.enlarge(0, 500_000)?;
         cluster.wait(1000)?;
         cluster.heal();
-        cluster.inflict(Harm::Cut(absent.into(), Way::Out).on(NODES[0]));
+        cluster.inflict(Harm::Cut(cluster.all(), Way::Out).on(NODES[0]));
         cluster.wait(300)?;
         cluster.inflict(Harm::PowerCut.on(NODES[0]));
         let before = snapshot_bytes(&cluster);
+        // It is the member with a request waiting that campaigns.
+        cluster.wait_until(|it| it.node(absent).is_some_and(|it| *it.phase() == Phase::Serving))?;
+        cluster.start_asking(absent, 0, Operation::Locate);
         cluster.put(0)?;
         let cost = snapshot_bytes(&cluster) - before;
         assert!(cost < 4 << 20, "{cost} bytes were copied before a write could commit");

@@ -1,0 +1,180 @@
+//! Whether frames get through to one peer and back, by which paths, and how quickly.
+
+use std::time::Duration;
+
+use edgeward_schema::{Hearing, LinkReport, Pace};
+use edgeward_topology::NodeId;
+
+use super::path::{Path, Route};
+use super::response_time::ResponseTime;
+use crate::time::{Instant, TICK, ms};
+use crate::timeouts;
+
+/// Which paths an empty frame is to be sent on, besides the one that carries the messages.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Probe {
+    /// The usual one, so that the peer can tell when to end a detour.
+    Usual,
+    /// All of them, because one of the two nodes does not hear the other.
+    All,
+}
+
+/// Invariant: there is a suspicion exactly while either end hears nothing.
+#[derive(Default)]
+pub(super) struct Link {
+    inbound: Path,
+    /// What the peer last said of this node's frames.
+    told: LinkReport,
+    suspicion: Option<Suspicion>,
+    response: ResponseTime,
+    /// The peer's clock in the oldest frame that has yet to be answered, and when that frame came.
+    to_echo: Option<(u64, Instant)>,
+    /// Silence before this is not held against the peer, because it had not been asked to speak.
+    excused_until: Instant,
+    sent_at: Instant,
+    probed_at: Instant,
+}
+
+#[derive(Clone, Copy)]
+struct Suspicion {
+    since: Instant,
+    /// If it lasts until then, the peer is down.
+    deadline: Instant,
+}
+
+impl Link {
+    pub(super) fn check_invariants(&self) {
+        assert_eq!(self.suspicion.is_some(), self.is_either_end_deaf());
+    }
+
+    pub(super) fn response(&self) -> &ResponseTime {
+        &self.response
+    }
+
+    pub(super) fn hearing(&self) -> Hearing {
+        self.inbound.hearing()
+    }
+
+    /// The node through which the peer has asked to be sent its frames.
+    #[inline]
+    pub(super) fn detour(&self) -> Option<NodeId> {
+        match self.told.hearing {
+            Hearing::Through(via) => Some(via),
+            Hearing::AsUsual | Hearing::Nothing => None,
+        }
+    }
+
+    /// Whether the frames of either end take a detour.
+    pub(super) fn is_detoured(&self) -> bool {
+        self.detour().is_some() || matches!(self.hearing(), Hearing::Through(_))
+    }
+
+    pub(super) fn suspect_since(&self) -> Option<Instant> {
+        self.suspicion.map(|suspicion| suspicion.since)
+    }
+
+    /// Whether a suspicion has outlasted its deadline.
+    pub(super) fn is_dead(&self, now: Instant) -> bool {
+        self.suspicion.is_some_and(|suspicion| now >= suspicion.deadline)
+    }
+
+    /// Whether the peer has said that it takes this node for an outlier.
+    pub(super) fn finds_me_slow(&self) -> bool {
+        self.told.finds_slow
+    }
+
+    /// When the path will have been silent for `timeout`, or `None` if it has been given up already.
+    pub(super) fn silent_at(&self, timeout: Duration) -> Option<Instant> {
+        let last = self.inbound.heard_at().unwrap_or_default().max(self.excused_until);
+        (!self.inbound.is_broken()).then(|| last + timeout)
+    }
+
+    pub(super) fn deadline(&self) -> Option<Instant> {
+        self.suspicion.map(|suspicion| suspicion.deadline)
+    }
+
+    pub(super) fn excuse_until(&mut self, until: Instant) {
+        self.excused_until = until;
+    }
+
+    /// Gives up the path by which the peer was heard. It has `patience` to be heard by any.
+    pub(super) fn suspect(&mut self, patience: Duration, now: Instant) {
+        self.inbound.give_up();
+        self.suspicion.get_or_insert(Suspicion { since: now, deadline: now + patience });
+    }
+
+    /// Starts afresh, when nobody monitors the link any more or the peer has restarted.
+    pub(super) fn forget(&mut self) {
+        self.inbound.forget();
+        (self.told, self.suspicion, self.to_echo) = Default::default();
+    }
+
+    /// Takes in any frame, and the `report` in it if it is the newest. Returns how long the peer took
+    /// to answer, if the frame shows that.
+    pub(super) fn hear(
+        &mut self,
+        route: Route,
+        report: Option<LinkReport>,
+        (gap, patience): (Duration, Duration),
+        now: Instant,
+    ) -> Option<Duration> {
+        let was_silent = self.inbound.is_broken();
+        let is_on_path = self.inbound.hear(route, gap, now);
+        self.told = report.unwrap_or(self.told);
+        // A peer that is heard again, but does not hear this node, has yet to get this node's probes.
+        let renewed = Suspicion { since: now, deadline: now + patience };
+        let kept = self.suspicion.filter(|it| !was_silent || now >= it.deadline);
+        self.suspicion = self.is_either_end_deaf().then(|| kept.unwrap_or(renewed));
+        let report = report.filter(|_| is_on_path)?;
+        self.to_echo.get_or_insert((report.sent_at_us, now));
+        report.echo_us.map(Instant).filter(|asked_at| *asked_at <= now).map(|at| now - at)
+    }
+
+    pub(super) fn response_mut(&mut self) -> &mut ResponseTime {
+        &mut self.response
+    }
+
+    pub(super) fn is_heartbeat_due(&self, pace: Pace, now: Instant) -> bool {
+        pace != Pace::None && now - self.sent_at >= self.spacing(pace)
+    }
+
+    pub(super) fn take_probe(&mut self, pace: Pace, now: Instant) -> Option<Probe> {
+        let (probe, spacing) = match self.suspicion {
+            Some(suspicion) if self.probed_at < suspicion.since => (Probe::All, Duration::ZERO),
+            Some(suspicion) => (Probe::All, timeouts::probe(now - suspicion.since)),
+            None => self.detour().map(|_| (Probe::Usual, self.spacing(pace)))?,
+        };
+        (now - self.probed_at >= spacing).then(|| {
+            self.probed_at = now;
+            probe
+        })
+    }
+
+    /// What the next frame tells the peer.
+    pub(super) fn report(&self, wants: Pace, now: Instant) -> LinkReport {
+        // An answer may wait for the next heartbeat. Any longer wait is this node's own lateness.
+        let pace = wants.max(self.told.wants);
+        let excused = if pace == Pace::None { Duration::MAX } else { self.spacing(pace) + TICK };
+        let echo = |(theirs, came_at)| (Instant(theirs) + (now - came_at).min(excused)).0;
+        LinkReport {
+            wants,
+            margin_ms: self.response.margin().left(now).as_millis() as u16,
+            hearing: self.hearing(),
+            finds_slow: self.response.is_outlier(),
+            sent_at_us: now.0,
+            echo_us: self.to_echo.map(echo),
+        }
+    }
+
+    pub(super) fn on_sent(&mut self, now: Instant) {
+        (self.sent_at, self.to_echo) = (now, None);
+    }
+
+    fn spacing(&self, pace: Pace) -> Duration {
+        timeouts::heartbeat(pace, ms(self.told.margin_ms.into()))
+    }
+
+    fn is_either_end_deaf(&self) -> bool {
+        self.inbound.is_broken() || self.told.hearing == Hearing::Nothing
+    }
+}

@@ -1,0 +1,63 @@
+//! How closely the link to one peer is monitored. Both ends send heartbeats at the closer of the paces
+//! that they want, so that each can tell when the other's frames stop coming.
+
+use std::time::Duration;
+
+use edgeward_schema::Pace;
+
+use crate::time::{Instant, ms};
+
+/// A move between zones has its old and new members monitor each other for a second or two. That is
+/// not worth connections, which would outlive it by minutes.
+const PASSING: Duration = ms(4000);
+
+#[derive(Default)]
+pub(super) struct Monitor {
+    /// What this node wants, and the most that it was asked to in this sweep and the last.
+    wanted: Pace,
+    wanted_lately: [Pace; 2],
+    /// What the peer wants.
+    asked: Pace,
+    /// When this node began to monitor the peer, and when it was last asked to.
+    since: Instant,
+    renewed_at: Instant,
+}
+
+impl Monitor {
+    pub(super) fn wanted(&self) -> Pace {
+        self.wanted
+    }
+
+    #[inline]
+    pub(super) fn pace(&self) -> Pace {
+        self.wanted.max(self.asked)
+    }
+
+    /// Whether it has lasted too long to be for a passing reason. Monitoring lingers on a quiet node,
+    /// so its age counts only up to its last use.
+    pub(super) fn is_lasting(&self, is_in_use: bool, now: Instant) -> bool {
+        (if is_in_use { now } else { self.renewed_at }) - self.since >= PASSING
+    }
+
+    pub(super) fn set_asked(&mut self, pace: Pace) {
+        self.asked = pace;
+    }
+
+    /// Returns whether the monitoring became closer.
+    pub(super) fn renew(&mut self, pace: Pace, now: Instant) -> bool {
+        (self.wanted_lately[0], self.renewed_at) = (self.wanted_lately[0].max(pace), now);
+        if self.wanted == Pace::None {
+            self.since = now;
+        }
+        let before = self.wanted;
+        self.wanted = before.max(pace);
+        pace > before
+    }
+
+    /// Lowers the pace to the closest that was asked for in the last two sweeps, or to `least`.
+    pub(super) fn relax(&mut self, least: Pace) {
+        let [this_sweep, last_sweep] = self.wanted_lately;
+        self.wanted = this_sweep.max(last_sweep).max(least);
+        self.wanted_lately = [Pace::None, this_sweep];
+    }
+}

@@ -1,0 +1,177 @@
+//! All of a node's peers, and the judgements that take more than one of them into account.
+
+use std::time::Duration;
+
+use edgeward_schema::Pace;
+use edgeward_topology::{NodeId, ZoneId};
+
+use super::incarnations::Exchange;
+use super::link::Probe;
+use super::peer::{Liveness, Peer};
+use super::response_time::Margin;
+use crate::time::{Instant, ms};
+
+/// A neighbour's answer is late if it takes this much more than twice the zone's median.
+const LATE: Duration = ms(8);
+
+/// Something that the detector wants sent.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Signal {
+    /// A frame, even if it is empty.
+    Heartbeat(NodeId),
+    Probe(NodeId, Probe),
+    /// The first node is to be told that the second has been found to be down.
+    Warn(NodeId, NodeId),
+}
+
+/// Invariant: every peer that is in touch is listed as such. Only those are judged and sent heartbeats.
+#[derive(Default)]
+pub(super) struct Table {
+    /// By node number.
+    entries: Vec<Option<Box<(Peer, Exchange)>>>,
+    /// The peers that this node monitors, or that monitor it.
+    in_touch: Vec<NodeId>,
+    signals: Vec<Signal>,
+}
+
+impl Table {
+    pub(super) fn check_invariants(&self) {
+        for peer in self.all() {
+            let node = peer.member().node;
+            assert!(!peer.is_in_touch() || self.in_touch.contains(&node), "{node} is not listed");
+            peer.check_invariants();
+        }
+    }
+
+    #[inline]
+    pub(super) fn get(&self, node: NodeId) -> Option<&(Peer, Exchange)> {
+        self.entries.get(node.index())?.as_deref()
+    }
+
+    pub(super) fn get_mut(&mut self, node: NodeId) -> Option<&mut (Peer, Exchange)> {
+        self.entries.get_mut(node.index())?.as_deref_mut()
+    }
+
+    pub(super) fn get_or_add(&mut self, node: NodeId, new: impl FnOnce() -> Peer) -> &mut Peer {
+        self.entries.resize_with(self.entries.len().max(node.index() + 1), || None);
+        &mut self.entries[node.index()].get_or_insert_with(|| (new(), Exchange::default()).into()).0
+    }
+
+    /// What a peer said of itself holds only while it is monitored, or nobody would hear of a change.
+    pub(super) fn lately_heard(&self, node: NodeId) -> Option<&Peer> {
+        self.get(node).map(|(peer, _)| peer).filter(|peer| peer.verdict() != Liveness::Unknown)
+    }
+
+    pub(super) fn all(&self) -> impl Iterator<Item = &Peer> {
+        self.entries.iter().flatten().map(|entry| &entry.0)
+    }
+
+    pub(super) fn in_touch(&self) -> impl Iterator<Item = &Peer> {
+        self.in_touch.iter().filter_map(|node| self.get(*node)).map(|(peer, _)| peer)
+    }
+
+    pub(super) fn in_zone(&self, zone: ZoneId) -> impl Iterator<Item = &Peer> {
+        self.in_touch().filter(move |peer| peer.place().zone == zone)
+    }
+
+    /// Lists a peer as in touch, and has it sent a frame at once.
+    pub(super) fn keep_in_touch(&mut self, node: NodeId) {
+        if !self.in_touch.contains(&node) {
+            self.in_touch.push(node);
+        }
+        self.signals.push(Signal::Heartbeat(node));
+    }
+
+    pub(super) fn heartbeat_all(&mut self) {
+        self.signals.extend(self.in_touch.iter().copied().map(Signal::Heartbeat));
+    }
+
+    pub(super) fn probe_if_due(&mut self, node: NodeId, now: Instant) {
+        let probe = self.peer_mut(node).take_probe(now);
+        self.signals.extend(probe.map(|probe| Signal::Probe(node, probe)));
+    }
+
+    #[inline]
+    pub(super) fn poll_signal(&mut self) -> Option<Signal> {
+        self.signals.pop()
+    }
+
+    pub(super) fn relax(&mut self) {
+        for at in 0..self.in_touch.len() {
+            let node = self.in_touch[at];
+            if self.peer_mut(node).relax() {
+                self.signals.push(Signal::Heartbeat(node));
+            }
+        }
+    }
+
+    /// Judges who has gone silent, and returns the peers that have just been found to be down.
+    pub(super) fn judge(&mut self, own: Margin, now: Instant) -> Vec<NodeId> {
+        let mut down = Vec::new();
+        for at in 0..self.in_touch.len() {
+            let node = self.in_touch[at];
+            let peer = self.peer_mut(node);
+            let (was_down, was_answering, place) =
+                (peer.is_down(), peer.is_answering(), peer.place());
+            peer.judge(own, now);
+            let (is_down, is_answering, pace) = (peer.is_down(), peer.is_answering(), peer.pace());
+            if was_answering && !is_answering && !place.is_near {
+                self.suspect_if_silent(place.zone, own, now);
+            }
+            if is_down && !was_down {
+                down.push(node);
+                if place.is_near && pace == Pace::Fast {
+                    self.warn_of(node, place.zone);
+                }
+            }
+        }
+        down
+    }
+
+    /// Queues the heartbeats and probes that are due, and lets go of the peers that are out of touch.
+    pub(super) fn signal_due(&mut self, now: Instant) {
+        let mut in_touch = std::mem::take(&mut self.in_touch);
+        in_touch.retain(|&node| {
+            self.probe_if_due(node, now);
+            let peer = self.peer_mut(node);
+            let (is_due, stays) =
+                (peer.link().is_heartbeat_due(peer.pace(), now), peer.is_in_touch());
+            self.signals.extend(is_due.then_some(Signal::Heartbeat(node)));
+            stays
+        });
+        self.in_touch = in_touch;
+    }
+
+    /// Returns how long a neighbour may take to answer if it is not to count as late, and whether most
+    /// neighbours find this node slow. Only those that are monitored closely give enough samples.
+    pub(super) fn compare_neighbours(&self) -> (Duration, bool) {
+        let counts = |it: &&Peer| it.place().is_near && it.pace() == Pace::Fast && it.is_known_up();
+        let neighbours = || self.in_touch().filter(counts);
+        let mut times = Vec::from_iter(neighbours().map(|peer| peer.response().mean()));
+        times.sort_unstable();
+        // With one neighbour there is no telling which of the two is slow.
+        let median = (times.len() > 1).then(|| times[(times.len() - 1) / 2]);
+        let is_slow = neighbours().filter(|it| it.link().finds_me_slow()).count() * 2 > times.len();
+        (median.map_or(Duration::MAX, |median| median * 2 + LATE), is_slow)
+    }
+
+    /// If none of a distant zone's closely monitored nodes answers, the rest of it is suspect too.
+    fn suspect_if_silent(&mut self, zone: ZoneId, own: Margin, now: Instant) {
+        if !self.in_zone(zone).any(|peer| peer.pace() == Pace::Fast && peer.is_answering()) {
+            for node in Vec::from_iter(self.in_zone(zone).map(|peer| peer.member().node)) {
+                self.peer_mut(node).suspect(own, now);
+            }
+        }
+    }
+
+    /// In a large zone only a few nodes monitor each one closely, and they warn the others.
+    fn warn_of(&mut self, node: NodeId, zone: ZoneId) {
+        let told = self.in_zone(zone).filter(|it| it.pace() == Pace::Slow && !it.is_down());
+        let warnings = Vec::from_iter(told.map(|it| Signal::Warn(it.member().node, node)));
+        self.signals.extend(warnings);
+    }
+
+    fn peer_mut(&mut self, node: NodeId) -> &mut Peer {
+        &mut self.get_mut(node).expect("it is a peer").0
+    }
+}

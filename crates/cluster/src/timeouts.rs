@@ -1,0 +1,49 @@
+//! Every timeout for liveness and failover.
+//!
+//! Each follows from one period, [`HEARTBEAT`], and from two things that the failure detector measures
+//! for each peer: its round trip, and a *margin* for the delays that it has lately shown. None decides
+//! safety. One that is too short causes needless work, and one that is too long causes a stall.
+
+use std::time::Duration;
+
+use edgeward_schema::Pace;
+
+use crate::time::{TICK, ms};
+
+/// How often a frame is sent on an idle link that is monitored closely.
+pub const HEARTBEAT: Duration = ms(40);
+/// The same for a link on which no failover depends.
+pub(crate) const SLOW_HEARTBEAT: Duration = ms(1000);
+/// The longest that a healthy neighbour can be silent before it is found to be down.
+pub const DETECTION: Duration = HEARTBEAT.saturating_mul(3);
+
+/// How long a link may be idle before a heartbeat is sent. Heartbeats are much of the work of a
+/// starved machine, so they are spaced out by some of the `margin` that their receiver allows.
+pub(crate) fn heartbeat(pace: Pace, margin: Duration) -> Duration {
+    // A tick that comes a little early must not skip a heartbeat.
+    period(pace) - TICK / 4 + margin / 4
+}
+
+/// How long a silence makes a peer suspect.
+pub(crate) fn suspicion(pace: Pace, margin: Duration) -> Duration {
+    period(pace) * 2 + margin
+}
+
+/// How long a suspect peer has to answer by any path, if the slowest of them takes `transit`.
+pub(crate) fn confirmation(transit: Duration) -> Duration {
+    transit + HEARTBEAT
+}
+
+/// How long a first frame may take to be answered, if TCP and TLS have yet to shake hands.
+pub(crate) fn first_contact(round_trip: Duration) -> Duration {
+    (round_trip + DETECTION) * 4
+}
+
+/// How long after the last probe of a peer the next is sent, when it has been `suspect_for` so long.
+pub(crate) fn probe(suspect_for: Duration) -> Duration {
+    (suspect_for / 4).clamp(heartbeat(Pace::Fast, Duration::ZERO), SLOW_HEARTBEAT)
+}
+
+fn period(pace: Pace) -> Duration {
+    if pace == Pace::Fast { HEARTBEAT } else { SLOW_HEARTBEAT }
+}

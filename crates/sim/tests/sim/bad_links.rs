@@ -1,0 +1,78 @@
+//! A link that fails between two zones or two sites is routed round, and deposes nobody.
+
+use edgeward_sim::{BadLink, Cluster, Harm, Nodes, Plan, Rare, Violation, Way};
+use edgeward_topology::{NodeId, Tolerance, ZoneId};
+
+const PARTITIONS: usize = 12;
+const FAILURES: [(Way, (usize, u64, u64)); 4] = [
+    (Way::Out, (1, 25_000, 0)),
+    (Way::In, (1, 25_000, 0)),
+    (Way::Both, (1, 25_000, 0)),
+    (Way::Both, (8, 800, 1700)),
+];
+
+/// Half of the partitions are `regional`, and the nodes of two zones lead them in turn.
+fn cluster(mesh_limit: usize) -> Result<Cluster, Violation> {
+    let tolerances = [Tolerance::REGIONAL, Tolerance::LOCAL].repeat(PARTITIONS / 2);
+    let mut plan = Plan::calm([6, 3, 1], &tolerances);
+    (plan.settings.placement.follow, plan.settings.mesh_limit) = (false, mesh_limit);
+    let mut cluster = Cluster::start(plan)?;
+    for partition in 0..PARTITIONS {
+        cluster.put(partition)?;
+        cluster.move_to(partition, NodeId(partition as u16 / 2))?;
+    }
+    cluster.settle()?;
+    cluster.wait(5000)?;
+    Ok(cluster)
+}
+
+fn changes(cluster: &Cluster) -> [u64; 2] {
+    [Rare::Reelected, Rare::Repaired].map(|it| cluster.tally().get(it))
+}
+
+fn survive(mesh_limit: usize, ends: fn(&Cluster) -> (Nodes, Nodes)) -> Result<(), Violation> {
+    for (way, outages) in FAILURES {
+        let mut cluster = cluster(mesh_limit)?;
+        let (link, before) = (BadLink { ends: ends(&cluster), way, outages }, changes(&cluster));
+        let slowest_ms = cluster.write_across(link)?;
+        assert!(slowest_ms < 650, "a write took {slowest_ms} ms across {link:?}");
+        assert_eq!(changes(&cluster), before, "{link:?}");
+        cluster.heal();
+        cluster.finish()?;
+    }
+    Ok(())
+}
+
+fn zones(cluster: &Cluster) -> (Nodes, Nodes) {
+    (cluster.zone(ZoneId(0)), cluster.zone(ZoneId(1)))
+}
+
+#[test]
+fn a_bad_link_between_zones_costs_a_detour() -> Result<(), Violation> {
+    survive(96, zones)
+}
+
+#[test]
+fn a_bad_link_between_zones_costs_a_detour_when_strangers_use_gateways() -> Result<(), Violation> {
+    survive(0, zones)
+}
+
+#[test]
+fn a_bad_link_between_sites_costs_a_detour() -> Result<(), Violation> {
+    survive(96, |_| (NodeId(0).into(), NodeId(1).into()))
+}
+
+#[test]
+fn a_partition_moves_across_a_bad_link() -> Result<(), Violation> {
+    let mut cluster = cluster(96)?;
+    let ((near, far), before) = (zones(&cluster), cluster.tally().get(Rare::Reelected));
+    cluster.inflict(Harm::Cut(far, Way::Both).on(near));
+    for partition in 0..6 {
+        cluster.start_move(partition, NodeId(3));
+    }
+    cluster.wait(3000)?;
+    assert!((0..6).all(|partition| cluster.leader(partition) == Some(NodeId(3))));
+    assert_eq!(cluster.tally().get(Rare::Reelected), before);
+    cluster.heal();
+    cluster.finish()
+}
