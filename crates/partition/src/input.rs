@@ -1,6 +1,6 @@
 //! Everything that can happen to a partition.
 
-use edgeward_paxos::{Ballot, Intents, Member, Message, Snapshot};
+use edgeward_paxos::{Ballot, Configuration, Intents, Member, Message, Snapshot};
 use edgeward_schema::{PreVote, Reason, SnapshotStep, Stretch};
 use edgeward_topology::NodeId;
 
@@ -41,11 +41,8 @@ pub enum Input<'a> {
     Sweep(Visit<'a>),
     /// It must save itself, so that the log can be cut.
     Checkpoint,
-    /// It may begin an election.
-    ElectionTurn {
-        /// Whether the pre-vote that it shares with its cohort was won.
-        has_cohort_won: bool,
-    },
+    /// It may begin an election. If its cohort has won a pre-vote, it campaigns with this configuration.
+    ElectionTurn(Option<Configuration>),
     /// It may start a handoff, if it should be placed differently.
     PlacementTurn,
     /// It may send this node an offer, or one piece of a snapshot.

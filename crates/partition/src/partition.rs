@@ -67,8 +67,8 @@ impl Partition {
                 role.apply_committed(core, env);
                 core.save(env);
             }
-            (Input::ElectionTurn { has_cohort_won }, _) => {
-                role.on_election_turn(has_cohort_won, core, env);
+            (Input::ElectionTurn(won), _) => {
+                role.on_election_turn(won, core, env);
             }
             (Input::SnapshotReleased(to, snapshot), _) => {
                 if let Some(sender) = core.snapshots_mut().0.sender() {

@@ -4,7 +4,9 @@
 //! the calls go one way: from [`Role`], to the role's own type, to the [`Core`].
 
 use edgeward_cluster::{Event, Instant, Phase, View};
-use edgeward_paxos::{Ballot, Form, Intents, Member, Message, Notice, Origin, Reach, Snapshot};
+use edgeward_paxos::{
+    Ballot, Configuration, Form, Intents, Member, Message, Notice, Origin, Reach, Snapshot,
+};
 use edgeward_schema::{
     PeerMessage, PreVote, PreVoteReply, Reason, SYSTEM_KEYSPACE, TransferReason,
 };
@@ -81,12 +83,18 @@ impl Role {
             Message::Accepted { .. } | Message::Confirm { .. } | Message::Confirmed { .. } => true,
             _ => false,
         };
-        if is_routine && core.may_defer_applying() {
+        // A cohort's messages bring no floor, so they leave the state alone too.
+        let is_of_cohort = matches!(message, Message::Accept(_) | Message::CohortPrepare { .. })
+            && message.floor().is_none();
+        if (is_routine || is_of_cohort) && core.may_defer_applying() {
             let before = core.log().bytes();
             core.replica_mut().handle(from, message, env.outbox());
             self.take_output(core, env);
             if core.log().bytes() > before {
                 core.content_mut().0.mark_used();
+            }
+            if !is_routine {
+                self.check_leader(core, env);
             }
             return;
         }
@@ -217,12 +225,12 @@ impl Role {
     /// Its turn in the shard's queue of elections, which it may no longer need.
     pub(crate) fn on_election_turn(
         &mut self,
-        has_cohort_won: bool,
+        won: Option<Configuration>,
         core: &mut Core,
         env: &mut Env,
     ) {
         if let Some(election) = self.election_mut() {
-            election.on_turn(has_cohort_won, core, env);
+            election.on_turn(won, core, env);
             self.take_output(core, env);
             self.check_leader(core, env);
         }

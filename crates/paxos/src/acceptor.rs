@@ -135,7 +135,7 @@ impl Acceptor {
             return;
         }
         if let Some(introduction) = introduction {
-            self.learn(&introduction.intents, port);
+            introduction.intents.inspect(|intents| self.learn(intents, port));
             self.log.learn(introduction.chosen);
             port.notify(Notice::Following { leader: from, ballot });
         }

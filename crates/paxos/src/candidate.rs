@@ -33,6 +33,8 @@ pub(crate) struct Candidate {
     /// The highest commit point that it has told a member, who then left out the slots up to it.
     claimed: Slot,
     fetching: bool,
+    /// The floor with which it campaigned, if it did so in a cohort.
+    cohort_floor: Option<Ballot>,
 }
 
 /// Ordered by how much it can be trusted.
@@ -65,6 +67,7 @@ impl Candidate {
             reports: BTreeMap::new(),
             claimed: Slot(0),
             fetching: false,
+            cohort_floor: (form == Form::Cohort).then_some(floor),
         };
         candidate.expand(form, acceptor, port);
         candidate
@@ -166,7 +169,13 @@ impl Candidate {
         let (ballot, configuration) = (self.ballot, self.configuration.clone());
         let origin =
             Origin::Elected { asked: self.asked.len() as u32, voters: self.voters.clone() };
-        Some((Inheritance { ballot, configuration, chosen: self.longest.0, values }, origin))
+        let has_no_news =
+            self.cohort_floor.is_some_and(|it| acceptor.intents().are_only(it, ballot));
+        let informed = if has_no_news { self.voters.clone() } else { Vec::new() };
+        Some((
+            Inheritance { ballot, configuration, chosen: self.longest.0, values, informed },
+            origin,
+        ))
     }
 
     /// Sends Prepare to the members of live intents not yet asked, and says if there were any.

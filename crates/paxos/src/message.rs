@@ -71,8 +71,9 @@ pub struct Accept {
 /// What a member must know before it takes part in a ballot.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Introduction {
-    /// The leader's floor and live intents, its own included.
-    pub intents: Intents,
+    /// The leader's floor and live intents, its own included. They are left out for a member that has
+    /// promised a [`Message::CohortPrepare`] with all of them.
+    pub intents: Option<Intents>,
     /// What was committed when the ballot began to lead.
     pub chosen: Chosen,
 }
@@ -127,7 +128,7 @@ impl Message {
     /// The floor that it brings, from which a node with no record of the partition can start one.
     pub fn floor(&self) -> Option<&Floor> {
         match self {
-            Self::Accept(accept) => Some(accept.introduction.as_ref()?.intents.floor()),
+            Self::Accept(accept) => Some(accept.introduction.as_ref()?.intents.as_ref()?.floor()),
             Self::Prepare { intents, .. } | Self::Declare { intents, .. } => Some(intents.floor()),
             Self::Snapshot(snapshot) => Some(snapshot.intents.floor()),
             Self::Handoff(handoff) => Some(handoff.intents.floor()),

@@ -34,7 +34,7 @@ pub(crate) enum Class {
     Checkpoint,
     Eviction,
     Scrub,
-    /// The start of pre-votes.
+    /// The start of elections.
     Elections,
 }
 
@@ -48,7 +48,7 @@ const SHARES: [(Class, u32); 9] = [
     (Class::Checkpoint, 25),
     (Class::Eviction, 50),
     (Class::Scrub, 5),
-    (Class::Elections, 25),
+    (Class::Elections, 50),
 ];
 
 #[derive(Default)]

@@ -284,9 +284,9 @@ impl Shard {
             Class::Placement => background.place(is_calm, partitions, traffic, view),
             Class::Snapshots => partitions.give_snapshot_turn(is_calm, traffic, view),
             Class::Scrub => background.scrub(partitions, traffic, view),
-            // Elections that are under way are finished before many more begin, so that each is
-            // quick, and finds its partition still in the processor's cache.
-            Class::Elections => partitions.give_election_turn(traffic, view) && backlog.is_empty(),
+            // Elections begin early, so that the last ones' round trips overlap the others' work. But
+            // a node that is far behind begins few, or they would time out.
+            Class::Elections => partitions.give_election_turn(traffic, view) && !backlog.is_long(),
         }
     }
 

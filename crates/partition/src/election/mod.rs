@@ -23,7 +23,7 @@ pub(crate) use situation::{Situation, Trouble, failed_leader, monitor_leader, su
 use situation::{may_wait_for_leader, own_configuration, own_group, round_trip};
 
 use crate::core::Core;
-use crate::effect::{Cohort, DirectoryTask, Effect, RequestKey};
+use crate::effect::{DirectoryTask, Effect, RequestKey};
 use crate::env::Env;
 
 /// The least election timeout while a request waits, besides three round trips.
@@ -142,19 +142,20 @@ impl Election {
 
     /// Campaigns if its cohort has won a pre-vote, and otherwise begins a pre-vote of its own. The
     /// caller must then take the replica's output.
-    pub(crate) fn on_turn(&mut self, has_cohort_won: bool, core: &mut Core, env: &mut Env) {
+    pub(crate) fn on_turn(&mut self, won: Option<Configuration>, core: &mut Core, env: &mut Env) {
         let view = env.view();
         if !matches!(self.step, Step::Queued { .. }) || self.seen != Situation::of(core, view) {
             return;
         }
-        if let Some((_, configuration)) = self.cohort(core, view) {
-            let is_won = has_cohort_won && *view.phase() == Phase::Serving;
-            match is_won.then(|| regroup(&configuration, |it| view.is_up(it), view)).flatten() {
-                Some(configuration) => {
-                    return self.campaign(configuration, Form::Cohort, core, env);
-                }
-                None => self.fail(core, env),
+        match (self.cohort_leader(core, view), won) {
+            // The turn may be left over from a time when the partition had other members.
+            (Some(_), Some(next))
+                if *view.phase() == Phase::Serving && has_nodes_of(core, &next) =>
+            {
+                return self.campaign(next, Form::Cohort, core, env);
             }
+            (Some(_), _) => self.fail(core, env),
+            (None, _) => {}
         }
         let rival = self.other_candidate(core, view);
         self.restart(Step::PreVoting(Round::new(env.rng().random(), view.me(), rival)), env);
@@ -254,7 +255,9 @@ impl Election {
     fn queue(&mut self, core: &Core, env: &mut Env) {
         let is_awaited = !self.parked.is_empty();
         self.step = Step::Queued { is_awaited };
-        env.push(Effect::WantsElectionTurn { cohort: self.cohort(core, env.view()), is_awaited });
+        let floor = &core.intents().floor().configuration;
+        let cohort = self.cohort_leader(core, env.view()).map(|leader| (leader, floor.clone()));
+        env.push(Effect::WantsElectionTurn { cohort, is_awaited });
     }
 
     fn fail(&mut self, core: &Core, env: &mut Env) {
@@ -308,13 +311,13 @@ impl Election {
         (is_campaigning && candidate != view.me() && view.is_up(candidate)).then_some(candidate)
     }
 
-    /// The cohort with which it can share a pre-vote, if all that it needs to ask is whether its own
-    /// group agrees that the leader's node has failed.
-    fn cohort(&self, core: &Core, view: View) -> Option<Cohort> {
+    /// The failed leader, if the partition can share a pre-vote with a cohort. It can if all that it
+    /// needs to ask is whether its own group agrees that the leader's node has failed.
+    fn cohort_leader(&self, core: &Core, view: View) -> Option<Member> {
         let leader = failed_leader(core, view)?;
         let is_plain = !self.has_failed() && !self.setbacks.was_cut_off;
         own_group(core, view).filter(|_| is_plain && self.seen.trouble() == Trouble::Leaderless)?;
-        Some((leader, core.intents().floor().configuration.clone()))
+        Some(leader)
     }
 
     fn campaign(&mut self, next: Configuration, form: Form, core: &mut Core, env: &mut Env) {
@@ -323,6 +326,12 @@ impl Election {
         env.push(Effect::AwaitsAnswers);
         core.replica_mut().campaign(self.rival, next, form, env.outbox());
     }
+}
+
+fn has_nodes_of(core: &Core, other: &Configuration) -> bool {
+    let own = core.intents().floor().configuration.members();
+    own.len() == other.members().len()
+        && own.iter().all(|member| other.members().iter().any(|it| it.node == member.node))
 }
 
 /// The configuration to campaign with, once `round` has a quorum in every live intent, or a majority

@@ -36,6 +36,8 @@ pub(crate) struct Inheritance {
     pub(crate) chosen: Chosen,
     /// For the slots after its own acceptor's committed prefix.
     pub(crate) values: Vec<Value>,
+    /// The members that are known to have synced all of its intents.
+    pub(crate) informed: Vec<Member>,
 }
 
 /// The state of the leader of one ballot. It lives only in memory: a node that restarts
@@ -72,6 +74,8 @@ struct Follower {
     member: Member,
     /// Whether it has answered, and so needs no introduction.
     joined: bool,
+    /// Whether its introduction may leave the intents out.
+    knows_intents: bool,
     matched: Slot,
     /// Just after the slots last sent to fill its hole.
     retransmitted_until: Slot,
@@ -81,7 +85,14 @@ struct Follower {
 impl Follower {
     fn new(member: Member) -> Self {
         let (matched, retransmitted_until, confirmed) = Default::default();
-        Self { member, joined: false, matched, retransmitted_until, confirmed }
+        Self {
+            member,
+            joined: false,
+            knows_intents: false,
+            matched,
+            retransmitted_until,
+            confirmed,
+        }
     }
 }
 
@@ -131,9 +142,11 @@ impl Leader {
     }
 
     pub(crate) fn start(from: Inheritance, acceptor: &mut Acceptor, port: &mut Port<'_>) -> Self {
-        let Inheritance { ballot, configuration, chosen, values } = from;
+        let Inheritance { ballot, configuration, chosen, values, informed } = from;
         let own = acceptor.log().chosen();
-        let followers = configuration.data_members().iter().copied().map(Follower::new).collect();
+        let follower =
+            |it: &Member| Follower { knows_intents: informed.contains(it), ..Follower::new(*it) };
+        let followers = configuration.data_members().iter().map(follower).collect();
         let mut leader = Self {
             ballot,
             configuration,

@@ -175,7 +175,7 @@ impl Leader {
         port: &mut Port<'_>,
     ) {
         let introduction = (!to.joined).then(|| {
-            let intents = acceptor.intents().clone();
+            let intents = (!to.knows_intents).then(|| acceptor.intents().clone());
             Box::new(Introduction { intents, chosen: self.chosen_at_start })
         });
         let (ballot, commit, held_by_all) = (self.ballot, self.commit, self.held_by_all());

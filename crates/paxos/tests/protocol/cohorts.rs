@@ -36,7 +36,8 @@ pub(crate) fn forms_differ(
                 step(world, packet.to, Action::Receive(packet), network);
             }
             let describe = |node: &crate::harness::Node| {
-                let role = node.replica().map(|it| (it.is_candidate(), it.leader().cloned()));
+                let leads = node.leader().map(|it| (it.ballot(), it.inherited(), it.is_current()));
+                let role = (node.replica().map(|it| it.is_candidate()), leads);
                 (role, node.acceptor().map(without_leftovers))
             };
             world.nodes().map(describe).collect::<Vec<_>>()

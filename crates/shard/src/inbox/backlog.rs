@@ -18,6 +18,8 @@ use crate::scheduler::STEP;
 const BUSY_FOR: Duration = ms(250);
 /// Snapshots and handoffs that can wait do so for no longer than this, however long it stays busy.
 const LONGEST_HOLD: Duration = ms(2000);
+/// So many messages take about 50 ms.
+const LONG: usize = 8192;
 
 #[derive(Default)]
 pub(crate) struct Backlog {
@@ -54,6 +56,11 @@ impl Backlog {
     /// Whether the work that nobody waits for should give way to a failover.
     pub(crate) fn holds_routine_work(&self, now: Instant) -> bool {
         now < self.busy_until.min(self.hold_until)
+    }
+
+    /// Whether the node has work enough to cover a round trip between zones.
+    pub(crate) fn is_long(&self) -> bool {
+        self.waiting.len() >= LONG
     }
 
     /// The oldest messages must then be taken at once, which slows their senders down too.

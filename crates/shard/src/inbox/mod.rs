@@ -172,7 +172,7 @@ impl<'a> Inbox<'a> {
                 }
             }
             PeerMessage::CohortPreVoteGranted(leader) => {
-                self.partitions.elections_mut().on_vote(header.from, leader);
+                self.partitions.elections_mut().on_vote(header.from, leader, view);
             }
             PeerMessage::SnapshotStep(_, ref step)
                 if !matches!(**step, SnapshotStep::Want { .. })

@@ -6,9 +6,9 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use edgeward_cluster::{Instant, View, ms};
+use edgeward_cluster::{Instant, View, ms, regroup};
 use edgeward_partition::Cohort;
-use edgeward_paxos::{Member, is_majority};
+use edgeward_paxos::{Configuration, Member, is_majority};
 use edgeward_schema::PeerMessage;
 
 use super::index::Index;
@@ -17,29 +17,32 @@ use crate::traffic::Traffic;
 /// If a cohort's pre-vote is not won in this time, each of its partitions asks for itself.
 const PRE_VOTE_WITHIN: Duration = ms(100);
 
+/// A partition, and the configuration to campaign with if its cohort has won.
+type Turn = (Index, Option<Configuration>);
+
 /// A partition joins at most twice for each attempt, so the size of the table bounds the queues.
 #[derive(Default)]
 pub(crate) struct Elections {
     pre_votes: Vec<PreVote>,
-    /// Those that a request waits for, and the others. Each has whether its cohort has won.
-    awaited: VecDeque<(Index, bool)>,
-    others: VecDeque<(Index, bool)>,
+    /// The turns that no request waits for, and then those that one does.
+    turns: [VecDeque<Turn>; 2],
 }
 
 /// Asks this node's own group whether a leader has failed. Once won, it holds until the next tick.
 struct PreVote {
-    leader: Member,
-    group: Vec<Member>,
+    cohort: Cohort,
     voters: Vec<Member>,
     until: Instant,
-    /// Each with whether a request waits for it.
+    /// The configuration to campaign with, once it is won.
+    won: Option<Configuration>,
+    /// The partitions that wait for that, each with whether a request waits for it.
     partitions: Vec<(Index, bool)>,
 }
 
 impl Elections {
     /// Whether a partition could begin its election now.
     pub(crate) fn has_turns(&self) -> bool {
-        !self.awaited.is_empty() || !self.others.is_empty()
+        self.turns.iter().any(|turns| !turns.is_empty())
     }
 
     /// Queues a partition, behind its cohort's pre-vote if it has a cohort.
@@ -50,77 +53,91 @@ impl Elections {
         traffic: &mut Traffic,
         view: View,
     ) {
-        let Some((leader, configuration)) = cohort else {
-            return self.push((index, is_awaited), false);
+        let Some(cohort) = cohort else {
+            return self.turns[usize::from(is_awaited)].push_back((index, None));
         };
-        let group = configuration.groups().find(|group| group.contains(&view.me()));
-        let group = group.expect("only a member campaigns");
-        let found = self.pre_votes.iter().position(|it| it.leader == leader && it.group == group);
-        let at = found.unwrap_or_else(|| {
-            let until = view.now() + PRE_VOTE_WITHIN + view.margin(group);
-            let (group, voters, partitions) = (group.to_vec(), vec![view.me()], Vec::new());
-            let new = PreVote { leader, group, voters, until, partitions };
-            new.ask(traffic, view);
-            self.pre_votes.push(new);
+        let at = self.pre_votes.iter().position(|it| it.cohort == cohort).unwrap_or_else(|| {
+            self.pre_votes.push(PreVote::start(cohort, traffic, view));
             self.pre_votes.len() - 1
         });
-        match self.pre_votes[at].is_won() {
-            true => self.push((index, is_awaited), true),
-            false => self.pre_votes[at].partitions.push((index, is_awaited)),
+        let pre_vote = &mut self.pre_votes[at];
+        pre_vote.partitions.push((index, is_awaited));
+        if pre_vote.won.is_some() {
+            pre_vote.release(&mut self.turns);
         }
     }
 
     /// `voter` agrees that `leader` has failed.
-    pub(crate) fn on_vote(&mut self, voter: Member, leader: Member) {
-        let mut won = Vec::new();
-        for pre_vote in self.pre_votes.iter_mut().filter(|it| it.leader == leader && !it.is_won()) {
-            pre_vote.voters.push(voter);
-            if pre_vote.is_won() {
-                won.append(&mut pre_vote.partitions);
+    pub(crate) fn on_vote(&mut self, voter: Member, leader: Member, view: View) {
+        let is_open = |it: &&mut PreVote| it.cohort.0 == leader && it.won.is_none();
+        for pre_vote in self.pre_votes.iter_mut().filter(is_open) {
+            if pre_vote.count(voter, view) {
+                pre_vote.release(&mut self.turns);
             }
         }
-        won.into_iter().for_each(|partition| self.push(partition, true));
     }
 
     /// Ends the pre-votes that are won or lost. The others ask again, since a voter that still heard
     /// the leader a moment ago may agree by now.
     pub(crate) fn on_tick(&mut self, traffic: &mut Traffic, view: View) {
-        for pre_vote in std::mem::take(&mut self.pre_votes) {
-            if pre_vote.is_won() || pre_vote.until <= view.now() {
-                pre_vote.partitions.into_iter().for_each(|partition| self.push(partition, false));
-            } else {
+        self.pre_votes.retain_mut(|pre_vote| {
+            let is_open = pre_vote.won.is_none() && view.now() < pre_vote.until;
+            if is_open {
                 pre_vote.ask(traffic, view);
-                self.pre_votes.push(pre_vote);
+            } else {
+                pre_vote.release(&mut self.turns);
             }
-        }
+            is_open
+        });
     }
 
-    /// Whose turn it is, and whether its cohort has won.
-    pub(super) fn pop(&mut self) -> Option<(Index, bool)> {
-        self.awaited.pop_front().or_else(|| self.others.pop_front())
+    pub(super) fn pop(&mut self) -> Option<Turn> {
+        self.turns.iter_mut().rev().find_map(VecDeque::pop_front)
     }
 
     pub(super) fn shrink(&mut self) {
-        self.awaited.shrink_to_fit();
-        self.others.shrink_to_fit();
-    }
-
-    fn push(&mut self, (index, is_awaited): (Index, bool), has_won: bool) {
-        if is_awaited { &mut self.awaited } else { &mut self.others }.push_back((index, has_won));
+        self.turns.iter_mut().for_each(VecDeque::shrink_to_fit);
     }
 }
 
 impl PreVote {
-    fn is_won(&self) -> bool {
-        is_majority(&self.group, |member| self.voters.contains(&member))
+    fn start(cohort: Cohort, traffic: &mut Traffic, view: View) -> Self {
+        let until = view.now() + PRE_VOTE_WITHIN + view.margin(own_group(&cohort.1, view));
+        let mut new = Self { cohort, voters: Vec::new(), until, won: None, partitions: Vec::new() };
+        if !new.count(view.me(), view) {
+            new.ask(traffic, view);
+        }
+        new
     }
 
     fn ask(&self, traffic: &mut Traffic, view: View) {
-        let is_needed = |it: &&Member| **it != self.leader && !self.voters.contains(it);
-        for member in self.group.iter().filter(is_needed) {
-            traffic.send(member.node, PeerMessage::CohortPreVote(self.leader), view);
+        let (leader, configuration) = &self.cohort;
+        let is_needed = |it: &&Member| *it != leader && !self.voters.contains(it);
+        for member in own_group(configuration, view).iter().filter(is_needed) {
+            traffic.send(member.node, PeerMessage::CohortPreVote(*leader), view);
         }
     }
+
+    /// Returns whether the pre-vote is won.
+    fn count(&mut self, voter: Member, view: View) -> bool {
+        let configuration = &self.cohort.1;
+        self.voters.push(voter);
+        if is_majority(own_group(configuration, view), |member| self.voters.contains(&member)) {
+            self.won = regroup(configuration, |member| view.is_up(member), view);
+        }
+        self.won.is_some()
+    }
+
+    fn release(&mut self, turns: &mut [VecDeque<Turn>; 2]) {
+        for (index, is_awaited) in self.partitions.drain(..) {
+            turns[usize::from(is_awaited)].push_back((index, self.won.clone()));
+        }
+    }
+}
+
+fn own_group<'a>(configuration: &'a Configuration, view: View) -> &'a [Member] {
+    let own = configuration.groups().find(|group| group.contains(&view.me()));
+    own.expect("only a member campaigns")
 }
 
 /// Whether this node agrees that `leader` has failed. It need not have timed the leader out itself.

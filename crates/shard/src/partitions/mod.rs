@@ -264,8 +264,8 @@ impl Partitions {
 
     /// Lets one partition begin its election, and says whether any was waiting.
     pub(crate) fn give_election_turn(&mut self, traffic: &mut Traffic, view: View) -> bool {
-        let Some((index, has_cohort_won)) = self.elections.pop() else { return false };
-        self.handle(index, Input::ElectionTurn { has_cohort_won }, traffic, view);
+        let Some((index, won)) = self.elections.pop() else { return false };
+        self.handle(index, Input::ElectionTurn(won), traffic, view);
         true
     }
 
