@@ -3,6 +3,8 @@
 use std::fs;
 use std::time::Duration;
 
+use edgeward_local::loopback_addresses;
+use edgeward_topology::TopologyFile;
 use serde_json::{Value as Json, json};
 
 use super::text;
@@ -78,4 +80,18 @@ async fn one_partition_is_rolled_back_and_the_others_are_left_alone() {
     assert_eq!(cluster.run(&restore)["loaded"], 1);
     assert_eq!([text(&ada, "gold").await.unwrap(), text(&bob, "gold").await.unwrap()], ["1", "2"]);
     assert_eq!(text(&ada, "stolen").await, None);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_listing_of_several_pages_has_every_name_once_and_in_order() {
+    let file = TopologyFile::grid([1, 3, 1], |_, _| 0, loopback_addresses());
+    let cluster = TestCluster::create(TopologyFile { directory_partitions: 150, ..file }, &[]);
+    cluster.start_and_wait();
+    let client = cluster.client().await;
+    let names: Vec<_> = (0..200).map(|number| format!("p{number:03}")).collect();
+    let put = |name: &String| client.partition("local", name.clone()).put("k", "v").into_future();
+    futures_util::future::try_join_all(names.iter().map(put)).await.unwrap();
+    let listed = cluster.run("ls local");
+    let listed = listed["entries"].as_array().unwrap().iter().map(|it| &it["partition"]);
+    assert_eq!(json!(listed.collect::<Vec<_>>()), json!(names));
 }
