@@ -80,6 +80,8 @@ pub enum Effect {
 
     /// This node has begun to lead the partition.
     BecameLeader,
+    /// It has done so by an election, because its last leader failed.
+    FailedOver,
     /// This node has stopped leading it.
     SteppedDown,
     /// Its role or its members may have changed, so the node's statistics are out of date.

@@ -55,6 +55,17 @@ impl Quota {
         Self { shed, newcomer: choose_newcomer(view), new_followers }
     }
 
+    /// What is left just after a failover, when loads are passing and any move competes with repairs.
+    /// A node sheds leaders then only if it is saturated or crowded.
+    pub fn for_relief_only(self, view: View) -> Self {
+        let own = view.load(view.me().node);
+        let needs_relief = own.busy_us > SATURATED_US || is_crowded(own);
+        Self {
+            shed: self.shed.filter(|it| it.rule == Rule::Shed && needs_relief),
+            ..Self::default()
+        }
+    }
+
     /// Counts a handoff that has begun, of a partition with `rate` requests a second.
     pub fn spend(&mut self, rule: Rule, rate: f32) {
         if let (Rule::Shed | Rule::Pack, Some(shed)) = (rule, &mut self.shed) {

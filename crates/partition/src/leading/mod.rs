@@ -146,6 +146,9 @@ impl Leading {
                 let first = before.is_none() && ballot.round == 1;
                 // It sent a pre-vote and a Prepare to each of the others, and they answered both.
                 let (zones, messages) = (count_zones(voters, view), 4 * (asked - 1));
+                if !first {
+                    env.push(Effect::FailedOver);
+                }
                 env.push(Effect::Event(Event::Elected {
                     partition,
                     ballot,

@@ -44,7 +44,7 @@ impl Placements {
         let (then, served_then) = std::mem::replace(&mut self.measured, (now, served));
         let rate = (served - served_then) as f32 / (now - then).as_secs_f32().max(0.001);
         self.rate += (rate - self.rate) / 3.0;
-        partitions.usage_mut().set_quota(Quota::new(self.rate, view));
+        partitions.usage_mut().set_quota(Quota::new(self.rate, view), view);
         self.left_to_patrol = partitions.table().len().min(PATROLLED_PER_SECOND);
     }
 

@@ -17,6 +17,8 @@ pub(crate) struct Usage {
     /// How many of them are on a move or a repair that nobody is waiting for.
     background_moves: u32,
     quota: Quota,
+    /// Until then the quota allows only what relieves this node, because it has just taken over.
+    settling_until: Instant,
     cached_bytes: usize,
     unapplied_bytes: usize,
     /// What leaders have reserved for the results of writes that are proposed and not yet applied.
@@ -36,6 +38,7 @@ impl Usage {
             leading: 0,
             background_moves: 0,
             quota: Quota::default(),
+            settling_until: Instant(0),
             cached_bytes: 0,
             unapplied_bytes,
             reserved_result_bytes: 0,
@@ -52,6 +55,11 @@ impl Usage {
         match effect {
             Effect::BecameLeader => self.leading += 1,
             Effect::SteppedDown => (self.leading, self.stats_are_stale) = (self.leading - 1, true),
+            // By then the failed node is back, or its replicas are being replaced.
+            Effect::FailedOver => {
+                self.settling_until = view.now() + view.settings().placement.repair_after;
+                self.quota = self.quota.for_relief_only(view);
+            }
             Effect::StatsChanged => self.stats_are_stale = true,
             Effect::Placed(rule, rate) => self.quota.spend(rule, rate),
             Effect::BackgroundMoveBegan => self.background_moves += 1,
@@ -78,8 +86,9 @@ impl Usage {
         &self.quota
     }
 
-    pub(crate) fn set_quota(&mut self, quota: Quota) {
-        self.quota = quota;
+    pub(crate) fn set_quota(&mut self, quota: Quota, view: View) {
+        let is_settling = view.now() < self.settling_until;
+        self.quota = if is_settling { quota.for_relief_only(view) } else { quota };
     }
 
     pub(crate) fn cached_bytes(&self) -> usize {

@@ -105,6 +105,30 @@ fn with_no_request_a_dead_leaders_keys_expire_and_its_replicas_are_replaced()
     cluster.finish()
 }
 
+/// Each site has three nodes, and its leaders belong on the first. Followers are elected wherever they
+/// are, and they are packed only once the failover is well over.
+#[test]
+fn nothing_is_rebalanced_just_after_a_failover() -> Result<(), Violation> {
+    let mut cluster = led_by_one([1, 3, 3], Tolerance::LOCAL)?;
+    let leaders = |cluster: &Cluster| Vec::from_iter((0..PARTITIONS).map(|it| cluster.leader(it)));
+    let failed = cluster.leader(0).expect("it has settled");
+    // The followers are replaced by nodes that are not the first of their sites.
+    cluster.inflict(Harm::PowerCut.on(NodeId(3)));
+    cluster.wait(30_000)?;
+    cluster.inflict(Harm::PowerCut.on(NodeId(6)));
+    cluster.wait(30_000)?;
+    cluster.heal();
+    cluster.inflict_for(Harm::PowerCut.on(failed), 1000);
+    (0..PARTITIONS).for_each(|it| cluster.start_asking(NodeId(1), it, Operation::Locate));
+    cluster.wait(1000)?;
+    let elected = leaders(&cluster);
+    cluster.wait(18_000)?;
+    assert_eq!(leaders(&cluster), elected);
+    cluster.wait(30_000)?;
+    assert_ne!(leaders(&cluster), elected, "nothing had to be rebalanced");
+    cluster.finish()
+}
+
 #[test]
 fn a_watched_partition_does_not_wait() -> Result<(), Violation> {
     let mut cluster = led_by_one([1, 5, 1], Tolerance::LOCAL)?;

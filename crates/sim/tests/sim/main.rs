@@ -10,6 +10,7 @@ mod failover;
 mod followers;
 mod health;
 mod incarnations;
+mod links;
 mod lost_zone;
 mod memory;
 mod mistakes;
