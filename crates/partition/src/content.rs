@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use edgeward_cluster::Trace;
-use edgeward_paxos::{Log, Replica, Slot};
+use edgeward_paxos::{Entry, Log, Replica, Slot};
 use edgeward_schema::{Descriptor, Row};
 use edgeward_storage::Lsn;
 use edgeward_store::{Damage, PageId, Pages, Rejection, State, Written};
@@ -235,9 +235,10 @@ impl Content {
         env: &mut Env,
     ) -> Option<Result<Written, Rejection>> {
         let (partition, acceptor) = (replica.id(), replica.acceptor());
-        let value = &acceptor.log().get(slot).expect("it was just taken").value;
+        let Entry { ballot, value, .. } = acceptor.log().get(slot).expect("it was just taken");
         env.trace(|| {
-            let generation = acceptor.intents().floor().ballot.generation;
+            // A replay may meet a later generation's floor before it has applied this slot.
+            let generation = ballot.generation;
             Trace::Committed { partition, generation, slot, value: Bytes::copy_from_slice(value) }
         });
         let result = self.use_state(replica, slot == Slot(1), env)?.apply(value, env.disk());

@@ -69,7 +69,11 @@ impl Generation {
 
     pub(super) fn check_invariants(&self, core: &Core) {
         assert_eq!(self.number, core.leader().ballot().generation);
-        assert!(self.is_confirmed() || core.log().last() == Slot(0), "a slot confirms a creation");
+        // A transferee's log may also hold slots of an older ballot, which are no part of its own.
+        let (leader, first) = (core.leader(), core.log().get(Slot(1)));
+        let has_slot = leader.inherited().max(core.log().commit()) > Slot(0)
+            || first.is_some_and(|entry| entry.ballot == leader.ballot());
+        assert!(self.is_confirmed() || !has_slot, "a slot confirms a creation");
     }
 
     /// `voters` elected the leader, unless it took up a handoff.
