@@ -153,3 +153,71 @@ impl Ledger {
         !has_lost && self.heard_at >= lately && self.outgoing[Lane::Commit as usize].probes <= 1
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use edgeward_cluster::ms;
+
+    use super::*;
+
+    const RUN_ID: u32 = 7;
+    const WAIT: Duration = ms(40);
+
+    /// Passes one frame from `from` to `to`, and returns whether it is served.
+    fn pass(from: &mut Ledger, to: &mut Ledger, lane: Lane, is_numbered: bool) -> bool {
+        let delivery = from.stamp(lane, is_numbered, Instant(0));
+        to.acknowledge(&delivery, RUN_ID, Instant(0));
+        to.admit(RUN_ID, &delivery, is_numbered)
+    }
+
+    /// Lets three ticks pass, and returns how many losses were reported in them.
+    fn reports(ledger: &mut Ledger, has_room: bool) -> usize {
+        (0..3).filter(|_| ledger.take_loss(true, has_room, Instant(0))).count()
+    }
+
+    #[test]
+    fn a_probe_reveals_the_loss_of_a_lanes_last_frame_and_an_acknowledgement_ends_the_probes() {
+        let (mut sender, mut receiver) = <(Ledger, Ledger)>::default();
+        sender.stamp(Lane::Bulk, true, Instant(0));
+        assert!(pass(&mut sender, &mut receiver, Lane::Commit, true));
+        pass(&mut receiver, &mut sender, Lane::Commit, false);
+        assert_eq!(reports(&mut receiver, true), 0, "one lane may overtake the other");
+
+        assert!(!sender.begin_probes(|| WAIT, Instant(0) + WAIT / 2));
+        assert!(sender.begin_probes(|| WAIT, Instant(0) + WAIT));
+        assert!(sender.is_probe_due(Lane::Bulk) && !sender.is_probe_due(Lane::Commit));
+        pass(&mut sender, &mut receiver, Lane::Bulk, false);
+        assert_eq!(reports(&mut receiver, true), 1);
+        pass(&mut receiver, &mut sender, Lane::Commit, true);
+        assert!(!sender.begin_probes(|| WAIT, Instant(0) + WAIT * 100));
+    }
+
+    #[test]
+    fn a_drop_is_reported_once_there_is_room_and_the_last_report_has_been_acknowledged() {
+        let (mut sender, mut receiver) = <(Ledger, Ledger)>::default();
+        receiver.note_dropped();
+        assert_eq!([false, true].map(|has_room| reports(&mut receiver, has_room)), [0, 1]);
+        pass(&mut receiver, &mut sender, Lane::Commit, true);
+        receiver.note_dropped();
+        assert_eq!(reports(&mut receiver, true), 0);
+        pass(&mut sender, &mut receiver, Lane::Commit, false);
+        assert_eq!(reports(&mut receiver, true), 1);
+    }
+
+    #[test]
+    fn a_receiver_that_has_restarted_reports_all_that_it_was_sent_as_lost() {
+        let (mut sender, mut receiver) = <(Ledger, Ledger)>::default();
+        pass(&mut sender, &mut receiver, Lane::Commit, true);
+        let mut restarted = Ledger::default();
+        pass(&mut sender, &mut restarted, Lane::Commit, false);
+        assert_eq!(reports(&mut restarted, true), 1);
+    }
+
+    #[test]
+    fn no_frame_is_served_twice_when_two_runs_of_its_sender_take_turns() {
+        let (mut ledger, first) =
+            (Ledger::default(), Delivery { number: 1, ..Delivery::default() });
+        let served = [7, 8, 7, 8].map(|run_id| ledger.admit(run_id, &first, true));
+        assert_eq!(served, [true, true, false, false]);
+    }
+}

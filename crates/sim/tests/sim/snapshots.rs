@@ -213,3 +213,31 @@ fn a_member_is_filled_before_the_learners_of_a_move() -> Result<(), Violation> {
     cluster.wait_until(has_moved)?;
     cluster.finish()
 }
+
+/// How many MiB a member that has missed 25 MB is sent in the three seconds after its return.
+fn sent_on_return(meddle: impl Fn(&mut Cluster)) -> Result<u64, Violation> {
+    let mut cluster = three_nodes(1, 24 << 20)?;
+    cluster.put(0)?;
+    cluster.move_to(0, NODES[0])?;
+    cluster.wait(10_000)?;
+    cluster.isolate(NODES[2]);
+    cluster.enlarge(0, 500_000)?;
+    cluster.wait(1000)?;
+    cluster.heal();
+    meddle(&mut cluster);
+    let before = snapshot_bytes(&cluster);
+    cluster.wait_until(|it| snapshot_bytes(it) > before + 100_000)?;
+    cluster.wait(3000)?;
+    let sent = snapshot_bytes(&cluster) - before;
+    cluster.heal();
+    cluster.finish().map(|()| sent >> 20)
+}
+
+#[test]
+fn a_receiver_whose_syncs_grow_long_slows_its_sender_but_does_not_stop_it() -> Result<(), Violation>
+{
+    let slowed = sent_on_return(|cluster| cluster.inflict(Harm::SlowDisk.on(NODES[2])))?;
+    let calm = sent_on_return(|_| {})?;
+    assert!((4..=8).contains(&slowed) && calm >= 2 * slowed, "{slowed} MiB, and {calm} if calm");
+    Ok(())
+}
