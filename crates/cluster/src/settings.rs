@@ -24,7 +24,7 @@ pub struct Settings {
     pub collect: bool,
     /// When partitions move unasked.
     pub placement: PlacementSettings,
-    /// How fast snapshots are sent to other nodes, beyond small ones for planned moves.
+    /// The most bandwidth that snapshots for other nodes may take, beyond small ones for planned moves.
     pub snapshot_bytes_per_second: u64,
     /// How fast stored state is read back and compared with other replicas'. Zero for never.
     pub scrub_bytes_per_second: u64,

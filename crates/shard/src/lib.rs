@@ -13,7 +13,8 @@
 //! - `routing` gets a request to its partition's leader, wherever that is;
 //! - `partitions` is the table of partitions. It runs them, and acts on their effects;
 //! - `traffic` is all that waits to be answered, sent or reported, and owns the next two;
-//! - `requests` is the only table of requests, and `links` batches the messages for each peer;
+//! - `requests` is the only table of requests, and `links` batches, numbers and acknowledges frames;
+//! - `intake` decides how fast peers may send this node snapshots;
 //! - `scheduler` shares the thread's time between the kinds of background work;
 //! - `disk` turns changes into log records and saves.
 

@@ -1,7 +1,7 @@
 //! Carries frames between nodes, over one connection for each peer and lane, used both ways.
 //!
-//! Frames may be lost without harm, so nothing here waits or retransmits: what finds no room or no
-//! connection is dropped, and the node sends again whatever still matters.
+//! Nothing here waits or retransmits: a frame that finds no room or no connection is dropped. The
+//! node's links number the frames, so it learns of the loss and sends again whatever still matters.
 
 mod connection;
 mod framing;

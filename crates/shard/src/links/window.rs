@@ -56,7 +56,7 @@ impl Window {
     pub(super) fn check_for_loss(&mut self) -> bool {
         let [due, reported] = self.checked;
         self.checked = [self.highest, due];
-        let is_due = |gap: &Range<u64>| gap.start.max(reported + 1) < gap.end.min(due + 1);
+        let is_due = |gap: &Range<u64>| (gap.start - 1).max(reported) < (gap.end - 1).min(due);
         std::mem::take(&mut self.has_overflowed) || self.gaps.iter().any(is_due)
     }
 
