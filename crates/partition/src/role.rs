@@ -535,3 +535,18 @@ impl Role {
         self.election().is_some_and(Election::has_failed)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// These sizes decide most of an idle node's memory, and grew unnoticed once. Before you raise the
+    /// limit, run `scenarios/idle.toml`, which allows 1,024 bytes a replica for everything.
+    #[test]
+    fn an_idle_replica_is_small() {
+        let leading = size_of::<Leading>() + size_of::<edgeward_paxos::Leader>();
+        // One replica in three leads.
+        let bytes = size_of::<(Core, Role)>() + leading / 3;
+        assert!(bytes <= 584, "a replica has grown to {bytes} bytes");
+    }
+}
