@@ -114,6 +114,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} refuses requests as overload"
           description: "Give it --io-threads, or add a node at its site."
+      - alert: EdgewardBadLink
+        expr: edgeward_peers_detoured > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} reaches some peers only through other nodes"
+          description: "A link or a firewall rule is bad. Requests that cross it take longer, and none fail."
       - alert: EdgewardPeersRefused
         expr: rate(edgeward_refused_peers_total[5m]) > 0
         for: 10m

@@ -45,8 +45,8 @@ pub use placement::{
     too_few_nodes, unavailable,
 };
 pub use report::{
-    AtRisk, Event, MemoryUse, Phase, SETTLING_GRACE, ScrubTotals, SentTotals, Stats, Status,
-    Totals, Trace,
+    AtRisk, Event, MemoryUse, PeerStatus, Phase, SETTLING_GRACE, ScrubTotals, SentTotals, Stats,
+    Status, Totals, Trace,
 };
 pub use settings::{PlacementSettings, Settings};
 pub use time::{Instant, Now, TICK, ms};

@@ -40,6 +40,17 @@ pub enum Event {
     CatalogChanged,
 }
 
+/// What a node says of a peer that it monitors.
+#[derive(Clone, Copy, Debug)]
+pub struct PeerStatus {
+    /// Which peer.
+    pub node: NodeId,
+    /// Whether it answers, and can vote.
+    pub is_up: bool,
+    /// Whether frames to or from it go round a bad link.
+    pub is_detoured: bool,
+}
+
 /// Where a node is in its life.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Phase {
@@ -72,8 +83,8 @@ pub struct Status {
     pub lacks_catalog: bool,
     /// Whether the cluster can never take a write, because it was started without founding disks.
     pub is_unfounded: bool,
-    /// The peers that it keeps in touch with, and whether each is up.
-    pub peers: Vec<(NodeId, bool)>,
+    /// The peers that it monitors.
+    pub peers: Vec<PeerStatus>,
     /// What it holds.
     pub stats: Stats,
     /// What it has done since it started.

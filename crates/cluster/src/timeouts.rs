@@ -16,6 +16,8 @@ pub const HEARTBEAT: Duration = ms(40);
 pub(crate) const SLOW_HEARTBEAT: Duration = ms(1000);
 /// The longest that a healthy neighbour can be silent before it is found to be down.
 pub const DETECTION: Duration = HEARTBEAT.saturating_mul(3);
+/// A link that has been bad for this long is taken to stay so, and partitions stop depending on it.
+pub(crate) const LASTING_DETOUR: Duration = SLOW_HEARTBEAT.saturating_mul(60);
 
 /// How long a link may be idle before a heartbeat is sent. Heartbeats are much of the work of a
 /// starved machine, so they are spaced out by some of the `margin` that their receiver allows.

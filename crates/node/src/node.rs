@@ -325,9 +325,9 @@ impl Node {
             let (traffic, view) = (shard.traffic_mut(), cluster.view());
             match output {
                 Output::Send(to, lane, message) => traffic.send_in(lane, to, message, view),
-                Output::Heartbeat(to) => traffic.heartbeat(to),
-                Output::Probe(to, relay) => traffic.probe(to, relay),
-                Output::TellRemoved(to) => traffic.tell_removed(to, view),
+                Output::Heartbeat(to) => traffic.links_mut().heartbeat(to),
+                Output::Probe(to, relay) => traffic.links_mut().probe(to, relay),
+                Output::TellRemoved(to) => traffic.links_mut().tell_removed(to, view),
                 Output::Event(event) => traffic.report(event),
                 Output::Log(record) => _ = shard.disk_mut().append(&record),
                 Output::Distrust(why) => shard.disk_mut().distrust(why),

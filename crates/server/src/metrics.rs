@@ -283,13 +283,15 @@ impl Metrics {
 
 fn register_status(registry: &mut Registry, status: &Status) {
     let Status { stats, totals, peers, .. } = status;
-    let down = peers.iter().filter(|(_, up)| !up).count();
+    let down = peers.iter().filter(|peer| !peer.is_up).count();
+    let detoured = peers.iter().filter(|peer| peer.is_detoured).count();
     let gauges = [
         ("checking", "Whether it is vetting its disk", (status.phase == Phase::Checking).into()),
         ("disk_stalled", "Whether writes have stopped finishing", status.disk_stalled.into()),
         ("unfounded", "Whether the cluster lacks founding disks", status.is_unfounded.into()),
         ("peers", "Peers kept in touch with", peers.len() as u64),
         ("peers_down", "Those of them that are silent", down as u64),
+        ("peers_detoured", "Those of them that are reached round a bad link", detoured as u64),
         ("partitions_leading", "Partitions led here", stats.leading),
         ("partitions_held", "Partitions whose data is here", stats.replicas),
         ("partitions_witnessed", "Partitions only witnessed here", stats.witnessing),

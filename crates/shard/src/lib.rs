@@ -35,6 +35,7 @@ mod shard;
 mod traffic;
 
 pub use disk::{Disk, PageRead, PageReadResult};
+pub use links::Links;
 pub use replay::Replay;
 pub use routing::Listing;
 pub use scheduler::Stopwatch;

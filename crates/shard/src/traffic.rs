@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use edgeward_cluster::{Event, Instant, Relay, Totals, Trace, View};
+use edgeward_cluster::{Event, Instant, Totals, Trace, View};
 use edgeward_partition::RequestKey;
 use edgeward_paxos::{Member, Message, PartitionId};
 use edgeward_schema::{
@@ -63,21 +63,6 @@ impl Traffic {
     #[inline]
     pub fn send_in(&mut self, lane: Lane, to: NodeId, message: PeerMessage, view: View) {
         self.links.send(to, lane, message, view);
-    }
-
-    /// Has a peer sent a frame, even if there is nothing to put in it.
-    pub fn heartbeat(&mut self, to: NodeId) {
-        self.links.heartbeat(to);
-    }
-
-    /// Has a peer sent an empty frame through `relay` or straight, whatever way its messages go.
-    pub fn probe(&mut self, to: NodeId, relay: Option<Relay>) {
-        self.links.probe(to, relay);
-    }
-
-    /// Sends the catalog to a peer that has been removed.
-    pub fn tell_removed(&mut self, to: NodeId, view: View) {
-        self.links.tell_removed(to, view);
     }
 
     /// Queues an event for the driver.
@@ -210,7 +195,8 @@ impl Traffic {
     }
 
     #[inline]
-    pub(crate) fn links_mut(&mut self) -> &mut Links {
+    /// The frames that are owed to each peer.
+    pub fn links_mut(&mut self) -> &mut Links {
         &mut self.links
     }
 

@@ -29,6 +29,7 @@ const PLAIN: &[&str] = &[
     "MemoryUse",
     "Now",
     "PeerChange",
+    "PeerStatus",
     "Place",
     "PlacementSettings",
     "Profile",

@@ -12,13 +12,14 @@ use super::path::Route;
 use super::peer::{Liveness, Peer, Place};
 use super::table::{Signal, Table};
 use super::third_zones::detour_round_trip;
+use crate::report::PeerStatus;
 use crate::time::{Instant, Now, TICK, ms};
 use crate::timeouts::SLOW_HEARTBEAT;
 
 /// The least time for which a peer stays monitored.
 const RELAX_EVERY: Duration = SLOW_HEARTBEAT.checked_div(2).expect("two is not zero");
 
-/// A peer that went down, came up, restarted, or began or ceased to be slow.
+/// A peer that went down, came up, restarted, or began or ceased to be slow or behind a lasting detour.
 #[derive(Clone, Copy, Debug)]
 pub struct PeerChange {
     /// Which peer.
@@ -219,20 +220,27 @@ impl Detector {
         self.table.lately_heard(node).is_some_and(|peer| peer.report().in_doubt)
     }
 
-    /// How long the node has been down, or `None` if it is not.
-    pub(crate) fn down_for(&self, node: NodeId, now: Instant) -> Option<Duration> {
-        self.get(node).filter(|peer| peer.is_down()).map(|peer| now - peer.liveness().1)
-    }
-
     /// Whether the node came back from being down less than `span` ago.
     pub(crate) fn just_returned(&self, node: NodeId, span: Duration, now: Instant) -> bool {
         self.get(node).and_then(Peer::returned_at).is_some_and(|at| now - at < span)
     }
 
-    /// The peers that are monitored, and whether each is up.
-    pub(crate) fn monitored(&self) -> impl Iterator<Item = (NodeId, bool)> {
+    /// The round trip to a zone, if it has long been reached only by a detour.
+    pub(crate) fn lasting_detour_to(&self, zone: ZoneId) -> Option<Duration> {
+        let answering = || self.table.in_zone(zone).filter(|peer| peer.is_answering());
+        let detoured = || answering().filter(|peer| peer.link().has_lasting_detour());
+        let first = detoured().next()?;
+        (detoured().count() * 2 > answering().count()).then(|| first.round_trip())
+    }
+
+    /// The peers that are monitored.
+    pub(crate) fn monitored(&self) -> impl Iterator<Item = PeerStatus> {
         let peers = self.table.in_touch().filter(|peer| peer.is_monitored());
-        peers.map(|peer| (peer.member().node, !peer.is_down()))
+        peers.map(|peer| PeerStatus {
+            node: peer.member().node,
+            is_up: !peer.is_down(),
+            is_detoured: peer.link().is_detoured() && !peer.is_down(),
+        })
     }
 
     pub(crate) fn monitor(&mut self, node: NodeId, pace: Pace, now: Instant) {
@@ -268,7 +276,10 @@ impl Detector {
     pub(crate) fn on_header(&mut self, header: &Header, route: Route, now: Instant) -> bool {
         let (node, limits) = (header.from.node, (self.pauses.margin(), self.late_after));
         let Some((peer, _)) = self.table.get_mut(node) else { return false };
-        let standing = |peer: &Peer| (peer.verdict(), peer.report().boot, peer.report().in_doubt);
+        let standing = |peer: &Peer| {
+            let report = peer.report();
+            (peer.verdict(), report.boot, report.in_doubt, peer.link().has_lasting_detour())
+        };
         let paths = |peer: &Peer| (peer.link().hearing(), peer.link().detour());
         let (before, pace, paths_before) = (standing(peer), peer.pace(), paths(peer));
         if !peer.hear(header, route, limits, now) {

@@ -26,6 +26,8 @@ pub(super) struct Link {
     /// What the peer last said of this node's frames.
     told: LinkReport,
     suspicion: Option<Suspicion>,
+    /// When either end's frames were first and last known to take the present detour.
+    detoured: Option<(Instant, Instant)>,
     response: ResponseTime,
     /// The peer's clock in the oldest frame that has yet to be answered, and when that frame came.
     to_echo: Option<(u64, Instant)>,
@@ -66,7 +68,11 @@ impl Link {
 
     /// Whether the frames of either end take a detour.
     pub(super) fn is_detoured(&self) -> bool {
-        self.detour().is_some() || matches!(self.hearing(), Hearing::Through(_))
+        self.detoured.is_some()
+    }
+
+    pub(super) fn has_lasting_detour(&self) -> bool {
+        self.detoured.is_some_and(|(first, last)| last - first >= timeouts::LASTING_DETOUR)
     }
 
     pub(super) fn suspect_since(&self) -> Option<Instant> {
@@ -106,7 +112,7 @@ impl Link {
     /// Starts afresh, when nobody monitors the link any more or the peer has restarted.
     pub(super) fn forget(&mut self) {
         self.inbound.forget();
-        (self.told, self.suspicion, self.to_echo) = Default::default();
+        (self.told, self.suspicion, self.detoured, self.to_echo) = Default::default();
     }
 
     /// Takes in any frame, and the `report` in it if it is the newest. Returns how long the peer took
@@ -125,6 +131,11 @@ impl Link {
         let renewed = Suspicion { since: now, deadline: now + patience };
         let kept = self.suspicion.filter(|it| !was_silent || now >= it.deadline);
         self.suspicion = self.is_either_end_deaf().then(|| kept.unwrap_or(renewed));
+        if self.suspicion.is_none() {
+            let is_detoured = [self.hearing(), self.told.hearing] != [Hearing::AsUsual; 2];
+            let first = self.detoured.map_or(now, |(first, _)| first);
+            self.detoured = is_detoured.then_some((first, now));
+        }
         let report = report.filter(|_| is_on_path)?;
         self.to_echo.get_or_insert((report.sent_at_us, now));
         report.echo_us.map(Instant).filter(|asked_at| *asked_at <= now).map(|at| now - at)

@@ -9,6 +9,7 @@ use edgeward_topology::{NodeId, SiteId, Topology, ZoneId};
 
 use super::copysets::preference;
 use super::room::{has_room, is_full};
+use crate::peers::Liveness;
 use crate::report::Phase;
 use crate::time::ms;
 use crate::view::View;
@@ -107,8 +108,9 @@ impl<'a> Placer<'a> {
     pub(super) fn may_improve(&self) -> bool {
         let Some(current) = self.current else { return true };
         let home = self.topology.zone(self.view.zone());
-        let nearest = home.neighbours.iter().filter(|zone| self.allows(**zone));
-        let distance = |zone| self.topology.round_trip(home.id, zone);
+        let allowed = home.neighbours.iter().filter(|zone| self.allows(**zone));
+        let nearest = allowed.filter(|zone| self.view.peers().lasting_detour_to(**zone).is_none());
+        let distance = |zone| self.distance(home.id, zone);
         let is_too_far = |(group, best): (&[Member], &ZoneId)| {
             let zone = self.view.zone_of(group[0].node);
             zone.is_none_or(|zone| !self.allows(zone) || distance(zone) > distance(*best))
@@ -134,7 +136,7 @@ impl<'a> Placer<'a> {
         let mut zones: Vec<_> =
             home.neighbours.iter().copied().filter(|it| self.allows(*it)).collect();
         // Between zones equally far, the order stays as it is, or they would swap for ever.
-        zones.sort_by_key(|zone| (self.topology.round_trip(home.id, *zone), self.rank_of(*zone)));
+        zones.sort_by_key(|zone| (self.distance(home.id, *zone), self.rank_of(*zone)));
         let mut silent = Vec::new();
         for zone in zones {
             if groups.len() == tolerance.groups() {
@@ -212,6 +214,12 @@ impl<'a> Placer<'a> {
         (group.len() == size).then_some(group)
     }
 
+    /// The round trip between two zones. A node knows only of its own zone's bad links.
+    fn distance(&self, from: ZoneId, to: ZoneId) -> Duration {
+        let detour = self.view.peers().lasting_detour_to(to).filter(|_| from == self.view.zone());
+        detour.unwrap_or_else(|| self.topology.round_trip(from, to))
+    }
+
     fn allows(&self, zone: ZoneId) -> bool {
         self.keyspace.allows(self.topology.zone(zone))
             && self.topology.zone_holds(zone, self.keyspace.tolerance)
@@ -264,10 +272,11 @@ impl<'a> Placer<'a> {
 
 /// Whether a member's disk is gone, is in doubt, or has been silent for too long to count on.
 pub fn is_lost(member: Member, view: View) -> bool {
-    let down_for = view.peers().down_for(member.node, view.now());
+    let (liveness, since) = view.peers().liveness(member.node);
     view.reach(member) == Reach::Gone
         || view.peers().is_in_doubt(member.node)
-        || down_for.is_some_and(|down_for| down_for >= view.settings().placement.repair_after)
+        || liveness == Liveness::Down
+            && view.now() - since >= view.settings().placement.repair_after
 }
 
 /// Whether load may be shifted to another node: it takes partitions, and has been up for a while.

@@ -15,6 +15,7 @@ use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 
 use crate::output::Outputs;
+use crate::peers::Liveness;
 use crate::time::{Instant, ms};
 use crate::view::View;
 
@@ -114,8 +115,7 @@ fn needs_me(configuration: &Configuration, view: View) -> bool {
     let serves = |member| member != view.me() && view.peers().is_confirmed(member);
     // A node that is down may have been started on the wrong folder, and come back on the right one.
     let may_serve = |member: Member| {
-        view.reach(member) != Reach::Gone
-            || view.peers().down_for(member.node, view.now()).is_some()
+        view.reach(member) != Reach::Gone || view.peers().liveness(member.node).0 == Liveness::Down
     };
     let mut mine = configuration.groups().filter(|group| group.contains(&view.me()));
     mine.any(|group| !is_majority(group, serves) && is_majority(group, may_serve))

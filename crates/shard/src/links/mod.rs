@@ -30,8 +30,9 @@ const PROBE_AFTER: Duration = ms(40);
 /// The longest path has an exit and a gateway for each of two long links, and a detour inside a zone.
 const MOST_RELAYS: u8 = 6;
 
+/// What is queued for each peer, and what is known of the frames that went before.
 #[derive(Default)]
-pub(crate) struct Links {
+pub struct Links {
     /// By node number.
     table: Vec<Option<Box<Link>>>,
     /// The peers that are owed a frame.
@@ -91,16 +92,17 @@ impl Links {
     }
 
     /// Has `to` sent a frame, even if there is nothing to put in it.
-    pub(crate) fn heartbeat(&mut self, to: NodeId) {
+    pub fn heartbeat(&mut self, to: NodeId) {
         self.owe(to, Owed::Promptly);
     }
 
-    pub(crate) fn probe(&mut self, to: NodeId, relay: Option<Relay>) {
+    /// Has `to` sent an empty frame through `relay` or straight, whatever way its messages go.
+    pub fn probe(&mut self, to: NodeId, relay: Option<Relay>) {
         self.probes.push((to, relay));
     }
 
     /// The catalog is the only thing that a removed node is sent.
-    pub(crate) fn tell_removed(&mut self, to: NodeId, view: View) {
+    pub fn tell_removed(&mut self, to: NodeId, view: View) {
         let queue = &mut self.owe(to, Owed::Promptly).queues[Lane::Bulk as usize];
         if queue.is_empty() {
             queue.push(PeerMessage::Catalog(Box::new((**view.catalog()).clone())));

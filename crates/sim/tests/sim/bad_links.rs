@@ -76,3 +76,20 @@ fn a_partition_moves_across_a_bad_link() -> Result<(), Violation> {
     cluster.heal();
     cluster.finish()
 }
+
+#[test]
+fn a_second_zone_is_given_up_only_if_its_detour_lasts_and_is_taken_back_afterwards()
+-> Result<(), Violation> {
+    let mut cluster = cluster(96)?;
+    let (near, far) = zones(&cluster);
+    let is_second = |cluster: &Cluster| !(cluster.holders(0) & far).is_empty();
+    cluster.inflict(Harm::Cut(far, Way::Both).on(near));
+    cluster.wait(55_000)?;
+    assert!(is_second(&cluster));
+    cluster.wait(15_000)?;
+    assert!(!is_second(&cluster));
+    cluster.heal();
+    cluster.wait(20_000)?;
+    assert!(is_second(&cluster));
+    cluster.finish()
+}

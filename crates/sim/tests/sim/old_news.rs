@@ -121,7 +121,7 @@ fn a_late_frame_does_not_make_an_election_swap_a_good_disk_for_a_lost_one() -> R
         cluster.wait(4000)?;
         let is_fooled = |node: NodeId, it: &Cluster| {
             let peers = it.node(node).expect("it runs").status().peers;
-            peers.into_iter().any(|peer| peer == (NodeId(3), true))
+            peers.into_iter().any(|peer| peer.node == NodeId(3) && peer.is_up)
         };
         // A node that is not fooled has nothing to wait for.
         cluster.wait_until(|it| is_fooled(NodeId(1), it) || is_fooled(NodeId(2), it)).ok();

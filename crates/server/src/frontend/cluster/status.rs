@@ -40,7 +40,7 @@ pub(crate) fn status(handle: &NodeHandle) -> api::NodeStatus {
         phase_detail,
         disk_stalled: status.disk_stalled,
         system_partitions: u32::from(catalog.topology.file().directory_partitions) + 1,
-        peers: status.peers.iter().map(|&(node, up)| Peer { node: number(node), up }).collect(),
+        peers: status.peers.iter().map(|it| Peer { node: number(it.node), up: it.is_up }).collect(),
         stats: Some(stats(&status.stats)),
         totals: Some(totals(&status.totals)),
         ..known
