@@ -95,8 +95,9 @@ mod tests {
             let request =
                 call::Request::Transact(TransactRequest { conditions, ..Default::default() });
             let calls = vec![Call { request: Some(request), ..Default::default() }; calls];
-            let decoded =
-                decode::<CallBatch>(CallBatch { calls, ping: true }.encode_to_vec().into());
+            let decoded = decode::<CallBatch>(
+                CallBatch { calls, ping: true, demand: 0 }.encode_to_vec().into(),
+            );
             decoded.map(drop).map_err(|error| error.reason())
         };
         assert_eq!(batch(MAX_REQUEST_ENTRIES, 0), Ok(()));

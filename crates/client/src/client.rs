@@ -58,7 +58,7 @@ impl Client {
         done: impl FnOnce(Result<reply::Response, Error>) + Send + 'static,
     ) {
         let now = Instant::now();
-        let mut call = Pending::new(request, now + timeout.min(MAX_TIMEOUT), Box::new(done));
+        let mut call = Pending::new(request, now, timeout.min(MAX_TIMEOUT), Box::new(done));
         if let Some(observer) = &self.observer {
             call.trace(Tracer::new(observer.clone(), now));
         }

@@ -115,7 +115,8 @@ impl Stream<'_> {
     fn poll_write(&mut self, context: &mut Context<'_>) -> Poll<Result<Infallible, Failure>> {
         loop {
             if self.unsent.is_empty() {
-                self.unsent = ready!(self.shared.with(|calls| calls.poll_write(self.id, context)));
+                let (now, id) = (Instant::now(), self.id);
+                self.unsent = ready!(self.shared.with(|calls| calls.poll_write(now, id, context)));
             }
             self.outbound.reserve_capacity(self.unsent.len());
             while self.outbound.capacity() == 0 {

@@ -37,7 +37,8 @@ impl Tasks {
         let seed_site = || find(&topology, topology.node).map(|(site, _)| site.name.clone());
         let site = site.or_else(seed_site).unwrap_or_default();
         let started = Instant::now();
-        let dispatcher = Mutex::new(Dispatcher::new(started, &topology, &site, max_pending)?);
+        let dispatcher = Dispatcher::new(started, &topology, &site, max_pending, rand::random())?;
+        let dispatcher = Mutex::new(dispatcher);
         let topology = watch::Sender::new(Arc::new(topology));
         let shared =
             Arc::new(Shared { dialer, site, topology, dispatcher, tick_now: Notify::new() });

@@ -7,7 +7,7 @@ use edgeward_cluster::{
 };
 use edgeward_paxos::{PartitionId, Replica};
 use edgeward_schema::{
-    Catalog, Failure, Frame, Lane, PeerMessage, Request, Response, Ticket, Timing,
+    Catalog, Client, Failure, Frame, Lane, PeerMessage, Request, Response, Ticket, Timing,
 };
 use edgeward_shard::{ForCluster, PageRead, PageReadResult, Shard, Stopwatch};
 use edgeward_storage::{Batch, Error, Lsn, Recovered, Save};
@@ -55,11 +55,11 @@ impl Node {
 
     /// Takes a client's request, which [`Self::poll_response`] will answer exactly once.
     pub fn handle_request(&mut self, now: Now, ticket: Ticket, request: Request) {
-        self.handle_requests(now, vec![(ticket, request)]);
+        self.handle_requests(now, Client::LOCAL, vec![(ticket, request)]);
     }
 
-    /// Takes many requests, which is quicker than taking them one by one.
-    pub fn handle_requests(&mut self, now: Now, requests: Vec<(Ticket, Request)>) {
+    /// Takes many requests of one client, which is quicker than taking them one by one.
+    pub fn handle_requests(&mut self, now: Now, client: Client, requests: Vec<(Ticket, Request)>) {
         self.cluster.set_clock(now);
         let view = self.cluster.view();
         if self.cluster.lacks_catalog() {
@@ -68,7 +68,7 @@ impl Node {
                 .iter()
                 .for_each(|(it, _)| traffic.refuse(*it, Failure::NotServing, view));
         }
-        self.shard.on_requests(requests, view);
+        self.shard.on_requests(client, requests, view);
         self.exchange();
     }
 
@@ -153,9 +153,14 @@ impl Node {
             .map_or(self.tick_at, |at| at.min(self.tick_at))
     }
 
-    /// Whether a follower in this zone is behind, so that whoever sends a lot should be held back.
-    pub fn has_late_follower(&self) -> bool {
-        self.shard.traffic().has_late_follower(self.cluster.view().now())
+    /// How much unanswered work each stream of requests should have at most: see `edgeward_flow`.
+    pub fn window(&self) -> u32 {
+        self.shard.window()
+    }
+
+    /// Whether it would take a client's request now.
+    pub fn takes_requests(&self) -> bool {
+        self.cluster.view().takes_requests()
     }
 
     /// The next frame to send.
@@ -286,7 +291,7 @@ impl Node {
     fn tick(&mut self, now: Now) {
         self.cluster.on_tick();
         self.exchange();
-        self.shard.on_tick(self.cluster.view());
+        self.shard.on_tick(now.instant - self.tick_at, self.cluster.view());
         self.exchange();
         if *self.phase() == Phase::Leaving {
             if let Some(last) = self.last_record {

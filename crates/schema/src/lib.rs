@@ -26,7 +26,7 @@ pub use frame::{
 };
 pub use record::{Facts, LogRecord, Note, PeerWatermark, Row, decode, encode};
 pub use request::{
-    Address, Answer, Exported, Failure, Fate, Inspection, IntentView, Location, MoveRecord,
+    Address, Answer, Client, Exported, Failure, Fate, Inspection, IntentView, Location, MoveRecord,
     Operation, Reason, Request, Response, Ticket,
 };
 pub use timing::{Stage, SyncWait, Timing};

@@ -62,6 +62,16 @@ impl Address {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Ticket(pub u64);
 
+/// Who sent a request, as far as taking turns goes. The driver chooses any number from 2^16 up,
+/// and a peer that forwards has its own number.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Client(pub u64);
+
+impl Client {
+    /// The node's own process, and a driver that does not tell its clients apart.
+    pub const LOCAL: Self = Self(u64::MAX);
+}
+
 /// One operation on one partition. Any node takes it, and answers exactly once.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Request {

@@ -7,6 +7,8 @@ use serde::{Deserialize, Serialize};
 /// What a request can be waiting for, from when a node takes it until the node answers it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Stage {
+    /// For its turn in the admission queue.
+    Admission,
     /// For a search for its partition, or for its next try.
     Lookup,
     /// For its partition to be created. This includes the search that found none.
@@ -38,7 +40,8 @@ pub struct SyncWait {
 }
 
 impl Stage {
-    pub const ALL: [Self; 8] = [
+    pub const ALL: [Self; 9] = [
+        Self::Admission,
         Self::Lookup,
         Self::Creation,
         Self::Redirect,

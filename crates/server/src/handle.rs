@@ -2,23 +2,19 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicI64, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU32};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use edgeward_node::{Catalog, Failure, MoveRecord, Operation, Request, Response, Status};
+use edgeward_flow::Window;
+use edgeward_node::{Catalog, Client, Failure, MoveRecord, Operation, Request, Response, Status};
 use edgeward_store::Read;
 use edgeward_topology::NodeId;
-use tokio::sync::{OwnedSemaphorePermit, mpsc, watch};
+use tokio::sync::{mpsc, watch};
 
 use crate::Trace;
 use crate::activity::Activity;
 use crate::metrics::{EventCounts, Metrics};
 
-/// A request's weight is an estimate of its memory, in bytes. New requests are refused at once
-/// while the unanswered ones weigh this much.
-const MAX_WEIGHT: usize = 128 << 20;
-/// About what an unanswered request costs in memory, besides its own bytes.
-const BASE_WEIGHT: usize = 1024;
 /// How long a connection waits for the node's response after a request's timeout. The node's error
 /// says more than a plain timeout would.
 pub(crate) const RESPONSE_GRACE: Duration = Duration::from_millis(50);
@@ -36,7 +32,7 @@ pub struct NodeHandle {
 
 /// The node's side of a [`NodeHandle`].
 pub struct NodePort {
-    /// Bounded by the weight of what is unanswered.
+    /// The connections' quotas bound it, and the node empties it in every turn.
     pub submissions: mpsc::UnboundedReceiver<Submission>,
     pub(crate) shared: Arc<Shared>,
 }
@@ -47,17 +43,9 @@ pub struct Submission {
     pub requests: Vec<(u64, Request)>,
     /// Where their responses go.
     pub sink: ReplySink,
-    /// The room that they take, if their sender counts it.
-    pub(crate) credit: Option<Credit>,
+    /// With whom they share their turns in the node's admission queue.
+    pub(crate) client: Client,
     pub(crate) submitted_us: u64,
-}
-
-/// A submission's part of its stream's share of the node.
-pub(crate) struct Credit {
-    /// Given up as the node takes the requests.
-    pub(crate) _requests: OwnedSemaphorePermit,
-    /// For their bytes. Given up once the log and the followers have kept up with them.
-    pub(crate) bytes: OwnedSemaphorePermit,
 }
 
 /// One request whose latency is measured.
@@ -84,7 +72,7 @@ pub(crate) struct Shared {
     agreed_offset_ms: AtomicI64,
     pub(crate) metrics: Metrics,
     pub(crate) activity: Activity,
-    weight: AtomicUsize,
+    window: AtomicU32,
 }
 
 impl NodeHandle {
@@ -100,40 +88,31 @@ impl NodeHandle {
             agreed_offset_ms: AtomicI64::new(NOT_AGREED),
             metrics: Metrics::default(),
             activity: Activity::default(),
-            weight: AtomicUsize::new(0),
+            window: AtomicU32::new(Window::default().size()),
         });
         let (sender, submissions) = mpsc::unbounded_channel();
         (Self { shared: shared.clone(), submissions: sender }, NodePort { submissions, shared })
     }
 
     /// Passes tagged requests to the node, and never waits. Each is answered exactly once.
-    pub fn submit(&self, requests: Vec<(u64, Request)>, sink: &ReplySink) {
-        let submitted_us = edgeward_link::now_us();
-        self.pass_on(Submission { requests, sink: sink.clone(), credit: None, submitted_us });
-    }
-
-    pub(crate) fn pass_on(&self, submission: Submission) {
-        let weight = submission.weight();
-        if self.shared.weight.fetch_add(weight, Relaxed) >= MAX_WEIGHT {
-            self.shared.release(weight);
-            self.shared.metrics.shed_requests.inc_by(submission.requests.len() as u64);
-            submission.refuse(&Failure::Overloaded);
-        } else if let Err(mpsc::error::SendError(submission)) = self.submissions.send(submission) {
-            self.shared.release(weight);
-            submission.refuse(&Failure::NotServing);
+    pub(crate) fn submit(&self, client: Client, requests: Vec<(u64, Request)>, sink: &ReplySink) {
+        let (sink, submitted_us) = (sink.clone(), edgeward_link::now_us());
+        let submission = Submission { requests, sink, client, submitted_us };
+        if let Err(mpsc::error::SendError(submission)) = self.submissions.send(submission) {
+            submission.turn_away();
         }
     }
 
     /// Submits one request and waits for its response, though not for a node that is far behind.
     pub async fn call(&self, request: Request) -> Response {
-        self.call_traced(request).await.0
+        self.call_traced(Client::LOCAL, request).await.0
     }
 
     /// Like [`Self::call`], and says where the time went.
-    pub(crate) async fn call_traced(&self, request: Request) -> (Response, Trace) {
+    pub(crate) async fn call_traced(&self, client: Client, request: Request) -> (Response, Trace) {
         let (sink, mut replies) = mpsc::unbounded_channel();
         let patience = Duration::from_millis(request.timeout_ms.into()) + RESPONSE_GRACE;
-        self.submit(vec![(0, request)], &sink);
+        self.submit(client, vec![(0, request)], &sink);
         drop(sink);
         let lost = (Response { leader: None, result: Err(Failure::TimedOut) }, Trace::default());
         let batch = tokio::time::timeout(patience, replies.recv()).await.ok().flatten();
@@ -170,6 +149,11 @@ impl NodeHandle {
     /// Whether the node is serving, on a disk that works.
     pub fn is_ready(&self) -> bool {
         self.shared.ready.load(Relaxed)
+    }
+
+    /// How much unanswered work each stream may have at present.
+    pub(crate) fn window(&self) -> u32 {
+        self.shared.window.load(Relaxed)
     }
 
     /// The agreed time in milliseconds since 1970, or this machine's until there is one.
@@ -246,24 +230,15 @@ impl NodePort {
         self.shared.stopping.send_replace(true);
     }
 
-    /// Releases the weight of requests that get no ticket. Answering a ticket releases the others'.
-    pub fn release(&self, submission: &Submission) {
-        self.shared.release(submission.weight());
-    }
-
-    /// Answers requests that the node will not see.
-    pub(crate) fn turn_away(&self, submission: Submission) {
-        self.release(&submission);
-        submission.refuse(&Failure::NotServing);
+    /// Tells streams how much unanswered work each may have.
+    pub(crate) fn publish_window(&self, window: u32) {
+        if self.shared.window.load(Relaxed) != window {
+            self.shared.window.store(window, Relaxed);
+        }
     }
 }
 
 impl Shared {
-    /// Makes room, once requests of this weight have been answered.
-    pub(crate) fn release(&self, weight: usize) {
-        self.weight.fetch_sub(weight, Relaxed);
-    }
-
     /// Adds a read or a write that succeeded to the histograms of latency.
     pub(crate) fn time_request(&self, sample: Sample, now_us: u64) {
         let Sample { keyspace, is_write, origin, leader, took_us } = sample;
@@ -296,21 +271,14 @@ impl Shared {
 }
 
 impl Submission {
-    fn weight(&self) -> usize {
-        self.requests.iter().map(|(_, request)| weight(request)).sum()
-    }
-
-    fn refuse(self, failure: &Failure) {
+    /// Answers requests that the node will not see.
+    pub(crate) fn turn_away(self) {
         let refuse = |(tag, _)| {
-            (tag, Response { leader: None, result: Err(failure.clone()) }, Trace::default())
+            (tag, Response { leader: None, result: Err(Failure::NotServing) }, Trace::default())
         };
         // A client that has hung up needs no answer.
         let _ = self.sink.send(self.requests.into_iter().map(refuse).collect());
     }
-}
-
-pub(crate) fn weight(request: &Request) -> usize {
-    BASE_WEIGHT + payload(request)
 }
 
 /// The bytes that a request carries.
@@ -326,31 +294,4 @@ pub(crate) fn payload(request: &Request) -> usize {
         _ => 0,
     };
     request.address.name().len() + own
-}
-
-#[cfg(test)]
-mod tests {
-    use edgeward_node::Address;
-    use edgeward_topology::{Topology, TopologyFile};
-
-    use super::*;
-
-    #[tokio::test]
-    async fn overload_is_refused_at_once_and_ends_when_answers_make_room() {
-        let file = TopologyFile::grid([1, 1, 1], |_, _| 0, |_| Default::default());
-        let catalog = Arc::new(Catalog::founding(Topology::new(file).unwrap()));
-        let (handle, mut port) = NodeHandle::new(NodeId(0), catalog);
-        let operation = Operation::Read(Read::Get { key: vec![0; MAX_WEIGHT / 4].into() });
-        let request =
-            Request { address: Address::root(), origin: NodeId(0), timeout_ms: 1, operation };
-        let (sink, mut replies) = mpsc::unbounded_channel();
-        (0..5).for_each(|tag| handle.submit(vec![(tag, request.clone())], &sink));
-        let (tag, response, _) = replies.try_recv().unwrap().remove(0);
-        assert_eq!((tag, response.result), (4, Err(Failure::Overloaded)));
-
-        let first = port.submissions.try_recv().unwrap();
-        port.turn_away(first);
-        handle.submit(vec![(5, request)], &sink);
-        assert_eq!((replies.len(), port.submissions.len()), (1, 4));
-    }
 }

@@ -26,11 +26,13 @@ impl Trace {
     /// The stages that took any time. They add up to the time from `arrived_us` until `now_us`.
     pub(crate) fn spans(&self, arrived_us: u64, now_us: u64) -> Vec<Span> {
         let Some((submitted_us, taken_us)) = self.submitted_and_taken_us else { return Vec::new() };
+        let mut in_node = self.in_node;
+        let queued_us = u64::from(std::mem::take(&mut in_node[NodeStage::Admission]));
         let before = [
-            (Stage::Admission, submitted_us.saturating_sub(arrived_us)),
+            (Stage::Admission, submitted_us.saturating_sub(arrived_us) + queued_us),
             (Stage::Turn, taken_us - submitted_us),
         ];
-        let inside = NodeStage::ALL.map(|stage| (public(stage), self.in_node[stage].into()));
+        let inside = NodeStage::ALL.map(|stage| (public(stage), in_node[stage].into()));
         let mut left_us = now_us.saturating_sub(arrived_us);
         let span = |(stage, spent_us): (Stage, u64)| {
             let spent_us = spent_us.min(left_us);
@@ -58,6 +60,7 @@ pub(crate) fn server_timing(spans: &[Span]) -> String {
 
 fn public(stage: NodeStage) -> Stage {
     match stage {
+        NodeStage::Admission => Stage::Admission,
         NodeStage::Lookup => Stage::Lookup,
         NodeStage::Creation => Stage::Creation,
         NodeStage::Forward => Stage::Forward,

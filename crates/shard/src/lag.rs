@@ -1,8 +1,8 @@
-//! Notices that a follower in this zone is falling behind.
+//! Measures how long the followers in this zone take to answer an Accept.
 //!
-//! A leader commits without its slowest follower, so nothing in the protocol keeps a flood of Accepts
-//! from piling up at that follower, where they also delay the partitions that it leads itself. The
-//! driver therefore holds heavy senders back while a follower is late.
+//! That time includes this node's turn, and the follower's socket, turn and sync, so it grows with
+//! the queue wherever the queue is. It is taken for every follower, because a leader commits without
+//! its slowest one, and nothing else keeps Accepts from piling up there.
 //!
 //! One Accept at a time is timed for each peer. A connection keeps its order, so the others wait as long.
 
@@ -12,15 +12,14 @@ use edgeward_cluster::{Instant, ms};
 use edgeward_paxos::{PartitionId, Slot};
 use edgeward_topology::NodeId;
 
-/// More than a round trip and a sync usually take.
-const LATE: Duration = ms(10);
-/// By now the Accept was lost, or its follower is of no use, and nobody should wait for it.
-const LOST: Duration = ms(100);
+/// By now the Accept was lost, or its follower is of no use, and another is timed.
+const LOST: Duration = ms(1000);
 
 #[derive(Default)]
 pub(crate) struct Lag {
-    /// At most one for each peer, oldest first.
+    /// At most one for each peer.
     timed: Vec<Timed>,
+    longest: Duration,
 }
 
 struct Timed {
@@ -39,16 +38,17 @@ impl Lag {
         self.timed.push(Timed { peer, partition, first, sent_at: now });
     }
 
-    pub(crate) fn handle_accepted(&mut self, peer: NodeId, partition: PartitionId, end: Slot) {
-        self.timed.retain(|it| (it.peer, it.partition) != (peer, partition) || end <= it.first);
+    pub(crate) fn on_accepted(&mut self, peer: NodeId, id: PartitionId, end: Slot, now: Instant) {
+        let is_answered = |it: &Timed| (it.peer, it.partition) == (peer, id) && it.first < end;
+        if let Some(at) = self.timed.iter().position(is_answered) {
+            self.longest = self.longest.max(now - self.timed.swap_remove(at).sent_at);
+        }
     }
 
-    pub(crate) fn forget_lost(&mut self, now: Instant) {
+    /// The longest time that has been measured since the last call.
+    pub(crate) fn take_longest(&mut self, now: Instant) -> Duration {
         self.timed.retain(|timed| now - timed.sent_at < LOST);
-    }
-
-    pub(crate) fn is_late(&self, now: Instant) -> bool {
-        self.timed.first().is_some_and(|oldest| now - oldest.sent_at > LATE)
+        std::mem::take(&mut self.longest)
     }
 }
 
@@ -57,18 +57,17 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_follower_is_late_until_it_answers_that_accept_or_is_given_up_on() {
+    fn only_the_answer_to_the_timed_accept_counts() {
         let (mut lag, id, start) = (Lag::default(), PartitionId(1, 2), Instant(0));
         lag.time(NodeId(1), id, Slot(5), start);
-        assert!(!lag.is_late(start + ms(5)));
-        lag.handle_accepted(NodeId(1), id, Slot(5));
-        lag.handle_accepted(NodeId(2), id, Slot(6));
-        assert!(lag.is_late(start + ms(20)));
-        lag.handle_accepted(NodeId(1), id, Slot(6));
-        assert!(!lag.is_late(start + ms(20)));
+        lag.on_accepted(NodeId(1), id, Slot(5), start + ms(5));
+        lag.on_accepted(NodeId(2), id, Slot(6), start + ms(5));
+        assert_eq!(lag.take_longest(start + ms(20)), ms(0));
+        lag.on_accepted(NodeId(1), id, Slot(6), start + ms(30));
+        assert_eq!([40, 60].map(|at| lag.take_longest(start + ms(at))), [ms(30), ms(0)]);
 
         lag.time(NodeId(1), id, Slot(6), start);
-        lag.forget_lost(start + LOST);
-        assert!(!lag.is_late(start + LOST));
+        assert_eq!(lag.take_longest(start + LOST), ms(0));
+        assert!(!lag.is_timing(NodeId(1)));
     }
 }

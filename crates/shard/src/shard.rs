@@ -5,13 +5,15 @@ use std::time::Duration;
 use edgeward_cluster::{Event, Instant, MemoryUse, PeerChange, Phase, Stats, Totals, View};
 use edgeward_partition::{Input, Partition};
 use edgeward_paxos::{Envelope, Message, PartitionId, Reach, Replica};
-use edgeward_schema::{Delivery, Header, Health, Load, Operation, PeerMessage, Request, Ticket};
+use edgeward_schema::{
+    Client, Delivery, Failure, Header, Health, Load, Operation, PeerMessage, Request, Ticket,
+};
 use edgeward_storage::{Batch, Lsn};
 
 use crate::background::Background;
 use crate::bulk::{Packer, unpack};
 use crate::disk::Disk;
-use crate::inbox::{Backlog, Inbox, Waiting, takes_messages};
+use crate::inbox::{Backlog, Inbox, Queue, Waiting, may_start, takes_messages};
 use crate::partitions::{Partitions, Work};
 use crate::requests::ReplyTo;
 use crate::routing::Router;
@@ -28,6 +30,7 @@ pub struct Shard {
     traffic: Traffic,
     router: Router,
     background: Background,
+    queue: Queue,
     backlog: Backlog,
     waiting: Waiting,
     scheduler: Scheduler,
@@ -41,6 +44,7 @@ impl Shard {
             traffic,
             router,
             background,
+            queue: Queue::default(),
             backlog: Backlog::default(),
             waiting: Waiting::default(),
             scheduler: Scheduler::default(),
@@ -93,8 +97,13 @@ impl Shard {
     }
 
     /// Takes clients' requests, each of which will be answered exactly once.
-    pub fn on_requests(&mut self, requests: Vec<(Ticket, Request)>, view: View) {
-        self.inbox(view).on_requests(requests);
+    pub fn on_requests(&mut self, client: Client, requests: Vec<(Ticket, Request)>, view: View) {
+        self.inbox(view).on_requests(client, requests);
+    }
+
+    /// How much unanswered work each stream of requests should have at most.
+    pub fn window(&self) -> u32 {
+        self.queue.window().size()
     }
 
     /// Takes those messages of a frame that are not for the node itself, unless it has taken them
@@ -161,9 +170,14 @@ impl Shard {
     }
 
     /// Times out or retries requests, and takes the background's steps that go by the clock.
-    pub fn on_tick(&mut self, view: View) {
-        let Self { partitions, traffic, router, background, .. } = self;
-        traffic.lag_mut().forget_lost(view.now());
+    /// `lateness` is for how long the tick has been due.
+    pub fn on_tick(&mut self, lateness: Duration, view: View) {
+        let Self { partitions, traffic, router, background, queue, .. } = self;
+        let (now, wal) = (view.now(), partitions.disk().wal());
+        let delay = traffic.lag_mut().take_longest(now).max(wal.waiting_for(now)).max(lateness);
+        for key in queue.on_tick(delay, now) {
+            traffic.fail(key, Failure::Overloaded, view);
+        }
         let takes_messages = takes_messages(partitions.disk(), view);
         let has_room = [Work::Request, Work::Snapshot].map(|it| partitions.has_room_for(it, view));
         for peer in traffic.links_mut().on_tick(takes_messages, has_room == [true; 2], view) {
@@ -174,8 +188,10 @@ impl Shard {
         background.on_tick(router, partitions, traffic, view);
     }
 
-    /// Gives each class of background work its share of time. `gap` is the time since the last turn.
+    /// Starts queued requests, and gives each class of background work its share of time. `gap` is
+    /// the time since the last turn.
     pub fn run_background(&mut self, gap: Duration, stopwatch: Stopwatch, view: View) {
+        self.inbox(view).start_queued();
         if self.has_failover_work(view) {
             self.backlog.note_work_left(view.now());
         }
@@ -208,7 +224,9 @@ impl Shard {
 
     /// When it next needs a turn, if that may be before the next tick.
     pub fn next_deadline(&self, view: View) -> Option<Instant> {
-        let is_busy = self.has_failover_work(view) || self.scheduler.is_behind();
+        let is_busy = self.has_failover_work(view)
+            || self.scheduler.is_behind()
+            || !self.queue.is_empty() && may_start(&self.partitions, view);
         if is_busy { Some(view.now()) } else { self.traffic.next_deadline(view) }
     }
 
@@ -261,8 +279,8 @@ impl Shard {
     }
 
     fn inbox<'a>(&'a mut self, view: View<'a>) -> Inbox<'a> {
-        let Self { partitions, traffic, router, background, waiting, .. } = self;
-        Inbox::new(partitions, traffic, router, background, waiting, view)
+        let Self { partitions, traffic, router, background, queue, waiting, .. } = self;
+        Inbox::new(partitions, traffic, router, background, queue, waiting, view)
     }
 
     /// Does a little of one class's work, and returns whether there may be more.

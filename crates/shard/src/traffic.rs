@@ -132,11 +132,6 @@ impl Traffic {
         );
     }
 
-    /// Whether a follower in this zone is behind, so that whoever sends a lot should be held back.
-    pub fn has_late_follower(&self, now: Instant) -> bool {
-        self.lag.is_late(now)
-    }
-
     pub(crate) fn new(rng: SmallRng) -> Self {
         let (requests, responses, directory_responses, links, lag) = Default::default();
         let (monitors, catalogs, totals, events, traces) = Default::default();

@@ -489,11 +489,11 @@ type Span_Stage int32
 
 const (
 	Span_STAGE_UNSPECIFIED Span_Stage = 0
-	// The SDK's pauses between attempts, and its attempts that got no answer.
+	// The SDK's waits for credit, its pauses between attempts, and its attempts that got no answer.
 	Span_STAGE_RETRY Span_Stage = 1
 	// The way from the SDK to the node and back, including the wait until the node reads its socket.
 	Span_STAGE_LINK Span_Stage = 2
-	// The node's checks, and its stream's admission queue.
+	// The node's checks, and its admission queue.
 	Span_STAGE_ADMISSION Span_Stage = 3
 	// The node's next turn.
 	Span_STAGE_TURN Span_Stage = 4
@@ -3127,7 +3127,10 @@ type CallBatch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Calls []*Call                `protobuf:"bytes,1,rep,name=calls,proto3" json:"calls,omitempty"`
 	// Asks for a `pong` at once. This tells a slow call from a silent node.
-	Ping          bool `protobuf:"varint,2,opt,name=ping,proto3" json:"ping,omitempty"`
+	Ping bool `protobuf:"varint,2,opt,name=ping,proto3" json:"ping,omitempty"`
+	// How many new calls, not counting retries, the client has had for this stream since it opened,
+	// whether it has sent them or not. The node sets `ReplyBatch.max_wait_ms` by it.
+	Demand        uint64 `protobuf:"varint,3,opt,name=demand,proto3" json:"demand,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3174,6 +3177,13 @@ func (x *CallBatch) GetPing() bool {
 		return x.Ping
 	}
 	return false
+}
+
+func (x *CallBatch) GetDemand() uint64 {
+	if x != nil {
+		return x.Demand
+	}
+	return 0
 }
 
 // One request on a stream.
@@ -3491,6 +3501,14 @@ type ReplyBatch struct {
 	Avoid bool `protobuf:"varint,3,opt,name=avoid,proto3" json:"avoid,omitempty"`
 	// Answers every `ping` so far.
 	Pong bool `protobuf:"varint,4,opt,name=pong,proto3" json:"pong,omitempty"`
+	// The client should hold calls back once it has sent this many on the stream since it opened.
+	// The latest batch's value counts, even if it is lower. The node raises it unasked when it has room.
+	CallLimit uint64 `protobuf:"varint,5,opt,name=call_limit,json=callLimit,proto3" json:"call_limit,omitempty"`
+	// Unless this is zero, the client has more calls than the node can serve. It should fail those
+	// that it has held back for longer than this, and should not retry `REASON_OVERLOADED`.
+	MaxWaitMs uint32 `protobuf:"varint,6,opt,name=max_wait_ms,json=maxWaitMs,proto3" json:"max_wait_ms,omitempty"`
+	// The node works, but is slower than its peers: prefer any other node of the zone.
+	Slow bool `protobuf:"varint,7,opt,name=slow,proto3" json:"slow,omitempty"`
 	// Only on a WebSocket, alone in its last message: what gRPC would give as the stream's status.
 	Error         *Error `protobuf:"bytes,15,opt,name=error,proto3" json:"error,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -3551,6 +3569,27 @@ func (x *ReplyBatch) GetAvoid() bool {
 func (x *ReplyBatch) GetPong() bool {
 	if x != nil {
 		return x.Pong
+	}
+	return false
+}
+
+func (x *ReplyBatch) GetCallLimit() uint64 {
+	if x != nil {
+		return x.CallLimit
+	}
+	return 0
+}
+
+func (x *ReplyBatch) GetMaxWaitMs() uint32 {
+	if x != nil {
+		return x.MaxWaitMs
+	}
+	return 0
+}
+
+func (x *ReplyBatch) GetSlow() bool {
+	if x != nil {
+		return x.Slow
 	}
 	return false
 }
@@ -3905,7 +3944,9 @@ type Error struct {
 	// Who leads the partition, if known.
 	Leader *uint32 `protobuf:"varint,4,opt,name=leader,proto3,oneof" json:"leader,omitempty"`
 	// For a write with an unknown outcome: the ID to retry with, or to ask `Outcome` about.
-	RequestId     string `protobuf:"bytes,5,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	RequestId string `protobuf:"bytes,5,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// Unless this is zero, another attempt is of no use until this much time has passed.
+	RetryAfterMs  uint32 `protobuf:"varint,6,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3973,6 +4014,13 @@ func (x *Error) GetRequestId() string {
 		return x.RequestId
 	}
 	return ""
+}
+
+func (x *Error) GetRetryAfterMs() uint32 {
+	if x != nil {
+		return x.RetryAfterMs
+	}
+	return 0
 }
 
 // Sets a key.
@@ -4824,10 +4872,11 @@ const file_edgeward_v1_edgeward_proto_rawDesc = "" +
 	"\rCAUSE_ELECTED\x10\x06\"7\n" +
 	"\vStreamHello\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x12\n" +
-	"\x04site\x18\x02 \x01(\tR\x04site\"H\n" +
+	"\x04site\x18\x02 \x01(\tR\x04site\"`\n" +
 	"\tCallBatch\x12'\n" +
 	"\x05calls\x18\x01 \x03(\v2\x11.edgeward.v1.CallR\x05calls\x12\x12\n" +
-	"\x04ping\x18\x02 \x01(\bR\x04ping\"\xfc\x06\n" +
+	"\x04ping\x18\x02 \x01(\bR\x04ping\x12\x16\n" +
+	"\x06demand\x18\x03 \x01(\x04R\x06demand\"\xfc\x06\n" +
 	"\x04Call\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x1d\n" +
 	"\n" +
@@ -4848,13 +4897,17 @@ const file_edgeward_v1_edgeward_proto_rawDesc = "" +
 	"\x03pin\x18\x0f \x01(\v2\x17.edgeward.v1.PinRequestH\x00R\x03pin\x121\n" +
 	"\x05count\x18\x14 \x01(\v2\x19.edgeward.v1.CountRequestH\x00R\x05count\x12\x14\n" +
 	"\x05trace\x18\x10 \x01(\bR\x05traceB\t\n" +
-	"\arequest\"\xb7\x01\n" +
+	"\arequest\"\x8a\x02\n" +
 	"\n" +
 	"ReplyBatch\x12,\n" +
 	"\areplies\x18\x01 \x03(\v2\x12.edgeward.v1.ReplyR\areplies\x12'\n" +
 	"\x0fcatalog_version\x18\x02 \x01(\x04R\x0ecatalogVersion\x12\x14\n" +
 	"\x05avoid\x18\x03 \x01(\bR\x05avoid\x12\x12\n" +
-	"\x04pong\x18\x04 \x01(\bR\x04pong\x12(\n" +
+	"\x04pong\x18\x04 \x01(\bR\x04pong\x12\x1d\n" +
+	"\n" +
+	"call_limit\x18\x05 \x01(\x04R\tcallLimit\x12\x1e\n" +
+	"\vmax_wait_ms\x18\x06 \x01(\rR\tmaxWaitMs\x12\x12\n" +
+	"\x04slow\x18\a \x01(\bR\x04slow\x12(\n" +
 	"\x05error\x18\x0f \x01(\v2\x12.edgeward.v1.ErrorR\x05error\"\xe4\x03\n" +
 	"\x05Reply\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12*\n" +
@@ -4896,14 +4949,15 @@ const file_edgeward_v1_edgeward_proto_rawDesc = "" +
 	"\tpartition\x18\x02 \x01(\fR\tpartition\x12\x10\n" +
 	"\x03key\x18\x03 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x04 \x01(\fR\x05value\x12\x18\n" +
-	"\aversion\x18\x05 \x01(\x04R\aversion\"\xbc\x01\n" +
+	"\aversion\x18\x05 \x01(\x04R\aversion\"\xe2\x01\n" +
 	"\x05Error\x12+\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x13.edgeward.v1.ReasonR\x06reason\x12%\n" +
 	"\x04fate\x18\x02 \x01(\x0e2\x11.edgeward.v1.FateR\x04fate\x12\x18\n" +
 	"\amessage\x18\x03 \x01(\tR\amessage\x12\x1b\n" +
 	"\x06leader\x18\x04 \x01(\rH\x00R\x06leader\x88\x01\x01\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x05 \x01(\tR\trequestIdB\t\n" +
+	"request_id\x18\x05 \x01(\tR\trequestId\x12$\n" +
+	"\x0eretry_after_ms\x18\x06 \x01(\rR\fretryAfterMsB\t\n" +
 	"\a_leader*\x93\x01\n" +
 	"\aCompare\x12\x11\n" +
 	"\rCOMPARE_EQUAL\x10\x00\x12\x15\n" +

@@ -107,7 +107,7 @@ type DataClient interface {
 	// Carries any of the above, in batches, at a small fraction of their cost. Calls are independent:
 	// they may be applied and answered in any order. Each gets exactly one reply, unless the stream
 	// breaks. The first `ReplyBatch` comes unasked. Each call needs the access of its unary form.
-	// It is also served as a WebSocket, at /v1/stream.
+	// It is also served as a WebSocket, at /v1/stream. docs/sdk-behaviour.md says how SDKs use it.
 	Stream(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[CallBatch, ReplyBatch], error)
 }
 
@@ -324,7 +324,7 @@ type DataServer interface {
 	// Carries any of the above, in batches, at a small fraction of their cost. Calls are independent:
 	// they may be applied and answered in any order. Each gets exactly one reply, unless the stream
 	// breaks. The first `ReplyBatch` comes unasked. Each call needs the access of its unary form.
-	// It is also served as a WebSocket, at /v1/stream.
+	// It is also served as a WebSocket, at /v1/stream. docs/sdk-behaviour.md says how SDKs use it.
 	Stream(grpc.BidiStreamingServer[CallBatch, ReplyBatch]) error
 	mustEmbedUnimplementedDataServer()
 }

@@ -1,5 +1,7 @@
 //! The SDK's promises, while the nodes that it talks to fail.
 
+use std::time::Duration;
+
 use edgeward_client::{Fate, Partition, Reason, Transaction};
 use edgeward_topology::NodeId;
 use futures_util::future::join_all;
@@ -92,17 +94,23 @@ async fn a_flood_is_refused_retryably_and_nothing_refused_is_applied() {
     let leader = leader(&partition).await;
     let followers = || cluster.nodes().iter().copied().filter(|node| *node != leader);
 
-    // With no quorum nothing drains, so the flood must meet a bound.
+    // With no quorum nothing drains, so the flood must meet a bound. Calls wait behind it for as
+    // long as they have time, and every second one has little.
     followers().for_each(|node| cluster.pause(node).unwrap());
-    let put = |_| partition.put("k", "v").into_future();
-    let mut flood: FuturesUnordered<_> = (0..60_000).map(put).collect();
-    let mut results = Vec::new();
-    while let Some(result) = flood.next().await {
-        if results.is_empty() {
-            assert_eq!(result.as_ref().unwrap_err().reason(), Reason::Overloaded);
+    let put = |is_patient| {
+        let timeout = if is_patient { PATIENCE } else { Duration::from_secs(3) };
+        partition.put("k", "v").timeout(timeout).into_future().map(move |it| (is_patient, it))
+    };
+    let mut flood: FuturesUnordered<_> = (0..60_000).map(|it| put(it % 2 == 0)).collect();
+    let (mut results, mut is_paused) = (Vec::new(), true);
+    while let Some((is_patient, result)) = flood.next().await {
+        assert!(result.is_ok() || !is_patient, "{result:?}");
+        let result = result.map_err(|error| (error.reason(), error.fate()));
+        if is_paused && result == Err((Reason::Overloaded, Fate::Retry)) {
+            is_paused = false;
             followers().for_each(|node| cluster.resume(node).unwrap());
         }
-        results.push(result.map_err(|error| error.fate()));
+        results.push(result.map_err(|(_, fate)| fate));
     }
 
     let saved = results.iter().flatten().count() as u64;

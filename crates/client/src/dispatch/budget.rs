@@ -1,60 +1,57 @@
-//! What limits hedges, and retries after overload.
+//! The one budget that every retry and hedge is paid from.
 
-use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+use std::time::{Duration, Instant};
 
-/// Allows extra attempts in proportion to successes, so that they cannot feed on themselves.
-pub(super) struct Budget(f32);
+/// How long a call waits before it asks the budget again.
+pub(super) const PAUSE: RangeInclusive<Duration> =
+    Duration::from_millis(50)..=Duration::from_millis(100);
+
+const FULL: f32 = 2000.0;
+const PER_SUCCESS: f32 = 0.2;
+const PER_SECOND: f32 = 100.0;
+
+/// Allows extra attempts in proportion to successes, so that they cannot feed on themselves. It is
+/// gRPC's retry throttling, with a trickle for a client that has no successes.
+pub(super) struct Budget {
+    tokens: f32,
+    refilled_at: Instant,
+}
+
+/// How much an extra attempt is needed.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Need {
+    /// A call's first retry.
+    High,
+    /// A later retry, or a hedge for an attempt that is overdue.
+    Medium,
+    /// A hedge around a stream that has stalled, which only saves a few milliseconds.
+    Low,
+}
 
 impl Budget {
-    const FULL: f32 = 200.0;
-    pub(super) const PER_SUCCESS: f32 = 0.1;
-    pub(super) const PER_SECOND: f32 = 20.0;
-
-    pub(super) fn full() -> Self {
-        Self(Self::FULL)
+    pub(super) fn full(now: Instant) -> Self {
+        Self { tokens: FULL, refilled_at: now }
     }
 
-    pub(super) fn earn(&mut self, amount: f32) {
-        self.0 = (self.0 + amount).min(Self::FULL);
+    pub(super) fn on_success(&mut self) {
+        self.tokens = (self.tokens + PER_SUCCESS).min(FULL);
     }
 
-    pub(super) fn spend(&mut self) -> bool {
-        let allowed = self.0 >= 1.0;
-        self.0 -= f32::from(allowed);
-        allowed
-    }
-}
-
-/// A budget of which half is kept for partitions that have had little of it lately, so that a
-/// flooded one cannot leave the others without retries.
-pub(super) struct SharedBudget {
-    all: Budget,
-    /// What each partition has spent in this period. The budget bounds how many there are.
-    spent: BTreeMap<u64, u32>,
-    period: u64,
-}
-
-impl SharedBudget {
-    const PERIOD_US: u64 = 1_000_000;
-    const LITTLE: u32 = 10;
-
-    pub(super) fn full() -> Self {
-        Self { all: Budget::full(), spent: BTreeMap::new(), period: 0 }
+    pub(super) fn on_tick(&mut self, now: Instant) {
+        let elapsed = now - std::mem::replace(&mut self.refilled_at, now);
+        self.tokens = (self.tokens + elapsed.as_secs_f32() * PER_SECOND).min(FULL);
     }
 
-    pub(super) fn earn(&mut self, amount: f32) {
-        self.all.earn(amount);
-    }
-
-    pub(super) fn spend(&mut self, partition: u64, now_us: u64) -> bool {
-        if std::mem::replace(&mut self.period, now_us / Self::PERIOD_US) != self.period {
-            self.spent.clear();
-        }
-        let is_modest = || self.spent.get(&partition).is_none_or(|spent| *spent < Self::LITTLE);
-        let allowed = (self.all.0 > Budget::FULL / 2.0 || is_modest()) && self.all.spend();
-        if allowed {
-            *self.spent.entry(partition).or_default() += 1;
-        }
+    /// Takes a token, unless it must be left for attempts that are needed more.
+    pub(super) fn spend(&mut self, need: Need) -> bool {
+        let reserve = match need {
+            Need::High => 0.0,
+            Need::Medium => 0.5 * FULL,
+            Need::Low => 0.9 * FULL,
+        };
+        let allowed = self.tokens >= reserve + 1.0;
+        self.tokens -= f32::from(allowed);
         allowed
     }
 }

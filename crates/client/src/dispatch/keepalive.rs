@@ -8,6 +8,11 @@ use std::time::{Duration, Instant};
 
 const STALL_SLACK: Duration = Duration::from_millis(4);
 const SILENCE: Duration = Duration::from_millis(120);
+/// A node that was silent and spoke again counts as starved for this long.
+const STARVED_FOR: Duration = Duration::from_secs(5);
+/// While most nodes are starved, leaving one for another would only add forwards. Each then gets
+/// this much longer before it is silent or dead.
+const STARVED_EXTRA: Duration = Duration::from_secs(3);
 /// TCP backs off on a dead path, so after this long a new connection will notice a return sooner.
 const DEATH: Duration = Duration::from_secs(2);
 
@@ -48,9 +53,10 @@ pub(super) struct Keepalive {
     waiting: Option<(Instant, Duration)>,
     unheard_bytes: u64,
     suspicion: Suspicion,
+    starved_until: Instant,
 }
 
-pub(super) fn time_to_send(bytes: u64) -> Duration {
+fn time_to_send(bytes: u64) -> Duration {
     Duration::from_nanos(bytes * NANOS_PER_BYTE)
 }
 
@@ -65,11 +71,21 @@ impl Keepalive {
             waiting: None,
             unheard_bytes: 0,
             suspicion,
+            starved_until: now,
         }
     }
 
     pub(super) fn round_trip(&self) -> Duration {
         self.round_trip
+    }
+
+    /// How long what has been sent since the node last spoke may take to reach it.
+    pub(super) fn upload_time(&self) -> Duration {
+        time_to_send(self.unheard_bytes)
+    }
+
+    pub(super) fn is_starved(&self, now: Instant) -> bool {
+        now < self.starved_until
     }
 
     pub(super) fn suspicion(&self) -> Suspicion {
@@ -87,6 +103,9 @@ impl Keepalive {
             let sample = (now - pinged).min(4 * self.round_trip + STALL_SLACK);
             self.round_trip = (3 * self.round_trip + sample) / 4;
         }
+        if self.overdue(now) >= SILENCE {
+            self.starved_until = now + STARVED_FOR;
+        }
         self.ping_due = now + self.quiet(stake, pong);
         (self.waiting, self.unheard_bytes, self.suspicion) = (None, 0, Suspicion::None);
     }
@@ -96,7 +115,7 @@ impl Keepalive {
         let due = self.waiting.is_none() && now >= self.ping_due;
         if due {
             self.pinged.get_or_insert(now);
-            self.waiting = Some((now, time_to_send(self.unheard_bytes)));
+            self.waiting = Some((now, self.upload_time()));
         }
         due
     }
@@ -107,19 +126,27 @@ impl Keepalive {
         &mut self,
         now: Instant,
         own_pause: Duration,
+        is_zone_starved: bool,
     ) -> Option<Suspicion> {
         let (since, excused) = self.waiting.as_mut()?;
         *excused += own_pause.min(now - *since);
-        let overdue = (now - *since).saturating_sub(*excused + self.round_trip);
+        let extra = if is_zone_starved { STARVED_EXTRA } else { Duration::ZERO };
+        let overdue = self.overdue(now);
         let suspicion = match overdue {
-            _ if overdue >= DEATH => Suspicion::Dead,
-            _ if overdue >= SILENCE => Suspicion::Silent,
+            _ if overdue >= DEATH + extra => Suspicion::Dead,
+            _ if overdue >= SILENCE + extra => Suspicion::Silent,
             _ if overdue >= STALL_SLACK + self.round_trip / 2 => Suspicion::Stalled,
             _ => Suspicion::None,
         };
         let grown = suspicion > self.suspicion;
         self.suspicion = self.suspicion.max(suspicion);
         grown.then_some(suspicion)
+    }
+
+    fn overdue(&self, now: Instant) -> Duration {
+        let overdue =
+            |(since, excused)| now.saturating_duration_since(since + excused + self.round_trip);
+        self.waiting.map_or(Duration::ZERO, overdue)
     }
 
     fn quiet(&self, stake: Stake, after_pong: bool) -> Duration {

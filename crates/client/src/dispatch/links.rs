@@ -5,10 +5,10 @@ use std::time::{Duration, Instant};
 
 use edgeward_api::{Error, Reason, Topology, topology};
 use rand::Rng;
+use rand::rngs::SmallRng;
 use rand::seq::IteratorRandom;
 
-use super::keepalive::{Keepalive, Stake, Suspicion};
-use super::outbox::Outbox;
+use super::stream::{Standing, Stream};
 
 /// The client's site, and the rest of its zone. Streams to these are always kept warm.
 const HOME_TIERS: usize = 2;
@@ -36,22 +36,16 @@ pub(crate) enum Order {
     Close(u32),
 }
 
-pub(super) enum State {
+enum State {
     Closed { until: Instant },
     Opening { since: Instant },
-    Open(Keepalive),
+    Open(Box<Stream>),
 }
 
-pub(super) struct Link {
-    pub(super) state: State,
-    pub(super) outbox: Outbox,
-    /// The node has asked to be avoided.
-    pub(super) avoid: bool,
-    /// Attempts outstanding, apart from watches.
-    pub(super) calls: u32,
-    pub(super) watches: u32,
+struct Link {
+    state: State,
     /// Equal for the nodes of one site.
-    pub(super) site: usize,
+    site: usize,
     address: String,
     tier: usize,
     epoch: u64,
@@ -70,45 +64,44 @@ pub(super) struct Links {
     tiers: Vec<Tier>,
     /// How many tiers have streams, and since when.
     reach: (usize, Instant),
+    site_leader: Option<u32>,
     epochs: u64,
-    pub(super) orders: Vec<Order>,
+    orders: Vec<Order>,
+    rng: SmallRng,
 }
 
 impl Link {
-    pub(super) fn suspicion(&self) -> Suspicion {
-        match &self.state {
-            State::Open(keepalive) => keepalive.suspicion(),
-            State::Closed { .. } | State::Opening { .. } => Suspicion::Dead,
-        }
+    fn stream(&self) -> Option<&Stream> {
+        if let State::Open(stream) = &self.state { Some(stream) } else { None }
     }
 
-    pub(super) fn is_usable(&self) -> bool {
-        !self.avoid && self.suspicion() < Suspicion::Silent
-    }
-
-    pub(super) fn stake(&self) -> Stake {
-        match (self.calls, self.watches) {
-            (0, 0) if !self.avoid => Stake::Nothing,
-            (0, _) => Stake::Watches,
-            _ => Stake::Calls,
-        }
+    fn standing(&self) -> Standing {
+        self.stream().map_or(Standing::Unreachable, Stream::standing)
     }
 }
 
 impl Links {
-    pub(super) fn new(now: Instant) -> Self {
+    pub(super) fn new(now: Instant, rng: SmallRng) -> Self {
         let reach = (HOME_TIERS, now);
-        Self { links: Vec::new(), tiers: Vec::new(), reach, epochs: 0, orders: Vec::new() }
+        Self {
+            links: Vec::new(),
+            tiers: Vec::new(),
+            reach,
+            site_leader: None,
+            epochs: 0,
+            orders: Vec::new(),
+            rng,
+        }
     }
 
-    /// Returns the nodes whose streams were ended, because they are gone or have a new address.
+    /// Returns the streams that were ended, because their nodes are gone or have a new address.
     pub(super) fn set_topology(
         &mut self,
         now: Instant,
         topology: &Topology,
         site: &str,
-    ) -> Result<Vec<u32>, Error> {
-        let tiers = tiers(topology, site)?;
+    ) -> Result<Vec<Stream>, Error> {
+        let tiers = tiers(topology, site, &mut self.rng)?;
         let sites = topology.zones.iter().flat_map(|zone| &zone.sites).enumerate();
         let sites: BTreeMap<_, _> =
             sites.flat_map(|(site, it)| it.nodes.iter().map(move |node| (node.id, site))).collect();
@@ -120,10 +113,6 @@ impl Links {
                 let kept = slot.and_then(|slot| slot.take_if(|link| link.address == *address));
                 let link = kept.unwrap_or_else(|| Link {
                     state: State::Closed { until: now },
-                    outbox: Outbox::default(),
-                    avoid: false,
-                    calls: 0,
-                    watches: 0,
                     address: address.clone(),
                     site,
                     tier,
@@ -138,18 +127,55 @@ impl Links {
         let tier = |(nodes, round_trip): (Vec<_>, _)| Tier { nodes: ids(&nodes), round_trip };
         self.tiers = tiers.into_iter().map(tier).collect();
         self.reach.0 = self.reach.0.min(self.tiers.len());
-        let ended: Vec<_> = (0..).zip(old).filter_map(|(node, link)| link.map(|_| node)).collect();
-        self.orders.extend(ended.iter().copied().map(Order::Close));
-        Ok(ended)
+        let ended = (0..).zip(old).filter_map(|(node, link)| Some((node, link?.state)));
+        let close = |(node, state)| {
+            self.orders.push(Order::Close(node));
+            if let State::Open(stream) = state { Some(*stream) } else { None }
+        };
+        Ok(ended.filter_map(close).collect())
     }
 
-    pub(super) fn get(&mut self, node: u32) -> Option<&mut Link> {
-        self.links.get_mut(node as usize)?.as_mut()
+    pub(super) fn take_orders(&mut self) -> Vec<Order> {
+        std::mem::take(&mut self.orders)
     }
 
-    /// `None` if that connection has been abandoned.
-    pub(super) fn current(&mut self, id: LinkId) -> Option<&mut Link> {
-        self.get(id.node).filter(|link| link.epoch == id.epoch)
+    /// `None` unless the node's stream is open.
+    pub(super) fn stream(&mut self, node: u32) -> Option<&mut Stream> {
+        let state = &mut self.links.get_mut(node as usize)?.as_mut()?.state;
+        if let State::Open(stream) = state { Some(stream) } else { None }
+    }
+
+    /// Whether that connection has not been abandoned.
+    pub(super) fn is_current(&self, id: LinkId) -> bool {
+        self.find(id.node).is_some_and(|link| link.epoch == id.epoch)
+    }
+
+    pub(super) fn standing(&self, node: u32) -> Standing {
+        self.find(node).map_or(Standing::Unreachable, Link::standing)
+    }
+
+    pub(super) fn best_standing(&self) -> Standing {
+        self.in_reach().map(|node| self.standing(node)).min().unwrap_or(Standing::Unreachable)
+    }
+
+    /// The node of this site that a reply last named as a leader. A site's partitions are led from
+    /// as few nodes as possible, so it is the best guess for a partition that is new to this client.
+    pub(super) fn site_leader(&self) -> Option<u32> {
+        self.site_leader
+    }
+
+    pub(super) fn note_leader(&mut self, node: u32) {
+        if self.find(node).is_some_and(|link| link.tier == 0) {
+            self.site_leader = Some(node);
+        }
+    }
+
+    /// Whether most nodes of this zone have lately been silent, and have spoken again.
+    pub(super) fn is_zone_starved(&self, now: Instant) -> bool {
+        let nodes = self.tiers[..HOME_TIERS].iter().flat_map(|tier| &tier.nodes);
+        let is_starved =
+            |node: &&u32| self.link(**node).stream().is_some_and(|it| it.is_starved(now));
+        2 * nodes.clone().filter(is_starved).count() > nodes.count()
     }
 
     /// The nodes that should have streams.
@@ -163,53 +189,69 @@ impl Links {
         self.nearest_usable().is_some() && !self.in_reach().any(opening)
     }
 
-    /// The leader if it is in this zone, and otherwise the nearest node that `accept` lets through.
-    /// The hash keeps a partition on one forwarder, whose own hints then stay good.
+    /// The node for a call's next attempt, of the usable ones whose streams `accept` lets through.
+    ///
+    /// It is not the `avoided` node, is in this zone, is not slow, and is at another site than the
+    /// avoided node, whose neighbours often share its machine or link. Each of those matters more
+    /// than the next. Of equals it is the leader, if that is in this zone, and else the nearest.
     pub(super) fn choose(
         &self,
         hash: u64,
         leader: Option<u32>,
-        accept: impl Fn(u32, &Link) -> bool,
+        avoided: Option<u32>,
+        accept: impl Fn(&Stream) -> bool,
     ) -> Option<u32> {
-        let fits = |node: u32, link: &Link| link.is_usable() && accept(node, link);
-        if let Some(leader) = leader
-            && let Some(Some(link)) = self.links.get(leader as usize)
-            && link.tier < HOME_TIERS
-            && fits(leader, link)
-        {
-            return Some(leader);
+        let avoided_site = avoided.and_then(|node| self.find(node)).map(|link| link.site);
+        let is_home = |node: &u32| self.find(*node).is_some_and(|link| link.tier < HOME_TIERS);
+        // The hash keeps a partition on one forwarder, whose own hints then stay good.
+        let nearest_first = self.tiers[..self.reach.0].iter().flat_map(|tier| {
+            let start = (hash >> 32) as usize % tier.nodes.len().max(1);
+            tier.nodes[start..].iter().chain(&tier.nodes[..start]).copied()
+        });
+        let mut best = None;
+        for node in leader.filter(is_home).into_iter().chain(nearest_first) {
+            let link = self.link(node);
+            let standing = link.standing();
+            if standing > Standing::Slow || !link.stream().is_some_and(&accept) {
+                continue;
+            }
+            let flaws = [
+                Some(node) == avoided,
+                link.tier >= HOME_TIERS,
+                standing == Standing::Slow,
+                Some(link.site) == avoided_site,
+            ];
+            if !flaws.contains(&true) {
+                return Some(node);
+            } else if best.is_none_or(|(fewest, _)| flaws < fewest) {
+                best = Some((flaws, node));
+            }
         }
-        self.tiers[..self.reach.0].iter().find_map(|tier| {
-            let (before, after) =
-                tier.nodes.split_at((hash >> 32) as usize % tier.nodes.len().max(1));
-            after.iter().chain(before).copied().find(|node| fits(*node, self.link(*node)))
-        })
+        best.map(|(_, node)| node)
     }
 
-    /// The nearest node that still speaks, even if it has asked to be avoided.
-    pub(super) fn last_resort(&self) -> Option<u32> {
-        self.in_reach().find(|node| self.link(*node).suspicion() < Suspicion::Silent)
-    }
-
-    pub(super) fn handle_opened(&mut self, now: Instant, node: u32) {
+    /// A batch has come from the node. The first one opens its stream.
+    pub(super) fn on_batch(&mut self, now: Instant, node: u32) -> &mut Stream {
         let round_trip = self.tiers[self.link(node).tier].round_trip;
-        let link = self.get(node).expect("the caller has just looked it up");
+        let link = self.link_mut(node);
         if let State::Opening { since } = link.state {
             // The client may be further from its site than the topology supposes.
             let guess = round_trip.max((now - since) / (2 * HANDSHAKE_ROUND_TRIPS));
-            (link.state, link.failures) = (State::Open(Keepalive::new(now, guess)), 0);
+            (link.state, link.failures) = (State::Open(Box::new(Stream::new(now, node, guess))), 0);
         }
+        self.stream(node).expect("a current connection is opening or open")
     }
 
-    /// Ends a node's connection. It is opened again after a pause that grows with each failure.
-    pub(super) fn close(&mut self, now: Instant, node: u32) {
-        let Some(link) = self.get(node) else { return };
-        let pause = (RECONNECT_MIN * (1 << link.failures.min(8))).min(RECONNECT_MAX);
-        let pause = rand::rng().random_range(pause / 2..=pause);
-        link.state = State::Closed { until: now + pause };
-        (link.outbox, link.avoid, link.epoch) = (Outbox::default(), false, 0);
-        link.failures += 1;
+    /// Ends a node's connection, and gives its stream if that was open. The connection is opened
+    /// again after a pause that grows with each failure.
+    pub(super) fn close(&mut self, now: Instant, node: u32) -> Option<Stream> {
+        let pause = (RECONNECT_MIN * (1 << self.link(node).failures.min(8))).min(RECONNECT_MAX);
+        let until = now + self.rng.random_range(pause / 2..=pause);
         self.orders.push(Order::Close(node));
+        let link = self.link_mut(node);
+        (link.epoch, link.failures) = (0, link.failures + 1);
+        let state = std::mem::replace(&mut link.state, State::Closed { until });
+        if let State::Open(stream) = state { Some(*stream) } else { None }
     }
 
     /// Opens what is due, and reaches further out or less far as the nearer tiers allow.
@@ -221,7 +263,7 @@ impl Links {
                 State::Closed { until } if now >= until => {
                     self.epochs += 1;
                     let id = LinkId { node, epoch: self.epochs };
-                    let link = self.get(node).expect("tiers hold only known nodes");
+                    let link = self.link_mut(node);
                     (link.state, link.epoch) = (State::Opening { since: now }, id.epoch);
                     let address = link.address.clone();
                     self.orders.push(Order::Open(id, address));
@@ -230,8 +272,8 @@ impl Links {
                     self.close(now, node);
                 }
                 State::Opening { since } => {
-                    let link = self.get(node).expect("tiers hold only known nodes");
-                    link.state = State::Opening { since: now.min(since + own_pause) };
+                    self.link_mut(node).state =
+                        State::Opening { since: now.min(since + own_pause) };
                 }
                 State::Closed { .. } | State::Open(_) => {}
             }
@@ -241,6 +283,7 @@ impl Links {
     fn adjust_reach(&mut self, now: Instant) {
         let (reach, since) = self.reach;
         let last = &self.tiers[reach - 1];
+        let is_idle = |node: &u32| self.link(*node).stream().is_none_or(Stream::is_idle);
         match self.nearest_usable() {
             None if reach < self.tiers.len() => {
                 let patience = TIER_PATIENCE + last.round_trip * HANDSHAKE_ROUND_TRIPS;
@@ -249,27 +292,34 @@ impl Links {
                     self.reach = (reach + 1, now);
                 }
             }
-            Some(nearest) if reach > HOME_TIERS.max(nearest + 1) => {
-                let idle = |node: &u32| self.link(*node).calls + self.link(*node).watches == 0;
-                if last.nodes.iter().all(idle) {
-                    for node in last.nodes.clone() {
-                        self.close(now, node);
-                        self.get(node).expect("tiers hold only known nodes").failures = 0;
-                    }
-                    self.reach.0 -= 1;
+            Some(nearest)
+                if reach > HOME_TIERS.max(nearest + 1) && last.nodes.iter().all(is_idle) =>
+            {
+                for node in last.nodes.clone() {
+                    self.close(now, node);
+                    self.link_mut(node).failures = 0;
                 }
+                self.reach.0 -= 1;
             }
             _ => {}
         }
     }
 
-    pub(super) fn nearest_usable(&self) -> Option<usize> {
-        let usable = |node: &u32| self.link(*node).is_usable();
+    fn nearest_usable(&self) -> Option<usize> {
+        let usable = |node: &u32| self.standing(*node) <= Standing::Slow;
         self.tiers[..self.reach.0].iter().position(|tier| tier.nodes.iter().any(usable))
     }
 
+    fn find(&self, node: u32) -> Option<&Link> {
+        self.links.get(node as usize)?.as_ref()
+    }
+
     fn link(&self, node: u32) -> &Link {
-        self.links[node as usize].as_ref().expect("tiers hold only known nodes")
+        self.find(node).expect("tiers hold only known nodes")
+    }
+
+    fn link_mut(&mut self, node: u32) -> &mut Link {
+        self.links[node as usize].as_mut().expect("tiers hold only known nodes")
     }
 }
 
@@ -277,6 +327,7 @@ impl Links {
 fn tiers<'a>(
     topology: &'a Topology,
     site: &str,
+    rng: &mut SmallRng,
 ) -> Result<Vec<(Vec<&'a topology::Node>, Duration)>, Error> {
     let has_site = |zone: &topology::Zone| zone.sites.iter().any(|it| it.name == site);
     let Some(home) = topology.zones.iter().position(has_site) else {
@@ -295,7 +346,7 @@ fn tiers<'a>(
     far.sort_by_key(|zone| round_trip(*zone));
     let near = [true, false].map(|at_site| (nodes(home, at_site).collect(), round_trip(home)));
     let far = far.into_iter().map(|zone| {
-        (nodes(zone, false).choose_multiple(&mut rand::rng(), NODES_PER_FAR_ZONE), round_trip(zone))
+        (nodes(zone, false).choose_multiple(rng, NODES_PER_FAR_ZONE), round_trip(zone))
     });
     Ok(near.into_iter().chain(far).collect())
 }

@@ -1,69 +1,58 @@
-//! Decides where and when each call is sent, sent again, or given up. It does no I/O and reads no
-//! clock: inputs are `start`, `handle_*` and `tick`, and outputs are `poll_*` and `take_*`.
+//! Decides where and when each call is sent, sent again, or given up, as `docs/sdk-behaviour.md`
+//! specifies. It does no I/O, reads no clock and draws its random numbers from a seed: inputs are
+//! `start`, `handle_*` and `tick`, and outputs are `poll_*` and `take_*`.
 
-mod attempts;
 mod budget;
+mod calls;
+#[cfg(test)]
+mod cases;
 mod keepalive;
 mod leaders;
 mod links;
 mod outbox;
 mod pending;
+mod stream;
 #[cfg(test)]
 mod tests;
-mod throttle;
+mod ticks;
 mod tracer;
+#[cfg(test)]
+mod world;
 
-use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use std::collections::VecDeque;
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use edgeward_api::{Error, Fate, Reason, ReplyBatch, Topology, reply};
-use slab::Slab;
+use edgeward_api::{Error, Fate, Reason, Reply, ReplyBatch, Topology, reply};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 
-use self::budget::{Budget, SharedBudget};
-use self::keepalive::Suspicion;
+use self::budget::{Budget, Need};
+use self::calls::{CallId, Calls};
+use self::keepalive::{Stake, Suspicion};
 use self::leaders::Leaders;
+use self::links::Links;
 pub(crate) use self::links::{LinkId, Order};
-use self::links::{Links, State};
 pub(crate) use self::outbox::FRAME_HEADER_BYTES;
-pub(crate) use self::pending::{Done, Pending};
-use self::pending::{Kind, MAX_PENDING};
-use self::throttle::Throttled;
+pub(crate) use self::pending::Pending;
+pub use self::pending::went_unanswered;
+use self::pending::{Finished, Kind, Place, no_room};
+use self::stream::{Held, Standing, Stream};
+use self::ticks::Ticks;
 pub use self::tracer::Trace;
 pub(crate) use self::tracer::{Observer, Tracer};
-
-/// Ticks are frequent while calls are under way, so that no call needs a timer of its own.
-const BUSY_TICK: Duration = Duration::from_millis(2);
-const IDLE_TICK: Duration = Duration::from_millis(50);
-/// A tick later than this means that the client itself was held up.
-const TICK_LATENESS: Duration = Duration::from_millis(2);
-/// The least time between two searches for calls past their deadline.
-const SWEEP_GAP: Duration = Duration::from_millis(10);
-/// A client that was paused waits as long as the pause lasted, up to this, before it times calls out.
-const MAX_SWEEP_DELAY: Duration = Duration::from_millis(250);
-
-const NO_ANSWER: &str = "no answer came in time";
-/// In the message of a call that went unanswered, the list of its attempts follows this.
-const ATTEMPTS: &str = "; sent to ";
-
-/// Whether a call failed with no word from any node, not even that its time was up. The message of
-/// such an error says to which nodes the call was sent, and when.
-pub fn went_unanswered(error: &Error) -> bool {
-    error.reason() == Reason::Unreachable || error.message.split(ATTEMPTS).next() == Some(NO_ANSWER)
-}
 
 /// What a client has done since it connected.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Stats {
     /// Operations started.
     pub calls: u64,
-    /// Attempts sent because an earlier one failed, or its node was lost.
+    /// Attempts made because an earlier one failed, or its node was lost.
     pub retries: u64,
-    /// Attempts sent around a stream that had stalled.
+    /// Attempts made around a node that was late.
     pub hedges: u64,
-    /// Attempts refused for overload, by a node or by this client's own queues.
+    /// Attempts that a node refused as overload, and calls for which it had no room.
     pub overloads: u64,
     /// Pings sent.
     pub pings: u64,
@@ -71,28 +60,21 @@ pub struct Stats {
     pub silences: u64,
 }
 
+/// Invariant: every call has a timer that is due by its deadline.
 pub(crate) struct Dispatcher {
-    calls: Slab<Pending>,
-    max_pending: usize,
+    calls: Calls,
     links: Links,
     leaders: Leaders,
-    /// When each call that is backing off goes again, with its index and serial.
-    backoffs: BinaryHeap<Reverse<(Instant, usize, u32)>>,
-    hedges: Budget,
-    overload_retries: SharedBudget,
-    throttled: Throttled,
+    budget: Budget,
+    /// The calls that wait for any node to become usable.
+    parked: VecDeque<Held>,
+    ticks: Ticks,
+    rng: SmallRng,
     /// Why the last connection failed, for calls that never hear from a node.
     connection_error: Error,
     /// The newest catalog version that a node has spoken of, and that node.
     newest_catalog_version: (u64, u32),
-    created_at: Instant,
-    busy_until: Instant,
-    next_sweep: Option<Instant>,
-    /// Until when the next sweep has been put off. That is done only once.
-    sweep_delayed_until: Option<Instant>,
-    last_tick: Instant,
-    next_tick: Instant,
-    finished: Vec<(Done, Result<reply::Response, Error>)>,
+    finished: Vec<Finished>,
     stats: Stats,
 }
 
@@ -102,90 +84,73 @@ impl Dispatcher {
         topology: &Topology,
         site: &str,
         max_pending: usize,
+        seed: u64,
     ) -> Result<Self, Error> {
-        let mut links = Links::new(now);
+        let mut rng = SmallRng::seed_from_u64(seed);
+        let mut links = Links::new(now, SmallRng::from_rng(&mut rng));
         links.set_topology(now, topology, site)?;
         Ok(Self {
-            calls: Slab::new(),
-            max_pending: max_pending.min(MAX_PENDING),
+            calls: Calls::new(now, max_pending),
             links,
             leaders: Leaders::new(),
-            backoffs: BinaryHeap::new(),
-            hedges: Budget::full(),
-            overload_retries: SharedBudget::full(),
-            throttled: Throttled::default(),
+            budget: Budget::full(now),
+            parked: VecDeque::new(),
+            ticks: Ticks::new(now),
+            rng,
             connection_error: Error::new(Reason::Unreachable, "no node is serving"),
             newest_catalog_version: (topology.catalog_version, topology.node),
-            created_at: now,
-            busy_until: now + IDLE_TICK,
-            next_sweep: None,
-            sweep_delayed_until: None,
-            last_tick: now,
-            next_tick: now,
             finished: Vec::new(),
             stats: Stats::default(),
         })
     }
 
     /// Returns whether [`Self::tick`] is now due sooner than it last said.
-    pub(crate) fn start(&mut self, now: Instant, mut call: Pending) -> bool {
+    pub(crate) fn start(&mut self, now: Instant, call: Pending) -> bool {
         self.stats.calls += 1;
-        if self.calls.len() >= self.max_pending || self.throttled.contains(call.hash) {
-            let why = match self.calls.len() >= self.max_pending {
-                true => "this client has too many calls under way",
-                false => "the partition has just refused this client's calls for overload",
-            };
-            self.finished.push(call.fail(&Error::new(Reason::Overloaded, why)));
+        if let Err(error) = self.calls.check_room().and_then(|()| call.check_size()) {
+            self.finished.push(call.fail(&error));
             return false;
         }
-        call.serial = self.stats.calls as u32;
-        self.sweep_by(call.deadline);
-        if call.kind != Kind::Watch {
-            self.busy_until = now + IDLE_TICK;
+        let is_sooner = call.kind() != Kind::Watch && self.ticks.note_busy(now);
+        let id = self.calls.insert(call);
+        if let Some(stream) = self.route(now, (now, id)) {
+            stream.note_new_call();
         }
-        let index = self.calls.insert(call);
-        self.route(now, index);
-        let sooner = self.busy_until > now && self.next_tick > now + BUSY_TICK;
-        if sooner {
-            self.next_tick = now;
-        }
-        sooner
+        is_sooner
     }
 
     /// Anything came from the node, even part of a batch.
     pub(crate) fn handle_heard(&mut self, now: Instant, id: LinkId, batch: Option<ReplyBatch>) {
-        let Some(link) = self.links.current(id) else { return };
-        let was_usable = link.is_usable();
+        if !self.links.is_current(id) {
+            return;
+        }
+        let (node, standing) = (id.node, self.links.standing(id.node));
         let pong = batch.as_ref().is_some_and(|batch| batch.pong);
         if let Some(batch) = batch {
-            link.avoid = batch.avoid;
-            self.links.handle_opened(now, id.node);
+            self.links.on_batch(now, node).on_batch(&batch);
             if batch.catalog_version > self.newest_catalog_version.0 {
-                self.newest_catalog_version = (batch.catalog_version, id.node);
+                self.newest_catalog_version = (batch.catalog_version, node);
             }
-            batch.replies.into_iter().for_each(|reply| self.handle_reply(now, id.node, reply));
+            batch.replies.into_iter().for_each(|reply| self.on_reply(now, node, reply));
         }
-        let link = self.links.get(id.node).expect("replies remove no link");
-        let stake = link.stake();
-        if let State::Open(keepalive) = &mut link.state {
-            keepalive.handle_heard(now, pong, stake);
-        }
-        if link.is_usable() && !was_usable {
-            for index in self.indexes(|call| call.parked) {
-                self.route(now, index);
-            }
+        let Some(stream) = self.links.stream(node) else { return };
+        stream.on_heard(now, pong);
+        stream.send_held(now, &mut self.calls);
+        if stream.standing() != standing {
+            self.choose_again(now);
         }
     }
 
     pub(crate) fn handle_closed(&mut self, now: Instant, id: LinkId, error: Error) {
-        if self.links.current(id).is_none() {
+        if !self.links.is_current(id) {
             return;
         }
-        self.links.close(now, id.node);
-        self.reroute_from(now, id.node);
-        if error.fate() == Fate::Refused && self.links.nearest_usable().is_none() {
+        let ended = self.links.close(now, id.node);
+        self.on_streams_ended(now, ended);
+        if error.fate() == Fate::Refused && self.links.best_standing() > Standing::Slow {
             // Such as an expired token, which no amount of waiting mends.
-            self.fail_where(|call| call.parked, &error);
+            let parked = std::mem::take(&mut self.parked);
+            parked.into_iter().for_each(|(_, id)| self.fail(id, &error));
         }
         self.connection_error = error;
     }
@@ -197,64 +162,60 @@ impl Dispatcher {
         site: &str,
     ) -> Result<(), Error> {
         let ended = self.links.set_topology(now, topology, site)?;
-        ended.into_iter().for_each(|node| self.reroute_from(now, node));
+        self.on_streams_ended(now, ended);
         Ok(())
     }
 
     /// Replaces every stream, since each is bound to the token that opened it.
     pub(crate) fn reconnect(&mut self, now: Instant) {
         let nodes: Vec<_> = self.links.in_reach().collect();
-        nodes.iter().for_each(|node| self.links.close(now, *node));
-        nodes.iter().for_each(|node| self.reroute_from(now, *node));
+        let ended: Vec<_> = nodes.into_iter().filter_map(|it| self.links.close(now, it)).collect();
+        self.on_streams_ended(now, ended);
     }
 
     pub(crate) fn fail_all(&mut self, error: &Error) {
-        self.fail_where(|_| true, error);
+        self.calls.ids().into_iter().for_each(|id| self.fail(id, error));
     }
 
     /// Does whatever is due, and returns when to call it next.
     pub(crate) fn tick(&mut self, now: Instant) -> Instant {
-        let own_pause = now.saturating_duration_since(self.next_tick + TICK_LATENESS);
-        let earned = (now - self.last_tick).as_secs_f32() * Budget::PER_SECOND;
-        self.hedges.earn(earned);
-        self.overload_retries.earn(earned);
-        self.throttled.tick(now);
-        // Answers may be waiting unread, and calls unwritten, through no fault of any node.
-        if self.next_sweep.is_some_and(|at| now >= at)
-            && now >= *self.sweep_delayed_until.get_or_insert(now + own_pause.min(MAX_SWEEP_DELAY))
-        {
-            self.sweep(now);
+        let own_pause = self.ticks.own_pause(now);
+        self.budget.on_tick(now);
+        if self.ticks.may_run_timers(now) {
+            self.calls.take_due(now).into_iter().for_each(|id| self.on_timer(now, id));
         }
+        let is_zone_starved = self.links.is_zone_starved(now);
         for node in self.links.in_reach().collect::<Vec<_>>() {
-            self.check_keepalive(now, node, own_pause);
+            self.check_stream(now, node, own_pause, is_zone_starved);
         }
         self.links.maintain(now, own_pause);
-        while let Some(&Reverse((_, index, serial))) =
-            self.backoffs.peek().filter(|Reverse((due, ..))| *due <= now)
-        {
-            self.backoffs.pop();
-            if self.calls.get(index).is_some_and(|call| call.serial == serial) {
-                self.stats.retries += 1;
-                self.route(now, index);
-            }
+        while self.parked.pop_front_if(|(_, id)| self.calls.get(*id).is_none()).is_some() {}
+        if !self.parked.is_empty() {
+            self.ticks.note_busy(now);
         }
-        let is_disconnected = !self.calls.is_empty() && self.links.nearest_usable().is_none();
-        let busy = now < self.busy_until || is_disconnected || !self.backoffs.is_empty();
-        (self.last_tick, self.next_tick) = (now, now + if busy { BUSY_TICK } else { IDLE_TICK });
-        self.next_tick
+        self.ticks.plan(now, self.calls.next_timer())
     }
 
     /// What to write to a stream. It stays pending for an abandoned one, which is being closed.
-    pub(crate) fn poll_write(&mut self, id: LinkId, context: &Context<'_>) -> Poll<Bytes> {
-        let now_us = self.age_us(self.last_tick);
-        self.links.current(id).map_or(Poll::Pending, |link| link.outbox.poll_take(context, now_us))
+    pub(crate) fn poll_write(
+        &mut self,
+        now: Instant,
+        id: LinkId,
+        context: &Context<'_>,
+    ) -> Poll<Bytes> {
+        let is_current = self.links.is_current(id);
+        let Some(stream) = self.links.stream(id.node).filter(|_| is_current) else {
+            return Poll::Pending;
+        };
+        stream.send_held(now, &mut self.calls);
+        stream.poll_write(context)
     }
 
     pub(crate) fn take_orders(&mut self) -> Vec<Order> {
-        std::mem::take(&mut self.links.orders)
+        self.links.take_orders()
     }
 
-    pub(crate) fn take_finished(&mut self) -> Vec<(Done, Result<reply::Response, Error>)> {
+    pub(crate) fn take_finished(&mut self) -> Vec<Finished> {
         std::mem::take(&mut self.finished)
     }
 
@@ -262,9 +223,9 @@ impl Dispatcher {
         self.newest_catalog_version
     }
 
-    /// The nearest node that is serving.
-    pub(crate) fn nearest(&self) -> Option<u32> {
-        self.links.choose(rand::random(), None, |_, _| true)
+    /// One of the nearest nodes that are serving.
+    pub(crate) fn nearest(&mut self) -> Option<u32> {
+        self.links.choose(self.rng.random(), None, None, |_| true)
     }
 
     pub(crate) fn is_settled(&self) -> bool {
@@ -275,89 +236,233 @@ impl Dispatcher {
         self.stats
     }
 
-    fn age_us(&self, now: Instant) -> u64 {
-        (now - self.created_at).as_micros() as u64
+    /// Gives a call to the best stream, which it returns, or parks it.
+    fn route(&mut self, now: Instant, held: Held) -> Option<&mut Stream> {
+        let (id, call) = (held.1, &self.calls[held.1]);
+        let leader = self.leaders.get(call.hash()).or(self.links.site_leader());
+        let Some(mut node) = self.links.choose(call.hash(), leader, call.avoided_node(), |_| true)
+        else {
+            self.calls.set_timer(id, call.cutoff());
+            self.calls[id].set_place(Place::Parked);
+            self.parked.push_back(held);
+            return None;
+        };
+        if self.links.stream(node).is_some_and(|it| it.is_stalled() && it.has_room()) {
+            node = self.hedge_target(now, id, node, Need::Low).unwrap_or(node);
+        }
+        let stream = self.links.stream(node).expect("only open streams are chosen");
+        stream.offer(now, held, &mut self.calls);
+        Some(stream)
     }
 
-    fn check_keepalive(&mut self, now: Instant, node: u32, own_pause: Duration) {
-        let Some(link) = self.links.get(node) else { return };
-        if link.calls > 0 {
-            self.busy_until = now + IDLE_TICK;
+    /// A node's standing has changed, so every call that waits to be sent chooses its node again.
+    fn choose_again(&mut self, now: Instant) {
+        let mut waiting = Vec::from(std::mem::take(&mut self.parked));
+        for node in self.links.in_reach().collect::<Vec<_>>() {
+            self.links.stream(node).into_iter().for_each(|it| waiting.extend(it.take_held()));
         }
-        let State::Open(keepalive) = &mut link.state else { return };
-        if keepalive.poll_ping(now) {
-            self.stats.pings += 1;
-            return link.outbox.push_ping();
-        }
-        match keepalive.poll_suspicion(now, own_pause) {
-            None | Some(Suspicion::None) => {}
-            Some(Suspicion::Stalled) => {
-                for index in self.indexes(|call| call.is_at(node)) {
-                    if let Some(other) = self.hedge_target(index) {
-                        self.send(now, index, other);
-                    }
-                }
-            }
-            Some(suspicion @ (Suspicion::Silent | Suspicion::Dead)) => {
-                self.connection_error =
-                    Error::new(Reason::Unreachable, format!("n{node} went silent"));
-                match suspicion {
-                    Suspicion::Dead => self.links.close(now, node),
-                    _ => self.stats.silences += 1,
-                }
-                self.reroute_from(now, node);
-            }
-        }
-    }
-
-    fn sweep_by(&mut self, due: Instant) {
-        self.next_sweep = Some(self.next_sweep.map_or(due, |at| at.min(due)));
-    }
-
-    fn sweep(&mut self, now: Instant) {
-        let late = Error::new(Reason::TimedOut, NO_ANSWER);
-        self.fail_where(|call| call.deadline <= now && call.is_live(), &late);
-        self.fail_where(|call| call.deadline <= now, &self.connection_error.clone());
-        for index in self.indexes(|call| call.due() <= now) {
-            let call = &mut self.calls[index];
-            if call.is_live() {
-                call.lapse().for_each(|node| release(&mut self.links, node, call.kind));
-                self.stats.retries += 1;
-                self.route(now, index);
-            } else if let Some(node) = self.links.last_resort() {
-                // It will most likely refuse, but the caller then hears why, and from a node.
-                self.send(now, index, node);
+        waiting.retain(|(_, id)| self.calls.get(*id).is_some());
+        waiting.sort_by_key(|(since, _)| *since);
+        for held in waiting {
+            if now < self.calls[held.1].cutoff() {
+                self.route(now, held);
             } else {
-                call.park(now);
+                self.give_up(held.1);
             }
         }
-        let next = self.calls.iter().map(|(_, call)| call.due()).min();
-        (self.next_sweep, self.sweep_delayed_until) =
-            (next.map(|next| next.max(now + SWEEP_GAP)), None);
     }
 
-    fn fail_where(&mut self, test: impl Fn(&Pending) -> bool, otherwise: &Error) {
-        for index in self.indexes(test) {
-            let failed = self.remove(index).fail(otherwise);
-            self.finished.push(failed);
+    /// A node other than `late` that can take the call at once, if the budget allows a hedge.
+    fn hedge_target(&mut self, now: Instant, id: CallId, late: u32, need: Need) -> Option<u32> {
+        let call = Some(&self.calls[id]).filter(|call| call.may_hedge(now))?;
+        let is_clear = |stream: &Stream| !stream.is_stalled() && stream.has_room();
+        let leader = self.leaders.get(call.hash());
+        let node = self.links.choose(call.hash(), leader, Some(late), is_clear)?;
+        (node != late && self.budget.spend(need)).then(|| self.stats.hedges += 1)?;
+        Some(node)
+    }
+
+    /// Sends a call through another node than the `late` one that has it. Returns whether it did.
+    fn hedge(&mut self, now: Instant, id: CallId, late: u32, need: Need) -> bool {
+        let Some(node) = self.hedge_target(now, id, late, need) else { return false };
+        self.stop_awaiting(id);
+        let stream = self.links.stream(node).expect("only open streams are chosen");
+        stream.offer(now, (now, id), &mut self.calls);
+        true
+    }
+
+    /// Makes the next attempt at a call that is resting, or lets it rest on until the budget allows.
+    fn retry(&mut self, now: Instant, id: CallId) {
+        let call = &self.calls[id];
+        if now >= call.cutoff() {
+            self.give_up(id);
+        } else if call.retry_need().is_none_or(|need| self.budget.spend(need)) {
+            self.stats.retries += 1;
+            self.route(now, (now, id));
+        } else {
+            let at = (now + self.pause_for_budget()).min(self.calls[id].cutoff());
+            self.calls.set_timer(id, at);
         }
     }
 
-    fn indexes(&self, test: impl Fn(&Pending) -> bool) -> Vec<usize> {
-        self.calls.iter().filter(|(_, call)| test(call)).map(|(index, _)| index).collect()
+    fn pause_for_budget(&mut self) -> Duration {
+        self.rng.random_range(budget::PAUSE)
     }
 
-    fn remove(&mut self, index: usize) -> Pending {
-        let call = self.calls.remove(index);
-        for (node, _) in call.live.iter().flatten() {
-            release(&mut self.links, *node, call.kind);
+    /// Ends a call that has no time for another attempt. If no node has said why, its earlier
+    /// attempts have until the deadline.
+    fn give_up(&mut self, id: CallId) {
+        let call = &mut self.calls[id];
+        let why = match call.place() {
+            Place::Held(node) => {
+                self.stats.overloads += 1;
+                no_room(node)
+            }
+            Place::Parked if self.links.best_standing() == Standing::Avoided => {
+                Error::new(Reason::NotServing, "every node in reach has asked to be avoided")
+            }
+            _ if call.has_error() => self.connection_error.clone(),
+            _ => {
+                let deadline = call.deadline();
+                call.set_place(Place::Resting);
+                return self.calls.set_timer(id, deadline);
+            }
+        };
+        self.fail(id, &why);
+    }
+
+    fn on_timer(&mut self, now: Instant, id: CallId) {
+        let call = &self.calls[id];
+        match call.place() {
+            Place::Held(_) => self.give_up(id),
+            Place::Parked if self.links.best_standing() == Standing::Avoided => self.give_up(id),
+            _ if now >= call.deadline() => self.fail(id, &call.silence(&self.connection_error)),
+            Place::Parked => self.give_up(id),
+            Place::Resting => self.retry(now, id),
+            Place::Sent { node, .. } => {
+                if !self.hedge(now, id, node, Need::Medium) {
+                    let (again, call) = (now + self.pause_for_budget(), &self.calls[id]);
+                    let at = if call.may_hedge(again) { again } else { call.deadline() };
+                    self.calls.set_timer(id, at);
+                }
+            }
         }
-        call
     }
-}
 
-fn release(links: &mut Links, node: u32, kind: Kind) {
-    if let Some(link) = links.get(node) {
-        *if kind == Kind::Watch { &mut link.watches } else { &mut link.calls } -= 1;
+    fn on_reply(&mut self, now: Instant, node: u32, reply: Reply) {
+        let (id, attempt) = CallId::of_tag(reply.tag);
+        if self.calls.get(id).is_none() {
+            return;
+        }
+        let call = &mut self.calls[id];
+        call.on_reply(now, node, attempt, &reply.trace);
+        let response = reply.response.unwrap_or_else(|| {
+            reply::Response::Error(Error::new(Reason::Unspecified, "the node's reply is empty"))
+        });
+        if let Some(leader) = response.leader() {
+            self.leaders.set(call.hash(), leader);
+            self.links.note_leader(leader);
+        }
+        let is_awaited = matches!(call.place(), Place::Sent { .. }) && attempt == call.attempt();
+        match response {
+            reply::Response::Error(error) if is_awaited => self.on_error(now, id, node, error),
+            reply::Response::Error(error) => call.on_error(error),
+            // Even from an earlier attempt: they all have one request ID, and so one result.
+            response => {
+                self.budget.on_success();
+                self.stop_awaiting(id);
+                self.finished.push(self.calls.remove(id).succeed(response));
+            }
+        }
+    }
+
+    /// The call's latest attempt has failed.
+    fn on_error(&mut self, now: Instant, id: CallId, node: u32, error: Error) {
+        self.stop_awaiting(id);
+        let is_overload = error.reason() == Reason::Overloaded;
+        let is_final = error.fate() == Fate::Refused
+            || matches!(error.reason(), Reason::RequestIdExpired | Reason::RequestIdFromFuture)
+            || is_overload && self.links.stream(node).is_some_and(|it| it.is_in_excess());
+        self.stats.overloads += u64::from(is_overload);
+        let call = &mut self.calls[id];
+        let backoff = self.rng.random_range(call.backoff() / 2..=call.backoff());
+        let retry_at = now + Duration::from_millis(error.retry_after_ms.into()) + backoff;
+        // Another node would only forward to the same overloaded leader.
+        call.avoid((!is_overload).then_some(node));
+        call.on_error(error);
+        if is_final || retry_at >= call.cutoff() {
+            self.give_up(id);
+        } else {
+            self.calls.set_timer(id, retry_at);
+        }
+    }
+
+    fn check_stream(&mut self, now: Instant, node: u32, own_pause: Duration, is_starved: bool) {
+        let Some(stream) = self.links.stream(node) else { return };
+        if matches!(stream.stake(), Stake::Calls) {
+            self.ticks.note_busy(now);
+        }
+        let has_pinged = stream.ping_if_due(now);
+        self.stats.pings += u64::from(has_pinged);
+        let suspicion =
+            if has_pinged { None } else { stream.poll_suspicion(now, own_pause, is_starved) };
+        let has_room = stream.has_room();
+        let awaited = suspicion.map(|_| stream.awaited()).unwrap_or_default();
+        stream.take_excess(now, &self.calls).into_iter().for_each(|id| self.give_up(id));
+        match suspicion {
+            // A stream with no room is late because of load, which a hedge would add to.
+            Some(Suspicion::Stalled) if !has_room => return,
+            None | Some(Suspicion::None) => return,
+            Some(Suspicion::Stalled) => {
+                return awaited.into_iter().for_each(|id| _ = self.hedge(now, id, node, Need::Low));
+            }
+            Some(Suspicion::Silent) => {
+                self.stats.silences += 1;
+                awaited.iter().for_each(|id| self.stop_awaiting(*id));
+                self.retry_lost(now, awaited);
+            }
+            Some(Suspicion::Dead) => {
+                let ended = self.links.close(now, node);
+                self.on_streams_ended(now, ended);
+            }
+        }
+        self.connection_error = Error::new(Reason::Unreachable, format!("n{node} went silent"));
+    }
+
+    fn on_streams_ended(&mut self, now: Instant, streams: impl IntoIterator<Item = Stream>) {
+        let (mut lost, mut any) = (Vec::new(), false);
+        for mut stream in streams {
+            self.parked.extend(stream.take_held());
+            lost.extend(stream.awaited());
+            any = true;
+        }
+        lost.iter().for_each(|id| self.stop_awaiting(*id));
+        if any {
+            self.retry_lost(now, lost);
+        }
+    }
+
+    /// A node is no longer usable, and these calls' attempts there may never be answered.
+    fn retry_lost(&mut self, now: Instant, lost: Vec<CallId>) {
+        lost.into_iter().for_each(|id| self.retry(now, id));
+        self.choose_again(now);
+    }
+
+    /// Stops waiting for the call's latest attempt, if it has one. Its success would still count.
+    fn stop_awaiting(&mut self, id: CallId) {
+        let call = &mut self.calls[id];
+        if let Place::Sent { node, slot } = call.place() {
+            self.links.stream(node).into_iter().for_each(|stream| stream.forget(slot));
+            call.set_place(Place::Resting);
+            call.avoid(Some(node));
+        }
+    }
+
+    /// Ends a call, unless it has ended already.
+    fn fail(&mut self, id: CallId, otherwise: &Error) {
+        if self.calls.get(id).is_some() {
+            self.stop_awaiting(id);
+            self.finished.push(self.calls.remove(id).fail(otherwise));
+        }
     }
 }

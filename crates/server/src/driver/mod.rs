@@ -4,7 +4,6 @@
 //! or damaged; the next begins as soon as there is a disk to begin it on. Connections and the
 //! handle carry on throughout.
 
-mod credit;
 mod disk;
 mod faults;
 mod nap;
@@ -162,7 +161,7 @@ impl Driver {
         loop {
             tokio::select! {
                 done = &mut work => return Some(done),
-                Some(submission) = self.port.submissions.recv() => self.port.turn_away(submission),
+                Some(submission) = self.port.submissions.recv() => submission.turn_away(),
                 Some(_unheard) = self.peers.arrivals.recv() => {}
                 Some(order) = self.orders.recv() => match order {
                     Control::Stop => return None,

@@ -5,9 +5,8 @@ use std::iter::from_fn;
 use std::task::{Context, Poll};
 
 use edgeward_link::now_us;
-use edgeward_node::{Event, Frame, Instant, Node, Now, Phase};
+use edgeward_node::{Event, Frame, Instant, Node, Now, Phase, Request};
 
-use super::credit::HeldCredit;
 use super::disk::{DiskEvent, DiskThreads};
 use super::tickets::Tickets;
 use super::{Control, Driver, Ending, now};
@@ -21,8 +20,8 @@ const LEAVE_TIMEOUT_US: u64 = 20_000_000;
 /// How long clients then get to finish and hang up.
 const DRAIN_TIMEOUT_US: u64 = 2_000_000;
 const DRAIN_PERIOD_US: u64 = 10_000;
-/// These bound a turn, so that no flood can hold up votes and heartbeats.
-const MOST_REQUESTS_PER_TURN: usize = 1024;
+/// This bounds a turn, so that no flood can hold up votes and heartbeats. The node's admission
+/// queue does the same for requests.
 const MOST_MESSAGES_PER_TURN: usize = 8192;
 
 pub(super) struct NodeRun {
@@ -31,10 +30,10 @@ pub(super) struct NodeRun {
     tickets: Tickets,
     stage: Stage,
     log_is_busy: bool,
-    held_credit: HeldCredit,
     disk_is_low: bool,
     files_are_original: bool,
-    reported_phase: Option<Phase>,
+    /// The phase, and whether the node took requests.
+    reported: Option<(Phase, bool)>,
     has_reported_doubt: bool,
     report_at_us: u64,
     flushed_at_us: u64,
@@ -64,10 +63,9 @@ impl NodeRun {
             tickets: Tickets::new(),
             stage: Stage::Running,
             log_is_busy: false,
-            held_credit: HeldCredit::default(),
             disk_is_low: false,
             files_are_original,
-            reported_phase: None,
+            reported: None,
             has_reported_doubt: false,
             report_at_us: 0,
             flushed_at_us: 0,
@@ -142,12 +140,8 @@ impl NodeRun {
         {
             inputs += self.take(driver, now, Input::Frames(arrival))?;
         }
-        // Work that peers have begun comes first: a node that is behind with it starts little.
-        let most =
-            inputs + if inputs < MOST_MESSAGES_PER_TURN { MOST_REQUESTS_PER_TURN } else { 1 };
-        while inputs < most
-            && let Ok(submission) = driver.port.submissions.try_recv()
-        {
+        for _ in 0..driver.port.submissions.len() {
+            let Ok(submission) = driver.port.submissions.try_recv() else { break };
             inputs += self.take(driver, now, Input::Requests(submission))?;
         }
         if inputs == 0 && now.instant.0 < self.due_us() {
@@ -166,7 +160,10 @@ impl NodeRun {
             driver.naps.on_turn(now.instant.0, end_us);
         }
         driver.port.shared.metrics.turn.observe_us(end_us - now.instant.0);
-        if self.report_at_us <= end_us || self.reported_phase.as_ref() != Some(self.node.phase()) {
+        let state = (self.node.phase(), self.node.takes_requests());
+        if self.report_at_us <= end_us
+            || self.reported.as_ref().map(|it| (&it.0, it.1)) != Some(state)
+        {
             self.report(driver, end_us)?;
         }
         Ok(())
@@ -177,7 +174,6 @@ impl NodeRun {
         match input {
             Input::Disk(DiskEvent::Synced(last)) => {
                 self.log_is_busy = false;
-                self.held_credit.handle_synced();
                 self.node.handle_synced(now, last);
             }
             Input::Disk(DiskEvent::Saved(id)) => self.node.handle_saved(now, id),
@@ -193,14 +189,15 @@ impl NodeRun {
                 return Ok(count);
             }
             Input::Requests(Submission { requests, .. }) if requests.is_empty() => {}
-            Input::Requests(Submission { requests, sink, credit, submitted_us }) => {
-                credit.into_iter().for_each(|credit| self.held_credit.take(credit));
+            Input::Requests(Submission { requests, sink, client, submitted_us }) => {
                 let count = requests.len();
+                let waited_ms = (now.instant.0.saturating_sub(submitted_us) / 1000) as u32;
                 let group = self.tickets.open_group(sink, count, submitted_us);
-                let issue = |(tag, request)| {
+                let issue = |(tag, mut request): (u64, Request)| {
+                    request.timeout_ms = request.timeout_ms.saturating_sub(waited_ms);
                     (self.tickets.issue(&request, group, tag, now.instant.0), request)
                 };
-                self.node.handle_requests(now, requests.into_iter().map(issue).collect());
+                self.node.handle_requests(now, client, requests.into_iter().map(issue).collect());
                 return Ok(count);
             }
             Input::Order(Control::Stop) if self.is_leaving() => return Err(Ending::Stopped),
@@ -220,13 +217,12 @@ impl NodeRun {
             && let Some(batch) = self.node.poll_batch()
         {
             self.log_is_busy = true;
-            self.held_credit.handle_batch();
             self.disk.append(batch);
         }
         while let Some(read) = self.node.poll_page_read() {
             self.disk.read_page(read);
         }
-        self.held_credit.release(self.log_is_busy, self.node.has_late_follower(), now_us);
+        driver.port.publish_window(self.node.window());
         while let Some(frame) = self.node.poll_frame() {
             driver.send(frame, now_us);
         }
@@ -261,7 +257,8 @@ impl NodeRun {
     /// Publishes the status, and acts on the phase.
     fn report(&mut self, driver: &mut Driver, now_us: u64) -> Result<(), Ending> {
         let (phase, metrics) = (self.node.phase().clone(), &driver.port.shared.metrics);
-        if self.reported_phase.replace(phase.clone()).as_ref() != Some(&phase) {
+        let earlier = self.reported.replace((phase.clone(), self.node.takes_requests()));
+        if earlier.is_none_or(|(earlier, _)| earlier != phase) {
             tracing::info!(?phase, "new phase");
             if self.node.catalog().topology.is_removed(driver.config.settings.me) {
                 tracing::warn!("this node has been removed from the cluster, and may be stopped");

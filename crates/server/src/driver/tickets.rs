@@ -5,7 +5,7 @@ use edgeward_node::{Address, Failure, Operation, Request, Response, Ticket, Timi
 use edgeward_topology::NodeId;
 use slab::Slab;
 
-use crate::handle::{Sample, Shared, weight};
+use crate::handle::{Sample, Shared};
 use crate::{ReplySink, Trace};
 
 const INDEX_BITS: u32 = 22;
@@ -36,7 +36,6 @@ struct OpenTicket {
     ticket: Ticket,
     group: usize,
     tag: u64,
-    weight: usize,
     kind: Kind,
     arrived_us: u64,
     address: Address,
@@ -72,7 +71,7 @@ impl Tickets {
         now_us: u64,
     ) -> Ticket {
         let index = self.open.vacant_key() as u64;
-        assert!(index < 1 << INDEX_BITS, "the handle admits far fewer requests");
+        assert!(index < 1 << INDEX_BITS, "the quotas admit far fewer requests");
         self.serial = (self.serial + 1) % (1 << SERIAL_BITS);
         let ticket = Ticket(self.serial << INDEX_BITS | index);
         let kind = match request.operation {
@@ -90,7 +89,6 @@ impl Tickets {
             ticket,
             group,
             tag,
-            weight: weight(request),
             kind,
             arrived_us: now_us,
             address: request.address.clone(),
@@ -106,7 +104,6 @@ impl Tickets {
         shared: &Shared,
         now_us: u64,
     ) {
-        let mut weight = 0;
         for (ticket, response, timing) in responses {
             let open = self.open.try_remove((ticket.0 % (1 << INDEX_BITS)) as usize);
             let open = open.filter(|open| open.ticket == ticket).expect("a request has one answer");
@@ -123,7 +120,6 @@ impl Tickets {
                 };
                 shared.time_request(sample, now_us);
             }
-            weight += open.weight;
             let group = &mut self.groups[open.group];
             if group.responses.is_empty() {
                 group.responses.reserve_exact(group.unanswered.min(64));
@@ -151,7 +147,6 @@ impl Tickets {
                 self.groups.remove(index);
             }
         }
-        shared.release(weight);
     }
 
     /// Answers for a node that is gone. A change that it had begun may yet take effect.

@@ -107,8 +107,9 @@ impl Allowances {
 impl Allowance {
     /// Charges for a request of this size, or refuses it at no charge.
     pub(super) fn take(&self, bytes: usize, now_us: u64) -> Result<(), Error> {
-        if self.account.served.wait_us(now_us) > 0 {
-            return Err(self.refusal());
+        if let wait_us @ 1.. = self.account.served.wait_us(now_us) {
+            let retry_after_ms = wait_us.div_ceil(1000).try_into().unwrap_or(u32::MAX);
+            return Err(Error { retry_after_ms, ..self.refusal() });
         }
         self.charge_bytes(UNIT_BYTES + bytes, now_us);
         Ok(())

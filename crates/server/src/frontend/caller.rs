@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use edgeward_api::{Access, Error, Reason, Span, call, reply};
 use edgeward_link::now_us;
-use edgeward_node::{Address, Catalog, Failure, Request, Response};
+use edgeward_node::{Address, Catalog, Client, Failure, Request, Response};
 use edgeward_topology::NodeId;
 
 use super::allowance::Allowance;
@@ -83,6 +83,11 @@ impl Caller {
 
     pub(super) fn identity(&self) -> &Identity {
         &self.identity
+    }
+
+    /// Connections take turns in the node's admission queue, and each is known by its address.
+    pub(super) fn client(&self) -> Client {
+        Client(Arc::as_ptr(&self.connection).addr() as u64)
     }
 
     /// Only players have one.
@@ -165,15 +170,18 @@ impl Caller {
         if let Some((player, role)) = self.player().zip(role) {
             must_exist = player.confine(&mut request, role, &self.handle)?;
         }
-        let room = self.connection.quota.take(pool, payload(&request))?;
+        let room = self.connection.quota.take(pool, payload(&request));
+        let room = room.inspect_err(|_| _ = self.handle.metrics().shed_requests.inc())?;
         Ok((Admitted { asked, room, must_exist }, request))
     }
 
     /// Passes one admitted request to the node. A stream must use this if [`Admitted::must_exist`].
     pub(super) async fn send(&self, admitted: Admitted, request: Request) -> (Response, Trace) {
         match self.player().filter(|_| admitted.must_exist) {
-            Some(player) => player.call_if_partition_exists(&self.handle, request).await,
-            None => self.handle.call_traced(request).await,
+            Some(player) => {
+                player.call_if_partition_exists(&self.handle, self.client(), request).await
+            }
+            None => self.handle.call_traced(self.client(), request).await,
         }
     }
 

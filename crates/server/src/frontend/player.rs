@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex};
 
 use edgeward_api::{Error, Reason, call};
 use edgeward_link::now_us;
-use edgeward_node::{Operation, PartitionId, Request, Response};
+use edgeward_node::{Client, Operation, PartitionId, Request, Response};
 use edgeward_store::{Read, RequestId};
 use edgeward_token::Role;
 use edgeward_topology::NodeId;
@@ -95,11 +95,13 @@ impl Player {
     pub(super) async fn call_if_partition_exists(
         &self,
         handle: &NodeHandle,
+        client: Client,
         mut write: Request,
     ) -> (Response, Trace) {
         let started = tokio::time::Instant::now();
-        let located =
-            handle.call_traced(Request { operation: Operation::Locate, ..write.clone() }).await;
+        let located = handle
+            .call_traced(client, Request { operation: Operation::Locate, ..write.clone() })
+            .await;
         if located.0.result.is_err() {
             return located;
         }
@@ -110,7 +112,7 @@ impl Player {
             existing.push_front(write.address.id());
         }
         write.timeout_ms = write.timeout_ms.saturating_sub(started.elapsed().as_millis() as u32);
-        handle.call_traced(write).await
+        handle.call_traced(client, write).await
     }
 }
 

@@ -34,7 +34,11 @@ pub(crate) async fn open(
 ) -> Streaming<ReplyBatch> {
     let call =
         |(request, tag)| Call { tag, timeout_ms: u32::MAX, request: Some(request), trace: false };
-    let batch = CallBatch { calls: requests.into_iter().zip(0..).map(call).collect(), ping: false };
+    let batch = CallBatch {
+        calls: requests.into_iter().zip(0..).map(call).collect(),
+        ping: false,
+        demand: 0,
+    };
     let mut request = tonic::Request::new(stream::iter([batch]).chain(stream::pending()));
     request.metadata_mut().insert("authorization", format!("Bearer {token}").parse().unwrap());
     let (mut grpc, path) = (Grpc::new(channel), "/edgeward.v1.Data/Stream".parse().unwrap());
@@ -145,7 +149,7 @@ fn player_token(rate: u32) -> String {
 async fn a_player_who_floods_a_stream_is_refused_and_then_left_unread() {
     let server = Server::start().await;
     let call = |tag| Call { tag, timeout_ms: 0, request: Some(get()), trace: false };
-    let batch = CallBatch { calls: (0..10_000).map(call).collect(), ping: false };
+    let batch = CallBatch { calls: (0..10_000).map(call).collect(), ping: false, demand: 0 };
     let mut request = tonic::Request::new(stream::repeat(batch));
     let authorization = format!("Bearer {}", player_token(1));
     request.metadata_mut().insert("authorization", authorization.parse().unwrap());

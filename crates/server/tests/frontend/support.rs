@@ -208,7 +208,6 @@ impl StandIn {
             drop(stalled.wait_for(|stalled| !stalled).await);
             let now = SystemTime::UNIX_EPOCH.elapsed().unwrap() + *lead.borrow();
             self.port.publish_time(now.as_millis() as u64, edgeward_link::now_us());
-            self.port.release(&submission);
             let new =
                 submission.requests.into_iter().map(|(tag, it)| (tag, it, submission.sink.clone()));
             for (tag, request, sink) in new.chain(std::mem::take(&mut self.waiting)) {

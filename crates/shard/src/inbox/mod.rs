@@ -2,18 +2,20 @@
 
 mod admission;
 mod backlog;
+mod queue;
 mod waiting;
 
 use edgeward_cluster::View;
-use edgeward_partition::{Input, Partition};
+use edgeward_partition::{Input, Partition, RequestKey};
 use edgeward_paxos::{Member, Message, PartitionId};
 use edgeward_schema::{
-    Failure, Forward, Header, Health, PeerMessage, PreVote, PreVoteReply, Request, Response, Scrub,
-    SnapshotStep, Ticket, Timing,
+    Client, Failure, Forward, Header, Health, PeerMessage, PreVote, PreVoteReply, Request,
+    Response, SYSTEM_KEYSPACE, Scrub, SnapshotStep, Ticket, Timing,
 };
 
-pub(crate) use admission::takes_messages;
+pub(crate) use admission::{may_start, takes_messages};
 pub(crate) use backlog::{Backlog, Released};
+pub(crate) use queue::Queue;
 pub(crate) use waiting::Waiting;
 
 use crate::background::Background;
@@ -28,6 +30,7 @@ pub(crate) struct Inbox<'a> {
     traffic: &'a mut Traffic,
     router: &'a mut Router,
     background: &'a mut Background,
+    queue: &'a mut Queue,
     waiting: &'a mut Waiting,
     view: View<'a>,
 }
@@ -38,27 +41,49 @@ impl<'a> Inbox<'a> {
         traffic: &'a mut Traffic,
         router: &'a mut Router,
         background: &'a mut Background,
+        queue: &'a mut Queue,
         waiting: &'a mut Waiting,
         view: View<'a>,
     ) -> Self {
-        Self { partitions, traffic, router, background, waiting, view }
+        Self { partitions, traffic, router, background, queue, waiting, view }
     }
 
-    fn on_request(&mut self, ticket: Ticket, request: Request) {
+    fn on_request(&mut self, client: Client, ticket: Ticket, request: Request) {
         let Self { partitions, traffic, view, .. } = self;
         let refusal =
-            admission::refusal(&request, partitions, traffic.requests(), *view).or_else(|| {
+            admission::refusal(partitions.disk(), traffic.requests(), *view).or_else(|| {
                 self.background.must_put_repairs_first(*view).then_some(Failure::Overloaded)
             });
         if let Some(failure) = refusal {
             return traffic.refuse(ticket, failure, *view);
         }
         let key = traffic.requests_mut().insert(ReplyTo::Client(ticket), request, view.now());
-        self.router.route(key, partitions, traffic, *view);
+        self.admit(client, key);
+    }
+
+    /// Starts a request or queues it. The directory's go first, since other requests wait for them.
+    fn admit(&mut self, client: Client, key: RequestKey) {
+        let Self { partitions, traffic, view, .. } = self;
+        let (request, has_room) = (traffic.requests()[key].request(), may_start(partitions, *view));
+        if **request.address.keyspace() == *SYSTEM_KEYSPACE
+            || self.queue.offer(client, (key, request), has_room, view.now())
+        {
+            self.router.route(key, partitions, traffic, *view);
+        }
+    }
+
+    /// Starts as many of the queued requests as this turn has room for.
+    pub(crate) fn start_queued(&mut self) {
+        while may_start(self.partitions, self.view)
+            && let Some(key) = self.queue.pop(self.view.now())
+        {
+            self.router.route(key, self.partitions, self.traffic, self.view);
+        }
+        self.queue.end_turn();
     }
 
     /// Takes requests in order, having asked for their partitions' memory a little before.
-    pub(crate) fn on_requests(&mut self, requests: Vec<(Ticket, Request)>) {
+    pub(crate) fn on_requests(&mut self, client: Client, requests: Vec<(Ticket, Request)>) {
         let find =
             |(_, request): &(_, Request)| self.partitions.table().guess(request.address.id());
         let indexes: Vec<_> = requests.iter().map(find).collect();
@@ -69,7 +94,7 @@ impl<'a> Inbox<'a> {
                 requests.as_slice()[later - at].1.prefetch(step);
             });
             let (ticket, request) = requests.next().expect("there is an index for each");
-            self.on_request(ticket, request);
+            self.on_request(client, ticket, request);
         }
     }
 
@@ -194,7 +219,7 @@ impl<'a> Inbox<'a> {
         let from = header.map_or(view.me(), |header| header.from);
         match message {
             Message::Accepted { end, .. } => {
-                traffic.lag_mut().handle_accepted(from.node, id, end);
+                traffic.lag_mut().on_accepted(from.node, id, end, view.now());
                 let own = || partitions.disk().wal().sync_wait();
                 let sync_wait = header.map_or_else(own, |it| it.load.sync_wait);
                 let round_trip = view.peers().round_trip(from.node);
@@ -306,14 +331,14 @@ impl<'a> Inbox<'a> {
     }
 
     fn on_forward(&mut self, header: &Header, forward: Forward) {
-        let (view, Self { partitions, traffic, router, .. }) = (self.view, self);
+        let (view, Self { partitions, traffic, router, .. }) = (self.view, &mut *self);
         let Forward { request_key, request, run_id, ballot, relay, floor, fence } = forward;
         let reply_to =
             ReplyTo::Peer { node: header.from.node, run_id: header.run_id, request_key, relay };
         if let Some(redirect) = meant_for_other_run(&request.operation, run_id, router.run_id()) {
             return traffic.reply(reply_to, redirect, Timing::default(), view);
         }
-        let refusal = admission::refusal(&request, partitions, traffic.requests(), view)
+        let refusal = admission::refusal(partitions.disk(), traffic.requests(), view)
             .or_else(|| (fence > view.catalog().version).then_some(Failure::NotServing));
         if let Some(failure) = refusal {
             return traffic.respond(
@@ -328,6 +353,6 @@ impl<'a> Inbox<'a> {
         }
         let key = traffic.requests_mut().insert(reply_to, request, view.now());
         traffic.requests_mut()[key].set_heard_of(ballot);
-        router.route(key, partitions, traffic, view);
+        self.admit(Client(header.from.node.0.into()), key);
     }
 }

@@ -17,7 +17,6 @@ pub(crate) use stage_timer::Vote;
 
 /// More than this is refused as overload.
 const MAX_REQUESTS: usize = 100_000;
-const MAX_BYTES: usize = 256 << 20;
 
 /// Invariant: `bytes` is the size of the requests in the table.
 #[derive(Default)]
@@ -39,8 +38,8 @@ impl Requests {
         self.table.values().for_each(PendingRequest::check_invariants);
     }
 
-    pub(crate) fn has_room(&self) -> bool {
-        self.table.len() < MAX_REQUESTS && self.bytes < MAX_BYTES
+    pub(crate) fn has_room(&self, max_bytes: usize) -> bool {
+        self.table.len() < MAX_REQUESTS && self.bytes < max_bytes
     }
 
     pub(crate) fn insert(

@@ -42,7 +42,7 @@ impl Vote {
 
 impl StageTimer {
     pub(super) fn start(now: Instant) -> Self {
-        Self { ended: Timing::default(), stage: Stage::Lookup, since: now, is_creating: false }
+        Self { ended: Timing::default(), stage: Stage::Admission, since: now, is_creating: false }
     }
 
     /// Ends the present stage, and begins another.
@@ -151,7 +151,7 @@ mod tests {
         first.enter(Stage::Forward, Instant(41));
         first.on_reply(&theirs, true, Instant(121));
         let expected = [
-            (Stage::Lookup, 1),
+            (Stage::Admission, 1),
             (Stage::Redirect, 40),
             (Stage::Forward, 50),
             (Stage::Handoff, 20),

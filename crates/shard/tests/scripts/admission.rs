@@ -1,24 +1,10 @@
-//! What a shard turns away, and when.
+//! What a shard makes wait or turns away, and when.
 
-use edgeward_schema::{Failure, LogRecord, Outcome, Response};
+use edgeward_cluster::{TICK, ms};
+use edgeward_schema::{Client, Failure, LogRecord, Outcome, PeerMessage, Response, Ticket};
 
 use crate::forwarding::from_peer;
-use crate::script::{RUN_ID, Script, address, read, write};
-
-#[test]
-fn clients_and_peers_are_refused_for_as_long_as_the_log_is_far_behind() {
-    let mut script = Script::with_hint();
-    script.shard.disk_mut().append(&LogRecord::Page(address().id(), vec![0; 33 << 20].into()));
-    script.ask(1, write());
-    assert_eq!(script.answers(), [(1, Err(Failure::Overloaded))]);
-    script.hear(0, from_peer(write(), RUN_ID));
-    let outcome = script.replied();
-    assert!(matches!(outcome, Outcome::Done(Response { result: Err(Failure::Overloaded), .. })));
-
-    script.sync();
-    script.ask(2, write());
-    script.forwarded();
-}
+use crate::script::{RUN_ID, Script, address, read, request, write};
 
 #[test]
 fn a_node_that_becomes_unwell_gives_up_its_requests_and_takes_no_more() {
@@ -30,4 +16,53 @@ fn a_node_that_becomes_unwell_gives_up_its_requests_and_takes_no_more() {
     script.ask(3, write());
     let (refused, unknown) = (|| Err(Failure::NotServing), Err(Failure::TimedOut));
     assert_eq!(script.answers(), [(1, refused()), (2, unknown), (3, refused())]);
+}
+
+#[test]
+fn a_flood_starts_over_several_turns_and_holds_up_no_other_client_or_peer() {
+    let mut script = Script::with_hint();
+    let flood = (0..5000).map(|ticket| (Ticket(ticket), request(read()))).collect();
+    script.shard.on_requests(Client(1 << 16), flood, script.cluster.view());
+    script.ask(5000, write());
+    assert_eq!(script.sent().len(), 2048, "the flood came first, and has used this turn up");
+
+    script.hear(0, from_peer(read(), RUN_ID));
+    let sent = script.sent();
+    let is_modest = |(_, message): &&(u16, PeerMessage)| match message {
+        PeerMessage::Forward(forward) => forward.request.operation == write(),
+        other => matches!(other, PeerMessage::Reply(_)),
+    };
+    assert_eq!((sent.len(), sent.iter().filter(is_modest).count()), (2048, 2));
+}
+
+#[test]
+fn requests_and_forwards_wait_for_a_busy_log_for_half_a_second() {
+    let mut script = Script::with_hint();
+    script.shard.disk_mut().append(&LogRecord::Page(address().id(), vec![0; 3 << 20].into()));
+    script.ask(1, write());
+    script.hear(0, from_peer(write(), RUN_ID));
+    script.run(ms(500));
+    assert!(script.answers().is_empty() && script.sent().is_empty());
+    script.ask(2, write());
+    script.run(TICK);
+    assert_eq!(script.answers(), [(1, Err(Failure::Overloaded))]);
+    let outcome = script.replied();
+    assert!(matches!(outcome, Outcome::Done(Response { result: Err(Failure::Overloaded), .. })));
+
+    script.shard.poll_batch(script.cluster.view().now());
+    script.turn();
+    script.forwarded();
+}
+
+#[test]
+fn the_window_closes_in_while_a_sync_takes_long_and_opens_again_after_it() {
+    let mut script = Script::with_hint();
+    let full = script.shard.window();
+    script.shard.disk_mut().append(&LogRecord::Boot(2));
+    let batch = script.shard.poll_batch(script.cluster.view().now()).unwrap();
+    script.run(ms(300));
+    assert!(script.shard.window() < full / 32);
+    script.shard.on_synced(batch.last(), script.cluster.view().now());
+    script.run(ms(2000));
+    assert_eq!(script.shard.window(), full);
 }

@@ -7,8 +7,8 @@ use edgeward_cluster::{
 };
 use edgeward_paxos::{Ballot, Configuration, Floor, Member};
 use edgeward_schema::{
-    Address, Answer, Delivery, Failure, Forward, Header, Health, Hint, Operation, Outcome, Pace,
-    PeerMessage, Position, Reply, Request, Response, Ticket,
+    Address, Answer, Client, Delivery, Failure, Forward, Header, Health, Hint, Operation, Outcome,
+    Pace, PeerMessage, Position, Reply, Request, Response, Ticket,
 };
 use edgeward_shard::{Replay, Shard};
 use edgeward_storage::Lsn;
@@ -109,7 +109,8 @@ impl Script {
 
     /// Takes a client's request.
     pub(crate) fn ask(&mut self, ticket: u64, operation: Operation) {
-        self.shard.on_requests(vec![(Ticket(ticket), request(operation))], self.cluster.view());
+        let requests = vec![(Ticket(ticket), request(operation))];
+        self.shard.on_requests(Client::LOCAL, requests, self.cluster.view());
         self.turn();
     }
 
@@ -162,7 +163,7 @@ impl Script {
         for _ in 0..span.as_millis() / TICK.as_millis() {
             self.now.instant = self.now.instant + TICK;
             self.cluster.set_clock(self.now);
-            self.shard.on_tick(self.cluster.view());
+            self.shard.on_tick(Duration::ZERO, self.cluster.view());
             self.turn();
         }
     }
@@ -196,7 +197,7 @@ impl Script {
         }
     }
 
-    fn turn(&mut self) {
+    pub(crate) fn turn(&mut self) {
         let (shard, view) = (&mut self.shard, self.cluster.view());
         // Each step of background work takes a tenth of a millisecond.
         let mut time = view.now();

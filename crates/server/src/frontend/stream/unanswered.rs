@@ -6,6 +6,7 @@
 use std::pin::Pin;
 use std::time::Duration;
 
+use edgeward_flow::Hold;
 use edgeward_link::now_us;
 use slab::Slab;
 use tokio::time::{Instant, Sleep, sleep};
@@ -28,6 +29,7 @@ struct Call {
     /// The client's, which need not be unique. `None` once the client has been answered.
     tag: Option<u64>,
     admitted: Admitted,
+    hold: Hold,
     due_us: u64,
     /// When it arrived, if its client asked for a trace.
     traced_since_us: Option<u64>,
@@ -46,7 +48,7 @@ impl Unanswered {
     pub(super) fn insert(
         &mut self,
         tag: u64,
-        admitted: Admitted,
+        (admitted, hold): (Admitted, Hold),
         deadline_us: u64,
         traced_since_us: Option<u64>,
     ) -> u64 {
@@ -54,14 +56,14 @@ impl Unanswered {
         if due_us < self.alarm_us {
             self.set_alarm(due_us);
         }
-        self.calls.insert(Call { tag: Some(tag), admitted, due_us, traced_since_us }) as u64
+        self.calls.insert(Call { tag: Some(tag), admitted, hold, due_us, traced_since_us }) as u64
     }
 
     /// Takes a call that the node has answered, with the client's tag if the client still waits,
     /// and its arrival if it is traced.
-    pub(super) fn remove(&mut self, tag: u64) -> (Option<u64>, Admitted, Option<u64>) {
+    pub(super) fn remove(&mut self, tag: u64) -> (Option<u64>, (Admitted, Hold), Option<u64>) {
         let call = self.calls.remove(tag as usize);
-        (call.tag, call.admitted, call.traced_since_us)
+        (call.tag, (call.admitted, call.hold), call.traced_since_us)
     }
 
     /// Waits until some calls may be overdue, and gives those. The caller must answer them.

@@ -1,0 +1,164 @@
+//! How many calls a node lets one stream's client send.
+//!
+//! The client is told a total, as with QUIC's MAX_STREAMS, so it needs only one counter. Sizes,
+//! watches and calls that wait for long are all accounted for here.
+
+use crate::excess::Excess;
+use crate::window::cost;
+
+/// A call stops counting after one to two of these. It then waits for a lost quorum or the like,
+/// and must not keep the stream's other partitions from being served.
+const EPOCH_US: u64 = 1_000_000;
+/// How long a client holds a call back while its load is in excess. A spike of three times the
+/// node's capacity therefore leaves 0.6 s of work behind.
+const MAX_WAIT_MS: u32 = 200;
+/// The mean cost is taken over about this many calls.
+const MEAN_OF_CALLS: f32 = 32.0;
+
+/// One stream's account with its node.
+#[derive(Debug)]
+pub struct Credit {
+    demand: u64,
+    received: u64,
+    refused: u64,
+    /// The last limit that the client was told.
+    granted: u64,
+    epoch: u64,
+    /// The cost of the unanswered calls that came in this epoch, and in the one before.
+    held: [u32; 2],
+    mean_cost: f32,
+    excess: Excess,
+}
+
+/// One call's share of its stream's window.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Hold {
+    cost: u32,
+    epoch: u64,
+}
+
+/// The fields of the same names in a `ReplyBatch`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[allow(missing_docs, reason = "the API documents them")]
+pub struct Grant {
+    pub call_limit: u64,
+    pub max_wait_ms: u32,
+}
+
+impl Credit {
+    /// For a stream that has just opened.
+    pub fn new(now_us: u64) -> Self {
+        Self {
+            demand: 0,
+            received: 0,
+            refused: 0,
+            granted: 0,
+            epoch: now_us / EPOCH_US,
+            held: [0; 2],
+            mean_cost: 1.0,
+            excess: Excess::new(now_us),
+        }
+    }
+
+    /// A batch with this many calls has arrived.
+    pub fn on_batch(&mut self, calls: usize, demand: u64, now_us: u64) {
+        self.received += calls as u64;
+        self.demand = self.demand.max(demand);
+        self.advance(now_us);
+    }
+
+    /// Counts a call of this size until it is released. A watch waits by design, and is not held.
+    pub fn hold(&mut self, bytes: usize) -> Hold {
+        let cost = cost(bytes);
+        self.held[0] += cost;
+        self.mean_cost += (cost as f32 - self.mean_cost) / MEAN_OF_CALLS;
+        Hold { cost, epoch: self.epoch }
+    }
+
+    /// The node has answered the call.
+    pub fn release(&mut self, hold: Hold) {
+        if let Some(held) = self.held.get_mut((self.epoch - hold.epoch) as usize) {
+            *held -= hold.cost;
+        }
+    }
+
+    /// A call was refused as overload, and so does not count as served.
+    pub fn on_refused(&mut self) {
+        self.refused += 1;
+    }
+
+    /// Whether the client is running out of calls and could be given more, which is worth a batch
+    /// even with no replies.
+    pub fn is_grant_due(&self, window: u32) -> bool {
+        self.room(window) > 2 * self.granted.saturating_sub(self.received)
+    }
+
+    /// What to tell the client in the next batch.
+    pub fn grant(&mut self, window: u32, now_us: u64) -> Grant {
+        self.advance(now_us);
+        self.granted = self.received + self.room(window);
+        let is_excess = self.excess.update(self.demand, self.received - self.refused, now_us);
+        Grant { call_limit: self.granted, max_wait_ms: if is_excess { MAX_WAIT_MS } else { 0 } }
+    }
+
+    /// How many more calls fit the window. The last may go over it.
+    fn room(&self, window: u32) -> u64 {
+        (window.saturating_sub(self.held[0] + self.held[1]) as f32 / self.mean_cost).ceil() as u64
+    }
+
+    fn advance(&mut self, now_us: u64) {
+        let epoch = self.epoch.max(now_us / EPOCH_US);
+        self.held = match epoch - std::mem::replace(&mut self.epoch, epoch) {
+            0 => self.held,
+            1 => [0, self.held[0]],
+            _ => [0, 0],
+        };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn send(credit: &mut Credit, calls: usize, bytes: usize, now_us: u64) -> Vec<Hold> {
+        credit.on_batch(calls, 0, now_us);
+        (0..calls).map(|_| credit.hold(bytes)).collect()
+    }
+
+    #[test]
+    fn answers_make_room_and_a_smaller_window_takes_it_back() {
+        let mut credit = Credit::new(0);
+        assert_eq!(credit.grant(100, 0).call_limit, 100);
+        let holds = send(&mut credit, 100, 200, 0);
+        assert!(!credit.is_grant_due(100));
+        holds[..30].iter().for_each(|hold| credit.release(*hold));
+        assert_eq!([100, 80, 10].map(|it| credit.grant(it, 0).call_limit), [130, 110, 100]);
+    }
+
+    #[test]
+    fn large_calls_get_fewer_places_but_always_one() {
+        let mut credit = Credit::new(0);
+        send(&mut credit, 200, 1 << 20, 0).into_iter().for_each(|hold| credit.release(hold));
+        assert_eq!([128, 16000].map(|it| credit.grant(it, 0).call_limit), [201, 204]);
+    }
+
+    #[test]
+    fn watches_use_up_the_limit_but_not_the_window() {
+        let mut credit = Credit::new(0);
+        credit.grant(100, 0);
+        credit.on_batch(60, 0, 0);
+        assert!(credit.is_grant_due(100));
+        assert_eq!(credit.grant(100, 0).call_limit, 160);
+        assert!(!credit.is_grant_due(100));
+    }
+
+    #[test]
+    fn calls_that_are_stuck_stop_holding_the_others_up() {
+        let mut credit = Credit::new(0);
+        let stuck = send(&mut credit, 100, 0, 0);
+        assert_eq!([1, 2].map(|it| credit.grant(100, it * EPOCH_US).call_limit), [100, 200]);
+        send(&mut credit, 100, 0, 2 * EPOCH_US);
+        stuck.into_iter().for_each(|hold| credit.release(hold));
+        assert_eq!(credit.grant(100, 2 * EPOCH_US).call_limit, 200);
+    }
+}

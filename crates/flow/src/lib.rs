@@ -1,0 +1,17 @@
+//! The parts of flow control that SDKs, streams and shards share. None does I/O or reads a clock.
+//!
+//! A node measures its queue delay and sets one [`Window`] by it. Each stream's [`Credit`] turns
+//! that window into the number of calls that its client may send. What cannot be sent waits in the
+//! client's [`FairQueue`], and what cannot be started waits in the node's [`ClientQueue`].
+//! `docs/flow-control.md` describes the whole.
+
+mod client_queue;
+mod credit;
+mod excess;
+mod fair_queue;
+mod window;
+
+pub use client_queue::ClientQueue;
+pub use credit::{Credit, Grant, Hold};
+pub use fair_queue::FairQueue;
+pub use window::{Window, cost};
