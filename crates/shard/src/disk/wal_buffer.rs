@@ -3,13 +3,16 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use edgeward_cluster::Instant;
+use edgeward_cluster::{Instant, ms};
 use edgeward_paxos::WriteId;
 use edgeward_schema::{LogRecord, Position, SyncWait};
 use edgeward_storage::{Batch, Lsn};
 
 /// A batch starts with room for as much as the last one held, up to this.
 const MAX_INITIAL_CAPACITY: usize = 256 << 10;
+
+/// No sync is expected to take longer than this, whatever the last one took.
+const SLOWEST_SYNC: Duration = ms(1000);
 
 /// Gathers log records into batches, and knows which are synced.
 pub(crate) struct WalBuffer {
@@ -163,16 +166,16 @@ impl WalBuffer {
         self.batch.size() + self.in_flight_bytes
     }
 
-    /// How long the oldest unfinished sync has taken.
+    /// How much longer the oldest unfinished sync has taken than the last one's records waited. A
+    /// disk that is steadily slow has not stalled, and its node would otherwise come and go.
     pub(crate) fn waiting_for(&self, now: Instant) -> Duration {
-        self.in_flight.front().map(|batch| now - batch.since).unwrap_or_default()
+        let usual = Duration::from_micros(self.sync_wait.longest_us.into()).min(SLOWEST_SYNC);
+        self.in_flight.front().map(|batch| now - (batch.since + usual)).unwrap_or_default()
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use edgeward_cluster::ms;
-
     use super::*;
 
     const FOUND: Position = Position { boot: 1, synced: Lsn(10) };
@@ -195,10 +198,19 @@ mod tests {
 
         assert_eq!(wal.handle_synced(first, now), Some(WriteId(first.0)));
         assert_eq!(wal.position(), Position { boot: 1, synced: first });
-        assert_eq!((wal.handle_synced(first, now), wal.waiting_for(now)), (None, ms(70)));
+        assert_eq!(wal.handle_synced(first, now), None);
 
         assert_eq!(wal.handle_synced(second, now), Some(WriteId(second.0)));
         assert_eq!(wal.position(), Position { boot: 2, synced: second });
+    }
+
+    #[test]
+    fn a_sync_that_takes_as_long_as_the_last_is_no_stall() {
+        let (mut wal, at) = (WalBuffer::new(FOUND, 0), |millis| Instant(0) + ms(millis));
+        let first = write(&mut wal, &LogRecord::Boot(2), 0);
+        wal.handle_synced(first, at(1100));
+        write(&mut wal, &LogRecord::Boot(3), 1100);
+        assert_eq!([2200, 5100].map(|now| wal.waiting_for(at(now))), [ms(100), ms(3000)]);
     }
 
     #[test]
