@@ -183,7 +183,7 @@ impl Node {
         self.cluster.may_write_log().then(|| self.shard.poll_batch(self.cluster.view().now()))?
     }
 
-    /// The next save for the state engine. Saves must be made in order.
+    /// The next save for the state engine. There is none until the last one has been made.
     pub fn poll_save(&mut self) -> Option<Save> {
         self.shard.disk_mut().poll_save()
     }

@@ -1,6 +1,6 @@
 //! One machine: its drive, and the process that drives a real node as a server would.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use edgeward_node::{
@@ -53,7 +53,7 @@ pub(crate) struct Process {
     /// When it was last told how busy it is, and how many requests it had served by then.
     measured: (Micros, u64),
     appending: Option<Batch>,
-    saving: VecDeque<Save>,
+    saving: Option<Save>,
     reading: Vec<PageRead>,
     /// Those that have read the engine, and are yet to come back.
     finished: Vec<PageReadResult>,
@@ -206,16 +206,13 @@ impl Cluster {
         let Some(process) = self.disk_turn(id, run_id, Event::Save(id, run_id)) else {
             return Ok(());
         };
-        let save = process.saving.pop_front().expect("a save is under way");
-        let (number, has_more) = (save.id, !process.saving.is_empty());
+        let save = process.saving.take().expect("a save is under way");
+        let number = save.id;
         let checkpoint = process.saver.save(save);
         match checkpoint.and_then(|it| it.map(|it| process.log.cut(it)).transpose()) {
             Ok(Some(())) => self.tally.note(Rare::LogCut),
             Ok(None) => {}
             Err(error) => return self.handle_disk_error(id, &error),
-        }
-        if has_more {
-            self.use_disk(id, Event::Save(id, run_id));
         }
         self.input(id, Input::Saved(number))
     }
@@ -274,7 +271,7 @@ impl Cluster {
             check_invariants_at: started,
             measured: (started, 0),
             appending: None,
-            saving: VecDeque::new(),
+            saving: None,
             reading: Vec::new(),
             finished: Vec::new(),
             inbox: Vec::new(),
@@ -379,9 +376,7 @@ impl Cluster {
     fn drain_disk_work(&mut self, id: NodeId) {
         let run_id = self.machines[id.index()].runs;
         let process = self.running(id);
-        let was_idle = process.saving.is_empty();
-        process.saving.extend(std::iter::from_fn(|| process.node.poll_save()));
-        let starts_saving = was_idle && !process.saving.is_empty();
+        let starts_saving = process.node.poll_save().map(|it| process.saving = Some(it)).is_some();
         if process.appending.is_none()
             && let Some(batch) = process.node.poll_batch()
         {

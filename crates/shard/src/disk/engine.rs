@@ -126,27 +126,31 @@ impl Engine {
         }
     }
 
+    /// All the closed saves that the log allows, as one, unless the last is still being made. This is
+    /// group commit: a disk that takes long for each write gets fewer and larger ones.
     pub(crate) fn poll_save(&mut self, synced: Lsn) -> Option<Save> {
-        let is_closed = self.taken + 1 < self.saves.len();
-        let next = self.saves.get(self.taken).filter(|save| is_closed && save.after <= synced)?;
-        self.taken += 1;
-        let changes = next.changes.iter().map(|(key, value)| {
+        if self.taken > 0 {
+            return None;
+        }
+        let closed = self.saves.range(..self.saves.len() - 1);
+        self.taken = closed.take_while(|save| save.after <= synced).count();
+        let taken = self.saves.range(..self.taken);
+        let (id, covers) =
+            (taken.clone().last()?.id, taken.clone().filter_map(|it| it.covers).max());
+        let changes = taken.flat_map(|save| &save.changes).map(|(key, value)| {
             let (table, bytes) = key.encode();
             (table, bytes, value.clone())
         });
-        Some(Save { id: next.id, changes: changes.collect(), covers: next.covers })
+        Some(Save { id, changes: changes.collect(), covers })
     }
 
     pub(crate) fn handle_saved(&mut self, id: u64) {
-        while self.taken > 0
-            && let Some(save) = self.saves.pop_front_if(|save| save.id <= id)
-        {
-            self.taken -= 1;
-            for (key, value) in save.changes {
-                self.unsaved_bytes -= size(&value);
-                if self.unsaved.get(&key).is_some_and(|(latest, _)| *latest == save.id) {
-                    self.unsaved.remove(&key);
-                }
+        assert_eq!(self.saves.range(..self.taken).last().map(|save| save.id), Some(id));
+        let saves = self.saves.drain(..std::mem::take(&mut self.taken));
+        for (key, value) in saves.flat_map(|save| save.changes) {
+            self.unsaved_bytes -= size(&value);
+            if self.unsaved.get(&key).is_some_and(|(latest, _)| *latest <= id) {
+                self.unsaved.remove(&key);
             }
         }
         if self.unsaved.is_empty() {

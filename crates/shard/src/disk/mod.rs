@@ -64,7 +64,7 @@ impl Disk {
         self.wal.waiting_for(now).max(self.engine.page_reads().waiting_for(now))
     }
 
-    /// The next save for the state engine. Saves must be made in order.
+    /// The next save for the state engine. There is none until the last one has been made.
     pub fn poll_save(&mut self) -> Option<Save> {
         self.engine.poll_save(self.wal.synced()).filter(|_| self.distrust.is_none())
     }

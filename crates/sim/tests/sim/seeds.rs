@@ -3,6 +3,7 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
+use edgeward_node::MemoryBudget;
 use edgeward_sim::{Plan, run, run_seeds};
 
 #[test]
@@ -10,6 +11,17 @@ fn two_thousand_seeds_keep_every_promise_and_reach_every_rare_state() {
     let summary = run_seeds(0..2000, std::thread::available_parallelism().unwrap().get());
     assert!(summary.violations.is_empty(), "{summary}");
     assert_eq!(summary.unreached(), [], "{summary}");
+}
+
+/// With this budget a few large writes fill the write backlog, so followers often drop Accepts.
+#[test]
+fn seeds_with_little_memory_keep_every_promise() {
+    for seed in 0..100 {
+        let mut plan = Plan::draw(seed);
+        (plan.settings.memory, plan.settings.cache_bytes) = (MemoryBudget::new(4 << 20), 0);
+        plan.partitions[0].is_large = true;
+        assert_eq!(run(plan, None).violation, None, "seed {seed}");
+    }
 }
 
 #[test]

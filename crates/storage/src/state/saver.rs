@@ -21,14 +21,6 @@ pub struct Save {
     pub covers: Option<Lsn>,
 }
 
-impl Save {
-    /// Adds the save that follows this one, so that the two are made as one.
-    pub fn extend(&mut self, later: Self) {
-        self.changes.extend(later.changes);
-        (self.id, self.covers) = (later.id, later.covers.or(self.covers));
-    }
-}
-
 /// Proof that the engine durably holds the effect of the log's records up to some point.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Checkpoint(Lsn);
