@@ -214,7 +214,7 @@ impl<'a> Inbox<'a> {
     }
 
     /// This node's own votes have no header.
-    fn on_paxos(&mut self, header: Option<&Header>, id: PartitionId, message: Message) {
+    fn on_paxos(&mut self, header: Option<&Header>, id: PartitionId, mut message: Message) {
         let Self { partitions, traffic, view, .. } = self;
         let from = header.map_or(view.me(), |header| header.from);
         match message {
@@ -239,11 +239,14 @@ impl<'a> Inbox<'a> {
         if self.waiting.has_line(id) || partitions.table()[index].is_stalled() {
             return self.hold(id, header, PeerMessage::Paxos(id, message));
         }
-        if let Message::Accept(accept) = &message
+        // Only the values are dropped. The rest may commit slots, which frees them, and the vote for
+        // nothing shows the leader where this replica's log ends.
+        if let Message::Accept(accept) = &mut message
             && !partitions.has_room_to_accept(index, accept, *view)
         {
+            accept.values.clear();
             traffic.totals_mut().dropped_for_memory += 1;
-            return traffic.links_mut().note_dropped(from.node);
+            traffic.links_mut().note_dropped(from.node);
         }
         partitions.handle(index, Input::Message(from, message), traffic, *view);
     }
