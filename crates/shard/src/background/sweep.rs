@@ -17,9 +17,11 @@ use crate::partitions::{Index, Partitions};
 use crate::scheduler::STEP;
 use crate::traffic::Traffic;
 
-/// Lazy sweeps are at least this far apart, plus a little for each partition.
+/// A lazy sweep is one that only counts or tidies. They are at least this far apart.
 const LAZY_GAP: Duration = ms(500);
-const LAZY_GAP_PER_PARTITION: Duration = Duration::from_micros(20);
+/// A lazy sweep takes this long for each partition. At full speed it would keep the thread busy
+/// throughout, and every request would wait for it at each of its hops.
+const LAZY_PACE: Duration = Duration::from_micros(20);
 /// State that nobody has used between two tidying sweeps leaves memory.
 const TIDY_EVERY: Duration = ms(15_000);
 const WORTH_TIDYING_BYTES: usize = 1 << 20;
@@ -40,6 +42,8 @@ pub(crate) struct Sweeper {
 
 struct Pass {
     purpose: Purpose,
+    /// When it began, if it is lazy.
+    lazy_since: Option<Instant>,
     at: usize,
     stats: Stats,
 }
@@ -90,7 +94,7 @@ impl Sweeper {
         self.next().register_all = true;
     }
 
-    /// Visits a few partitions, and returns whether there are more to visit.
+    /// Visits a few partitions, and returns whether more are due.
     pub(crate) fn step(
         &mut self,
         partitions: &mut Partitions,
@@ -105,6 +109,10 @@ impl Sweeper {
             self.begin(partitions, view);
         }
         let Some(pass) = &mut self.pass else { return false };
+        let is_early = |since| view.now() < since + LAZY_PACE * pass.at as u32;
+        if self.next.is_none() && pass.lazy_since.is_some_and(is_early) {
+            return false;
+        }
         let end = partitions.table().len();
         for _ in 0..STEP.min(end - pass.at) {
             pass.visit_next(partitions, traffic, view);
@@ -127,6 +135,7 @@ impl Sweeper {
         if self.next.is_none() && !tidy && !(usage.stats_are_stale() && now >= self.lazy_at) {
             return;
         }
+        let lazy_since = self.next.is_none().then_some(now);
         if tidy {
             self.tidy_at = now + TIDY_EVERY;
             let start = if (self.check_from as usize) < count { self.check_from } else { 0 };
@@ -136,7 +145,7 @@ impl Sweeper {
         usage.set_stats_stale(false);
         let purpose = Purpose { tidy, ..self.next.take().unwrap_or_default() };
         let stats = Stats { catalog_version: view.catalog().version, ..Stats::default() };
-        self.pass = Some(Pass { purpose, at: 0, stats });
+        self.pass = Some(Pass { purpose, lazy_since, at: 0, stats });
     }
 
     fn end(&mut self, stats: Stats, partitions: &mut Partitions, view: View) {
@@ -145,8 +154,7 @@ impl Sweeper {
             partitions.usage_mut().set_stats_stale(true);
         }
         self.stats = stats;
-        self.lazy_at =
-            view.now() + LAZY_GAP + LAZY_GAP_PER_PARTITION * partitions.table().len() as u32;
+        self.lazy_at = view.now() + LAZY_GAP;
     }
 }
 

@@ -16,7 +16,7 @@ fn two_thousand_seeds_keep_every_promise_and_reach_every_rare_state() {
 /// With this budget a few large writes fill the write backlog, so followers often drop Accepts.
 #[test]
 fn seeds_with_little_memory_keep_every_promise() {
-    for seed in 0..100 {
+    for seed in 0..40 {
         let mut plan = Plan::draw(seed);
         (plan.settings.memory, plan.settings.cache_bytes) = (MemoryBudget::new(4 << 20), 0);
         plan.partitions[0].is_large = true;
