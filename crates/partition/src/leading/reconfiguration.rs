@@ -224,7 +224,8 @@ impl Reconfigurer {
 
     fn catch_up_learners(&self, core: &mut Core, env: &mut Env) {
         let view = env.view();
-        let configuration = &self.current.as_ref().expect("one is under way").target.configuration;
+        let Target { configuration, leader, .. } =
+            &self.current.as_ref().expect("one is under way").target;
         for member in configuration.members() {
             let is_awaited =
                 configuration.holds_data(*member) || view.peers().is_undecided(member.node);
@@ -236,6 +237,11 @@ impl Reconfigurer {
         learners.retain(|member| has_settled && view.is_up(*member));
         set_learners(&learners, core, env);
         core.take_output(self.is_awaited(), env);
+        if let (snapshots, replica) = core.snapshots_mut()
+            && let Some(sender) = snapshots.sender().filter(|_| self.is_awaited())
+        {
+            sender.hurry(*leader, replica, env);
+        }
         env.push(Effect::Flush);
     }
 

@@ -93,6 +93,15 @@ impl Sender {
         }
     }
 
+    /// A client now waits for the snapshot to `to`, which may be queued behind all that `to` missed.
+    /// The caller must have the partition flushed, which makes the offer.
+    pub(crate) fn hurry(&mut self, to: NodeId, replica: &Replica, env: &mut Env) {
+        for outgoing in self.outgoing.iter_mut().filter(|it| it.to.node == to && !it.is_awaited) {
+            outgoing.is_awaited = true;
+            outgoing.ask_for_turn(replica, env);
+        }
+    }
+
     /// A disk may have been lost since the snapshots were queued, or their ballot may have ended.
     pub(crate) fn on_sweep(&mut self, replica: &Replica, env: &mut Env) {
         let (promised, view) = (replica.acceptor().promised(), env.view());

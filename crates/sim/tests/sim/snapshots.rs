@@ -241,3 +241,31 @@ fn a_receiver_whose_syncs_grow_long_slows_its_sender_but_does_not_stop_it() -> R
     assert!((4..=8).contains(&slowed) && calm >= 2 * slowed, "{slowed} MiB, and {calm} if calm");
     Ok(())
 }
+
+#[test]
+fn a_move_to_a_member_that_is_catching_up_does_not_wait_for_its_other_snapshots()
+-> Result<(), Violation> {
+    const PARTITIONS: usize = 64;
+    let mut plan = plan(PARTITIONS, 50_000);
+    plan.partitions.iter_mut().for_each(|partition| partition.is_large = false);
+    let mut cluster = Cluster::start(plan)?;
+    for partition in 0..PARTITIONS {
+        cluster.put(partition)?;
+        cluster.move_to(partition, NODES[0])?;
+    }
+    cluster.settle()?;
+    cluster.inflict(Harm::Cut(cluster.all(), Way::Both).on(NODES[2]));
+    (0..PARTITIONS).try_for_each(|partition| cluster.put(partition))?;
+    cluster.wait(100)?;
+    cluster.heal();
+    cluster.wait(2000)?;
+    let matched = |cluster: &Cluster, node, partition| {
+        cluster.replica(node, partition).expect("it is a member").acceptor().log().matched()
+    };
+    let is_behind =
+        |cluster: &Cluster, it| matched(cluster, NODES[2], it) < matched(cluster, NODES[0], it);
+    cluster.move_to(PARTITIONS - 1, NODES[2])?;
+    let behind = (0..PARTITIONS).filter(|it| is_behind(&cluster, *it)).count();
+    assert!(behind > PARTITIONS / 2, "it waited until only {behind} were behind");
+    cluster.finish()
+}
