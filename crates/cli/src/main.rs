@@ -18,11 +18,13 @@ static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 /// The record of each slab never does, so the sizes that a full cache is made of get larger slabs.
 /// A thread that sleeps never empties its own cache of freed memory, so those caches are kept small.
 /// There are no huge pages, since the first touch of one can stop a node for milliseconds.
+/// Large buffers get no arena of their own, since `RLIMIT_DATA` counts what each arena holds in reserve.
 #[cfg(feature = "jemalloc")]
 #[allow(unsafe_code, reason = "the allocator looks for its settings under this name")]
 #[unsafe(export_name = "_rjem_malloc_conf")]
-static ALLOCATOR_SETTINGS: &[u8; 174] =
+static ALLOCATOR_SETTINGS: &[u8; 195] =
     b"background_thread:true,max_background_threads:1,dirty_decay_ms:3000,thp:never,narenas:2,\
+      oversize_threshold:0,\
       tcache_max:2048,tcache_nslots_small_max:32,slab_sizes:256-256:4|512-512:8|1024-1024:8\0";
 
 /// A replicated store that keeps each partition at the edge site nearest its users.

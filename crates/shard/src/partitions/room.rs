@@ -53,7 +53,7 @@ impl WriteBacklog {
             // A save only moves bytes from the cache to the queue, and it is what makes room.
             Work::Save => self.queued <= quarter,
             // A batch is one buffer, which for a moment takes three times its size as it grows.
-            _ if self.next_batch > quarter => false,
+            _ if self.next_batch > quarter / 2 => false,
             Work::Load => all <= 2 * quarter,
             Work::Snapshot => self.queued <= 2 * quarter && all <= 4 * quarter,
             Work::Request => all <= 3 * quarter,
