@@ -106,7 +106,7 @@ pub enum Effect {
 pub enum Receiver {
     /// The snapshot can afford to keep to the rate that this node asks for.
     Paced(NodeId),
-    /// A client or an election waits for the snapshot, or its partition has lost a disk.
+    /// A client or an election waits for the snapshot, or its partition urgently needs a repair.
     Unpaced(NodeId),
 }
 

@@ -272,11 +272,20 @@ impl<'a> Placer<'a> {
 
 /// Whether a member's disk is gone, is in doubt, or has been silent for too long to count on.
 pub fn is_lost(member: Member, view: View) -> bool {
+    is_lost_after(view.settings().placement.repair_after, member, view)
+}
+
+/// Whether a member must be replaced at any cost to other work. One that is only silent may still come
+/// back, so its repair keeps to its receivers' pace for as long again as it took to begin.
+pub fn is_repair_urgent(member: Member, view: View) -> bool {
+    is_lost_after(2 * view.settings().placement.repair_after, member, view)
+}
+
+fn is_lost_after(silence: Duration, member: Member, view: View) -> bool {
     let (liveness, since) = view.peers().liveness(member.node);
     view.reach(member) == Reach::Gone
         || view.peers().is_in_doubt(member.node)
-        || liveness == Liveness::Down
-            && view.now() - since >= view.settings().placement.repair_after
+        || liveness == Liveness::Down && view.now() - since >= silence
 }
 
 /// Whether load may be shifted to another node: it takes partitions, and has been up for a while.

@@ -8,7 +8,7 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use bytes::Bytes;
-use edgeward_cluster::{Instant, View};
+use edgeward_cluster::{Instant, View, is_repair_urgent};
 use edgeward_paxos::{Ballot, Member, Replica, Slot, Snapshot};
 use edgeward_schema::{Lane, SnapshotStep};
 use edgeward_store::PageId;
@@ -279,7 +279,8 @@ impl Outgoing {
     fn place_now(&self, replica: &Replica, view: View) -> (Receiver, Rank) {
         let is_member = replica.leader().is_some_and(|it| it.configuration().holds_data(self.to));
         let priority = Priority::of(replica.acceptor().intents(), view);
-        let is_paced = !self.is_awaited && priority == Priority::Routine;
+        let mut members = replica.acceptor().intents().live().flat_map(|live| live.members());
+        let is_paced = !self.is_awaited && !members.any(|it| is_repair_urgent(*it, view));
         let rank = match self.is_fetch(replica.acceptor().promised()) {
             true => Rank::Candidate,
             false => Rank::Follower { priority, is_member },

@@ -83,10 +83,12 @@ impl Sweeper {
         {
             self.next().register_with.push(change.node);
         }
-        let at =
-            view.now() + if change.up { SETTLE } else { view.settings().placement.repair_after };
-        // The time is rounded up, so that a whole zone's nodes share one review.
-        self.reviews.insert(Instant((at.0 + 1).next_multiple_of(250_000)));
+        // A repair begins after the first of these waits, and becomes urgent after the second.
+        let repair_after = view.settings().placement.repair_after;
+        for wait in if change.up { [SETTLE; 2] } else { [repair_after, 2 * repair_after] } {
+            // The time is rounded up, so that a whole zone's nodes share one review.
+            self.reviews.insert(Instant(((view.now() + wait).0 + 1).next_multiple_of(250_000)));
+        }
     }
 
     pub(crate) fn on_new_catalog(&mut self) {

@@ -1,7 +1,7 @@
 //! Decides which snapshot is sent its next piece, and when.
 //!
 //! Each receiver says how fast it wants snapshots (see [`crate::intake`]). That pace does not hold
-//! back a snapshot that a client or an election waits for, or one whose partition has lost a disk.
+//! back a snapshot that a client or an election waits for, or that an urgent repair needs.
 //! All snapshots together keep to the bandwidth that the operator allows, which no receiver can see.
 
 use std::cmp::Reverse;

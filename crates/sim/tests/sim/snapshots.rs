@@ -1,5 +1,7 @@
 //! Large snapshots on a slow budget: what is sent, and in which order.
 
+use std::time::Duration;
+
 use edgeward_node::{Operation, Phase};
 use edgeward_sim::{Ambush, Blow, Cluster, Harm, Plan, Step, Violation, Way};
 use edgeward_topology::{NodeId, Tolerance};
@@ -267,5 +269,29 @@ fn a_move_to_a_member_that_is_catching_up_does_not_wait_for_its_other_snapshots(
     cluster.move_to(PARTITIONS - 1, NODES[2])?;
     let behind = (0..PARTITIONS).filter(|it| is_behind(&cluster, *it)).count();
     assert!(behind > PARTITIONS / 2, "it waited until only {behind} were behind");
+    cluster.finish()
+}
+
+#[test]
+fn a_slow_receiver_paces_the_repair_of_a_silent_member_only_for_a_while() -> Result<(), Violation> {
+    let mut plan = Plan::calm([1, 4, 1], &[Tolerance::LOCAL]);
+    (plan.settings.cache_bytes, plan.settings.placement.follow) = (0, false);
+    plan.settings.placement.repair_after = Duration::from_secs(3);
+    let mut cluster = Cluster::start(plan)?;
+    cluster.put(0)?;
+    cluster.move_to(0, NODES[0])?;
+    cluster.enlarge(0, 400_000)?;
+    cluster.settle()?;
+    let silent = (cluster.members(0) - NODES[0]).iter().next().expect("there are two");
+    cluster.inflict(Harm::PowerCut.on(silent));
+    cluster.wait(3000)?;
+    cluster.inflict(Harm::SlowDisk.on(cluster.all() - cluster.members(0)));
+    let before = snapshot_bytes(&cluster);
+    let sent_mb = |cluster: &Cluster| (snapshot_bytes(cluster) - before) / 1_000_000;
+    cluster.wait(2900)?;
+    assert!((2..=7).contains(&sent_mb(&cluster)), "{} MB", sent_mb(&cluster));
+    cluster.wait(2100)?;
+    assert!(sent_mb(&cluster) >= 19, "{} of 20 MB", sent_mb(&cluster));
+    cluster.heal();
     cluster.finish()
 }
