@@ -38,7 +38,7 @@ import (
 var needs = map[pb.Access][]protoreflect.Name{
 	pb.Access_ACCESS_READ:  {"Get", "Scan", "Count", "Outcome", "Locate", "Watch", "ListPartitions"},
 	pb.Access_ACCESS_EDIT:  {"Put", "Delete", "Transact", "Stream"},
-	pb.Access_ACCESS_WRITE: {"DeletePartition", "ExpirePartition", "CreatePartitions", "Move", "Pin"},
+	pb.Access_ACCESS_WRITE: {"DeletePartition", "ExpirePartition", "CreatePartitions", "IssuePartition", "Move", "Pin"},
 }
 
 // Any token may call the first two, and any but a player's the others.

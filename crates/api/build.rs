@@ -15,8 +15,9 @@ fn main() -> Result<(), Box<dyn Error>> {
 
     let mut config = prost_build::Config::new();
     config.bytes(["."]).enable_type_names();
-    // Replies are moved about by the million, and this is their one large and rare form.
+    // Replies are moved about by the million, and these are their large and rare forms.
     config.boxed(".edgeward.v1.Reply.response.location");
+    config.boxed(".edgeward.v1.Reply.response.issued");
     let generator = || tonic_prost_build::configure().build_transport(false);
     generator().build_server(false).compile_fds_with_config(descriptors.clone(), config)?;
 

@@ -12,8 +12,10 @@ import (
 // playMatch has a spectator in Boston follow a match in Paris. When the match is over, it clears
 // itself away.
 func playMatch(ctx context.Context, w world) error {
-	match := w.paris.Partition("local", w.name("match"))
-	if _, err := match.Put(ctx, "arena", []byte("the catacombs")); err != nil {
+	match, err := w.paris.Issue(ctx, "local", "match", time.Hour, []edgeward.Action{
+		edgeward.Put("arena", []byte("the catacombs")),
+	})
+	if err != nil {
 		return err
 	}
 
@@ -29,7 +31,7 @@ func playMatch(ctx context.Context, w world) error {
 	defer cancel()
 	refereed := make(chan error, 1)
 	go func() {
-		err := referee(ctx, match)
+		err := referee(ctx, match.Partition)
 		if refereed <- err; err != nil {
 			cancel()
 		}

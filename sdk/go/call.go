@@ -102,7 +102,8 @@ func (p Partition) call(ctx context.Context, kind kind, id RequestID, request *p
 
 func encode(request *pb.Call) ([]byte, *Error) {
 	transact := request.GetTransact()
-	if steps := len(transact.GetConditions()) + len(transact.GetActions()); steps > maxSteps {
+	steps := len(transact.GetConditions()) + len(transact.GetActions()) + len(request.GetIssuePartition().GetActions())
+	if steps > maxSteps {
 		return nil, newError(ErrTooManySteps, ErrRefused, "%d conditions and actions are too many", steps)
 	}
 	encoded, err := proto.Marshal(request)

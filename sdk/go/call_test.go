@@ -214,3 +214,21 @@ func TestRequestIDsCarryTheirTime(t *testing.T) {
 		t.Error(id)
 	}
 }
+
+func TestEveryAttemptAsksForTheSameName(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		issued := &pb.IssuePartitionResponse{Partition: []byte("duel~1"), Write: &pb.WriteResponse{Version: 1}}
+		ada, cluster := connectToFakes(t, inTurn(hangUp, timedOut, &pb.Reply{Response: &pb.Reply_Issued{Issued: issued}}))
+		match, err := ada.client.Issue(t.Context(), "local", "duel", time.Hour, []Action{Put("turn", nil)})
+		if err != nil || match.Name() != "duel~1" || match.Written.Version != 1 {
+			t.Fatal(match, err)
+		}
+		calls := cluster.seen()
+		for _, call := range calls {
+			issue := call.GetIssuePartition()
+			if len(issue.RequestId) == 0 || issue.Zone != "home" || !proto.Equal(issue, calls[0].GetIssuePartition()) {
+				t.Errorf("%v follows %v", call, calls[0])
+			}
+		}
+	})
+}

@@ -84,6 +84,7 @@ const (
 	ErrRequestIDFromFuture = Reason(pb.Reason_REASON_REQUEST_ID_FROM_FUTURE)
 	ErrRequestIDExpired    = Reason(pb.Reason_REASON_REQUEST_ID_EXPIRED)
 	ErrChangesGone         = Reason(pb.Reason_REASON_CHANGES_GONE)
+	ErrFinished            = Reason(pb.Reason_REASON_FINISHED)
 )
 
 func (r Reason) Error() string { return inWords(pb.Reason(r).String(), "REASON_") }

@@ -79,8 +79,8 @@ func (n *fakeNode) GetTopology(context.Context, *pb.GetTopologyRequest) (*pb.Top
 		return s
 	}
 	return &pb.Topology{Node: n.id, Zones: []*pb.Topology_Zone{
-		{Sites: []*pb.Topology_Site{site("here", 0, 1), site("near", 2)}, RoundTripsMs: []uint32{2, 40}},
-		{Sites: []*pb.Topology_Site{site("far", 3)}, RoundTripsMs: []uint32{40, 2}},
+		{Name: "home", Sites: []*pb.Topology_Site{site("here", 0, 1), site("near", 2)}, RoundTripsMs: []uint32{2, 40}},
+		{Name: "away", Sites: []*pb.Topology_Site{site("far", 3)}, RoundTripsMs: []uint32{40, 2}},
 	}}, nil
 }
 

@@ -24,8 +24,9 @@ const (
 	tickets = "~transfer/in/"
 )
 
-// Why a transfer did not finish. In every case the item is in exactly one place. Any other error
-// has the fate of the transfer as a whole: with [ErrUnknownOutcome] the item is in the source, among
+// Why a transfer did not finish. The item is in exactly one place, unless that has finished. Any
+// other error has the fate of the transfer as a whole:
+// with [ErrUnknownOutcome] the item is in the source, among
 // its unfinished transfers, or in the destination, and with any other it has not moved.
 var (
 	// ErrMissing means that nothing was moved.
@@ -34,6 +35,9 @@ var (
 	ErrOccupied = errors.New("edgeward: the destination's key is in use")
 	// ErrBlocked means that the item has left, and waits among the source's unfinished transfers.
 	ErrBlocked = errors.New("edgeward: the destination's key came into use: free it, or choose another")
+	// ErrDestinationFinished means that the item has left, and has ended with its destination unless
+	// it had moved on from there.
+	ErrDestinationFinished = errors.New("edgeward: the destination has finished, so the item may never have arrived")
 )
 
 // Transfer is an item that has left its source, and that may not have arrived yet.
@@ -105,16 +109,29 @@ func (t Transfer) Finish(ctx context.Context) error {
 	const keyIsFree = 1
 	arrive := If(Exists(tickets+t.ID), Absent(t.Key)).Then(Delete(tickets+t.ID), Put(t.Key, t.Value))
 	arrived, err := t.Destination.Transact(ctx, arrive)
-	if err != nil {
+	if unlessFinished(err) != nil {
 		return interrupted(err)
 	}
 	if !arrived.Applied && arrived.FailedCondition == keyIsFree {
 		return ErrBlocked
 	}
-	if _, err := t.Source.Delete(ctx, parcels+t.ID); err != nil {
+	// The parcel goes even if the destination has finished. Somebody else may have delivered the item
+	// before that, so giving it back could double it.
+	if _, err := t.Source.Delete(ctx, parcels+t.ID); unlessFinished(err) != nil {
 		return interrupted(err)
 	}
+	if err != nil {
+		return ErrDestinationFinished
+	}
 	return nil
+}
+
+// unlessFinished lets a partition that has finished pass for one with no ticket and no parcel.
+func unlessFinished(err error) error {
+	if errors.Is(err, ErrFinished) {
+		return nil
+	}
+	return err
 }
 
 // UnfinishedTransfers lists those that have left this partition, and that nobody has seen to the end.
@@ -133,10 +150,10 @@ func (p Partition) SweepTickets(ctx context.Context) (swept int, err error) {
 	err = p.eachRecord(ctx, tickets, func(id string, source Partition, ticket *pb.TransferRecord) error {
 		// In this order: once the version is gone no parcel can appear, as it never comes back.
 		item, err := source.Get(ctx, string(ticket.Key))
-		if err != nil || item.Found && item.Version == ticket.Version {
+		if unlessFinished(err) != nil || item.Found && item.Version == ticket.Version {
 			return err
 		}
-		if parcel, err := source.Get(ctx, parcels+id); err != nil || parcel.Found {
+		if parcel, err := source.Get(ctx, parcels+id); unlessFinished(err) != nil || parcel.Found {
 			return err
 		}
 		if _, err := p.Delete(ctx, tickets+id); err != nil {

@@ -38,7 +38,10 @@ type Result struct {
 // A WriteOption changes one write.
 type WriteOption func(*writeSettings)
 
-type writeSettings struct{ id RequestID }
+type writeSettings struct {
+	id   RequestID
+	zone string
+}
 
 // WithRequestID uses id instead of a fresh one, such as to repeat a write whose outcome is unknown.
 // If that fails too, its fate speaks only of its own attempts.
@@ -121,11 +124,15 @@ func (p Partition) write(ctx context.Context, id RequestID, request *pb.Call) (W
 	return writtenFrom(reply.GetWrite()), nil
 }
 
-func requestID(options []WriteOption) RequestID {
-	var s writeSettings
+func settingsOf(options []WriteOption) (s writeSettings) {
 	for _, option := range options {
 		option(&s)
 	}
+	return s
+}
+
+func requestID(options []WriteOption) RequestID {
+	s := settingsOf(options)
 	if s.id == "" {
 		// Left empty, each attempt would get an ID of its own from its node, and all could apply.
 		return NewRequestID()

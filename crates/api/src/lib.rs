@@ -21,6 +21,11 @@ pub use request_id::RequestId;
 /// The API's encoded `FileDescriptorSet`, for reflection.
 pub const DESCRIPTORS: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/descriptors.bin"));
 
+/// Whether this is the name of a partition that lists issued names. Clients cannot write to it.
+pub fn is_registry(partition: &[u8]) -> bool {
+    partition.starts_with(b"~issued~")
+}
+
 /// The metadata key that names the client's site.
 pub const SITE_HEADER: &str = "edgeward-site";
 

@@ -6,7 +6,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use crate::{Access, call, reply};
 
 impl call::Request {
-    /// The keyspace and the partition.
+    /// The keyspace and the partition, or the prefix of a name that is yet to be issued.
     pub fn address(&self) -> (&str, &Bytes) {
         match self {
             Self::Get(request) => (&request.keyspace, &request.partition),
@@ -20,6 +20,7 @@ impl call::Request {
             Self::CreatePartition(request) => (&request.keyspace, &request.partition),
             Self::DeletePartition(request) => (&request.keyspace, &request.partition),
             Self::ExpirePartition(request) => (&request.keyspace, &request.partition),
+            Self::IssuePartition(request) => (&request.keyspace, &request.prefix),
             Self::Locate(request) => (&request.keyspace, &request.partition),
             Self::Move(request) => (&request.keyspace, &request.partition),
             Self::Pin(request) => (&request.keyspace, &request.partition),
@@ -28,8 +29,16 @@ impl call::Request {
 
     /// A hash of the address, by which queues and caches tell partitions apart.
     pub fn partition_hash(&self) -> u64 {
-        let (keyspace, partition) = self.address();
-        xxh3_64_with_seed(partition, xxh3_64(keyspace.as_bytes()))
+        match self {
+            Self::IssuePartition(request) => hash(&request.keyspace, &request.request_id),
+            _ => hash(self.address().0, self.address().1),
+        }
+    }
+
+    /// What [`Self::partition_hash`] gives for later requests to the partition that has answered.
+    pub fn answered_hash(&self, response: &reply::Response) -> Option<u64> {
+        let reply::Response::Issued(issued) = response else { return None };
+        Some(hash(self.address().0, &issued.partition))
     }
 
     /// The request ID, if this is a write.
@@ -39,6 +48,7 @@ impl call::Request {
             Self::Delete(request) => Some(&mut request.request_id),
             Self::Transact(request) => Some(&mut request.request_id),
             Self::DeletePartition(request) => Some(&mut request.request_id),
+            Self::IssuePartition(request) => Some(&mut request.request_id),
             Self::ExpirePartition(request) => Some(&mut request.request_id),
             _ => None,
         }
@@ -55,6 +65,7 @@ impl call::Request {
             | Self::Locate(_) => Access::Read,
             Self::Put(_) | Self::Delete(_) | Self::Transact(_) => Access::Edit,
             Self::CreatePartition(_)
+            | Self::IssuePartition(_)
             | Self::DeletePartition(_)
             | Self::ExpirePartition(_)
             | Self::Move(_)
@@ -75,8 +86,13 @@ impl reply::Response {
             Self::Outcome(response) => response.leader,
             Self::Watch(response) => response.leader,
             Self::Location(response) => Some(response.leader),
+            Self::Issued(response) => response.write.as_ref()?.leader,
         }
     }
+}
+
+fn hash(keyspace: &str, partition: &[u8]) -> u64 {
+    xxh3_64_with_seed(partition, xxh3_64(keyspace.as_bytes()))
 }
 
 /// Lets generic code ask for the response that its request must give.
@@ -101,8 +117,15 @@ macro_rules! response {
 
 response!(
     Get => GetResponse, Write => WriteResponse, Scan => ScanResponse, Outcome => OutcomeResponse,
-    Watch => WatchResponse, Location => Location, Count => CountResponse
+    Watch => WatchResponse, Location => Location, Count => CountResponse,
+    Issued => IssuePartitionResponse
 );
+
+impl From<Box<crate::IssuePartitionResponse>> for crate::IssuePartitionResponse {
+    fn from(boxed: Box<Self>) -> Self {
+        *boxed
+    }
+}
 
 impl From<Box<crate::Location>> for crate::Location {
     fn from(boxed: Box<Self>) -> Self {

@@ -11,6 +11,7 @@ use edgeward_client::api::{
     ListPartitionsRequest,
 };
 use edgeward_client::{Client, ClusterClient, Error, Fate, Reason};
+use futures_util::future::join_all;
 use tokio::sync::{Mutex, Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
@@ -60,6 +61,9 @@ pub struct Admin {
 pub(crate) struct Listing {
     pub(crate) entries: Vec<Entry>,
     pub(crate) open_fences: Vec<String>,
+    registries: Vec<Entry>,
+    /// The registries that could not be read.
+    pub(crate) unread: Vec<Bytes>,
 }
 
 impl Admin {
@@ -142,27 +146,63 @@ impl Admin {
         }
     }
 
-    /// The partitions whose names begin with `prefix`, in order. It needs only read access.
-    pub async fn partitions(&self, keyspace: &str, prefix: Bytes) -> Result<Vec<Entry>> {
-        Ok(self.list_with_prefix(keyspace, prefix).await?.entries)
+    /// The partitions whose names begin with `prefix`, in order, and the registries that could not be
+    /// read, whose issued names are missing from those. It needs only read access.
+    pub async fn partitions(
+        &self,
+        keyspace: &str,
+        prefix: Bytes,
+    ) -> Result<(Vec<Entry>, Vec<Bytes>)> {
+        let listing = self.list_with_prefix(keyspace, prefix).await?;
+        Ok((listing.entries, listing.unread))
     }
 
+    /// Every partition in order, the registries included.
     pub(crate) async fn list(&self, keyspace: &str) -> Result<Listing> {
-        self.list_with_prefix(keyspace, Bytes::new()).await
+        let mut listing = self.list_with_prefix(keyspace, Bytes::new()).await?;
+        listing.entries.extend_from_slice(&listing.registries);
+        listing.entries.sort_by(|a, b| a.partition.cmp(&b.partition));
+        Ok(listing)
     }
 
     async fn list_with_prefix(&self, keyspace: &str, prefix: Bytes) -> Result<Listing> {
-        let (mut listing, mut next) = (Listing::default(), Some(Bytes::new()));
-        while let Some(page_token) = next {
-            let (keyspace, prefix) = (keyspace.into(), prefix.clone());
-            let request = ListPartitionsRequest { keyspace, page_token, prefix };
-            let page = self.call(async |mut it| it.list_partitions(request.clone()).await).await;
-            let page = page.map_err(|error| anyhow!("cannot list the partitions: {error}"))?;
-            listing.entries.extend(page.entries);
-            (listing.open_fences, next) = (page.open_fences, page.next_page_token);
+        let request =
+            ListPartitionsRequest { keyspace: keyspace.into(), prefix, ..Default::default() };
+        let listing = self.list_pages(request.clone()).await;
+        let mut listing =
+            listing.map_err(|error| anyhow!("cannot list the partitions: {error}"))?;
+        // One that was written off and is not yet restored would only refuse.
+        let list = async |registry: &Entry| match registry.zones.is_empty() {
+            true => None,
+            false => self
+                .list_pages(ListPartitionsRequest {
+                    registry: registry.partition.clone(),
+                    ..request.clone()
+                })
+                .await
+                .ok(),
+        };
+        let issued = join_all(listing.registries.iter().map(list)).await;
+        for (registry, issued) in listing.registries.iter().zip(issued) {
+            match issued {
+                Some(issued) => listing.entries.extend(issued.entries),
+                None => listing.unread.push(registry.partition.clone()),
+            }
         }
         // This sort merges the pages, each of which is in order.
         listing.entries.sort_by(|a, b| a.partition.cmp(&b.partition));
+        Ok(listing)
+    }
+
+    async fn list_pages(&self, mut request: ListPartitionsRequest) -> Result<Listing, Error> {
+        let (mut listing, mut next) = (Listing::default(), Some(Bytes::new()));
+        while let Some(page_token) = next {
+            request.page_token = page_token;
+            let page = self.call(async |mut it| it.list_partitions(request.clone()).await).await?;
+            listing.entries.extend(page.entries);
+            listing.registries.extend(page.registries);
+            (listing.open_fences, next) = (page.open_fences, page.next_page_token);
+        }
         Ok(listing)
     }
 

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use bytes::Bytes;
 use edgeward_client::api::restore_partition_request::Replaces;
-use edgeward_client::api::{FenceZoneRequest, WriteOffPartitionRequest};
+use edgeward_client::api::{FenceZoneRequest, WriteOffPartitionRequest, is_registry};
 use futures_util::{StreamExt, TryStreamExt, stream};
 
 use crate::format::Image;
@@ -55,7 +55,23 @@ pub async fn replace(
     recovery: &Recovery<'_>,
     survey: Survey,
 ) -> Result<Vec<Replacement>> {
-    let Survey { answering, lost, awaiting, replaced, is_fence_open, .. } = survey;
+    let mut replaced = replace_listed(admin, recovery, survey).await?;
+    // The names that the zone issued can be listed only now that its registry is back.
+    if replaced.iter().any(|it| is_registry(&it.partition)) {
+        let rest = crate::survey(admin, recovery.keyspace, recovery.zone).await?;
+        if !rest.lost.is_empty() {
+            replaced.extend(replace_listed(admin, recovery, rest).await?);
+        }
+    }
+    Ok(replaced)
+}
+
+async fn replace_listed(
+    admin: &Admin,
+    recovery: &Recovery<'_>,
+    survey: Survey,
+) -> Result<Vec<Replacement>> {
+    let Survey { answering, lost, awaiting, replaced, issued, is_fence_open, .. } = survey;
     // A zone that answers is not given up. But a run that was begun before it came back is
     // finished, and one that had finished is repeated, since it may never have said what it did.
     let alive = answering.first().filter(|_| !is_fence_open);
@@ -63,7 +79,7 @@ pub async fn replace(
         return Err(not_gone(*node, recovery.zone, &replaced));
     }
     let names = lost.iter().map(|loss| &loss.partition).chain(&awaiting);
-    let saved = recovery.check(admin, &names.cloned().collect()).await?;
+    let saved = recovery.check(admin, &names.cloned().collect(), &issued).await?;
     check_salvaged(&lost, &saved)?;
     let (sites, total) = (recovery.sites(admin).await?, (lost.len() + awaiting.len()) as u64);
     let mut loader = Loader::new(admin, recovery.keyspace, Replaces::Unfinished, sites, total)?;
@@ -83,6 +99,8 @@ pub async fn replace(
             loader.load_all(backup.segment(number).await?.into_iter().filter(is_best)).await?;
         }
     }
+    // An issued name never starts again empty. It refuses until its lifetime is over.
+    names.retain(|name| saved.contains_key(name) || !issued.contains(name));
     let lacking = names.iter().filter(|name| !saved.contains_key(*name));
     loader.load_all(lacking.map(|name| Image { name: name.clone(), ..Image::default() })).await?;
     if let Some(node) = alive.filter(|_| !loader.has_found_its_own())
@@ -159,9 +177,10 @@ impl Recovery<'_> {
         &self,
         admin: &Admin,
         names: &BTreeSet<Bytes>,
+        issued: &BTreeSet<Bytes>,
     ) -> Result<BTreeMap<Bytes, Saved>> {
         let saved = saved(admin, self.keyspace, self.backups, names).await?;
-        let mut lacking = names.iter().filter(|name| !saved.contains_key(*name));
+        let mut lacking = names.difference(issued).filter(|name| !saved.contains_key(*name));
         if let Some(first) = lacking.next().filter(|_| !self.empty_if_missing) {
             let (first, count) = (first.escape_ascii(), lacking.count() + 1);
             bail!(

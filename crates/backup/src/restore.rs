@@ -11,7 +11,9 @@ use bytes::Bytes;
 use edgeward_client::api::restore_partition_request::Replaces;
 use edgeward_client::api::restore_partition_response::Outcome;
 use edgeward_client::api::topology::{Site, Zone};
-use edgeward_client::api::{Item, Keyspace, PartitionSummary, RestorePartitionRequest, TimeRange};
+use edgeward_client::api::{
+    Item, Keyspace, PartitionSummary, RestorePartitionRequest, TimeRange, is_registry,
+};
 use edgeward_client::{Error, Reason};
 use futures_util::{StreamExt, TryStreamExt, stream};
 
@@ -46,6 +48,8 @@ pub struct Restored {
     pub loaded: u64,
     /// Those that an earlier run had.
     pub done_before: u64,
+    /// Those with issued names whose lifetime is over, which were left out.
+    pub finished: u64,
     /// Those that are in use, and were left alone.
     pub occupied: Vec<Bytes>,
 }
@@ -53,7 +57,10 @@ pub struct Restored {
 /// Verifies the whole backup, and only then restores it.
 pub async fn restore(admin: &Admin, backup: &Backup, target: &Target) -> Result<Restored> {
     let replaces = if target.overwrite { Replaces::Anything } else { Replaces::Empty };
-    let is_wanted = |name: &Bytes| target.partitions.is_empty() || target.partitions.contains(name);
+    // A registry says where partitions were. Each restored partition makes a new entry instead.
+    let is_wanted = |name: &Bytes| {
+        !is_registry(name) && (target.partitions.is_empty() || target.partitions.contains(name))
+    };
     let (mut total, mut absent) = (0, target.partitions.clone());
     let visit = |image: &Image| {
         total += u64::from(is_wanted(&image.name));
@@ -114,15 +121,17 @@ impl<'a> Loader<'a> {
     pub(crate) async fn load_all(&self, images: impl IntoIterator<Item = Image>) -> Result<()> {
         let load = async |image: Image| {
             let name = format!("{}/{}", self.keyspace, image.name.escape_ascii());
-            let outcome = self.load(&image).await.map_err(|error| {
-                anyhow!("cannot restore {name}: {error}. Run the same command again to resume")
-            })?;
+            let outcome = self.load(&image).await;
             let mut restored = self.restored.borrow_mut();
             match outcome {
-                Outcome::Loaded => restored.loaded += 1,
-                Outcome::Done => restored.done_before += 1,
-                Outcome::Occupied => restored.occupied.push(image.name),
-                Outcome::Overtaken => bail!("somebody else is restoring {name}"),
+                Ok(Outcome::Loaded) => restored.loaded += 1,
+                Ok(Outcome::Done) => restored.done_before += 1,
+                Ok(Outcome::Occupied) => restored.occupied.push(image.name),
+                Ok(Outcome::Overtaken) => bail!("somebody else is restoring {name}"),
+                Err(error) if error.reason() == Reason::Finished => restored.finished += 1,
+                Err(error) => {
+                    bail!("cannot restore {name}: {error}. Run the same command again to resume")
+                }
             }
             self.admin.count(&self.done, self.total);
             Ok(())

@@ -5,7 +5,7 @@
 //! in. So every partition is asked for, and those that do not answer are judged as an election
 //! would judge them, by the highest floor and the intents that any surviving node knows.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -44,6 +44,10 @@ pub struct Survey {
     pub replaced: Vec<Bytes>,
     /// Those that the directory places in the zone, but which had moved out.
     pub escaped: Vec<Bytes>,
+    /// The registries that cannot be read. The names that they list are not known until they can.
+    pub unread: Vec<Bytes>,
+    /// Which of all these names were issued.
+    pub(crate) issued: BTreeSet<Bytes>,
     pub(crate) is_fence_open: bool,
 }
 
@@ -91,9 +95,10 @@ pub async fn survey(admin: &Admin, keyspace: &str, zone: &str) -> Result<Survey>
     let answering: Vec<_> = answers.filter_map(async |node| node).collect().await;
     let f_d = tolerance(admin, keyspace).await?;
     let mut listing = admin.list(keyspace).await?;
-    listing.entries.sort_by(|a, b| a.partition.cmp(&b.partition));
+    let issued = listing.entries.iter().filter(|entry| entry.ends_at_ms.is_some());
+    let (issued, unread) = (issued.map(|entry| entry.partition.clone()).collect(), listing.unread);
     let is_fence_open = listing.open_fences.iter().any(|it| it == zone);
-    let mut survey = Survey { answering, is_fence_open, ..Survey::default() };
+    let mut survey = Survey { answering, unread, issued, is_fence_open, ..Survey::default() };
     (survey.keyspace, survey.zone) = (keyspace.into(), zone.into());
 
     if survey.answering.is_empty() {

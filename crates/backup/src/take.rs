@@ -19,7 +19,7 @@ use rand::seq::SliceRandom;
 use tokio::sync::{Semaphore, mpsc};
 use tokio::time::timeout;
 
-use crate::admin::ATTEMPT;
+use crate::admin::{ATTEMPT, Listing};
 use crate::format::{FORMAT, Held, Image, Writer};
 use crate::{Admin, Backup, Manifest, Place};
 
@@ -42,10 +42,16 @@ pub(crate) async fn take_as(
 ) -> Result<Backup> {
     let keyspace = &manifest.keyspace.clone();
     let mut writer = Writer::new(root, manifest);
-    let mut entries = admin.list(keyspace).await?.entries;
+    let Listing { mut entries, unread, .. } = admin.list(keyspace).await?;
+    // A registry that could be read only now would name partitions that the backup lacks.
+    entries.retain(|entry| !unread.contains(&entry.partition));
+    let missing: Vec<_> = unread.iter().map(|name| name.escape_ascii().to_string()).collect();
+    if let Some(name) = missing.first().filter(|_| !partial) {
+        bail!("cannot read {keyspace}/{name}, which lists the names that its zone has issued");
+    }
     // Partitions with like names have like sizes, and the next page's size is guessed from the mean.
     entries.shuffle(&mut rand::rng());
-    let (done, total, missing) = (Cell::new(0), entries.len() as u64, RefCell::new(Vec::new()));
+    let (done, total, missing) = (Cell::new(0), entries.len() as u64, RefCell::new(missing));
     let large = Semaphore::new(LARGE_AT_ONCE);
     let (sender, mut images) = mpsc::channel(1);
 
@@ -58,7 +64,8 @@ pub(crate) async fn take_as(
             match source.read(&large, &sender).await {
                 Ok(()) => {}
                 // It was deleted, and has retired since it was listed.
-                Err(error) if error.reason() == Reason::NoSuchPartition => {}
+                Err(error)
+                    if matches!(error.reason(), Reason::NoSuchPartition | Reason::Finished) => {}
                 Err(error) if partial && error.fate() != Fate::Refused => {
                     missing.borrow_mut().push(name.to_string());
                 }

@@ -70,6 +70,14 @@ impl Client {
         &self.tasks.shared.site
     }
 
+    /// The zone of its site.
+    pub fn zone(&self) -> String {
+        let topology = self.topology();
+        let zone =
+            topology.zones.iter().find(|it| it.sites.iter().any(|it| it.name == self.site()));
+        zone.map(|zone| zone.name.clone()).unwrap_or_default()
+    }
+
     /// How long operations may take unless they say otherwise.
     pub fn timeout(&self) -> Duration {
         self.timeout

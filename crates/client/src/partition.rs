@@ -174,7 +174,7 @@ impl fmt::Debug for Partition {
 }
 
 impl<T> Operation<T> {
-    fn new(client: &Client, request: Request) -> Self {
+    pub(crate) fn new(client: &Client, request: Request) -> Self {
         Self { client: client.clone(), request, timeout: client.timeout(), response: PhantomData }
     }
 

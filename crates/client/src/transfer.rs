@@ -11,7 +11,7 @@
 //! removed, since a slow helper might then deliver the item again.
 
 use bytes::Bytes;
-use edgeward_api::{Compare, Error, Fate, Item, RequestId, TransferRecord};
+use edgeward_api::{Compare, Error, Fate, Item, Reason, RequestId, TransferRecord};
 use prost::Message;
 
 use crate::{Partition, Transaction};
@@ -34,7 +34,7 @@ pub struct Transfer {
     pub value: Bytes,
 }
 
-/// Why a transfer did not finish. In every case the item is in exactly one place.
+/// Why a transfer did not finish. The item is in exactly one place, unless that has finished.
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum TransferError {
     /// Nothing was moved.
@@ -49,6 +49,9 @@ pub enum TransferError {
     /// The item has left, and waits among the source's unfinished transfers.
     #[error("the destination's key came into use: free it, or finish the transfer with another")]
     Blocked,
+    /// The item has left, and has ended with its destination unless it had moved on from there.
+    #[error("the destination has finished, so the item may never have arrived")]
+    DestinationFinished,
     /// The item is still in the source, among its unfinished transfers, or in the destination.
     #[error("the transfer was interrupted, so finish the source's unfinished transfers: {0}")]
     Interrupted(Error),
@@ -126,9 +129,10 @@ impl Partition {
         for (id, ticket) in self.records(TICKETS).await? {
             let source = self.client().partition(ticket.keyspace, ticket.partition);
             // In this order: once the version is gone no parcel can appear, as it never comes back.
-            let item = source.get(ticket.key).await?.item;
+            let item = unless_finished(source.get(ticket.key).await)?.and_then(|it| it.item);
             if item.is_none_or(|item| item.version != ticket.version)
-                && source.get(format!("{PARCELS}{id}")).await?.item.is_none()
+                && unless_finished(source.get(format!("{PARCELS}{id}")).await)?
+                    .is_none_or(|it| it.item.is_none())
             {
                 self.delete(format!("{TICKETS}{id}")).await?;
                 swept += 1;
@@ -145,7 +149,7 @@ impl Partition {
                 let id = String::from_utf8_lossy(&item.key[prefix.len()..]).into_owned();
                 let record = TransferRecord::decode(item.value).map_err(|_| {
                     let message = format!("{prefix}{id} in {self:?} is not a transfer's record");
-                    Error::new(edgeward_api::Reason::Malformed, message)
+                    Error::new(Reason::Malformed, message)
                 })?;
                 records.push((id, record));
             }
@@ -164,13 +168,24 @@ impl Transfer {
             .if_absent(self.key.clone())
             .delete(ticket)
             .put(self.key.clone(), self.value.clone());
-        let arrived =
-            self.destination.transact(arrive).await.map_err(TransferError::Interrupted)?;
-        if arrived.failed_condition == Some(1) {
+        let arrived = unless_finished(self.destination.transact(arrive).await);
+        let arrived = arrived.map_err(TransferError::Interrupted)?;
+        if arrived.as_ref().is_some_and(|it| it.failed_condition == Some(1)) {
             return Err(TransferError::Blocked);
         }
+        // The parcel goes even if the destination has finished. Somebody else may have delivered the
+        // item before that, so giving it back could double it.
         let clear = self.source.delete(format!("{PARCELS}{}", self.id));
-        clear.await.map(drop).map_err(TransferError::Interrupted)
+        unless_finished(clear.await).map_err(TransferError::Interrupted)?;
+        arrived.map(drop).ok_or(TransferError::DestinationFinished)
+    }
+}
+
+/// A partition that has finished holds no ticket and no parcel, and never will.
+fn unless_finished<T>(result: Result<T, Error>) -> Result<Option<T>, Error> {
+    match result {
+        Err(error) if error.reason() == Reason::Finished => Ok(None),
+        result => result.map(Some),
     }
 }
 

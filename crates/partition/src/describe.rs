@@ -25,11 +25,14 @@ pub(crate) fn note(core: &mut Core, env: &mut Env) -> Option<Note> {
 }
 
 /// Where the partition is. Only its leader may say.
-pub(crate) fn location(core: &mut Core, env: &mut Env) -> Option<Box<Location>> {
+pub(crate) fn location(core: &mut Core, env: &mut Env) -> Option<Result<Answer, Rejection>> {
+    if core.with_state(env, |state, _| Ok(state.is_finished()))? {
+        return Some(Err(Rejection::Finished));
+    }
     let (Note { pinned, moves, .. }, view) = (note(core, env)?, env.view());
     let sizes = |state: &State| (state.version(), state.size(), state.result_bytes());
     let (version, bytes, result_bytes) = core.with_state(env, |state, _| Ok(sizes(state)))?;
-    Some(Box::new(Location {
+    Some(Ok(Answer::Located(Box::new(Location {
         version,
         bytes,
         result_bytes,
@@ -40,7 +43,7 @@ pub(crate) fn location(core: &mut Core, env: &mut Env) -> Option<Box<Location>> 
         whole: is_fully_replicated(core, view),
         pinned,
         moves,
-    }))
+    }))))
 }
 
 /// Whether every member is up, and each data member has all that the leader inherited.

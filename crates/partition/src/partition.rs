@@ -5,7 +5,8 @@ use edgeward_cluster::{Instant, View};
 use edgeward_paxos::{Configuration, Member, Message, PartitionId, Replica};
 use edgeward_prefetch::{self as prefetch, Step};
 use edgeward_schema::creation::Update;
-use edgeward_schema::{Answer, Failure, Hint, Inspection, Row};
+use edgeward_schema::issued::IssuedName;
+use edgeward_schema::{Answer, Descriptor, Failure, Hint, Inspection, Row, is_directory_tombstone};
 use edgeward_storage::Lsn;
 
 use crate::core::{Core, MOST_DEFERRED};
@@ -110,6 +111,11 @@ impl Partition {
         self.core.replica()
     }
 
+    /// `None` if a client chose its name.
+    pub fn issued_name(&self) -> Option<IssuedName<'_>> {
+        Descriptor::of(self.core.intents().floor()).issued_name()
+    }
+
     /// Whether this node leads it.
     pub fn is_leading(&self) -> bool {
         self.role.leading().is_some()
@@ -187,6 +193,21 @@ impl Partition {
     pub fn retirement(&mut self, env: &mut Env) -> Option<Update> {
         let floor = self.core.intents().floor().clone();
         self.core.with_state(env, |state, _| Ok(Update::retire(&floor, state)))?
+    }
+
+    /// Saves a replica whose generation has ended, and says whether only its row is then left, with all
+    /// its records `synced`.
+    pub fn save_as_tombstone(&mut self, synced: Lsn, env: &mut Env) -> bool {
+        assert!(is_directory_tombstone(&self.core.intents().floor().configuration));
+        if !self.is_settled() || !self.core.log().is_empty() {
+            return false;
+        }
+        self.core.save(env);
+        self.core.content_mut().0.evict();
+        let content = self.core.content();
+        !(content.has_head() || content.has_orphaned_head() || content.is_unsaved())
+            && (self.core.snapshots().is_empty() && content.through() <= synced)
+            && !env.disk().is_waiting()
     }
 
     /// Whether it has stored state to read back, or followers to compare with.

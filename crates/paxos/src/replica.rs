@@ -37,6 +37,20 @@ impl Replica {
         Self::restore(id, Acceptor::new(floor))
     }
 
+    /// Like [`Self::new`], for the member that is to lead the floor's own ballot. No lower ballot may
+    /// ever lead, so there is nothing to inherit and no election. As for a transferee, nothing leaves
+    /// before the record is synced, so a node with no record cannot have led in a way that others saw.
+    pub fn lead_first(id: PartitionId, floor: Floor, outbox: &mut Outbox) -> Self {
+        let (ballot, configuration) = (floor.ballot, floor.configuration.clone());
+        let mut replica = Self::new(id, floor, outbox);
+        let port = &mut outbox.port(id);
+        assert_eq!(ballot.candidate, port.me(), "a ballot has one leader");
+        let (chosen, values, informed) = Default::default();
+        let origin = Origin::Elected { asked: 1, voters: vec![port.me()] };
+        replica.lead(Inheritance { ballot, configuration, chosen, values, informed }, origin, port);
+        replica
+    }
+
     /// Carries on from a saved [`Self::acceptor`], beside the state for its applied slots.
     pub fn restore(id: PartitionId, acceptor: Acceptor) -> Self {
         Self { id, acceptor, role: Role::Follower }

@@ -18,18 +18,21 @@
 //! a cancelled generation has no past, whatever has become of its disks. A confirmed generation ends
 //! only after its state is frozen, or when an operator writes it off behind a fence.
 //!
+//! The first generation of a name that the cluster issues has a shorter rule, in [`crate::issued`].
+//!
 //! This module decides what is safe. Its callers decide only when to try and where to put the members.
 //! `tests/creation` checks it against every order of messages.
 
 use bytes::Bytes;
 use edgeward_paxos::{Ballot, Configuration, Floor, Member, PartitionId, Slot};
 use edgeward_store::{
-    Action, Body, Compare, Condition, Finding, Found, Stage, State, Test, Transaction, Version,
-    Write,
+    Action, Body, Compare, Condition, Finding, Found, RequestId, Stage, State, Test, Transaction,
+    Version, Write,
 };
 use edgeward_topology::NodeId;
 use serde::{Deserialize, Serialize};
 
+use crate::issued::IssuedName;
 use crate::{Address, Answer, Descriptor, Hint, SYSTEM_KEYSPACE, is_directory_tombstone};
 
 /// An entry starts with its ballot in big-endian, so that a condition can compare two.
@@ -78,6 +81,17 @@ impl Entry {
         self.created_ms
     }
 
+    /// Whether the floor's members may not have heard of the partition.
+    pub fn is_first(&self) -> bool {
+        self.floor.ballot.round == 0 || is_birth(&self.floor)
+    }
+
+    /// What it means that a registry lacks an issued name: its first generation has ended. That says
+    /// nothing of a later one, which a restore may have begun since the registry was asked.
+    pub fn of_finished(address: &Address) -> Self {
+        Self::tombstone(Ballot::origin(0), &Descriptor::new(address))
+    }
+
     pub fn hint(&self) -> Hint {
         let (ballot, configuration) = (self.floor.ballot, self.floor.configuration.clone());
         Hint { ballot, leader: Some(self.leader), configuration, fresh: true }
@@ -105,6 +119,8 @@ impl Entry {
 pub struct Update {
     entry: Entry,
     test: Option<Test>,
+    /// Whether the name is left with no entry, in place of this one.
+    is_removal: bool,
 }
 
 impl Update {
@@ -118,12 +134,29 @@ impl Update {
         now_ms: u64,
     ) -> Self {
         assert!(tombstone.is_none_or(|it| is_directory_tombstone(&it.configuration)));
-        let ballot = Ballot::origin(tombstone.map_or(0, |it| it.ballot.generation + 1));
-        let before = tombstone.map_or_else(|| Descriptor::new(address), Descriptor::of);
+        let (generation, before) = match tombstone {
+            Some(floor) => (floor.ballot.generation + 1, Descriptor::of(floor)),
+            None if IssuedName::parse(address.name()).is_none() => (0, Descriptor::new(address)),
+            // A restore of an issued name, which may have had a generation that left no entry.
+            None => {
+                (2, Descriptor { version: version_after_loss(now_ms), ..Descriptor::new(address) })
+            }
+        };
+        let ballot = Ballot::origin(generation);
         let descriptor = Descriptor { keep_changes_until_ms, ..before }.encode();
         let floor = Floor { ballot, configuration, leftovers: [].into(), descriptor };
         let test = if tombstone.is_some() { is_below(ballot) } else { Test::Absent };
-        Self { entry: Entry { floor, leader, created_ms: Some(now_ms) }, test: Some(test) }
+        Self::put(Entry { floor, leader, created_ms: Some(now_ms) }, Some(test))
+    }
+
+    /// Begins an issued name, led by `leader` from the start. The floor may be given to the members
+    /// only if this [`took_effect`].
+    pub fn issue(address: &Address, leader: Member, configuration: Configuration) -> Self {
+        assert!(configuration.holds_data(leader), "a leader must hold data");
+        let ballot = Ballot { round: 1, candidate: leader, ..Ballot::origin(0) };
+        let descriptor = Descriptor::new(address).encode();
+        let floor = Floor { ballot, configuration, leftovers: [].into(), descriptor };
+        Self::put(Entry { floor, leader: leader.node, created_ms: None }, Some(Test::Absent))
     }
 
     /// Lists a leader's floor, unless the directory has a later one. If it [`took_effect`], the
@@ -135,7 +168,7 @@ impl Update {
         // overwrite a newer one, which costs a redirect until the next is published.
         let is_system = Descriptor::of(floor).keyspace == SYSTEM_KEYSPACE;
         let test = (!is_system).then(|| Test::Value(Compare::Less, entry.encode()));
-        Self { entry, test }
+        Self::put(entry, test)
     }
 
     /// Ends the creation whose first floor was read, unless it has been confirmed meanwhile. This is
@@ -145,7 +178,7 @@ impl Update {
         assert!(first.created_ms.is_some() && ballot.round == 0, "only a creation is cancelled");
         let mut entry = Entry::tombstone(ballot, &Descriptor::of(&first.floor));
         entry.floor.leftovers = first.floor.configuration.members().into();
-        Self { entry, test: Some(is_below(Ballot { round: 1, ..ballot })) }
+        Self::put(entry, Some(is_below(Ballot { round: 1, ..ballot })))
     }
 
     /// Ends the generation of `floor`, if its `state` is frozen. Before that, a leader that is cut off
@@ -155,7 +188,8 @@ impl Update {
             let (version, retention) = (state.version(), state.retention().clone());
             let next = Descriptor { version, retention, lost_with: None, ..Descriptor::of(floor) };
             let entry = Entry::tombstone(floor.ballot, &next);
-            Self { test: Some(is_below(entry.floor.ballot)), entry }
+            let is_removal = is_issued_generation(floor);
+            Self { test: Some(is_below(entry.floor.ballot)), entry, is_removal }
         })
     }
 
@@ -163,7 +197,13 @@ impl Update {
     /// `entry_version`. This is safe only behind a fence, which stops that generation's leaders.
     pub fn write_off(ballot: Ballot, entry_version: Version, next: &Descriptor<'_>) -> Self {
         let test = Test::Version(Compare::Equal, entry_version);
-        Self { entry: Entry::tombstone(ballot, next), test: Some(test) }
+        Self::put(Entry::tombstone(ballot, next), Some(test))
+    }
+
+    /// The ID under which it must be sent, unless any fresh one will do.
+    pub fn request_id(&self) -> Option<RequestId> {
+        let is_birth = self.test == Some(Test::Absent) && is_birth(&self.entry.floor);
+        Descriptor::of(&self.entry.floor).issued_name().filter(|_| is_birth).map(|name| name.id)
     }
 
     pub fn into_entry(self) -> Entry {
@@ -174,10 +214,23 @@ impl Update {
     pub fn body(&self, id: PartitionId, further: Option<Condition>) -> Body {
         let own = self.test.clone().map(|test| Condition { key: Entry::key(id), test });
         let conditions = own.into_iter().chain(further).collect();
-        let put = Action::Put { key: Entry::key(id), value: self.entry.encode(), ttl_ms: None };
-        let write = Write::Transaction(Transaction { conditions, actions: vec![put] });
+        let action = match self.is_removal {
+            true => Action::Delete { key: Entry::key(id) },
+            false => Action::Put { key: Entry::key(id), value: self.entry.encode(), ttl_ms: None },
+        };
+        let write = Write::Transaction(Transaction { conditions, actions: vec![action] });
         Body::encode(&write).expect("an entry is within the limits")
     }
+
+    fn put(entry: Entry, test: Option<Test>) -> Self {
+        Self { entry, test, is_removal: false }
+    }
+}
+
+/// Where versions begin when nobody knows the last that a client saw. No partition makes a million
+/// versions a second, so none has outrun the count of microseconds, even if it began there.
+pub fn version_after_loss(unix_ms: u64) -> Version {
+    Version(unix_ms.saturating_mul(1000))
 }
 
 /// Whether the directory's answer to an [`Update`] shows that it has held the update's entry.
@@ -193,9 +246,10 @@ pub struct Confirmation {
 }
 
 impl Confirmation {
-    /// The system's partitions exist from the cluster's founding, and nothing cancels them.
-    pub fn new(descriptor: &Descriptor<'_>) -> Self {
-        Self { is_known: descriptor.keyspace == SYSTEM_KEYSPACE }
+    /// Nothing cancels the system's partitions, or the first generation of an issued name.
+    pub fn new(floor: &Floor) -> Self {
+        let is_system = Descriptor::of(floor).keyspace == SYSTEM_KEYSPACE;
+        Self { is_known: is_system || is_issued_generation(floor) }
     }
 
     /// Until this holds, the leader must neither propose nor answer.
@@ -217,6 +271,16 @@ impl Confirmation {
         self.is_known |= confirms;
         confirms
     }
+}
+
+/// Whether this is an issued name's first floor. No ballot below it leads, so the member that it names
+/// needs no election.
+pub fn is_birth(floor: &Floor) -> bool {
+    (floor.ballot.round, floor.ballot.hop) == (1, 0) && is_issued_generation(floor)
+}
+
+fn is_issued_generation(floor: &Floor) -> bool {
+    floor.ballot.generation == 0 && Descriptor::of(floor).issued_name().is_some()
 }
 
 /// Holds for an entry with a lower ballot. One with the same ballot is longer, and so is not less.

@@ -7,6 +7,7 @@ use edgeward_topology::NodeId;
 use serde::{Deserialize, Serialize};
 
 use crate::Address;
+use crate::issued::IssuedName;
 
 /// A partition's names, and where its generation's state begins.
 #[derive(Debug, Serialize, Deserialize)]
@@ -49,12 +50,19 @@ impl<'a> Descriptor<'a> {
         Address::new(self.keyspace.into(), Bytes::copy_from_slice(self.name))
     }
 
+    pub fn issued_name(&self) -> Option<IssuedName<'a>> {
+        IssuedName::parse(self.name)
+    }
+
     pub fn first_state(&self) -> State {
-        match self.lost_with {
-            Some(_) => State::awaiting_restore(self.version, self.retention.clone()),
-            None => State::new(self.version, self.retention.clone())
-                .keeping_changes(self.keep_changes_until_ms),
-        }
+        let (version, retention) = (self.version, self.retention.clone());
+        let ends_ms = self.issued_name().map(|name| name.ends_ms());
+        // Only a restore gives an issued name a second generation.
+        let state = match self.lost_with.is_some() || ends_ms.is_some() && version > Version(0) {
+            true => State::awaiting_restore(version, retention),
+            false => State::new(version, retention).keeping_changes(self.keep_changes_until_ms),
+        };
+        state.ending_at(ends_ms)
     }
 }
 

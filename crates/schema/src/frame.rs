@@ -205,8 +205,8 @@ pub enum PeerMessage {
     Where(PartitionId),
     /// The answer to `Where`.
     There(PartitionId, Option<Box<Hint>>),
-    /// To a registrar: the partition is now here.
-    Register(PartitionId, Box<Hint>),
+    /// To a registrar: the partition is now here. If its name was issued, it ends at that time.
+    Register(PartitionId, Box<Hint>, Option<u64>),
     /// The generation that you were in has ended, as this floor shows.
     Ended(PartitionId, Box<Floor>),
     /// The answer to `Ended`.

@@ -3,8 +3,8 @@
 //! These types have an encoding and no behaviour. Encodings are positional, so a change to any of
 //! them must raise [`WIRE_VERSION`] or the disk's format version.
 //!
-//! The one exception is [`creation`], the rule that routers and leaders must both keep. It lives with
-//! the directory's entries, because its conditions compare their encodings.
+//! The exceptions are [`creation`] and [`issued`], the rules that routers and leaders must both keep.
+//! They live with the directory's entries, because their conditions compare those encodings.
 
 #![allow(missing_docs, reason = "most fields and variants are named for what they hold")]
 
@@ -12,6 +12,7 @@ mod catalog;
 pub mod creation;
 mod descriptor;
 mod frame;
+pub mod issued;
 mod record;
 mod request;
 mod timing;

@@ -256,6 +256,9 @@ pub enum Failure {
     NoSuchKeyspace(String),
     #[error("the partition does not exist: write to it, or create it")]
     NoSuchPartition,
+    /// Unlike [`Rejection::Finished`], it says nothing of earlier attempts at a write.
+    #[error("the partition has finished, or its name was never issued")]
+    Finished,
     #[error("there is no site named {0:?}")]
     NoSuchSite(String),
     #[error("the partition cannot be placed there: {0}")]
@@ -282,6 +285,7 @@ impl Failure {
             Self::TimedOut | Self::Rejected(Rejection::RequestIdExpired) => Fate::Unknown,
             Self::NoSuchKeyspace(_)
             | Self::NoSuchPartition
+            | Self::Finished
             | Self::NoSuchSite(_)
             | Self::CannotPlace(_)
             | Self::Overtaken(_)

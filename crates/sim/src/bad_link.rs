@@ -26,7 +26,8 @@ impl Cluster {
             self.inflict_for(Harm::Cut(far, way).on(near), down_ms);
             let until = self.agenda.now() + (down_ms + up_ms) * MS;
             while self.agenda.now() < until {
-                let (partition, began) = (self.dice.index(self.addresses.len()), self.agenda.now());
+                let (partition, began) =
+                    (self.dice.index(self.plan.partitions.len()), self.agenda.now());
                 let node = self.dice.pick_from((near | far).iter()).expect("a link has ends");
                 self.insist_at(node.into(), Some(partition), |it| it.draw_put(partition))?;
                 slowest = slowest.max(self.agenda.now() - began);

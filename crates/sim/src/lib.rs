@@ -28,6 +28,7 @@ mod fleet;
 mod keys;
 mod lost_zone;
 mod machine;
+mod matches;
 mod network;
 mod nodes;
 mod plan;

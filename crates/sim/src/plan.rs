@@ -30,6 +30,8 @@ pub struct Plan {
     pub result_ttl_ms: u64,
     /// The requests a second, as leader, at which a node reports that its thread is saturated.
     pub full_rate: u64,
+    /// Whether the load also issues names, and plays in those partitions.
+    pub(crate) has_matches: bool,
     pub(crate) directory_partitions: u16,
     /// Zones stand in a line, this far apart on top of the least round trip.
     pub(crate) zone_step_ms: u32,
@@ -69,6 +71,9 @@ pub(crate) struct Weather {
 }
 
 impl Plan {
+    /// The load of this seed and of all later ones includes partitions with issued names.
+    pub const FIRST_SEED_WITH_MATCHES: u64 = 1_000_000;
+
     /// A cluster in which nothing goes wrong by itself, with a partition for each tolerance.
     pub fn calm(shape: [usize; 3], tolerances: &[Tolerance]) -> Self {
         let partition = |&tolerance| PartitionPlan { tolerance, is_large: false, expires: false };
@@ -81,6 +86,7 @@ impl Plan {
             mistake: None,
             result_ttl_ms: Keyspace::new(Tolerance::LOCAL).result_ttl_ms,
             full_rate: USUAL_FULL_RATE,
+            has_matches: false,
             directory_partitions: 2,
             zone_step_ms: 10,
             weather: Weather { jitter: 100, encoded: 1000, ..Weather::default() },
@@ -100,7 +106,9 @@ impl Plan {
             is_large: dice.percent(6),
             expires: dice.percent(20),
         };
-        let count = 1 + seed % 5;
+        let (count, has_matches) = (1 + seed % 5, seed >= Self::FIRST_SEED_WITH_MATCHES);
+        // A match must be able to retire while faults are at work.
+        let usual_ttl_ms = if has_matches { 3000 } else { 120_000 };
         let partitions = (0..count).map(partition).collect();
         let (settings, full_rate) = draw_settings(dice);
         Self {
@@ -108,7 +116,8 @@ impl Plan {
             partitions,
             settings,
             full_rate,
-            result_ttl_ms: dice.pick(&[1500, 120_000, 120_000, 120_000]),
+            result_ttl_ms: dice.pick(&[1500, usual_ttl_ms, usual_ttl_ms, usual_ttl_ms]),
+            has_matches,
             directory_partitions: dice.pick(&[1, 1, 2, 3]),
             zone_step_ms: dice.pick(&[0, 10, 25]),
             weather: Weather {

@@ -88,6 +88,7 @@ impl Cluster {
             self.recover()?;
         }
         self.read_back()?;
+        self.await_forgetting()?;
         if self.dice.percent(5) {
             self.check_remains()?;
         }

@@ -204,6 +204,7 @@ impl Cluster {
         self.stop_load();
         self.recover()?;
         self.read_back()?;
+        self.await_forgetting()?;
         self.judge(true).map(drop)
     }
 
@@ -227,7 +228,7 @@ impl Cluster {
     }
 
     pub(crate) fn recover(&mut self) -> Result<(), Violation> {
-        (0..self.addresses.len()).try_for_each(|partition| self.put(partition))?;
+        (0..self.plan.partitions.len()).try_for_each(|partition| self.put(partition))?;
         self.settle()
     }
 
@@ -235,7 +236,7 @@ impl Cluster {
     pub(crate) fn read_back(&mut self) -> Result<(), Violation> {
         let well = self.well();
         for (partition, id) in self.clients.writes.clone() {
-            if !self.checks.history.is_acknowledged(id) {
+            if partition < self.plan.partitions.len() && !self.checks.history.is_acknowledged(id) {
                 let node = self.leader(partition).filter(|leader| well.contains(*leader));
                 let lookup = Operation::Read(Read::Outcome(id));
                 let call =
@@ -246,7 +247,7 @@ impl Cluster {
         // A write that is acknowledged after the scans would not have been read back.
         self.wait(1)?;
         self.advance(LONGEST_CALL, |cluster| cluster.clients.is_idle())?;
-        for partition in 0..self.addresses.len() {
+        for partition in 0..self.plan.partitions.len() {
             let mut unread = Some(key(0));
             while let Some(start) = unread.take() {
                 let scan = Read::Scan { start, end: None, limit: 0 };
@@ -263,7 +264,7 @@ impl Cluster {
     pub(crate) fn judge(&mut self, was_read_back: bool) -> Result<u64, Violation> {
         self.checks.answers.finish(self.agenda.now())?;
         self.abandon_all_attempts();
-        self.checks.history.finish(was_read_back)
+        Ok(self.checks.history.finish(was_read_back)? + self.checks.matches.finish()?)
     }
 
     /// Writes the next version of the catalog.

@@ -150,6 +150,8 @@ pub enum Rejection {
     ResultsFull { limit: u64 },
     #[error("a transaction may have at most {limit} range deletes")]
     TooManyRangeDeletes { limit: u64 },
+    #[error("the partition has finished: it was deleted, or its lifetime is over")]
+    Finished,
 }
 
 /// Why a part of a restore changed nothing.

@@ -103,7 +103,12 @@ impl Scope {
     pub fn check_request(&self, request: &Request) -> Result<Role, Error> {
         let ((keyspace, partition), access) = (request.address(), request.access());
         let rules = self.rules.iter().filter(|rule| has_keyspace(rule, keyspace));
-        let rules: Vec<_> = rules.filter(|rule| has_partition(rule, partition)).collect();
+        let is_covered = |rule: &&Rule| match request {
+            // The name will be longer than its prefix, so no exact name can cover it.
+            Request::IssuePartition(_) => covers(&rule.partition_prefixes, partition),
+            _ => has_partition(rule, partition),
+        };
+        let rules: Vec<_> = rules.filter(is_covered).collect();
         let is_named = |rule: &Rule| rule.partitions.iter().any(|it| it.as_bytes() == partition);
         let any_with = |access, test: &dyn Fn(&Rule) -> bool| {
             rules.iter().any(|rule| rule.access() >= access && test(rule))
@@ -156,6 +161,7 @@ impl Scope {
             // A partition's moves are the travels of its player.
             Request::Locate(_) => require(Access::Read, "the exact name", &is_named)?,
             Request::CreatePartition(_)
+            | Request::IssuePartition(_)
             | Request::DeletePartition(_)
             | Request::ExpirePartition(_)
             | Request::Move(_)
@@ -210,7 +216,7 @@ fn needs(access: Access, place: &str) -> Error {
 
 #[cfg(test)]
 mod tests {
-    use edgeward_api::{DeletePartitionRequest, GetRequest, PutRequest};
+    use edgeward_api::{DeletePartitionRequest, GetRequest, IssuePartitionRequest, PutRequest};
     use proptest::collection::vec;
     use proptest::prelude::*;
     use proptest::sample::select;
@@ -252,6 +258,28 @@ mod tests {
             }
         }
         all
+    }
+
+    #[test]
+    fn only_a_prefix_allows_a_name_to_be_issued() {
+        let (keyspace, prefix) = ("a".to_owned(), "match".into());
+        let issue = IssuePartitionRequest { keyspace, prefix, ..Default::default() };
+        let may_issue = |access: Access, partitions: &[&str], prefixes: &[&str]| {
+            let list = |names: &[&str]| names.iter().map(|it| it.to_string()).collect();
+            let rule = Rule {
+                access: access.into(),
+                keyspaces: list(&["a"]),
+                partitions: list(partitions),
+                partition_prefixes: list(prefixes),
+                key_prefixes: list(&[""]),
+            };
+            let request = Request::IssuePartition(issue.clone());
+            Scope::new(vec![rule]).unwrap().check_request(&request).is_ok()
+        };
+        assert!(may_issue(Access::Write, &[], &["mat"]));
+        assert!(!may_issue(Access::Write, &["match"], &[]));
+        assert!(!may_issue(Access::Write, &[], &["matches"]));
+        assert!(!may_issue(Access::Read, &[], &["mat"]));
     }
 
     proptest! {

@@ -1945,7 +1945,9 @@ type ListPartitionsRequest struct {
 	// Empty for the first page.
 	PageToken []byte `protobuf:"bytes,2,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
 	// Keeps only the partitions whose names begin with this.
-	Prefix        []byte `protobuf:"bytes,3,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	Prefix []byte `protobuf:"bytes,3,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	// Empty for the names that callers chose. For issued names, one of the response's `registries`.
+	Registry      []byte `protobuf:"bytes,4,opt,name=registry,proto3" json:"registry,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2001,6 +2003,13 @@ func (x *ListPartitionsRequest) GetPrefix() []byte {
 	return nil
 }
 
+func (x *ListPartitionsRequest) GetRegistry() []byte {
+	if x != nil {
+		return x.Registry
+	}
+	return nil
+}
+
 // Some partitions, in order of name. One page usually covers a cluster of up to 12,000 partitions.
 // The directory is split by hash, so the names of several pages interleave and the caller must
 // merge them. A page may be empty and still not be the last.
@@ -2010,7 +2019,9 @@ type ListPartitionsResponse struct {
 	// Absent after the last page.
 	NextPageToken []byte `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3,oneof" json:"next_page_token,omitempty"`
 	// The zones whose fence for this keyspace is not yet settled.
-	OpenFences    []string `protobuf:"bytes,3,rep,name=open_fences,json=openFences,proto3" json:"open_fences,omitempty"`
+	OpenFences []string `protobuf:"bytes,3,rep,name=open_fences,json=openFences,proto3" json:"open_fences,omitempty"`
+	// The partitions that hold the entries of issued names, one for each zone that has issued any.
+	Registries    []*ListPartitionsResponse_Entry `protobuf:"bytes,4,rep,name=registries,proto3" json:"registries,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2062,6 +2073,13 @@ func (x *ListPartitionsResponse) GetNextPageToken() []byte {
 func (x *ListPartitionsResponse) GetOpenFences() []string {
 	if x != nil {
 		return x.OpenFences
+	}
+	return nil
+}
+
+func (x *ListPartitionsResponse) GetRegistries() []*ListPartitionsResponse_Entry {
+	if x != nil {
+		return x.Registries
 	}
 	return nil
 }
@@ -3113,7 +3131,9 @@ type ListPartitionsResponse_Entry struct {
 	// The zone with which its previous generation was lost, if it was.
 	LostWith *string `protobuf:"bytes,4,opt,name=lost_with,json=lostWith,proto3,oneof" json:"lost_with,omitempty"`
 	// The ballot that had those members.
-	Floor         *Ballot `protobuf:"bytes,5,opt,name=floor,proto3" json:"floor,omitempty"`
+	Floor *Ballot `protobuf:"bytes,5,opt,name=floor,proto3" json:"floor,omitempty"`
+	// For an issued name: when its lifetime is over. It is not listed after that.
+	EndsAtMs      *uint64 `protobuf:"varint,6,opt,name=ends_at_ms,json=endsAtMs,proto3,oneof" json:"ends_at_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3181,6 +3201,13 @@ func (x *ListPartitionsResponse_Entry) GetFloor() *Ballot {
 		return x.Floor
 	}
 	return nil
+}
+
+func (x *ListPartitionsResponse_Entry) GetEndsAtMs() uint64 {
+	if x != nil && x.EndsAtMs != nil {
+		return *x.EndsAtMs
+	}
+	return 0
 }
 
 // Its record of one partition.
@@ -3422,25 +3449,32 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\aleading\x18\x01 \x01(\x04R\aleading\x12 \n" +
 	"\vmemberships\x18\x02 \x01(\x04R\vmemberships\x12\x1f\n" +
 	"\bobstacle\x18\x03 \x01(\tH\x00R\bobstacle\x88\x01\x01B\v\n" +
-	"\t_obstacle\"j\n" +
+	"\t_obstacle\"\x86\x01\n" +
 	"\x15ListPartitionsRequest\x12\x1a\n" +
 	"\bkeyspace\x18\x01 \x01(\tR\bkeyspace\x12\x1d\n" +
 	"\n" +
 	"page_token\x18\x02 \x01(\fR\tpageToken\x12\x16\n" +
-	"\x06prefix\x18\x03 \x01(\fR\x06prefix\"\xfd\x02\n" +
+	"\x06prefix\x18\x03 \x01(\fR\x06prefix\x12\x1a\n" +
+	"\bregistry\x18\x04 \x01(\fR\bregistry\"\xfa\x03\n" +
 	"\x16ListPartitionsResponse\x12C\n" +
 	"\aentries\x18\x01 \x03(\v2).edgeward.v1.ListPartitionsResponse.EntryR\aentries\x12+\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\fH\x00R\rnextPageToken\x88\x01\x01\x12\x1f\n" +
 	"\vopen_fences\x18\x03 \x03(\tR\n" +
-	"openFences\x1a\xbb\x01\n" +
+	"openFences\x12I\n" +
+	"\n" +
+	"registries\x18\x04 \x03(\v2).edgeward.v1.ListPartitionsResponse.EntryR\n" +
+	"registries\x1a\xed\x01\n" +
 	"\x05Entry\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\fR\tpartition\x12#\n" +
 	"\rentry_version\x18\x02 \x01(\x04R\fentryVersion\x12\x14\n" +
 	"\x05zones\x18\x03 \x03(\tR\x05zones\x12 \n" +
 	"\tlost_with\x18\x04 \x01(\tH\x00R\blostWith\x88\x01\x01\x12)\n" +
-	"\x05floor\x18\x05 \x01(\v2\x13.edgeward.v1.BallotR\x05floorB\f\n" +
+	"\x05floor\x18\x05 \x01(\v2\x13.edgeward.v1.BallotR\x05floor\x12!\n" +
 	"\n" +
-	"_lost_withB\x12\n" +
+	"ends_at_ms\x18\x06 \x01(\x04H\x01R\bendsAtMs\x88\x01\x01B\f\n" +
+	"\n" +
+	"_lost_withB\r\n" +
+	"\v_ends_at_msB\x12\n" +
 	"\x10_next_page_token\"\xa6\x01\n" +
 	"\x10PartitionSummary\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12'\n" +
@@ -3629,60 +3663,61 @@ var file_edgeward_v1_cluster_proto_depIdxs = []int32{
 	21, // 11: edgeward.v1.Stats.stranded:type_name -> edgeward.v1.Stranded
 	2,  // 12: edgeward.v1.SetNodeStateRequest.state:type_name -> edgeward.v1.SetNodeStateRequest.State
 	47, // 13: edgeward.v1.ListPartitionsResponse.entries:type_name -> edgeward.v1.ListPartitionsResponse.Entry
-	32, // 14: edgeward.v1.PartitionSummary.issue_times:type_name -> edgeward.v1.TimeRange
-	31, // 15: edgeward.v1.ExportPartitionResponse.summary:type_name -> edgeward.v1.PartitionSummary
-	50, // 16: edgeward.v1.ExportPartitionResponse.items:type_name -> edgeward.v1.Item
-	3,  // 17: edgeward.v1.RestorePartitionRequest.replaces:type_name -> edgeward.v1.RestorePartitionRequest.Replaces
-	31, // 18: edgeward.v1.RestorePartitionRequest.source:type_name -> edgeward.v1.PartitionSummary
-	50, // 19: edgeward.v1.RestorePartitionRequest.items:type_name -> edgeward.v1.Item
-	4,  // 20: edgeward.v1.RestorePartitionResponse.outcome:type_name -> edgeward.v1.RestorePartitionResponse.Outcome
-	48, // 21: edgeward.v1.InspectPartitionsResponse.records:type_name -> edgeward.v1.InspectPartitionsResponse.Record
-	49, // 22: edgeward.v1.InspectPartitionsResponse.zones:type_name -> edgeward.v1.InspectPartitionsResponse.ZonesEntry
-	44, // 23: edgeward.v1.Topology.Zone.sites:type_name -> edgeward.v1.Topology.Site
-	45, // 24: edgeward.v1.Topology.Site.nodes:type_name -> edgeward.v1.Topology.Node
-	51, // 25: edgeward.v1.ListPartitionsResponse.Entry.floor:type_name -> edgeward.v1.Ballot
-	52, // 26: edgeward.v1.InspectPartitionsResponse.Record.live_intents:type_name -> edgeward.v1.Intent
-	5,  // 27: edgeward.v1.Cluster.GetTopology:input_type -> edgeward.v1.GetTopologyRequest
-	18, // 28: edgeward.v1.Cluster.GetStatus:input_type -> edgeward.v1.GetStatusRequest
-	7,  // 29: edgeward.v1.Cluster.ListKeyspaces:input_type -> edgeward.v1.ListKeyspacesRequest
-	9,  // 30: edgeward.v1.Cluster.CreateKeyspace:input_type -> edgeward.v1.Keyspace
-	29, // 31: edgeward.v1.Cluster.ListPartitions:input_type -> edgeward.v1.ListPartitionsRequest
-	13, // 32: edgeward.v1.Cluster.ListSigningKeys:input_type -> edgeward.v1.ListSigningKeysRequest
-	12, // 33: edgeward.v1.Cluster.AddSigningKey:input_type -> edgeward.v1.SigningKey
-	15, // 34: edgeward.v1.Cluster.RetireSigningKey:input_type -> edgeward.v1.RetireSigningKeyRequest
-	16, // 35: edgeward.v1.Cluster.RevokeToken:input_type -> edgeward.v1.RevokeTokenRequest
-	24, // 36: edgeward.v1.Cluster.GetTopologyFile:input_type -> edgeward.v1.GetTopologyFileRequest
-	25, // 37: edgeward.v1.Cluster.ApplyTopologyFile:input_type -> edgeward.v1.TopologyFile
-	26, // 38: edgeward.v1.Cluster.SetNodeState:input_type -> edgeward.v1.SetNodeStateRequest
-	27, // 39: edgeward.v1.Cluster.GetReliance:input_type -> edgeward.v1.GetRelianceRequest
-	33, // 40: edgeward.v1.Cluster.ExportPartition:input_type -> edgeward.v1.ExportPartitionRequest
-	35, // 41: edgeward.v1.Cluster.RestorePartition:input_type -> edgeward.v1.RestorePartitionRequest
-	37, // 42: edgeward.v1.Cluster.InspectPartitions:input_type -> edgeward.v1.InspectPartitionsRequest
-	39, // 43: edgeward.v1.Cluster.FenceZone:input_type -> edgeward.v1.FenceZoneRequest
-	41, // 44: edgeward.v1.Cluster.WriteOffPartition:input_type -> edgeward.v1.WriteOffPartitionRequest
-	6,  // 45: edgeward.v1.Cluster.GetTopology:output_type -> edgeward.v1.Topology
-	19, // 46: edgeward.v1.Cluster.GetStatus:output_type -> edgeward.v1.NodeStatus
-	8,  // 47: edgeward.v1.Cluster.ListKeyspaces:output_type -> edgeward.v1.ListKeyspacesResponse
-	9,  // 48: edgeward.v1.Cluster.CreateKeyspace:output_type -> edgeward.v1.Keyspace
-	30, // 49: edgeward.v1.Cluster.ListPartitions:output_type -> edgeward.v1.ListPartitionsResponse
-	14, // 50: edgeward.v1.Cluster.ListSigningKeys:output_type -> edgeward.v1.ListSigningKeysResponse
-	12, // 51: edgeward.v1.Cluster.AddSigningKey:output_type -> edgeward.v1.SigningKey
-	12, // 52: edgeward.v1.Cluster.RetireSigningKey:output_type -> edgeward.v1.SigningKey
-	17, // 53: edgeward.v1.Cluster.RevokeToken:output_type -> edgeward.v1.RevokeTokenResponse
-	25, // 54: edgeward.v1.Cluster.GetTopologyFile:output_type -> edgeward.v1.TopologyFile
-	25, // 55: edgeward.v1.Cluster.ApplyTopologyFile:output_type -> edgeward.v1.TopologyFile
-	25, // 56: edgeward.v1.Cluster.SetNodeState:output_type -> edgeward.v1.TopologyFile
-	28, // 57: edgeward.v1.Cluster.GetReliance:output_type -> edgeward.v1.Reliance
-	34, // 58: edgeward.v1.Cluster.ExportPartition:output_type -> edgeward.v1.ExportPartitionResponse
-	36, // 59: edgeward.v1.Cluster.RestorePartition:output_type -> edgeward.v1.RestorePartitionResponse
-	38, // 60: edgeward.v1.Cluster.InspectPartitions:output_type -> edgeward.v1.InspectPartitionsResponse
-	40, // 61: edgeward.v1.Cluster.FenceZone:output_type -> edgeward.v1.FenceZoneResponse
-	42, // 62: edgeward.v1.Cluster.WriteOffPartition:output_type -> edgeward.v1.WriteOffPartitionResponse
-	45, // [45:63] is the sub-list for method output_type
-	27, // [27:45] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	47, // 14: edgeward.v1.ListPartitionsResponse.registries:type_name -> edgeward.v1.ListPartitionsResponse.Entry
+	32, // 15: edgeward.v1.PartitionSummary.issue_times:type_name -> edgeward.v1.TimeRange
+	31, // 16: edgeward.v1.ExportPartitionResponse.summary:type_name -> edgeward.v1.PartitionSummary
+	50, // 17: edgeward.v1.ExportPartitionResponse.items:type_name -> edgeward.v1.Item
+	3,  // 18: edgeward.v1.RestorePartitionRequest.replaces:type_name -> edgeward.v1.RestorePartitionRequest.Replaces
+	31, // 19: edgeward.v1.RestorePartitionRequest.source:type_name -> edgeward.v1.PartitionSummary
+	50, // 20: edgeward.v1.RestorePartitionRequest.items:type_name -> edgeward.v1.Item
+	4,  // 21: edgeward.v1.RestorePartitionResponse.outcome:type_name -> edgeward.v1.RestorePartitionResponse.Outcome
+	48, // 22: edgeward.v1.InspectPartitionsResponse.records:type_name -> edgeward.v1.InspectPartitionsResponse.Record
+	49, // 23: edgeward.v1.InspectPartitionsResponse.zones:type_name -> edgeward.v1.InspectPartitionsResponse.ZonesEntry
+	44, // 24: edgeward.v1.Topology.Zone.sites:type_name -> edgeward.v1.Topology.Site
+	45, // 25: edgeward.v1.Topology.Site.nodes:type_name -> edgeward.v1.Topology.Node
+	51, // 26: edgeward.v1.ListPartitionsResponse.Entry.floor:type_name -> edgeward.v1.Ballot
+	52, // 27: edgeward.v1.InspectPartitionsResponse.Record.live_intents:type_name -> edgeward.v1.Intent
+	5,  // 28: edgeward.v1.Cluster.GetTopology:input_type -> edgeward.v1.GetTopologyRequest
+	18, // 29: edgeward.v1.Cluster.GetStatus:input_type -> edgeward.v1.GetStatusRequest
+	7,  // 30: edgeward.v1.Cluster.ListKeyspaces:input_type -> edgeward.v1.ListKeyspacesRequest
+	9,  // 31: edgeward.v1.Cluster.CreateKeyspace:input_type -> edgeward.v1.Keyspace
+	29, // 32: edgeward.v1.Cluster.ListPartitions:input_type -> edgeward.v1.ListPartitionsRequest
+	13, // 33: edgeward.v1.Cluster.ListSigningKeys:input_type -> edgeward.v1.ListSigningKeysRequest
+	12, // 34: edgeward.v1.Cluster.AddSigningKey:input_type -> edgeward.v1.SigningKey
+	15, // 35: edgeward.v1.Cluster.RetireSigningKey:input_type -> edgeward.v1.RetireSigningKeyRequest
+	16, // 36: edgeward.v1.Cluster.RevokeToken:input_type -> edgeward.v1.RevokeTokenRequest
+	24, // 37: edgeward.v1.Cluster.GetTopologyFile:input_type -> edgeward.v1.GetTopologyFileRequest
+	25, // 38: edgeward.v1.Cluster.ApplyTopologyFile:input_type -> edgeward.v1.TopologyFile
+	26, // 39: edgeward.v1.Cluster.SetNodeState:input_type -> edgeward.v1.SetNodeStateRequest
+	27, // 40: edgeward.v1.Cluster.GetReliance:input_type -> edgeward.v1.GetRelianceRequest
+	33, // 41: edgeward.v1.Cluster.ExportPartition:input_type -> edgeward.v1.ExportPartitionRequest
+	35, // 42: edgeward.v1.Cluster.RestorePartition:input_type -> edgeward.v1.RestorePartitionRequest
+	37, // 43: edgeward.v1.Cluster.InspectPartitions:input_type -> edgeward.v1.InspectPartitionsRequest
+	39, // 44: edgeward.v1.Cluster.FenceZone:input_type -> edgeward.v1.FenceZoneRequest
+	41, // 45: edgeward.v1.Cluster.WriteOffPartition:input_type -> edgeward.v1.WriteOffPartitionRequest
+	6,  // 46: edgeward.v1.Cluster.GetTopology:output_type -> edgeward.v1.Topology
+	19, // 47: edgeward.v1.Cluster.GetStatus:output_type -> edgeward.v1.NodeStatus
+	8,  // 48: edgeward.v1.Cluster.ListKeyspaces:output_type -> edgeward.v1.ListKeyspacesResponse
+	9,  // 49: edgeward.v1.Cluster.CreateKeyspace:output_type -> edgeward.v1.Keyspace
+	30, // 50: edgeward.v1.Cluster.ListPartitions:output_type -> edgeward.v1.ListPartitionsResponse
+	14, // 51: edgeward.v1.Cluster.ListSigningKeys:output_type -> edgeward.v1.ListSigningKeysResponse
+	12, // 52: edgeward.v1.Cluster.AddSigningKey:output_type -> edgeward.v1.SigningKey
+	12, // 53: edgeward.v1.Cluster.RetireSigningKey:output_type -> edgeward.v1.SigningKey
+	17, // 54: edgeward.v1.Cluster.RevokeToken:output_type -> edgeward.v1.RevokeTokenResponse
+	25, // 55: edgeward.v1.Cluster.GetTopologyFile:output_type -> edgeward.v1.TopologyFile
+	25, // 56: edgeward.v1.Cluster.ApplyTopologyFile:output_type -> edgeward.v1.TopologyFile
+	25, // 57: edgeward.v1.Cluster.SetNodeState:output_type -> edgeward.v1.TopologyFile
+	28, // 58: edgeward.v1.Cluster.GetReliance:output_type -> edgeward.v1.Reliance
+	34, // 59: edgeward.v1.Cluster.ExportPartition:output_type -> edgeward.v1.ExportPartitionResponse
+	36, // 60: edgeward.v1.Cluster.RestorePartition:output_type -> edgeward.v1.RestorePartitionResponse
+	38, // 61: edgeward.v1.Cluster.InspectPartitions:output_type -> edgeward.v1.InspectPartitionsResponse
+	40, // 62: edgeward.v1.Cluster.FenceZone:output_type -> edgeward.v1.FenceZoneResponse
+	42, // 63: edgeward.v1.Cluster.WriteOffPartition:output_type -> edgeward.v1.WriteOffPartitionResponse
+	46, // [46:64] is the sub-list for method output_type
+	28, // [28:46] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_edgeward_v1_cluster_proto_init() }

@@ -248,6 +248,9 @@ const (
 	Reason_REASON_REQUEST_ID_EXPIRED Reason = 53
 	// OUT_OF_RANGE. The watcher is too far behind: scan, then watch after the scan's version.
 	Reason_REASON_CHANGES_GONE Reason = 54
+	// NOT_FOUND. The partition has an issued name, and was deleted or has outlived its lifetime. A name
+	// of that form which was never issued gives this too.
+	Reason_REASON_FINISHED Reason = 55
 )
 
 // Enum value maps for Reason.
@@ -293,6 +296,7 @@ var (
 		52: "REASON_REQUEST_ID_FROM_FUTURE",
 		53: "REASON_REQUEST_ID_EXPIRED",
 		54: "REASON_CHANGES_GONE",
+		55: "REASON_FINISHED",
 	}
 	Reason_value = map[string]int32{
 		"REASON_UNSPECIFIED":            0,
@@ -335,6 +339,7 @@ var (
 		"REASON_REQUEST_ID_FROM_FUTURE": 52,
 		"REASON_REQUEST_ID_EXPIRED":     53,
 		"REASON_CHANGES_GONE":           54,
+		"REASON_FINISHED":               55,
 	}
 )
 
@@ -413,7 +418,7 @@ func (x Edit_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Edit_Kind.Descriptor instead.
 func (Edit_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{21, 0}
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{23, 0}
 }
 
 // Why it happened.
@@ -481,7 +486,7 @@ func (x MoveRecord_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use MoveRecord_Cause.Descriptor instead.
 func (MoveRecord_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{31, 0}
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{33, 0}
 }
 
 // What the request was waiting for. SDKs add the first two, and nodes report the others.
@@ -577,7 +582,7 @@ func (x Span_Stage) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Span_Stage.Descriptor instead.
 func (Span_Stage) EnumDescriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{37, 0}
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{39, 0}
 }
 
 // A key as it is stored.
@@ -1766,6 +1771,162 @@ func (*Action_Max_) isAction_Kind() {}
 
 func (*Action_DeleteRange_) isAction_Kind() {}
 
+// Creates a partition whose name the cluster chooses. A retry, through any node, must repeat every
+// field, and then gets the same name and the same result.
+type IssuePartitionRequest struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Keyspace string                 `protobuf:"bytes,1,opt,name=keyspace,proto3" json:"keyspace,omitempty"`
+	// The name begins with this, which may be empty. Treat the rest as opaque.
+	Prefix    []byte `protobuf:"bytes,2,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	RequestId []byte `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// Required: the caller's zone at the first attempt. It decides between attempts that race, so a
+	// retry from another zone must still name this one.
+	Zone string `protobuf:"bytes,4,opt,name=zone,proto3" json:"zone,omitempty"`
+	// Required, and at most 30 days: the partition finishes this long after the time in `request_id`,
+	// unless it is deleted sooner. Nothing extends it.
+	LifetimeMs uint64 `protobuf:"varint,5,opt,name=lifetime_ms,json=lifetimeMs,proto3" json:"lifetime_ms,omitempty"`
+	// The first transaction.
+	Actions       []*Action `protobuf:"bytes,6,rep,name=actions,proto3" json:"actions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IssuePartitionRequest) Reset() {
+	*x = IssuePartitionRequest{}
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IssuePartitionRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IssuePartitionRequest) ProtoMessage() {}
+
+func (x *IssuePartitionRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IssuePartitionRequest.ProtoReflect.Descriptor instead.
+func (*IssuePartitionRequest) Descriptor() ([]byte, []int) {
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *IssuePartitionRequest) GetKeyspace() string {
+	if x != nil {
+		return x.Keyspace
+	}
+	return ""
+}
+
+func (x *IssuePartitionRequest) GetPrefix() []byte {
+	if x != nil {
+		return x.Prefix
+	}
+	return nil
+}
+
+func (x *IssuePartitionRequest) GetRequestId() []byte {
+	if x != nil {
+		return x.RequestId
+	}
+	return nil
+}
+
+func (x *IssuePartitionRequest) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
+}
+
+func (x *IssuePartitionRequest) GetLifetimeMs() uint64 {
+	if x != nil {
+		return x.LifetimeMs
+	}
+	return 0
+}
+
+func (x *IssuePartitionRequest) GetActions() []*Action {
+	if x != nil {
+		return x.Actions
+	}
+	return nil
+}
+
+// A new partition.
+type IssuePartitionResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Its name, for every later request. It is text if the prefix is.
+	Partition []byte `protobuf:"bytes,1,opt,name=partition,proto3" json:"partition,omitempty"`
+	// When its lifetime is over, in milliseconds since 1970.
+	EndsAtMs uint64 `protobuf:"varint,2,opt,name=ends_at_ms,json=endsAtMs,proto3" json:"ends_at_ms,omitempty"`
+	// What the first transaction did, and who leads.
+	Write         *WriteResponse `protobuf:"bytes,3,opt,name=write,proto3" json:"write,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IssuePartitionResponse) Reset() {
+	*x = IssuePartitionResponse{}
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IssuePartitionResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IssuePartitionResponse) ProtoMessage() {}
+
+func (x *IssuePartitionResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IssuePartitionResponse.ProtoReflect.Descriptor instead.
+func (*IssuePartitionResponse) Descriptor() ([]byte, []int) {
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *IssuePartitionResponse) GetPartition() []byte {
+	if x != nil {
+		return x.Partition
+	}
+	return nil
+}
+
+func (x *IssuePartitionResponse) GetEndsAtMs() uint64 {
+	if x != nil {
+		return x.EndsAtMs
+	}
+	return 0
+}
+
+func (x *IssuePartitionResponse) GetWrite() *WriteResponse {
+	if x != nil {
+		return x.Write
+	}
+	return nil
+}
+
 // Removes every key of a partition.
 type DeletePartitionRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1778,7 +1939,7 @@ type DeletePartitionRequest struct {
 
 func (x *DeletePartitionRequest) Reset() {
 	*x = DeletePartitionRequest{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[14]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1790,7 +1951,7 @@ func (x *DeletePartitionRequest) String() string {
 func (*DeletePartitionRequest) ProtoMessage() {}
 
 func (x *DeletePartitionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[14]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1803,7 +1964,7 @@ func (x *DeletePartitionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeletePartitionRequest.ProtoReflect.Descriptor instead.
 func (*DeletePartitionRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{14}
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *DeletePartitionRequest) GetKeyspace() string {
@@ -1841,7 +2002,7 @@ type ExpirePartitionRequest struct {
 
 func (x *ExpirePartitionRequest) Reset() {
 	*x = ExpirePartitionRequest{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[15]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1853,7 +2014,7 @@ func (x *ExpirePartitionRequest) String() string {
 func (*ExpirePartitionRequest) ProtoMessage() {}
 
 func (x *ExpirePartitionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[15]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1866,7 +2027,7 @@ func (x *ExpirePartitionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpirePartitionRequest.ProtoReflect.Descriptor instead.
 func (*ExpirePartitionRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{15}
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ExpirePartitionRequest) GetKeyspace() string {
@@ -1916,7 +2077,7 @@ type WriteResponse struct {
 
 func (x *WriteResponse) Reset() {
 	*x = WriteResponse{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[16]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1928,7 +2089,7 @@ func (x *WriteResponse) String() string {
 func (*WriteResponse) ProtoMessage() {}
 
 func (x *WriteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[16]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1941,7 +2102,7 @@ func (x *WriteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResponse.ProtoReflect.Descriptor instead.
 func (*WriteResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{16}
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *WriteResponse) GetVersion() uint64 {
@@ -1998,7 +2159,7 @@ type ActionResult struct {
 
 func (x *ActionResult) Reset() {
 	*x = ActionResult{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[17]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2010,7 +2171,7 @@ func (x *ActionResult) String() string {
 func (*ActionResult) ProtoMessage() {}
 
 func (x *ActionResult) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[17]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2023,7 +2184,7 @@ func (x *ActionResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActionResult.ProtoReflect.Descriptor instead.
 func (*ActionResult) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{17}
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ActionResult) GetKind() isActionResult_Kind {
@@ -2130,7 +2291,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[18]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2142,7 +2303,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[18]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2155,7 +2316,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{18}
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *WatchRequest) GetKeyspace() string {
@@ -2199,7 +2360,7 @@ type WatchResponse struct {
 
 func (x *WatchResponse) Reset() {
 	*x = WatchResponse{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[19]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2211,7 +2372,7 @@ func (x *WatchResponse) String() string {
 func (*WatchResponse) ProtoMessage() {}
 
 func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[19]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2224,7 +2385,7 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{19}
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *WatchResponse) GetThrough() uint64 {
@@ -2260,7 +2421,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[20]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2272,7 +2433,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[20]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2285,7 +2446,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{20}
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Change) GetVersion() uint64 {
@@ -2318,7 +2479,7 @@ type Edit struct {
 
 func (x *Edit) Reset() {
 	*x = Edit{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[21]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2330,7 +2491,7 @@ func (x *Edit) String() string {
 func (*Edit) ProtoMessage() {}
 
 func (x *Edit) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[21]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2343,7 +2504,7 @@ func (x *Edit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Edit.ProtoReflect.Descriptor instead.
 func (*Edit) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{21}
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Edit) GetKind() Edit_Kind {
@@ -2394,7 +2555,7 @@ type CreatePartitionsRequest struct {
 
 func (x *CreatePartitionsRequest) Reset() {
 	*x = CreatePartitionsRequest{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[22]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2406,7 +2567,7 @@ func (x *CreatePartitionsRequest) String() string {
 func (*CreatePartitionsRequest) ProtoMessage() {}
 
 func (x *CreatePartitionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[22]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2419,7 +2580,7 @@ func (x *CreatePartitionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreatePartitionsRequest.ProtoReflect.Descriptor instead.
 func (*CreatePartitionsRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{22}
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *CreatePartitionsRequest) GetKeyspace() string {
@@ -2454,7 +2615,7 @@ type CreatePartitionsResponse struct {
 
 func (x *CreatePartitionsResponse) Reset() {
 	*x = CreatePartitionsResponse{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[23]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2466,7 +2627,7 @@ func (x *CreatePartitionsResponse) String() string {
 func (*CreatePartitionsResponse) ProtoMessage() {}
 
 func (x *CreatePartitionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[23]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2479,7 +2640,7 @@ func (x *CreatePartitionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreatePartitionsResponse.ProtoReflect.Descriptor instead.
 func (*CreatePartitionsResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{23}
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *CreatePartitionsResponse) GetCreations() []*CreatePartitionsResponse_Creation {
@@ -2501,7 +2662,7 @@ type CreatePartitionRequest struct {
 
 func (x *CreatePartitionRequest) Reset() {
 	*x = CreatePartitionRequest{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[24]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2513,7 +2674,7 @@ func (x *CreatePartitionRequest) String() string {
 func (*CreatePartitionRequest) ProtoMessage() {}
 
 func (x *CreatePartitionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[24]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2526,7 +2687,7 @@ func (x *CreatePartitionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreatePartitionRequest.ProtoReflect.Descriptor instead.
 func (*CreatePartitionRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{24}
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *CreatePartitionRequest) GetKeyspace() string {
@@ -2561,7 +2722,7 @@ type LocateRequest struct {
 
 func (x *LocateRequest) Reset() {
 	*x = LocateRequest{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[25]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2573,7 +2734,7 @@ func (x *LocateRequest) String() string {
 func (*LocateRequest) ProtoMessage() {}
 
 func (x *LocateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[25]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2586,7 +2747,7 @@ func (x *LocateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateRequest.ProtoReflect.Descriptor instead.
 func (*LocateRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{25}
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *LocateRequest) GetKeyspace() string {
@@ -2615,7 +2776,7 @@ type MoveRequest struct {
 
 func (x *MoveRequest) Reset() {
 	*x = MoveRequest{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[26]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2627,7 +2788,7 @@ func (x *MoveRequest) String() string {
 func (*MoveRequest) ProtoMessage() {}
 
 func (x *MoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[26]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2640,7 +2801,7 @@ func (x *MoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveRequest.ProtoReflect.Descriptor instead.
 func (*MoveRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{26}
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *MoveRequest) GetKeyspace() string {
@@ -2677,7 +2838,7 @@ type PinRequest struct {
 
 func (x *PinRequest) Reset() {
 	*x = PinRequest{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[27]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2689,7 +2850,7 @@ func (x *PinRequest) String() string {
 func (*PinRequest) ProtoMessage() {}
 
 func (x *PinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[27]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2702,7 +2863,7 @@ func (x *PinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinRequest.ProtoReflect.Descriptor instead.
 func (*PinRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{27}
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *PinRequest) GetKeyspace() string {
@@ -2756,7 +2917,7 @@ type Location struct {
 
 func (x *Location) Reset() {
 	*x = Location{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[28]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2768,7 +2929,7 @@ func (x *Location) String() string {
 func (*Location) ProtoMessage() {}
 
 func (x *Location) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[28]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2781,7 +2942,7 @@ func (x *Location) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Location.ProtoReflect.Descriptor instead.
 func (*Location) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{28}
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Location) GetVersion() uint64 {
@@ -2881,7 +3042,7 @@ type Ballot struct {
 
 func (x *Ballot) Reset() {
 	*x = Ballot{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[29]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2893,7 +3054,7 @@ func (x *Ballot) String() string {
 func (*Ballot) ProtoMessage() {}
 
 func (x *Ballot) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[29]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2906,7 +3067,7 @@ func (x *Ballot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ballot.ProtoReflect.Descriptor instead.
 func (*Ballot) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{29}
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Ballot) GetGeneration() uint32 {
@@ -2949,7 +3110,7 @@ type Intent struct {
 
 func (x *Intent) Reset() {
 	*x = Intent{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[30]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2961,7 +3122,7 @@ func (x *Intent) String() string {
 func (*Intent) ProtoMessage() {}
 
 func (x *Intent) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[30]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2974,7 +3135,7 @@ func (x *Intent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Intent.ProtoReflect.Descriptor instead.
 func (*Intent) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{30}
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Intent) GetBallot() *Ballot {
@@ -3011,7 +3172,7 @@ type MoveRecord struct {
 
 func (x *MoveRecord) Reset() {
 	*x = MoveRecord{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[31]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3023,7 +3184,7 @@ func (x *MoveRecord) String() string {
 func (*MoveRecord) ProtoMessage() {}
 
 func (x *MoveRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[31]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3036,7 +3197,7 @@ func (x *MoveRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveRecord.ProtoReflect.Descriptor instead.
 func (*MoveRecord) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{31}
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *MoveRecord) GetUnixMs() uint64 {
@@ -3080,7 +3241,7 @@ type StreamHello struct {
 
 func (x *StreamHello) Reset() {
 	*x = StreamHello{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[32]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3092,7 +3253,7 @@ func (x *StreamHello) String() string {
 func (*StreamHello) ProtoMessage() {}
 
 func (x *StreamHello) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[32]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3105,7 +3266,7 @@ func (x *StreamHello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamHello.ProtoReflect.Descriptor instead.
 func (*StreamHello) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{32}
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *StreamHello) GetToken() string {
@@ -3137,7 +3298,7 @@ type CallBatch struct {
 
 func (x *CallBatch) Reset() {
 	*x = CallBatch{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[33]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3149,7 +3310,7 @@ func (x *CallBatch) String() string {
 func (*CallBatch) ProtoMessage() {}
 
 func (x *CallBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[33]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3162,7 +3323,7 @@ func (x *CallBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallBatch.ProtoReflect.Descriptor instead.
 func (*CallBatch) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{33}
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *CallBatch) GetCalls() []*Call {
@@ -3211,6 +3372,7 @@ type Call struct {
 	//	*Call_Move
 	//	*Call_Pin
 	//	*Call_Count
+	//	*Call_IssuePartition
 	Request isCall_Request `protobuf_oneof:"request"`
 	// Asks for `Reply.trace`.
 	Trace         bool `protobuf:"varint,16,opt,name=trace,proto3" json:"trace,omitempty"`
@@ -3220,7 +3382,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[34]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3232,7 +3394,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[34]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3245,7 +3407,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{34}
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Call) GetTag() uint64 {
@@ -3395,6 +3557,15 @@ func (x *Call) GetCount() *CountRequest {
 	return nil
 }
 
+func (x *Call) GetIssuePartition() *IssuePartitionRequest {
+	if x != nil {
+		if x, ok := x.Request.(*Call_IssuePartition); ok {
+			return x.IssuePartition
+		}
+	}
+	return nil
+}
+
 func (x *Call) GetTrace() bool {
 	if x != nil {
 		return x.Trace
@@ -3463,6 +3634,10 @@ type Call_Count struct {
 	Count *CountRequest `protobuf:"bytes,20,opt,name=count,proto3,oneof"`
 }
 
+type Call_IssuePartition struct {
+	IssuePartition *IssuePartitionRequest `protobuf:"bytes,17,opt,name=issue_partition,json=issuePartition,proto3,oneof"`
+}
+
 func (*Call_Get) isCall_Request() {}
 
 func (*Call_Put) isCall_Request() {}
@@ -3491,6 +3666,8 @@ func (*Call_Pin) isCall_Request() {}
 
 func (*Call_Count) isCall_Request() {}
 
+func (*Call_IssuePartition) isCall_Request() {}
+
 // What a node sends on a stream.
 type ReplyBatch struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -3517,7 +3694,7 @@ type ReplyBatch struct {
 
 func (x *ReplyBatch) Reset() {
 	*x = ReplyBatch{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[35]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3529,7 +3706,7 @@ func (x *ReplyBatch) String() string {
 func (*ReplyBatch) ProtoMessage() {}
 
 func (x *ReplyBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[35]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3542,7 +3719,7 @@ func (x *ReplyBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplyBatch.ProtoReflect.Descriptor instead.
 func (*ReplyBatch) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{35}
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ReplyBatch) GetReplies() []*Reply {
@@ -3617,6 +3794,7 @@ type Reply struct {
 	//	*Reply_Watch
 	//	*Reply_Location
 	//	*Reply_Count
+	//	*Reply_Issued
 	Response isReply_Response `protobuf_oneof:"response"`
 	// If the call asked: where its time went, from when the node read it until the reply was queued.
 	// It is empty if the call was refused on arrival, or if the node was too far behind to take it.
@@ -3627,7 +3805,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[36]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3639,7 +3817,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[36]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3652,7 +3830,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{36}
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Reply) GetTag() uint64 {
@@ -3741,6 +3919,15 @@ func (x *Reply) GetCount() *CountResponse {
 	return nil
 }
 
+func (x *Reply) GetIssued() *IssuePartitionResponse {
+	if x != nil {
+		if x, ok := x.Response.(*Reply_Issued); ok {
+			return x.Issued
+		}
+	}
+	return nil
+}
+
 func (x *Reply) GetTrace() []*Span {
 	if x != nil {
 		return x.Trace
@@ -3784,6 +3971,10 @@ type Reply_Count struct {
 	Count *CountResponse `protobuf:"bytes,12,opt,name=count,proto3,oneof"`
 }
 
+type Reply_Issued struct {
+	Issued *IssuePartitionResponse `protobuf:"bytes,9,opt,name=issued,proto3,oneof"`
+}
+
 func (*Reply_Error) isReply_Response() {}
 
 func (*Reply_Get) isReply_Response() {}
@@ -3800,6 +3991,8 @@ func (*Reply_Location) isReply_Response() {}
 
 func (*Reply_Count) isReply_Response() {}
 
+func (*Reply_Issued) isReply_Response() {}
+
 // The time that a request spent in one stage. docs/tracing.md says what to do about each.
 type Span struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3811,7 +4004,7 @@ type Span struct {
 
 func (x *Span) Reset() {
 	*x = Span{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[37]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3823,7 +4016,7 @@ func (x *Span) String() string {
 func (*Span) ProtoMessage() {}
 
 func (x *Span) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[37]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3836,7 +4029,7 @@ func (x *Span) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Span.ProtoReflect.Descriptor instead.
 func (*Span) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{37}
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Span) GetStage() Span_Stage {
@@ -3871,7 +4064,7 @@ type TransferRecord struct {
 
 func (x *TransferRecord) Reset() {
 	*x = TransferRecord{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[38]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3883,7 +4076,7 @@ func (x *TransferRecord) String() string {
 func (*TransferRecord) ProtoMessage() {}
 
 func (x *TransferRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[38]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3896,7 +4089,7 @@ func (x *TransferRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferRecord.ProtoReflect.Descriptor instead.
 func (*TransferRecord) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{38}
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *TransferRecord) GetKeyspace() string {
@@ -3953,7 +4146,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[39]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3965,7 +4158,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[39]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3978,7 +4171,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{39}
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Error) GetReason() Reason {
@@ -4035,7 +4228,7 @@ type Action_Put struct {
 
 func (x *Action_Put) Reset() {
 	*x = Action_Put{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[40]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4047,7 +4240,7 @@ func (x *Action_Put) String() string {
 func (*Action_Put) ProtoMessage() {}
 
 func (x *Action_Put) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[40]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4094,7 +4287,7 @@ type Action_Delete struct {
 
 func (x *Action_Delete) Reset() {
 	*x = Action_Delete{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[41]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4106,7 +4299,7 @@ func (x *Action_Delete) String() string {
 func (*Action_Delete) ProtoMessage() {}
 
 func (x *Action_Delete) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[41]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4140,7 +4333,7 @@ type Action_Add struct {
 
 func (x *Action_Add) Reset() {
 	*x = Action_Add{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[42]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4152,7 +4345,7 @@ func (x *Action_Add) String() string {
 func (*Action_Add) ProtoMessage() {}
 
 func (x *Action_Add) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[42]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4192,7 +4385,7 @@ type Action_Get struct {
 
 func (x *Action_Get) Reset() {
 	*x = Action_Get{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[43]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4204,7 +4397,7 @@ func (x *Action_Get) String() string {
 func (*Action_Get) ProtoMessage() {}
 
 func (x *Action_Get) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[43]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4239,7 +4432,7 @@ type Action_Max struct {
 
 func (x *Action_Max) Reset() {
 	*x = Action_Max{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[44]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4251,7 +4444,7 @@ func (x *Action_Max) String() string {
 func (*Action_Max) ProtoMessage() {}
 
 func (x *Action_Max) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[44]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4296,7 +4489,7 @@ type Action_DeleteRange struct {
 
 func (x *Action_DeleteRange) Reset() {
 	*x = Action_DeleteRange{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[45]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4308,7 +4501,7 @@ func (x *Action_DeleteRange) String() string {
 func (*Action_DeleteRange) ProtoMessage() {}
 
 func (x *Action_DeleteRange) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[45]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4363,7 +4556,7 @@ type ActionResult_Got struct {
 
 func (x *ActionResult_Got) Reset() {
 	*x = ActionResult_Got{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[46]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4375,7 +4568,7 @@ func (x *ActionResult_Got) String() string {
 func (*ActionResult_Got) ProtoMessage() {}
 
 func (x *ActionResult_Got) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[46]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4388,7 +4581,7 @@ func (x *ActionResult_Got) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActionResult_Got.ProtoReflect.Descriptor instead.
 func (*ActionResult_Got) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{17, 0}
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{19, 0}
 }
 
 func (x *ActionResult_Got) GetItem() *Item {
@@ -4411,7 +4604,7 @@ type ActionResult_Max struct {
 
 func (x *ActionResult_Max) Reset() {
 	*x = ActionResult_Max{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[47]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4423,7 +4616,7 @@ func (x *ActionResult_Max) String() string {
 func (*ActionResult_Max) ProtoMessage() {}
 
 func (x *ActionResult_Max) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[47]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4436,7 +4629,7 @@ func (x *ActionResult_Max) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActionResult_Max.ProtoReflect.Descriptor instead.
 func (*ActionResult_Max) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{17, 1}
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{19, 1}
 }
 
 func (x *ActionResult_Max) GetValue() int64 {
@@ -4465,7 +4658,7 @@ type ActionResult_DeletedRange struct {
 
 func (x *ActionResult_DeletedRange) Reset() {
 	*x = ActionResult_DeletedRange{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[48]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4477,7 +4670,7 @@ func (x *ActionResult_DeletedRange) String() string {
 func (*ActionResult_DeletedRange) ProtoMessage() {}
 
 func (x *ActionResult_DeletedRange) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[48]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4490,7 +4683,7 @@ func (x *ActionResult_DeletedRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ActionResult_DeletedRange.ProtoReflect.Descriptor instead.
 func (*ActionResult_DeletedRange) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{17, 2}
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{19, 2}
 }
 
 func (x *ActionResult_DeletedRange) GetCount() uint32 {
@@ -4520,7 +4713,7 @@ type CreatePartitionsResponse_Creation struct {
 
 func (x *CreatePartitionsResponse_Creation) Reset() {
 	*x = CreatePartitionsResponse_Creation{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[49]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4532,7 +4725,7 @@ func (x *CreatePartitionsResponse_Creation) String() string {
 func (*CreatePartitionsResponse_Creation) ProtoMessage() {}
 
 func (x *CreatePartitionsResponse_Creation) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[49]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4545,7 +4738,7 @@ func (x *CreatePartitionsResponse_Creation) ProtoReflect() protoreflect.Message 
 
 // Deprecated: Use CreatePartitionsResponse_Creation.ProtoReflect.Descriptor instead.
 func (*CreatePartitionsResponse_Creation) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{23, 0}
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{25, 0}
 }
 
 func (x *CreatePartitionsResponse_Creation) GetPartition() []byte {
@@ -4579,7 +4772,7 @@ type Intent_Group struct {
 
 func (x *Intent_Group) Reset() {
 	*x = Intent_Group{}
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[50]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4591,7 +4784,7 @@ func (x *Intent_Group) String() string {
 func (*Intent_Group) ProtoMessage() {}
 
 func (x *Intent_Group) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_edgeward_proto_msgTypes[50]
+	mi := &file_edgeward_v1_edgeward_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4604,7 +4797,7 @@ func (x *Intent_Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Intent_Group.ProtoReflect.Descriptor instead.
 func (*Intent_Group) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{30, 0}
+	return file_edgeward_v1_edgeward_proto_rawDescGZIP(), []int{32, 0}
 }
 
 func (x *Intent_Group) GetNodes() []uint32 {
@@ -4736,7 +4929,21 @@ const file_edgeward_v1_edgeward_proto_rawDesc = "" +
 	"\x06prefix\x18\x03 \x01(\fR\x06prefix\x12\x14\n" +
 	"\x05limit\x18\x04 \x01(\rR\x05limitB\x06\n" +
 	"\x04_endB\x06\n" +
-	"\x04kind\"q\n" +
+	"\x04kind\"\xce\x01\n" +
+	"\x15IssuePartitionRequest\x12\x1a\n" +
+	"\bkeyspace\x18\x01 \x01(\tR\bkeyspace\x12\x16\n" +
+	"\x06prefix\x18\x02 \x01(\fR\x06prefix\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x03 \x01(\fR\trequestId\x12\x12\n" +
+	"\x04zone\x18\x04 \x01(\tR\x04zone\x12\x1f\n" +
+	"\vlifetime_ms\x18\x05 \x01(\x04R\n" +
+	"lifetimeMs\x12-\n" +
+	"\aactions\x18\x06 \x03(\v2\x13.edgeward.v1.ActionR\aactions\"\x86\x01\n" +
+	"\x16IssuePartitionResponse\x12\x1c\n" +
+	"\tpartition\x18\x01 \x01(\fR\tpartition\x12\x1c\n" +
+	"\n" +
+	"ends_at_ms\x18\x02 \x01(\x04R\bendsAtMs\x120\n" +
+	"\x05write\x18\x03 \x01(\v2\x1a.edgeward.v1.WriteResponseR\x05write\"q\n" +
 	"\x16DeletePartitionRequest\x12\x1a\n" +
 	"\bkeyspace\x18\x01 \x01(\tR\bkeyspace\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\fR\tpartition\x12\x1d\n" +
@@ -4876,7 +5083,7 @@ const file_edgeward_v1_edgeward_proto_rawDesc = "" +
 	"\tCallBatch\x12'\n" +
 	"\x05calls\x18\x01 \x03(\v2\x11.edgeward.v1.CallR\x05calls\x12\x12\n" +
 	"\x04ping\x18\x02 \x01(\bR\x04ping\x12\x16\n" +
-	"\x06demand\x18\x03 \x01(\x04R\x06demand\"\xfc\x06\n" +
+	"\x06demand\x18\x03 \x01(\x04R\x06demand\"\xcb\a\n" +
 	"\x04Call\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x1d\n" +
 	"\n" +
@@ -4895,7 +5102,8 @@ const file_edgeward_v1_edgeward_proto_rawDesc = "" +
 	"\x06locate\x18\r \x01(\v2\x1a.edgeward.v1.LocateRequestH\x00R\x06locate\x12.\n" +
 	"\x04move\x18\x0e \x01(\v2\x18.edgeward.v1.MoveRequestH\x00R\x04move\x12+\n" +
 	"\x03pin\x18\x0f \x01(\v2\x17.edgeward.v1.PinRequestH\x00R\x03pin\x121\n" +
-	"\x05count\x18\x14 \x01(\v2\x19.edgeward.v1.CountRequestH\x00R\x05count\x12\x14\n" +
+	"\x05count\x18\x14 \x01(\v2\x19.edgeward.v1.CountRequestH\x00R\x05count\x12M\n" +
+	"\x0fissue_partition\x18\x11 \x01(\v2\".edgeward.v1.IssuePartitionRequestH\x00R\x0eissuePartition\x12\x14\n" +
 	"\x05trace\x18\x10 \x01(\bR\x05traceB\t\n" +
 	"\arequest\"\x8a\x02\n" +
 	"\n" +
@@ -4908,7 +5116,7 @@ const file_edgeward_v1_edgeward_proto_rawDesc = "" +
 	"call_limit\x18\x05 \x01(\x04R\tcallLimit\x12\x1e\n" +
 	"\vmax_wait_ms\x18\x06 \x01(\rR\tmaxWaitMs\x12\x12\n" +
 	"\x04slow\x18\a \x01(\bR\x04slow\x12(\n" +
-	"\x05error\x18\x0f \x01(\v2\x12.edgeward.v1.ErrorR\x05error\"\xe4\x03\n" +
+	"\x05error\x18\x0f \x01(\v2\x12.edgeward.v1.ErrorR\x05error\"\xa3\x04\n" +
 	"\x05Reply\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12*\n" +
 	"\x05error\x18\x02 \x01(\v2\x12.edgeward.v1.ErrorH\x00R\x05error\x12,\n" +
@@ -4918,7 +5126,8 @@ const file_edgeward_v1_edgeward_proto_rawDesc = "" +
 	"\aoutcome\x18\x06 \x01(\v2\x1c.edgeward.v1.OutcomeResponseH\x00R\aoutcome\x122\n" +
 	"\x05watch\x18\a \x01(\v2\x1a.edgeward.v1.WatchResponseH\x00R\x05watch\x123\n" +
 	"\blocation\x18\b \x01(\v2\x15.edgeward.v1.LocationH\x00R\blocation\x122\n" +
-	"\x05count\x18\f \x01(\v2\x1a.edgeward.v1.CountResponseH\x00R\x05count\x12'\n" +
+	"\x05count\x18\f \x01(\v2\x1a.edgeward.v1.CountResponseH\x00R\x05count\x12=\n" +
+	"\x06issued\x18\t \x01(\v2#.edgeward.v1.IssuePartitionResponseH\x00R\x06issued\x12'\n" +
 	"\x05trace\x18\x0f \x03(\v2\x11.edgeward.v1.SpanR\x05traceB\n" +
 	"\n" +
 	"\bresponse\"\xe0\x02\n" +
@@ -4970,7 +5179,7 @@ const file_edgeward_v1_edgeward_proto_rawDesc = "" +
 	"\fFATE_UNKNOWN\x10\x00\x12\x0e\n" +
 	"\n" +
 	"FATE_RETRY\x10\x01\x12\x10\n" +
-	"\fFATE_REFUSED\x10\x02*\x93\b\n" +
+	"\fFATE_REFUSED\x10\x02*\xa8\b\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11REASON_OVERLOADED\x10\x01\x12\x16\n" +
@@ -5012,7 +5221,8 @@ const file_edgeward_v1_edgeward_proto_rawDesc = "" +
 	"\x18REASON_REQUEST_ID_REUSED\x103\x12!\n" +
 	"\x1dREASON_REQUEST_ID_FROM_FUTURE\x104\x12\x1d\n" +
 	"\x19REASON_REQUEST_ID_EXPIRED\x105\x12\x17\n" +
-	"\x13REASON_CHANGES_GONE\x1062\xfe\a\n" +
+	"\x13REASON_CHANGES_GONE\x106\x12\x13\n" +
+	"\x0fREASON_FINISHED\x1072\xd9\b\n" +
 	"\x04Data\x128\n" +
 	"\x03Get\x12\x17.edgeward.v1.GetRequest\x1a\x18.edgeward.v1.GetResponse\x12;\n" +
 	"\x04Scan\x12\x18.edgeward.v1.ScanRequest\x1a\x19.edgeward.v1.ScanResponse\x12>\n" +
@@ -5022,7 +5232,8 @@ const file_edgeward_v1_edgeward_proto_rawDesc = "" +
 	"\x05Watch\x12\x19.edgeward.v1.WatchRequest\x1a\x1a.edgeward.v1.WatchResponse0\x01\x12:\n" +
 	"\x03Put\x12\x17.edgeward.v1.PutRequest\x1a\x1a.edgeward.v1.WriteResponse\x12@\n" +
 	"\x06Delete\x12\x1a.edgeward.v1.DeleteRequest\x1a\x1a.edgeward.v1.WriteResponse\x12D\n" +
-	"\bTransact\x12\x1c.edgeward.v1.TransactRequest\x1a\x1a.edgeward.v1.WriteResponse\x12R\n" +
+	"\bTransact\x12\x1c.edgeward.v1.TransactRequest\x1a\x1a.edgeward.v1.WriteResponse\x12Y\n" +
+	"\x0eIssuePartition\x12\".edgeward.v1.IssuePartitionRequest\x1a#.edgeward.v1.IssuePartitionResponse\x12R\n" +
 	"\x0fDeletePartition\x12#.edgeward.v1.DeletePartitionRequest\x1a\x1a.edgeward.v1.WriteResponse\x12R\n" +
 	"\x0fExpirePartition\x12#.edgeward.v1.ExpirePartitionRequest\x1a\x1a.edgeward.v1.WriteResponse\x12_\n" +
 	"\x10CreatePartitions\x12$.edgeward.v1.CreatePartitionsRequest\x1a%.edgeward.v1.CreatePartitionsResponse\x127\n" +
@@ -5043,7 +5254,7 @@ func file_edgeward_v1_edgeward_proto_rawDescGZIP() []byte {
 }
 
 var file_edgeward_v1_edgeward_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_edgeward_v1_edgeward_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
+var file_edgeward_v1_edgeward_proto_msgTypes = make([]protoimpl.MessageInfo, 53)
 var file_edgeward_v1_edgeward_proto_goTypes = []any{
 	(Compare)(0),                              // 0: edgeward.v1.Compare
 	(Fate)(0),                                 // 1: edgeward.v1.Fate
@@ -5065,139 +5276,147 @@ var file_edgeward_v1_edgeward_proto_goTypes = []any{
 	(*TransactRequest)(nil),                   // 17: edgeward.v1.TransactRequest
 	(*Condition)(nil),                         // 18: edgeward.v1.Condition
 	(*Action)(nil),                            // 19: edgeward.v1.Action
-	(*DeletePartitionRequest)(nil),            // 20: edgeward.v1.DeletePartitionRequest
-	(*ExpirePartitionRequest)(nil),            // 21: edgeward.v1.ExpirePartitionRequest
-	(*WriteResponse)(nil),                     // 22: edgeward.v1.WriteResponse
-	(*ActionResult)(nil),                      // 23: edgeward.v1.ActionResult
-	(*WatchRequest)(nil),                      // 24: edgeward.v1.WatchRequest
-	(*WatchResponse)(nil),                     // 25: edgeward.v1.WatchResponse
-	(*Change)(nil),                            // 26: edgeward.v1.Change
-	(*Edit)(nil),                              // 27: edgeward.v1.Edit
-	(*CreatePartitionsRequest)(nil),           // 28: edgeward.v1.CreatePartitionsRequest
-	(*CreatePartitionsResponse)(nil),          // 29: edgeward.v1.CreatePartitionsResponse
-	(*CreatePartitionRequest)(nil),            // 30: edgeward.v1.CreatePartitionRequest
-	(*LocateRequest)(nil),                     // 31: edgeward.v1.LocateRequest
-	(*MoveRequest)(nil),                       // 32: edgeward.v1.MoveRequest
-	(*PinRequest)(nil),                        // 33: edgeward.v1.PinRequest
-	(*Location)(nil),                          // 34: edgeward.v1.Location
-	(*Ballot)(nil),                            // 35: edgeward.v1.Ballot
-	(*Intent)(nil),                            // 36: edgeward.v1.Intent
-	(*MoveRecord)(nil),                        // 37: edgeward.v1.MoveRecord
-	(*StreamHello)(nil),                       // 38: edgeward.v1.StreamHello
-	(*CallBatch)(nil),                         // 39: edgeward.v1.CallBatch
-	(*Call)(nil),                              // 40: edgeward.v1.Call
-	(*ReplyBatch)(nil),                        // 41: edgeward.v1.ReplyBatch
-	(*Reply)(nil),                             // 42: edgeward.v1.Reply
-	(*Span)(nil),                              // 43: edgeward.v1.Span
-	(*TransferRecord)(nil),                    // 44: edgeward.v1.TransferRecord
-	(*Error)(nil),                             // 45: edgeward.v1.Error
-	(*Action_Put)(nil),                        // 46: edgeward.v1.Action.Put
-	(*Action_Delete)(nil),                     // 47: edgeward.v1.Action.Delete
-	(*Action_Add)(nil),                        // 48: edgeward.v1.Action.Add
-	(*Action_Get)(nil),                        // 49: edgeward.v1.Action.Get
-	(*Action_Max)(nil),                        // 50: edgeward.v1.Action.Max
-	(*Action_DeleteRange)(nil),                // 51: edgeward.v1.Action.DeleteRange
-	(*ActionResult_Got)(nil),                  // 52: edgeward.v1.ActionResult.Got
-	(*ActionResult_Max)(nil),                  // 53: edgeward.v1.ActionResult.Max
-	(*ActionResult_DeletedRange)(nil),         // 54: edgeward.v1.ActionResult.DeletedRange
-	(*CreatePartitionsResponse_Creation)(nil), // 55: edgeward.v1.CreatePartitionsResponse.Creation
-	(*Intent_Group)(nil),                      // 56: edgeward.v1.Intent.Group
+	(*IssuePartitionRequest)(nil),             // 20: edgeward.v1.IssuePartitionRequest
+	(*IssuePartitionResponse)(nil),            // 21: edgeward.v1.IssuePartitionResponse
+	(*DeletePartitionRequest)(nil),            // 22: edgeward.v1.DeletePartitionRequest
+	(*ExpirePartitionRequest)(nil),            // 23: edgeward.v1.ExpirePartitionRequest
+	(*WriteResponse)(nil),                     // 24: edgeward.v1.WriteResponse
+	(*ActionResult)(nil),                      // 25: edgeward.v1.ActionResult
+	(*WatchRequest)(nil),                      // 26: edgeward.v1.WatchRequest
+	(*WatchResponse)(nil),                     // 27: edgeward.v1.WatchResponse
+	(*Change)(nil),                            // 28: edgeward.v1.Change
+	(*Edit)(nil),                              // 29: edgeward.v1.Edit
+	(*CreatePartitionsRequest)(nil),           // 30: edgeward.v1.CreatePartitionsRequest
+	(*CreatePartitionsResponse)(nil),          // 31: edgeward.v1.CreatePartitionsResponse
+	(*CreatePartitionRequest)(nil),            // 32: edgeward.v1.CreatePartitionRequest
+	(*LocateRequest)(nil),                     // 33: edgeward.v1.LocateRequest
+	(*MoveRequest)(nil),                       // 34: edgeward.v1.MoveRequest
+	(*PinRequest)(nil),                        // 35: edgeward.v1.PinRequest
+	(*Location)(nil),                          // 36: edgeward.v1.Location
+	(*Ballot)(nil),                            // 37: edgeward.v1.Ballot
+	(*Intent)(nil),                            // 38: edgeward.v1.Intent
+	(*MoveRecord)(nil),                        // 39: edgeward.v1.MoveRecord
+	(*StreamHello)(nil),                       // 40: edgeward.v1.StreamHello
+	(*CallBatch)(nil),                         // 41: edgeward.v1.CallBatch
+	(*Call)(nil),                              // 42: edgeward.v1.Call
+	(*ReplyBatch)(nil),                        // 43: edgeward.v1.ReplyBatch
+	(*Reply)(nil),                             // 44: edgeward.v1.Reply
+	(*Span)(nil),                              // 45: edgeward.v1.Span
+	(*TransferRecord)(nil),                    // 46: edgeward.v1.TransferRecord
+	(*Error)(nil),                             // 47: edgeward.v1.Error
+	(*Action_Put)(nil),                        // 48: edgeward.v1.Action.Put
+	(*Action_Delete)(nil),                     // 49: edgeward.v1.Action.Delete
+	(*Action_Add)(nil),                        // 50: edgeward.v1.Action.Add
+	(*Action_Get)(nil),                        // 51: edgeward.v1.Action.Get
+	(*Action_Max)(nil),                        // 52: edgeward.v1.Action.Max
+	(*Action_DeleteRange)(nil),                // 53: edgeward.v1.Action.DeleteRange
+	(*ActionResult_Got)(nil),                  // 54: edgeward.v1.ActionResult.Got
+	(*ActionResult_Max)(nil),                  // 55: edgeward.v1.ActionResult.Max
+	(*ActionResult_DeletedRange)(nil),         // 56: edgeward.v1.ActionResult.DeletedRange
+	(*CreatePartitionsResponse_Creation)(nil), // 57: edgeward.v1.CreatePartitionsResponse.Creation
+	(*Intent_Group)(nil),                      // 58: edgeward.v1.Intent.Group
 }
 var file_edgeward_v1_edgeward_proto_depIdxs = []int32{
 	6,  // 0: edgeward.v1.GetResponse.item:type_name -> edgeward.v1.Item
 	6,  // 1: edgeward.v1.ScanResponse.items:type_name -> edgeward.v1.Item
-	22, // 2: edgeward.v1.OutcomeResponse.written:type_name -> edgeward.v1.WriteResponse
-	45, // 3: edgeward.v1.OutcomeResponse.rejected:type_name -> edgeward.v1.Error
+	24, // 2: edgeward.v1.OutcomeResponse.written:type_name -> edgeward.v1.WriteResponse
+	47, // 3: edgeward.v1.OutcomeResponse.rejected:type_name -> edgeward.v1.Error
 	18, // 4: edgeward.v1.TransactRequest.conditions:type_name -> edgeward.v1.Condition
 	19, // 5: edgeward.v1.TransactRequest.actions:type_name -> edgeward.v1.Action
 	0,  // 6: edgeward.v1.Condition.compare:type_name -> edgeward.v1.Compare
-	46, // 7: edgeward.v1.Action.put:type_name -> edgeward.v1.Action.Put
-	47, // 8: edgeward.v1.Action.delete:type_name -> edgeward.v1.Action.Delete
-	48, // 9: edgeward.v1.Action.add:type_name -> edgeward.v1.Action.Add
-	49, // 10: edgeward.v1.Action.get:type_name -> edgeward.v1.Action.Get
-	50, // 11: edgeward.v1.Action.max:type_name -> edgeward.v1.Action.Max
-	51, // 12: edgeward.v1.Action.delete_range:type_name -> edgeward.v1.Action.DeleteRange
-	23, // 13: edgeward.v1.WriteResponse.results:type_name -> edgeward.v1.ActionResult
-	52, // 14: edgeward.v1.ActionResult.got:type_name -> edgeward.v1.ActionResult.Got
-	53, // 15: edgeward.v1.ActionResult.max:type_name -> edgeward.v1.ActionResult.Max
-	54, // 16: edgeward.v1.ActionResult.deleted_range:type_name -> edgeward.v1.ActionResult.DeletedRange
-	26, // 17: edgeward.v1.WatchResponse.changes:type_name -> edgeward.v1.Change
-	27, // 18: edgeward.v1.Change.edits:type_name -> edgeward.v1.Edit
-	3,  // 19: edgeward.v1.Edit.kind:type_name -> edgeward.v1.Edit.Kind
-	55, // 20: edgeward.v1.CreatePartitionsResponse.creations:type_name -> edgeward.v1.CreatePartitionsResponse.Creation
-	35, // 21: edgeward.v1.Location.ballot:type_name -> edgeward.v1.Ballot
-	36, // 22: edgeward.v1.Location.live_intents:type_name -> edgeward.v1.Intent
-	37, // 23: edgeward.v1.Location.moves:type_name -> edgeward.v1.MoveRecord
-	35, // 24: edgeward.v1.Intent.ballot:type_name -> edgeward.v1.Ballot
-	56, // 25: edgeward.v1.Intent.data_groups:type_name -> edgeward.v1.Intent.Group
-	56, // 26: edgeward.v1.Intent.witness_groups:type_name -> edgeward.v1.Intent.Group
-	4,  // 27: edgeward.v1.MoveRecord.cause:type_name -> edgeward.v1.MoveRecord.Cause
-	40, // 28: edgeward.v1.CallBatch.calls:type_name -> edgeward.v1.Call
-	7,  // 29: edgeward.v1.Call.get:type_name -> edgeward.v1.GetRequest
-	15, // 30: edgeward.v1.Call.put:type_name -> edgeward.v1.PutRequest
-	16, // 31: edgeward.v1.Call.delete:type_name -> edgeward.v1.DeleteRequest
-	9,  // 32: edgeward.v1.Call.scan:type_name -> edgeward.v1.ScanRequest
-	17, // 33: edgeward.v1.Call.transact:type_name -> edgeward.v1.TransactRequest
-	13, // 34: edgeward.v1.Call.outcome:type_name -> edgeward.v1.OutcomeRequest
-	24, // 35: edgeward.v1.Call.watch:type_name -> edgeward.v1.WatchRequest
-	30, // 36: edgeward.v1.Call.create_partition:type_name -> edgeward.v1.CreatePartitionRequest
-	20, // 37: edgeward.v1.Call.delete_partition:type_name -> edgeward.v1.DeletePartitionRequest
-	21, // 38: edgeward.v1.Call.expire_partition:type_name -> edgeward.v1.ExpirePartitionRequest
-	31, // 39: edgeward.v1.Call.locate:type_name -> edgeward.v1.LocateRequest
-	32, // 40: edgeward.v1.Call.move:type_name -> edgeward.v1.MoveRequest
-	33, // 41: edgeward.v1.Call.pin:type_name -> edgeward.v1.PinRequest
-	11, // 42: edgeward.v1.Call.count:type_name -> edgeward.v1.CountRequest
-	42, // 43: edgeward.v1.ReplyBatch.replies:type_name -> edgeward.v1.Reply
-	45, // 44: edgeward.v1.ReplyBatch.error:type_name -> edgeward.v1.Error
-	45, // 45: edgeward.v1.Reply.error:type_name -> edgeward.v1.Error
-	8,  // 46: edgeward.v1.Reply.get:type_name -> edgeward.v1.GetResponse
-	22, // 47: edgeward.v1.Reply.write:type_name -> edgeward.v1.WriteResponse
-	10, // 48: edgeward.v1.Reply.scan:type_name -> edgeward.v1.ScanResponse
-	14, // 49: edgeward.v1.Reply.outcome:type_name -> edgeward.v1.OutcomeResponse
-	25, // 50: edgeward.v1.Reply.watch:type_name -> edgeward.v1.WatchResponse
-	34, // 51: edgeward.v1.Reply.location:type_name -> edgeward.v1.Location
-	12, // 52: edgeward.v1.Reply.count:type_name -> edgeward.v1.CountResponse
-	43, // 53: edgeward.v1.Reply.trace:type_name -> edgeward.v1.Span
-	5,  // 54: edgeward.v1.Span.stage:type_name -> edgeward.v1.Span.Stage
-	2,  // 55: edgeward.v1.Error.reason:type_name -> edgeward.v1.Reason
-	1,  // 56: edgeward.v1.Error.fate:type_name -> edgeward.v1.Fate
-	6,  // 57: edgeward.v1.ActionResult.Got.item:type_name -> edgeward.v1.Item
-	45, // 58: edgeward.v1.CreatePartitionsResponse.Creation.error:type_name -> edgeward.v1.Error
-	7,  // 59: edgeward.v1.Data.Get:input_type -> edgeward.v1.GetRequest
-	9,  // 60: edgeward.v1.Data.Scan:input_type -> edgeward.v1.ScanRequest
-	11, // 61: edgeward.v1.Data.Count:input_type -> edgeward.v1.CountRequest
-	13, // 62: edgeward.v1.Data.Outcome:input_type -> edgeward.v1.OutcomeRequest
-	31, // 63: edgeward.v1.Data.Locate:input_type -> edgeward.v1.LocateRequest
-	24, // 64: edgeward.v1.Data.Watch:input_type -> edgeward.v1.WatchRequest
-	15, // 65: edgeward.v1.Data.Put:input_type -> edgeward.v1.PutRequest
-	16, // 66: edgeward.v1.Data.Delete:input_type -> edgeward.v1.DeleteRequest
-	17, // 67: edgeward.v1.Data.Transact:input_type -> edgeward.v1.TransactRequest
-	20, // 68: edgeward.v1.Data.DeletePartition:input_type -> edgeward.v1.DeletePartitionRequest
-	21, // 69: edgeward.v1.Data.ExpirePartition:input_type -> edgeward.v1.ExpirePartitionRequest
-	28, // 70: edgeward.v1.Data.CreatePartitions:input_type -> edgeward.v1.CreatePartitionsRequest
-	32, // 71: edgeward.v1.Data.Move:input_type -> edgeward.v1.MoveRequest
-	33, // 72: edgeward.v1.Data.Pin:input_type -> edgeward.v1.PinRequest
-	39, // 73: edgeward.v1.Data.Stream:input_type -> edgeward.v1.CallBatch
-	8,  // 74: edgeward.v1.Data.Get:output_type -> edgeward.v1.GetResponse
-	10, // 75: edgeward.v1.Data.Scan:output_type -> edgeward.v1.ScanResponse
-	12, // 76: edgeward.v1.Data.Count:output_type -> edgeward.v1.CountResponse
-	14, // 77: edgeward.v1.Data.Outcome:output_type -> edgeward.v1.OutcomeResponse
-	34, // 78: edgeward.v1.Data.Locate:output_type -> edgeward.v1.Location
-	25, // 79: edgeward.v1.Data.Watch:output_type -> edgeward.v1.WatchResponse
-	22, // 80: edgeward.v1.Data.Put:output_type -> edgeward.v1.WriteResponse
-	22, // 81: edgeward.v1.Data.Delete:output_type -> edgeward.v1.WriteResponse
-	22, // 82: edgeward.v1.Data.Transact:output_type -> edgeward.v1.WriteResponse
-	22, // 83: edgeward.v1.Data.DeletePartition:output_type -> edgeward.v1.WriteResponse
-	22, // 84: edgeward.v1.Data.ExpirePartition:output_type -> edgeward.v1.WriteResponse
-	29, // 85: edgeward.v1.Data.CreatePartitions:output_type -> edgeward.v1.CreatePartitionsResponse
-	34, // 86: edgeward.v1.Data.Move:output_type -> edgeward.v1.Location
-	34, // 87: edgeward.v1.Data.Pin:output_type -> edgeward.v1.Location
-	41, // 88: edgeward.v1.Data.Stream:output_type -> edgeward.v1.ReplyBatch
-	74, // [74:89] is the sub-list for method output_type
-	59, // [59:74] is the sub-list for method input_type
-	59, // [59:59] is the sub-list for extension type_name
-	59, // [59:59] is the sub-list for extension extendee
-	0,  // [0:59] is the sub-list for field type_name
+	48, // 7: edgeward.v1.Action.put:type_name -> edgeward.v1.Action.Put
+	49, // 8: edgeward.v1.Action.delete:type_name -> edgeward.v1.Action.Delete
+	50, // 9: edgeward.v1.Action.add:type_name -> edgeward.v1.Action.Add
+	51, // 10: edgeward.v1.Action.get:type_name -> edgeward.v1.Action.Get
+	52, // 11: edgeward.v1.Action.max:type_name -> edgeward.v1.Action.Max
+	53, // 12: edgeward.v1.Action.delete_range:type_name -> edgeward.v1.Action.DeleteRange
+	19, // 13: edgeward.v1.IssuePartitionRequest.actions:type_name -> edgeward.v1.Action
+	24, // 14: edgeward.v1.IssuePartitionResponse.write:type_name -> edgeward.v1.WriteResponse
+	25, // 15: edgeward.v1.WriteResponse.results:type_name -> edgeward.v1.ActionResult
+	54, // 16: edgeward.v1.ActionResult.got:type_name -> edgeward.v1.ActionResult.Got
+	55, // 17: edgeward.v1.ActionResult.max:type_name -> edgeward.v1.ActionResult.Max
+	56, // 18: edgeward.v1.ActionResult.deleted_range:type_name -> edgeward.v1.ActionResult.DeletedRange
+	28, // 19: edgeward.v1.WatchResponse.changes:type_name -> edgeward.v1.Change
+	29, // 20: edgeward.v1.Change.edits:type_name -> edgeward.v1.Edit
+	3,  // 21: edgeward.v1.Edit.kind:type_name -> edgeward.v1.Edit.Kind
+	57, // 22: edgeward.v1.CreatePartitionsResponse.creations:type_name -> edgeward.v1.CreatePartitionsResponse.Creation
+	37, // 23: edgeward.v1.Location.ballot:type_name -> edgeward.v1.Ballot
+	38, // 24: edgeward.v1.Location.live_intents:type_name -> edgeward.v1.Intent
+	39, // 25: edgeward.v1.Location.moves:type_name -> edgeward.v1.MoveRecord
+	37, // 26: edgeward.v1.Intent.ballot:type_name -> edgeward.v1.Ballot
+	58, // 27: edgeward.v1.Intent.data_groups:type_name -> edgeward.v1.Intent.Group
+	58, // 28: edgeward.v1.Intent.witness_groups:type_name -> edgeward.v1.Intent.Group
+	4,  // 29: edgeward.v1.MoveRecord.cause:type_name -> edgeward.v1.MoveRecord.Cause
+	42, // 30: edgeward.v1.CallBatch.calls:type_name -> edgeward.v1.Call
+	7,  // 31: edgeward.v1.Call.get:type_name -> edgeward.v1.GetRequest
+	15, // 32: edgeward.v1.Call.put:type_name -> edgeward.v1.PutRequest
+	16, // 33: edgeward.v1.Call.delete:type_name -> edgeward.v1.DeleteRequest
+	9,  // 34: edgeward.v1.Call.scan:type_name -> edgeward.v1.ScanRequest
+	17, // 35: edgeward.v1.Call.transact:type_name -> edgeward.v1.TransactRequest
+	13, // 36: edgeward.v1.Call.outcome:type_name -> edgeward.v1.OutcomeRequest
+	26, // 37: edgeward.v1.Call.watch:type_name -> edgeward.v1.WatchRequest
+	32, // 38: edgeward.v1.Call.create_partition:type_name -> edgeward.v1.CreatePartitionRequest
+	22, // 39: edgeward.v1.Call.delete_partition:type_name -> edgeward.v1.DeletePartitionRequest
+	23, // 40: edgeward.v1.Call.expire_partition:type_name -> edgeward.v1.ExpirePartitionRequest
+	33, // 41: edgeward.v1.Call.locate:type_name -> edgeward.v1.LocateRequest
+	34, // 42: edgeward.v1.Call.move:type_name -> edgeward.v1.MoveRequest
+	35, // 43: edgeward.v1.Call.pin:type_name -> edgeward.v1.PinRequest
+	11, // 44: edgeward.v1.Call.count:type_name -> edgeward.v1.CountRequest
+	20, // 45: edgeward.v1.Call.issue_partition:type_name -> edgeward.v1.IssuePartitionRequest
+	44, // 46: edgeward.v1.ReplyBatch.replies:type_name -> edgeward.v1.Reply
+	47, // 47: edgeward.v1.ReplyBatch.error:type_name -> edgeward.v1.Error
+	47, // 48: edgeward.v1.Reply.error:type_name -> edgeward.v1.Error
+	8,  // 49: edgeward.v1.Reply.get:type_name -> edgeward.v1.GetResponse
+	24, // 50: edgeward.v1.Reply.write:type_name -> edgeward.v1.WriteResponse
+	10, // 51: edgeward.v1.Reply.scan:type_name -> edgeward.v1.ScanResponse
+	14, // 52: edgeward.v1.Reply.outcome:type_name -> edgeward.v1.OutcomeResponse
+	27, // 53: edgeward.v1.Reply.watch:type_name -> edgeward.v1.WatchResponse
+	36, // 54: edgeward.v1.Reply.location:type_name -> edgeward.v1.Location
+	12, // 55: edgeward.v1.Reply.count:type_name -> edgeward.v1.CountResponse
+	21, // 56: edgeward.v1.Reply.issued:type_name -> edgeward.v1.IssuePartitionResponse
+	45, // 57: edgeward.v1.Reply.trace:type_name -> edgeward.v1.Span
+	5,  // 58: edgeward.v1.Span.stage:type_name -> edgeward.v1.Span.Stage
+	2,  // 59: edgeward.v1.Error.reason:type_name -> edgeward.v1.Reason
+	1,  // 60: edgeward.v1.Error.fate:type_name -> edgeward.v1.Fate
+	6,  // 61: edgeward.v1.ActionResult.Got.item:type_name -> edgeward.v1.Item
+	47, // 62: edgeward.v1.CreatePartitionsResponse.Creation.error:type_name -> edgeward.v1.Error
+	7,  // 63: edgeward.v1.Data.Get:input_type -> edgeward.v1.GetRequest
+	9,  // 64: edgeward.v1.Data.Scan:input_type -> edgeward.v1.ScanRequest
+	11, // 65: edgeward.v1.Data.Count:input_type -> edgeward.v1.CountRequest
+	13, // 66: edgeward.v1.Data.Outcome:input_type -> edgeward.v1.OutcomeRequest
+	33, // 67: edgeward.v1.Data.Locate:input_type -> edgeward.v1.LocateRequest
+	26, // 68: edgeward.v1.Data.Watch:input_type -> edgeward.v1.WatchRequest
+	15, // 69: edgeward.v1.Data.Put:input_type -> edgeward.v1.PutRequest
+	16, // 70: edgeward.v1.Data.Delete:input_type -> edgeward.v1.DeleteRequest
+	17, // 71: edgeward.v1.Data.Transact:input_type -> edgeward.v1.TransactRequest
+	20, // 72: edgeward.v1.Data.IssuePartition:input_type -> edgeward.v1.IssuePartitionRequest
+	22, // 73: edgeward.v1.Data.DeletePartition:input_type -> edgeward.v1.DeletePartitionRequest
+	23, // 74: edgeward.v1.Data.ExpirePartition:input_type -> edgeward.v1.ExpirePartitionRequest
+	30, // 75: edgeward.v1.Data.CreatePartitions:input_type -> edgeward.v1.CreatePartitionsRequest
+	34, // 76: edgeward.v1.Data.Move:input_type -> edgeward.v1.MoveRequest
+	35, // 77: edgeward.v1.Data.Pin:input_type -> edgeward.v1.PinRequest
+	41, // 78: edgeward.v1.Data.Stream:input_type -> edgeward.v1.CallBatch
+	8,  // 79: edgeward.v1.Data.Get:output_type -> edgeward.v1.GetResponse
+	10, // 80: edgeward.v1.Data.Scan:output_type -> edgeward.v1.ScanResponse
+	12, // 81: edgeward.v1.Data.Count:output_type -> edgeward.v1.CountResponse
+	14, // 82: edgeward.v1.Data.Outcome:output_type -> edgeward.v1.OutcomeResponse
+	36, // 83: edgeward.v1.Data.Locate:output_type -> edgeward.v1.Location
+	27, // 84: edgeward.v1.Data.Watch:output_type -> edgeward.v1.WatchResponse
+	24, // 85: edgeward.v1.Data.Put:output_type -> edgeward.v1.WriteResponse
+	24, // 86: edgeward.v1.Data.Delete:output_type -> edgeward.v1.WriteResponse
+	24, // 87: edgeward.v1.Data.Transact:output_type -> edgeward.v1.WriteResponse
+	21, // 88: edgeward.v1.Data.IssuePartition:output_type -> edgeward.v1.IssuePartitionResponse
+	24, // 89: edgeward.v1.Data.DeletePartition:output_type -> edgeward.v1.WriteResponse
+	24, // 90: edgeward.v1.Data.ExpirePartition:output_type -> edgeward.v1.WriteResponse
+	31, // 91: edgeward.v1.Data.CreatePartitions:output_type -> edgeward.v1.CreatePartitionsResponse
+	36, // 92: edgeward.v1.Data.Move:output_type -> edgeward.v1.Location
+	36, // 93: edgeward.v1.Data.Pin:output_type -> edgeward.v1.Location
+	43, // 94: edgeward.v1.Data.Stream:output_type -> edgeward.v1.ReplyBatch
+	79, // [79:95] is the sub-list for method output_type
+	63, // [63:79] is the sub-list for method input_type
+	63, // [63:63] is the sub-list for extension type_name
+	63, // [63:63] is the sub-list for extension extendee
+	0,  // [0:63] is the sub-list for field type_name
 }
 
 func init() { file_edgeward_v1_edgeward_proto_init() }
@@ -5230,21 +5449,21 @@ func file_edgeward_v1_edgeward_proto_init() {
 		(*Action_Max_)(nil),
 		(*Action_DeleteRange_)(nil),
 	}
-	file_edgeward_v1_edgeward_proto_msgTypes[15].OneofWrappers = []any{}
-	file_edgeward_v1_edgeward_proto_msgTypes[16].OneofWrappers = []any{}
-	file_edgeward_v1_edgeward_proto_msgTypes[17].OneofWrappers = []any{
+	file_edgeward_v1_edgeward_proto_msgTypes[17].OneofWrappers = []any{}
+	file_edgeward_v1_edgeward_proto_msgTypes[18].OneofWrappers = []any{}
+	file_edgeward_v1_edgeward_proto_msgTypes[19].OneofWrappers = []any{
 		(*ActionResult_Existed)(nil),
 		(*ActionResult_Sum)(nil),
 		(*ActionResult_Got_)(nil),
 		(*ActionResult_Max_)(nil),
 		(*ActionResult_DeletedRange_)(nil),
 	}
-	file_edgeward_v1_edgeward_proto_msgTypes[18].OneofWrappers = []any{}
-	file_edgeward_v1_edgeward_proto_msgTypes[19].OneofWrappers = []any{}
+	file_edgeward_v1_edgeward_proto_msgTypes[20].OneofWrappers = []any{}
 	file_edgeward_v1_edgeward_proto_msgTypes[21].OneofWrappers = []any{}
-	file_edgeward_v1_edgeward_proto_msgTypes[27].OneofWrappers = []any{}
-	file_edgeward_v1_edgeward_proto_msgTypes[28].OneofWrappers = []any{}
-	file_edgeward_v1_edgeward_proto_msgTypes[34].OneofWrappers = []any{
+	file_edgeward_v1_edgeward_proto_msgTypes[23].OneofWrappers = []any{}
+	file_edgeward_v1_edgeward_proto_msgTypes[29].OneofWrappers = []any{}
+	file_edgeward_v1_edgeward_proto_msgTypes[30].OneofWrappers = []any{}
+	file_edgeward_v1_edgeward_proto_msgTypes[36].OneofWrappers = []any{
 		(*Call_Get)(nil),
 		(*Call_Put)(nil),
 		(*Call_Delete)(nil),
@@ -5259,8 +5478,9 @@ func file_edgeward_v1_edgeward_proto_init() {
 		(*Call_Move)(nil),
 		(*Call_Pin)(nil),
 		(*Call_Count)(nil),
+		(*Call_IssuePartition)(nil),
 	}
-	file_edgeward_v1_edgeward_proto_msgTypes[36].OneofWrappers = []any{
+	file_edgeward_v1_edgeward_proto_msgTypes[38].OneofWrappers = []any{
 		(*Reply_Error)(nil),
 		(*Reply_Get)(nil),
 		(*Reply_Write)(nil),
@@ -5269,18 +5489,19 @@ func file_edgeward_v1_edgeward_proto_init() {
 		(*Reply_Watch)(nil),
 		(*Reply_Location)(nil),
 		(*Reply_Count)(nil),
+		(*Reply_Issued)(nil),
 	}
-	file_edgeward_v1_edgeward_proto_msgTypes[39].OneofWrappers = []any{}
-	file_edgeward_v1_edgeward_proto_msgTypes[40].OneofWrappers = []any{}
-	file_edgeward_v1_edgeward_proto_msgTypes[45].OneofWrappers = []any{}
-	file_edgeward_v1_edgeward_proto_msgTypes[49].OneofWrappers = []any{}
+	file_edgeward_v1_edgeward_proto_msgTypes[41].OneofWrappers = []any{}
+	file_edgeward_v1_edgeward_proto_msgTypes[42].OneofWrappers = []any{}
+	file_edgeward_v1_edgeward_proto_msgTypes[47].OneofWrappers = []any{}
+	file_edgeward_v1_edgeward_proto_msgTypes[51].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_edgeward_v1_edgeward_proto_rawDesc), len(file_edgeward_v1_edgeward_proto_rawDesc)),
 			NumEnums:      6,
-			NumMessages:   51,
+			NumMessages:   53,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

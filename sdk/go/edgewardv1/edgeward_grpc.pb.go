@@ -56,6 +56,7 @@ const (
 	Data_Put_FullMethodName              = "/edgeward.v1.Data/Put"
 	Data_Delete_FullMethodName           = "/edgeward.v1.Data/Delete"
 	Data_Transact_FullMethodName         = "/edgeward.v1.Data/Transact"
+	Data_IssuePartition_FullMethodName   = "/edgeward.v1.Data/IssuePartition"
 	Data_DeletePartition_FullMethodName  = "/edgeward.v1.Data/DeletePartition"
 	Data_ExpirePartition_FullMethodName  = "/edgeward.v1.Data/ExpirePartition"
 	Data_CreatePartitions_FullMethodName = "/edgeward.v1.Data/CreatePartitions"
@@ -92,8 +93,13 @@ type DataClient interface {
 	// If every condition holds, does the actions, all or none. A condition that fails is not an
 	// error: see `WriteResponse.applied`.
 	Transact(ctx context.Context, in *TransactRequest, opts ...grpc.CallOption) (*WriteResponse, error)
-	// Removes every key of a partition. Its name can be used again, and its version goes on rising.
-	// Needs write access.
+	// Creates a partition near the caller, applies its first actions, and returns the name that the
+	// cluster chose for it. This is for things that come and go, such as matches: it makes no round
+	// trip to the directory, and nothing of the partition is kept once it has finished. Needs write
+	// access to the prefix.
+	IssuePartition(ctx context.Context, in *IssuePartitionRequest, opts ...grpc.CallOption) (*IssuePartitionResponse, error)
+	// Removes every key of a partition. A name that the caller chose can be used again, and its version
+	// goes on rising. A partition with an issued name has then finished. Needs write access.
 	DeletePartition(ctx context.Context, in *DeletePartitionRequest, opts ...grpc.CallOption) (*WriteResponse, error)
 	// Sets or cancels a time at which a partition is deleted. Needs write access.
 	ExpirePartition(ctx context.Context, in *ExpirePartitionRequest, opts ...grpc.CallOption) (*WriteResponse, error)
@@ -218,6 +224,16 @@ func (c *dataClient) Transact(ctx context.Context, in *TransactRequest, opts ...
 	return out, nil
 }
 
+func (c *dataClient) IssuePartition(ctx context.Context, in *IssuePartitionRequest, opts ...grpc.CallOption) (*IssuePartitionResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(IssuePartitionResponse)
+	err := c.cc.Invoke(ctx, Data_IssuePartition_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *dataClient) DeletePartition(ctx context.Context, in *DeletePartitionRequest, opts ...grpc.CallOption) (*WriteResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(WriteResponse)
@@ -309,8 +325,13 @@ type DataServer interface {
 	// If every condition holds, does the actions, all or none. A condition that fails is not an
 	// error: see `WriteResponse.applied`.
 	Transact(context.Context, *TransactRequest) (*WriteResponse, error)
-	// Removes every key of a partition. Its name can be used again, and its version goes on rising.
-	// Needs write access.
+	// Creates a partition near the caller, applies its first actions, and returns the name that the
+	// cluster chose for it. This is for things that come and go, such as matches: it makes no round
+	// trip to the directory, and nothing of the partition is kept once it has finished. Needs write
+	// access to the prefix.
+	IssuePartition(context.Context, *IssuePartitionRequest) (*IssuePartitionResponse, error)
+	// Removes every key of a partition. A name that the caller chose can be used again, and its version
+	// goes on rising. A partition with an issued name has then finished. Needs write access.
 	DeletePartition(context.Context, *DeletePartitionRequest) (*WriteResponse, error)
 	// Sets or cancels a time at which a partition is deleted. Needs write access.
 	ExpirePartition(context.Context, *ExpirePartitionRequest) (*WriteResponse, error)
@@ -362,6 +383,9 @@ func (UnimplementedDataServer) Delete(context.Context, *DeleteRequest) (*WriteRe
 }
 func (UnimplementedDataServer) Transact(context.Context, *TransactRequest) (*WriteResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Transact not implemented")
+}
+func (UnimplementedDataServer) IssuePartition(context.Context, *IssuePartitionRequest) (*IssuePartitionResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method IssuePartition not implemented")
 }
 func (UnimplementedDataServer) DeletePartition(context.Context, *DeletePartitionRequest) (*WriteResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method DeletePartition not implemented")
@@ -557,6 +581,24 @@ func _Data_Transact_Handler(srv interface{}, ctx context.Context, dec func(inter
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Data_IssuePartition_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(IssuePartitionRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(DataServer).IssuePartition(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Data_IssuePartition_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(DataServer).IssuePartition(ctx, req.(*IssuePartitionRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Data_DeletePartition_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(DeletePartitionRequest)
 	if err := dec(in); err != nil {
@@ -692,6 +734,10 @@ var Data_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Transact",
 			Handler:    _Data_Transact_Handler,
+		},
+		{
+			MethodName: "IssuePartition",
+			Handler:    _Data_IssuePartition_Handler,
 		},
 		{
 			MethodName: "DeletePartition",

@@ -360,7 +360,7 @@ impl Dispatcher {
             reply::Response::Error(Error::new(Reason::Unspecified, "the node's reply is empty"))
         });
         if let Some(leader) = response.leader() {
-            self.leaders.set(call.hash(), leader);
+            self.leaders.set(call.answered_hash(&response), leader);
             self.links.note_leader(leader);
         }
         let is_awaited = matches!(call.place(), Place::Sent { .. }) && attempt == call.attempt();

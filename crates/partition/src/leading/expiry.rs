@@ -3,6 +3,7 @@
 //! Each of these goes through the log, so that replicas agree on it whatever their clocks say.
 
 use edgeward_cluster::{View, ms};
+use edgeward_schema::Descriptor;
 use edgeward_store::{Clock, Command, Stage, State};
 
 use super::generation::{ASK_AGAIN_AFTER, Generation};
@@ -73,9 +74,13 @@ fn expire_or_retire(generation: &mut Generation, core: &mut Core, env: &mut Env)
         let horizon_ms = if has_old_results { clock.horizon_ms } else { 0 };
         return generation.propose(&Command::Tick(Clock { horizon_ms, ..clock }), core, env);
     }
-    // Only a generation's own leaders know which past members have yet to be told of a move.
-    let leader = core.leader();
-    if leader.has_collected() && leader.untold(core.replica().acceptor()).next().is_none() {
+    // Only a generation's own leaders know which past members have yet to be told of a move. Those of
+    // an issued name find out by themselves once its lifetime is over.
+    let (leader, is_issued) =
+        (core.leader(), Descriptor::of(core.intents().floor()).issued_name().is_some());
+    if is_issued
+        || leader.has_collected() && leader.untold(core.replica().acceptor()).next().is_none()
+    {
         generation.propose(&Command::Retire(clock), core, env);
     } else {
         env.wake(env.now() + ASK_AGAIN_AFTER);

@@ -52,12 +52,11 @@ pub(super) struct Generation {
 
 impl Generation {
     pub(super) fn new(core: &Core) -> Self {
-        let descriptor = core.descriptor();
         Self {
             number: core.leader().ballot().generation,
             members: core.leader().configuration().clone(),
-            is_system: descriptor.keyspace == SYSTEM_KEYSPACE,
-            confirmation: Confirmation::new(&descriptor),
+            is_system: core.descriptor().keyspace == SYSTEM_KEYSPACE,
+            confirmation: Confirmation::new(core.intents().floor()),
             stage: Stage::default(),
             vouched: 0,
             far_voter: None,

@@ -19,7 +19,7 @@ use std::time::Duration;
 
 use edgeward_cluster::{Event, Instant, SETTLING_GRACE, View, ms, unavailable};
 use edgeward_paxos::{Configuration, Member, Origin, Slot};
-use edgeward_schema::{Answer, Failure, Note, Operation, Pace, Reason, Request};
+use edgeward_schema::{Failure, Note, Operation, Pace, Reason, Request};
 use edgeward_store::{Command, Rejection, Stage, Written};
 use edgeward_topology::NodeId;
 
@@ -455,7 +455,7 @@ impl Leading {
             self.reads.begin(key, core, env);
             env.push(Effect::Flush);
         } else if let Some(location) = describe::location(core, env) {
-            env.answer(key, Ok(Answer::Located(location)));
+            env.answer(key, location.map_err(Failure::Rejected));
         }
         Ok(())
     }

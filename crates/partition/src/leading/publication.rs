@@ -4,7 +4,8 @@
 use std::time::Duration;
 
 use edgeward_cluster::{Event, Instant, ms, registrars};
-use edgeward_schema::PeerMessage;
+use edgeward_schema::creation::is_birth;
+use edgeward_schema::{Descriptor, PeerMessage};
 use edgeward_topology::NodeId;
 
 use crate::core::Core;
@@ -48,11 +49,13 @@ impl Publication {
     ) {
         let (partition, now) = (core.id(), env.now());
         env.push(Effect::Event(Event::Collected { partition, after: now - self.ballot_since }));
-        if std::mem::take(&mut self.is_unannounced) {
+        // An issued name says where it was born, and its registry has that floor already.
+        let is_birth = is_birth(core.intents().floor());
+        if std::mem::take(&mut self.is_unannounced) && !is_birth {
             announce_to_other_zones(core, env);
         }
         // Every node can work out where the system's partitions began.
-        if has_moved(core) || !is_system {
+        if has_moved(core) || !(is_system || is_birth) {
             let was_handed = led_since == self.ballot_since && core.leader().ballot().hop > 0;
             self.publish_at = Some(if was_handed { now } else { now + PUBLISH_AFTER });
         }
@@ -116,7 +119,8 @@ fn announce_to_other_zones(core: &Core, env: &mut Env) {
 }
 
 fn send_hint(to: NodeId, core: &Core, env: &mut Env) {
-    env.send(to, PeerMessage::Register(core.id(), Box::new(core.hint(env.view().me()))));
+    let ends_ms = Descriptor::of(core.intents().floor()).issued_name().map(|name| name.ends_ms());
+    env.send(to, PeerMessage::Register(core.id(), Box::new(core.hint(env.view().me())), ends_ms));
 }
 
 /// Whether this is not the first leader in its first configuration.

@@ -109,6 +109,6 @@ fn read(key: RequestKey, core: &mut Core, env: &mut Env) -> Option<Result<Answer
         _ if core.with_state(env, |state, _| Ok(state.stage()))? == Stage::Retired => {
             Some(Err(Rejection::Closed))
         }
-        _ => describe::location(core, env).map(|location| Ok(Answer::Located(location))),
+        _ => describe::location(core, env),
     }
 }

@@ -118,7 +118,7 @@ fn answer(
     }
     let now_ms = env.view().agreed_ms();
     let changes = core.with_state(env, |state, pages| {
-        if after == Operation::FROM_NOW && state.stage() == Stage::Open {
+        if after == Operation::FROM_NOW && state.stage() == Stage::Open && !state.is_finished() {
             let is_kept = state.changes_kept_until_ms() > state.now_ms().max(now_ms);
             return Ok(is_kept.then(|| Ok(Changes { changes: vec![], through: state.version() })));
         }
@@ -145,9 +145,9 @@ fn keep_changes(generation: &mut Generation, core: &mut Core, env: &mut Env) {
     }
     let agreed_ms = env.view().agreed_ms();
     let times = core.with_state(env, |state, _| {
-        Ok((state.now_ms().max(agreed_ms), state.changes_kept_until_ms()))
+        Ok((state.now_ms().max(agreed_ms), state.changes_kept_until_ms(), state.is_finished()))
     });
-    if let Some((now_ms, kept_until_ms)) = times
+    if let Some((now_ms, kept_until_ms, false)) = times
         && kept_until_ms < now_ms + KEEP_CHANGES_MS / 2
         && generation.may_propose(core)
     {

@@ -249,6 +249,24 @@ fn a_leader_declares_ahead_of_its_disk() {
     .explore();
 }
 
+/// The creator of an issued name leads with no election. It can lose power before its ballot is synced,
+/// and be given the first floor again, while another member campaigns.
+#[test]
+fn a_creator_leads_in_two_runs_and_races_an_election() {
+    Scenario {
+        opening: "found 3 n1,n2,n3 \n issue n1 \n slow-disk n1",
+        moves: "lead-first n1; propose n1 x; crash n1; lead-first n1; propose n1 y; \
+                campaign n3 n1,n2,n3; propose n3 z",
+        repeats: false,
+        lost: &["n1>n3", "n3>n1", "collect"],
+        outcomes: vec![
+            ("the second run commits", |it| it.committed("y") && !it.committed("x")),
+            ("the candidate inherits", |it| it.committed("x") && it.committed("z")),
+        ],
+    }
+    .explore();
+}
+
 type Outcome = (&'static str, fn(&State) -> bool);
 
 struct Scenario {
@@ -327,7 +345,8 @@ impl Model for Exploration {
             let is_made = |index: usize| state.moves_made >> index & 1 == 1;
             let has_twin = (0..index).any(|it| self.moves[it] == self.moves[index] && !is_made(it));
             let is_possible = state.world.node(*at).leader().is_some()
-                || matches!(action, Action::Campaign(..) | Action::Crash | Action::Resend);
+                || matches!(action, Action::Campaign(..) | Action::Crash | Action::Resend)
+                || *action == Action::LeadFirst;
             if !is_made(index) && !has_twin && is_possible {
                 steps.push(Step::Move(index));
             }

@@ -6,6 +6,7 @@
 //! | `campaign n1 n1/n2/n3 [n4]` | n1 campaigns with that intent (`/` parts groups), above n4's promise |
 //! | `propose n1 x [MIB]`, `catch-up n1 n4,n5`, `declare n1 TRANSFEREE CONFIGURATION` | a leader's calls |
 //! | `read`, `resend`, `discard`, `checkpoint`, `crash`, `slow-disk`, `sync` | each with a node |
+//! | `issue n1`, `lead-first n1` | the first floor gets a ballot of n1's; n1 leads it if it has no record |
 //! | `resend n1 n3` | n1 resends while n3 seems to be gone |
 //! | `run [FILTER]` | delivers matching packets, and the matching packets they cause |
 //! | `deliver FILTER` | delivers and prints the matching packets that are in flight now |
@@ -78,6 +79,8 @@ impl Story {
             ("declare", [transferee, place]) => {
                 Action::Declare(members(transferee)[0], configuration(place))
             }
+            ("issue", []) => Action::Issue,
+            ("lead-first", []) => Action::LeadFirst,
             ("read", []) => Action::Read,
             ("resend", []) => Action::Resend,
             ("resend", [gone]) => Action::ResendWithout(members(gone)[0]),

@@ -289,7 +289,7 @@ impl World {
 
     fn elect(&mut self, id: GroupId, inherits: u64, rules: &Rules) {
         let group = self.group(id);
-        let mut confirmation = Confirmation::new(&Descriptor::of(&group.first_floor));
+        let mut confirmation = Confirmation::new(&group.first_floor);
         confirmation.on_inherited(Slot(inherits));
         group.leaders.push(confirmation);
         let (round, mut floor) = (group.leaders.len() as u32, Floor::clone(&group.first_floor));

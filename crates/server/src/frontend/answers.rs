@@ -68,6 +68,7 @@ pub(super) fn failure(failure: &Failure) -> Error {
         Failure::RequestIdFromFuture => Reason::RequestIdFromFuture,
         Failure::NoSuchKeyspace(_) => Reason::NoSuchKeyspace,
         Failure::NoSuchPartition => Reason::NoSuchPartition,
+        Failure::Finished => Reason::Finished,
         Failure::NoSuchSite(_) => Reason::NoSuchSite,
         Failure::CannotPlace(_) => Reason::CannotPlace,
         Failure::Overtaken(_) => Reason::Overtaken,
@@ -100,6 +101,7 @@ pub(super) fn rejection(rejection: &Rejection) -> Error {
         Rejection::RequestIdReused => Reason::RequestIdReused,
         Rejection::RequestIdExpired => Reason::RequestIdExpired,
         Rejection::ChangesGone { .. } => Reason::ChangesGone,
+        Rejection::Finished => Reason::Finished,
         Rejection::Closed => Reason::Unavailable,
         Rejection::NotRestored(_) => Reason::Overtaken,
     };

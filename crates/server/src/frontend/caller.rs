@@ -3,6 +3,7 @@
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use bytes::Bytes;
 use edgeward_api::{Access, Error, Reason, Span, call, reply};
 use edgeward_link::now_us;
 use edgeward_node::{Address, Catalog, Client, Failure, Request, Response};
@@ -11,6 +12,7 @@ use edgeward_topology::NodeId;
 use super::allowance::Allowance;
 use super::answers::{self, Asked};
 use super::connection::Connection;
+use super::issuing::{self, Terms};
 use super::player::Player;
 use super::quota::{Pool, Room};
 use super::requests;
@@ -43,11 +45,13 @@ pub(super) enum Identity {
 }
 
 /// What must be remembered of a request until the node answers it.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub(super) struct Admitted {
     asked: Asked,
     room: Room,
     must_exist: bool,
+    /// The name that it is to be issued.
+    issued: Option<Box<Bytes>>,
 }
 
 /// Keyspace names that have been checked, kept so that a stream's requests can share them.
@@ -154,8 +158,14 @@ impl Caller {
         let (keyspace, partition) = request.address();
         self.check_keyspace(request.access(), Some(keyspace))?;
         let role = self.player().map(|player| player.check(&request)).transpose()?;
-        let address =
-            Address::new(keyspaces.check(keyspace)?, requests::partition_name(partition)?);
+        let (name, terms) = match &request {
+            call::Request::IssuePartition(call) => {
+                (partition.clone(), Some(Terms::of(call, &self.handle.catalog().topology)?))
+            }
+            _ => (requests::partition_name(partition)?, None),
+        };
+        let address = Address::new(keyspaces.check(keyspace)?, name);
+        let is_change = request.access() > Access::Read;
         let pool =
             if matches!(request, call::Request::Watch(_)) { Pool::Watches } else { Pool::Calls };
         let operation = requests::operation(request, || self.handle.unix_ms())?;
@@ -170,13 +180,19 @@ impl Caller {
         if let Some((player, role)) = self.player().zip(role) {
             must_exist = player.confine(&mut request, role, &self.handle)?;
         }
+        match &terms {
+            Some(terms) => terms.name(&mut request)?,
+            None if is_change => issuing::check_change(&request)?,
+            None => {}
+        }
+        let issued = terms.map(|_| Box::new(request.address.name().clone()));
         let room = self.connection.quota.take(pool, payload(&request));
         let room = room.inspect_err(|_| _ = self.handle.metrics().shed_requests.inc())?;
-        Ok((Admitted { asked, room, must_exist }, request))
+        Ok((Admitted { asked, room, must_exist, issued }, request))
     }
 
     /// Passes one admitted request to the node. A stream must use this if [`Admitted::must_exist`].
-    pub(super) async fn send(&self, admitted: Admitted, request: Request) -> (Response, Trace) {
+    pub(super) async fn send(&self, admitted: &Admitted, request: Request) -> (Response, Trace) {
         match self.player().filter(|_| admitted.must_exist) {
             Some(player) => {
                 player.call_if_partition_exists(&self.handle, self.client(), request).await
@@ -187,7 +203,7 @@ impl Caller {
 
     pub(super) fn finish(
         &self,
-        admitted: Admitted,
+        admitted: &Admitted,
         response: Response,
         catalog: &Catalog,
     ) -> reply::Response {
@@ -204,14 +220,17 @@ impl Caller {
                 "the partition does not exist, and edit access by a prefix cannot create it";
             return reply::Response::Error(Error::new(Reason::NoSuchPartition, message));
         }
-        let reply = answers::reply(admitted.asked, response, &catalog.topology);
+        let mut reply = answers::reply(admitted.asked, response, &catalog.topology);
+        if let Some(name) = &admitted.issued {
+            reply = issuing::reply(name, reply);
+        }
         if let Some(allowance) = self.allowance() {
             allowance.charge_bytes(reply.encoded_len(), now_us());
         }
         reply
     }
 
-    pub(super) fn forget(&self, admitted: Admitted) {
+    pub(super) fn forget(&self, admitted: &Admitted) {
         self.connection.quota.give_back(admitted.room);
     }
 
@@ -232,27 +251,27 @@ impl Caller {
         let arrived_us = now_us();
         let (admitted, request) = self.admit(request, timeout, &mut Keyspaces::default())?;
         // The client may hang up, which drops this future.
-        let guard = scopeguard::guard(admitted, |admitted| self.forget(admitted));
-        let (response, trace) = self.send(admitted, request).await;
+        let guard = scopeguard::guard(admitted, |admitted| self.forget(&admitted));
+        let (response, trace) = self.send(&guard, request).await;
         self.spans.get_or_init(|| trace.spans(arrived_us, now_us()));
         let admitted = scopeguard::ScopeGuard::into_inner(guard);
-        self.finish(admitted, response, &self.handle.catalog()).try_into()
+        self.finish(&admitted, response, &self.handle.catalog()).try_into()
     }
 }
 
 impl Admitted {
     /// Whether it is a write that may not create its partition, which is not known to exist.
-    pub(super) fn must_exist(self) -> bool {
+    pub(super) fn must_exist(&self) -> bool {
         self.must_exist
     }
 
     /// What to say when the node has said nothing in time, and may yet act on it.
-    pub(super) fn time_out(self) -> Error {
+    pub(super) fn time_out(&self) -> Error {
         answers::error(self.asked, &Failure::TimedOut)
     }
 
     /// Whether the node may have changed something for it.
-    pub(super) fn changes_things(self) -> bool {
+    pub(super) fn changes_things(&self) -> bool {
         !matches!(self.asked, Asked::Question)
     }
 }

@@ -57,6 +57,13 @@ impl Data for Service {
         unary(request, Call::Transact).await
     }
 
+    async fn issue_partition(
+        &self,
+        request: Request<api::IssuePartitionRequest>,
+    ) -> Answer<api::IssuePartitionResponse> {
+        unary(request, Call::IssuePartition).await
+    }
+
     async fn delete_partition(
         &self,
         request: Request<api::DeletePartitionRequest>,

@@ -19,6 +19,7 @@ mod gate;
 mod health;
 mod http;
 mod http_headers;
+mod issuing;
 mod keyring;
 mod openapi;
 mod other_nodes;

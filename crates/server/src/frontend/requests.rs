@@ -73,6 +73,10 @@ pub(super) fn operation(
             let actions = it.actions.into_iter().map(action).collect::<Result<_, _>>()?;
             (it.request_id, Write::Transaction(Transaction { conditions, actions }))
         }
+        Request::IssuePartition(it) => {
+            let actions = it.actions.into_iter().map(action).collect::<Result<_, _>>()?;
+            (it.request_id, Write::Transaction(Transaction { conditions: Vec::new(), actions }))
+        }
         Request::DeletePartition(it) => (it.request_id, Write::DeletePartition),
         Request::ExpirePartition(it) => (it.request_id, Write::ExpirePartition(it.ttl_ms)),
     };

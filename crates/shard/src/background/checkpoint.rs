@@ -47,6 +47,10 @@ impl Checkpointer {
                 self.schedule.note_saved(partitions.disk().engine().bytes_written() - before);
             }
             Some(Step::Finish(covers)) => {
+                if partitions.disk().has_dead_rows() {
+                    let forgotten = encode(partitions.table().forgotten());
+                    partitions.disk_mut().delete_dead_rows(covers, forgotten);
+                }
                 finish(covers, partitions.disk_mut(), view);
                 traffic.totals_mut().checkpoints += 1;
             }
@@ -71,7 +75,8 @@ impl Checkpointer {
         // A node that is short of CPU would replay slowly too, and its groups be short of it meanwhile.
         let least = if view.is_short_of_cpu(me) { usual / 8 } else { usual };
         self.schedule.size_window(me, least..=8 * usual);
-        let has_unsaved = partitions.queues_mut().has_unsaved();
+        let has_unsaved =
+            partitions.queues_mut().has_unsaved() || partitions.disk().has_dead_rows();
         if !has_unsaved {
             self.schedule.note_clean(now.at);
         }

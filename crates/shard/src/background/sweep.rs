@@ -8,9 +8,10 @@ use std::ops::Range;
 use std::time::Duration;
 
 use edgeward_cluster::{Instant, PeerChange, SETTLE, Stats, View, ms};
-use edgeward_partition::{Input, Partition, Visit};
+use edgeward_partition::{DirectoryTask, Input, Partition, Visit};
 use edgeward_paxos::Reach;
-use edgeward_schema::Descriptor;
+use edgeward_schema::issued::IssuedName;
+use edgeward_schema::{Descriptor, is_directory_tombstone};
 use edgeward_topology::NodeId;
 
 use crate::partitions::{Index, Partitions};
@@ -130,10 +131,11 @@ impl Sweeper {
     }
 
     fn begin(&mut self, partitions: &mut Partitions, view: View) {
+        let has_issued_names = partitions.table().has_issued_names();
         let (now, count, usage) = (view.now(), partitions.table().len(), partitions.usage_mut());
         // With little cached and nothing new, only the monitoring of passing peers is left to relax.
         let has_work = usage.cached_bytes() > WORTH_TIDYING_BYTES || count < 10_000;
-        let tidy = now >= self.tidy_at && has_work;
+        let tidy = now >= self.tidy_at && (has_work || has_issued_names);
         if self.next.is_none() && !tidy && !(usage.stats_are_stale() && now >= self.lazy_at) {
             return;
         }
@@ -164,6 +166,11 @@ impl Pass {
     fn visit_next(&mut self, partitions: &mut Partitions, traffic: &mut Traffic, view: View) {
         let (index, purpose) = (Index(self.at as u32), &self.purpose);
         self.at += 1;
+        if partitions.table().is_vacant(index)
+            || wind_up(index, purpose.tidy, partitions, traffic, view)
+        {
+            return;
+        }
         if count(&partitions.table()[index], &mut self.stats, view) {
             partitions.usage_mut().set_stats_stale(true);
         }
@@ -177,6 +184,31 @@ impl Pass {
             partitions.tidy(index, purpose.clear_out, traffic, view);
         }
     }
+}
+
+/// Deals with an issued name that should have retired by now, and returns whether it was forgotten.
+/// Nobody tells a past member of the end, or one that was away for long, so those ask the registry.
+fn wind_up(
+    index: Index,
+    is_tidying: bool,
+    partitions: &mut Partitions,
+    traffic: &mut Traffic,
+    view: View,
+) -> bool {
+    let partition = &partitions.table()[index];
+    let floor = partition.replica().acceptor().intents().floor();
+    let is_overdue = |name: IssuedName| {
+        let kept_ms = view.catalog().result_ttl_ms(Descriptor::of(floor).keyspace);
+        view.is_time_agreed() && name.ends_ms().saturating_add(kept_ms) < view.agreed_ms()
+    };
+    if !partitions.table().has_issued_names() || !partition.issued_name().is_some_and(is_overdue) {
+        return false;
+    }
+    let has_finished = is_directory_tombstone(&floor.configuration);
+    if !has_finished && (is_tidying || !partition.is_settled()) {
+        partitions.queues_mut().push_directory_task(DirectoryTask::Inquire, index);
+    }
+    has_finished && partitions.forget(index, traffic, view)
 }
 
 /// Adds a partition to the statistics. Returns whether its count may change with no event to say so.

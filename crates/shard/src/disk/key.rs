@@ -12,6 +12,8 @@ pub(crate) enum Key {
     Head(PartitionId),
     Page(PartitionId, PageId),
     Facts,
+    /// The issued names whose rows may have been deleted.
+    Forgotten,
 }
 
 impl Key {
@@ -26,7 +28,7 @@ impl Key {
     pub(super) fn partition(self) -> Option<PartitionId> {
         match self {
             Self::Row(id) | Self::Head(id) | Self::Page(id, _) => Some(id),
-            Self::Facts => None,
+            Self::Facts | Self::Forgotten => None,
         }
     }
 
@@ -37,6 +39,7 @@ impl Key {
             Self::Head(id) => (Table::Pages, bytes(id)),
             Self::Page(id, page) => (Table::Pages, [id.to_bytes(), page.0.to_be_bytes()].concat()),
             Self::Facts => (Table::Meta, b"facts".to_vec()),
+            Self::Forgotten => (Table::Meta, b"forgotten".to_vec()),
         }
     }
 }

@@ -9,6 +9,7 @@ mod key;
 mod page_reads;
 mod wal_buffer;
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -28,6 +29,8 @@ use wal_buffer::WalBuffer;
 pub struct Disk {
     wal: WalBuffer,
     engine: Engine,
+    /// The rows of forgotten partitions, each with a record after which the log has none of theirs.
+    dead_rows: VecDeque<(Lsn, PartitionId)>,
     /// Why nothing on the disk may be served or voted with any more.
     distrust: Option<String>,
 }
@@ -102,7 +105,8 @@ impl Disk {
     }
 
     pub(crate) fn new() -> Self {
-        Self { wal: WalBuffer::new(Position::default(), 0), engine: Engine::new(), distrust: None }
+        let wal = WalBuffer::new(Position::default(), 0);
+        Self { wal, engine: Engine::new(), dead_rows: VecDeque::new(), distrust: None }
     }
 
     /// The log has been replayed, and is continued from `found`.
@@ -129,6 +133,28 @@ impl Disk {
 
     pub(crate) fn engine_mut(&mut self) -> &mut Engine {
         &mut self.engine
+    }
+
+    pub(crate) fn delete_row_later(&mut self, id: PartitionId) {
+        self.dead_rows.push_back((self.wal.last(), id));
+    }
+
+    /// A restore has brought the name back, and its new records follow on from the tombstone.
+    pub(crate) fn keep_row(&mut self, id: PartitionId) {
+        self.dead_rows.retain(|(_, dead)| *dead != id);
+    }
+
+    pub(crate) fn has_dead_rows(&self) -> bool {
+        !self.dead_rows.is_empty()
+    }
+
+    /// Deletes the rows that no replay will need once the log is cut at `covers`. The same save says
+    /// that their names are `forgotten`, so a restart finds the one or the other.
+    pub(crate) fn delete_dead_rows(&mut self, covers: Lsn, forgotten: Bytes) {
+        while let Some((_, id)) = self.dead_rows.pop_front_if(|(last, _)| *last <= covers) {
+            self.engine.set(Key::Row(id), None);
+        }
+        self.engine.set(Key::Forgotten, Some(forgotten));
     }
 
     /// Ends the open save. If it `covers` a record, the log may be cut there once the save is done.

@@ -183,7 +183,9 @@ impl<'a> Inbox<'a> {
             }
             PeerMessage::Forward(forward) => self.on_forward(header, *forward),
             PeerMessage::Reply(reply) => self.router.on_reply(from, *reply, self.traffic, view),
-            PeerMessage::Register(id, hint) => self.router.locator().on_register(id, *hint, view),
+            PeerMessage::Register(id, hint, ends_ms) => {
+                self.router.locator().on_register(id, *hint, ends_ms, view);
+            }
             PeerMessage::There(id, hint) => {
                 self.router.locator().on_there(id, hint.map(|it| *it), self.traffic, view);
             }
@@ -229,7 +231,8 @@ impl<'a> Inbox<'a> {
             Message::Snapshot(_) => return,
             _ => {}
         }
-        let Some(index) = partitions.find_or_add(id, message.floor(), traffic, *view) else {
+        let Some(index) = partitions.find_or_add(id, message.floor(), from.node, traffic, *view)
+        else {
             // These have overtaken the message that introduces the partition.
             if matches!(message, Message::Accept(_) | Message::Confirm { .. }) {
                 traffic.links_mut().note_dropped(from.node);
@@ -273,7 +276,7 @@ impl<'a> Inbox<'a> {
                 (index, pre_vote) => (index, Input::PreVote(from, pre_vote)),
             },
             PeerMessage::SnapshotStep(id, step) => (
-                partitions.find_or_add(id, step.floor(), traffic, view),
+                partitions.find_or_add(id, step.floor(), from.node, traffic, view),
                 Input::Snapshot(from, *step),
             ),
             PeerMessage::TransferReason(id, it) => {

@@ -16,7 +16,8 @@ use edgeward_partition::{Effect, Effects, Env, Input, Partition, Priority};
 use edgeward_paxos::{
     Accept, Configuration, Floor, Intents, Member, Outbox, PartitionId, Reach, Replica,
 };
-use edgeward_schema::{Descriptor, Pace, PeerMessage, Response, SYSTEM_KEYSPACE};
+use edgeward_schema::creation::is_birth;
+use edgeward_schema::{Descriptor, Failure, Pace, PeerMessage, Response, SYSTEM_KEYSPACE};
 use edgeward_storage::{Error, Reader};
 use edgeward_topology::NodeId;
 use rustc_hash::FxHashSet;
@@ -193,28 +194,59 @@ impl Partitions {
         &mut self,
         id: PartitionId,
         floor: Option<&Floor>,
+        from: NodeId,
         traffic: &mut Traffic,
         view: View,
     ) -> Option<Index> {
-        self.table.find(id).or_else(|| {
-            let replica = Replica::new(id, floor?.clone(), &mut self.outbox);
-            let index = self.table.insert(Partition::new(replica));
-            self.run(index, traffic, view, Partition::start);
-            Some(index)
-        })
+        self.table.find(id).or_else(|| self.add(id, floor?, Some(from), traffic, view))
     }
 
-    /// Takes a floor that came from outside the protocol.
+    /// Takes a floor that came from outside the protocol. `None` if the name may have been forgotten.
     pub(crate) fn learn(
         &mut self,
         id: PartitionId,
         floor: &Floor,
         traffic: &mut Traffic,
         view: View,
-    ) -> Index {
-        let index = self.find_or_add(id, Some(floor), traffic, view).expect("there is a floor");
+    ) -> Option<Index> {
+        let index = self.table.find(id).or_else(|| self.add(id, floor, None, traffic, view))?;
         self.handle(index, Input::Intents(&Intents::new(floor.clone())), traffic, view);
-        index
+        Some(index)
+    }
+
+    /// The registry has answered about a name that this node may have forgotten. If it still lists a
+    /// floor, the name has not finished, so the node has never had a record of that generation.
+    pub(crate) fn on_recalled(
+        &mut self,
+        id: PartitionId,
+        listed: Result<Option<Floor>, Failure>,
+        traffic: &mut Traffic,
+        view: View,
+    ) {
+        for sender in self.queues.end_recall(id) {
+            if !matches!(listed, Ok(None)) {
+                traffic.links_mut().note_dropped(sender);
+            }
+        }
+        if let Ok(Some(floor)) = listed {
+            self.disk.keep_row(id);
+            let replica = Replica::new(id, floor, &mut self.outbox);
+            self.start(replica, traffic, view);
+        }
+    }
+
+    /// Drops the record of a finished name if it is only a tombstone, and says whether it did. Its row
+    /// stays until no record in the log refers to it, and a restart before that finds the tombstone.
+    pub(crate) fn forget(&mut self, index: Index, traffic: &mut Traffic, view: View) -> bool {
+        let synced = self.disk.synced();
+        let is_tombstone =
+            self.run(index, traffic, view, |it, env| it.save_as_tombstone(synced, env));
+        if is_tombstone {
+            self.disk.delete_row_later(self.table[index].replica().id());
+            self.table.forget(index);
+            self.queues.deletion_notices().values_mut().for_each(|it| _ = it.remove(&index));
+        }
+        is_tombstone
     }
 
     /// Flushes the partitions that asked for it, and says whether there were any.
@@ -354,6 +386,34 @@ impl Partitions {
         self.effects.shrink();
         self.queues.shrink();
         self.elections.shrink();
+    }
+
+    /// The floor came in a message from `sender`, or else from outside the protocol.
+    fn add(
+        &mut self,
+        id: PartitionId,
+        floor: &Floor,
+        sender: Option<NodeId>,
+        traffic: &mut Traffic,
+        view: View,
+    ) -> Option<Index> {
+        if Descriptor::of(floor)
+            .issued_name()
+            .is_some_and(|name| self.table.forgotten().contains(&name))
+        {
+            self.queues.push_recall(Descriptor::of(floor).address(), sender);
+            return None;
+        }
+        let is_creator = sender.is_none() && floor.ballot.candidate == view.me() && is_birth(floor);
+        let make = if is_creator { Replica::lead_first } else { Replica::new };
+        let replica = make(id, floor.clone(), &mut self.outbox);
+        Some(self.start(replica, traffic, view))
+    }
+
+    fn start(&mut self, replica: Replica, traffic: &mut Traffic, view: View) -> Index {
+        let index = self.table.insert(Partition::new(replica));
+        self.run(index, traffic, view, Partition::start);
+        index
     }
 
     fn apply_effects(&mut self, index: Index, traffic: &mut Traffic, view: View) {

@@ -6,6 +6,8 @@ use std::collections::{BTreeMap, BTreeSet, BinaryHeap, VecDeque};
 
 use edgeward_cluster::{Instant, View};
 use edgeward_partition::{DirectoryTask, Effect, Priority};
+use edgeward_paxos::PartitionId;
+use edgeward_schema::Address;
 use edgeward_topology::NodeId;
 
 use super::awaiting::Awaiting;
@@ -27,6 +29,11 @@ pub(crate) struct Queues {
     placements: Lines,
     snapshots: SnapshotQueue,
     directory_tasks: VecDeque<(DirectoryTask, Index)>,
+    /// The names that the node may have forgotten and is asking about, each with the peers whose
+    /// messages it has dropped meanwhile. It asks once at a time, or else the name could be taken up and
+    /// forgotten between two answers.
+    recalls: BTreeMap<PartitionId, BTreeSet<NodeId>>,
+    unsent_recalls: Vec<Address>,
     /// For each node, the partitions whose end it has yet to acknowledge.
     ///
     /// This need not be saved. A member that was not told takes this node for its leader. So if this
@@ -41,13 +48,15 @@ pub(super) struct Places {
     in_unflushed: bool,
     in_unsaved: bool,
     in_awaiting: bool,
+    /// Whether the partition has been forgotten, so that another may take its place in the table.
+    is_vacant: bool,
     in_placements: InLines,
 }
 
 impl Default for Places {
     fn default() -> Self {
-        let (in_unflushed, in_unsaved, in_awaiting, in_placements) = Default::default();
-        Self { due: UNSET, in_unflushed, in_unsaved, in_awaiting, in_placements }
+        let (in_unflushed, in_unsaved, in_awaiting, is_vacant, in_placements) = Default::default();
+        Self { due: UNSET, in_unflushed, in_unsaved, in_awaiting, is_vacant, in_placements }
     }
 }
 
@@ -59,6 +68,14 @@ impl Places {
             self.due = UNSET;
         }
         stands
+    }
+
+    pub(super) fn is_vacant(&self) -> bool {
+        self.is_vacant
+    }
+
+    pub(super) fn set_vacant(&mut self, is_vacant: bool) {
+        self.is_vacant = is_vacant;
     }
 
     pub(super) fn leave_unflushed(&mut self) {
@@ -147,6 +164,22 @@ impl Queues {
 
     pub(crate) fn pop_directory_task(&mut self) -> Option<(DirectoryTask, Index)> {
         self.directory_tasks.pop_front()
+    }
+
+    pub(super) fn push_recall(&mut self, address: Address, sender: Option<NodeId>) {
+        let senders = self.recalls.entry(address.id()).or_insert_with(|| {
+            self.unsent_recalls.push(address);
+            BTreeSet::new()
+        });
+        senders.extend(sender);
+    }
+
+    pub(crate) fn pop_recall(&mut self) -> Option<Address> {
+        self.unsent_recalls.pop()
+    }
+
+    pub(super) fn end_recall(&mut self, id: PartitionId) -> BTreeSet<NodeId> {
+        self.recalls.remove(&id).unwrap_or_default()
     }
 
     pub(super) fn deletion_notices(&mut self) -> &mut BTreeMap<NodeId, BTreeSet<Index>> {

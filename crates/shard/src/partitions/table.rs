@@ -6,29 +6,42 @@ use edgeward_partition::Partition;
 use edgeward_paxos::PartitionId;
 use edgeward_prefetch::{self as prefetch, Step};
 use edgeward_schema::decode;
+use edgeward_schema::issued::Forgotten;
 use edgeward_storage::{self as storage, Error, Reader};
 use hashbrown::HashTable;
 use rustc_hash::FxBuildHasher;
 
 use super::index::Index;
 use super::queues::Places;
+use crate::disk::Key;
 
 /// Chunks keep the table from being copied as it grows, which would be a pause. Each fills one of
 /// the allocator's sizes, so that nothing is lost to rounding.
 const CHUNK: usize = (1 << 20) / size_of::<(Partition, Places)>();
 
 /// Each partition, with its places in the shard's queues.
+///
+/// A new partition takes over the index of a forgotten one, and its places. So a queue may give a
+/// partition a turn that it did not ask for, which is always harmless.
 #[derive(Default)]
 pub(crate) struct Table {
     chunks: Vec<Vec<(Partition, Places)>>,
     /// Each with a short hash of its ID. That keeps this small, and lets it grow without a visit
     /// to every record.
     by_id: HashTable<(u32, Index)>,
+    vacant: Vec<Index>,
+    /// How many of the partitions have issued names.
+    issued: usize,
+    forgotten: Forgotten,
 }
 
 impl Table {
     pub(super) fn load(reader: &dyn Reader) -> Result<Self, Error> {
         let (mut table, mut result) = (Self::default(), Ok(()));
+        let (meta, key) = Key::Forgotten.encode();
+        if let Some(bytes) = reader.get(meta, &key)? {
+            table.forgotten = decode(&bytes)?;
+        }
         reader.scan(storage::Table::Rows, &[], &mut |key, bytes| match (
             key.try_into(),
             decode(&bytes),
@@ -42,12 +55,29 @@ impl Table {
         result.map(|()| table)
     }
 
+    /// Every index is below this.
     pub(crate) fn len(&self) -> usize {
-        self.by_id.len()
+        self.by_id.len() + self.vacant.len()
+    }
+
+    pub(crate) fn is_vacant(&self, index: Index) -> bool {
+        self.entry(index).1.is_vacant()
+    }
+
+    pub(crate) fn has_issued_names(&self) -> bool {
+        self.issued > 0
+    }
+
+    pub(crate) fn forgotten(&self) -> &Forgotten {
+        &self.forgotten
     }
 
     pub(crate) fn iter(&self) -> impl Iterator<Item = &Partition> + Clone {
-        self.chunks.iter().flatten().map(|(partition, _)| partition)
+        self.chunks
+            .iter()
+            .flatten()
+            .filter(|(_, it)| !it.is_vacant())
+            .map(|(partition, _)| partition)
     }
 
     #[inline]
@@ -85,18 +115,36 @@ impl Table {
     }
 
     pub(super) fn insert(&mut self, partition: Partition) -> Index {
-        let (id, index) = (partition.replica().id(), Index(self.len() as u32));
+        let (id, end) = (partition.replica().id(), self.len());
         assert!(self.find(id).is_none(), "{id} was added twice");
-        if self.len().is_multiple_of(CHUNK) {
-            self.chunks.push(Vec::with_capacity(self.len().min(CHUNK)));
+        self.issued += usize::from(partition.issued_name().is_some());
+        let index = self.vacant.pop().unwrap_or(Index(end as u32));
+        if (index.0 as usize) < end {
+            let (old, places) = self.entry_mut(index);
+            *old = partition;
+            places.set_vacant(false);
+        } else {
+            if end.is_multiple_of(CHUNK) {
+                self.chunks.push(Vec::with_capacity(end.min(CHUNK)));
+            }
+            let chunk = self.chunks.last_mut().expect("a chunk was just added");
+            chunk.push((partition, Places::default()));
         }
-        self.chunks
-            .last_mut()
-            .expect("a chunk was just added")
-            .push((partition, Places::default()));
         let short = short_hash(id);
         self.by_id.insert_unique(spread(short), (short, index), |it| spread(it.0));
         index
+    }
+
+    /// Drops the record of an issued name, and never takes another for it.
+    pub(super) fn forget(&mut self, index: Index) {
+        let (partition, places) =
+            &mut self.chunks[index.0 as usize / CHUNK][index.0 as usize % CHUNK];
+        self.forgotten.insert(&partition.issued_name().expect("a chosen name is never forgotten"));
+        places.set_vacant(true);
+        let hash = spread(short_hash(partition.replica().id()));
+        self.by_id.find_entry(hash, |it| it.1 == index).expect("it is forgotten once").remove();
+        self.vacant.push(index);
+        self.issued -= 1;
     }
 
     #[inline]

@@ -55,6 +55,8 @@ pub(crate) enum DirectoryRequest {
     PutTombstone,
     /// A look made after the fence of this catalog version.
     Vouch(u64),
+    /// A look at an issued name that this node may have forgotten, and is asked to take part in.
+    Recall,
     /// Reads the catalog, which lacks something that a request names.
     Recheck,
     /// Writes the marker which says that somebody watches an absent name.

@@ -52,7 +52,7 @@ pub(super) fn tell_members(
         && known < Some(floor.ballot)
     {
         traffic.report(Event::CreationCancelled { partition: id });
-        let index = partitions.learn(id, floor, traffic, view);
+        let Some(index) = partitions.learn(id, floor, traffic, view) else { return };
         let nodes = BTreeSet::from_iter(floor.leftovers.iter().map(|member| member.node));
         for node in nodes.into_iter().filter(|node| *node != view.me().node) {
             partitions.tell_of_deletion(index, node, traffic, view);

@@ -1,9 +1,10 @@
 //! Chooses a new partition's first leader and members, or the node that should choose them.
 
-use edgeward_cluster::{Placer, View, too_few_nodes};
+use edgeward_cluster::{Phase, Placer, View, too_few_nodes};
 use edgeward_partition::{KEEP_CHANGES_MS, RequestKey};
 use edgeward_paxos::Floor;
 use edgeward_schema::creation::Update;
+use edgeward_schema::issued::IssuedName;
 use edgeward_schema::{Failure, Operation, Pace};
 use edgeward_topology::NodeId;
 
@@ -27,7 +28,7 @@ pub(super) fn plan_creation(
     let pending = traffic.requests().get(key).expect("the caller has just seen it");
     let (address, topology) = (&pending.request().address.clone(), view.topology());
     let placer = Placer::new(view, address.id(), address.keyspace(), None)?;
-    let leader = match pending.operation() {
+    let mut leader = match pending.operation() {
         Operation::Create { site } => {
             let found =
                 topology.site_named(site).ok_or_else(|| Failure::NoSuchSite(site.clone()))?;
@@ -37,6 +38,13 @@ pub(super) fn plan_creation(
             placer.transferee_near(view.site_of(pending.request().origin).unwrap_or(view.site()))?
         }
     };
+    let is_birth =
+        IssuedName::parse(address.name()).is_some_and(|it| it.is_asked_for_by(pending.operation()));
+    // A node that is as near to the caller leads a birth itself, which saves a forward.
+    let takes_partitions = *view.phase() == Phase::Serving && topology.is_active(view.me().node);
+    if is_birth && takes_partitions && view.site_of(leader) == Some(view.site()) {
+        leader = view.me().node;
+    }
     if view.zone_of(leader) != Some(view.zone()) && pending.forwarder().is_none() {
         return Ok(Creation::At(leader));
     }
@@ -46,11 +54,13 @@ pub(super) fn plan_creation(
     let mut undecided = configuration.members().to_vec();
     undecided.retain(|member| view.peers().is_undecided(member.node));
     undecided.iter().for_each(|member| traffic.monitor(member.node, Pace::Fast, view));
-    Ok(if undecided.is_empty() && view.peers().knows_disks(&configuration, &[]) {
+    Ok(if !undecided.is_empty() || !view.peers().knows_disks(&configuration, &[]) {
+        Creation::Later
+    } else if is_birth {
+        Creation::Here(Box::new(Update::issue(address, view.peers().member(leader), configuration)))
+    } else {
         let (members, now_ms) = ((leader, configuration), view.agreed_ms());
         let update = Update::create(address, tombstone, members, keep_changes_until_ms, now_ms);
         Creation::Here(Box::new(update))
-    } else {
-        Creation::Later
     })
 }

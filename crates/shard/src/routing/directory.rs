@@ -2,13 +2,15 @@
 //!
 //! It alone creates a partition, and [`edgeward_schema::creation`] says which writes it may be sent.
 //! This module only sends them. The root partition holds the entries of the directory's own partitions.
+//! For an issued name, the registry of its birth zone stands in for the directory.
 
 use edgeward_cluster::View;
 use edgeward_paxos::PartitionId;
 use edgeward_schema::creation::{Entry, Update};
+use edgeward_schema::issued::IssuedName;
 use edgeward_schema::{Address, Operation, Request, SYSTEM_KEYSPACE};
 use edgeward_store::{Body, Read, RequestId};
-use edgeward_topology::Topology;
+use edgeward_topology::{Topology, Zone};
 use rand::Rng;
 
 use crate::requests::{DirectoryRequest, ReplyTo};
@@ -44,7 +46,13 @@ pub(super) fn home(address: &Address, topology: &Topology) -> Option<Address> {
     if **address.keyspace() == *SYSTEM_KEYSPACE {
         return Some(Address::root()).filter(|root| root != address);
     }
-    Some(Address::directory(home_number(address.id(), topology)))
+    let registry = IssuedName::parse(address.name()).map(|name| name.registry(address));
+    Some(registry.unwrap_or_else(|| Address::directory(home_number(address.id(), topology))))
+}
+
+/// `None` unless the name was issued, in a zone that this cluster has.
+pub(super) fn birth_zone<'a>(address: &Address, view: View<'a>) -> Option<&'a Zone> {
+    view.topology().zone_named(IssuedName::parse(address.name())?.zone)
 }
 
 /// The number of the directory partition that holds the entry of a client's partition.
@@ -59,11 +67,14 @@ pub(super) fn write(
     traffic: &mut Traffic,
     view: View,
 ) {
-    let id = RequestId::new(view.agreed_ms(), traffic.rng().random());
-    send(kind, about, Operation::Write { id, body }, traffic, view);
+    send(kind, about, Operation::Write { id: fresh_id(traffic, view), body }, traffic, view);
 }
 
-fn send(
+pub(super) fn fresh_id(traffic: &mut Traffic, view: View) -> RequestId {
+    RequestId::new(view.agreed_ms(), traffic.rng().random())
+}
+
+pub(super) fn send(
     kind: DirectoryRequest,
     about: &Address,
     operation: Operation,
@@ -72,8 +83,10 @@ fn send(
 ) {
     let Some(address) = home(about, view.topology()) else { return };
     traffic.totals_mut().directory_requests += 1;
-    let request =
-        Request { address, origin: view.me().node, timeout_ms: DIRECTORY_TIMEOUT_MS, operation };
+    // A registry is created in its zone, and stays there whoever asks it.
+    let far_zone = birth_zone(about, view).filter(|zone| zone.id != view.zone());
+    let origin = far_zone.and_then(|zone| zone.nodes.first().copied()).unwrap_or(view.me().node);
+    let request = Request { address, origin, timeout_ms: DIRECTORY_TIMEOUT_MS, operation };
     let key = traffic.requests_mut().insert(ReplyTo::Router(kind, about.id()), request, view.now());
     traffic.requests_mut().reroute(key);
 }

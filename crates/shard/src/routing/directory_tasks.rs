@@ -2,9 +2,9 @@
 
 use edgeward_cluster::View;
 use edgeward_partition::{DirectoryNews, DirectoryTask, Input, Partition};
-use edgeward_paxos::{Intents, PartitionId};
+use edgeward_paxos::{Floor, Intents, PartitionId};
 use edgeward_schema::creation::{Entry, Update, took_effect};
-use edgeward_schema::{Answer, Descriptor};
+use edgeward_schema::{Answer, Descriptor, is_directory_tombstone};
 
 use super::{abandoned, directory};
 use crate::partitions::{Index, Partitions};
@@ -51,7 +51,16 @@ pub(super) fn finish(
     view: View,
 ) {
     if let Answer::Found(found) = answer {
+        let version = found.version;
+        let finished = || {
+            let partition = partitions.table().get(id)?;
+            let floor = partition.replica().acceptor().intents().floor();
+            let has_finished =
+                partition.issued_name()?.has_finished_if_absent(version, view.agreed_ms());
+            has_finished.then(|| Entry::of_finished(&Descriptor::of(floor).address()))
+        };
         return Entry::from_found(found)
+            .or_else(finished)
             .into_iter()
             .for_each(|it| inform(kind, id, &it, partitions, traffic, view));
     }
@@ -70,6 +79,14 @@ pub(super) fn finish(
     // After a publication that failed, the directory knows better, perhaps of a later generation.
     // After a tombstone, whoever wrote it, the floor to learn is the one that the directory has.
     partitions.queues_mut().push_directory_task(DirectoryTask::Inquire, index);
+}
+
+/// The floor of an issued name that its registry vouches for as not finished.
+pub(super) fn live_floor(answer: Answer) -> Option<Floor> {
+    let Answer::Found(found) = answer else { return None };
+    let (version, floor) = (found.version, Entry::from_found(found)?.into_floor());
+    let is_tracked = Descriptor::of(&floor).issued_name()?.is_tracked_at(version);
+    (is_tracked && !is_directory_tombstone(&floor.configuration)).then_some(floor)
 }
 
 /// Gives a replica the entry that it asked for.

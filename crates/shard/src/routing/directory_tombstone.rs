@@ -7,8 +7,9 @@
 
 use bytes::Bytes;
 use edgeward_paxos::{Ballot, Floor, Member, PartitionId};
-use edgeward_schema::creation::{Entry, Update};
-use edgeward_schema::{Address, Answer, Descriptor, Failure, Operation};
+use edgeward_schema::creation::{Entry, Update, version_after_loss};
+use edgeward_schema::issued::IssuedName;
+use edgeward_schema::{Address, Answer, Descriptor, Failure, Operation, Request};
 use edgeward_store::{Body, Changes, Finding, Found, Item, Read, Rejection, Retention, Version};
 use edgeward_topology::{NodeId, Topology};
 
@@ -59,9 +60,7 @@ impl Listing {
     /// The write to the directory that gives the partition up as lost with `zone`, unless its entry
     /// has changed. Its name then takes nothing but a restore.
     pub fn write_off(&self, zone: &str, unix_ms: u64) -> Body {
-        // Nobody knows the last version that a client saw. No partition makes a million versions a
-        // second, though, so none has outrun the count of microseconds, even if it began there.
-        let version = Version(unix_ms.saturating_mul(1000).max(self.first_version.0 + 1));
+        let version = version_after_loss(unix_ms).max(Version(self.first_version.0 + 1));
         let lost_with = Some(zone);
         let retention = Retention::refusing_before(unix_ms);
         let descriptor =
@@ -70,15 +69,21 @@ impl Listing {
     }
 }
 
-/// What a name that has a directory tombstone or is new answers, or `None` if the operation creates
-/// a partition.
+/// What a name that has a directory tombstone or no entry answers, or `None` if the operation creates
+/// a partition. `may_be_issued` is false once the registry has refused the request ID in the name.
 pub(super) fn answer(
-    operation: &Operation,
+    Request { address, operation, .. }: &Request,
     tombstone: Option<&Floor>,
+    may_be_issued: bool,
+    now_ms: u64,
 ) -> Option<Result<Answer, Failure>> {
     let descriptor = tombstone.map(Descriptor::of);
     let version = descriptor.as_ref().map_or(Version(0), |descriptor| descriptor.version);
+    let issued = IssuedName::parse(address.name());
     let finding = match operation {
+        _ if issued.is_some_and(|name| name.ends_ms() <= now_ms) => {
+            return Some(Err(Failure::Finished));
+        }
         Operation::Write { id, .. } | Operation::Read(Read::Outcome(id))
             if descriptor
                 .as_ref()
@@ -90,6 +95,10 @@ pub(super) fn answer(
         _ if let Some(zone) = descriptor.and_then(|descriptor| descriptor.lost_with) => {
             let why = format!("it was lost with zone {zone}, and has yet to be restored");
             return Some(Err(Failure::Unavailable(why)));
+        }
+        _ if let Some(name) = issued => {
+            let is_birth = name.is_asked_for_by(operation) && may_be_issued && tombstone.is_none();
+            return (!is_birth).then_some(Err(Failure::Finished));
         }
         Operation::Write { .. } | Operation::Create { .. } => return None,
         Operation::Changes { after, .. } if *after < version => {

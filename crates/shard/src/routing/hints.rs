@@ -1,5 +1,7 @@
 //! What a node remembers about partitions that it has no part in.
 
+use std::collections::BTreeSet;
+
 use edgeward_paxos::{Floor, PartitionId};
 use edgeward_schema::{Hint, is_directory_tombstone};
 use edgeward_topology::{NodeId, Topology};
@@ -18,6 +20,8 @@ pub(super) struct Hints {
     /// The partitions whose registrar this node is: all that are led in this zone, whose leaders
     /// tell it again when it restarts, and those of other zones that it has heard of and has room for.
     registered: FxHashMap<PartitionId, Hint>,
+    /// The issued names among those, by when they end. Only their last zone is told that they have.
+    ending: BTreeSet<(u64, PartitionId)>,
     /// When the first is full it becomes the second, and the second is forgotten.
     cached: [FxHashMap<PartitionId, Cached>; 2],
 }
@@ -93,6 +97,19 @@ impl Hints {
             self.registered.insert(id, hint);
         } else if is_here {
             self.insert(id, hint);
+        }
+    }
+
+    pub(super) fn set_end(&mut self, id: PartitionId, ends_ms: u64) {
+        if self.registered.contains_key(&id) {
+            self.ending.insert((ends_ms, id));
+        }
+    }
+
+    /// Drops the registrations of the issued names whose lifetime is over.
+    pub(super) fn expire(&mut self, now_ms: u64) {
+        for (_, id) in self.ending.extract_if(..(now_ms, PartitionId(0, 0)), |_| true) {
+            self.registered.remove(&id);
         }
     }
 

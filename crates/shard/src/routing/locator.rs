@@ -6,11 +6,13 @@ use std::time::Duration;
 use edgeward_cluster::{Instant, View, founding_floors, ms, registrars};
 use edgeward_partition::RequestKey;
 use edgeward_paxos::{Floor, Mistake, PartitionId};
-use edgeward_schema::creation::{Entry, took_effect};
+use edgeward_schema::creation::{Entry, is_birth, took_effect};
+use edgeward_schema::issued::IssuedName;
 use edgeward_schema::{
-    Address, Answer, Failure, Hint, Operation, PeerMessage, Response, SYSTEM_KEYSPACE,
+    Address, Answer, Failure, Hint, Operation, PeerMessage, Request, Response, SYSTEM_KEYSPACE,
     is_directory_tombstone,
 };
+use edgeward_store::Rejection;
 use edgeward_topology::NodeId;
 use rand::seq::IndexedRandom;
 
@@ -29,7 +31,7 @@ const HINT_CHECK_SPACING: Duration = ms(5);
 const RETRY_AFTER: Duration = ms(40);
 /// Nothing points to the root, so once its trail is lost, this many nodes are asked at random.
 const ROOT_ASKED: usize = 24;
-const ROOT_WITHIN: Duration = ms(400);
+const OTHER_ZONES_WITHIN: Duration = ms(400);
 
 /// What a shard knows of where partitions are, and its searches for the others.
 pub(crate) struct Locator {
@@ -52,6 +54,10 @@ struct Search {
     tombstone: Option<Floor>,
     /// Whether the name's watch marker is known to have been there when the directory was last asked.
     is_watched: bool,
+    /// For an issued name: whether its registry may still accept the request ID in it.
+    may_be_issued: bool,
+    /// For an issued name: whether every zone's registrars have been asked.
+    has_asked_everywhere: bool,
 }
 
 enum Stage {
@@ -103,9 +109,16 @@ impl Locator {
     }
 
     /// A leader has told this node, as the partition's registrar, where it is.
-    pub(crate) fn on_register(&mut self, id: PartitionId, hint: Hint, view: View) {
+    pub(crate) fn on_register(
+        &mut self,
+        id: PartitionId,
+        hint: Hint,
+        ends_ms: Option<u64>,
+        view: View,
+    ) {
         let is_here = hint.leader.is_some_and(|leader| view.is_near(leader));
         self.hints.register(id, hint, is_here);
+        ends_ms.inspect(|ends_ms| self.hints.set_end(id, *ends_ms));
     }
 
     /// Forgets where the generations before `floor` were.
@@ -129,9 +142,10 @@ impl Locator {
         *unanswered = unanswered.saturating_sub(1);
         let is_done = *unanswered == 0;
         let known = search.pointer.as_ref().map(|pointer| pointer.ballot);
-        // The root has no directory to fall back on, so a quick answer that is no news must not
-        // keep a slower one from being heard.
-        let is_news = |hint: &Hint| Some(hint.ballot) > known || search.address != Address::root();
+        // With no directory to fall back on, a quick answer that is no news must not keep a slower
+        // one from being heard.
+        let is_last_resort = search.has_asked_everywhere || search.address == Address::root();
+        let is_news = |hint: &Hint| Some(hint.ballot) > known || !is_last_resort;
         match hint.filter(|hint| Some(hint.ballot) >= known && !is_defunct(hint, view.topology())) {
             Some(hint) if hint.fresh && hint.ballot.round > 0 && is_news(&hint) => {
                 return self.found(id, hint, traffic);
@@ -162,7 +176,9 @@ impl Locator {
             return;
         }
         let (is_first, is_unknown) = (pending.searches() == 1, pointer.is_none());
-        let is_create = matches!(pending.operation(), Operation::Create { .. });
+        let is_create = matches!(pending.operation(), Operation::Create { .. })
+            || IssuedName::parse(address.name())
+                .is_some_and(|it| it.is_asked_for_by(pending.operation()));
         self.searches.insert(id, Search::new(address.clone(), key, pointer));
         match is_first {
             true if is_create && is_unknown => self.create(id, traffic, view),
@@ -175,7 +191,7 @@ impl Locator {
                     view.topology().zones().iter().flat_map(|it| it.nodes.clone()).collect();
                 let nodes: Vec<_> =
                     all.choose_multiple(traffic.rng(), ROOT_ASKED).copied().collect();
-                self.ask_nodes(id, &nodes, ROOT_WITHIN, traffic, view);
+                self.ask_nodes(id, &nodes, OTHER_ZONES_WITHIN, traffic, view);
             }
             true => self.ask_nodes(
                 id,
@@ -189,6 +205,7 @@ impl Locator {
     }
 
     pub(super) fn on_tick(&mut self, traffic: &mut Traffic, view: View) {
+        self.hints.expire(view.agreed_ms());
         let due = self.searches.iter().filter_map(|(id, search)| match search.stage {
             Stage::Zone { until, .. } if until <= view.now() => Some((*id, false)),
             Stage::Resting { until } if until <= view.now() => Some((*id, true)),
@@ -213,39 +230,57 @@ impl Locator {
         view: View,
     ) {
         let Some(Answer::Found(found)) = answer else { return self.give_up(id, traffic, view) };
+        let name = self.searches.get(&id).and_then(|it| IssuedName::parse(it.address.name()));
+        let is_conclusive =
+            name.is_none_or(|it| it.has_finished_if_absent(found.version, view.agreed_ms()));
         match Entry::from_found(found) {
             Some(entry) if abandoned::is_overdue(&entry, view) => {
                 let tombstone = abandoned::cancel(DirectoryRequest::Put, &entry, traffic, view);
                 self.set_stage(id, Stage::Putting(Box::new(tombstone)));
             }
             Some(entry) => self.on_entry(id, entry, partitions, traffic, view),
-            None => self.on_absent(id, None, partitions, traffic, view),
+            None if is_conclusive => self.on_absent(id, None, partitions, traffic, view),
+            None => self.give_up(id, traffic, view),
         }
     }
 
-    /// The directory has answered a search's write, or with `None` has failed to.
+    /// The directory has answered a search's write, or has failed to.
     pub(super) fn on_put(
         &mut self,
         id: PartitionId,
-        answer: Option<Answer>,
+        answer: Result<Answer, Failure>,
         partitions: &mut Partitions,
         traffic: &mut Traffic,
         view: View,
     ) {
         let Some(search) = self.searches.get_mut(&id) else { return };
         match (std::mem::replace(&mut search.stage, Stage::Looking), answer) {
-            (Stage::Putting(entry), Some(answer)) if took_effect(&answer) => {
+            (Stage::Putting(entry), Ok(answer)) if took_effect(&answer) => {
                 self.on_entry(id, *entry, partitions, traffic, view);
             }
             // The name is still free, but its partition must keep changes from the start.
-            (_, Some(Answer::Written(put)))
+            (_, Ok(Answer::Written(put)))
                 if put.failed_condition == Some(directory::UNWATCHED_CONDITION) =>
             {
                 search.is_watched = true;
                 self.create(id, traffic, view);
             }
-            (_, Some(_)) => self.ask_directory(id, traffic, view),
-            (_, None) => self.give_up(id, traffic, view),
+            // A birth is put under the caller's ID, so another attempt has been here, or the caller
+            // must hear what is wrong with that ID.
+            (
+                Stage::Putting(entry),
+                Ok(_)
+                | Err(Failure::Rejected(Rejection::RequestIdReused | Rejection::RequestIdExpired)),
+            ) if is_birth(entry.floor()) => {
+                search.may_be_issued = false;
+                self.ask_directory(id, traffic, view);
+            }
+            (
+                Stage::Putting(entry),
+                Err(failure @ (Failure::RequestIdFromFuture | Failure::Rejected(_))),
+            ) if is_birth(entry.floor()) => self.fail(id, &failure, traffic, view),
+            (_, Ok(_)) => self.ask_directory(id, traffic, view),
+            (_, Err(_)) => self.give_up(id, traffic, view),
         }
     }
 
@@ -316,11 +351,25 @@ impl Locator {
         }
     }
 
+    /// Looks for an issued name whose registry is out of reach. It may have left its birth zone, and
+    /// the registrars of the zone where it is led know of it.
+    fn ask_everywhere(&mut self, id: PartitionId, traffic: &mut Traffic, view: View) {
+        self.searches.entry(id).and_modify(|search| search.has_asked_everywhere = true);
+        let zones = view.topology().zones().iter().filter(|zone| !view.is_dark(zone.id));
+        let nodes: Vec<_> = zones.flat_map(|it| registrars(view.topology(), it.id, id)).collect();
+        self.ask_nodes(id, &nodes, OTHER_ZONES_WITHIN, traffic, view);
+    }
+
     fn ask_directory(&mut self, id: PartitionId, traffic: &mut Traffic, view: View) {
         let is_watched = self.absent_watches.is_marked(id, view);
         let Some(search) = self.gather(id, traffic.requests()) else { return };
         if directory::home(&search.address, view.topology()).is_none() {
             return self.give_up(id, traffic, view);
+        }
+        let is_dark =
+            directory::birth_zone(&search.address, view).is_some_and(|it| view.is_dark(it.id));
+        if is_dark && !search.has_asked_everywhere {
+            return self.ask_everywhere(id, traffic, view);
         }
         (search.stage, search.is_watched) = (Stage::Looking, is_watched);
         directory::look_up(DirectoryRequest::Look, &search.address, traffic, view);
@@ -335,7 +384,7 @@ impl Locator {
         view: View,
     ) {
         abandoned::tell_members(id, &entry, partitions, traffic, view);
-        let (is_first, me) = (entry.floor().ballot.round == 0, view.me());
+        let (is_first, me) = (entry.is_first(), view.me());
         // If the first leader died before it reached this member, nobody else will bring the floor.
         let stands_in =
             entry.floor().configuration.holds_data(me) && !view.peers().is_node_up(entry.leader());
@@ -349,7 +398,7 @@ impl Locator {
             return self.on_absent(id, Some(entry.into_floor()), partitions, traffic, view);
         }
         self.found(id, entry.hint(), traffic);
-        if is_first {
+        if is_first && !partitions.table().get(id).is_some_and(|it| it.is_leading()) {
             self.hints.set_first_floor(id, entry.into_floor());
         }
     }
@@ -368,6 +417,9 @@ impl Locator {
     /// Makes do without the directory, by following a pointer. With none, the requests fail.
     fn give_up(&mut self, id: PartitionId, traffic: &mut Traffic, view: View) {
         let Some(search) = self.searches.get(&id) else { return };
+        if IssuedName::parse(search.address.name()).is_some() && !search.has_asked_everywhere {
+            return self.ask_everywhere(id, traffic, view);
+        }
         let founding = || {
             let is_system = **search.address.keyspace() == *SYSTEM_KEYSPACE;
             let floors = is_system.then(|| founding_floors(view.topology(), |it| it == id));
@@ -377,9 +429,19 @@ impl Locator {
         if let Some(hint) = search.pointer.clone().or_else(founding) {
             return self.found(id, hint, traffic);
         }
-        let search = self.searches.remove(&id).expect("it was just seen");
+        let why = match IssuedName::parse(search.address.name()) {
+            Some(name) => {
+                format!("the registry of its birth zone, {}, cannot be reached", name.zone)
+            }
+            None => directory::UNREACHABLE.into(),
+        };
+        self.fail(id, &Failure::Unavailable(why), traffic, view);
+    }
+
+    fn fail(&mut self, id: PartitionId, failure: &Failure, traffic: &mut Traffic, view: View) {
+        let search = self.searches.remove(&id).expect("the caller has just seen it");
         for key in search.asking.into_iter().chain(search.waiting) {
-            traffic.fail(key, Failure::Unavailable(directory::UNREACHABLE.into()), view);
+            traffic.fail(key, failure.clone(), view);
         }
     }
 
@@ -400,9 +462,10 @@ impl Locator {
         if partitions.outbox_mut().makes(Mistake::JoiningSentLookup) {
             search.asking.append(&mut search.waiting);
         }
-        search.asking.retain(|key| {
+        let mut asking = std::mem::take(&mut search.asking);
+        asking.retain(|key| {
             let Some(pending) = traffic.requests().get(*key) else { return false };
-            match directory_tombstone::answer(pending.operation(), search.tombstone.as_ref()) {
+            match search.answer(pending.request(), view) {
                 None => return true,
                 Some(Ok(progress @ Answer::Changes(_))) => {
                     self.absent_watches.on_absent(*key, search.is_watched, progress, traffic, view);
@@ -411,6 +474,7 @@ impl Locator {
             }
             false
         });
+        search.asking = asking;
         if search.asking.is_empty() {
             self.ask_directory(id, traffic, view);
         } else {
@@ -421,13 +485,8 @@ impl Locator {
     /// Creates the partition for the first request that wants it.
     fn create(&mut self, id: PartitionId, traffic: &mut Traffic, view: View) {
         let Some(search) = self.gather(id, traffic.requests()) else { return };
-        let creates = |key: &RequestKey| {
-            directory_tombstone::answer(
-                traffic.requests()[*key].operation(),
-                search.tombstone.as_ref(),
-            )
-            .is_none()
-        };
+        let creates =
+            |key: &RequestKey| search.answer(traffic.requests()[*key].request(), view).is_none();
         let Some(at) = search.asking.iter().position(creates) else {
             return self.ask_directory(id, traffic, view);
         };
@@ -439,8 +498,10 @@ impl Locator {
         match plan_creation(key, search.tombstone.as_ref(), search.is_watched, traffic, view) {
             Ok(Creation::Here(update)) => {
                 let unwatched = (!search.is_watched).then(|| absent_watches::is_unwatched(id));
-                let body = update.body(id, unwatched);
-                directory::write(DirectoryRequest::Put, &search.address, body, traffic, view);
+                let request_id =
+                    update.request_id().unwrap_or_else(|| directory::fresh_id(traffic, view));
+                let write = Operation::Write { id: request_id, body: update.body(id, unwatched) };
+                directory::send(DirectoryRequest::Put, &search.address, write, traffic, view);
                 search.stage = Stage::Putting(Box::new(update.into_entry()));
             }
             Ok(Creation::Later) => {}
@@ -475,6 +536,23 @@ impl Locator {
 impl Search {
     fn new(address: Address, key: RequestKey, pointer: Option<Hint>) -> Self {
         let (stage, asking, waiting) = (Stage::Looking, Vec::new(), vec![key]);
-        Self { address, stage, asking, waiting, pointer, tombstone: None, is_watched: false }
+        let (tombstone, is_watched, has_asked_everywhere) = Default::default();
+        Self {
+            address,
+            stage,
+            asking,
+            waiting,
+            pointer,
+            tombstone,
+            is_watched,
+            may_be_issued: true,
+            has_asked_everywhere,
+        }
+    }
+
+    /// What a name that has no partition answers, or `None` if the request creates one.
+    fn answer(&self, request: &Request, view: View) -> Option<Result<Answer, Failure>> {
+        let tombstone = self.tombstone.as_ref();
+        directory_tombstone::answer(request, tombstone, self.may_be_issued, view.agreed_ms())
     }
 }

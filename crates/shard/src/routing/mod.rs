@@ -207,16 +207,11 @@ impl Router {
             if let Some(key) = traffic.requests_mut().poll_unrouted() {
                 self.route(key, partitions, traffic, view);
             } else if let Some((kind, id, response)) = traffic.poll_directory_response() {
-                self.on_directory_response(
-                    kind,
-                    id,
-                    response.result.ok(),
-                    partitions,
-                    traffic,
-                    view,
-                );
+                self.on_directory_response(kind, id, response.result, partitions, traffic, view);
             } else if let Some((task, index)) = partitions.queues_mut().pop_directory_task() {
                 directory_tasks::start(task, index, partitions, traffic, view);
+            } else if let Some(address) = partitions.queues_mut().pop_recall() {
+                directory::look_up(DirectoryRequest::Recall, &address, traffic, view);
             } else {
                 break;
             }
@@ -359,31 +354,33 @@ impl Router {
         }
     }
 
-    /// `answer` is `None` if the request failed.
     fn on_directory_response(
         &mut self,
         kind: DirectoryRequest,
         id: PartitionId,
-        answer: Option<Answer>,
+        answer: Result<Answer, Failure>,
         partitions: &mut Partitions,
         traffic: &mut Traffic,
         view: View,
     ) {
         match kind {
             DirectoryRequest::Look => {
-                self.locator.on_looked_up(id, answer, partitions, traffic, view);
+                self.locator.on_looked_up(id, answer.ok(), partitions, traffic, view);
             }
             DirectoryRequest::Put => self.locator.on_put(id, answer, partitions, traffic, view),
             DirectoryRequest::MarkWatched => {
-                self.locator.on_marker_written(id, answer.is_some(), traffic, view);
+                self.locator.on_marker_written(id, answer.is_ok(), traffic, view);
             }
-            DirectoryRequest::Recheck => self.recheck.on_answer(answer, traffic, view),
+            DirectoryRequest::Recall => {
+                partitions.on_recalled(id, answer.map(directory_tasks::live_floor), traffic, view);
+            }
+            DirectoryRequest::Recheck => self.recheck.on_answer(answer.ok(), traffic, view),
             // These end no search, or a later search could take their answers for its own.
             DirectoryRequest::Inquire
             | DirectoryRequest::Publish(_)
             | DirectoryRequest::PutTombstone
             | DirectoryRequest::Vouch(_) => {
-                if let Some(answer) = answer {
+                if let Ok(answer) = answer {
                     directory_tasks::finish(kind, id, answer, partitions, traffic, view);
                 }
             }

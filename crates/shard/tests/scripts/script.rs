@@ -103,7 +103,7 @@ impl Script {
     /// A shard that has been told that node 1 leads the partition, with nodes 2 and 3.
     pub(crate) fn with_hint() -> Self {
         let mut script = Self::new();
-        script.hear(1, PeerMessage::Register(address().id(), Box::new(hint(1, [1, 2, 3]))));
+        script.hear(1, PeerMessage::Register(address().id(), Box::new(hint(1, [1, 2, 3])), None));
         script
     }
 

@@ -5,6 +5,7 @@ mod answers;
 mod disks;
 mod durability;
 mod history;
+mod matches;
 mod names;
 mod recovery;
 mod remains;
@@ -55,6 +56,7 @@ pub(crate) struct Checks {
     pub(crate) answers: answers::Answers,
     pub(crate) disks: disks::Disks,
     pub(crate) history: history::History,
+    pub(crate) matches: matches::Matches,
     pub(crate) names: names::Names,
     pub(crate) replaced: replaced::Replaced,
 }
@@ -67,6 +69,7 @@ impl Checks {
             answers: answers::Answers::new(plan.flush_window),
             disks: disks::Disks::default(),
             history: history::History::default(),
+            matches: matches::Matches::default(),
             names: names::Names::default(),
             replaced: replaced::Replaced::default(),
         }
@@ -89,7 +92,11 @@ impl Checks {
         if slot == Slot(1) && self.agreement.has_earlier(log) {
             tally.note(Rare::UsedAgain);
         }
-        if let Some(Command::Write { id, .. }) = Command::decode(value)
+        let command = Command::decode(value);
+        command.iter().for_each(|command| self.matches.committed(log.0, command, now));
+        // A registry's write has the ID of the caller's, which it does not apply.
+        if let Some(Command::Write { id, .. }) =
+            command.filter(|_| !self.matches.is_registry(log.0))
             && !self.answers.committed(id, now)
         {
             tally.note(Rare::ProposedTwice);

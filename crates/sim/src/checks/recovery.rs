@@ -22,6 +22,7 @@ impl Cluster {
         let partitions: BTreeSet<_> = self.checks.agreement.partitions().chain(system).collect();
         partitions
             .into_iter()
+            .filter(|id| !self.checks.matches.is_unlisted(*id))
             .find_map(|id| self.check_settled(id, well).err().map(|amiss| format!("{id} {amiss}")))
     }
 

@@ -69,6 +69,11 @@ impl Clients {
         Self { workload, calls, attempts, tickets: 0, leaders, writes, unrecorded: Address::root() }
     }
 
+    /// The next partition is a match, which `birth` asks for from `site`.
+    pub(crate) fn add_match(&mut self, site: SiteId, birth: Operation) {
+        self.workload.add_match(site, birth);
+    }
+
     pub(crate) fn is_idle(&self) -> bool {
         self.attempts.is_empty()
     }
@@ -175,13 +180,15 @@ impl Cluster {
     ) -> Result<(), Violation> {
         let (number, began) = self.clients.attempts.remove(&ticket).expect("it was owed");
         let call = &self.clients.calls[number];
-        if let Some(partition) = call.partition {
-            self.checks.history.note(
-                partition,
-                began..self.agenda.now(),
-                &call.operation,
-                &result,
-            )?;
+        let (span, operation) = (began..self.agenda.now(), &call.operation);
+        match call.partition {
+            Some(it) if it < self.plan.partitions.len() => {
+                self.checks.history.note(it, span, operation, &result)?;
+            }
+            Some(it) => {
+                self.checks.matches.note((it, &self.addresses[it]), span, operation, &result)?;
+            }
+            None => {}
         }
         match result {
             _ if call.result.is_some() => {}

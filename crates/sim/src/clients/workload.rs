@@ -19,6 +19,8 @@ use crate::{Cluster, Harm, Plan, writes};
 const TEXT_KEYS: u64 = 14;
 const COUNTERS: u64 = 3;
 const LONGEST_REST_MS: u64 = 3000;
+/// Most calls to matches go to one of this many, the latest.
+const LIVELY_MATCHES: usize = 5;
 const LARGE_VALUE_BYTES: u64 = 60_000;
 
 #[derive(Clone, Copy)]
@@ -73,6 +75,8 @@ pub(super) struct Workload {
     homes: Vec<SiteId>,
     /// Until when each partition is only read, so that it can retire.
     rests: Vec<Micros>,
+    /// For each match, the write that asks for its name.
+    births: Vec<Operation>,
     is_active: bool,
     /// Makes request IDs and values unique.
     serial: u64,
@@ -90,10 +94,16 @@ impl Workload {
             gap: dice.pick(&[8 * MS, 20 * MS, 60 * MS]),
             homes: plan.partitions.iter().map(|_| draw_site(topology, dice)).collect(),
             rests: vec![0; plan.partitions.len()],
+            births: Vec::new(),
             is_active: false,
             serial: 0,
             watched_at: BTreeMap::new(),
         }
+    }
+
+    pub(super) fn add_match(&mut self, site: SiteId, birth: Operation) {
+        self.homes.push(site);
+        self.births.push(birth);
     }
 }
 
@@ -106,7 +116,7 @@ impl Cluster {
     pub fn start_load(&mut self) {
         self.clients.workload.is_active = true;
         self.agenda.after(0, Event::NextCall);
-        for partition in 0..self.addresses.len() {
+        for partition in 0..self.plan.partitions.len() {
             if self.dice.percent(40) {
                 let prefix = self.dice.pick(&[Bytes::new(), key_prefix(0), key_prefix(1)]);
                 let site = draw_site(&self.topology, &mut self.dice);
@@ -126,7 +136,10 @@ impl Cluster {
             return;
         }
         self.agenda.after(self.dice.within(0..=2 * self.clients.workload.gap), Event::NextCall);
-        let partition = self.dice.index(self.addresses.len());
+        if self.plan.has_matches && self.dice.percent(70) {
+            return self.next_call_to_a_match();
+        }
+        let partition = self.dice.index(self.plan.partitions.len());
         match self.dice.weighted(&self.clients.workload.mix) {
             _ if self.agenda.now() < self.clients.workload.rests[partition] => {
                 let kind = self.dice.pick(&[Kind::Get, Kind::Lookup, Kind::Move]);
@@ -144,6 +157,29 @@ impl Cluster {
             // More slots than a leader keeps for a member that lags.
             Kind::Burst => (0..80).for_each(|_| self.draw_call(partition, Kind::Add)),
             kind => self.draw_call(partition, kind),
+        }
+    }
+
+    /// Asks for a name, asks again for one however late, or plays in a match that has been issued.
+    fn next_call_to_a_match(&mut self) {
+        let (first, count) = (self.plan.partitions.len(), self.clients.workload.births.len());
+        if count == 0 || self.dice.percent(10) {
+            let tolerance = self.dice.pick(&self.plan.partitions).tolerance;
+            let node = self.dice.pick_from(self.all().iter()).expect("there are nodes");
+            let lifetime_ms = self.dice.scale(200..=15_000);
+            let (partition, birth) = self.draw_issue(tolerance, node, lifetime_ms);
+            return self.send_call(partition, birth);
+        }
+        let among = if self.dice.percent(75) { count.min(LIVELY_MATCHES) } else { count };
+        let at = count - 1 - self.dice.index(among);
+        if self.dice.percent(8) {
+            return self.send_call(first + at, self.clients.workload.births[at].clone());
+        }
+        match self.dice.weighted(&self.clients.workload.mix) {
+            _ if !self.checks.matches.is_issued(self.addresses[first + at].id()) => {}
+            Kind::Finish | Kind::Burst => self.draw_call(first + at, Kind::DeletePartition),
+            Kind::Commute => self.draw_call(first + at, Kind::Move),
+            kind => self.draw_call(first + at, kind),
         }
     }
 
@@ -188,7 +224,12 @@ impl Cluster {
     }
 
     fn draw_call(&mut self, partition: usize, kind: Kind) {
-        let Some(operation) = self.draw_operation(partition, kind) else { return };
+        if let Some(operation) = self.draw_operation(partition, kind) {
+            self.send_call(partition, operation);
+        }
+    }
+
+    fn send_call(&mut self, partition: usize, operation: Operation) {
         let site = match self.dice.percent(85) {
             true => self.clients.workload.homes[partition],
             false => draw_site(&self.topology, &mut self.dice),
@@ -234,7 +275,8 @@ impl Cluster {
     }
 
     fn draw_write(&mut self, partition: usize, kind: Kind, any: Bytes) -> Write {
-        let expires = self.plan.partitions[partition].expires && self.dice.percent(15);
+        let expires = self.plan.partitions.get(partition).is_some_and(|it| it.expires)
+            && self.dice.percent(15);
         let ttl_ms = expires.then(|| self.dice.scale(10..=3000));
         let counter = key(TEXT_KEYS + self.dice.within(0..=COUNTERS - 1));
         let add = Action::Add { key: counter.clone(), delta: self.dice.within(1..=9) as i64 };
@@ -275,7 +317,7 @@ impl Cluster {
 
     fn draw_put_action(&mut self, partition: usize, ttl_ms: Option<u64>) -> Action {
         let mut value = format!("v{}", self.clients.workload.serial).into_bytes();
-        if self.plan.partitions[partition].is_large {
+        if self.plan.partitions.get(partition).is_some_and(|it| it.is_large) {
             value.resize(self.dice.within(100..=LARGE_VALUE_BYTES) as usize, b'.');
         }
         Action::Put { key: key(self.dice.within(0..=TEXT_KEYS - 1)), value: value.into(), ttl_ms }

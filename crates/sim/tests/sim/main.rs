@@ -12,6 +12,7 @@ mod health;
 mod incarnations;
 mod links;
 mod lost_zone;
+mod matches;
 mod memory;
 mod mistakes;
 mod moves;

@@ -25,6 +25,13 @@ fn seeds_with_little_memory_keep_every_promise() {
 }
 
 #[test]
+fn seeds_that_issue_names_keep_every_promise() {
+    let seeds = Plan::FIRST_SEED_WITH_MATCHES..Plan::FIRST_SEED_WITH_MATCHES + 300;
+    let summary = run_seeds(seeds, std::thread::available_parallelism().unwrap().get());
+    assert!(summary.violations.is_empty(), "{summary}");
+}
+
+#[test]
 fn a_replay_tells_the_same_story_and_telling_it_changes_nothing() {
     let replay = |seed| {
         let lines = Rc::new(RefCell::new(Vec::new()));

@@ -117,7 +117,7 @@ impl Contents {
     #[cold]
     fn expire(&mut self, pager: &mut Pager) -> Result<(), Damage> {
         self.deadline = self.deadline.map(|it| it.confirm(self.now_ms).unwrap_or(it));
-        if self.deadline.is_some_and(|it| it.due_ms() <= self.now_ms) {
+        if self.deletion_ms() <= self.now_ms {
             return self.delete_partition(true, pager);
         }
         let mut expired = Vec::new();
@@ -181,6 +181,10 @@ impl Contents {
         // Not recorded, so that the same request can succeed once the restore is over.
         if self.stage != Stage::Open && !is_restore(body) {
             return Ok(Err(Rejection::Closed));
+        }
+        // Not recorded either, or a caller that went on writing would keep it from retiring.
+        if self.is_finished() && !is_restore(body) {
+            return Ok(Err(Rejection::Finished));
         }
         let outcome = self.write(body, clock, pager)?;
         // A restore may just have forgotten the ID of its own request.

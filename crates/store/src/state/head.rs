@@ -1,5 +1,7 @@
 //! The head: a format number, the state's own fields, its lists of pages, and a checksum.
 
+use std::num::NonZeroU64;
+
 use bytes::Bytes;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -62,6 +64,7 @@ impl Contents {
         self.retention.seal(head);
         head.extend_from_slice(&self.digest.to_le_bytes());
         Deadline::seal(self.deadline, head);
+        head.number(self.ends_ms.map_or(0, NonZeroU64::get));
         head.push(self.deleted.into());
         head.push(self.stage as u8);
         head.number(self.progress.mark);
@@ -83,6 +86,7 @@ impl Contents {
             retention: Retention::open(head)?,
             digest: head.u64()?,
             deadline: Deadline::open(head)?,
+            ends_ms: NonZeroU64::new(head.number()?),
             deleted: head.byte()? != 0,
             stage: *[Stage::Open, Stage::Restoring, Stage::Retired]
                 .get(usize::from(head.byte()?))?,

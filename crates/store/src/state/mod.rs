@@ -5,6 +5,8 @@ mod head;
 mod preload;
 mod stages;
 
+use std::num::NonZeroU64;
+
 use bytes::Bytes;
 
 use self::stages::Progress;
@@ -42,6 +44,8 @@ struct Contents {
     digest: u64,
     /// When the whole partition expires.
     deadline: Option<Deadline>,
+    /// For an issued name: when it expires at the latest. Its deletion is then final.
+    ends_ms: Option<NonZeroU64>,
     deleted: bool,
     stage: Stage,
     progress: Progress,
@@ -64,6 +68,7 @@ impl State {
             retention,
             digest: 0,
             deadline: None,
+            ends_ms: None,
             deleted: false,
             stage: Stage::Open,
             progress: Progress::default(),
@@ -79,6 +84,12 @@ impl State {
     /// The same state, as if [`crate::Command::KeepChanges`] had been applied to it.
     pub fn keeping_changes(mut self, until_ms: u64) -> Self {
         self.contents.keep_changes(until_ms);
+        self
+    }
+
+    /// With a time, the partition expires then at the latest, and no write revives it once deleted.
+    pub fn ending_at(mut self, ends_ms: Option<u64>) -> Self {
+        self.contents.ends_ms = ends_ms.and_then(|ms| NonZeroU64::new(ms.clamp(1, NEVER - 1)));
         self
     }
 
@@ -104,6 +115,9 @@ impl State {
         }
         if contents.stage != Stage::Open {
             return Ok(Err(Rejection::Closed));
+        }
+        if contents.is_finished() && !matches!(read, Read::Outcome(_)) {
+            return Ok(Err(Rejection::Finished));
         }
         let finding = match read {
             Read::Get { key } => Finding::Item(contents.keys.get(key, &mut pager)?),
@@ -136,8 +150,10 @@ impl State {
     ) -> Result<Result<Changes, Rejection>, Damage> {
         let (contents, mut pager) = self.parts(pages)?;
         let oldest = contents.history.as_ref().map_or(contents.version, |kept| kept.oldest());
+        let has_seen_all = contents.is_finished() && after >= contents.version;
         Ok(match &mut contents.history {
             _ if contents.stage != Stage::Open => Err(Rejection::Closed),
+            _ if has_seen_all => Err(Rejection::Finished),
             _ if after < oldest => Err(Rejection::ChangesGone { oldest }),
             Some(history) => Ok(history.after(after, prefix, &mut pager)?),
             None => Ok(Changes { changes: Vec::new(), through: after }),
@@ -257,16 +273,29 @@ impl State {
     pub fn is_deleted(&self) -> bool {
         self.contents.deleted
     }
+
+    /// Whether it is deleted for good: see [`State::ending_at`].
+    pub fn is_finished(&self) -> bool {
+        self.contents.is_finished()
+    }
 }
 
 impl Contents {
     fn next_expiry_ms(&self) -> u64 {
         match self.stage {
-            Stage::Open => {
-                self.deadline.map_or(NEVER, Deadline::due_ms).min(self.keys.next_expiry_ms())
-            }
+            Stage::Open => self.deletion_ms().min(self.keys.next_expiry_ms()),
             Stage::Restoring | Stage::Retired => NEVER,
         }
+    }
+
+    /// When the whole partition is due to expire.
+    fn deletion_ms(&self) -> u64 {
+        let ends_ms = self.ends_ms.filter(|_| !self.deleted).map_or(NEVER, NonZeroU64::get);
+        self.deadline.map_or(NEVER, Deadline::due_ms).min(ends_ms)
+    }
+
+    fn is_finished(&self) -> bool {
+        self.deleted && self.ends_ms.is_some()
     }
 }
 

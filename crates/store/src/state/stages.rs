@@ -42,6 +42,7 @@ pub struct Export {
 
 /// The last restore, finished or not.
 #[derive(Clone, Copy, Default)]
+#[repr(Rust, packed(4))] // Every partition has one, and its flags fit in what would be padding.
 pub(super) struct Progress {
     pub(super) mark: u64,
     /// How many of its parts have been applied. Zero if there has been no restore.

@@ -96,17 +96,23 @@ impl Run for Restore {
         let partitions = partition.into_iter().map(bytes).collect();
         let target = Target { keyspace, overwrite, label, sites, partitions };
         let restored = edgeward_backup::restore(&admin, &backup, &target).await?;
-        let (loaded, done_before) = (restored.loaded, restored.done_before);
+        let (loaded, done_before, finished) =
+            (restored.loaded, restored.done_before, restored.finished);
         let occupied: Vec<_> = restored.occupied.iter().map(|name| printable(name)).collect();
         let (keyspace, missing) = (&target.keyspace, &backup.manifest.missing);
         if output.is_json {
             output.line(json!({
                 "loaded": loaded, "done_before": done_before, "occupied": occupied,
-                "missing": missing,
+                "missing": missing, "finished": finished,
             }))?;
             return Ok(occupied.is_empty());
         }
         output.line(format!("Restored {loaded} partitions into {keyspace}."))?;
+        if finished > 0 {
+            output.line(format!(
+                "{finished} have issued names whose lifetime is over, and were left out."
+            ))?;
+        }
         if done_before > 0 {
             let advice = "To load them afresh, give a new --label";
             output.line(format!("An earlier run had restored {done_before}. {advice}."))?;

@@ -27,7 +27,11 @@ pub(super) struct Once {
 
 impl Once {
     pub(super) async fn write(&self, write: Operation<WriteResponse>) -> Result<WriteResponse> {
-        Ok(write.request_id(self.request_id.unwrap_or_else(RequestId::generate)).await?)
+        Ok(write.request_id(self.id()).await?)
+    }
+
+    pub(super) fn id(&self) -> RequestId {
+        self.request_id.unwrap_or_else(RequestId::generate)
     }
 }
 

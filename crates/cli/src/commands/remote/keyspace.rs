@@ -75,7 +75,13 @@ impl Run for Ls {
     async fn run(self, options: &Options, output: &mut Output) -> Result<bool> {
         let admin = Admin::new(options.connect().await?, Pace::default(), |_, _| {});
         let prefix = bytes(self.prefix.unwrap_or_default());
-        let entries = admin.partitions(&self.keyspace, prefix).await?;
+        let (entries, unread) = admin.partitions(&self.keyspace, prefix).await?;
+        for name in &unread {
+            eprintln!(
+                "warning: {} cannot be read, so the names that it lists are left out",
+                printable(name)
+            );
+        }
         let line = |entry: &Entry| {
             let place = match &entry.lost_with {
                 _ if !self.long => String::new(),
@@ -87,7 +93,7 @@ impl Run for Ls {
         let heading = if self.long { "PARTITION\tZONES\n" } else { "" };
         let text = heading.to_owned() + &entries.iter().map(line).collect::<String>();
         output.show(&ListPartitionsResponse { entries, ..Default::default() }, &text)?;
-        Ok(true)
+        Ok(unread.is_empty())
     }
 }
 

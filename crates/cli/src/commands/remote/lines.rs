@@ -5,7 +5,7 @@ use std::fs::File;
 use std::io::{self, BufReader, BufWriter, Read, Seek};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use edgeward_backup::Copied;
 use serde_json::json;
 use tempfile::NamedTempFile;
@@ -47,7 +47,14 @@ impl Run for Export {
         let admin = pacing.connect(options).await?;
         let mut names: Vec<_> = partition.into_iter().map(bytes).collect();
         if names.is_empty() {
-            let entries = admin.partitions(&keyspace, bytes(prefix.unwrap_or_default())).await?;
+            let prefix = bytes(prefix.unwrap_or_default());
+            let (entries, unread) = admin.partitions(&keyspace, prefix).await?;
+            if let Some(name) = unread.first() {
+                bail!(
+                    "cannot read {}, which lists the names that its zone has issued",
+                    name.escape_ascii()
+                );
+            }
             names = entries.into_iter().map(|entry| entry.partition).collect();
         }
         let Some(path) = to else {

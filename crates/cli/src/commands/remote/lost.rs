@@ -135,6 +135,11 @@ async fn list(
     if !objects.is_empty() {
         output.table(&table)?;
     }
+    for name in survey.unread.iter().map(|name| printable(name)) {
+        output.line(format!(
+            "The issued names in {keyspace}/{name} are not known until it is restored."
+        ))?;
+    }
     for name in escaped {
         output.line(format!("{keyspace}/{name} was last listed there, but is alive."))?;
     }

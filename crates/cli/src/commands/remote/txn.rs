@@ -1,8 +1,10 @@
-//! `edgeward txn`, and its little language.
+//! `edgeward txn` and `issue`, and their little language.
 
 use std::fmt::Write;
+use std::time::Duration;
 
 use anyhow::Result;
+use edgeward_client::api::IssuePartitionResponse;
 use edgeward_client::api::action_result::Kind;
 use edgeward_client::{Compare, Transaction};
 
@@ -27,6 +29,27 @@ pub(crate) struct Txn {
     conditions: Vec<Step>,
     #[arg(value_name = "ACTION", value_parser = action, required = true, help = ACTIONS)]
     actions: Vec<Step>,
+    #[command(flatten)]
+    once: Once,
+}
+
+#[derive(clap::Args)]
+#[command(
+    after_help = "Example:\n  match=$(edgeward issue local --prefix match --lifetime 1h 'put round 1')\n  edgeward get $match round"
+)]
+pub(crate) struct Issue {
+    keyspace: String,
+    #[arg(value_name = "ACTION", value_parser = action, help = ACTIONS)]
+    actions: Vec<Step>,
+    /// The partition finishes after this long, such as 1h, unless it is deleted sooner
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    lifetime: Duration,
+    /// Begin the name with this
+    #[arg(long, default_value = "")]
+    prefix: String,
+    /// When repeating a call from another zone: the zone in which it was first made
+    #[arg(long, value_name = "ZONE", requires = "request_id")]
+    birth_zone: Option<String>,
     #[command(flatten)]
     once: Once,
 }
@@ -71,6 +94,25 @@ impl Run for Txn {
         }
         output.show(&written, &text)?;
         Ok(written.failed_condition.is_none())
+    }
+}
+
+impl Run for Issue {
+    async fn run(self, options: &Options, output: &mut Output) -> Result<bool> {
+        let client = options.connect().await?;
+        let actions = self.actions.into_iter().flat_map(|step| step.1.actions).collect();
+        let issue = client.issue(
+            self.keyspace,
+            self.lifetime,
+            Transaction { conditions: Vec::new(), actions },
+        );
+        let issue = issue.prefix(self.prefix).request_id(self.once.id());
+        let issued = issue.birth_zone(self.birth_zone.unwrap_or_else(|| client.zone())).await?;
+        let (keyspace, partition) = (issued.partition.keyspace(), issued.partition.name().clone());
+        let text = format!("{keyspace}/{}", printable(&partition));
+        let (ends_at_ms, write) = (issued.ends_at_ms, Some(issued.written));
+        output.show(&IssuePartitionResponse { partition, ends_at_ms, write }, &text)?;
+        Ok(true)
     }
 }
 

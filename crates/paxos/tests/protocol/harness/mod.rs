@@ -42,6 +42,10 @@ pub(crate) enum Action {
     Ask(Member),
     /// Hears from the directory that the name starts again in this configuration.
     Recreate(Configuration),
+    /// From now on the first floor has a ballot of this node's, as an issued name's has.
+    Issue,
+    /// Leads that ballot, if it has no record.
+    LeadFirst,
     /// Syncs up to this many records.
     Sync(usize),
     /// Syncs everything, forgets applied slots, and saves the acceptor in place of the records.
@@ -95,6 +99,10 @@ impl World {
     pub(crate) fn step(&mut self, at: Member, action: Action) -> Vec<Event> {
         if let Action::Recreate(configuration) = &action {
             self.origin = origin(self.origin.ballot.generation + 1, configuration.clone());
+        }
+        if action == Action::Issue {
+            Arc::make_mut(&mut self.origin).ballot =
+                Ballot { round: 1, candidate: at, ..self.origin.ballot };
         }
         let told = match &action {
             Action::Ask(other) => self.node(*other).acceptor().map(|its| its.intents().clone()),

@@ -82,6 +82,10 @@ impl Node {
         match action {
             Action::Receive(packet) => self.receive(packet.from, (*packet.message).clone()),
             Action::Recreate(_) => self.learn(&Intents::new(origin.clone())),
+            Action::LeadFirst if self.memory.is_none() => {
+                let replica = Replica::lead_first(PARTITION, origin.clone(), &mut self.outbox);
+                self.memory = Some(Holding { replica, state: Vec::new() });
+            }
             Action::Sync(count) => self.sync(count),
             Action::Checkpoint => self.checkpoint(),
             Action::Crash => self.crash(),

@@ -12,7 +12,10 @@ use bytes::Bytes;
 use edgeward_api::restore_partition_request::Replaces as Allowed;
 use edgeward_api::restore_partition_response::Outcome;
 use edgeward_api::{self as api, Access, Error, Reason};
-use edgeward_node::{Address, Answer, Catalog, Failure, Listing, Operation, Request, Response};
+use edgeward_node::{
+    Address, Answer, Catalog, Failure, IssuedName, Listing, Operation, Request, Response,
+    is_registry,
+};
 use edgeward_store::{
     Body, Finding, Item, Obstacle, Read, Rejection, Replaces, RequestId, Restore, Summary, Version,
     Write,
@@ -45,13 +48,24 @@ impl Recovery {
         self,
         request: api::ListPartitionsRequest,
     ) -> Result<api::ListPartitionsResponse, Error> {
-        let api::ListPartitionsRequest { keyspace, page_token, prefix } = request;
+        let api::ListPartitionsRequest { keyspace, page_token, prefix, registry } = request;
         self.caller.check_keyspace(Access::Read, Some(&keyspace))?;
         self.check_exists(&keyspace).await?;
-        let count = self.topology().file().directory_partitions;
+        if !registry.is_empty() && !is_registry(&registry) {
+            return Err(Error::new(Reason::BadName, "this is not the name of a registry"));
+        }
+        // A registry is read like a directory that has one partition.
+        let registry = (!registry.is_empty()).then(|| address(&keyspace, &registry)).transpose()?;
+        let count =
+            if registry.is_some() { 1 } else { self.topology().file().directory_partitions };
         let mut cursor = DirectoryCursor::decode(&page_token, count)?;
         let scans = cursor.take_scans().into_iter().map(async |(index, start, scan)| {
-            (index, start, self.read(Address::directory(index), scan).await)
+            (
+                index,
+                start,
+                self.read(registry.clone().unwrap_or_else(|| Address::directory(index)), scan)
+                    .await,
+            )
         });
         let pages = join_all(scans).await;
         if let [(_, _, Err(error)), ..] = &pages[..]
@@ -59,7 +73,8 @@ impl Recovery {
         {
             return Err(error.clone());
         }
-        let mut entries = Vec::new();
+        let (mut entries, mut registries, now_ms) =
+            (Vec::new(), Vec::new(), self.caller.handle.unix_ms());
         for (index, start, page) in pages {
             let Ok(Finding::Items { items, next }) = page else {
                 cursor.resume(index, start);
@@ -70,8 +85,12 @@ impl Recovery {
                 let listing = decode(item)?;
                 let is_retired = listing.members.is_empty() && listing.lost_with.is_none();
                 let (its_keyspace, name) = (listing.address.keyspace(), listing.address.name());
-                if **its_keyspace == *keyspace && name.starts_with(&prefix) && !is_retired {
-                    entries.push(self.entry(listing));
+                let is_over = IssuedName::parse(name).is_some_and(|name| name.ends_ms() <= now_ms);
+                match name {
+                    _ if **its_keyspace != *keyspace || is_retired || is_over => {}
+                    name if is_registry(name) => registries.push(self.entry(listing)),
+                    name if name.starts_with(&prefix) => entries.push(self.entry(listing)),
+                    _ => {}
                 }
             }
             // Decoding a whole page at once would hold up other clients for some milliseconds.
@@ -79,7 +98,7 @@ impl Recovery {
         }
         entries.sort_unstable_by(|a, b| a.partition.cmp(&b.partition));
         let (next_page_token, open_fences) = (cursor.encode(), self.open_fences(&keyspace));
-        Ok(api::ListPartitionsResponse { entries, next_page_token, open_fences })
+        Ok(api::ListPartitionsResponse { entries, next_page_token, open_fences, registries })
     }
 
     pub(super) async fn export(
@@ -264,6 +283,7 @@ impl Recovery {
         api::list_partitions_response::Entry {
             partition: listing.address.name().clone(),
             entry_version: listing.entry_version.0,
+            ends_at_ms: IssuedName::parse(listing.address.name()).map(|name| name.ends_ms()),
             zones,
             lost_with: listing.lost_with,
             floor: Some(answers::ballot(listing.floor)),

@@ -75,7 +75,7 @@ impl Unanswered {
         let (now_us, mut next_us, mut overdue) = (now_us(), NEVER, Vec::new());
         for (_, call) in self.calls.iter_mut().filter(|(_, call)| call.tag.is_some()) {
             match call.tag.take_if(|_| call.due_us <= now_us) {
-                Some(tag) => overdue.push((tag, call.admitted)),
+                Some(tag) => overdue.push((tag, call.admitted.clone())),
                 None => next_us = next_us.min(call.due_us),
             }
         }

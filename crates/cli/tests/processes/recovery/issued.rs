@@ -1,0 +1,130 @@
+//! Partitions with issued names, through the SDK, tokens, transfers, backups and a lost zone.
+
+use std::time::Duration;
+
+use edgeward_client::{Client, Partition, Reason, RequestId, Transaction, TransferError};
+use serde_json::json;
+
+use super::text;
+use crate::support::{PATIENCE, TestCluster, until};
+
+const HOUR: Duration = Duration::from_secs(3600);
+
+async fn issue(client: &Client, keyspace: &str, lifetime: Duration) -> Partition {
+    let first = Transaction::new().put("gold", "1");
+    client.issue(keyspace, lifetime, first).prefix("match").await.unwrap().partition
+}
+
+fn seen_by(client: &Client, partition: &Partition) -> Partition {
+    client.partition(partition.keyspace(), partition.name().clone())
+}
+
+async fn refusal(partition: &Partition) -> Reason {
+    partition.put("gold", "9").await.unwrap_err().reason()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_retry_from_another_zone_gets_the_same_name_and_nobody_can_forge_one() {
+    let cluster = TestCluster::running(3, &[]);
+    let (home, away) = (cluster.client().await, cluster.client_at("z2-s0").await);
+    let (id, earn) = (RequestId::generate(), || Transaction::new().add("gold", 1));
+    for keyspace in ["local", "regional"] {
+        let first = home.issue(keyspace, HOUR, earn()).request_id(id).await.unwrap();
+        let again =
+            away.issue(keyspace, HOUR, earn()).request_id(id).birth_zone("z0").await.unwrap();
+        assert_eq!((again.partition.name(), again.written.version), (first.partition.name(), 1));
+        assert_eq!(again.partition.locate().await.unwrap().zone, "z0");
+    }
+    let unborn = RequestId::generate();
+    let forged = home.partition("local", format!("~z0~3600000~{:032x}", unborn.0));
+    let birth = forged.transact(earn()).request_id(unborn).await;
+    assert_eq!(birth.unwrap_err().reason(), Reason::RequestIdReused);
+    assert_eq!(refusal(&forged).await, Reason::Finished);
+    assert_eq!(refusal(&home.partition("local", "~issued~z0")).await, Reason::BadName);
+    let nowhere = home.issue("local", HOUR, earn()).birth_zone("atlantis").await;
+    assert_eq!(nowhere.unwrap_err().reason(), Reason::NoSuchSite);
+    assert_eq!(
+        home.issue("local", HOUR * 721, earn()).await.unwrap_err().reason(),
+        Reason::Malformed
+    );
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_transfer_that_is_pending_when_either_end_finishes_is_settled_and_doubles_nothing() {
+    let cluster = TestCluster::running(1, &[]);
+    let client = cluster.client().await;
+    let (ada, game) = (client.partition("local", "ada"), issue(&client, "local", HOUR).await);
+    ada.put("sword", "sharp").await.unwrap();
+    let item = async |from: &Partition, key| from.get(key).await.unwrap().item.unwrap();
+    let inbound = ada.begin_transfer(item(&ada, "sword").await, &game, "sword").await.unwrap();
+    let outbound = game.begin_transfer(item(&game, "gold").await, &ada, "gold").await.unwrap();
+    game.delete_partition().await.unwrap();
+    outbound.finish().await.unwrap();
+    outbound.finish().await.unwrap();
+    assert!(matches!(inbound.finish().await, Err(TransferError::DestinationFinished)));
+    let keys: Vec<_> = ada.scan("").await.unwrap().items.into_iter().map(|it| it.key).collect();
+    assert_eq!(keys, ["gold"]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_backup_brings_back_a_match_that_has_finished_unless_its_lifetime_is_over() {
+    let cluster = TestCluster::running(1, &[]);
+    cluster.run("keyspace create brief --result-ttl 5s");
+    let client = cluster.client().await;
+    let [live, deleted] =
+        [issue(&client, "brief", HOUR).await, issue(&client, "brief", HOUR).await];
+    let over = issue(&client, "brief", Duration::from_secs(8)).await;
+    let backup = cluster.back_up("brief", "");
+    live.put("gold", "2").await.unwrap();
+    let last = deleted.delete_partition().await.unwrap().version;
+    // Its entry has gone, and so has every trace of the one whose lifetime is over.
+    until("the matches retire", || {
+        cluster.run("ls brief")["entries"].as_array().unwrap().len() == 1
+    });
+    cluster.until_metric(cluster.nodes()[0], "tombstones", |count| count == 2.0);
+    cluster.until_metric(cluster.nodes()[0], "tombstones", |count| count == 1.0);
+
+    let restored = cluster.run(&format!("restore {backup} --overwrite"));
+    assert_eq!(restored["loaded"], 2);
+    assert!(deleted.get("gold").await.unwrap().item.is_some_and(|it| it.version > last));
+    assert_eq!(text(&live, "gold").await.unwrap(), "1");
+    assert_eq!(refusal(&over).await, Reason::Finished);
+    deleted.delete_partition().await.unwrap();
+    assert_eq!(refusal(&deleted).await, Reason::Finished);
+
+    assert_eq!(cluster.run(&format!("restore {backup} --into copy"))["loaded"], 2);
+    assert_eq!(text(&client.partition("copy", live.name().clone()), "gold").await.unwrap(), "1");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_lost_zones_matches_are_restored_and_those_that_had_left_it_go_on() {
+    let cluster = TestCluster::running(3, &[]);
+    let (outside, inside) = (cluster.client().await, cluster.client_at("z2-s0").await);
+    let [kept, fled] = [issue(&inside, "local", HOUR).await, issue(&inside, "local", HOUR).await];
+    let backup = cluster.back_up("local", "");
+    let [young, young_fled] =
+        [issue(&inside, "local", HOUR).await, issue(&inside, "local", HOUR).await];
+    for partition in [&fled, &young_fled] {
+        seen_by(&outside, partition).move_to("z1-s0").await.unwrap();
+        seen_by(&outside, partition).put("gold", "2").await.unwrap();
+    }
+    until("the moves are collected", || {
+        cluster
+            .zone("z2")
+            .iter()
+            .all(|it| cluster.metric(*it, "edgeward_tombstones").is_ok_and(|it| it >= 2.0))
+    });
+    cluster.zone("z2").into_iter().for_each(|node| cluster.kill(node).unwrap());
+
+    let restored = cluster.run(&format!("lost restore z2 --from {backup} --confirm z2"));
+    let names: Vec<_> =
+        restored["restored"].as_array().unwrap().iter().map(|it| &it["partition"]).collect();
+    assert_eq!(json!(names), json!(["~issued~z2", str::from_utf8(kept.name()).unwrap()]));
+    assert_eq!(text(&seen_by(&outside, &kept), "gold").await.unwrap(), "1");
+    for partition in [&fled, &young_fled] {
+        assert_eq!(text(&seen_by(&outside, partition), "gold").await.unwrap(), "2");
+    }
+    // Nobody can tell this one from one that has moved, so it is not called finished before its time.
+    let lost = seen_by(&outside, &young).get("gold").timeout(PATIENCE / 30).await;
+    assert_ne!(lost.unwrap_err().reason(), Reason::Finished);
+}

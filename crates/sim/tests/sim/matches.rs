@@ -1,0 +1,212 @@
+//! Issued names: what a birth costs, what it survives, and that a finished name stays finished.
+
+use edgeward_node::{Answer, Failure, Fate, Operation};
+use edgeward_sim::{Cluster, Harm, Plan, Violation};
+use edgeward_store::{Read, Rejection, Version};
+use edgeward_topology::{NodeId, Tolerance, ZoneId};
+
+const LOCAL: Tolerance = Tolerance::LOCAL;
+const HOME: NodeId = NodeId(0);
+const AWAY: NodeId = NodeId(3);
+const THIRD: NodeId = NodeId(6);
+const HOUR_MS: u64 = 3_600_000;
+
+/// Three zones, of which the first has its registry already.
+fn cluster(tolerance: Tolerance) -> Result<Cluster, Violation> {
+    let mut plan = Plan::calm([3, 3, 1], &[tolerance]);
+    (plan.settings.placement.follow, plan.result_ttl_ms) = (false, 8000);
+    let mut cluster = Cluster::start(plan)?;
+    cluster.issue(tolerance, NodeId(1), 1000)?;
+    cluster.settle()?;
+    Ok(cluster)
+}
+
+fn get(
+    cluster: &mut Cluster,
+    node: NodeId,
+    it: usize,
+) -> Result<Result<Answer, Failure>, Violation> {
+    cluster.ask(node, it, Operation::Read(Read::Get { key: "k00".into() }))
+}
+
+fn is_finished(answer: &Result<Answer, Failure>) -> bool {
+    matches!(answer, Err(Failure::Finished | Failure::Rejected(Rejection::Finished)))
+}
+
+/// Repeats a write at one node until it is answered, and gives its version.
+fn repeat(
+    cluster: &mut Cluster,
+    node: NodeId,
+    it: usize,
+    write: &Operation,
+) -> Result<Version, Violation> {
+    for _ in 0..10 {
+        match cluster.ask(node, it, write.clone())? {
+            Ok(Answer::Written(written)) => return Ok(written.version),
+            Err(failure) if failure.fate() != Fate::Refused => cluster.wait(100)?,
+            other => panic!("{other:?}"),
+        }
+    }
+    Err(Violation::Stuck("the write was never answered".into()))
+}
+
+#[test]
+fn a_zone_that_is_cut_off_issues_names_and_no_other_zone_does_so_for_it() -> Result<(), Violation> {
+    let mut cluster = cluster(LOCAL)?;
+    cluster.isolate(cluster.zone(ZoneId(0)));
+    cluster.wait(3000)?;
+    let (it, call) = cluster.draw_issue(LOCAL, HOME, 20_000);
+    let elsewhere = cluster.ask(AWAY, it, call.clone())?;
+    assert!(
+        elsewhere.is_err_and(|it| it.fate() == Fate::Retry) && cluster.recorders(it).is_empty()
+    );
+    cluster.ask(HOME, it, call.clone())?.expect("it needs only its own zone");
+    cluster.heal();
+    assert_eq!(repeat(&mut cluster, AWAY, it, &call)?, Version(1));
+    cluster.finish()
+}
+
+#[test]
+fn attempts_from_every_zone_race_and_make_one_partition() -> Result<(), Violation> {
+    for lead_ms in (0..60).step_by(3) {
+        let mut cluster = cluster(LOCAL)?;
+        let (it, call) = cluster.draw_issue(LOCAL, HOME, 5000);
+        cluster.start_asking(AWAY, it, call.clone());
+        cluster.start_asking(THIRD, it, call.clone());
+        cluster.wait(lead_ms)?;
+        cluster.start_asking(NodeId(1), it, call.clone());
+        assert_eq!(repeat(&mut cluster, HOME, it, &call)?, Version(1));
+        cluster.wait(1000)?;
+        assert_eq!(cluster.holders(it).len(), 3);
+        cluster.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_retry_finishes_a_birth_whose_creator_died_at_any_step() -> Result<(), Violation> {
+    for (tolerance, steps) in
+        [(LOCAL, (0..14).step_by(1)), (Tolerance::REGIONAL, (0..100).step_by(7))]
+    {
+        for wait_ms in steps {
+            let mut cluster = cluster(tolerance)?;
+            let (it, call) = cluster.draw_issue(tolerance, HOME, 8000);
+            cluster.start_asking(HOME, it, call.clone());
+            cluster.wait(wait_ms)?;
+            cluster.inflict(Harm::PowerCut.on(HOME));
+            assert_eq!(repeat(&mut cluster, AWAY, it, &call)?, Version(1), "after {wait_ms} ms");
+            cluster.heal();
+            cluster.finish()?;
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn a_regional_match_outlives_its_birth_zone_from_its_first_acknowledgement() -> Result<(), Violation>
+{
+    let mut cluster = cluster(Tolerance::REGIONAL)?;
+    let (it, call) = cluster.draw_issue(Tolerance::REGIONAL, HOME, 20_000);
+    cluster.ask(HOME, it, call.clone())?.expect("nothing is amiss");
+    cluster.inflict(Harm::PowerCut.on(cluster.zone(ZoneId(0))));
+    assert_eq!(repeat(&mut cluster, THIRD, it, &call)?, Version(1));
+    cluster.put(it)?;
+    cluster.heal();
+    cluster.finish()
+}
+
+#[test]
+fn a_match_that_has_moved_is_found_while_its_birth_zone_is_dark() -> Result<(), Violation> {
+    let mut cluster = cluster(LOCAL)?;
+    let it = cluster.issue(LOCAL, HOME, 30_000)?;
+    // The third zone misses the news of the move.
+    cluster.isolate(cluster.zone(ZoneId(2)));
+    let site = cluster.node(HOME).expect("it runs").catalog().topology.sites()[3].name.clone();
+    cluster.ask(HOME, it, Operation::Move { site })?.expect("both zones are up");
+    cluster.wait(1000)?;
+    cluster.heal();
+    cluster.inflict(Harm::Kill.on(cluster.zone(ZoneId(0))));
+    let put = cluster.draw_put(it);
+    assert_eq!(repeat(&mut cluster, THIRD, it, &put)?, Version(2));
+    cluster.heal();
+    cluster.finish()
+}
+
+#[test]
+fn a_deleted_match_refuses_everything_and_a_late_retry_does_not_revive_it() -> Result<(), Violation>
+{
+    let mut cluster = cluster(LOCAL)?;
+    let (it, call) = cluster.draw_issue(LOCAL, HOME, 30_000);
+    cluster.ask(HOME, it, call.clone())?.expect("nothing is amiss");
+    cluster.delete(it)?;
+    assert_eq!(repeat(&mut cluster, AWAY, it, &call)?, Version(1), "its result is still kept");
+    for stage in ["deleted", "retired", "forgotten"] {
+        for node in [HOME, AWAY] {
+            let watch = Operation::Changes { after: Operation::FROM_NOW, prefix: "".into() };
+            for operation in [cluster.draw_put(it), Operation::Locate, watch] {
+                assert!(is_finished(&cluster.ask(node, it, operation)?), "when {stage}");
+            }
+            assert!(is_finished(&get(&mut cluster, node, it)?), "when {stage}");
+        }
+        match stage {
+            "deleted" => cluster.wait(12_000)?,
+            _ => cluster.await_forgetting()?,
+        }
+        for node in [HOME, NodeId(2), AWAY] {
+            assert!(is_finished(&cluster.ask(node, it, call.clone())?), "after it was {stage}");
+        }
+        assert!(cluster.holders(it).is_empty());
+    }
+    cluster.finish()
+}
+
+#[test]
+fn a_replica_that_returns_after_the_name_was_forgotten_cannot_revive_it() -> Result<(), Violation> {
+    let mut cluster = cluster(LOCAL)?;
+    let it = cluster.issue(LOCAL, HOME, 20_000)?;
+    cluster.await_checkpoint(HOME)?;
+    assert!(cluster.holders(it).contains(HOME));
+    cluster.inflict(Harm::PowerCut.on(HOME));
+    cluster.await_forgetting()?;
+    // The others must know what they have forgotten from their disks, and the registry is no help.
+    cluster.wait(10_000)?;
+    cluster.inflict_for(Harm::Kill.on(cluster.all()), 100);
+    cluster.heal();
+    for _ in 0..200 {
+        cluster.wait(20)?;
+        assert!((cluster.recorders(it) - HOME).is_empty(), "a node took it up again");
+    }
+    assert!(is_finished(&get(&mut cluster, HOME, it)?));
+    cluster.finish()
+}
+
+#[test]
+fn a_node_that_has_forgotten_only_other_names_can_still_become_a_member() -> Result<(), Violation> {
+    let mut cluster = cluster(LOCAL)?;
+    let it = cluster.issue(LOCAL, AWAY, 4000)?;
+    // A watcher keeps it from retiring, while the first zone forgets names that end on either side.
+    cluster
+        .ask(AWAY, it, Operation::Changes { after: Operation::FROM_NOW, prefix: "".into() })?
+        .expect("it lives");
+    let lifetimes = [1000, 2000, 3500, 4100, 6000, 8000];
+    let others = lifetimes.map(|it| cluster.issue(LOCAL, HOME, it).expect("nothing is amiss"));
+    cluster.wait(50_000)?;
+    assert!(others.iter().all(|it| cluster.recorders(*it).is_empty()));
+    cluster.start_move(it, HOME);
+    cluster.await_leader(it, cluster.zone(ZoneId(0)))?;
+    cluster.wait(80_000)?;
+    cluster.finish()
+}
+
+#[test]
+fn a_watcher_sees_the_end_and_is_then_told_that_the_match_has_finished() -> Result<(), Violation> {
+    let mut cluster = cluster(LOCAL)?;
+    let it = cluster.issue(LOCAL, HOME, HOUR_MS)?;
+    let watch = |after| Operation::Changes { after, prefix: "".into() };
+    cluster.ask(AWAY, it, watch(Operation::FROM_NOW))?.expect("it lives");
+    cluster.delete(it)?;
+    let told = cluster.ask(AWAY, it, watch(Version(1)))?;
+    assert!(matches!(told, Ok(Answer::Changes(told)) if told.changes.len() == 1));
+    assert!(is_finished(&cluster.ask(AWAY, it, watch(Version(2)))?));
+    Ok(())
+}
