@@ -132,6 +132,7 @@ impl<'a> Run<'a> {
         if plan.scenario.load.traders > 0 {
             crew.each(load::stock_market)?;
         }
+        crew.each(load::prepare_matches)?;
         let filled_bytes = crew.tally(mem::take)?.sum(Count::LiveBytesBefore, 0..1);
         let set_up_us = began.elapsed().as_micros() as u64;
         let (pace, capacity) = self.find_pace(&crew, began)?;
@@ -292,7 +293,7 @@ impl<'a> Run<'a> {
         }
         crew.flush()?;
         self.summary.tally = mem::take(&mut self.summary.tally).merge(crew.tally(mem::take)?);
-        self.summary.incidents.append(&mut self.summary.tally.broken_markets);
+        self.summary.incidents.append(&mut self.summary.tally.complaints);
         self.summary.tally.note_worst(Worst::ClockErrorUs, error_us);
         Ok(uncertainty_us)
     }

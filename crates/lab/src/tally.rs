@@ -46,6 +46,11 @@ pub(crate) enum Measure {
     DarkRecovery(u8),
     /// `local` writes inside a zone that is cut off.
     CutOffWrite,
+    /// The call that issues a `local` name, and the same inside a zone that is cut off.
+    FirstWrite,
+    CutOffFirstWrite,
+    /// For a `regional` name, in thousandths of the round trip to the nearest other zone.
+    RegionalFirstWriteRtts,
     Repair(u8),
     Bystander(u8),
     Restart,
@@ -99,6 +104,9 @@ pub(crate) enum Count {
     /// Seen to the end by their callers, or left to others.
     Transfers,
     AbandonedTransfers,
+    /// Due in that second, and issued at the first call.
+    Matches,
+    MovedMatches,
     ServerCpuUs,
     LabCpuUs,
     /// Of the cores that the run may use: all their time, their busy time, and the hypervisor's.
@@ -162,8 +170,9 @@ pub(crate) struct Tally {
     pub(crate) breakdowns: BTreeMap<(u16, Series), Breakdown>,
     pub(crate) worst: BTreeMap<Worst, u64>,
     pub(crate) unavailable_after_heal: u64,
-    /// What is wrong with each market whose items do not add up. Each is a violation.
-    pub(crate) broken_markets: Vec<String>,
+    /// What is wrong with each market whose items do not add up, and each match that gave a wrong
+    /// answer. Each is a violation.
+    pub(crate) complaints: Vec<String>,
     /// How many requests failed for each reason, and one of the messages.
     pub(crate) errors: BTreeMap<String, (u64, String)>,
     /// How many requests got no word from any node, and the attempts of the first few.
@@ -199,6 +208,11 @@ impl Tally {
         *slot = value.max(*slot);
     }
 
+    /// One is enough to fail the run, so only the first few are kept.
+    pub(crate) fn complain(&mut self, complaint: String) {
+        self.complaints.extend((self.complaints.len() < UNANSWERED_LISTED).then_some(complaint));
+    }
+
     pub(crate) fn note_unanswered(&mut self, describe: impl FnOnce() -> String) {
         self.unanswered.0 += 1;
         if self.unanswered.1.len() < UNANSWERED_LISTED {
@@ -229,7 +243,7 @@ impl Tally {
         self.unanswered.1.extend(other.unanswered.1);
         self.unanswered.1.truncate(UNANSWERED_LISTED);
         self.unavailable_after_heal += other.unavailable_after_heal;
-        self.broken_markets.extend(other.broken_markets);
+        self.complaints.extend(other.complaints);
         self
     }
 

@@ -18,6 +18,7 @@ use rand::prelude::*;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
 use super::generator::{Desk, Generator, client_index_of};
+use super::neighbours::Neighbours;
 use crate::clock::Clock;
 use crate::machine::pin_thread;
 use crate::plan::{HOT, Plan, Stay};
@@ -64,12 +65,13 @@ impl Crew {
     /// Connects the clients of `sites`.
     pub(crate) fn start(access: &Access, sites: &[SiteId], threads: usize) -> Result<Self> {
         let mut crew = Self { queues: Vec::new(), threads: Vec::new() };
-        let (started, starts) = mpsc::channel();
+        let ((started, starts), neighbours) = (mpsc::channel(), Neighbours::default());
         for seats in share_out(&access.plan, sites, threads) {
             let (queue, jobs) = unbounded_channel();
-            let (access, started) = (access.clone(), started.clone());
+            let (access, started, neighbours) =
+                (access.clone(), started.clone(), neighbours.clone());
             let work = move || {
-                if let Err(error) = work(&access, seats, jobs, &started) {
+                if let Err(error) = work(&access, &neighbours, seats, jobs, &started) {
                     started.send(Err(error)).ok();
                 }
             };
@@ -192,6 +194,7 @@ fn share_out(plan: &Plan, sites: &[SiteId], threads: usize) -> Vec<Vec<Seat>> {
 
 fn work(
     access: &Access,
+    neighbours: &Neighbours,
     seats: Vec<Seat>,
     mut jobs: UnboundedReceiver<Job>,
     started: &mpsc::Sender<Result<()>>,
@@ -208,7 +211,8 @@ fn work(
             trouble: RefCell::default(),
         });
         let generators =
-            try_join_all(seats.into_iter().map(|seat| take(seat, access, &desk))).await?;
+            try_join_all(seats.into_iter().map(|seat| take(seat, access, neighbours, &desk)))
+                .await?;
         let worker = Rc::new(Worker { desk, generators });
         started.send(Ok(())).ok();
         while let Some(job) = jobs.recv().await {
@@ -218,7 +222,12 @@ fn work(
     })
 }
 
-async fn take(seat: Seat, access: &Access, desk: &Rc<Desk>) -> Result<Rc<Generator>> {
+async fn take(
+    seat: Seat,
+    access: &Access,
+    neighbours: &Neighbours,
+    desk: &Rc<Desk>,
+) -> Result<Rc<Generator>> {
     let Seat { site, client_index, stays } = seat;
     let (plan, entry) = (Arc::clone(&access.plan), access.plan.topology.site(site));
     let seeds = entry.nodes.iter().filter_map(|&node| plan.topology.node(node));
@@ -239,6 +248,17 @@ async fn take(seat: Seat, access: &Access, desk: &Rc<Desk>) -> Result<Rc<Generat
     };
     let stream = (u64::from(site.0) + 1) << 32 | client_index as u64;
     let rng = RefCell::new(SmallRng::seed_from_u64(plan.seed ^ stream));
-    let (desk, watchers) = (Rc::clone(desk), RefCell::default());
-    Ok(Rc::new(Generator { plan, site, client_index, client, desk, stays, watchers, rng }))
+    neighbours.add(site, client.clone());
+    let (desk, watchers, neighbours) = (Rc::clone(desk), RefCell::default(), neighbours.clone());
+    Ok(Rc::new(Generator {
+        plan,
+        site,
+        client_index,
+        client,
+        neighbours,
+        desk,
+        stays,
+        watchers,
+        rng,
+    }))
 }

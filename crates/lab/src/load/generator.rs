@@ -11,9 +11,11 @@ use edgeward_api::{self as api, Fate, RequestId, call::Request, reply::Response}
 use edgeward_client::{Client, went_unanswered};
 use edgeward_history::{Operation, Outcome, Record, Recorder};
 use edgeward_topology::SiteId;
+use rand::Rng;
 use rand::rngs::SmallRng;
 
 use super::deliveries::Watcher;
+use super::neighbours::Neighbours;
 use super::wire;
 use super::workload::{Draft, Query};
 use crate::clock::Clock;
@@ -44,6 +46,7 @@ pub(crate) struct Generator {
     /// Which of its site's clients this is.
     pub(super) client_index: usize,
     pub(super) client: Client,
+    pub(super) neighbours: Neighbours,
     pub(super) desk: Rc<Desk>,
     /// The players that it serves.
     pub(super) stays: Vec<Stay>,
@@ -236,4 +239,9 @@ impl Generator {
 /// Neighbouring numbers go to different sites, so the client_index is taken from what is left over.
 pub(super) fn client_index_of(plan: &Plan, number: u32) -> usize {
     number as usize / plan.topology.sites().len() % plan.scenario.load.clients_per_site
+}
+
+/// The time from one arrival of a Poisson process to the next.
+pub(crate) fn poisson_gap_us(per_s: f64, rng: &mut SmallRng) -> u64 {
+    (rng.sample::<f64, _>(rand_distr::Exp1) / per_s * 1e6).round() as u64
 }

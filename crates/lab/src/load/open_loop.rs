@@ -10,12 +10,12 @@ use anyhow::Result;
 use edgeward_link::Alarm;
 use rand::distr::weighted::WeightedIndex;
 use rand::prelude::*;
-use rand_distr::Exp1;
 use tokio::task::JoinSet;
 
+use super::generator::poisson_gap_us;
 use super::generator::{Generator, PendingWrite};
 use super::meter::Sent;
-use super::{Pace, moves, outage, trade, watch, workload};
+use super::{Pace, matches, moves, outage, trade, watch, workload};
 use crate::plan::{HOT, MoveKind, micros};
 
 /// A request is failed unsent if a generator has this many tasks, so that memory stays bounded.
@@ -60,8 +60,9 @@ pub(crate) async fn play(generator: Rc<Generator>, pace: Pace) -> Result<()> {
         generator.flood().map(|_| tokio::task::spawn_local(follow(Agenda::flood(&generator))));
     let probe = |index| tokio::task::spawn_local(outage::probe(Rc::clone(&generator), index));
     let probes: Vec<_> = (0..generator.plan.outages.len()).map(probe).collect();
+    let matches = tokio::task::spawn_local(matches::host(Rc::clone(&generator)));
     follow(agenda).await?;
-    for task in probes.into_iter().chain(flood) {
+    for task in probes.into_iter().chain(flood).chain([matches]) {
         task.await??;
     }
     Ok(())
@@ -91,11 +92,6 @@ async fn follow(mut agenda: Agenda) -> Result<()> {
         result?;
     }
     Ok(())
-}
-
-/// The time from one arrival of a Poisson process to the next.
-pub(crate) fn poisson_gap_us(per_s: f64, rng: &mut SmallRng) -> u64 {
-    (rng.sample::<f64, _>(Exp1) / per_s * 1e6).round() as u64
 }
 
 impl Agenda {

@@ -130,7 +130,7 @@ pub(crate) async fn audit_market(generator: Rc<Generator>) -> Result<()> {
         sleep(RETRY_PAUSE).await;
     };
     let complaint = format!("the market of {:?}: {complaint}", stalls[0]);
-    generator.desk.tally.borrow_mut().broken_markets.push(complaint);
+    generator.desk.tally.borrow_mut().complain(complaint);
     Ok(())
 }
 

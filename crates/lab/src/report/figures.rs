@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use super::{Phases, Summary, Trend, disk, shown};
+use super::{Phases, Summary, Trend, disk, matches, shown};
 use crate::bins::{second, whole_seconds};
 use crate::plan::SECOND_US;
 use crate::scenario::Scenario;
@@ -13,7 +13,7 @@ const MS: f64 = 1e3;
 const S: f64 = 1e6;
 
 /// Each figure's name, what it is a quantile of, and its unit.
-const QUANTILES: [(&str, Measure, f64, f64); 36] = [
+const QUANTILES: [(&str, Measure, f64, f64); 41] = [
     ("local_write_p50_ms", Measure::Steady(Series::LocalWrite), 0.5, MS),
     ("local_write_p99_ms", Measure::Steady(Series::LocalWrite), 0.99, MS),
     ("local_write_p999_ms", Measure::Steady(Series::LocalWrite), 0.999, MS),
@@ -46,6 +46,11 @@ const QUANTILES: [(&str, Measure, f64, f64); 36] = [
     ("turn_p99_ms", Measure::Turn, 0.99, MS),
     ("watch_p99_ms", Measure::Watch, 0.99, MS),
     ("cut_off_write_p99_ms", Measure::CutOffWrite, 0.99, MS),
+    ("first_write_p50_ms", Measure::FirstWrite, 0.5, MS),
+    ("first_write_p99_ms", Measure::FirstWrite, 0.99, MS),
+    ("cut_off_first_write_p99_ms", Measure::CutOffFirstWrite, 0.99, MS),
+    ("regional_first_write_p50_rtts", Measure::RegionalFirstWriteRtts, 0.5, 1e3),
+    ("regional_first_write_p99_rtts", Measure::RegionalFirstWriteRtts, 0.99, 1e3),
     ("flooded_p99_ms", Measure::Steady(Series::Flooded), 0.99, MS),
     ("refusal_p99_ms", Measure::Refusal, 0.99, MS),
     ("restart_to_serving_s", Measure::Restart, 1.0, S),
@@ -88,6 +93,7 @@ impl Figures {
         figures.add_capacity(summary);
         figures.add_costs(summary);
         figures.0.extend(disk::figures(summary));
+        figures.0.extend(matches::figures(summary));
         figures.0.extend(Trend::of(summary).figures());
         for (name, worst, unit) in WORSTS {
             let finite = |&value: &u64| if value < u64::MAX { value as f64 } else { f64::INFINITY };

@@ -3,6 +3,7 @@
 
 mod disk;
 mod figures;
+mod matches;
 mod page;
 mod phases;
 mod plot;

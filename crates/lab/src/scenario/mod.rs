@@ -1,6 +1,7 @@
 //! A scenario file: what to run, what to do to it, and what to expect.
 
 mod fault;
+mod matches;
 
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -9,6 +10,7 @@ use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::fault::{Between, Fault, FaultKind, LinkFailure};
+pub(crate) use self::matches::Matches;
 use crate::target::Target;
 
 /// The map has places for this many.
@@ -29,6 +31,8 @@ pub(crate) struct Scenario {
     pub(crate) partitions: Partitions,
     pub(crate) load: Load,
     pub(crate) moves: Moves,
+    /// If present, partitions with issued names come and go, on top of the load.
+    pub(crate) matches: Option<Matches>,
     pub(crate) faults: Vec<Fault>,
     /// If present, the rate is stepped up from `load.writes_per_s` until the cluster falls behind.
     pub(crate) steps: Option<Steps>,
@@ -218,6 +222,7 @@ impl Scenario {
             spikes.count() <= usize::from(load.writes_per_s > 0.0),
             "a scenario can have one spike, and only of a load"
         );
+        self.matches.iter().try_for_each(Matches::validate)?;
         if let Some(steps) = &self.steps {
             ensure!(steps.factor > 1.0 && load.writes_per_s > 0.0, "the steps must rise");
             ensure!(self.faults.is_empty(), "a scenario with steps cannot have faults");
@@ -250,6 +255,7 @@ impl Default for Scenario {
             partitions: Partitions::default(),
             load: Load::default(),
             moves: Moves::default(),
+            matches: None,
             faults: Vec::new(),
             steps: None,
             targets: BTreeMap::new(),
