@@ -212,7 +212,7 @@ pub enum PeerMessage {
     /// The answer to `Ended`.
     Noted(PartitionId),
     /// Messages between us were lost, so send again whatever I have not answered.
-    Lost,
+    Lost(Loss),
     /// How far had my disk come before this run?
     WatermarkWanted,
     /// The answer, for the asker's run ID.
@@ -241,6 +241,15 @@ pub enum PeerMessage {
         run_id: u32,
         reply: Box<TimeReply>,
     },
+}
+
+/// What a link has lost.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Loss {
+    /// Only messages between replicas, which their receiver dropped on purpose.
+    Dropped,
+    /// Whole frames, which may have held anything.
+    Frames,
 }
 
 /// A pre-vote, which changes nothing on disk.

@@ -180,12 +180,11 @@ impl Shard {
         }
         let takes_messages = takes_messages(partitions.disk(), view);
         let has_room = [Work::Request, Work::Snapshot].map(|it| partitions.has_room_for(it, view));
-        for peer in traffic.links_mut().on_tick(takes_messages, has_room == [true; 2], view) {
-            partitions.on_lost(peer);
-        }
+        let losses = traffic.links_mut().on_tick(takes_messages, has_room == [true; 2], view);
         router.on_tick(traffic, view);
         partitions.elections_mut().on_tick(traffic, view);
         background.on_tick(router, partitions, traffic, view);
+        losses.into_iter().for_each(|(peer, loss)| self.inbox(view).on_lost(peer, loss));
     }
 
     /// Starts queued requests, and gives each class of background work its share of time. `gap` is

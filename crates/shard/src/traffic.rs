@@ -113,7 +113,14 @@ impl Traffic {
         sent.or_else(|| self.catalogs.pop_front().map(ForCluster::Catalog))
     }
 
-    pub(crate) fn note_sweep_ended(&mut self) {
+    /// The nodes that are yet to answer a forward stay monitored, as the partitions' members do.
+    pub(crate) fn note_sweep_ended(&mut self, view: View) {
+        for key in self.requests.select(|pending| pending.forwarded_to().is_some()) {
+            self.requests[key]
+                .forwarded_to()
+                .into_iter()
+                .for_each(|to| self.monitor(to, Pace::Fast, view));
+        }
         self.monitors.has_sweep_ended = true;
     }
 
@@ -183,10 +190,6 @@ impl Traffic {
     #[inline]
     pub(crate) fn totals_mut(&mut self) -> &mut Totals {
         &mut self.totals
-    }
-
-    pub(crate) fn links(&self) -> &Links {
-        &self.links
     }
 
     #[inline]

@@ -122,7 +122,7 @@ impl Sweeper {
         }
         let Some(pass) = self.pass.take_if(|pass| pass.at == end) else { return true };
         self.end(pass.stats, partitions, view);
-        traffic.note_sweep_ended();
+        traffic.note_sweep_ended(view);
         self.next.is_some()
     }
 

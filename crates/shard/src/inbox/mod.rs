@@ -9,7 +9,7 @@ use edgeward_cluster::View;
 use edgeward_partition::{Input, Partition, RequestKey};
 use edgeward_paxos::{Member, Message, PartitionId};
 use edgeward_schema::{
-    Client, Failure, Forward, Header, Health, PeerMessage, PreVote, PreVoteReply, Request,
+    Client, Failure, Forward, Header, Health, Loss, PeerMessage, PreVote, PreVoteReply, Request,
     Response, SYSTEM_KEYSPACE, Scrub, SnapshotStep, Ticket, Timing,
 };
 
@@ -17,6 +17,8 @@ pub(crate) use admission::{may_start, takes_messages};
 pub(crate) use backlog::{Backlog, Released};
 pub(crate) use queue::Queue;
 pub(crate) use waiting::Waiting;
+
+use edgeward_topology::NodeId;
 
 use crate::background::Background;
 use crate::partitions::{Partitions, Work, grants_pre_vote};
@@ -46,6 +48,14 @@ impl<'a> Inbox<'a> {
         view: View<'a>,
     ) -> Self {
         Self { partitions, traffic, router, background, queue, waiting, view }
+    }
+
+    /// Either end of the link to `peer` has found a loss, so whatever awaits that peer is sent again.
+    pub(crate) fn on_lost(&mut self, peer: NodeId, loss: Loss) {
+        self.partitions.on_lost(peer);
+        if loss == Loss::Frames {
+            Router::on_frame_lost(peer, self.traffic);
+        }
     }
 
     fn on_request(&mut self, client: Client, ticket: Ticket, request: Request) {
@@ -177,10 +187,7 @@ impl<'a> Inbox<'a> {
             _ if view.catalog().has_fenced_since(header.catalog_version, from) => {
                 self.traffic.links_mut().note_dropped(from);
             }
-            PeerMessage::Lost => {
-                self.traffic.links_mut().note_report(from, view.now());
-                self.partitions.on_lost(from);
-            }
+            PeerMessage::Lost(loss) => self.on_lost(from, loss),
             PeerMessage::Forward(forward) => self.on_forward(header, *forward),
             PeerMessage::Reply(reply) => self.router.on_reply(from, *reply, self.traffic, view),
             PeerMessage::Register(id, hint, ends_ms) => {

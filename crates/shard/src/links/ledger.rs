@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use edgeward_cluster::Instant;
 use edgeward_paxos::Member;
-use edgeward_schema::{Delivery, Lane};
+use edgeward_schema::{Delivery, Lane, Loss};
 
 use super::window::Window;
 
@@ -29,15 +29,12 @@ pub(super) struct Ledger {
     outgoing: [Outgoing; 2],
     /// The peer's runs, the one that spoke last first.
     runs: Vec<(u32, [Window; 2])>,
-    /// Whether something was lost that has yet to be reported.
-    has_loss: bool,
-    /// The same for a message that was dropped on purpose.
+    /// What was lost, and has yet to be reported.
+    loss: Option<Loss>,
+    /// Whether a message was dropped on purpose. That counts as lost only once there is room for it.
     has_dropped: bool,
     /// The frame in the commit lane that carries the last report.
     report: u64,
-    /// When either end last reported a loss.
-    reported_at: Option<Instant>,
-    heard_at: Instant,
     /// The peer with the disk that it was last known to have.
     member: Option<Member>,
 }
@@ -72,7 +69,6 @@ impl Ledger {
 
     /// Takes the acknowledgement in a frame, unless it is for an earlier run of this node.
     pub(super) fn acknowledge(&mut self, delivery: &Delivery, own_run_id: u32, now: Instant) {
-        self.heard_at = now;
         let known = if delivery.known_run_id == own_run_id { delivery.known } else { [0; 2] };
         for (outgoing, known) in self.outgoing.iter_mut().zip(known) {
             if known > outgoing.acknowledged && known <= outgoing.sent {
@@ -106,29 +102,26 @@ impl Ledger {
     /// Nothing is sent to a disk that seems to be gone. So when the peer turns out to have another
     /// disk than was thought, messages for that disk may have been dropped.
     pub(super) fn note_disk(&mut self, member: Member) {
-        self.has_loss |= self.member.replace(member).is_some_and(|before| before != member);
+        if self.member.replace(member).is_some_and(|before| before != member) {
+            self.loss = Some(Loss::Frames);
+        }
     }
 
-    pub(super) fn note_report(&mut self, now: Instant) {
-        self.reported_at = Some(now);
-    }
-
-    /// Returns whether a loss must be reported now, in the next frame of the commit lane.
+    /// Returns the loss that must be reported now, in the next frame of the commit lane.
     ///
     /// A report waits until the last one has been acknowledged. So if a full queue causes the losses,
     /// the resends come no faster than that queue drains.
-    pub(super) fn take_loss(&mut self, may_report: bool, has_room: bool, now: Instant) -> bool {
-        self.has_loss |= has_room && std::mem::take(&mut self.has_dropped);
+    pub(super) fn take_loss(&mut self, may_report: bool, has_room: bool) -> Option<Loss> {
+        if has_room && std::mem::take(&mut self.has_dropped) {
+            self.loss.get_or_insert(Loss::Dropped);
+        }
         for window in self.runs.first_mut().into_iter().flat_map(|(_, lanes)| lanes) {
-            self.has_loss |= window.check_for_loss();
+            self.loss = self.loss.max(window.check_for_loss().then_some(Loss::Frames));
         }
         let commit = &self.outgoing[Lane::Commit as usize];
-        let is_due = self.has_loss && may_report && commit.acknowledged >= self.report;
-        if is_due {
-            (self.has_loss, self.report) = (false, commit.sent + 1);
-            self.note_report(now);
-        }
-        is_due
+        let loss = self.loss.take_if(|_| may_report && commit.acknowledged >= self.report)?;
+        self.report = commit.sent + 1;
+        Some(loss)
     }
 
     /// Returns whether the peer must be asked for an acknowledgement, as in QUIC (RFC 9002, 6.2).
@@ -145,12 +138,6 @@ impl Ledger {
 
     pub(super) fn is_probe_due(&self, lane: Lane) -> bool {
         self.outgoing[lane as usize].is_probe_due
-    }
-
-    /// Whether the link has lost nothing `since` then, and has worked both ways `lately`.
-    pub(super) fn is_sound(&self, since: Instant, lately: Instant) -> bool {
-        let has_lost = self.has_loss || self.reported_at >= Some(since);
-        !has_lost && self.heard_at >= lately && self.outgoing[Lane::Commit as usize].probes <= 1
     }
 }
 
@@ -172,7 +159,7 @@ mod tests {
 
     /// Lets three ticks pass, and returns how many losses were reported in them.
     fn reports(ledger: &mut Ledger, has_room: bool) -> usize {
-        (0..3).filter(|_| ledger.take_loss(true, has_room, Instant(0))).count()
+        (0..3).filter_map(|_| ledger.take_loss(true, has_room)).count()
     }
 
     #[test]

@@ -11,7 +11,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use edgeward_cluster::{Instant, Relay, Totals, View, ms};
-use edgeward_schema::{Delivery, Frame, Header, Lane, PeerMessage, Relayed};
+use edgeward_schema::{Delivery, Frame, Header, Lane, Loss, PeerMessage, Relayed};
 use edgeward_topology::NodeId;
 
 use ledger::Ledger;
@@ -131,17 +131,6 @@ impl Links {
         link(&mut self.table, peer).ledger.note_dropped();
     }
 
-    /// The peer has reported a loss.
-    pub(crate) fn note_report(&mut self, peer: NodeId, now: Instant) {
-        link(&mut self.table, peer).ledger.note_report(now);
-    }
-
-    /// Whether the link to `peer` has lost nothing `since` then, and has worked both ways `lately`.
-    pub(crate) fn is_sound(&self, peer: NodeId, since: Instant, lately: Instant) -> bool {
-        let link = self.table.get(peer.index()).and_then(Option::as_ref);
-        link.is_some_and(|link| link.ledger.is_sound(since, lately))
-    }
-
     /// Sends the probes and the reports of losses that are due, and returns the peers that were sent
     /// such a report. A report waits until both ends could act on the resends that it will cause,
     /// and that of a deliberate drop also until this node `has_room` again.
@@ -150,7 +139,7 @@ impl Links {
         takes_messages: bool,
         has_room: bool,
         view: View,
-    ) -> Vec<NodeId> {
+    ) -> Vec<(NodeId, Loss)> {
         let (now, peers, mut lost) = (view.now(), view.peers(), Vec::new());
         for peer in (0..self.table.len() as u16).map(NodeId) {
             let Some(link) = &mut self.table[peer.index()] else { continue };
@@ -159,9 +148,9 @@ impl Links {
             let is_up = peers.is_node_up(peer);
             let wait = || PROBE_AFTER + peers.round_trip(peer) + peers.margin([peer], now);
             let must_probe = is_up && link.ledger.begin_probes(wait, now);
-            if link.ledger.take_loss(takes_messages && is_up, has_room, now) {
-                self.send(peer, Lane::Commit, PeerMessage::Lost, view);
-                lost.push(peer);
+            if let Some(loss) = link.ledger.take_loss(takes_messages && is_up, has_room) {
+                self.send(peer, Lane::Commit, PeerMessage::Lost(loss), view);
+                lost.push((peer, loss));
             } else if must_probe {
                 self.heartbeat(peer);
             }

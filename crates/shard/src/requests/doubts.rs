@@ -16,10 +16,6 @@ use edgeward_schema::{Failure, Fate, Operation, Outcome, Response};
 pub(crate) struct Doubts(u32);
 
 impl Doubts {
-    pub(crate) fn count(self) -> u32 {
-        self.0
-    }
-
     /// A node that hands a request back must say this, since its sender counts it as one attempt.
     pub(crate) fn may_have_applied(self) -> bool {
         self.0 > 0

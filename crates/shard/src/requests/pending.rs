@@ -68,8 +68,8 @@ pub(crate) enum DirectoryRequest {
 pub(crate) enum Place {
     /// A partition, a search or the router's queue has it, and will hand it on.
     Held,
-    /// From `until` on, it is routed again if the link to `to` may have lost something `since` it left.
-    Forwarded { to: NodeId, since: Instant, until: Instant },
+    /// This node is to answer it.
+    Forwarded(NodeId),
     /// It is routed again at `until`.
     Resting { until: Instant },
 }
@@ -92,7 +92,10 @@ impl PendingRequest {
 
     pub(super) fn check_invariants(&self) {
         if self.forwarded_to().is_some() && matches!(self.operation(), Operation::Write { .. }) {
-            assert!(self.doubts.count() > 0, "a write is on its way, and counts as not applied");
+            assert!(
+                self.doubts.may_have_applied(),
+                "a write is on its way, and counts as not applied"
+            );
         }
     }
 
@@ -149,7 +152,7 @@ impl PendingRequest {
 
     /// The node that its latest forward went to, while that is unanswered.
     pub(crate) fn forwarded_to(&self) -> Option<NodeId> {
-        if let Place::Forwarded { to, .. } = self.place { Some(to) } else { None }
+        if let Place::Forwarded(to) = self.place { Some(to) } else { None }
     }
 
     pub(crate) fn doubts(&self) -> Doubts {

@@ -26,7 +26,7 @@ use rustc_hash::FxHashMap;
 use slotmap::KeyData;
 
 pub use directory_tombstone::Listing;
-use forward::{forward, may_be_lost};
+use forward::forward;
 use hints::is_defunct;
 use locator::Locator;
 use recheck::Recheck;
@@ -167,29 +167,28 @@ impl Router {
         }
     }
 
-    /// Fails the requests whose time would be up by the next tick, and moves on those that have
-    /// stalled.
+    /// Routes again all that waits for `node`, because the forward or its reply may have been lost.
+    pub(crate) fn on_frame_lost(node: NodeId, traffic: &mut Traffic) {
+        for key in traffic.requests().select(|pending| pending.forwarded_to() == Some(node)) {
+            traffic.requests_mut().strand(key);
+        }
+    }
+
+    /// Fails the requests whose time would be up by the next tick, and routes those that have rested.
     pub(crate) fn on_tick(&mut self, traffic: &mut Traffic, view: View) {
         let (now, is_late) =
             (view.now(), |pending: &PendingRequest| pending.deadline() < view.now() + TICK);
         let is_due = |pending: &PendingRequest| match pending.place() {
             _ if is_late(pending) => true,
-            Place::Forwarded { to, since, until } => {
-                until <= now && may_be_lost(to, since, traffic, now)
-            }
             Place::Resting { until } => until <= now,
-            Place::Held => false,
+            Place::Held | Place::Forwarded(_) => false,
         };
         for key in traffic.requests().select(is_due) {
-            let pending = &mut traffic.requests_mut()[key];
-            if is_late(pending) {
+            if is_late(&traffic.requests()[key]) {
                 traffic.fail(key, Failure::Unavailable("none was found in time".into()), view);
-                continue;
+            } else {
+                traffic.requests_mut().reroute(key);
             }
-            if pending.forwarded_to().is_some() {
-                pending.add_miss();
-            }
-            traffic.requests_mut().reroute(key);
         }
         self.locator.on_tick(traffic, view);
     }

@@ -1,7 +1,7 @@
 //! Requests for a partition that another node leads, and what their clients may be told.
 
 use edgeward_cluster::{TICK, ms};
-use edgeward_schema::{Delivery, Failure, Forward, Operation, Outcome, PeerMessage, Reply};
+use edgeward_schema::{Delivery, Failure, Forward, Loss, Operation, Outcome, PeerMessage, Reply};
 
 use crate::script::{RUN_ID, Script, TIMEOUT, done, hint, nothing, read, reply, request, write};
 
@@ -51,9 +51,9 @@ fn a_refusal_reaches_the_client_only_if_no_other_attempt_is_open() {
 
     script.ask(2, write());
     let unanswered = script.forwarded();
-    script.run(ms(300));
+    script.lose(unanswered.0);
     let second = script.forwarded();
-    assert_ne!(second.0, unanswered.0, "a leader that is silent is not asked again");
+    assert_ne!(second.0, unanswered.0, "a leader that is down is not asked again");
     script.reply(&second, done(Err(Failure::Overloaded)));
     assert_eq!(script.answers(), [(2, Err(Failure::TimedOut))]);
 }
@@ -71,11 +71,17 @@ fn a_forward_that_was_acknowledged_is_sent_again_only_after_a_loss() {
     assert!(script.sent().is_empty());
     assert_eq!(script.answers(), [], "an acknowledgement is no answer");
 
+    script.hear(1, PeerMessage::Lost(Loss::Dropped));
+    assert!(script.sent().is_empty(), "a forward is never dropped on purpose");
+
     // This heartbeat shows that a frame has not arrived, which may have held the reply.
-    script.receive(1, Delivery { number: 2, ..acknowledgement }, vec![]);
+    script.receive(1, Delivery { number: 3, ..acknowledgement }, vec![]);
     script.run(TICK * 2);
     let sent = script.sent();
-    assert!(matches!(sent[..], [(1, PeerMessage::Lost), (_, PeerMessage::Forward(_))]), "{sent:?}");
+    assert!(
+        matches!(sent[..], [(1, PeerMessage::Lost(_)), (1, PeerMessage::Forward(_))]),
+        "{sent:?}"
+    );
 }
 
 #[test]
@@ -86,7 +92,7 @@ fn an_earlier_attempt_can_answer_a_request_but_cannot_fail_it() {
         let mut script = Script::with_hint();
         script.ask(1, read());
         let first = script.forwarded();
-        script.run(ms(300));
+        script.lose(first.0);
         script.reply(&first, done(result));
         assert_eq!(script.answers(), expected);
     }
