@@ -16,6 +16,7 @@ Older entries use older words. [The usual names](usual-names.md) lists what each
 ## Many partitions on many nodes
 
 - [Liveness by pairs](liveness-by-pairs.md): nodes watch each other, and a settled partition has no timer.
+- [One detector, and detours](detours.md): telling a dead zone from a bad link. It replaces the timeouts of the entry above.
 - [Election storms](election-storms.md): two feedback loops, and how 22,000 elections came to take under a second.
 - [The slow moves](slow-moves.md): a fresh hint that was taken for a stale one, and two needless syncs.
 - [Routing](routing.md): the node that was asked stays in charge of a request.
