@@ -22,6 +22,7 @@ mod progress;
 mod report;
 mod run;
 mod scenario;
+pub mod sdks;
 mod tally;
 mod target;
 

@@ -39,6 +39,14 @@ enum Action {
         #[arg(long)]
         found: bool,
     },
+    /// Be the Rust SDK's driver: read orders as lines of JSON, and print the answers
+    Driver {
+        /// A JSON object that maps nodes' client addresses to the addresses to dial instead
+        routes: String,
+        /// The sites at which to have a client
+        #[arg(required = true)]
+        sites: Vec<String>,
+    },
 }
 
 #[derive(clap::Args)]
@@ -102,6 +110,7 @@ pub(crate) fn run(args: Args) -> Result<()> {
         Action::Nodes { experiment, data, found } => {
             edgeward_lab::serve_nodes(&experiment.resolve()?, &data, found)
         }
+        Action::Driver { routes, sites } => edgeward_lab::sdks::drive_rust(&routes, &sites),
     }
 }
 

@@ -9,6 +9,7 @@ use edgeward_history::{
     Action, Change, Compare, Condition, Delivery, Effect, Inventory, Item, Key, Operation, Outcome,
     Record, Rules, Sampling, Scan, Test, Value, Write, Written, check,
 };
+use edgeward_lab::sdks::{self, Answer, Driver, Fate, Order, Step, StepKind, Task, UNDECIDED};
 use edgeward_link::now_us;
 use futures_util::future::join_all;
 use rand::prelude::*;
@@ -16,7 +17,6 @@ use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::sync::watch;
 use tokio::time::sleep;
 
-use crate::orders::{self, Answer, Fate, Order, Sdk, Step, Task, UNDECIDED};
 use crate::{CLIENT_SITES, Storm};
 
 const PARTITIONS: u32 = 4;
@@ -29,7 +29,7 @@ const TIMEOUTS_MS: [u64; 4] = [8, 100, 400, 3000];
 const PATIENT_MS: u64 = 3000;
 
 pub(crate) struct History {
-    sdk: Arc<dyn Sdk>,
+    sdk: Arc<Driver>,
     records: Mutex<Vec<Record>>,
     /// The writes that were left with an unknown outcome.
     unsettled: Mutex<Vec<Unsettled>>,
@@ -49,7 +49,7 @@ type Watch = (UnboundedReceiver<Answer>, u64);
 
 impl History {
     /// Stocks the partitions.
-    pub(crate) async fn begin(sdk: Arc<dyn Sdk>) -> Self {
+    pub(crate) async fn begin(sdk: Arc<Driver>) -> Self {
         let (records, unsettled, serial) = Default::default();
         let history = Self { sdk, records, unsettled, serial };
         let each = Value::Integer(INVENTORY.total / INVENTORY.keys.len() as i64);
@@ -260,8 +260,8 @@ impl History {
 
     fn order(&self, partition: u32, site: usize, timeout_ms: u64, task: Task) -> Order {
         let keyspace = ["local", "regional"][partition as usize % 2];
-        let at = (keyspace, format!("{}-{partition}", self.sdk.name()));
-        Order { site: CLIENT_SITES[site], at, timeout_ms, task }
+        let at = (keyspace.into(), format!("{}-{partition}", self.sdk.name()));
+        Order::new(CLIENT_SITES[site], at, timeout_ms, task)
     }
 
     fn record(&self, partition: u32, invoked_us: u64, operation: Operation) {
@@ -314,19 +314,19 @@ fn draw(rng: &mut StdRng, serial: u64) -> Write {
 
 fn task(write: &Write, id: Option<String>) -> Task {
     let Write::Transaction { conditions, actions } = write else { unreachable!("it is not drawn") };
-    let step = |kind, key, number| Step { kind, key: name(key), number };
+    let step = |kind, key, number| Step::new(kind, name(key), number);
     let at_least = conditions.first().map(|condition| match condition.test {
-        Test::Integer(Compare::GreaterOrEqual, least) => step("", condition.key, least),
+        Test::Integer(Compare::GreaterOrEqual, least) => step(StepKind::Get, condition.key, least),
         _ => unreachable!("it is not drawn"),
     });
     let steps = actions.iter().map(|action| match *action {
-        Action::Put(key, Value::Integer(value)) => step("put", key, value),
+        Action::Put(key, Value::Integer(value)) => step(StepKind::Put, key, value),
         Action::Put(..) | Action::Max(..) | Action::DeleteRange { .. } => {
             unreachable!("it is not drawn")
         }
-        Action::Delete(key) => step("delete", key, 0),
-        Action::Add(key, delta) => step("add", key, delta),
-        Action::Get(key) => step("get", key, 0),
+        Action::Delete(key) => step(StepKind::Delete, key, 0),
+        Action::Add(key, delta) => step(StepKind::Add, key, delta),
+        Action::Get(key) => step(StepKind::Get, key, 0),
     });
     Task::Write { id, at_least, steps: steps.collect() }
 }
@@ -344,14 +344,14 @@ fn written(write: &Write, answer: &Answer) -> Written {
     Written { version, failed_condition, effects: effects.collect() }
 }
 
-fn change(change: &orders::Change) -> Change {
+fn change(change: &sdks::Change) -> Change {
     let edit = |(key, value): &(String, Option<String>)| {
         (number(key), value.as_ref().map(|value| Value::of(value.as_bytes())))
     };
     Change::Edits { version: change.version, edits: change.edits.iter().map(edit).collect() }
 }
 
-fn item(item: &orders::Item) -> Item {
+fn item(item: &sdks::Item) -> Item {
     Item { value: Value::of(item.value.as_bytes()), version: item.version }
 }
 

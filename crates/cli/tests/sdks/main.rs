@@ -1,33 +1,39 @@
-//! Both SDKs against real processes, under kills, pauses, cuts, moves, lost replies and late
-//! requests. Each one's history must pass the checker, and the items that they trade be conserved.
+//! The conformance suite, which `docs/sdk-conformance.md` describes. Every SDK runs against real
+//! processes, under kills, pauses, cuts, moves, lost replies and late requests. Each one's history must
+//! pass the checker, and the items that they trade be conserved.
 //!
-//! `SDK_ROUNDS` makes the run longer, and `SDK_SEED` picks other faults.
+//! `SDKS=rust,go` picks some SDKs, `SDK_ROUNDS` makes the run longer, and `SDK_SEED` picks other faults.
 
 mod faults;
-mod go;
 mod history;
 mod market;
-mod orders;
 mod relay;
-mod rust;
+mod rolling;
 
+use std::collections::BTreeMap;
 use std::hash::{DefaultHasher, Hash, Hasher};
+use std::path::Path;
+use std::process::Command;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use edgeward_client::{Builder, Client};
+use edgeward_lab::sdks::Driver;
 use edgeward_link::Rules;
 use edgeward_local::{Cluster, Spec, loopback_addresses};
 use edgeward_topology::{Topology, TopologyFile};
+use futures_util::future::{join_all, try_join_all};
 use rand::prelude::*;
 
 use crate::history::History;
 use crate::market::Market;
-use crate::orders::Sdk;
 use crate::relay::Relays;
 
+/// Each but the first has an executable `sdk/NAME/driver`.
+const SDKS: &str = "rust,go";
+const BINARY: &str = env!("CARGO_BIN_EXE_edgeward");
 const CLIENT_SITES: [&str; 2] = ["z0-s0", "z1-s1"];
 /// Only a cluster that never recovers takes this long, for each round.
 const PATIENCE: Duration = Duration::from_secs(120);
@@ -55,23 +61,13 @@ async fn histories_are_correct_and_items_are_conserved() -> Result<()> {
     let setting = |name, usual| std::env::var(name).map_or(Ok(usual), |text| text.parse::<u64>());
     let (rounds, seed) = (setting("SDK_ROUNDS", 2)?, setting("SDK_SEED", 1)?);
     let folder = tempfile::tempdir()?;
-    let puppet = go::build(folder.path())?;
-    let topology = Topology::new(TopologyFile::grid([3, 3, 1], |_, _| 20, loopback_addresses()))?;
-    let spec = Spec::new(env!("CARGO_BIN_EXE_edgeward"), folder.path().join("cluster"), topology);
-    let cluster = Arc::new(Cluster::create(Spec { rules: Some(Rules::default()), ..spec })?);
-    cluster.start_all()?;
-    cluster.wait_ready(PATIENCE)?;
-
+    let cluster = start_cluster(folder.path(), 3)?;
     let relays = Relays::start(cluster.topology()).await?;
-    let sdks: [Arc<dyn Sdk>; 2] = [
-        Arc::new(rust::Rust::start(&cluster, &relays).await?),
-        Arc::new(go::Go::start(&puppet, &cluster, &relays)?),
-    ];
+    let sdks = start_drivers(&cluster, &relays.addresses).await?;
     let run = async {
         let inspector = builder(&cluster)?.site(CLIENT_SITES[0]).connect().await?;
         let market = Market::open(sdks.clone(), inspector).await?;
-        let [rust, go] = sdks.map(History::begin);
-        let (rust, go) = tokio::join!(rust, go);
+        let histories = join_all(sdks.into_iter().map(History::begin)).await;
         let storm = Storm { seed, is_over: AtomicBool::new(false) };
         let faults = async {
             let cluster = Arc::clone(&cluster);
@@ -80,14 +76,46 @@ async fn histories_are_correct_and_items_are_conserved() -> Result<()> {
             storm.is_over.store(true, Ordering::Relaxed);
             relays.expect("it does not panic").expect("faults can be injected")
         };
-        tokio::join!(faults, rust.run(&storm), go.run(&storm), market.run(&storm));
+        let histories = join_all(histories.into_iter().map(|history| history.run(&storm)));
+        tokio::join!(faults, histories, market.run(&storm));
         anyhow::Ok(())
     };
     let finished = tokio::time::timeout(PATIENCE * rounds as u32, run).await;
-    if let Some((node, status)) = cluster.exits().first() {
-        panic!("{node} crashed ({status}):\n{}", cluster.log_tail(*node));
-    }
+    check_no_crash(&cluster)?;
     finished.context("a write, a watch or a transfer never finished after the faults")?
+}
+
+/// Each zone has three sites of one node.
+fn start_cluster(folder: &Path, zones: usize) -> Result<Arc<Cluster>> {
+    let file = TopologyFile::grid([zones, 3, 1], |_, _| 20, loopback_addresses());
+    let spec = Spec::new(BINARY, folder, Topology::new(file)?);
+    let cluster = Cluster::create(Spec { rules: Some(Rules::default()), ..spec })?;
+    cluster.start_all()?;
+    cluster.wait_ready(PATIENCE)?;
+    Ok(Arc::new(cluster))
+}
+
+async fn start_drivers(
+    cluster: &Cluster,
+    routes: &BTreeMap<String, String>,
+) -> Result<Vec<Arc<Driver>>> {
+    let start = async |name: &str| {
+        let mut command =
+            Command::new(format!("{}/../../sdk/{name}/driver", env!("CARGO_MANIFEST_DIR")));
+        if name == "rust" {
+            command = Command::new(BINARY);
+            command.args(["lab", "driver"]);
+        }
+        Driver::start(name, command, cluster, routes, &CLIENT_SITES).await.map(Arc::new)
+    };
+    try_join_all(std::env::var("SDKS").unwrap_or(SDKS.into()).split(',').map(start)).await
+}
+
+fn check_no_crash(cluster: &Cluster) -> Result<()> {
+    if let Some((node, status)) = cluster.exits().first() {
+        bail!("{node} crashed ({status}):\n{}", cluster.log_tail(*node));
+    }
+    Ok(())
 }
 
 fn builder(cluster: &Cluster) -> Result<Builder> {

@@ -1,6 +1,6 @@
-//! Both SDKs trade the same items, crash at every step, and finish each other's transfers.
+//! All SDKs trade the same items, crash at every step, and finish each other's transfers.
 //!
-//! The inspector knows the keys from `docs/transfers.md` alone, and so holds both SDKs to it.
+//! The inspector knows the keys from `docs/transfers.md` alone, and so holds every SDK to it.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
@@ -10,24 +10,24 @@ use anyhow::Result;
 use bytes::Bytes;
 use edgeward_client::api::{Item, ScanResponse, TransferRecord};
 use edgeward_client::{Client, Partition, RequestId, Transaction};
+use edgeward_lab::sdks::{Answer, Driver, Order, Place, Task};
 use futures_util::future::{join_all, try_join_all};
 use prost::Message;
 use rand::prelude::*;
 use tokio::time::sleep;
 
-use crate::orders::{Answer, Order, Place, Sdk, Task};
 use crate::{CLIENT_SITES, Storm};
 
 const STALLS: usize = 4;
 const ITEMS: usize = 16;
-const TRADERS: u32 = 8;
-const HELPERS: u32 = 6;
+const TRADERS_PER_SDK: u32 = 4;
+const HELPERS_PER_SDK: u32 = 3;
 const PATIENT_MS: u64 = 3000;
 const PARCELS: &str = "~transfer/out/";
 const TICKETS: &str = "~transfer/in/";
 
 pub(crate) struct Market {
-    sdks: [Arc<dyn Sdk>; 2],
+    sdks: Vec<Arc<Driver>>,
     /// It reaches the nodes without a relay.
     inspector: Client,
     /// How often each thing went as meant.
@@ -35,8 +35,8 @@ pub(crate) struct Market {
 }
 
 impl Market {
-    /// Stocks the stalls, and has each SDK finish a transfer that the other began.
-    pub(crate) async fn open(sdks: [Arc<dyn Sdk>; 2], inspector: Client) -> Result<Self> {
+    /// Stocks the stalls, and has each SDK finish a transfer that each other one began.
+    pub(crate) async fn open(sdks: Vec<Arc<Driver>>, inspector: Client) -> Result<Self> {
         let market = Self { sdks, inspector, tally: Mutex::default() };
         for stall in 0..STALLS {
             let items = (stall..ITEMS).step_by(STALLS);
@@ -44,21 +44,39 @@ impl Market {
                 items.fold(Transaction::new(), |so_far, n| so_far.put(key(n), n.to_string()));
             market.stall(stall).transact(stock).await?;
         }
-        for sdk in [0, 1] {
-            let begin = Task::Begin { key: key(sdk), to: place(3) };
-            let begun = market.sdks[sdk].ask(order(sdk, 0, 60_000, begin)).await;
-            let finish = order(sdk, 0, 60_000, Task::Finish { dawdle_ms: 0 });
-            let finished = market.sdks[1 - sdk].ask(finish).await;
-            let arrived = market.stall(3).get(key(sdk)).await?.item.is_some();
-            assert!(finished.count == 1 && arrived, "{begun:?} {finished:?}");
+        for (beginner, finisher) in market.pairs() {
+            market.hand_over(beginner, finisher).await?;
         }
         Ok(market)
     }
 
+    fn pairs(&self) -> impl Iterator<Item = (usize, usize)> {
+        let sdks = 0..self.sdks.len();
+        sdks.clone().flat_map(move |a| sdks.clone().map(move |b| (a, b))).filter(|(a, b)| a != b)
+    }
+
+    /// One SDK begins to move an item to the last stall, and another finishes that.
+    async fn hand_over(&self, beginner: usize, finisher: usize) -> Result<()> {
+        // With the items of the other stalls, there is one for each pair of four SDKs.
+        let turn = self.pairs().position(|it| it == (beginner, finisher)).expect("it is a pair");
+        let (from, to) = (turn % (STALLS - 1), STALLS - 1);
+        let key = key(turn / (STALLS - 1) * STALLS + from);
+        let begin = Task::Begin { key: key.clone(), to: place(to) };
+        let begun = self.sdks[beginner].ask(order(from, 0, 60_000, begin)).await;
+        let finish = order(from, 0, 60_000, Task::Finish { dawdle_ms: 0 });
+        let finished = self.sdks[finisher].ask(finish).await;
+        let arrived = self.stall(to).get(key).await?.item.is_some();
+        let names = [beginner, finisher].map(|it| self.sdks[it].name());
+        assert!(finished.count == 1 && arrived, "{names:?}: {begun:?} {finished:?}");
+        Ok(())
+    }
+
     /// Trades until the storm is over, and then counts the items, before tidying up and after.
     pub(crate) async fn run(self, storm: &Storm) {
-        let traders = join_all((0..TRADERS).map(|trader| self.trade(trader, storm)));
-        tokio::join!(traders, join_all((0..HELPERS).map(|helper| self.help(helper, storm))));
+        let sdks = self.sdks.len() as u32;
+        let traders = (0..TRADERS_PER_SDK * sdks).map(|trader| self.trade(trader, storm));
+        let helpers = (0..HELPERS_PER_SDK * sdks).map(|helper| self.help(helper, storm));
+        tokio::join!(join_all(traders), join_all(helpers));
         loop {
             let (items, parcels) = count(&self.snapshot().await);
             assert_eq!(items, (0..ITEMS).collect::<Vec<_>>(), "items were made or lost");
@@ -67,7 +85,7 @@ impl Market {
             }
             for stall in 0..STALLS {
                 self.ask(
-                    stall % 2,
+                    stall % self.sdks.len(),
                     "finish",
                     order(stall, 0, PATIENT_MS, Task::Finish { dawdle_ms: 0 }),
                 )
@@ -88,7 +106,7 @@ impl Market {
             let key = String::from_utf8_lossy(&item.key).into_owned();
             let whole = Task::Transfer { key: key.clone(), to: place(to) };
             let half = Task::Begin { key, to: place(to) };
-            let [sdk, site] = [(); 2].map(|()| rng.random_range(0..2));
+            let [sdk, site] = [self.sdks.len(), 2].map(|count| rng.random_range(0..count));
             match rng.random_range(0..6) {
                 0 => self.leave_ticket(from, item, to).await,
                 1 => drop(self.ask(sdk, "depart", order(from, site, PATIENT_MS, half)).await),
@@ -108,7 +126,7 @@ impl Market {
 
     /// Some helpers dawdle for so long that the item has arrived, and moved on, before they act.
     async fn help(&self, helper: u32, storm: &Storm) {
-        let (mut rng, sdk) = (storm.rng(("helper", helper)), helper as usize % 2);
+        let (mut rng, sdk) = (storm.rng(("helper", helper)), helper as usize % self.sdks.len());
         while storm.rages() {
             sleep(Duration::from_millis(rng.random_range(0..50))).await;
             let (what, task) = match rng.random_range(0..10) {
@@ -125,7 +143,7 @@ impl Market {
     /// A caller that crashes after the first step.
     async fn leave_ticket(&self, from: usize, item: &Item, to: usize) {
         let ((keyspace, name), id) = (place(from), RequestId::generate());
-        let (keyspace, partition, key) = (keyspace.into(), name.into(), item.key.clone());
+        let (partition, key) = (name.into(), item.key.clone());
         let ticket =
             TransferRecord { keyspace, partition, key, version: item.version, value: Bytes::new() };
         let left = self.stall(to).put(format!("{TICKETS}{id}"), ticket.encode_to_vec()).await;
@@ -201,11 +219,11 @@ fn ticket_of(parcel: &[u8]) -> Bytes {
 }
 
 fn order(stall: usize, site: usize, timeout_ms: u64, task: Task) -> Order {
-    Order { site: CLIENT_SITES[site], at: place(stall), timeout_ms, task }
+    Order::new(CLIENT_SITES[site], place(stall), timeout_ms, task)
 }
 
 fn place(stall: usize) -> Place {
-    (if stall == 0 { "regional" } else { "local" }, format!("stall-{stall}"))
+    (if stall == 0 { "regional" } else { "local" }.into(), format!("stall-{stall}"))
 }
 
 fn key(item: usize) -> String {

@@ -25,6 +25,7 @@ fn every_source_file_says_what_it_is_for_and_is_short() -> Result<()> {
 
 fn files(folder: &str, extension: &str) -> Result<Vec<PathBuf>> {
     let entries = WalkDir::new(Path::new(ROOT).join(folder)).into_iter();
+    let entries = entries.filter_entry(|entry| entry.file_name() != "node_modules");
     let mut paths = entries.map(|it| it.map(DirEntry::into_path)).collect::<Result<Vec<_>, _>>()?;
     paths.retain(|path| path.extension().is_some_and(|it| it == extension));
     ensure!(!paths.is_empty(), "{folder} has no .{extension} files");

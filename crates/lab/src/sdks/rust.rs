@@ -1,60 +1,70 @@
-//! Gives orders to the Rust SDK.
+//! The Rust SDK's driver, which is also the model for those of other languages.
 
 use std::collections::BTreeMap;
-use std::io;
-use std::time::Duration;
+use std::io::{self, Write};
+use std::time::{Duration, Instant};
+use std::{env, fs, thread};
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail};
+use bytes::Bytes;
 use edgeward_client::api::{self, action_result, edit, outcome_response};
-use edgeward_client::{BoxFuture, Client, Compare, Connector, Io, Tcp, Transaction};
-use edgeward_local::Cluster;
-use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
+use edgeward_client::{BoxFuture, Client, Compare, Connector, Io, Partition, Tcp, Transaction};
+use futures_util::future::join_all;
+use tokio::sync::mpsc::unbounded_channel;
 use tokio::time::{sleep, timeout};
 
-use crate::CLIENT_SITES;
-use crate::orders::{
-    Answer, Change, Failure, Fate, Item, Order, Sdk, Step, StepResult, Task, UNDECIDED,
+use super::orders::{
+    Answer, Change, Failure, Fate, Item, Numbered, Order, Step, StepKind, StepResult, Task,
+    UNDECIDED,
 };
-use crate::relay::Relays;
 
-pub(crate) struct Rust(BTreeMap<&'static str, Client>);
+struct Routes(BTreeMap<String, String>);
 
-struct ViaRelay(BTreeMap<String, String>);
-
-impl Connector for ViaRelay {
+impl Connector for Routes {
     fn connect(&self, node: Option<u32>, to: &str) -> BoxFuture<'static, io::Result<Box<dyn Io>>> {
-        Tcp.connect(node, &self.0[to])
+        Tcp.connect(node, self.0.get(to).map_or(to, String::as_str))
     }
 }
 
-impl Rust {
-    pub(crate) async fn start(cluster: &Cluster, relays: &Relays) -> Result<Self> {
+/// Obeys the orders on standard input until that ends. It uses one thread for the SDK, as a
+/// JavaScript program does.
+pub fn drive_rust(routes: &str, sites: &[String]) -> Result<()> {
+    let (sender, mut lines) = unbounded_channel();
+    thread::spawn(move || io::stdin().lines().try_for_each(|line| sender.send(line)));
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
         let mut clients = BTreeMap::new();
-        for site in CLIENT_SITES {
-            let builder = crate::builder(cluster)?.site(site);
-            let builder = builder.connector(ViaRelay(relays.addresses.clone()));
-            clients.insert(site, builder.connect().await?);
+        for site in sites {
+            clients.insert(site, connect(site, Routes(serde_json::from_str(routes)?)).await?);
         }
-        Ok(Self(clients))
-    }
+        while let Some(line) = lines.recv().await {
+            let Numbered { n, order } = serde_json::from_str(&line?)?;
+            let client = clients.get(&order.site).context("no client is at that site")?.clone();
+            tokio::spawn(async move {
+                let answer = obey(&client, order, |update| tell(n, update)).await;
+                tell(n, answer.unwrap_or_else(|error| failed(&error)));
+            });
+        }
+        Ok(())
+    })
 }
 
-impl Sdk for Rust {
-    fn name(&self) -> &'static str {
-        "rust"
-    }
-
-    fn order(&self, order: Order) -> UnboundedReceiver<Answer> {
-        let (client, (sender, answers)) = (self.0[order.site].clone(), unbounded_channel());
-        tokio::spawn(async move {
-            let answer = obey(&client, order, &sender).await;
-            sender.send(answer.unwrap_or_else(|error| failed(&error))).ok();
-        });
-        answers
-    }
+async fn connect(site: &str, routes: Routes) -> Result<Client> {
+    let variable = |name| env::var(name).with_context(|| format!("set {name}"));
+    let builder = Client::builder(variable("EDGEWARD_ADDRESS")?.split(',').map(str::to_owned))
+        .token(variable("EDGEWARD_TOKEN")?)
+        .ca_pem(fs::read(variable("EDGEWARD_CA")?)?)
+        .timeout(Duration::from_secs(30));
+    Ok(builder.site(site).connector(routes).connect().await?)
 }
 
-async fn obey(client: &Client, order: Order, updates: &UnboundedSender<Answer>) -> Result<Answer> {
+fn tell(n: u64, answer: Answer) {
+    let mut line = serde_json::to_vec(&Answer { n, ..answer }).expect("it is JSON");
+    line.push(b'\n');
+    // If nobody reads any more, the orders end too.
+    io::stdout().write_all(&line).ok();
+}
+
+async fn obey(client: &Client, order: Order, tell: impl Fn(Answer)) -> Result<Answer> {
     let partition = |(keyspace, name)| client.partition(keyspace, name);
     let (at, limit) = (partition(order.at), Duration::from_millis(order.timeout_ms));
     let mut answer = Answer::default();
@@ -82,7 +92,9 @@ async fn obey(client: &Client, order: Order, updates: &UnboundedSender<Answer>) 
         },
         Task::Watch => {
             let mut watch = at.watch("");
-            while updates.send(update(&watch.next().await?)).is_ok() {}
+            loop {
+                tell(update(&watch.next().await?));
+            }
         }
         Task::Move { new_site } => drop(at.move_to(new_site).timeout(limit).await?),
         Task::Transfer { key, to } => {
@@ -103,19 +115,37 @@ async fn obey(client: &Client, order: Order, updates: &UnboundedSender<Answer>) 
         }
         Task::Sweep => answer.count = timeout(limit, at.sweep_tickets()).await?? as u64,
         Task::Retries => answer.count = client.stats().retries + client.stats().hedges,
+        Task::Flood { writers, width, duration_ms } => {
+            let end = Instant::now() + Duration::from_millis(duration_ms);
+            let own =
+                |writer| client.partition(at.keyspace(), format!("{}-{writer}", text(at.name())));
+            let tasks = (0..writers).map(|it| tokio::spawn(flood(own(it), width, limit, end)));
+            answer.count = join_all(tasks).await.into_iter().sum::<Result<_, _>>()?;
+        }
     }
     Ok(answer)
+}
+
+async fn flood(partition: Partition, width: usize, limit: Duration, end: Instant) -> u64 {
+    let (value, mut count) = (Bytes::from(vec![b'0'; width]), 0);
+    while Instant::now() < end {
+        count += u64::from(partition.put("flood", value.clone()).timeout(limit).await.is_ok());
+    }
+    count
 }
 
 fn transaction(at_least: Option<Step>, steps: Vec<Step>) -> Transaction {
     let start = at_least.into_iter().fold(Transaction::new(), |so_far, least| {
         so_far.if_integer(least.key, Compare::GreaterOrEqual, least.number)
     });
-    steps.into_iter().fold(start, |so_far, Step { kind, key, number }| match kind {
-        "put" => so_far.put(key, number.to_string()),
-        "delete" => so_far.delete(key),
-        "add" => so_far.add(key, number),
-        _ => so_far.get(key),
+    steps.into_iter().fold(start, |so_far, Step { kind, key, number, width }| match kind {
+        StepKind::Put => {
+            let digits = number.to_string();
+            so_far.put(key, "0".repeat(width.saturating_sub(digits.len())) + &digits)
+        }
+        StepKind::Delete => so_far.delete(key),
+        StepKind::Add => so_far.add(key, number),
+        StepKind::Get => so_far.get(key),
     })
 }
 
