@@ -1,0 +1,113 @@
+// A connection to a cluster.
+
+import { type Bytes, toText } from "./bytes.js";
+import { routeOf } from "./dispatch/call.js";
+import type { Stats } from "./dispatch/dispatcher.js";
+import { Partition } from "./partition.js";
+import type { Session } from "./session.js";
+import type { Topology } from "./topology.js";
+import type { Action, ResultsOf } from "./transaction.js";
+import type { Applied, WriteOptions } from "./types.js";
+import * as requests from "./wire/requests.js";
+
+export interface IssueOptions extends WriteOptions {
+  /** The partition finishes this long after the call, unless it is deleted sooner. At most 30 days. */
+  lifetimeMs: number;
+  /** The name begins with this, such as for tokens that cover a prefix. */
+  prefix?: Bytes;
+  /** To repeat a call that was begun in another zone: that {@link Client.zone}. */
+  birthZone?: string;
+}
+
+/** A new partition, and what its first transaction did. */
+export interface Issued<Results> extends Applied<Results> {
+  readonly partition: Partition;
+  readonly endsAt: Date;
+}
+
+/** Make one with `connect`, and share it. It keeps a stream open to each node of its zone. */
+export class Client {
+  readonly #session: Session;
+
+  /** @internal */
+  constructor(session: Session) {
+    this.#session = session;
+  }
+
+  get site(): string {
+    return this.#session.dispatcher.identity.site;
+  }
+
+  /** The zone of its site. */
+  get zone(): string {
+    return this.topology.zones.find((zone) => zone.sites.includes(this.site))!.name;
+  }
+
+  /** The cluster as the client last heard of it. */
+  get topology(): Topology {
+    return this.#session.topology;
+  }
+
+  get stats(): Stats {
+    return { ...this.#session.dispatcher.stats };
+  }
+
+  /** Names a partition, which costs nothing. Its first write creates it. */
+  partition(keyspace: string, name: Bytes): Partition {
+    return new Partition(this.#session, keyspace, toText(name));
+  }
+
+  /**
+   * Creates a partition near this client under a name that the cluster chooses, and applies the
+   * actions to it. This is for things that come and go, such as matches. Once the partition is deleted
+   * or its lifetime is over, every call for it fails as `"finished"`, and the cluster keeps nothing.
+   */
+  async issue<const Actions extends readonly Action[]>(
+    keyspace: string,
+    actions: Actions,
+    options: IssueOptions,
+  ): Promise<Issued<ResultsOf<Actions>>> {
+    const { lifetimeMs, prefix = "", birthZone = this.zone } = options;
+    const id = options.requestId || this.newRequestId();
+    const at = { keyspace, name: toText(prefix) };
+    const request = requests.issue(at, id, birthZone, lifetimeMs, actions);
+    const route = routeOf(keyspace, id);
+    const { name, ...issued } = await this.#session.call<"issued">(
+      "write",
+      route,
+      request,
+      options,
+      id,
+    );
+    if (issued.leader !== undefined) {
+      this.#session.dispatcher.noteLeader(routeOf(keyspace, name), issued.leader);
+    }
+    const results = issued.results as ResultsOf<Actions>;
+    return { ...issued, results, partition: this.partition(keyspace, name) };
+  }
+
+  /** For a caller that records a write's ID before making it, so that it can repeat it after a crash. */
+  newRequestId(): string {
+    return this.#session.newRequestId();
+  }
+
+  /** Call this before the old token expires. Calls and watches carry on. */
+  setToken(token: string): void {
+    this.#session.dispatcher.setIdentity({ token, site: this.site }, this.topology);
+  }
+
+  /** Call this when the player has travelled. Calls and watches carry on, and partitions follow. */
+  setSite(site: string): void {
+    const { dispatcher } = this.#session;
+    if (site !== this.site) dispatcher.setIdentity({ ...dispatcher.identity, site }, this.topology);
+  }
+
+  /** Fails the calls and watches under way as `"closed"`. Until then, a Node process does not exit. */
+  close(): void {
+    this.#session.close();
+  }
+
+  [Symbol.dispose](): void {
+    this.close();
+  }
+}

@@ -1,0 +1,179 @@
+// One call, from its start to its one result, and what its attempts allow it to claim.
+
+import { EdgewardError, type Failure, retryable } from "../errors.js";
+import type { Trace } from "../types.js";
+import type { Reply, Response } from "../wire/replies.js";
+import type { Attempt, Request } from "../wire/requests.js";
+import type { Need } from "./budget.js";
+import { Tracer } from "./tracer.js";
+
+/** A read or write that has had no answer for this long is hedged. It doubles with each attempt. */
+const PATIENCE_MS = 1000;
+/** A node is asked to give up a third of the remaining time early, up to this. */
+const MAX_MARGIN_MS = 2000;
+/** No attempt begins in the last tenth of a call's time, or in this much of it if that is less. */
+const MAX_CUTOFF_MS = 500;
+const FIRST_BACKOFF_MS = 4;
+const MAX_BACKOFF_MS = 250;
+/** A tag is a call's serial number times this, plus the attempt's number. */
+const TAGS_PER_CALL = 256;
+
+/** A placement is never hedged: a second copy of a move could overtake somebody's later one. */
+export type Kind = "read" | "write" | "watch" | "placement";
+
+/** A partition, as far as choosing a node for it goes. */
+export interface Route {
+  readonly name: string;
+  readonly hash: number;
+}
+
+export function routeOf(keyspace: string, partition: string): Route {
+  const name = `${keyspace}/${partition}`;
+  // This is FNV-1a.
+  let hash = 0x811c9dc5;
+  for (let at = 0; at < name.length; at++) hash = Math.imul(hash ^ name.charCodeAt(at), 0x1000193);
+  return { name, hash: hash >>> 2 };
+}
+
+export interface Operation {
+  readonly kind: Kind;
+  readonly route: Route;
+  readonly request: Request;
+  /** A write's, which is in its request too. */
+  readonly requestId: string | undefined;
+  readonly timeoutMs: number;
+  readonly onTrace: ((trace: Trace) => void) | undefined;
+  resolve(response: Response): void;
+  reject(error: EdgewardError): void;
+}
+
+/**
+ * What a call waits for: any usable node, credit on one node's stream, that node's answer to its
+ * latest attempt, or the time of its next attempt.
+ */
+export type Place = "parked" | "held" | "sent" | "resting" | "ended";
+
+export const noRoom = (node: number) =>
+  retryable("overloaded", `n${node} had no room for the call in time`);
+
+export const serialOfTag = (tag: number) => Math.floor(tag / TAGS_PER_CALL);
+
+export class Call {
+  readonly serial: number;
+  readonly kind: Kind;
+  readonly route: Route;
+  readonly deadline: number;
+  /** No attempt begins from then on, since it would mostly turn a clean failure into a doubt. */
+  readonly cutoff: number;
+
+  place: Place = "resting";
+  /** The node at which it is held, or to which it is sent. */
+  node = -1;
+  /** Since when it has been parked or held. */
+  waitingSince: number;
+  /** The node to pass over next time, if there is another. */
+  leaving: number | undefined;
+
+  readonly #operation: Operation;
+  readonly #tracer: Tracer | undefined;
+  #attempts = 0;
+  /** The attempts that are not known to have come to nothing. */
+  #inDoubt = 0;
+  #lastError: Failure | undefined;
+
+  constructor(now: number, serial: number, operation: Operation) {
+    this.serial = serial;
+    this.kind = operation.kind;
+    this.route = operation.route;
+    this.deadline = now + operation.timeoutMs;
+    this.cutoff = this.deadline - Math.min(MAX_CUTOFF_MS, operation.timeoutMs / 10);
+    this.waitingSince = now;
+    this.#operation = operation;
+    this.#tracer = operation.onTrace && this.kind !== "watch" ? new Tracer(now) : undefined;
+  }
+
+  get hasError(): boolean {
+    return this.#lastError !== undefined;
+  }
+
+  /** A watch has one step under way at a time, so its retries cannot multiply, and are free. */
+  get retryNeed(): Need | undefined {
+    if (this.kind === "watch") return undefined;
+    return this.#attempts <= 1 ? "firstRetry" : "laterRetry";
+  }
+
+  /** The longest pause before its next retry. */
+  get backoffMs(): number {
+    return Math.min(FIRST_BACKOFF_MS * 2 ** this.#attempts, MAX_BACKOFF_MS);
+  }
+
+  mayHedge(at: number): boolean {
+    return (this.kind === "read" || this.kind === "write") && at < this.cutoff;
+  }
+
+  /** When to hedge an attempt that has reached its node by `arrival`. */
+  overdueAt(arrival: number): number {
+    const at = arrival + PATIENCE_MS * 2 ** (this.#attempts - 1);
+    return this.mayHedge(at) ? at : this.deadline;
+  }
+
+  beginAttempt(now: number, node: number, roundTripMs: number): Attempt {
+    const { request, timeoutMs } = this.#operation;
+    // If waiting took most of its time, that is why the call fails, unless a node knows better.
+    if (now - this.waitingSince > timeoutMs / 2) this.#lastError ??= noRoom(node);
+    this.place = "sent";
+    this.node = node;
+    this.#attempts++;
+    this.#inDoubt++;
+    this.#tracer?.onSent(now, this.#tag);
+    const left = this.deadline - now;
+    const margin = Math.min(MAX_MARGIN_MS, left / 3) + 2 * roundTripMs;
+    const allowedMs = Math.floor(Math.max(left - margin, left / 4, 1));
+    return { tag: this.#tag, timeoutMs: allowedMs, request, isTraced: this.#tracer !== undefined };
+  }
+
+  /** Any one of its attempts was answered. Gives whether that is the one it is waiting for. */
+  onReply(now: number, node: number, { tag, stages }: Reply): boolean {
+    this.#tracer?.onReply(now, tag, node, stages);
+    return this.place === "sent" && tag === this.#tag;
+  }
+
+  onError(error: Failure): void {
+    if (error.fate !== "unknown") this.#inDoubt--;
+    this.#lastError = error;
+  }
+
+  succeed(response: Response): void {
+    this.#end();
+    this.#operation.resolve(response);
+  }
+
+  /** Fails with the last error that a node gave, or else with `otherwise`. */
+  fail(otherwise: Failure): void {
+    this.abandon(this.#lastError ?? otherwise);
+  }
+
+  /** Fails with this reason, and with the fate of all its attempts together. */
+  abandon(failure: Failure): void {
+    if (this.#inDoubt > 0 && (this.kind === "write" || this.kind === "placement")) {
+      const doubt = failure.fate === "unknown" ? "" : "; an attempt may yet apply";
+      const { requestId } = this.#operation;
+      failure = { ...failure, fate: "unknown", message: failure.message + doubt, requestId };
+    } else if (failure.fate === "unknown" && failure.reason !== "request_id_expired") {
+      failure = { ...failure, fate: "retry" };
+    }
+    this.#end();
+    this.#operation.reject(new EdgewardError(failure));
+  }
+
+  get #tag(): number {
+    return this.serial * TAGS_PER_CALL + (this.#attempts % TAGS_PER_CALL);
+  }
+
+  #end(): void {
+    this.place = "ended";
+    const trace = this.#tracer?.trace;
+    // The caller's code must not run, or throw, in the middle of the dispatcher's.
+    if (trace) queueMicrotask(() => this.#operation.onTrace?.(trace));
+  }
+}

@@ -1,0 +1,360 @@
+// Decides where and when each call is sent, sent again, or given up, as docs/sdk-behaviour.md
+// specifies. test/cases.test.ts holds it to that page's table of cases.
+
+import { type Failure, refused, retryable } from "../errors.js";
+import { type Platform, jitter } from "../platform.js";
+import type { Topology } from "../topology.js";
+import type { Reply, ReplyBatch } from "../wire/replies.js";
+import { hello } from "../wire/requests.js";
+import { Budget, type Need } from "./budget.js";
+import { Call, type Operation, type Route, noRoom, serialOfTag } from "./call.js";
+import { Suspicion } from "./keepalive.js";
+import { Links } from "./links.js";
+import { Timers } from "./queues.js";
+import { Standing, type Stream } from "./stream.js";
+import { Ticker } from "./ticker.js";
+
+/** The longest that a call waits before it asks the budget again. */
+const BUDGET_PAUSE_MS = 100;
+/** The leaders are all forgotten when there are this many, which costs each partition one hop. */
+const MAX_LEADERS = 1 << 18;
+
+const CLOSED = refused("closed", "the client is closed");
+
+/** What a client has done since it connected. */
+export interface Stats {
+  /** Calls started. */
+  calls: number;
+  /** Attempts made because an earlier one failed, or its node was lost. */
+  retries: number;
+  /** Attempts made around a node that was late. */
+  hedges: number;
+  /** Attempts that a node refused as overload, and calls for which it had no room. */
+  overloads: number;
+  /** Times that a node went silent. */
+  silences: number;
+}
+
+/** What a stream's hello says. */
+export interface Identity {
+  readonly token: string;
+  readonly site: string;
+}
+
+/** Invariant: every call has a timer that is due by its deadline. */
+export class Dispatcher {
+  readonly stats: Stats = { calls: 0, retries: 0, hedges: 0, overloads: 0, silences: 0 };
+  readonly #platform: Platform;
+  readonly #maxCalls: number;
+  readonly #links: Links;
+  readonly #timers: Timers<Call>;
+  readonly #ticker: Ticker;
+  readonly #budget: Budget;
+  /** By serial number. */
+  readonly #calls = new Map<number, Call>();
+  readonly #parked = new Set<Call>();
+  readonly #leaders = new Map<string, number>();
+  #identity: Identity;
+  /** Why the last connection failed, for calls that never hear from a node. */
+  #connectionError = retryable("unreachable", "no node is serving");
+  #newestCatalog = { version: 0, node: -1 };
+
+  constructor(platform: Platform, topology: Topology, identity: Identity, maxCalls: number) {
+    const now = platform.now();
+    this.#platform = platform;
+    this.#identity = identity;
+    this.#maxCalls = maxCalls;
+    this.#timers = new Timers(now);
+    this.#budget = new Budget(now);
+    this.#links = new Links(platform, {
+      timers: this.#timers,
+      hello: () => hello(this.#identity.token, this.#identity.site),
+      onHeard: (stream, batch) => this.#onHeard(stream, batch),
+      onClosed: (stream, why) => this.#onClosed(stream, why),
+    });
+    this.#links.setTopology(now, topology, identity.site);
+    this.#ticker = new Ticker(platform, (...tick) => this.#tick(...tick));
+    this.#links.maintain(now, 0);
+  }
+
+  get identity(): Identity {
+    return this.#identity;
+  }
+
+  get isSettled(): boolean {
+    return this.#links.isSettled;
+  }
+
+  /** The newest catalog version that a node has spoken of, and that node. */
+  get newestCatalog(): { readonly version: number; readonly node: number } {
+    return this.#newestCatalog;
+  }
+
+  /** One of the nearest nodes that are serving. */
+  get nearestNode(): number | undefined {
+    return this.#links.choose(this.stats.calls, undefined, undefined)?.node;
+  }
+
+  start(operation: Operation): Call {
+    const now = this.#platform.now();
+    const call = new Call(now, ++this.stats.calls, operation);
+    if (this.#ticker.isStopped) {
+      call.fail(CLOSED);
+    } else if (this.#calls.size >= this.#maxCalls) {
+      call.fail(retryable("overloaded", "this client has too many calls under way"));
+    } else {
+      this.#calls.set(call.serial, call);
+      if (call.kind !== "watch") this.#ticker.hold(now);
+      this.#route(now, call)?.noteNewCall();
+    }
+    return call;
+  }
+
+  /** Ends a call for a reason of its caller's, unless it has ended already. */
+  abandon(call: Call, why: Failure): void {
+    if (call.place !== "ended") this.#remove(call).abandon(why);
+  }
+
+  noteLeader(route: Route, leader: number): void {
+    if (this.#leaders.size >= MAX_LEADERS) this.#leaders.clear();
+    this.#leaders.set(route.name, leader);
+    this.#links.noteLeader(leader);
+  }
+
+  /** It throws, and changes nothing, if the topology lacks the client's site. */
+  setTopology(topology: Topology): void {
+    const now = this.#platform.now();
+    this.#onStreamsEnded(now, this.#links.setTopology(now, topology, this.#identity.site));
+  }
+
+  /** Replaces every stream, since each is bound to its hello. It throws for an unknown site. */
+  setIdentity(identity: Identity, topology: Topology): void {
+    if (this.#ticker.isStopped) return;
+    const now = this.#platform.now();
+    const ended = this.#links.setTopology(now, topology, identity.site);
+    this.#identity = identity;
+    this.#onStreamsEnded(now, [...ended, ...this.#links.closeAll(now)]);
+    this.#links.maintain(now, 0);
+  }
+
+  close(): void {
+    this.#ticker.stop();
+    for (const call of this.#calls.values()) this.abandon(call, CLOSED);
+    this.#links.closeAll(this.#platform.now());
+  }
+
+  #tick(now: number, ownPauseMs: number, mayRunTimers: boolean): void {
+    this.#budget.onTick(now);
+    if (mayRunTimers) for (const call of this.#timers.takeDue(now)) this.#onTimer(now, call);
+    const isZoneStarved = this.#links.isZoneStarved(now);
+    for (const stream of this.#links.streams) this.#check(now, stream, ownPauseMs, isZoneStarved);
+    this.#links.maintain(now, ownPauseMs);
+  }
+
+  /** Gives a call to the best stream, which it returns, or parks it. */
+  #route(now: number, call: Call): Stream | undefined {
+    const leader = this.#leaders.get(call.route.name) ?? this.#links.siteLeader;
+    let stream = this.#links.choose(call.route.hash, leader, call.leaving);
+    if (!stream) {
+      call.place = "parked";
+      this.#parked.add(call);
+      this.#timers.set(call, call.cutoff);
+      return undefined;
+    }
+    if (stream.isStalled && stream.hasRoom) {
+      stream = this.#payForHedge(now, call, stream.node, "stallHedge") ?? stream;
+    }
+    stream.offer(now, call);
+    return stream;
+  }
+
+  /** A node's standing has changed, so every call that waits to be sent chooses its node again. */
+  #chooseAgain(now: number): void {
+    const waiting = [...this.#parked, ...this.#links.streams.flatMap((stream) => stream.held)];
+    waiting.sort((a, b) => a.waitingSince - b.waitingSince);
+    const timely = waiting.filter((call) => now < call.cutoff);
+    for (const call of waiting) {
+      if (now < call.cutoff) this.#detach(call);
+      else this.#giveUp(call);
+    }
+    for (const call of timely) this.#route(now, call);
+  }
+
+  /** A stream other than the `late` node's that can take the call at once, if the budget allows. */
+  #payForHedge(now: number, call: Call, late: number, need: Need): Stream | undefined {
+    if (!call.mayHedge(now)) return undefined;
+    const isClear = (stream: Stream) => !stream.isStalled && stream.hasRoom;
+    const { hash, name } = call.route;
+    const stream = this.#links.choose(hash, this.#leaders.get(name), late, isClear);
+    if (!stream || stream.node === late || !this.#budget.spend(need)) return undefined;
+    this.stats.hedges++;
+    return stream;
+  }
+
+  /** Sends a call through another node than the one that has it. Gives whether it did. */
+  #hedge(now: number, call: Call, need: Need): boolean {
+    const stream = this.#payForHedge(now, call, call.node, need);
+    if (!stream) return false;
+    this.#detach(call);
+    call.waitingSince = now;
+    stream.offer(now, call);
+    return true;
+  }
+
+  /** Makes the next attempt at a call that is resting, or lets it rest until the budget allows. */
+  #retry(now: number, call: Call): void {
+    const need = call.retryNeed;
+    if (now >= call.cutoff) {
+      this.#giveUp(call);
+    } else if (!need || this.#budget.spend(need)) {
+      this.stats.retries++;
+      call.waitingSince = now;
+      this.#route(now, call);
+    } else {
+      this.#timers.set(call, Math.min(now + jitter(this.#platform, BUDGET_PAUSE_MS), call.cutoff));
+    }
+  }
+
+  /**
+   * Ends a call that has no time for another attempt. If no node has said why, its earlier attempts
+   * have until the deadline.
+   */
+  #giveUp(call: Call): void {
+    if (call.place === "held") {
+      this.stats.overloads++;
+      this.#remove(call).fail(noRoom(call.node));
+    } else if (call.place === "parked" && this.#links.bestStanding === Standing.Avoided) {
+      this.#remove(call).fail(retryable("not_serving", "every node has asked to be avoided"));
+    } else if (call.hasError) {
+      this.#remove(call).fail(this.#connectionError);
+    } else {
+      this.#detach(call);
+      this.#timers.set(call, call.deadline);
+    }
+  }
+
+  #onTimer(now: number, call: Call): void {
+    if (call.place === "held" || call.place === "parked") return this.#giveUp(call);
+    if (now >= call.deadline) {
+      const silence = retryable("timed_out", `no answer came from n${call.node} in time`);
+      const why = call.place === "sent" ? silence : this.#connectionError;
+      this.#remove(call).fail(why);
+    } else if (call.place === "resting") {
+      this.#retry(now, call);
+    } else if (!this.#hedge(now, call, "overdueHedge")) {
+      const again = now + jitter(this.#platform, BUDGET_PAUSE_MS);
+      this.#timers.set(call, call.mayHedge(again) ? again : call.deadline);
+    }
+  }
+
+  #onHeard(stream: Stream, batch: ReplyBatch | undefined): void {
+    const now = this.#platform.now();
+    const { standing } = stream;
+    if (batch) {
+      stream.advise(batch.advice);
+      if (batch.catalogVersion > this.#newestCatalog.version) {
+        this.#newestCatalog = { version: batch.catalogVersion, node: stream.node };
+      }
+      for (const reply of batch.replies) this.#onReply(now, stream, reply);
+    }
+    stream.onHeard(now, batch?.pong ?? false);
+    if (stream.standing !== standing) this.#chooseAgain(now);
+  }
+
+  #onReply(now: number, stream: Stream, reply: Reply): void {
+    const call = this.#calls.get(serialOfTag(reply.tag));
+    if (!call) return;
+    const isAwaited = call.onReply(now, stream.node, reply);
+    const leader = (reply.response ?? reply.error)?.leader;
+    if (leader !== undefined) this.noteLeader(call.route, leader);
+    if (reply.response) {
+      // Even from an earlier attempt: they all have one request ID, and so one result.
+      this.#budget.onSuccess();
+      return this.#remove(call).succeed(reply.response);
+    }
+    const error = reply.error ?? { reason: "unspecified", fate: "unknown", message: "no response" };
+    call.onError(error);
+    if (isAwaited) this.#onError(now, call, stream, error);
+  }
+
+  /** The call's latest attempt has failed. */
+  #onError(now: number, call: Call, stream: Stream, error: Failure): void {
+    this.#detach(call);
+    const isOverload = error.reason === "overloaded";
+    const isFinal =
+      error.fate === "refused" ||
+      error.reason === "request_id_expired" ||
+      error.reason === "request_id_from_future" ||
+      (isOverload && stream.isInExcess);
+    if (isOverload) {
+      this.stats.overloads++;
+      // Another node would only forward to the same overloaded leader.
+      call.leaving = undefined;
+    }
+    const retryAt = now + (error.retryAfterMs ?? 0) + jitter(this.#platform, call.backoffMs);
+    if (isFinal || retryAt >= call.cutoff) this.#giveUp(call);
+    else this.#timers.set(call, retryAt);
+  }
+
+  #check(now: number, stream: Stream, ownPauseMs: number, isZoneStarved: boolean): void {
+    // The socket says nothing when it has drained.
+    stream.sendHeld(now);
+    const { hasRoom, keepalive, node } = stream;
+    for (const call of stream.findExcess(now)) this.#giveUp(call);
+    if (stream.pingIfDue(now)) return;
+    const suspicion = keepalive.judge(now, ownPauseMs, isZoneStarved);
+    if (suspicion === Suspicion.Stalled) {
+      // A stream with no room is late because of load, which a hedge would add to.
+      if (hasRoom) for (const call of stream.awaited) this.#hedge(now, call, "stallHedge");
+    } else if (suspicion !== undefined) {
+      this.#connectionError = retryable("unreachable", `n${node} went silent`);
+      if (suspicion === Suspicion.Dead) return this.#links.close(now, node, this.#connectionError);
+      this.stats.silences++;
+      this.#retryLost(now, stream.awaited);
+    }
+  }
+
+  #onClosed(stream: Stream | undefined, why: Failure): void {
+    this.#connectionError = why;
+    this.#onStreamsEnded(this.#platform.now(), stream ? [stream] : []);
+    // No amount of waiting mends an expired token, for example.
+    if (why.fate === "refused" && this.#links.bestStanding > Standing.Slow) {
+      for (const call of this.#parked) this.#remove(call).fail(why);
+    }
+  }
+
+  #onStreamsEnded(now: number, streams: readonly Stream[]): void {
+    if (streams.length === 0) return;
+    for (const call of streams.flatMap((stream) => stream.held)) {
+      call.place = "parked";
+      this.#parked.add(call);
+    }
+    this.#retryLost(
+      now,
+      streams.flatMap((stream) => stream.awaited),
+    );
+  }
+
+  /** A node is no longer usable, and these calls' attempts there may never be answered. */
+  #retryLost(now: number, lost: readonly Call[]): void {
+    for (const call of lost) this.#detach(call);
+    for (const call of lost) this.#retry(now, call);
+    this.#chooseAgain(now);
+  }
+
+  /** Takes a call from wherever it waits. The success of an attempt that was sent still counts. */
+  #detach(call: Call): void {
+    if (call.place === "parked") this.#parked.delete(call);
+    else if (call.place !== "resting") this.#links.stream(call.node)?.forget(call);
+    if (call.place === "sent") call.leaving = call.node;
+    call.place = "resting";
+  }
+
+  #remove(call: Call): Call {
+    this.#detach(call);
+    this.#timers.clear(call);
+    this.#calls.delete(call.serial);
+    if (call.kind !== "watch") this.#ticker.release();
+    return call;
+  }
+}

@@ -1,0 +1,106 @@
+// Tells a silent node from a slow call. A call may rightly take long, so only a ping that goes
+// unanswered counts against a node.
+
+const STALL_SLACK_MS = 4;
+const SILENCE_MS = 120;
+const DEATH_MS = 2000;
+/** A node that was silent and spoke again counts as starved for this long. */
+const STARVED_FOR_MS = 5000;
+/** While most nodes are starved, each gets this much longer before it is silent or dead. */
+const STARVED_EXTRA_MS = 3000;
+/** A ping waits behind whatever was sent before it. This allows for a link of 10 MB/s. */
+const MS_PER_BYTE = 1e-4;
+
+/** The longest that a stream may be quiet before a ping, by what depends on it. */
+const QUIET_MS = { calls: 30, watches: 200, nothing: 2000 };
+export type Stake = keyof typeof QUIET_MS;
+
+/** How bad an unanswered ping looks. Each follows the one before. */
+export const Suspicion = { None: 0, Stalled: 1, Silent: 2, Dead: 3 } as const;
+export type Suspicion = (typeof Suspicion)[keyof typeof Suspicion];
+
+export class Keepalive {
+  #roundTripMs: number;
+  #suspicion: Suspicion = Suspicion.None;
+  #pingDueAt: number;
+  /** When the oldest ping without a pong was sent. */
+  #pingedAt: number | undefined;
+  /** The ping after which nothing at all was heard. */
+  #waiting: { since: number; excusedMs: number } | undefined;
+  #unheardBytes = 0;
+  #starvedUntil = -Infinity;
+
+  /** The first ping is due at once, to measure the round trip that `guessMs` stands in for. */
+  constructor(now: number, guessMs: number) {
+    this.#pingDueAt = now;
+    this.#roundTripMs = guessMs;
+  }
+
+  get roundTripMs(): number {
+    return this.#roundTripMs;
+  }
+
+  get suspicion(): Suspicion {
+    return this.#suspicion;
+  }
+
+  /** How long what has been sent since the node last spoke may take to reach it. */
+  get uploadMs(): number {
+    return this.#unheardBytes * MS_PER_BYTE;
+  }
+
+  isStarved(now: number): boolean {
+    return now < this.#starvedUntil;
+  }
+
+  onSent(now: number, bytes: number, stake: Stake): void {
+    this.#unheardBytes += bytes;
+    this.#pingDueAt = Math.min(this.#pingDueAt, now + this.#quietMs(stake, false));
+  }
+
+  onHeard(now: number, isPong: boolean, stake: Stake): void {
+    if (isPong && this.#pingedAt !== undefined) {
+      // One long stall must not blunt the detector for the next.
+      const sample = Math.min(now - this.#pingedAt, 4 * this.#roundTripMs + STALL_SLACK_MS);
+      this.#roundTripMs += (sample - this.#roundTripMs) / 4;
+      this.#pingedAt = undefined;
+    }
+    if (this.#overdueMs(now) >= SILENCE_MS) this.#starvedUntil = now + STARVED_FOR_MS;
+    this.#pingDueAt = now + this.#quietMs(stake, isPong);
+    this.#waiting = undefined;
+    this.#unheardBytes = 0;
+    this.#suspicion = Suspicion.None;
+  }
+
+  /** Says whether to send a ping now, and takes it as sent. */
+  takePing(now: number): boolean {
+    if (this.#waiting || now < this.#pingDueAt) return false;
+    this.#pingedAt ??= now;
+    this.#waiting = { since: now, excusedMs: this.uploadMs };
+    return true;
+  }
+
+  /** Gives the suspicion if it has grown. The client's own pause is not held against the node. */
+  judge(now: number, ownPauseMs: number, isZoneStarved: boolean): Suspicion | undefined {
+    if (!this.#waiting) return undefined;
+    this.#waiting.excusedMs += Math.min(ownPauseMs, now - this.#waiting.since);
+    const overdueMs = this.#overdueMs(now);
+    const extraMs = isZoneStarved ? STARVED_EXTRA_MS : 0;
+    let suspicion: Suspicion = Suspicion.None;
+    if (overdueMs >= DEATH_MS + extraMs) suspicion = Suspicion.Dead;
+    else if (overdueMs >= SILENCE_MS + extraMs) suspicion = Suspicion.Silent;
+    else if (overdueMs >= STALL_SLACK_MS + this.#roundTripMs / 2) suspicion = Suspicion.Stalled;
+    return suspicion > this.#suspicion ? (this.#suspicion = suspicion) : undefined;
+  }
+
+  #overdueMs(now: number): number {
+    if (!this.#waiting) return 0;
+    return now - (this.#waiting.since + this.#waiting.excusedMs + this.#roundTripMs);
+  }
+
+  #quietMs(stake: Stake, isAfterPong: boolean): number {
+    if (stake !== "calls" || isAfterPong) return QUIET_MS[stake];
+    // A write in the zone takes two round trips and a sync.
+    return Math.min(2 * this.#roundTripMs + STALL_SLACK_MS, QUIET_MS.calls);
+  }
+}

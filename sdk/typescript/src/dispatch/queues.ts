@@ -1,0 +1,120 @@
+// The collections in which calls wait.
+
+/** First in, first out. The `shift` of a long array takes time in proportion to its length. */
+class Queue<Value> {
+  #incoming: Value[] = [];
+  /** In reverse order. */
+  #outgoing: Value[] = [];
+
+  push(value: Value): void {
+    this.#incoming.push(value);
+  }
+
+  shift(): Value | undefined {
+    if (this.#outgoing.length === 0) {
+      [this.#outgoing, this.#incoming] = [this.#incoming.reverse(), this.#outgoing];
+    }
+    return this.#outgoing.pop();
+  }
+}
+
+/** Its lanes take turns, and each is first in, first out. Values may be deleted from anywhere. */
+export class FairQueue<Value> {
+  readonly #laneOf: (value: Value) => string;
+  /** Invariant: each of these is in `#turns` once. Only its turn removes a lane that is empty. */
+  readonly #lanes = new Map<string, Set<Value>>();
+  #turns = new Queue<string>();
+  #size = 0;
+
+  constructor(laneOf: (value: Value) => string) {
+    this.#laneOf = laneOf;
+  }
+
+  get size(): number {
+    return this.#size;
+  }
+
+  push(value: Value): void {
+    const name = this.#laneOf(value);
+    if (!this.#lanes.get(name)?.add(value)) {
+      this.#lanes.set(name, new Set([value]));
+      this.#turns.push(name);
+    }
+    this.#size++;
+  }
+
+  shift(): Value | undefined {
+    for (let name; (name = this.#turns.shift()) !== undefined;) {
+      const lane = this.#lanes.get(name)!;
+      const [value] = lane;
+      if (lane.size > 1) this.#turns.push(name);
+      else this.#lanes.delete(name);
+      if (value === undefined) continue;
+      lane.delete(value);
+      this.#size--;
+      return value;
+    }
+    return undefined;
+  }
+
+  delete(value: Value): void {
+    if (!this.#lanes.get(this.#laneOf(value))?.delete(value) || --this.#size > 0) return;
+    this.#lanes.clear();
+    this.#turns = new Queue();
+  }
+
+  /** The values at the front of each lane, for as long as they pass the test. */
+  leading(test: (value: Value) => boolean): Value[] {
+    const values = [];
+    for (const lane of this.#lanes.values()) {
+      for (const value of lane) {
+        if (!test(value)) break;
+        values.push(value);
+      }
+    }
+    return values;
+  }
+}
+
+/** One timer for each value, to the millisecond. Those that are not due cost nothing. */
+export class Timers<Value> {
+  readonly #dueAt = new Map<Value, number>();
+  readonly #buckets = new Map<number, Set<Value>>();
+  /** No bucket is earlier than this. */
+  #next: number;
+
+  constructor(now: number) {
+    this.#next = Math.floor(now);
+  }
+
+  /** Replaces the value's timer. */
+  set(value: Value, at: number): void {
+    this.clear(value);
+    const ms = Math.max(Math.ceil(at), this.#next);
+    this.#dueAt.set(value, ms);
+    if (!this.#buckets.get(ms)?.add(value)) this.#buckets.set(ms, new Set([value]));
+  }
+
+  clear(value: Value): void {
+    const ms = this.#dueAt.get(value);
+    if (ms === undefined) return;
+    this.#dueAt.delete(value);
+    const bucket = this.#buckets.get(ms)!;
+    bucket.delete(value);
+    if (bucket.size === 0) this.#buckets.delete(ms);
+  }
+
+  /** Clears the timers that are due, and gives their values. */
+  takeDue(now: number): Value[] {
+    const due: Value[] = [];
+    // A laptop that wakes up has hours to pass over.
+    const isFarBehind = now - this.#next > 1000;
+    const times = isFarBehind
+      ? [...this.#buckets.keys()].filter((ms) => ms <= now).sort((a, b) => a - b)
+      : Array.from({ length: Math.floor(now) + 1 - this.#next }, (_, at) => this.#next + at);
+    for (const ms of times) this.#buckets.get(ms)?.forEach((value) => due.push(value));
+    this.#next = Math.floor(now) + 1;
+    for (const value of due) this.clear(value);
+    return due;
+  }
+}

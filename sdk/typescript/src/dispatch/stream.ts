@@ -1,0 +1,162 @@
+// One open stream: what its node has granted, the calls held back for it, and the attempts on it.
+
+import type { Socket } from "../platform.js";
+import { Writer } from "../wire/protobuf.js";
+import type { Advice } from "../wire/replies.js";
+import { writeCall, writeDemand, writePing } from "../wire/requests.js";
+import type { Call } from "./call.js";
+import { type Keepalive, type Stake, Suspicion } from "./keepalive.js";
+import { FairQueue, type Timers } from "./queues.js";
+
+/** A batch is ended near this size, so that the node can start on it while the rest arrives. */
+const BATCH_BYTES = 64 << 10;
+/** `send` never blocks, so with this much unsent, further calls wait as they do for credit. */
+const FULL_BYTES = 256 << 10;
+/** The least time between two searches for calls that have been held for too long. */
+const SHED_GAP_MS = 20;
+
+const NO_ADVICE: Advice = { callLimit: 0, maxWaitMs: 0, avoid: false, slow: false };
+
+/** How good a choice a node is, the best first. The first two are usable. */
+export const Standing = { Good: 0, Slow: 1, Avoided: 2, Unreachable: 3 } as const;
+export type Standing = (typeof Standing)[keyof typeof Standing];
+
+export class Stream {
+  readonly node: number;
+  readonly keepalive: Keepalive;
+  readonly #socket: Socket;
+  readonly #timers: Timers<Call>;
+  readonly #batch = new Writer();
+  readonly #held = new FairQueue<Call>((call) => call.route.name);
+  /** The calls whose latest attempt is here, and how many of them are watches. */
+  readonly #awaited = new Set<Call>();
+  #watches = 0;
+  #advice = NO_ADVICE;
+  #sent = 0;
+  #demand = 0;
+  #shedAt = -Infinity;
+
+  constructor(node: number, socket: Socket, keepalive: Keepalive, timers: Timers<Call>) {
+    this.node = node;
+    this.keepalive = keepalive;
+    this.#socket = socket;
+    this.#timers = timers;
+  }
+
+  get standing(): Standing {
+    if (this.#advice === NO_ADVICE || this.keepalive.suspicion >= Suspicion.Silent)
+      return Standing.Unreachable;
+    if (this.#advice.avoid) return Standing.Avoided;
+    return this.#advice.slow ? Standing.Slow : Standing.Good;
+  }
+
+  get isStalled(): boolean {
+    return this.keepalive.suspicion !== Suspicion.None;
+  }
+
+  /** Whether the node has said that this client has more calls than it can serve. */
+  get isInExcess(): boolean {
+    return this.#advice.maxWaitMs > 0;
+  }
+
+  /** Whether a call that came now would be sent at once. */
+  get hasRoom(): boolean {
+    return this.#held.size === 0 && this.#maySend;
+  }
+
+  get isIdle(): boolean {
+    return this.#awaited.size === 0 && this.#held.size === 0;
+  }
+
+  get awaited(): Call[] {
+    return [...this.#awaited];
+  }
+
+  get held(): Call[] {
+    return this.#held.leading(() => true);
+  }
+
+  advise(advice: Advice): void {
+    this.#advice = advice;
+  }
+
+  onHeard(now: number, isPong: boolean): void {
+    this.keepalive.onHeard(now, isPong, this.#stake);
+    this.sendHeld(now);
+  }
+
+  pingIfDue(now: number): boolean {
+    const isDue = this.keepalive.takePing(now);
+    if (isDue) writePing(this.#openBatch(0));
+    return isDue;
+  }
+
+  noteNewCall(): void {
+    this.#demand++;
+  }
+
+  /** Sends an attempt at the call, or holds it back until the node has room. */
+  offer(now: number, call: Call): void {
+    if (this.hasRoom) return this.#send(now, call);
+    call.place = "held";
+    call.node = this.node;
+    this.#held.push(call);
+    this.#timers.set(call, call.cutoff);
+    this.keepalive.onSent(now, 0, "calls");
+  }
+
+  /** Sends the calls that were held back, as far as there is room. */
+  sendHeld(now: number): void {
+    while (this.#held.size > 0 && this.#maySend) this.#send(now, this.#held.shift()!);
+  }
+
+  /** The calls that have been held back for longer than the node advises. */
+  findExcess(now: number): Call[] {
+    if (!this.isInExcess || now < this.#shedAt) return [];
+    this.#shedAt = now + SHED_GAP_MS;
+    return this.#held.leading((call) => now - call.waitingSince > this.#advice.maxWaitMs);
+  }
+
+  /** The call is no longer held or awaited here. */
+  forget(call: Call): void {
+    if (call.place === "held") this.#held.delete(call);
+    else if (this.#awaited.delete(call) && call.kind === "watch") this.#watches--;
+  }
+
+  /** Drops what has not been written to the socket, which is closing. */
+  close(): void {
+    this.#batch.clear();
+  }
+
+  get #maySend(): boolean {
+    const isUsable = this.standing <= Standing.Slow;
+    const hasCredit = this.#sent < this.#advice.callLimit;
+    return isUsable && hasCredit && this.#socket.bufferedAmount < FULL_BYTES;
+  }
+
+  get #stake(): Stake {
+    if (this.#awaited.size > this.#watches || this.#held.size > 0) return "calls";
+    return this.#watches > 0 || this.#advice.avoid || this.#advice.slow ? "watches" : "nothing";
+  }
+
+  #send(now: number, call: Call): void {
+    const attempt = call.beginAttempt(now, this.node, this.keepalive.roundTripMs);
+    writeCall(this.#openBatch(attempt.request.length), attempt);
+    this.#sent++;
+    this.#awaited.add(call);
+    if (call.kind === "watch") this.#watches++;
+    this.keepalive.onSent(now, attempt.request.length, this.#stake);
+    this.#timers.set(call, call.overdueAt(now + this.keepalive.uploadMs));
+  }
+
+  /** Calls that are made together leave together, as soon as the code that made them yields. */
+  #openBatch(bytesToCome: number): Writer {
+    if (this.#batch.length + bytesToCome > BATCH_BYTES) this.#flush();
+    if (this.#batch.length === 0) queueMicrotask(() => this.#flush());
+    return this.#batch;
+  }
+
+  #flush(): void {
+    if (this.#batch.length > 0) this.#socket.send(writeDemand(this.#batch, this.#demand).take());
+  }
+}

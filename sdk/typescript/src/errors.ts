@@ -1,0 +1,115 @@
+// Why a call failed, and what its caller may conclude.
+
+/** @internal In the order of the `Fate` enum in edgeward.proto. */
+export const FATES = ["unknown", "retry", "refused"] as const;
+
+/** The numbers of the `Reason` enum in edgeward.proto, which describes each. */
+export const REASONS = {
+  unspecified: 0,
+  overloaded: 1,
+  not_serving: 2,
+  unavailable: 3,
+  timed_out: 4,
+  too_many_watches: 5,
+  unreachable: 6,
+  too_many_connections: 7,
+  not_placed: 8,
+  bad_token: 10,
+  token_expired: 11,
+  token_revoked: 12,
+  forbidden: 13,
+  no_such_keyspace: 20,
+  no_such_partition: 21,
+  no_such_site: 22,
+  no_such_route: 23,
+  keyspace_exists: 24,
+  cannot_place: 25,
+  overtaken: 26,
+  pinned: 27,
+  catalog_full: 28,
+  unsafe_change: 29,
+  malformed: 30,
+  bad_name: 31,
+  empty_key: 32,
+  key_too_large: 33,
+  value_too_large: 34,
+  too_many_steps: 35,
+  transaction_too_large: 36,
+  request_too_large: 37,
+  partition_full: 38,
+  not_an_integer: 39,
+  overflow: 40,
+  results_full: 41,
+  bad_request_id: 50,
+  request_id_reused: 51,
+  request_id_from_future: 52,
+  request_id_expired: 53,
+  changes_gone: 54,
+  finished: 55,
+} as const;
+
+/** A node's reason, or one of the SDK's two: the call's signal was aborted, or the client closed. */
+export type Reason = keyof typeof REASONS | "aborted" | "closed";
+
+/**
+ * What became of a call that failed, over all its attempts.
+ *
+ * - `"refused"`: it was not applied, and trying again will not help.
+ * - `"retry"`: it was not applied and never will be. Trying again may work.
+ * - `"unknown"`: it applies once or never. Repeat it only with {@link EdgewardError.requestId}.
+ */
+export type Fate = "unknown" | "retry" | "refused";
+
+/** An error as plain data. Most are retried, and a stack trace for each would be costly. */
+export interface Failure {
+  readonly reason: Reason;
+  readonly fate: Fate;
+  readonly message: string;
+  readonly requestId?: string;
+  readonly retryAfterMs?: number;
+  readonly leader?: number;
+  readonly cause?: unknown;
+}
+
+/** What every call rejects with. The SDK has already made the retries that its time allowed. */
+export class EdgewardError extends Error {
+  override readonly name = "EdgewardError";
+  readonly reason: Reason;
+  readonly fate: Fate;
+  /** For a write whose fate is `"unknown"`: the ID to repeat it with, or to ask `outcome` about. */
+  readonly requestId: string | undefined;
+  /** If the node said so: another attempt is of no use until this much time has passed. */
+  readonly retryAfterMs: number | undefined;
+
+  constructor({ reason, fate, message, requestId, retryAfterMs, cause }: Failure) {
+    super(message, cause === undefined ? undefined : { cause });
+    this.reason = reason;
+    this.fate = fate;
+    this.requestId = requestId;
+    this.retryAfterMs = retryAfterMs;
+  }
+}
+
+/** @internal */
+export const retryable = (reason: Reason, message: string): Failure => ({
+  reason,
+  fate: "retry",
+  message,
+});
+
+/** @internal */
+export const refused = (reason: Reason, message: string): Failure => ({
+  reason,
+  fate: "refused",
+  message,
+});
+
+/** @internal */
+export const aborted = (signal: AbortSignal): Failure => ({
+  ...retryable("aborted", "the call was aborted"),
+  cause: signal.reason,
+});
+
+/** @internal */
+export const hasReason = (error: unknown, reason: Reason): boolean =>
+  error instanceof EdgewardError && error.reason === reason;

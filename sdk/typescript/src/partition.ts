@@ -1,0 +1,249 @@
+// Everything that can be done to one partition.
+
+import type { Bytes } from "./bytes.js";
+import { type Kind, type Route, routeOf } from "./dispatch/call.js";
+import { EdgewardError } from "./errors.js";
+import type { Session } from "./session.js";
+import { type Action, type Condition, type Integer, type ResultsOf, add } from "./transaction.js";
+import * as transfers from "./transfer.js";
+import type { Applied, CallOptions, Change, Item, Location, Lookup, Page } from "./types.js";
+import type { Range, Update, Versioned, WriteOptions, Written } from "./types.js";
+import * as watches from "./watch.js";
+import type { Responses } from "./wire/replies.js";
+import * as requests from "./wire/requests.js";
+
+export interface ScanOptions extends Range, CallOptions {
+  /** Goes from the highest key down. */
+  reverse?: boolean;
+  /** The most keys to give. The default is all of them for `scan`, and 100 for `page`. */
+  limit?: number;
+}
+
+/** The most keys that `scan` asks for at once. */
+const PAGE_KEYS = 1000;
+
+/** An ordered map of keys to versioned values. It is linearizable, wherever it is led. */
+export class Partition {
+  readonly keyspace: string;
+  readonly name: string;
+  readonly #session: Session;
+  readonly #route: Route;
+
+  /** @internal */
+  constructor(session: Session, keyspace: string, name: string) {
+    this.keyspace = keyspace;
+    this.name = name;
+    this.#session = session;
+    this.#route = routeOf(keyspace, name);
+  }
+
+  toString(): string {
+    return this.#route.name;
+  }
+
+  /** Reads one key. A partition that does not exist reads as empty. */
+  async get(key: Bytes, options?: CallOptions): Promise<Item | undefined> {
+    return (await this.lookUp(key, options)).item;
+  }
+
+  /** Like {@link get}, but also gives the version of the partition that was read. */
+  async lookUp(key: Bytes, options?: CallOptions): Promise<Lookup> {
+    return this.#call<"get">("read", requests.get(this, key), options);
+  }
+
+  /** Reads a range, a page at a time. Writes may come between pages: {@link snapshot} allows none. */
+  async *scan(options: ScanOptions = {}): AsyncGenerator<Item, void> {
+    let { limit: left = Infinity, start, end } = options;
+    while (left > 0) {
+      const limit = Math.min(left, PAGE_KEYS);
+      const { items, next } = await this.page({ ...options, start, end, limit });
+      yield* items;
+      if (next === undefined) return;
+      left -= items.length;
+      if (options.reverse) end = next;
+      else start = next;
+    }
+  }
+
+  /** Reads one page of a range. A page may be short and still not be the last. */
+  async page(options: ScanOptions = {}): Promise<Page> {
+    const request = requests.scan(this, options, options.limit, options.reverse);
+    return this.#call<"scan">("read", request, options);
+  }
+
+  /** Counts the keys of a range, at about the cost of two gets however many there are. */
+  async count(options: Range & CallOptions = {}): Promise<number> {
+    return (await this.#call<"count">("read", requests.count(this, options), options)).count;
+  }
+
+  /** Sets one key. With `ttlMs`, the key is removed that long after the write. */
+  async put(
+    key: Bytes,
+    value: Bytes,
+    options?: WriteOptions & { ttlMs?: number },
+  ): Promise<Versioned> {
+    return this.#write(options, (id) => requests.put(this, id, key, value, options?.ttlMs));
+  }
+
+  /** Removes one key, and gives whether it was there. */
+  async delete(key: Bytes, options?: WriteOptions): Promise<boolean> {
+    const written = await this.#write(options, (id) => requests.remove(this, id, key));
+    return written.applied && written.results[0] === true;
+  }
+
+  /** Adds to an integer that is kept as decimal text, and gives the sum. */
+  async add(key: Bytes, delta: Integer, options?: WriteOptions): Promise<bigint> {
+    return (await this.transact([add(key, delta)], options)).results[0];
+  }
+
+  /**
+   * Does the actions in order, all or none, if every condition in `when` holds. A condition that does
+   * not hold is no error: look at `applied`.
+   */
+  transact<const Actions extends readonly Action[]>(
+    actions: Actions,
+    options?: WriteOptions & { when?: undefined },
+  ): Promise<Applied<ResultsOf<Actions>>>;
+  transact<const Actions extends readonly Action[]>(
+    actions: Actions,
+    options: WriteOptions & { when?: readonly Condition[] },
+  ): Promise<Written<ResultsOf<Actions>>>;
+  async transact(
+    actions: readonly Action[],
+    options?: WriteOptions & { when?: readonly Condition[] },
+  ) {
+    return this.#write(options, (id) => requests.transact(this, id, options?.when ?? [], actions));
+  }
+
+  /**
+   * Says what a write did, and throws its error if it was rejected. It gives `undefined` if the write
+   * has not been applied so far. It still may be: to be sure, repeat it with its ID.
+   */
+  async outcome(requestId: string, options?: CallOptions): Promise<Written | undefined> {
+    const request = requests.outcome(this, requestId);
+    const { written, rejected } = await this.#call<"outcome">("read", request, options);
+    if (rejected) throw new EdgewardError(rejected);
+    return written;
+  }
+
+  /** Removes every key. A partition with an issued name has then finished. */
+  async destroy(options?: WriteOptions): Promise<Versioned> {
+    return this.#write(options, (id) => requests.deletePartition(this, id));
+  }
+
+  /** Has the partition destroyed after this time. `null` calls that off. */
+  async expireIn(ttlMs: number | null, options?: WriteOptions): Promise<Versioned> {
+    return this.#write(options, (id) => requests.expirePartition(this, id, ttlMs ?? undefined));
+  }
+
+  /**
+   * Gives every change in order, once, with transactions whole. It resumes by itself through moves
+   * and failures. It asks for more only while it is awaited, and fails as `"changes_gone"` if its
+   * caller falls too far behind. To begin with what is there already, use {@link mirror}.
+   */
+  async *watch(options?: watches.WatchOptions): AsyncGenerator<Change, void> {
+    for await (const { changes } of this.updates(options)) yield* changes;
+  }
+
+  /** Like {@link watch}, in stretches and with progress marks. Without `after`, a mark comes first. */
+  updates(options: watches.WatchOptions = {}): AsyncGenerator<Update, void> {
+    return watches.updates(this.#source, options);
+  }
+
+  /** Reads all keys with a prefix as of one version, however many pages that takes. */
+  snapshot(options: watches.SnapshotOptions = {}): Promise<watches.Snapshot> {
+    return watches.snapshot(this.#source, options);
+  }
+
+  /** Gives a snapshot at once, and a new one whenever its keys change. Only a refusal ends it. */
+  mirror(options: watches.SnapshotOptions = {}): AsyncGenerator<watches.Snapshot, void> {
+    return watches.mirror(this.#source, options);
+  }
+
+  /** Creates the partition, led at a site, unless it exists. That spares its first write the wait. */
+  async create(
+    site = this.#session.dispatcher.identity.site,
+    options?: CallOptions,
+  ): Promise<Location> {
+    return this.#call<"location">("placement", requests.create(this, site), options);
+  }
+
+  async locate(options?: CallOptions): Promise<Location> {
+    return this.#call<"location">("read", requests.locate(this), options);
+  }
+
+  /** Moves the leader to a site. The partition goes on following its requests. */
+  async moveTo(site: string, options?: CallOptions): Promise<Location> {
+    return this.#call<"location">("placement", requests.move(this, site), options);
+  }
+
+  /** Moves the leader to a site, and keeps it there. */
+  async pin(site: string, options?: CallOptions): Promise<Location> {
+    return this.#call<"location">("placement", requests.pin(this, site), options);
+  }
+
+  async unpin(options?: CallOptions): Promise<Location> {
+    return this.#call<"location">("placement", requests.pin(this), options);
+  }
+
+  /**
+   * Moves a key's value to another partition, exactly once. It arrives without its expiry.
+   *
+   * @throws {@link TransferError}, whose `reason` says where the item is.
+   */
+  transfer(key: Bytes, to: Partition, options: transfers.TransferOptions = {}): Promise<void> {
+    return transfers.transfer(this, key, to, options);
+  }
+
+  /** The first half of {@link transfer}, for an item that leaves only if it is as it was read. */
+  beginTransfer(
+    item: Item,
+    to: Partition,
+    options: transfers.TransferOptions = {},
+  ): Promise<transfers.Transfer> {
+    return transfers.begin(this, item, to, options);
+  }
+
+  /** The transfers that have left this partition, and that nobody has seen to the end. */
+  unfinishedTransfers(options: CallOptions = {}): Promise<transfers.Transfer[]> {
+    return transfers.unfinished(this, options);
+  }
+
+  /** Removes the tickets of items that can no longer leave their sources, and counts them. */
+  sweepTickets(options: CallOptions = {}): Promise<number> {
+    return transfers.sweep(this, options);
+  }
+
+  /** @internal Another partition of the same client. */
+  sibling({ keyspace, name }: requests.Address): Partition {
+    return new Partition(this.#session, keyspace, name);
+  }
+
+  /** @internal */
+  newRequestId(): string {
+    return this.#session.newRequestId();
+  }
+
+  get #source(): watches.Source {
+    return {
+      page: (options) => this.page(options),
+      step: (prefix, after, options) =>
+        this.#call<"watch">("watch", requests.watch(this, prefix, after), options),
+      pause: (ms, signal) => this.#session.pause(ms, signal),
+    };
+  }
+
+  #call<Name extends keyof Responses>(
+    kind: Kind,
+    request: requests.Request,
+    options?: CallOptions,
+  ) {
+    return this.#session.call<Name>(kind, this.#route, request, options);
+  }
+
+  #write(options: WriteOptions | undefined, encode: (id: string) => requests.Request) {
+    // With an empty ID, each attempt would get one of its own from its node, and all could apply.
+    const id = options?.requestId || this.#session.newRequestId();
+    return this.#session.call<"write">("write", this.#route, encode(id), options, id);
+  }
+}

@@ -1,0 +1,125 @@
+// Follows a partition's changes. A watch's only state is the version that it has reached, so moves,
+// elections and lost connections cannot confuse it.
+
+import type { Bytes } from "./bytes.js";
+import { EdgewardError, hasReason } from "./errors.js";
+import type { CallOptions, Change, Item, Page, Range, Update } from "./types.js";
+
+/** Longer than a node holds a step that has no changes. */
+const STEP_TIMEOUT_MS = 8000;
+const PAUSE_MS = 200;
+const PAGE_KEYS = 1000;
+
+export interface SnapshotOptions {
+  prefix?: Bytes;
+  /** Makes it throw, with the reason `"aborted"`. */
+  signal?: AbortSignal;
+}
+
+export interface WatchOptions extends SnapshotOptions {
+  /** Begins just after this version, such as a snapshot's. By default it begins when first awaited. */
+  after?: bigint;
+}
+
+/** The keys with a prefix, as they were at one version. */
+export interface Snapshot {
+  readonly version: bigint;
+  /** In no particular order. */
+  readonly items: ReadonlyMap<string, Item>;
+}
+
+/** @internal What this file needs of a partition. */
+export interface Source {
+  page(options: Range & CallOptions & { limit: number }): Promise<Page>;
+  step(prefix: Bytes | undefined, after: bigint | undefined, options: CallOptions): Promise<Update>;
+  pause(ms: number, signal: AbortSignal | undefined): Promise<void>;
+}
+
+/** @internal */
+export async function* updates(
+  source: Source,
+  options: WatchOptions,
+): AsyncGenerator<Update, void> {
+  const { prefix, signal } = options;
+  let { after } = options;
+  const step = () => source.step(prefix, after, { signal, timeoutMs: STEP_TIMEOUT_MS });
+  while (true) {
+    const { through, changes } = await persist(source, signal, step);
+    if (after === undefined || through > after) after = through;
+    yield { through: after, changes };
+  }
+}
+
+/** @internal */
+export async function snapshot(source: Source, options: SnapshotOptions): Promise<Snapshot> {
+  const { prefix, signal } = options;
+  // A partition keeps its changes only once somebody has asked for them.
+  await source.step(prefix, undefined, { signal });
+  const items = new Map<string, Item>();
+  const read = async (start: string | undefined) => {
+    const page = await source.page({ prefix, start, limit: PAGE_KEYS, signal });
+    for (const item of page.items) items.set(item.key, item);
+    return page;
+  };
+  let page = await read(undefined);
+  let { version } = page;
+  while (page.next !== undefined) page = await read(page.next);
+  // Each page is from some version between the first's and the last's. Edits set whole values, so
+  // replaying that stretch gives every key its last value, whichever page had it.
+  while (version < page.version) {
+    const { through, changes } = await source.step(prefix, version, { signal });
+    apply(items, changes);
+    if (through > version) version = through;
+  }
+  return { version, items };
+}
+
+/** @internal */
+export async function* mirror(
+  source: Source,
+  options: SnapshotOptions,
+): AsyncGenerator<Snapshot, void> {
+  while (true) {
+    try {
+      let latest = await persist(source, options.signal, () => snapshot(source, options));
+      yield latest;
+      for await (const { through, changes } of updates(source, {
+        ...options,
+        after: latest.version,
+      })) {
+        if (changes.length === 0) continue;
+        // A copy, so that a snapshot which the caller has kept stays as it was.
+        latest = { version: through, items: apply(new Map(latest.items), changes) };
+        yield latest;
+      }
+    } catch (error) {
+      if (!hasReason(error, "changes_gone")) throw error;
+    }
+  }
+}
+
+function apply(items: Map<string, Item>, changes: readonly Change[]): Map<string, Item> {
+  for (const edit of changes.flatMap((change) => change.edits)) {
+    if (edit.kind === "put") items.set(edit.key, edit.item);
+    else if (edit.kind === "deleted") items.delete(edit.key);
+    else items.clear();
+  }
+  return items;
+}
+
+/** Waits out every passing failure. */
+async function persist<Result>(
+  source: Source,
+  signal: AbortSignal | undefined,
+  read: () => Promise<Result>,
+): Promise<Result> {
+  while (true) {
+    try {
+      return await read();
+    } catch (error) {
+      const isPassing = error instanceof EdgewardError && error.fate !== "refused";
+      if (!isPassing || error.reason === "aborted") throw error;
+    }
+    await source.pause(PAUSE_MS, signal);
+  }
+}

@@ -1,0 +1,183 @@
+// Lets the conformance suite and the benchmark drive this SDK: see docs/sdk-conformance.md.
+
+import { Agent, type RequestOptions } from "node:https";
+import { createInterface } from "node:readline";
+import { setTimeout as sleep } from "node:timers/promises";
+import { checkServerIdentity, connect as connectTls } from "node:tls";
+import * as edgeward from "../src/node.js";
+
+type Place = [keyspace: string, name: string];
+
+interface Step {
+  kind: "put" | "delete" | "add" | "get";
+  key: string;
+  number: number;
+  width: number;
+}
+
+type Order = { n: number; site: string; at: Place; timeout_ms: number } & (
+  | { do: "get"; key: string }
+  | { do: "scan"; key: string; page_length: number }
+  | { do: "write"; id: string | null; at_least: Step | null; steps: Step[] }
+  | { do: "outcome"; id: string }
+  | { do: "move"; new_site: string }
+  | { do: "transfer" | "begin"; key: string; to: Place }
+  | { do: "finish"; dawdle_ms: number }
+  | { do: "flood"; writers: number; width: number; duration_ms: number }
+  | { do: "watch" | "sweep" | "retries" }
+);
+
+const [routesJson, ...sites] = process.argv.slice(2);
+const routes: Record<string, string> = JSON.parse(routesJson!);
+
+class RoutingAgent extends Agent {
+  override createConnection({ host, port, ca }: RequestOptions) {
+    const route = new URL(`tcp://${routes[`${host}:${port}`]}`);
+    return connectTls({
+      host: route.hostname,
+      port: Number(route.port),
+      ca,
+      checkServerIdentity: (_, certificate) => checkServerIdentity(host!, certificate),
+    });
+  }
+}
+
+async function obey(client: edgeward.Client, order: Order): Promise<object> {
+  const partition = client.partition(...order.at);
+  const timeoutMs = order.timeout_ms;
+  const untilTimeout = () => ({ timeoutMs: 30_000, signal: AbortSignal.timeout(timeoutMs) });
+  switch (order.do) {
+    case "get": {
+      const { version, item } = await partition.lookUp(order.key, { timeoutMs });
+      return { version: Number(version), results: [describeResult(item)] };
+    }
+    case "scan": {
+      const page = await partition.page({ start: order.key, limit: order.page_length, timeoutMs });
+      return {
+        version: Number(page.version),
+        items: page.items.map(describeItem),
+        next: page.next,
+      };
+    }
+    case "write": {
+      const least = order.at_least;
+      const when = least ? [edgeward.integerIs(least.key, ">=", least.number)] : [];
+      const options = { when, timeoutMs, requestId: order.id ?? undefined };
+      return describeWrite(await partition.transact(order.steps.map(actionOf), options));
+    }
+    case "outcome": {
+      const written = await partition.outcome(order.id, { timeoutMs });
+      if (!written) throw new Error("it is not decided");
+      return describeWrite(written);
+    }
+    case "watch":
+      for await (const { through, changes } of partition.updates()) {
+        tell(order, { version: Number(through), changes: changes.map(describeChange) });
+      }
+      throw new Error("the watch ended");
+    case "move":
+      await partition.moveTo(order.new_site, { timeoutMs });
+      return {};
+    case "transfer":
+      await partition.transfer(order.key, client.partition(...order.to), untilTimeout());
+      return {};
+    case "begin": {
+      const item = await partition.get(order.key, { timeoutMs });
+      if (!item) throw new Error("the item is not there");
+      await partition.beginTransfer(item, client.partition(...order.to), untilTimeout());
+      return {};
+    }
+    case "finish": {
+      const transfers = await partition.unfinishedTransfers(untilTimeout());
+      await sleep(order.dawdle_ms);
+      for (const transfer of transfers) await transfer.finish(untilTimeout());
+      return { count: transfers.length };
+    }
+    case "sweep":
+      return { count: await partition.sweepTickets(untilTimeout()) };
+    case "retries":
+      return { count: client.stats.retries + client.stats.hedges };
+    case "flood": {
+      const value = new Uint8Array(order.width).fill(48);
+      const end = performance.now() + order.duration_ms;
+      let count = 0;
+      const write = async (_: unknown, writer: number) => {
+        const own = client.partition(partition.keyspace, `${partition.name}-${writer}`);
+        while (performance.now() < end) {
+          await own.put("flood", value, { timeoutMs }).then(
+            () => count++,
+            () => {},
+          );
+        }
+      };
+      await Promise.all(Array.from({ length: order.writers }, write));
+      return { count };
+    }
+  }
+}
+
+function actionOf({ kind, key, number, width }: Step): edgeward.Action {
+  if (kind === "put") return edgeward.put(key, String(number).padStart(width, "0"));
+  if (kind === "add") return edgeward.add(key, number);
+  return kind === "delete" ? edgeward.remove(key) : edgeward.get(key);
+}
+
+function describeItem({ key, text, version }: edgeward.Item) {
+  return { key, value: text, version: Number(version) };
+}
+
+function describeResult(result: edgeward.ActionResult) {
+  if (typeof result === "bigint") return { sum: Number(result) };
+  if (typeof result === "object" && "key" in result)
+    return { found: true, item: describeItem(result) };
+  return { found: result === true };
+}
+
+function describeWrite(written: edgeward.Written) {
+  const version = Number(written.version);
+  if (written.applied) return { version, results: written.results.map(describeResult) };
+  return { version, failed_condition: written.failedCondition };
+}
+
+function describeChange({ version, edits }: edgeward.Change) {
+  const describe = (edit: edgeward.Edit) => [
+    "key" in edit ? edit.key : "",
+    "item" in edit ? edit.item.text : null,
+  ];
+  return { version: Number(version), edits: edits.map(describe) };
+}
+
+function describeFailure(error: unknown) {
+  const known = error instanceof edgeward.EdgewardError ? error : undefined;
+  const failure = {
+    fate: known?.fate ?? "unknown",
+    message: String(error),
+    request_id: known?.requestId,
+  };
+  return { failure };
+}
+
+/** The answers to one batch of replies are written together. */
+let unwritten = "";
+
+function tell({ n }: Order, answer: object): void {
+  if (!unwritten) process.nextTick(writeAnswers);
+  unwritten += `${JSON.stringify({ n, ...answer })}\n`;
+}
+
+function writeAnswers(): void {
+  process.stdout.write(unwritten);
+  unwritten = "";
+}
+
+const clients = new Map<string, edgeward.Client>();
+for (const site of sites) {
+  const options = { site, agent: new RoutingAgent(), timeoutMs: 30_000 };
+  clients.set(site, await edgeward.connectFromEnv(options));
+}
+createInterface(process.stdin)
+  .on("line", async (line) => {
+    const order: Order = JSON.parse(line);
+    tell(order, await obey(clients.get(order.site)!, order).catch(describeFailure));
+  })
+  .on("close", () => process.exit());
