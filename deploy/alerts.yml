@@ -58,6 +58,13 @@ groups:
         annotations:
           summary: "The disk of {{ $labels.instance }} finishes no writes"
           description: "Check the device. Replace it with an empty one if need be."
+      - alert: EdgewardNodeSlow
+        expr: edgeward_slow == 1
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} is much slower than the rest of its zone, and leads nothing"
+          description: "Look for another program that takes its CPU, a slow disk, or a congested link. It gets its partitions back by itself."
       - alert: EdgewardClockWrong
         expr: abs(edgeward_clock_error_milliseconds) > 2000
         for: 1m

@@ -16,7 +16,7 @@ use crate::catalog_sync::CatalogSync;
 use crate::founding::Founding;
 use crate::output::{Output, Outputs};
 use crate::past::Past;
-use crate::peers::{Liveness, PeerChange, Probe, Relay, Route, Signal};
+use crate::peers::{PeerChange, Probe, Relay, Route, Signal};
 use crate::placement::{SATURATED_US, partners};
 use crate::report::{Event, Phase, Stats, Status, Totals};
 use crate::rollback::RollbackCheck;
@@ -307,9 +307,9 @@ impl Cluster {
 
     /// The fields of a frame's header that are the same for all peers. `load` is the shard's.
     pub fn header(&mut self, load: Load) -> Header {
-        let own = self.known.load_mut();
-        let load = Load { busy_us: own.busy_us, ..load };
-        *own = load;
+        let (view, me) = (self.view(), self.view().me().node);
+        let load = Load { busy_us: view.load(me).busy_us, is_slow: view.is_slow(me), ..load };
+        *self.known.load_mut() = load;
         if load.partitions > 0 {
             self.founding = Founding::Proven;
         }
@@ -326,10 +326,7 @@ impl Cluster {
             catalog_version: view.catalog().version,
             incarnation_number: incarnations.latest(view.me().node).number,
             incarnations_checksum: incarnations.checksum(),
-            load: Load {
-                is_slow: view.peers().liveness(view.me().node).0 == Liveness::Slow,
-                ..load
-            },
+            load,
         }
     }
 
@@ -415,6 +412,7 @@ impl Cluster {
             phase: view.phase().clone(),
             doubt: self.rollback.doubt(),
             disk_stalled: self.known.lifecycle().disk_is_stalled(),
+            is_slow: view.is_slow(view.me().node),
             lacks_catalog: self.lacks_catalog(),
             is_unfounded: self.founding.has_failed(view.catalog(), view.peers()),
             peers: view.peers().monitored().collect(),

@@ -31,6 +31,8 @@ pub enum Event {
     CreationCancelled { partition: PartitionId },
     /// A peer that this node depends on went silent, or came back.
     PeerChanged { peer: NodeId, up: bool },
+    /// A node has become much slower than the rest of its zone, or this one has recovered.
+    Slow { node: NodeId, is_slow: bool },
     /// While this node served, its peers took another disk for its own.
     Contested,
     /// Replicas of a partition that this node leads differ at one slot. Those that a majority
@@ -79,6 +81,8 @@ pub struct Status {
     pub doubt: Option<String>,
     /// Whether its disk has stopped finishing writes.
     pub disk_stalled: bool,
+    /// Whether most of its neighbours find it much slower than the rest of their zone.
+    pub is_slow: bool,
     /// Whether it turns clients away because it has yet to get the newest catalog since it started.
     pub lacks_catalog: bool,
     /// Whether the cluster can never take a write, because it was started without founding disks.

@@ -18,6 +18,8 @@ pub(crate) const SLOW_HEARTBEAT: Duration = ms(1000);
 pub const DETECTION: Duration = HEARTBEAT.saturating_mul(3);
 /// A link that has been bad for this long is taken to stay so, and partitions stop depending on it.
 pub(crate) const LASTING_DETOUR: Duration = SLOW_HEARTBEAT.saturating_mul(60);
+/// How long a slow node has to hand off what it leads, before its peers elect other leaders.
+pub(crate) const STEP_ASIDE: Duration = DETECTION.saturating_mul(4);
 
 /// How long a link may be idle before a heartbeat is sent. Heartbeats are much of the work of a
 /// starved machine, so they are spaced out by some of the `margin` that their receiver allows.

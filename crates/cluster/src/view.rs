@@ -13,6 +13,7 @@ use crate::peers::{Detector, Gateways, Peer, Relay};
 use crate::report::Phase;
 use crate::settings::Settings;
 use crate::time::{Instant, Now};
+use crate::timeouts::STEP_ASIDE;
 use crate::watermarks::Watermarks;
 
 /// The cluster as one node sees it at one instant.
@@ -164,10 +165,29 @@ impl<'a> View<'a> {
         self.reach(member) == Reach::Up
     }
 
-    /// Whether the partitions that the member leads should look for another leader.
+    /// Whether the partitions that the member leads should look for another leader, because it is
+    /// down, or too slow even to hand them off. A node that is slow itself would do no better.
     #[inline]
     pub fn has_failed(self, member: Member) -> bool {
         !self.is_up(member)
+            || self.has_been_slow_for(member.node, STEP_ASIDE) && !self.is_slow(self.me().node)
+    }
+
+    /// Whether a node, which may be this one, is much slower than the rest of its zone.
+    #[inline]
+    pub fn is_slow(self, node: NodeId) -> bool {
+        self.peers().slowness(node).since().is_some()
+    }
+
+    /// Whether it has been so for at least `span`.
+    #[inline]
+    pub(crate) fn has_been_slow_for(self, node: NodeId, span: Duration) -> bool {
+        self.peers().slowness(node).since().is_some_and(|since| self.now - since >= span)
+    }
+
+    /// Whether this node is stopping or slow, and so must hand off all that it leads in a hurry.
+    pub fn is_stepping_aside(self) -> bool {
+        *self.phase() == Phase::Leaving || self.is_slow(self.me().node)
     }
 
     /// See [`Detector::is_dark`].

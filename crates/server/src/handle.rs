@@ -66,6 +66,7 @@ pub(crate) struct Shared {
     pub(crate) status: watch::Sender<Option<Arc<Status>>>,
     pub(crate) stopping: watch::Sender<bool>,
     pub(crate) ready: AtomicBool,
+    pub(crate) slow: AtomicBool,
     /// The error that fault injection adds to the wall clock.
     pub(crate) clock_offset_ms: AtomicI64,
     /// Added to the monotonic clock, this gives the agreed time. It is [`NOT_AGREED`] at first.
@@ -84,6 +85,7 @@ impl NodeHandle {
             status: watch::Sender::new(None),
             stopping: watch::Sender::new(false),
             ready: AtomicBool::new(false),
+            slow: AtomicBool::new(false),
             clock_offset_ms: AtomicI64::new(0),
             agreed_offset_ms: AtomicI64::new(NOT_AGREED),
             metrics: Metrics::default(),
@@ -146,6 +148,11 @@ impl NodeHandle {
         self.shared.metrics.counts()
     }
 
+    /// Whether the node is much slower than the rest of its zone, so that clients should go elsewhere.
+    pub(crate) fn is_slow(&self) -> bool {
+        self.shared.slow.load(Relaxed)
+    }
+
     /// Whether the node is serving, on a disk that works.
     pub fn is_ready(&self) -> bool {
         self.shared.ready.load(Relaxed)
@@ -200,6 +207,7 @@ impl NodePort {
         };
         let has_room = self.shared.metrics.disk_low.get() == 0;
         self.shared.ready.store(has_room && status.as_ref().is_some_and(ready), Relaxed);
+        self.shared.slow.store(status.as_ref().is_some_and(|it| it.is_slow), Relaxed);
         if let Some(status) = &status {
             self.shared.activity.note_totals(&status.totals, edgeward_link::now_us());
         }

@@ -162,6 +162,7 @@ impl Metrics {
             Event::Arrived { .. }
             | Event::CreationCancelled { .. }
             | Event::CatalogChanged
+            | Event::Slow { .. }
             | Event::Contested => {}
         }
     }
@@ -287,6 +288,7 @@ fn register_status(registry: &mut Registry, status: &Status) {
     let detoured = peers.iter().filter(|peer| peer.is_detoured).count();
     let gauges = [
         ("checking", "Whether it is vetting its disk", (status.phase == Phase::Checking).into()),
+        ("slow", "Whether it is much slower than the rest of its zone", status.is_slow.into()),
         ("disk_stalled", "Whether writes have stopped finishing", status.disk_stalled.into()),
         ("unfounded", "Whether the cluster lacks founding disks", status.is_unfounded.into()),
         ("peers", "Peers kept in touch with", peers.len() as u64),

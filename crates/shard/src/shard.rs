@@ -162,7 +162,11 @@ impl Shard {
 
     /// A peer has gone down, come up or restarted.
     pub fn on_peer_changed(&mut self, change: PeerChange, view: View) {
-        self.traffic.report(Event::PeerChanged { peer: change.node, up: change.up });
+        let (PeerChange { node, up }, is_slow) = (change, view.is_slow(change.node));
+        self.traffic.report(match up && is_slow || node == view.me().node {
+            true => Event::Slow { node, is_slow },
+            false => Event::PeerChanged { peer: node, up },
+        });
         self.background.sweeper().on_peer_changed(change, view);
         if !change.up {
             Router::leave_peer(change.node, &mut self.traffic, view);

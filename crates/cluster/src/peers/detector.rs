@@ -10,6 +10,7 @@ use super::incarnations::Incarnations;
 use super::own_pauses::OwnPauses;
 use super::path::Route;
 use super::peer::{Liveness, Peer, Place};
+use super::slowness::Slowness;
 use super::table::{Signal, Table};
 use super::third_zones::detour_round_trip;
 use crate::report::PeerStatus;
@@ -20,6 +21,7 @@ use crate::timeouts::SLOW_HEARTBEAT;
 const RELAX_EVERY: Duration = SLOW_HEARTBEAT.checked_div(2).expect("two is not zero");
 
 /// A peer that went down, came up, restarted, or began or ceased to be slow or behind a lasting detour.
+/// It is this node itself if that began or ceased to be slow.
 #[derive(Clone, Copy, Debug)]
 pub struct PeerChange {
     /// Which peer.
@@ -38,8 +40,8 @@ pub struct Detector {
     relax_at: Instant,
     /// How long a neighbour may take to answer, if it is not to count as late.
     late_after: Duration,
-    /// What this node's neighbours make of it, and since when.
-    own: (Liveness, Instant),
+    /// What this node's neighbours make of it.
+    own: Slowness,
 }
 
 impl Detector {
@@ -67,7 +69,11 @@ impl Detector {
     pub fn liveness(&self, node: NodeId) -> (Liveness, Instant) {
         match self.get(node) {
             Some(peer) => peer.liveness(),
-            None if node == self.me.node => self.own,
+            None if node == self.me.node => match self.own {
+                Slowness::Never => (Liveness::Up, Instant::default()),
+                Slowness::Since(since) => (Liveness::Slow, since),
+                Slowness::Until(until) => (Liveness::Up, until),
+            },
             None => (Liveness::Gone, Instant::default()),
         }
     }
@@ -178,7 +184,7 @@ impl Detector {
     pub(crate) fn new(me: Member, now: Instant) -> Self {
         let (incarnations, table, changes) = Default::default();
         let (pauses, relax_at, late_after, own) =
-            (OwnPauses::new(now), now, Duration::MAX, (Liveness::Up, now));
+            (OwnPauses::new(now), now, Duration::MAX, Slowness::Never);
         Self { me, incarnations, table, changes, pauses, relax_at, late_after, own }
     }
 
@@ -220,9 +226,12 @@ impl Detector {
         self.table.lately_heard(node).is_some_and(|peer| peer.report().in_doubt)
     }
 
-    /// Whether the node came back from being down less than `span` ago.
-    pub(crate) fn just_returned(&self, node: NodeId, span: Duration, now: Instant) -> bool {
-        self.get(node).and_then(Peer::returned_at).is_some_and(|at| now - at < span)
+    #[inline]
+    pub(crate) fn slowness(&self, node: NodeId) -> Slowness {
+        match self.table.lately_heard(node) {
+            None if node == self.me.node => self.own,
+            peer => peer.map(|peer| peer.report().slowness).unwrap_or_default(),
+        }
     }
 
     /// The round trip to a zone, if it has long been reached only by a detour.
@@ -308,10 +317,11 @@ impl Detector {
         }
         self.table.signal_due(now);
         let (late_after, is_slow) = self.table.compare_neighbours();
-        let own = if is_slow { Liveness::Slow } else { Liveness::Up };
-        self.late_after = late_after;
-        if own != self.own.0 {
-            self.own = (own, now);
+        // A node that has lately stood still cannot tell how much of a delay was its own.
+        let is_judge = self.pauses.margin().left(now).is_zero();
+        self.late_after = if is_judge { late_after } else { Duration::MAX };
+        if self.own.set(is_slow, now) {
+            self.changes.push(PeerChange { node: self.me.node, up: true });
             self.table.heartbeat_all();
         }
     }

@@ -16,6 +16,7 @@ mod own_pauses;
 mod path;
 mod peer;
 mod response_time;
+mod slowness;
 mod table;
 mod third_zones;
 

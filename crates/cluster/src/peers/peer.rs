@@ -11,6 +11,7 @@ use super::link::{Link, Probe};
 use super::monitor::Monitor;
 use super::path::Route;
 use super::response_time::{Margin, ResponseTime};
+use super::slowness::Slowness;
 use crate::time::{Instant, ms};
 use crate::timeouts::{self, DETECTION, SLOW_HEARTBEAT};
 
@@ -25,7 +26,7 @@ pub enum Liveness {
     Unknown,
     /// It and this node hear each other, perhaps by a detour.
     Up,
-    /// It is up, but most of its neighbours find it much slower than the rest of their zone.
+    /// It is up, but this node or most of its neighbours find it much slower than the rest of their zone.
     Slow,
     /// It or this node has stopped hearing the other, and other paths are being tried.
     Suspect,
@@ -57,6 +58,8 @@ pub(super) struct Report {
     pub(super) incarnations_checksum: u32,
     /// How far its log has been synced, and when that last changed.
     pub(super) synced: (Lsn, Instant),
+    /// By its own word, or by this node's measurement.
+    pub(super) slowness: Slowness,
 }
 
 /// What a node knows about one other node.
@@ -181,7 +184,7 @@ impl Peer {
         self.response().margin()
     }
 
-    pub(super) fn returned_at(&self) -> Option<Instant> {
+    pub(crate) fn returned_at(&self) -> Option<Instant> {
         self.verdict.returned_at.filter(|_| self.is_known_up())
     }
 
@@ -287,7 +290,15 @@ impl Peer {
             let Header { position, health, in_doubt, load, incarnations_checksum, .. } = *header;
             let (boot, before) = (position.boot, self.report.synced);
             let synced = if before.0 == position.synced { before } else { (position.synced, now) };
-            self.report = Report { boot, health, in_doubt, load, incarnations_checksum, synced };
+            self.report = Report {
+                boot,
+                health,
+                in_doubt,
+                load,
+                incarnations_checksum,
+                synced,
+                ..self.report
+            };
             self.monitor.set_asked(header.link.wants);
         }
         let gap = self.timeout(own, now);
@@ -296,6 +307,9 @@ impl Peer {
         if let Some(took) = self.link.hear(route, report, (gap, patience), now) {
             self.record(took, late_after, now);
         }
+        // Its own word may come seconds later, since what its neighbours tell it waits in its backlog.
+        let is_outlier = self.pace() == Pace::Fast && self.response().is_outlier();
+        self.report.slowness.set(is_outlier || self.report.load.is_slow, now);
         self.forget_link_if_unused();
         if is_newest && self.is_monitored() {
             self.believe(now);
@@ -368,7 +382,7 @@ impl Peer {
         if self.report.health == Health::Unwell {
             self.verdict.set(Liveness::Down, now);
         } else if self.link.suspect_since().is_none() {
-            let is_slow = self.report.load.is_slow;
+            let is_slow = self.report.slowness.since().is_some();
             self.verdict.set(if is_slow { Liveness::Slow } else { Liveness::Up }, now);
         }
     }

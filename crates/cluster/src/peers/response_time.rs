@@ -12,7 +12,7 @@ use crate::timeouts::{DETECTION, HEARTBEAT};
 /// The averages below cover about this long.
 const WINDOW: Duration = ms(2000);
 /// A peer is an outlier once it has been late for this share of the window, and until that has fallen
-/// to a fifth of it. One pause of a few hundred milliseconds stays under it.
+/// to a fifth of it. One pause stays under it, however long it is.
 const OUTLIER_SHARE: f32 = 0.25;
 const LONGEST_MARGIN: Duration = ms(2000);
 /// A margin runs out in this many times its own length: 4 s after one pause, and a minute at worst.
@@ -53,8 +53,11 @@ impl ResponseTime {
     /// Adds a sample of the time that a vote would take. Over `late_after`, it counts as late.
     pub(super) fn record(&mut self, sample: Duration, late_after: Duration, now: Instant) {
         let gap = now - std::mem::replace(&mut self.sampled_at, now);
-        let weight = gap.min(sample + HEARTBEAT).min(WINDOW / 4).div_duration_f32(WINDOW);
-        self.mean = self.mean.mul_f32(1.0 - weight) + sample.min(WINDOW).mul_f32(weight);
+        let weight = gap.min(sample + HEARTBEAT).min(WINDOW / 8).div_duration_f32(WINDOW);
+        // The mean rises faster than it falls. When all peers slow down at once, the standard that they
+        // are held to must rise before any of them has become an outlier.
+        let step = if sample > self.mean { (8.0 * weight).min(1.0) } else { weight };
+        self.mean = self.mean.mul_f32(1.0 - step) + sample.min(WINDOW).mul_f32(step);
         self.late_share += (f32::from(sample > late_after) - self.late_share) * weight;
         self.is_outlier = self.late_share > OUTLIER_SHARE / if self.is_outlier { 5.0 } else { 1.0 };
     }
@@ -122,7 +125,8 @@ mod tests {
                 peer.record(ms(after_ms), ms(10), now);
             }
         };
-        answer(&mut peer, 300, 1);
+        answer(&mut peer, 4000, 1);
+        answer(&mut peer, 20, 1);
         assert!(!peer.is_outlier(), "one pause");
         for _ in 0..10 {
             answer(&mut peer, 1, 10);

@@ -152,7 +152,12 @@ impl Table {
         // With one neighbour there is no telling which of the two is slow.
         let median = (times.len() > 1).then(|| times[(times.len() - 1) / 2]);
         let is_slow = neighbours().filter(|it| it.link().finds_me_slow()).count() * 2 > times.len();
-        (median.map_or(Duration::MAX, |median| median * 2 + LATE), is_slow)
+        // Where leaders are packed, the median is that of idle nodes. So a node is late only if it is
+        // also much slower than some neighbour that has work to do.
+        let most = neighbours().map(|peer| peer.report().load.replicas).max().unwrap_or(0);
+        let working = neighbours().filter(|peer| peer.report().load.replicas >= most / 4);
+        let usual = median.zip(working.map(|peer| peer.response().mean()).min());
+        (usual.map_or(Duration::MAX, |(median, best)| median.max(best) * 2 + LATE), is_slow)
     }
 
     /// If none of a distant zone's closely monitored nodes answers, the rest of it is suspect too.

@@ -9,7 +9,7 @@ use edgeward_topology::{NodeId, SiteId, Topology, ZoneId};
 
 use super::copysets::preference;
 use super::room::{has_room, is_full};
-use crate::peers::Liveness;
+use crate::peers::{Liveness, Peer};
 use crate::report::Phase;
 use crate::time::ms;
 use crate::view::View;
@@ -58,15 +58,24 @@ impl<'a> Placer<'a> {
         }
         let holds = self.topology.check_holds(tolerance, |zone| self.keyspace.allows(zone));
         holds.map_err(|error| Failure::CannotPlace(error.to_string()))?;
-        let usable = self.rotated(&site.nodes).filter(|node| self.is_usable(*node));
+        let usable = self.rotated(&site.nodes).filter(|node| self.is_willing(*node));
         let transferee = usable.min_by_key(|node| {
             let load = self.view.load(*node);
             let rank = site.nodes.iter().position(|it| it == node).filter(|_| has_room(load));
-            (is_full(load), !self.holds_data(*node), rank.unwrap_or(usize::MAX))
+            let rank = rank.unwrap_or(usize::MAX);
+            (is_full(load), !self.holds_data(*node), !self.is_well(*node), rank)
         });
         transferee.filter(|_| !self.view.is_dark(site.zone)).ok_or_else(|| {
-            Failure::NotPlaced(format!("no node at {} is up and takes partitions", site.name))
+            Failure::NotPlaced(match self.has_slow_node(site.id) {
+                true => format!("the nodes at {} are slow", site.name),
+                false => format!("no node at {} is up and takes partitions", site.name),
+            })
         })
+    }
+
+    /// Whether any node of the site is slow.
+    pub fn has_slow_node(&self, site: SiteId) -> bool {
+        self.topology.site(site).nodes.iter().any(|node| self.view.is_slow(*node))
     }
 
     /// The node that should lead as near to `site` as the keyspace and the failures allow.
@@ -86,9 +95,27 @@ impl<'a> Placer<'a> {
         best
     }
 
+    /// Who should lead if the partition follows its requests to `site` now. It does not go to a node
+    /// that would only lose it again. While its member there is slow it waits, as it would for a repair,
+    /// since the other nodes of that site may well share the cause.
+    pub(super) fn drawn_transferee(&self, site: SiteId) -> Option<NodeId> {
+        let mut members = self.current?.members().iter().filter(|it| self.may_keep(**it));
+        let is_waiting =
+            members.any(|it| self.view.site_of(it.node) == Some(site) && !self.is_well(it.node));
+        let node = self.transferee_at(site).ok().filter(|_| !is_waiting)?;
+        let has_room = !is_full(self.view.load(node)) && !self.view.is_short_of_cpu(node);
+        (has_room && self.is_well(node)).then_some(node)
+    }
+
+    /// Whether the node is not slow, and has not been for long enough to have this partition back.
+    fn is_well(&self, node: NodeId) -> bool {
+        let share = f32::from(self.id.1 as u16) / f32::from(u16::MAX);
+        self.view.peers().slowness(node).allows(share, self.view.now())
+    }
+
     /// Whether this node should no longer lead the partition.
     pub(super) fn must_leave(&self) -> bool {
-        *self.view.phase() == Phase::Leaving
+        self.view.is_stepping_aside()
             || !self.topology.is_active(self.view.me().node)
             || !self.allows(self.view.zone())
     }
@@ -98,9 +125,9 @@ impl<'a> Placer<'a> {
         let members =
             successors(self.current?, self.id, Some(self.view.me())).map(|member| member.node);
         let mut near = members.filter(|node| self.view.zone_of(*node) == Some(self.view.zone()));
-        // A node that is only restarting stays a member, and has no time for a snapshot.
-        let member = near.find(|node| self.holds_data(*node) && self.is_usable(*node));
-        let member = member.filter(|_| *self.view.phase() == Phase::Leaving);
+        // A node that is only restarting stays a member. Like a slow one, it has no time for a snapshot.
+        let member = near.find(|node| self.holds_data(*node) && self.is_willing(*node));
+        let member = member.filter(|_| self.view.is_stepping_aside());
         member.or_else(|| self.transferee_near(self.view.site()).ok())
     }
 
@@ -190,11 +217,14 @@ impl<'a> Placer<'a> {
         let all = || order.iter().map(|node| peers.member(*node));
         let is_new_and_settled = |member: &Member| {
             self.is_usable(member.node)
-                && !(self.current.is_some()
-                    && peers.just_returned(member.node, SETTLE, self.view.now()))
+                && !(self.current.is_some() && has_just_returned(member.node, self.view))
         };
-        let usable =
-            || kept().filter(|_| self.keeps_members).chain(all().filter(is_new_and_settled));
+        // A slow node is better than a silent one, and than two members at one site.
+        let is_slow = |member: &Member| self.view.is_slow(member.node);
+        let new = || all().filter(is_new_and_settled);
+        let quick = || kept().filter(|_| self.keeps_members).chain(new().filter(|it| !is_slow(it)));
+        let slow = || present.iter().copied().filter(|it| self.view.is_up(*it)).chain(new());
+        let usable = || quick().chain(slow().filter(|it| is_slow(it) && self.is_usable(it.node)));
         let silent = present.iter().copied().filter(|member| peers.reach(*member) != Reach::Gone);
         let silent = silent.chain(all()).filter(|member| self.topology.is_active(member.node));
 
@@ -227,7 +257,10 @@ impl<'a> Placer<'a> {
 
     /// A short outage must not set off a snapshot.
     fn may_keep(&self, member: Member) -> bool {
-        self.topology.is_active(member.node) && !is_lost(member, self.view)
+        let repair_after = self.view.settings().placement.repair_after;
+        self.topology.is_active(member.node)
+            && !is_lost(member, self.view)
+            && !self.view.has_been_slow_for(member.node, repair_after)
     }
 
     pub(super) fn is_usable(&self, node: NodeId) -> bool {
@@ -238,11 +271,15 @@ impl<'a> Placer<'a> {
             && !is_leaving
     }
 
+    fn is_willing(&self, node: NodeId) -> bool {
+        self.is_usable(node) && !self.view.is_slow(node)
+    }
+
     /// Whether most of it is up, and has been for a while if it is new.
     fn is_alive(&self, group: &[Member]) -> bool {
         let is_steady = |member: &Member| {
             self.current.is_none_or(|current| current.holds_data(*member))
-                || !self.view.peers().just_returned(member.node, SETTLE, self.view.now())
+                || !has_just_returned(member.node, self.view)
         };
         is_majority(group, |member| self.view.is_up(member) && is_steady(&member))
     }
@@ -293,7 +330,12 @@ pub(super) fn may_be_given_more(node: NodeId, view: View) -> bool {
     node != view.me().node
         && view.topology().is_active(node)
         && view.peers().is_confirmed(view.peers().member(node))
-        && !view.peers().just_returned(node, SETTLE, view.now())
+        && !has_just_returned(node, view)
+        && view.peers().slowness(node).allows(1.0, view.now())
+}
+
+fn has_just_returned(node: NodeId, view: View) -> bool {
+    view.peers().get(node).and_then(Peer::returned_at).is_some_and(|at| view.now() - at < SETTLE)
 }
 
 /// For when [`Placer::configure`] finds nothing.

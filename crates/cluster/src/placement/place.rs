@@ -11,7 +11,6 @@ use edgeward_topology::{NodeId, SiteId};
 
 use super::groups::Placer;
 use super::quota::Quota;
-use super::room::is_full;
 use super::rule::Rule;
 use crate::report::Phase;
 use crate::time::ms;
@@ -82,10 +81,7 @@ pub fn place(partition: &Profile, quota: &Quota, view: View) -> Result<Option<Ta
     let wished = match partition.wish {
         Some(Wish::Asked(site)) => Some(led_by(placer.transferee_at(site)?, Rule::Move)),
         Some(Wish::Drawn(site)) => {
-            // A node that has shed its leaders, or lost them for being slow, would only do so again.
-            let has_room =
-                |node: &NodeId| !is_full(view.load(*node)) && !view.is_short_of_cpu(*node);
-            let leader = placer.transferee_at(site).ok().filter(|it| is_free && has_room(it));
+            let leader = placer.drawn_transferee(site).filter(|_| is_free);
             Some(leader.and_then(|leader| led_by(leader, Rule::Follow)))
         }
         Some(Wish::Begun(begun)) if begun.leader != me => {

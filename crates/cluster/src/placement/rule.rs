@@ -12,7 +12,7 @@ pub enum Rule {
     Move,
     /// The partition's requests come from another site.
     Follow,
-    /// The leader is stopping or draining, or its zone may no longer hold the partition.
+    /// The leader is stopping, slow or draining, or its zone may no longer hold the partition.
     Drain,
     /// The partition is pinned to another site.
     Pin,

@@ -23,6 +23,8 @@ const LONG: Duration = Duration::from_secs(60);
 enum Given {
     /// The node has been down for this many seconds.
     Down(u16, u64),
+    /// The node, which is not the leader, has been slow for this many seconds.
+    Slow(u16, u64),
     Wiped(u16),
     Draining(u16),
     Added(u16),
@@ -173,6 +175,9 @@ fn knowledge(me: NodeId, givens: &[Given]) -> Knowledge {
                     (header.health, at) =
                         (Health::Unwell, at + (LONG - Duration::from_secs(seconds)));
                 }
+                Given::Slow(it, seconds) if it == node.0 => {
+                    (header.load.is_slow, at) = (true, at + (LONG - Duration::from_secs(seconds)));
+                }
                 Given::Stopping(it) if it == node.0 => header.health = Health::Leaving,
                 Given::Wiped(it) if it == node.0 => header.from.incarnation = Incarnation(7),
                 _ => {}
@@ -224,6 +229,17 @@ const CASES: &[(&[Given], &[Handoff])] = {
         (&[Wiped(3), Draining(0), Down(2, 1)], &[(ReplaceDisk, 0, [0, 3, 6]), (Drain, 1, [1, 3, 6])]),
         (&[Wiped(3), Leads(0, 5000), Moved(11)], &[(ReplaceDisk, 0, [0, 3, 6]), (Shed, 1, [1, 3, 6])]),
         (&[Wiped(3), Stopping(0)], &[(Drain, 6, [0, 3, 6])]),
+        // A slow node is given nothing, and is replaced in the end.
+        (&[Slow(3, 5)], &[]),
+        (&[Slow(3, 25)], &[(Repair, 0, [0, 6, 9])]),
+        (&[Slow(3, 25), Slow(4, 25), Slow(5, 25), Down(9, 1), Down(10, 1), Down(11, 1)], &[]),
+        (&[Slow(3, 5), Drawn(1)], &[]),
+        (&[Slow(3, 25), Drawn(1)], &[(Follow, 4, [0, 4, 6]), (JoinCopyset, 4, [1, 4, 9])]),
+        (&[Slow(3, 5), Slow(4, 5), Slow(5, 5), Drawn(1)], &[]),
+        (&[Slow(3, 5), Slow(4, 5), Slow(5, 5), Pinned(1)], &[]),
+        (&[Slow(3, 5), Asked(1), Leads(4, 4000)], &[(Move, 5, [0, 5, 6]), (JoinCopyset, 5, [5, 8, 11])]),
+        (&[Slow(3, 5), Stopping(0)], &[(Drain, 6, [0, 3, 6])]),
+        (&[Slow(0, 5), Members([1, 3, 6])], &[]),
         // Load.
         (&[Serves(0, 30_000), Moved(11)], &[(Shed, 1, [1, 3, 6])]),
         (&[Serves(0, 30_000), Moved(9)], &[]),

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use edgeward_cluster::{Instant, Phase, Rule, Target, View, ms, regroup};
+use edgeward_cluster::{Instant, Rule, Target, View, ms, regroup};
 use edgeward_paxos::{Configuration, Member, Reach, Slot};
 use edgeward_schema::{Failure, Pace, Reason};
 use edgeward_topology::SiteId;
@@ -69,9 +69,9 @@ impl Reconfigurer {
 
     pub(super) fn start(&mut self, target: Target, core: &mut Core, env: &mut Env) {
         let bytes = core.content().snapshot_bytes();
-        // A node that is stopping hands off to members, with no snapshot, and has no time to lose.
+        // A node that steps aside hands off to members, with no snapshot, and has no time to lose.
         let is_background = !matches!(target.rule.reason(), Reason::Asked | Reason::Followed)
-            && *env.view().phase() != Phase::Leaving;
+            && !env.view().is_stepping_aside();
         let new = self.begin(target, core, env);
         new.deadline = env.now() + CATCH_UP_WITHIN + Duration::from_secs(bytes >> 20);
         new.is_background = is_background;
@@ -293,7 +293,7 @@ impl Reconfiguration {
         if self.target.leader != view.me().node {
             // If nobody waits for a move, it should not leave the partition a replica short.
             let has_time = waited < (self.deadline - self.since) / 2;
-            return self.is_background && has_time && *view.phase() != Phase::Leaving;
+            return self.is_background && has_time && !view.is_stepping_aside();
         }
         // A repair exists for its new members. But an empty member is better than a disk that is
         // gone: it votes, and it holds whatever is written from now on.

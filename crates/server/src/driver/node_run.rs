@@ -231,6 +231,9 @@ impl NodeRun {
         while let Some(event) = self.node.poll_event() {
             log_event(&event);
             driver.port.publish_event(&event);
+            if matches!(event, Event::Slow { .. }) {
+                self.report_at_us = now_us;
+            }
             if event == Event::CatalogChanged {
                 driver.port.publish_catalog(self.node.catalog());
                 driver.map_faults();
@@ -338,6 +341,10 @@ fn log_event(event: &Event) {
     match event {
         Event::PeerChanged { peer, up: true } => tracing::info!(%peer, "a peer is back"),
         Event::PeerChanged { peer, up: false } => tracing::warn!(%peer, "a peer went silent"),
+        Event::Slow { node, is_slow: true } => {
+            tracing::warn!(%node, "a node is much slower than the rest of its zone, and will lead nothing");
+        }
+        Event::Slow { is_slow: false, .. } => tracing::info!("this node is no longer slow"),
         Event::Contested => tracing::warn!(
             "peers took another disk for this node's: if this repeats, a second process is running with its number"
         ),

@@ -91,6 +91,7 @@ fn frontend(node: NodeId, catalog: Arc<Catalog>) -> (Frontend, Pool) {
         member: Member::founding(node),
         phase: Phase::Serving,
         disk_stalled: false,
+        is_slow: false,
         lacks_catalog: false,
         is_unfounded: false,
         doubt: None,

@@ -51,6 +51,7 @@ impl Server {
             member: Member::founding(NodeId(0)),
             phase: Phase::Serving,
             disk_stalled: false,
+            is_slow: false,
             lacks_catalog: false,
             is_unfounded: false,
             doubt: None,

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use edgeward_cluster::{Instant, Phase, Quota, Totals, View, ms};
+use edgeward_cluster::{Instant, Quota, Totals, View, ms};
 use edgeward_partition::{Input, Priority};
 use edgeward_schema::Health;
 
@@ -58,7 +58,7 @@ impl Placements {
     ) -> bool {
         let (now, me, under_way) =
             (view.now(), view.me().node, partitions.usage().background_moves());
-        let is_giving_up_leaders = *view.phase() == Phase::Leaving
+        let is_giving_up_leaders = view.is_stepping_aside()
             || !view.topology().is_active(me)
             || partitions.usage().quota().is_shedding();
         let must_wait = now < self.routine_at && view.is_short_of_cpu(me) && !is_giving_up_leaders;

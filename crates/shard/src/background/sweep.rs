@@ -80,6 +80,7 @@ impl Sweeper {
         self.hurry();
         if change.up
             && view.is_near(change.node)
+            && !view.is_slow(change.node)
             && !self.next().register_with.contains(&change.node)
         {
             self.next().register_with.push(change.node);

@@ -32,7 +32,12 @@ pub(super) fn plan_creation(
         Operation::Create { site } => {
             let found =
                 topology.site_named(site).ok_or_else(|| Failure::NoSuchSite(site.clone()))?;
-            placer.transferee_at(found.id)?
+            match placer.transferee_at(found.id) {
+                Err(Failure::NotPlaced(_)) if placer.has_slow_node(found.id) => {
+                    placer.transferee_near(found.id)?
+                }
+                leader => leader?,
+            }
         }
         _ => {
             placer.transferee_near(view.site_of(pending.request().origin).unwrap_or(view.site()))?

@@ -17,7 +17,7 @@ mod recheck;
 
 use std::time::Duration;
 
-use edgeward_cluster::{TICK, View, first_successor, ms, successors, unavailable};
+use edgeward_cluster::{Instant, TICK, View, first_successor, ms, successors, unavailable};
 use edgeward_partition::{Input, Partition, RequestKey};
 use edgeward_paxos::PartitionId;
 use edgeward_schema::{Answer, Failure, Fate, Hint, Operation, Outcome, Reply, Response, Stage};
@@ -47,11 +47,13 @@ pub(crate) struct Router {
     recheck: Recheck,
     /// Requests for this node's own record of a partition, which wait for its pages.
     reading: FxHashMap<PartitionId, Vec<RequestKey>>,
+    ticked_at: Instant,
 }
 
 impl Router {
     pub(crate) fn new(run_id: u32) -> Self {
         Self {
+            ticked_at: Instant::default(),
             run_id,
             locator: Locator::new(),
             recheck: Recheck::default(),
@@ -178,8 +180,14 @@ impl Router {
     pub(crate) fn on_tick(&mut self, traffic: &mut Traffic, view: View) {
         let (now, is_late) =
             (view.now(), |pending: &PendingRequest| pending.deadline() < view.now() + TICK);
+        let before = view.at(std::mem::replace(&mut self.ticked_at, now));
         let is_due = |pending: &PendingRequest| match pending.place() {
             _ if is_late(pending) => true,
+            // That node has the request, but its followers have just begun to elect others.
+            Place::Forwarded(to) if view.is_slow(to) => {
+                let member = view.peers().member(to);
+                view.has_failed(member) && !before.has_failed(member)
+            }
             Place::Resting { until } => until <= now,
             Place::Held | Place::Forwarded(_) => false,
         };

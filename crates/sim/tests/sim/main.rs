@@ -26,6 +26,7 @@ mod review;
 mod rolling;
 mod saving;
 mod seeds;
+mod slow_nodes;
 mod snapshots;
 mod starvation;
 mod storms;

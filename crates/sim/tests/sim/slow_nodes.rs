@@ -1,0 +1,99 @@
+//! Leaders follow health: they leave a node that is much slower than its zone, and come back gradually.
+
+use edgeward_sim::{Ambush, Blow, Cluster, Harm, Nodes, Plan, Players, Rare, Step, Violation};
+use edgeward_topology::{NodeId, SiteId, Tolerance};
+
+const COUNT: usize = 60;
+const HOME: SiteId = SiteId(0);
+const FIRST: NodeId = NodeId(0);
+
+/// One zone, with every partition led by its first node.
+fn zone(sites: usize, nodes_per_site: usize) -> Result<Cluster, Violation> {
+    let plan = Plan::calm([1, sites, nodes_per_site], &[Tolerance::LOCAL; COUNT]);
+    let mut cluster = Cluster::start(plan)?;
+    // Once every node is known to be up, all the partitions get the same followers.
+    cluster.wait(5000)?;
+    (0..COUNT).try_for_each(|partition| cluster.fill(partition, HOME))?;
+    cluster.settle()?;
+    play(&mut cluster, COUNT, 5000)?;
+    assert_eq!(led_by_first(&cluster), COUNT);
+    Ok(cluster)
+}
+
+/// Sends the first `count` partitions five requests a second. Returns how often each moved.
+fn play(cluster: &mut Cluster, count: usize, ms: u64) -> Result<[usize; COUNT], Violation> {
+    let players = (0..count).map(|partition| Players { partition, site: HOME, per_minute: 300 });
+    let mut moves = [0; COUNT];
+    cluster
+        .play(&Vec::from_iter(players), ms)?
+        .moves
+        .iter()
+        .for_each(|it| moves[it.partition] += 1);
+    Ok(moves)
+}
+
+fn led_by_first(cluster: &Cluster) -> usize {
+    (0..COUNT).filter(|partition| cluster.leader(*partition) == Some(FIRST)).count()
+}
+
+fn held_by_first(cluster: &Cluster) -> usize {
+    (0..COUNT).filter(|partition| cluster.members(*partition).contains(FIRST)).count()
+}
+
+#[test]
+fn a_slow_node_loses_its_leaders_and_then_its_replicas_and_gets_them_back_gradually()
+-> Result<(), Violation> {
+    for harm in [Harm::Lag(30), Harm::SlowDisk] {
+        let mut cluster = zone(4, 1)?;
+        cluster.inflict(harm.on(FIRST));
+        play(&mut cluster, COUNT, 3000)?;
+        assert_eq!((led_by_first(&cluster), held_by_first(&cluster)), (0, COUNT), "{harm:?}");
+        let elections = cluster.tally().get(Rare::Reelected);
+        cluster.start_move(0, FIRST);
+        assert_eq!(play(&mut cluster, COUNT, 22_000)?, [0; COUNT], "they are not drawn back");
+        assert_eq!(held_by_first(&cluster), 0, "{harm:?}");
+        assert_eq!(cluster.tally().get(Rare::Reelected), elections);
+
+        cluster.heal();
+        assert_eq!(play(&mut cluster, COUNT, 4000)?, [0; COUNT], "{harm:?}");
+        play(&mut cluster, COUNT, 15_000)?;
+        let some = led_by_first(&cluster);
+        assert!((COUNT / 10..COUNT * 9 / 10).contains(&some), "{some} after {harm:?}");
+        play(&mut cluster, COUNT, 25_000)?;
+        assert_eq!(led_by_first(&cluster), COUNT, "{harm:?}");
+        cluster.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn nothing_moves_if_all_the_nodes_that_have_work_are_slow() -> Result<(), Violation> {
+    let mut cluster = zone(3, 3)?;
+    let packed: Nodes = cluster.members(0);
+    assert!((0..COUNT).all(|partition| cluster.members(partition) == packed));
+    cluster.inflict(Harm::SlowDisk.on(packed));
+    assert_eq!(play(&mut cluster, COUNT, 20_000)?, [0; COUNT]);
+    cluster.heal();
+    cluster.finish()
+}
+
+#[test]
+fn a_short_pause_moves_only_partitions_in_use_and_those_at_most_twice() -> Result<(), Violation> {
+    let mut cluster = zone(3, 3)?;
+    cluster.inflict_for(Harm::Pause.on(FIRST), 300);
+    let moves = play(&mut cluster, COUNT / 2, 45_000)?;
+    assert!(moves.iter().all(|moves| *moves <= 2), "{moves:?}");
+    assert_eq!(moves[COUNT / 2..], [0; COUNT / 2]);
+    assert_eq!(led_by_first(&cluster), COUNT);
+    cluster.finish()
+}
+
+#[test]
+fn followers_elect_if_a_slow_node_cannot_hand_off() -> Result<(), Violation> {
+    let mut cluster = zone(3, 1)?;
+    (0..20_000).for_each(|_| cluster.lay(Ambush { step: Step::Handoff, blow: Blow::Lose }));
+    cluster.inflict(Harm::Lag(30).on(FIRST));
+    play(&mut cluster, COUNT, 3000)?;
+    assert!((0..COUNT).all(|partition| cluster.leader(partition).is_some_and(|it| it != FIRST)));
+    Ok(())
+}
