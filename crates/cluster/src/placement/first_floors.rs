@@ -33,8 +33,9 @@ pub fn founding_floors(
     floors.collect()
 }
 
-/// Each zone's founding nodes, the first of every site before the second of any. The zones are in
-/// order of name.
+/// The first founding node of each site of each zone, and later ones if a group needs them. Those are
+/// the nodes that leaders are packed onto, so the directory adds few links that need heartbeats. The
+/// zones are in order of name.
 fn founders(topology: &Topology) -> Vec<Vec<Member>> {
     let mut depths = vec![0; topology.sites().len()];
     let mut zones: Vec<_> = topology.zones().iter().map(|zone| (&zone.name, Vec::new())).collect();
@@ -45,6 +46,8 @@ fn founders(topology: &Topology) -> Vec<Vec<Member>> {
     zones.sort_unstable();
     let members = |(_, mut nodes): (_, Vec<(u32, NodeId)>)| {
         nodes.sort_unstable();
+        let firsts = nodes.partition_point(|(depth, _)| *depth == 1);
+        nodes.truncate(firsts.max(Tolerance::REGIONAL.group_size()));
         nodes.into_iter().map(|(_, node)| Member::founding(node)).collect()
     };
     zones.into_iter().map(members).collect()
@@ -54,4 +57,22 @@ fn founders(topology: &Topology) -> Vec<Vec<Member>> {
 pub fn first_floor(address: &Address, configuration: Configuration) -> Floor {
     let descriptor = Descriptor::new(address).encode();
     Floor { ballot: Ballot::origin(0), configuration, leftovers: [].into(), descriptor }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use edgeward_topology::TopologyFile;
+
+    use super::*;
+
+    #[test]
+    fn the_directory_begins_on_the_first_node_of_every_site() {
+        let addresses = |node| (format!("{node}:1"), format!("{node}:2"));
+        let topology = Topology::new(TopologyFile::grid([1, 4, 3], |_, _| 0, addresses)).unwrap();
+        let floors = founding_floors(&topology, |_| true);
+        let members = floors.iter().flat_map(|(_, floor)| floor.configuration.members());
+        assert_eq!(BTreeSet::from_iter(members.map(|it| it.node.0)), [0, 3, 6, 9].into());
+    }
 }
