@@ -449,7 +449,11 @@ impl Cluster {
             (self.view().catalog().clone(), self.view().me(), self.view().zone());
         let nodes = &catalog.topology.zone(zone).nodes;
         nodes.iter().for_each(|node| self.monitor(*node, Pace::Slow));
-        observed_by(me.node, nodes).for_each(|node| self.monitor(node, Pace::Fast));
+        // A site's spare nodes need no close watch on each other, and heartbeats are all their work.
+        let is_first = catalog.topology.site(self.view().site()).nodes.first() == Some(&me.node);
+        if is_first || self.view().load(me.node).replicas > 0 {
+            observed_by(me.node, nodes).for_each(|node| self.monitor(node, Pace::Fast));
+        }
         partners(&catalog.topology, me.node).for_each(|node| self.monitor(node, Pace::Slow));
         self.known.choose_gateways(self.clock.instant);
     }

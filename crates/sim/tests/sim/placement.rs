@@ -173,3 +173,13 @@ fn a_move_inside_a_zone_copies_at_most_one_replica() -> Result<(), Violation> {
     }
     Ok(())
 }
+
+#[test]
+fn a_sites_spare_nodes_send_few_heartbeats() -> Result<(), Violation> {
+    let mut town = Town::new([1, 3, 3], 1)?;
+    town.play(&[], MINUTE)?;
+    let per_second = town.cluster.play(&[], 10_000)?.near.frames / 10;
+    // Of the 36 pairs of nodes, 21 have a node that holds something. Each end sends 25 a second.
+    assert!(per_second < 26 * 2 * 25, "{per_second}");
+    town.cluster.finish()
+}
