@@ -21,6 +21,16 @@ pub(crate) const LASTING_DETOUR: Duration = SLOW_HEARTBEAT.saturating_mul(60);
 /// How long a slow node has to hand off what it leads, before its peers elect other leaders.
 pub(crate) const STEP_ASIDE: Duration = DETECTION.saturating_mul(4);
 
+/// The least time for which an idle partition waits for a silent leader. With a random quarter on top,
+/// and a second successor's election timeout, the wait stays under 10 s.
+pub const IDLE_ELECTION: Duration = SLOW_HEARTBEAT.saturating_mul(6);
+/// How long a candidate may fetch a snapshot before the member that sends it would rather lead itself.
+pub const FETCH: Duration = SLOW_HEARTBEAT.saturating_mul(2);
+/// How long a request waits for a handoff that its sender has heard of, and its receiver has not.
+pub const HANDOFF: Duration = HEARTBEAT.saturating_mul(5);
+/// How long a request waits for a partition whose members are all down.
+pub const DARK_PARTITION: Duration = SLOW_HEARTBEAT;
+
 /// How long a link may be idle before a heartbeat is sent. Heartbeats are much of the work of a
 /// starved machine, so they are spaced out by some of the `margin` that their receiver allows.
 pub(crate) fn heartbeat(pace: Pace, margin: Duration) -> Duration {
@@ -46,6 +56,18 @@ pub(crate) fn first_contact(round_trip: Duration) -> Duration {
 /// How long after the last probe of a peer the next is sent, when it has been `suspect_for` so long.
 pub(crate) fn probe(suspect_for: Duration) -> Duration {
     (suspect_for / 4).clamp(heartbeat(Pace::Fast, Duration::ZERO), SLOW_HEARTBEAT)
+}
+
+/// The least time between two attempts to elect, after so many `failures`. It is short only while a
+/// request `is_waiting`. The caller stretches it at random, to twice as long at most.
+pub fn election(is_waiting: bool, round_trip: Duration, failures: u32) -> Duration {
+    let least = if is_waiting { DETECTION } else { SLOW_HEARTBEAT };
+    (least + round_trip * 3) * (1 << failures.min(2))
+}
+
+/// How long a cohort's pre-vote may take, after which each of its partitions asks for itself.
+pub fn cohort_pre_vote(margin: Duration) -> Duration {
+    DETECTION + margin
 }
 
 fn period(pace: Pace) -> Duration {

@@ -11,12 +11,12 @@ mod situation;
 
 use std::time::Duration;
 
-use edgeward_cluster::{Instant, Phase, SETTLING_GRACE, View, ms, regroup};
+use edgeward_cluster::{Instant, Phase, SETTLING_GRACE, View, regroup, timeouts};
 use edgeward_paxos::{Ballot, Configuration, Form, Member, is_majority};
 use edgeward_schema::{Pace, PreVoteReply, Reason};
 use rand::Rng;
 
-use parked::{HANDOFF_WITHIN, Parked};
+use parked::Parked;
 use pre_vote::Round;
 pub(crate) use pre_vote::reply;
 pub(crate) use situation::{Situation, Trouble, failed_leader, monitor_leader, successor};
@@ -25,16 +25,6 @@ use situation::{may_wait_for_leader, own_configuration, own_group, round_trip};
 use crate::core::Core;
 use crate::effect::{DirectoryTask, Effect, RequestKey};
 use crate::env::Env;
-
-/// The least election timeout while a request waits, besides three round trips.
-const ELECTION_TIMEOUT: Duration = ms(100);
-/// The same while none waits, and for a campaign.
-const BACKGROUND_TIMEOUT: Duration = ms(1000);
-/// The least time for which an idle partition waits for a silent leader. With its random quarter and
-/// another successor's timeout, the wait stays under 10 s.
-const IDLE_WAIT: Duration = ms(6000);
-/// How long a candidate may fetch a snapshot before the member that sends it would rather lead itself.
-const FETCH_WITHIN: Duration = ms(2000);
 
 pub(crate) struct Election {
     seen: Situation,
@@ -118,7 +108,7 @@ impl Election {
 
     pub(crate) fn on_transfer_reason(&mut self, reason: Reason, env: &mut Env) {
         self.transfer_reason = Some(reason);
-        env.wake(env.now() + HANDOFF_WITHIN);
+        env.wake(env.now() + timeouts::HANDOFF);
     }
 
     /// This node leads now. Gives back the parked requests, and returns why it was handed off to.
@@ -229,7 +219,7 @@ impl Election {
 
     /// Gives the campaign up once its time is over.
     fn advance_campaign(&mut self, core: &mut Core, env: &mut Env) {
-        let (now, timeout) = (env.now(), self.timeout(BACKGROUND_TIMEOUT, core, env.view()));
+        let (now, timeout) = (env.now(), self.timeout(false, core, env.view()));
         if now - self.since >= timeout && !core.snapshots().is_receiving() {
             self.failures += 1;
             core.replica_mut().resign();
@@ -272,11 +262,12 @@ impl Election {
     /// How long after `since` the next attempt is due.
     fn patience(&self, rival: Option<Member>, core: &Core, view: View) -> Duration {
         if rival.is_some_and(|rival| core.snapshots().is_fetched_by(rival, core.promised())) {
-            return FETCH_WITHIN;
+            return timeouts::FETCH;
         }
         let (is_awaited, is_fresh) = (!self.parked.is_empty(), self.is_first_attempt());
         let is_idle = !is_awaited && is_fresh && may_wait_for_leader(core, view);
-        let idle = IDLE_WAIT.mul_f32(if is_idle { 1.0 + self.jitter / 4.0 } else { 0.0 });
+        let idle =
+            timeouts::IDLE_ELECTION.mul_f32(if is_idle { 1.0 + self.jitter / 4.0 } else { 0.0 });
         // A new partition's first leader is whichever member its first request reaches.
         let is_first =
             || is_awaited && core.promised().round == 0 || successor(core, view) == Some(view.me());
@@ -284,21 +275,16 @@ impl Election {
             return idle;
         }
         let is_pressing = is_awaited && self.seen.trouble() == Trouble::Leaderless;
-        idle + self.timeout(
-            if is_pressing { ELECTION_TIMEOUT } else { BACKGROUND_TIMEOUT },
-            core,
-            view,
-        )
+        idle + self.timeout(is_pressing, core, view)
     }
 
     fn is_first_attempt(&self) -> bool {
         !self.has_failed() && matches!(self.step, Step::Waiting)
     }
 
-    /// From once to twice `least` with its round trips, and up to four times that after failures.
-    fn timeout(&self, least: Duration, core: &Core, view: View) -> Duration {
-        let least = (least + round_trip(core, view) * 3) * (1 << self.failures.min(2));
-        least.mul_f32(1.0 + self.jitter)
+    fn timeout(&self, is_waiting: bool, core: &Core, view: View) -> Duration {
+        timeouts::election(is_waiting, round_trip(core, view), self.failures)
+            .mul_f32(1.0 + self.jitter)
     }
 
     /// The node that it last promised to, if that is up and has not been seen to win.

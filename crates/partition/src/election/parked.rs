@@ -1,15 +1,10 @@
 //! Requests that wait at a replica for it to learn who leads.
 
-use std::time::Duration;
-
-use edgeward_cluster::{Instant, ms};
+use edgeward_cluster::{Instant, timeouts};
 
 use crate::core::Core;
 use crate::effect::{Effect, RequestKey};
 use crate::env::Env;
-
-/// How long a request waits for a handoff that its sender has heard of, and this node has not.
-pub(super) const HANDOFF_WITHIN: Duration = ms(200);
 
 #[derive(Default)]
 pub(super) struct Parked {
@@ -32,7 +27,7 @@ impl Parked {
 
     /// Gives back the requests that have nothing more to wait for.
     pub(super) fn release(&mut self, expects_election: bool, core: &Core, env: &mut Env) {
-        let (me, until) = (env.view().me(), self.since + HANDOFF_WITHIN);
+        let (me, until) = (env.view().me(), self.since + timeouts::HANDOFF);
         let may_wait = env.now() < until;
         self.keys.retain(|key| {
             let Some(heard_of) = env.shard().ballot_heard_of(*key) else { return false };

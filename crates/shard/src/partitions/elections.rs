@@ -4,18 +4,14 @@
 //! question: has that node failed? So each such *cohort* asks once, and its partitions then campaign.
 
 use std::collections::VecDeque;
-use std::time::Duration;
 
-use edgeward_cluster::{Instant, View, ms, regroup};
+use edgeward_cluster::{Instant, View, regroup, timeouts};
 use edgeward_partition::Cohort;
 use edgeward_paxos::{Configuration, Member, is_majority};
 use edgeward_schema::PeerMessage;
 
 use super::index::Index;
 use crate::traffic::Traffic;
-
-/// If a cohort's pre-vote is not won in this time, each of its partitions asks for itself.
-const PRE_VOTE_WITHIN: Duration = ms(100);
 
 /// A partition, and the configuration to campaign with if its cohort has won.
 type Turn = (Index, Option<Configuration>);
@@ -102,7 +98,7 @@ impl Elections {
 
 impl PreVote {
     fn start(cohort: Cohort, traffic: &mut Traffic, view: View) -> Self {
-        let until = view.now() + PRE_VOTE_WITHIN + view.margin(own_group(&cohort.1, view));
+        let until = view.now() + timeouts::cohort_pre_vote(view.margin(own_group(&cohort.1, view)));
         let mut new = Self { cohort, voters: Vec::new(), until, won: None, partitions: Vec::new() };
         if !new.count(view.me(), view) {
             new.ask(traffic, view);

@@ -17,7 +17,9 @@ mod recheck;
 
 use std::time::Duration;
 
-use edgeward_cluster::{Instant, TICK, View, first_successor, ms, successors, unavailable};
+use edgeward_cluster::{
+    Instant, TICK, View, first_successor, ms, successors, timeouts, unavailable,
+};
 use edgeward_partition::{Input, Partition, RequestKey};
 use edgeward_paxos::PartitionId;
 use edgeward_schema::{Answer, Failure, Fate, Hint, Operation, Outcome, Reply, Response, Stage};
@@ -37,9 +39,6 @@ use crate::traffic::Traffic;
 
 /// The pause before going round the same nodes again.
 const REST: Duration = ms(40);
-/// How long a request waits for a partition whose members are all down. That costs no message, whereas
-/// a refusal brings a retry, and each retry asks the directory again.
-const DARK_WAIT: Duration = ms(1000);
 
 pub(crate) struct Router {
     run_id: u32,
@@ -346,8 +345,9 @@ impl Router {
         }
         // The first search may have got no further than this zone, whose hint can be as stale.
         if searches > 1 && targets.is_empty() && !is_defunct(hint, view.topology()) {
+            // Waiting costs no message, whereas each retry after a refusal asks the directory again.
             let until = view.now() + REST;
-            if until < pending.arrived_at() + DARK_WAIT.min(pending.timeout() / 2) {
+            if until < pending.arrived_at() + timeouts::DARK_PARTITION.min(pending.timeout() / 2) {
                 return pending.set_place(Place::Resting { until });
             }
             return traffic.fail(key, unavailable([&hint.configuration].into_iter(), view), view);
