@@ -24,6 +24,8 @@ const LONG: usize = 8192;
 #[derive(Default)]
 pub(crate) struct Backlog {
     waiting: VecDeque<(Header, PeerMessage)>,
+    /// No request waits for the messages that collect old intents, so they mostly come last.
+    collections: VecDeque<(Header, PeerMessage)>,
     bytes: usize,
     busy_until: Instant,
     hold_until: Instant,
@@ -34,11 +36,12 @@ pub(crate) type Released = (Vec<Header>, Vec<PeerMessage>);
 
 impl Backlog {
     pub(crate) fn check_invariants(&self) {
-        assert_eq!(self.bytes, self.waiting.iter().map(|(_, it)| it.size()).sum::<usize>());
+        let all = self.waiting.iter().chain(&self.collections);
+        assert_eq!(self.bytes, all.map(|(_, it)| it.size()).sum::<usize>());
     }
 
     pub(crate) fn is_empty(&self) -> bool {
-        self.waiting.is_empty()
+        self.waiting.is_empty() && self.collections.is_empty()
     }
 
     /// A turn has begun with messages, elections or stranded requests left over from the last.
@@ -85,16 +88,25 @@ impl Backlog {
         };
         for message in messages.extract_if(.., must_wait) {
             self.bytes += message.size();
-            self.waiting.push_back((*header, message));
+            let is_collection = matches!(
+                message,
+                PeerMessage::Paxos(_, Message::Collect(_) | Message::Collected { .. })
+            );
+            let queue = if is_collection { &mut self.collections } else { &mut self.waiting };
+            queue.push_back((*header, message));
         }
     }
 
     /// One step's worth of the oldest messages.
     pub(crate) fn take(&mut self) -> Released {
-        let released: Released = self.waiting.drain(..STEP.min(self.waiting.len())).unzip();
+        let collections =
+            if self.waiting.is_empty() { STEP } else { 1 }.min(self.collections.len());
+        let others = self.waiting.drain(..STEP.min(self.waiting.len()));
+        let released: Released = others.chain(self.collections.drain(..collections)).unzip();
         self.bytes -= released.1.iter().map(PeerMessage::size).sum::<usize>();
         if self.is_empty() {
             self.waiting.shrink_to(STEP);
+            self.collections.shrink_to(STEP);
         }
         released
     }
