@@ -398,16 +398,24 @@ impl Router {
 /// The nodes to try for a partition, the best first: the leader, or its first successor if it has
 /// failed, so that a request waits where it will be served. The nearest members come next.
 fn targets(id: PartitionId, hint: &Hint, view: View) -> Vec<NodeId> {
-    let first = hint.leader.and_then(|leader| match view.has_failed(view.peers().member(leader)) {
-        true => first_successor(&hint.configuration, id, Some(leader), view).map(|it| it.node),
-        false => Some(leader),
-    });
+    let failed = hint.leader.filter(|leader| view.has_failed(view.peers().member(*leader)));
+    let first = match failed {
+        Some(_) => first_successor(&hint.configuration, id, failed, view).map(|it| it.node),
+        None => hint.leader,
+    };
     let members = successors(&hint.configuration, id, None).filter(|it| view.is_up(*it));
     let mut targets: Vec<_> = members.map(|it| it.node).filter(|it| Some(*it) != first).collect();
     targets.sort_by_key(|node| view.peers().round_trip(*node));
     targets.splice(..0, first);
     targets.retain(|node| *node != view.me().node);
-    targets.sort_by_cached_key(|node| view.zone_of(*node).is_none_or(|zone| view.is_dark(zone)));
+    // A distant leader may have failed with its whole zone, and finding that out would take a second
+    // timeout. The members in other zones know already, and pass the request on.
+    let is_doubtful = |node: NodeId| {
+        let is_with_it = failed.is_some_and(|it| view.zone_of(it) == view.zone_of(node));
+        is_with_it && !view.is_near(node) && !view.was_just_heard(node)
+            || view.zone_of(node).is_none_or(|zone| view.is_dark(zone))
+    };
+    targets.sort_by_cached_key(|node| is_doubtful(*node));
     targets
 }
 

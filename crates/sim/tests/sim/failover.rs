@@ -182,9 +182,31 @@ fn a_zone_that_returns_deposes_none_of_its_successors() -> Result<(), Violation>
     doomed.iter().for_each(|node| cluster.isolate(node));
     cluster.wait(5000)?;
     let before = elections(&cluster);
+    // Two nodes come back, and have requests for the partitions that the third one led.
+    cluster.heal();
+    cluster.isolate(NodeId(6));
+    for _ in 0..20 {
+        (0..PARTITIONS).for_each(|it| cluster.start_asking(NodeId(7), it, Operation::Locate));
+        cluster.wait(20)?;
+    }
     cluster.heal();
     cluster.settle()?;
     assert_eq!(elections(&cluster), before);
+    cluster.finish()
+}
+
+#[test]
+fn a_zone_that_holds_no_replica_finds_the_successor_at_once() -> Result<(), Violation> {
+    let mut cluster = led_by_one([5, 3, 1], Tolerance::REGIONAL)?;
+    let outsider = (cluster.all() - cluster.members(0)).iter().last().expect("there are six");
+    cluster.try_put(outsider, 0)?.expect("nothing has failed yet");
+    cluster.wait(60_000)?;
+    cluster.inflict(Harm::PowerCut.on(cluster.zone(ZoneId(0))));
+    let since = cluster.now_ms();
+    cluster.try_put(outsider, 0)?.expect("its successor serves it");
+    let took = cluster.now_ms() - since;
+    assert!(took < 500, "it took {took} ms of simulated time");
+    cluster.heal();
     cluster.finish()
 }
 
