@@ -178,7 +178,7 @@ impl Node {
         response
     }
 
-    /// Everything to append to the log. Calling this only while the log is idle is group commit.
+    /// Everything to append to the log. There is nothing until the last batch has been synced.
     pub fn poll_batch(&mut self) -> Option<Batch> {
         self.cluster.may_write_log().then(|| self.shard.poll_batch(self.cluster.view().now()))?
     }

@@ -131,7 +131,7 @@ impl Shard {
         self.inbox(view).on_frame(header, messages);
     }
 
-    /// Everything to append to the log. Calling this only while the log is idle is group commit.
+    /// Everything to append to the log. There is nothing until the last batch has been synced.
     pub fn poll_batch(&mut self, now: Instant) -> Option<Batch> {
         let write = self.partitions.outbox_mut().polled();
         self.disk_mut().wal_mut().take_batch(write, now)
@@ -139,11 +139,10 @@ impl Shard {
 
     /// The batches up to `through` are on disk, so the votes that rest on them may leave.
     pub fn on_synced(&mut self, through: Lsn, now: Instant) {
-        if let Some(write) = self.disk_mut().wal_mut().handle_synced(through, now) {
-            self.partitions.outbox_mut().handle_synced(write);
-            let wait = Duration::from_micros(self.disk().wal().sync_wait().longest_us.into());
-            self.partitions.usage_mut().intake_mut().on_sync(wait);
-        }
+        let write = self.disk_mut().wal_mut().handle_synced(through, now);
+        self.partitions.outbox_mut().handle_synced(write);
+        let wait = Duration::from_micros(self.disk().wal().sync_wait().longest_us.into());
+        self.partitions.usage_mut().intake_mut().on_sync(wait);
     }
 
     /// The view has a new catalog.

@@ -377,9 +377,7 @@ impl Cluster {
         let run_id = self.machines[id.index()].runs;
         let process = self.running(id);
         let starts_saving = process.node.poll_save().map(|it| process.saving = Some(it)).is_some();
-        if process.appending.is_none()
-            && let Some(batch) = process.node.poll_batch()
-        {
+        if let Some(batch) = process.node.poll_batch() {
             process.appending = Some(batch);
             self.use_disk(id, Event::Append(id, run_id));
         }

@@ -29,7 +29,6 @@ pub(super) struct NodeRun {
     disk: DiskThreads,
     tickets: Tickets,
     stage: Stage,
-    log_is_busy: bool,
     disk_is_low: bool,
     files_are_original: bool,
     /// The phase, and whether the node took requests.
@@ -62,7 +61,6 @@ impl NodeRun {
             disk,
             tickets: Tickets::new(),
             stage: Stage::Running,
-            log_is_busy: false,
             disk_is_low: false,
             files_are_original,
             reported: None,
@@ -172,10 +170,7 @@ impl NodeRun {
     /// Returns how many things the node was told.
     fn take(&mut self, driver: &mut Driver, now: Now, input: Input) -> Result<usize, Ending> {
         match input {
-            Input::Disk(DiskEvent::Synced(last)) => {
-                self.log_is_busy = false;
-                self.node.handle_synced(now, last);
-            }
+            Input::Disk(DiskEvent::Synced(last)) => self.node.handle_synced(now, last),
             Input::Disk(DiskEvent::Saved(id)) => self.node.handle_saved(now, id),
             Input::Disk(DiskEvent::PageReadResult(finished)) => {
                 self.node.handle_page_read(now, finished);
@@ -212,11 +207,7 @@ impl NodeRun {
     }
 
     fn drain_output(&mut self, driver: &mut Driver, now_us: u64) {
-        // What piles up during one sync makes the next batch: that is the group commit.
-        if !self.log_is_busy
-            && let Some(batch) = self.node.poll_batch()
-        {
-            self.log_is_busy = true;
+        if let Some(batch) = self.node.poll_batch() {
             self.disk.append(batch);
         }
         while let Some(read) = self.node.poll_page_read() {
@@ -240,7 +231,7 @@ impl NodeRun {
             }
         }
         self.tickets.answer(from_fn(|| self.node.poll_response()), &driver.port.shared, now_us);
-        while let Some(save) = self.node.poll_save() {
+        if let Some(save) = self.node.poll_save() {
             self.disk.save(save);
         }
     }

@@ -1,6 +1,5 @@
 //! The batch that is being filled while the last one is being synced.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use edgeward_cluster::{Instant, ms};
@@ -10,15 +9,13 @@ use edgeward_storage::{Batch, Lsn};
 
 /// A batch starts with room for as much as the last one held, up to this.
 const MAX_INITIAL_CAPACITY: usize = 256 << 10;
-
 /// No sync is expected to take longer than this, whatever the last one took.
 const SLOWEST_SYNC: Duration = ms(1000);
 
 /// Gathers log records into batches, and knows which are synced.
 pub(crate) struct WalBuffer {
     batch: Batch,
-    in_flight: VecDeque<InFlight>,
-    in_flight_bytes: usize,
+    in_flight: Option<InFlight>,
     synced: Lsn,
     /// The position once everything pushed is synced.
     pushed: Position,
@@ -54,8 +51,7 @@ impl WalBuffer {
     pub(crate) fn new(found: Position, replayed_bytes: u64) -> Self {
         Self {
             batch: Batch::after(found.synced),
-            in_flight: VecDeque::new(),
-            in_flight_bytes: 0,
+            in_flight: None,
             synced: found.synced,
             pushed: found,
             position: found,
@@ -98,9 +94,10 @@ impl WalBuffer {
         self.push_times.sum_us += u128::from(count) * u128::from(now.0);
     }
 
-    /// `write` is the last of the protocol's records that has been pushed.
+    /// What piles up during one sync makes the next batch, which is group commit. `write` is the last
+    /// of the protocol's records that has been pushed.
     pub(crate) fn take_batch(&mut self, write: WriteId, now: Instant) -> Option<Batch> {
-        if self.batch.is_empty() {
+        if self.batch.is_empty() || self.in_flight.is_some() {
             return None;
         }
         let last = self.batch.last();
@@ -108,25 +105,21 @@ impl WalBuffer {
         let PushTimes { dated, sum_us, first, .. } = std::mem::take(&mut self.push_times);
         let push_times = [Instant((sum_us / u128::from(dated)) as u64), first.unwrap_or(now)];
         let (position, bytes) = (self.pushed, self.batch.size());
-        self.in_flight_bytes += bytes;
-        self.in_flight.push_back(InFlight { last, bytes, write, position, since: now, push_times });
+        self.in_flight = Some(InFlight { last, bytes, write, position, since: now, push_times });
         self.bytes_written += self.batch.size_on_disk() as u64;
         let next = Batch::after(last).with_room(bytes.min(MAX_INITIAL_CAPACITY));
         Some(std::mem::replace(&mut self.batch, next))
     }
 
     /// Returns the last of the protocol's records that is now synced.
-    pub(crate) fn handle_synced(&mut self, through: Lsn, now: Instant) -> Option<WriteId> {
-        let mut write = None;
-        while let Some(done) = self.in_flight.pop_front_if(|batch| batch.last <= through) {
-            (self.synced, self.position, write) = (done.last, done.position, Some(done.write));
-            self.in_flight_bytes -= done.bytes;
-            let wait_us =
-                |since: Instant| now.0.saturating_sub(since.0).try_into().unwrap_or(u32::MAX);
-            let [mean_us, longest_us] = done.push_times.map(wait_us);
-            self.sync_wait = SyncWait { mean_us, longest_us };
-        }
-        write
+    pub(crate) fn handle_synced(&mut self, through: Lsn, now: Instant) -> WriteId {
+        let done = self.in_flight.take().expect("a batch was taken");
+        assert_eq!(done.last, through);
+        (self.synced, self.position) = (done.last, done.position);
+        let wait_us = |since: Instant| now.0.saturating_sub(since.0).try_into().unwrap_or(u32::MAX);
+        let [mean_us, longest_us] = done.push_times.map(wait_us);
+        self.sync_wait = SyncWait { mean_us, longest_us };
+        done.write
     }
 
     #[inline]
@@ -163,14 +156,14 @@ impl WalBuffer {
 
     #[inline]
     pub(crate) fn unsynced_bytes(&self) -> usize {
-        self.batch.size() + self.in_flight_bytes
+        self.batch.size() + self.in_flight.as_ref().map_or(0, |batch| batch.bytes)
     }
 
-    /// How much longer the oldest unfinished sync has taken than the last one's records waited. A
+    /// How much longer the sync under way has taken than the last one's records waited. A
     /// disk that is steadily slow has not stalled, and its node would otherwise come and go.
     pub(crate) fn waiting_for(&self, now: Instant) -> Duration {
         let usual = Duration::from_micros(self.sync_wait.longest_us.into()).min(SLOWEST_SYNC);
-        self.in_flight.front().map(|batch| now - (batch.since + usual)).unwrap_or_default()
+        self.in_flight.as_ref().map(|batch| now - (batch.since + usual)).unwrap_or_default()
     }
 }
 
@@ -189,18 +182,19 @@ mod tests {
     }
 
     #[test]
-    fn a_sync_counts_only_for_the_batches_that_it_covers() {
+    fn a_sync_counts_only_for_the_batch_that_it_covers() {
         let (mut wal, now) = (WalBuffer::new(FOUND, 0), Instant(0) + ms(100));
         let first = write(&mut wal, &LogRecord::Incarnations(Vec::new()), 0);
-        let second = write(&mut wal, &LogRecord::Boot(2), 30);
-        wal.push(&LogRecord::Boot(3));
+        wal.push(&LogRecord::Boot(2));
+        assert!(wal.take_batch(WriteId(0), now).is_none(), "it must wait for the first");
         assert_eq!((wal.position(), wal.waiting_for(now)), (FOUND, ms(100)));
 
-        assert_eq!(wal.handle_synced(first, now), Some(WriteId(first.0)));
+        assert_eq!(wal.handle_synced(first, now), WriteId(first.0));
         assert_eq!(wal.position(), Position { boot: 1, synced: first });
-        assert_eq!(wal.handle_synced(first, now), None);
 
-        assert_eq!(wal.handle_synced(second, now), Some(WriteId(second.0)));
+        let second = write(&mut wal, &LogRecord::Boot(2), 100);
+        wal.push(&LogRecord::Boot(3));
+        assert_eq!(wal.handle_synced(second, now), WriteId(second.0));
         assert_eq!(wal.position(), Position { boot: 2, synced: second });
     }
 

@@ -4,4 +4,5 @@ mod admission;
 mod forwarding;
 mod script;
 mod searching;
+mod sweeping;
 mod voting;
