@@ -39,6 +39,11 @@ impl Intake {
         self.bytes += bytes;
     }
 
+    /// The node had no memory for a piece. A disk that is always slow shows that by no added delay.
+    pub(crate) fn on_dropped(&mut self) {
+        self.rate = SLOWEST;
+    }
+
     #[inline]
     pub(crate) fn on_sync(&mut self, wait: Duration) {
         self.longest.1 = self.longest.1.max(wait);

@@ -60,6 +60,8 @@ struct Offer {
     /// Whether the head is to be sent, once the pages that go with it have been read.
     is_head_due: bool,
     has_left: bool,
+    /// Whether the head may have been lost, and is to be sent again in the next turn.
+    must_repeat: bool,
     /// The run of the receiver that has asked for pages, if any has.
     answered_by: Option<u32>,
 }
@@ -75,6 +77,7 @@ impl Sender {
                 // The size may be twice too much.
                 outgoing.take_turn((size / 2).min(PIECE_BYTES), env);
             }
+            Some(offer) if offer.must_repeat => outgoing.repeat_offer(replica, env),
             Some(offer) => {
                 let estimate = offer.size * outgoing.wanted.len() / offer.pages.len();
                 outgoing.take_turn(estimate.min(PIECE_BYTES), env);
@@ -129,8 +132,12 @@ impl Sender {
             let run_id = env.view().peers().run_id(outgoing.to.node);
             let is_answered = offer.answered_by.is_some() && offer.answered_by == run_id;
             if peers.contains(&outgoing.to.node) && offer.has_left && !is_answered {
-                offer.is_head_due = true;
-                outgoing.send_head(env);
+                // Thousands may be unanswered, and their pages would not fit in memory all at once.
+                offer.must_repeat = true;
+                match outgoing.is_awaited {
+                    true => outgoing.repeat_offer(replica, env),
+                    false => outgoing.ask_for_turn(replica, env),
+                }
             }
             env.push(Effect::AwaitsAnswers);
         }
@@ -198,15 +205,14 @@ impl Sender {
                 head: None,
                 is_head_due: false,
                 has_left: false,
+                must_repeat: false,
                 answered_by: None,
             });
             env.wake(env.now() + CHECK_EVERY);
             (outgoing.has_turn, outgoing.active_at) = (false, env.now());
             replica.send_snapshot(outgoing.to, outgoing.ballot, head.clone(), env.outbox());
             if !outgoing.is_awaited {
-                // Pages that do not go with the offer are charged for when they are sent.
-                let inline = if pages.len() <= INLINE_PAGES { size.min(PIECE_BYTES) } else { 0 };
-                outgoing.pay(inline, env);
+                outgoing.pay(inline_bytes(pages.len(), size), env);
             }
         }
     }
@@ -225,6 +231,7 @@ impl Sender {
             return;
         };
         let is_first = offer.answered_by.is_none();
+        offer.must_repeat = false;
         offer.answered_by = env.view().peers().run_id(from.node);
         let pages = pages.into_iter().take(WINDOW_PAGES);
         outgoing.wanted = pages.filter(|it| offer.pages.contains(it)).collect();
@@ -255,7 +262,8 @@ impl Outgoing {
     }
 
     fn wants_turn(&self) -> bool {
-        !self.has_turn && (!self.wanted.is_empty() || self.offer.is_none() && !self.is_awaited)
+        let is_head_queued = self.offer.as_ref().map_or(!self.is_awaited, |it| it.must_repeat);
+        !self.has_turn && (!self.wanted.is_empty() || is_head_queued)
     }
 
     /// Whether its receiver has voted for all that was offered.
@@ -314,6 +322,20 @@ impl Outgoing {
         self.prepaid = self.prepaid.saturating_sub(bytes);
     }
 
+    /// Sends the head again, unless the receiver has voted for the snapshot meanwhile.
+    fn repeat_offer(&mut self, replica: &Replica, env: &mut Env) {
+        let has_arrived = self.has_arrived(replica);
+        let offer = self.offer.as_mut().expect("only an offer is repeated");
+        offer.must_repeat = false;
+        if !has_arrived {
+            offer.is_head_due = true;
+            let bytes = OVERHEAD_BYTES + inline_bytes(offer.pages.len(), offer.size);
+            self.charge(bytes, env);
+            self.send_head(env);
+        }
+        self.ask_for_turn(replica, env);
+    }
+
     /// Sends a head that is due, unless the pages that go with it are being read.
     fn send_head(&mut self, env: &mut Env) {
         let Some(offer) = self.offer.as_mut().filter(|it| it.is_head_due) else { return };
@@ -352,6 +374,11 @@ impl Offer {
     fn piece_pages(&self) -> usize {
         pages_to_read(PIECE_BYTES, self.size, self.pages.len())
     }
+}
+
+/// How much of a state goes with its offer. The other pages are charged for when they are sent.
+fn inline_bytes(pages: usize, size: usize) -> usize {
+    if pages <= INLINE_PAGES { size.min(PIECE_BYTES) } else { 0 }
 }
 
 /// Drops the pages after the one that fills a message which has `bytes` already. Returns its size.

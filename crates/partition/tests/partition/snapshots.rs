@@ -268,3 +268,19 @@ fn a_member_that_returns_does_not_look_for_pages_that_it_deleted_while_its_head_
     host.finish_all_reads();
     assert!(!host.disk.logged_pages().is_empty());
 }
+
+#[test]
+fn an_offer_that_was_lost_waits_for_another_turn() {
+    let mut group = behind(0, 3);
+    turn(&mut group);
+    let leader = &mut group.hosts[0];
+    leader.effects.clear();
+    leader.handle(Input::Lost(&[NodeId(2)]));
+    leader.finish_all_reads();
+    assert!(take_steps(leader).is_empty(), "thousands of partitions would do so at once");
+    assert!(leader.effects.iter().any(|it| matches!(it, Effect::WantsSnapshotTurn(..))));
+    let offer = turn(&mut group);
+    assert!(charged(&group.hosts[0]) > 3 * VALUE_BYTES);
+    give_offer(&mut group, offer);
+    assert_eq!(group.commit(2), group.commit(0));
+}

@@ -213,6 +213,7 @@ impl<'a> Inbox<'a> {
                     && !self.partitions.has_room_for(Work::Snapshot, view) =>
             {
                 self.traffic.totals_mut().dropped_for_memory += 1;
+                self.partitions.usage_mut().intake_mut().on_dropped();
                 self.traffic.links_mut().note_dropped(from);
             }
             PeerMessage::SnapshotStep(id, ref step) if self.must_wait(id, step) => {
