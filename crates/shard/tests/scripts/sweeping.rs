@@ -24,8 +24,8 @@ fn a_sweep_that_only_tidies_is_spread_over_several_ticks() {
         }
         turns
     };
-    // The first ticks take the messages. A turn then visits 32 partitions.
-    (0..100).for_each(|_| _ = turns_in_tick());
-    let most = (0..700).map(|_| turns_in_tick()).max().expect("there were ticks");
+    // The partitions are saved after 5 s, and tidied after 15 s. A turn then visits 32 partitions.
+    (0..400).for_each(|_| _ = turns_in_tick());
+    let most = (0..400).map(|_| turns_in_tick()).max().expect("there were ticks");
     assert!((1..PARTITIONS / 32 / 2).contains(&most), "{most} turns came in a row");
 }
