@@ -112,6 +112,7 @@ impl<'a, S: FnMut(Save) -> Result<(), Error>> Replay<'a, S> {
             if record.installs_snapshot() {
                 partitions.run(index, traffic, view, Partition::load_head);
                 read_pages(*reader, partitions, traffic, view);
+                partitions.disk().error().map_or(Ok(()), Err)?;
             }
             partitions
                 .run(index, traffic, view, |partition, env| partition.replay(lsn, record, env));

@@ -220,7 +220,7 @@ impl Election {
     /// Gives the campaign up once its time is over.
     fn advance_campaign(&mut self, core: &mut Core, env: &mut Env) {
         let (now, timeout) = (env.now(), self.timeout(false, core, env.view()));
-        if now - self.since >= timeout && !core.snapshots().is_receiving() {
+        if now - self.since >= timeout && !core.snapshots().is_receiving(core.promised(), now) {
             self.failures += 1;
             core.replica_mut().resign();
             return env.wake_now();

@@ -10,7 +10,7 @@ mod timing;
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use edgeward_cluster::{Phase, View};
+use edgeward_cluster::{Instant, Phase, View};
 use edgeward_paxos::{Ballot, Member, Replica, Snapshot};
 use edgeward_schema::SnapshotStep;
 use edgeward_store::{PageId, State};
@@ -45,8 +45,9 @@ impl Snapshots {
         self.0.is_none()
     }
 
-    pub(crate) fn is_receiving(&self) -> bool {
-        self.incoming().is_some()
+    /// Whether a snapshot for this ballot is arriving, and its sender has not gone silent.
+    pub(crate) fn is_receiving(&self, ballot: Ballot, now: Instant) -> bool {
+        self.incoming().is_some_and(|incoming| incoming.is_arriving(ballot, now))
     }
 
     /// Whether `member` is a candidate that waits for a snapshot from this node.

@@ -5,12 +5,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use edgeward_cluster::{Instant, ms};
-use edgeward_paxos::{Member, Snapshot};
+use edgeward_paxos::{Ballot, Member, Snapshot};
 use edgeward_schema::{Lane, SnapshotStep};
 use edgeward_store::{PageId, State};
 use edgeward_topology::NodeId;
 
-use super::timing::{RECEIVER_GIVES_UP, WINDOW_PAGES, pages_to_read};
+use super::timing::{RECEIVER_GIVES_UP, SENDER_GIVES_UP, WINDOW_PAGES, pages_to_read};
 use crate::content::Content;
 use crate::effect::Effect;
 use crate::env::{Env, Item, StoredRecord};
@@ -62,6 +62,10 @@ impl Incoming {
     pub(super) fn is_newer_than(&self, other: &Snapshot) -> bool {
         let rank = |snapshot: &Snapshot| (snapshot.ballot, snapshot.chosen.through);
         rank(&self.snapshot) > rank(other)
+    }
+
+    pub(super) fn is_arriving(&self, ballot: Ballot, now: Instant) -> bool {
+        self.snapshot.ballot == ballot && now - self.active_at < SENDER_GIVES_UP
     }
 
     pub(super) fn is_abandoned(&self, now: Instant) -> bool {

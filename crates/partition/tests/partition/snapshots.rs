@@ -5,11 +5,11 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use edgeward_partition::{Effect, Input, Item, Partition};
 use edgeward_paxos::{Configuration, Floor, Intents};
-use edgeward_schema::{PeerMessage, Row, SnapshotStep, decode};
+use edgeward_schema::{PeerMessage, PreVote, Row, SnapshotStep, decode};
 use edgeward_store::{PageId, State};
 use edgeward_topology::NodeId;
 
-use crate::group::{ALL, Group};
+use crate::group::{ALL, Group, start_pre_vote};
 use crate::host::{Host, member};
 
 const TURN: Input = Input::SnapshotTurn(NodeId(2));
@@ -283,4 +283,19 @@ fn an_offer_that_was_lost_waits_for_another_turn() {
     assert!(charged(&group.hosts[0]) > 3 * VALUE_BYTES);
     give_offer(&mut group, offer);
     assert_eq!(group.commit(2), group.commit(0));
+}
+
+#[test]
+fn a_candidate_does_not_wait_for_a_snapshot_that_the_failed_leader_left_unfinished() {
+    let mut group = behind(0, 20);
+    offer_and_ask(&mut group);
+    let [_, voter, asker] = &mut group.hosts;
+    let ballot = asker.partition.replica().acceptor().promised();
+    asker.handle(Input::PreVote(member(0), PreVote::Ended(ballot)));
+    start_pre_vote(asker);
+    asker.take_sent(|to, _| to == 1).into_iter().for_each(|(_, it)| voter.receive(2, it));
+    voter.take_sent(|to, _| to == 2).into_iter().for_each(|(_, it)| asker.receive(1, it));
+    assert!(asker.partition.replica().is_candidate());
+    asker.wait(3000);
+    assert!(!asker.partition.replica().is_candidate());
 }
