@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
-use edgeward_lab::{Experiment, Host, Report, RunOptions};
+use edgeward_lab::{Experiment, Host, Report, RunOptions, SdkBenchmark};
 use tokio::signal::unix::{SignalKind, signal};
 
 #[derive(clap::Args)]
@@ -39,6 +39,8 @@ enum Action {
         #[arg(long)]
         found: bool,
     },
+    /// Compare SDKs' latency with the Rust SDK's on a scenario's load, and find their most writes a second
+    Sdks(SdksArgs),
     /// Be the Rust SDK's driver: read orders as lines of JSON, and print the answers
     Driver {
         /// A JSON object that maps nodes' client addresses to the addresses to dial instead
@@ -99,6 +101,24 @@ struct RunArgs {
     external_nodes: bool,
 }
 
+#[derive(clap::Args)]
+struct SdksArgs {
+    #[command(flatten)]
+    experiment: ExperimentArgs,
+    /// A command that runs an SDK's driver, such as sdk/typescript/driver. May be repeated
+    #[arg(long = "driver", value_name = "COMMAND")]
+    drivers: Vec<String>,
+    /// How many times to run each SDK
+    #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u64).range(1..))]
+    rounds: u64,
+    /// How long each of a run's four floods lasts
+    #[arg(long, value_parser = humantime::parse_duration, default_value = "4s")]
+    flood: Duration,
+    /// A folder in which to keep the nodes' disks during the runs
+    #[arg(long, value_name = "DIR", default_value = ".")]
+    data: PathBuf,
+}
+
 pub(crate) fn run(args: Args) -> Result<()> {
     match args.action {
         Action::Run(args) => conclude(&run_scenario(args)?),
@@ -109,6 +129,14 @@ pub(crate) fn run(args: Args) -> Result<()> {
         }
         Action::Nodes { experiment, data, found } => {
             edgeward_lab::serve_nodes(&experiment.resolve()?, &data, found)
+        }
+        Action::Sdks(SdksArgs { experiment, drivers, rounds, flood, data }) => {
+            ensure!(experiment.hosts.is_empty(), "the SDKs are compared on one machine");
+            let benchmark =
+                SdkBenchmark { experiment: experiment.resolve()?, drivers, rounds, flood };
+            let scratch = tempfile::Builder::new().prefix("run-").tempdir_in(data)?;
+            remove_on_interrupt(scratch.path())?;
+            edgeward_lab::benchmark_sdks(&benchmark, &std::path::absolute(scratch.path())?)
         }
         Action::Driver { routes, sites } => edgeward_lab::sdks::drive_rust(&routes, &sites),
     }

@@ -5,6 +5,7 @@ use std::io::{BufRead, BufReader, Write};
 use std::process::{Child, ChildStdin, ChildStdout, Command, Stdio};
 use std::sync::{Arc, Mutex, mpsc};
 use std::thread;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use edgeward_local::Cluster;
@@ -63,6 +64,12 @@ impl Driver {
     /// The name that it was started with.
     pub fn name(&self) -> &str {
         &self.name
+    }
+
+    /// The CPU time that its process has used.
+    pub fn cpu_time(&self) -> Result<Duration> {
+        let usage = crate::machine::usage(self.process.id()).context("the driver has ended")?;
+        Ok(Duration::from_micros(usage.cpu_us))
     }
 
     /// A watch gets any number of answers, and every other order one, unless the process ends.
