@@ -13,7 +13,7 @@ import { chromium } from "playwright-core";
 
 const { EDGEWARD: BINARY, CHROMIUM } = process.env;
 /** Only a test that is going to fail waits this long. */
-const PATIENCE_MS = 90_000;
+export const PATIENCE_MS = 90_000;
 
 export async function startDemo(...flags) {
   const folder = mkdtempSync(join(tmpdir(), "edgeward-console-"));

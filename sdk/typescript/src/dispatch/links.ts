@@ -55,8 +55,9 @@ export class Links {
   #links = new Map<number, Link>();
   /** Nearest first. */
   #tiers: Tier[] = [];
-  /** How many tiers have streams, and since when. */
+  /** How many tiers should have streams, their links, and since when. */
   #reach = HOME_TIERS;
+  #inReach: readonly Link[] = [];
   #reachedAt = 0;
   #siteLeader: number | undefined;
 
@@ -80,7 +81,7 @@ export class Links {
       });
       return { links, roundTripMs };
     });
-    this.#reach = Math.min(this.#reach, tiers.length);
+    this.#setReach(Math.min(this.#reach, tiers.length));
     this.#reachedAt = now;
     const inReach = new Set(this.#inReach);
     return [...old.values()].flatMap((link) => (inReach.has(link) ? [] : this.#rest(now, link)));
@@ -88,7 +89,7 @@ export class Links {
 
   /** Ends every connection, to be opened again at once, and gives the streams among them. */
   closeAll(now: number): Stream[] {
-    this.#reach = HOME_TIERS;
+    this.#setReach(HOME_TIERS);
     this.#reachedAt = now;
     this.#siteLeader = undefined;
     return [...this.#links.values()].flatMap((link) => this.#rest(now, link));
@@ -110,7 +111,7 @@ export class Links {
   }
 
   get streams(): Stream[] {
-    return this.#inReach.flatMap((link) => link.stream ?? []);
+    return this.#inReach.map((link) => link.stream).filter((stream) => stream !== undefined);
   }
 
   get bestStanding(): number {
@@ -134,7 +135,7 @@ export class Links {
 
   /** Whether most nodes of this zone have lately been silent, and have spoken again. */
   isZoneStarved(now: number): boolean {
-    const links = this.#tiers.slice(0, HOME_TIERS).flatMap((tier) => tier.links);
+    const links = this.#inReach.filter((link) => link.tier < HOME_TIERS);
     return 2 * links.filter((link) => link.stream?.keepalive.isStarved(now)).length > links.length;
   }
 
@@ -186,8 +187,9 @@ export class Links {
     }
   }
 
-  get #inReach(): Link[] {
-    return this.#tiers.slice(0, this.#reach).flatMap((tier) => tier.links);
+  #setReach(reach: number): void {
+    this.#reach = reach;
+    this.#inReach = this.#tiers.slice(0, reach).flatMap((tier) => tier.links);
   }
 
   /** Reaches further out, or less far, as the nearer tiers allow. */
@@ -201,7 +203,7 @@ export class Links {
         this.#reach < this.#tiers.length &&
         (haveAllFailed || now - this.#reachedAt >= patienceMs)
       ) {
-        this.#reach++;
+        this.#setReach(this.#reach + 1);
         this.#reachedAt = now;
       }
     } else if (
@@ -209,7 +211,7 @@ export class Links {
       last.links.every((link) => link.stream?.isIdle ?? true)
     ) {
       for (const link of last.links) this.#rest(now, link);
-      this.#reach--;
+      this.#setReach(this.#reach - 1);
     }
   }
 

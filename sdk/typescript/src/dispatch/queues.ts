@@ -107,12 +107,13 @@ export class Timers<Value> {
   /** Clears the timers that are due, and gives their values. */
   takeDue(now: number): Value[] {
     const due: Value[] = [];
-    // A laptop that wakes up has hours to pass over.
-    const isFarBehind = now - this.#next > 1000;
-    const times = isFarBehind
-      ? [...this.#buckets.keys()].filter((ms) => ms <= now).sort((a, b) => a - b)
-      : Array.from({ length: Math.floor(now) + 1 - this.#next }, (_, at) => this.#next + at);
-    for (const ms of times) this.#buckets.get(ms)?.forEach((value) => due.push(value));
+    const take = (ms: number) => this.#buckets.get(ms)?.forEach((value) => due.push(value));
+    if (now - this.#next < 1000) {
+      for (let ms = this.#next; ms <= now; ms++) take(ms);
+    } else {
+      // A laptop that wakes up has hours to pass over.
+      for (const ms of this.#buckets.keys()) if (ms <= now) take(ms);
+    }
     this.#next = Math.floor(now) + 1;
     for (const value of due) this.clear(value);
     return due;

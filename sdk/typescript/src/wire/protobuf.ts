@@ -13,7 +13,7 @@ const INITIAL_BYTES = 4096;
 /** A writer gives up a buffer that one large message has grown beyond this. */
 const KEPT_BYTES = 1 << 18;
 
-/** Writes a message. A field whose value is `undefined` is left out. */
+/** Writes a message. A number that is `undefined` is left out. */
 export class Writer {
   #buffer = new Uint8Array(INITIAL_BYTES);
   #length = 0;
@@ -54,10 +54,13 @@ export class Writer {
     return this.uint64(field, (value << 1n) ^ (value >> 63n));
   }
 
-  bytes(field: number, value: Bytes | undefined): this {
-    if (value === undefined || (typeof value === "string" && this.#shortAscii(field, value))) {
-      return this;
-    }
+  optionalBytes(field: number, value: Bytes | undefined): this {
+    return value === undefined ? this : this.bytes(field, value);
+  }
+
+  /** A value that is missing is an error, since a node would take it for an empty one. */
+  bytes(field: number, value: Bytes): this {
+    if (typeof value === "string" && this.#shortAscii(field, value)) return this;
     const bytes = toBytes(value);
     if (!ArrayBuffer.isView(bytes) || bytes.BYTES_PER_ELEMENT !== 1) {
       throw new TypeError(`expected a string or a Uint8Array, and got ${typeof value}`);

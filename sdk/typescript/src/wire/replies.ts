@@ -1,5 +1,4 @@
-// Decodes what a node sends. The numbers are those of the fields in edgeward.proto, against which
-// test/wire.test.ts checks them.
+// Decodes what a node sends. The numbers are those of the fields in edgeward.proto.
 
 import { FATES, type Failure, REASONS, type Reason } from "../errors.js";
 import type { ActionResult } from "../transaction.js";

@@ -1,5 +1,4 @@
-// Encodes what a client sends. The numbers are those of the fields in edgeward.proto, against which
-// test/wire.test.ts checks them.
+// Encodes what a client sends. The numbers are those of the fields in edgeward.proto.
 
 import type { Bytes } from "../bytes.js";
 import { EdgewardError, refused } from "../errors.js";
@@ -46,7 +45,7 @@ export const count = (at: Address, range: Range) =>
 export const outcome = (at: Address, id: string) => request(8, at, (to) => to.bytes(3, id));
 
 export const watch = (at: Address, prefix?: Bytes, after?: bigint) =>
-  request(9, at, (to) => to.bytes(3, prefix).uint64(4, after));
+  request(9, at, (to) => to.optionalBytes(3, prefix).uint64(4, after));
 
 export const put = (at: Address, id: string, key: Bytes, value: Bytes, ttlMs?: number) =>
   request(4, at, (to) => to.bytes(3, id).bytes(4, key).bytes(5, value).uint(6, millis(ttlMs)));
@@ -95,7 +94,8 @@ export const locate = (at: Address) => request(13, at);
 
 export const move = (at: Address, site: string) => request(14, at, (to) => to.bytes(3, site));
 
-export const pin = (at: Address, site?: string) => request(15, at, (to) => to.bytes(3, site));
+export const pin = (at: Address, site?: string) =>
+  request(15, at, (to) => to.optionalBytes(3, site));
 
 export const hello = (token: string, site: string) =>
   encode((to) => to.bytes(1, token).bytes(2, site));
@@ -122,9 +122,9 @@ export const writeDemand = (batch: Writer, demand: number) => batch.uint(3, dema
 
 function writeRange(to: Writer, first: number, { start, end, prefix }: Range): Writer {
   return to
-    .bytes(first, start)
-    .bytes(first + 1, end)
-    .bytes(first + 2, prefix);
+    .optionalBytes(first, start)
+    .optionalBytes(first + 1, end)
+    .optionalBytes(first + 2, prefix);
 }
 
 function writeCondition(to: Writer, condition: Condition): Writer {

@@ -15,7 +15,7 @@ export interface TransferRecord {
 
 export function writeRecord({ keyspace, name, key, value, version }: TransferRecord): Uint8Array {
   return encode((to) =>
-    to.bytes(1, keyspace).bytes(2, name).bytes(3, key).bytes(4, value).uint64(5, version),
+    to.bytes(1, keyspace).bytes(2, name).bytes(3, key).optionalBytes(4, value).uint64(5, version),
   );
 }
 

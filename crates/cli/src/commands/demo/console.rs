@@ -26,6 +26,7 @@ use serde::Deserialize;
 use serde_json::{Value as Json, json};
 use tokio::net::TcpListener;
 
+use super::game::{self, Game};
 use super::players::Town;
 
 pub(super) struct Console {
@@ -38,6 +39,7 @@ pub(super) struct Console {
 struct Stage {
     cluster: Arc<Cluster>,
     town: Arc<Town>,
+    game: Arc<Game>,
 }
 
 #[derive(Deserialize)]
@@ -89,11 +91,16 @@ impl Console {
     }
 
     /// The key is in the fragment, which browsers send to nobody.
-    pub(super) fn link(&self) -> String {
-        format!("http://{}/console/#demo={}", self.address, self.key)
+    pub(super) fn link(&self, page: &str) -> String {
+        format!("http://{}/{page}/#demo={}", self.address, self.key)
     }
 
-    pub(super) async fn serve(self, cluster: Arc<Cluster>, town: Arc<Town>) -> Result<()> {
+    pub(super) async fn serve(
+        self,
+        cluster: Arc<Cluster>,
+        town: Arc<Town>,
+        game: Arc<Game>,
+    ) -> Result<()> {
         let expected = blake3::hash(format!("Bearer {}", self.key).as_bytes());
         let router = Router::new()
             .route("/v1/get-overview", get(overview))
@@ -107,8 +114,10 @@ impl Console {
             .route("/v1/watch", post(watch))
             .route("/demo/state", get(state))
             .route("/demo/{act}/{extent}/{name}", post(act))
+            .route("/game/join", post(join))
             .route_layer(from_fn_with_state(expected, admit))
-            .with_state(Stage { cluster, town })
+            .with_state(Stage { cluster, town, game })
+            .merge(game::pages())
             .merge(edgeward_server::console::pages());
         Ok(axum::serve(self.listener, router).await?)
     }
@@ -178,9 +187,13 @@ async fn watch(State(stage): State<Stage>, Asked(asked): Asked<api::WatchRequest
     Body::from_stream(stream::iter([first]).chain(rest).map(line)).into_response()
 }
 
-async fn state(State(Stage { cluster, town }): State<Stage>) -> Response {
+async fn state(State(Stage { cluster, town, .. }): State<Stage>) -> Response {
     let killed: Vec<_> = cluster.nodes().iter().filter(|it| cluster.pid(**it).is_none()).collect();
     answer(Ok(json!({ "killed": killed, "players": town.players() })))
+}
+
+async fn join(State(stage): State<Stage>) -> Response {
+    answer(stage.game.join().await)
 }
 
 async fn act(

@@ -1,6 +1,7 @@
 //! `edgeward demo`.
 
 mod console;
+mod game;
 mod players;
 
 use std::path::{Path, PathBuf};
@@ -14,6 +15,7 @@ use edgeward_topology::{NodeId, Topology, TopologyFile};
 use tokio::signal::unix::{SignalKind, signal};
 
 use self::console::Console;
+use self::game::Game;
 use self::players::Town;
 use super::local_pages::LocalPages;
 
@@ -75,16 +77,17 @@ pub(crate) fn run(args: &Args) -> Result<()> {
         let demo = Demo::of(&cluster)?;
         let environment = demo.write_script(&folder)?;
         let town = Town::start(cluster.clone(), &demo, args.players).await?;
+        let game = Arc::new(Game::new(town.onlooker().clone(), &demo)?);
         let announced = demo.announce();
         if let Err(error) = &announced {
             println!(
                 "Commands will not find the demo ({error}) until you load the variables below."
             );
         }
-        describe(&cluster, &environment, &console.link());
+        describe(&cluster, &environment, &console);
         tokio::select! {
             failed = restart_fallen(&cluster) => failed?,
-            failed = console.serve(cluster.clone(), town) => failed?,
+            failed = console.serve(cluster.clone(), town, game) => failed?,
             _ = interrupt.recv() => {}
             _ = terminate.recv() => {}
             _ = hangup.recv() => return cluster.kill_all(),
@@ -123,7 +126,7 @@ fn start(args: &Args, folder: &Path) -> Result<Cluster> {
     Ok(cluster)
 }
 
-fn describe(cluster: &Cluster, environment: &Path, link: &str) {
+fn describe(cluster: &Cluster, environment: &Path, console: &Console) {
     let topology = cluster.topology();
     let pid = |node| cluster.pid(node).map_or("-".into(), |pid| pid.to_string());
     println!("\n  zone             site        node  clients connect to  process");
@@ -155,8 +158,11 @@ Web pages on this machine can use the nodes too: see docs/websocket.md.
 Logs are in {folder}/n*/log.
 
 Watch it all, and kill a zone: {link}
+Play a small game on it: {game}
 
 Ready. Ctrl-C stops everything.",
+        link = console.link("console"),
+        game = console.link("game"),
         environment = environment.display(),
         first = topology.nodes().next().expect("the demo has nodes").client_address,
         victim = pid(seattle),

@@ -54,6 +54,10 @@ pub(super) struct Player {
     in_doubt: i64,
 }
 
+pub(super) fn random_name() -> &'static str {
+    NAMES.split_whitespace().choose(&mut rand::rng()).expect("there are names")
+}
+
 impl Town {
     pub(super) async fn start(cluster: Arc<Cluster>, demo: &Demo, count: u16) -> Result<Arc<Self>> {
         let (topology, ca) = (cluster.topology(), std::fs::read(&demo.ca)?);
