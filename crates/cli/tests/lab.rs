@@ -197,7 +197,7 @@ fn the_load_can_run_apart_from_its_nodes() {
 /// With no other SDK to compare, only a request that fails can fail the benchmark.
 #[test]
 fn the_benchmark_of_sdks_plays_a_scenario_through_a_driver() {
-    let _machine = MACHINE.lock().unwrap_or_else(PoisonError::into_inner);
+    let _turn = MACHINE.lock().unwrap_or_else(PoisonError::into_inner);
     let folder = tempfile::tempdir().expect("there is room");
     let flags = "--rounds 1 --flood 100ms --set duration_s=1 --set warm_up_s=0 \
         --set load.deadline_s=60 --set partitions.count=50 --set load.writes_per_s=200 \

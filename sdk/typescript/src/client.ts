@@ -1,5 +1,7 @@
 // A connection to a cluster.
 
+/// <reference lib="esnext.disposable" preserve="true" />
+
 import { type Bytes, toText } from "./bytes.js";
 import { routeOf } from "./dispatch/call.js";
 import type { Stats } from "./dispatch/dispatcher.js";
