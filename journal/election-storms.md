@@ -28,7 +28,7 @@ after 400 ms; and copies to the new second zone began at once, on the same threa
   `storm_until`, two seconds ahead at most, and until then nothing is retried, no second successor
   stands, and copies and repairs wait. The loss of one node makes that a quarter of a second.
 
-We took the last. We also stopped asking other zones in a trial when the leader's whole group is silent,
+We took the last, which [acknowledged links](acknowledged-links.md) have since made needless. We also stopped asking other zones in a trial when the leader's whole group is silent,
 which saves a long round trip: only that group could have objected, and witnesses never do.
 
 ## First result
