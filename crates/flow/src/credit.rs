@@ -4,6 +4,7 @@
 //! watches and calls that wait for long are all accounted for here.
 
 use crate::excess::Excess;
+use crate::slow_start::SlowStart;
 use crate::window::cost;
 
 /// A call stops counting after one to two of these. It then waits for a lost quorum or the like,
@@ -27,6 +28,7 @@ pub struct Credit {
     /// The cost of the unanswered calls that came in this epoch, and in the one before.
     held: [u32; 2],
     mean_cost: f32,
+    slow_start: SlowStart,
     excess: Excess,
 }
 
@@ -56,6 +58,7 @@ impl Credit {
             epoch: now_us / EPOCH_US,
             held: [0; 2],
             mean_cost: 1.0,
+            slow_start: SlowStart::default(),
             excess: Excess::new(now_us),
         }
     }
@@ -71,6 +74,7 @@ impl Credit {
     pub fn hold(&mut self, bytes: usize) -> Hold {
         let cost = cost(bytes);
         self.held[0] += cost;
+        self.slow_start.on_call(cost);
         self.mean_cost += (cost as f32 - self.mean_cost) / MEAN_OF_CALLS;
         Hold { cost, epoch: self.epoch }
     }
@@ -96,13 +100,17 @@ impl Credit {
     /// What to tell the client in the next batch.
     pub fn grant(&mut self, window: u32, now_us: u64) -> Grant {
         self.advance(now_us);
+        let is_waiting = self.held != [0; 2] || self.received >= self.granted.max(1);
+        self.slow_start.update(self.held[0] + self.held[1], now_us);
         self.granted = self.received + self.room(window);
-        let is_excess = self.excess.update(self.demand, self.received - self.refused, now_us);
+        let is_excess =
+            self.excess.update(self.demand, self.received - self.refused, is_waiting, now_us);
         Grant { call_limit: self.granted, max_wait_ms: if is_excess { MAX_WAIT_MS } else { 0 } }
     }
 
     /// How many more calls fit the window. The last may go over it.
     fn room(&self, window: u32) -> u64 {
+        let window = window.min(self.slow_start.ceiling());
         (window.saturating_sub(self.held[0] + self.held[1]) as f32 / self.mean_cost).ceil() as u64
     }
 
@@ -139,7 +147,9 @@ mod tests {
     fn large_calls_get_fewer_places_but_always_one() {
         let mut credit = Credit::new(0);
         send(&mut credit, 200, 1 << 20, 0).into_iter().for_each(|hold| credit.release(hold));
-        assert_eq!([128, 16000].map(|it| credit.grant(it, 0).call_limit), [201, 204]);
+        assert_eq!(credit.grant(128, 0).call_limit, 201);
+        let limits = (1..9).map(|step| credit.grant(16000, step * 50_000).call_limit);
+        assert_eq!(limits.max(), Some(204));
     }
 
     #[test]

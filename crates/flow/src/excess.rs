@@ -4,19 +4,20 @@
 //! should wait. Under excess load it never does, so they should fail early. The load is in excess
 //! if the client's demand outruns a node that serves the stream at about its usual rate.
 
-/// Rates are compared over periods of this length.
+/// Rates are compared over periods of this length, or longer if the node does not get to run.
 const PERIOD_US: u64 = 250_000;
 /// A burst is shorter than this many periods.
 const BURST_PERIODS: u32 = 2;
-/// A node that has slowed down gets this many periods to get back to its full rate.
-const RECOVERY_PERIODS: u32 = 4;
-/// A stream that has been behind for this many periods is in excess, whatever the cause. It is
-/// also the number of periods over which the usual rate is averaged.
-const STALL_PERIODS: u32 = 32;
+/// A stream that has been behind for this long is in excess, whatever the cause.
+const LONGEST_STALL_US: u64 = 12_000_000;
+/// The usual rate is averaged over about this many periods.
+const USUAL_PERIODS: f32 = 32.0;
 /// A node has slowed down if it serves less than this share of the usual rate.
 const SLOWED_SHARE: f32 = 0.5;
 /// So it has if it serves fewer calls than this in a period, which is a quarter of the least window.
 const SLOWED_RATE: f32 = 32.0;
+/// Demand of this many times the usual rate is a spike, for which a slowdown is no excuse.
+const SPIKE_FACTOR: f32 = 4.0;
 /// Demand must outrun service by this factor, since a few calls are always on their way.
 const BEHIND_FACTOR: f32 = 1.05;
 
@@ -27,45 +28,64 @@ pub(crate) struct Excess {
     /// The totals when the period began.
     demand: u64,
     taken: u64,
+    /// Whether the client was waiting for the node when the period began.
+    was_waiting: bool,
     /// In calls a period.
     usual_rate: f32,
-    /// For how many periods in a row the node has fallen behind.
-    periods_behind: u32,
-    /// For how many of the latest of those it had no excuse.
+    /// The end of the last period in which the node kept up.
+    kept_up_us: u64,
+    /// A node that has slowed down gets as long again to catch up, until this time.
+    excused_until_us: u64,
+    /// For how many periods in a row the node has fallen behind with no excuse.
     periods_outrun: u32,
-    /// For how many more periods a slowdown is an excuse.
-    periods_excused: u32,
 }
 
 impl Excess {
     pub(crate) fn new(now_us: u64) -> Self {
-        Self { period_start_us: now_us, ..Self::default() }
+        Self { period_start_us: now_us, kept_up_us: now_us, ..Self::default() }
     }
 
     /// Takes the stream's totals, and returns whether the load is in excess.
-    pub(crate) fn update(&mut self, demand: u64, taken: u64, now_us: u64) -> bool {
+    pub(crate) fn update(
+        &mut self,
+        demand: u64,
+        taken: u64,
+        is_waiting: bool,
+        now_us: u64,
+    ) -> bool {
         let elapsed_us = now_us.saturating_sub(self.period_start_us);
         if elapsed_us >= PERIOD_US {
             let rate = |total: u64, before: u64| {
                 total.saturating_sub(before) as f32 * PERIOD_US as f32 / elapsed_us as f32
             };
-            self.end_period(rate(demand, self.demand), rate(taken, self.taken));
+            self.end_period(rate(demand, self.demand), rate(taken, self.taken), now_us);
             (self.period_start_us, self.demand, self.taken) = (now_us, demand, taken);
+            self.was_waiting = is_waiting;
         }
         self.periods_outrun >= BURST_PERIODS
     }
 
-    fn end_period(&mut self, demand_rate: f32, rate: f32) {
+    fn end_period(&mut self, demand_rate: f32, rate: f32, now_us: u64) {
         let is_behind = demand_rate > rate * BEHIND_FACTOR;
-        self.periods_behind = if is_behind { self.periods_behind.saturating_add(1) } else { 0 };
         let has_slowed = is_behind && rate < SLOWED_RATE.max(self.usual_rate * SLOWED_SHARE);
-        if has_slowed && self.periods_outrun < BURST_PERIODS {
-            self.periods_excused = 1 + RECOVERY_PERIODS;
+        let is_spike =
+            self.usual_rate > SLOWED_RATE && demand_rate > self.usual_rate * SPIKE_FACTOR;
+        // A waiting client pings, so only a node that stands still makes a period long. Such a node
+        // has not read the client's demand either.
+        let elapsed_us = now_us - self.period_start_us;
+        let stood_still = self.was_waiting && elapsed_us > 2 * PERIOD_US;
+        if stood_still || has_slowed && !is_spike && self.periods_outrun < BURST_PERIODS {
+            let slowed_us = if stood_still { elapsed_us } else { PERIOD_US };
+            self.excused_until_us = (self.excused_until_us + slowed_us).max(now_us) + slowed_us;
+            self.excused_until_us = self.excused_until_us.min(now_us + LONGEST_STALL_US / 2);
         } else {
-            self.usual_rate += (rate - self.usual_rate) / STALL_PERIODS as f32;
+            self.usual_rate += (rate - self.usual_rate) / USUAL_PERIODS;
         }
-        let is_excused = self.periods_excused > 0 && self.periods_behind <= STALL_PERIODS;
-        self.periods_excused = self.periods_excused.saturating_sub(1);
+        if !is_behind {
+            self.kept_up_us = now_us;
+        }
+        let is_excused =
+            now_us <= self.excused_until_us && now_us - self.kept_up_us <= LONGEST_STALL_US;
         let is_outrun = is_behind && !is_excused;
         self.periods_outrun = if is_outrun { self.periods_outrun.saturating_add(1) } else { 0 };
     }
@@ -81,14 +101,14 @@ mod tests {
         let all = [(100, 100); 80].into_iter().chain(periods.iter().copied()).zip(1..);
         let judge = |((demand, taken), period): ((u64, u64), u64)| {
             totals = (totals.0 + demand, totals.1 + taken);
-            if excess.update(totals.0, totals.1, period * PERIOD_US) { 'x' } else { '.' }
+            if excess.update(totals.0, totals.1, true, period * PERIOD_US) { 'x' } else { '.' }
         };
         all.map(judge).collect::<String>().split_off(80)
     }
 
     #[test]
     fn a_spike_is_excess_until_it_ends() {
-        assert_eq!(verdicts(&[(900, 300), (900, 300), (900, 20), (100, 300)]), ".xx.");
+        assert_eq!(verdicts(&[(900, 10), (900, 300), (900, 20), (100, 300)]), ".xx.");
     }
 
     #[test]
@@ -98,7 +118,17 @@ mod tests {
     }
 
     #[test]
-    fn a_node_that_stays_slow_is_in_excess_after_eight_seconds() {
-        assert_eq!(verdicts(&[(100, 30); 35]), ".".repeat(33) + "xx");
+    fn demand_that_a_node_reads_late_after_standing_still_is_no_spike() {
+        let mut excess = Excess::new(0);
+        (1..=80).for_each(|at| assert!(!excess.update(at * 100, at * 100, true, at * PERIOD_US)));
+        assert!(!excess.update(8000, 8000, true, 100 * PERIOD_US));
+        for at in 101..110 {
+            assert!(!excess.update(at * 100, 8000 + (at - 100) * 80, true, at * PERIOD_US));
+        }
+    }
+
+    #[test]
+    fn a_node_that_stays_slow_is_in_excess_after_twelve_seconds() {
+        assert_eq!(verdicts(&[(100, 30); 51]), ".".repeat(49) + "xx");
     }
 }

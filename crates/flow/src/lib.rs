@@ -9,6 +9,7 @@ mod client_queue;
 mod credit;
 mod excess;
 mod fair_queue;
+mod slow_start;
 mod window;
 
 pub use client_queue::ClientQueue;

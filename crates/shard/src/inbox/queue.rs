@@ -45,7 +45,7 @@ impl Queue {
         has_room: bool,
         now: Instant,
     ) -> bool {
-        let may_start = has_room && self.is_empty() && self.cost_this_turn < COST_PER_TURN;
+        let may_start = has_room && self.is_empty() && self.turn_has_room();
         let cost = cost(request.size());
         if may_start {
             self.cost_this_turn += cost;
@@ -57,11 +57,16 @@ impl Queue {
 
     /// The next request to start in this turn.
     pub(crate) fn pop(&mut self, now: Instant) -> Option<RequestKey> {
-        let (since, cost, key) =
-            (self.cost_this_turn < COST_PER_TURN).then(|| self.waiting.pop())??;
+        let (since, cost, key) = self.turn_has_room().then(|| self.waiting.pop())??;
         self.cost_this_turn += cost;
         self.longest_wait = self.longest_wait.max(now - since);
         Some(key)
+    }
+
+    /// A node that is far behind takes short turns, so that it still answers timeouts and pings.
+    #[inline]
+    fn turn_has_room(&self) -> bool {
+        self.cost_this_turn < COST_PER_TURN.min(2 * self.window.size())
     }
 
     pub(crate) fn end_turn(&mut self) {
