@@ -14,6 +14,7 @@ use edgeward_topology::{NodeId, Topology};
 
 use crate::catalog_sync::CatalogSync;
 use crate::founding::Founding;
+use crate::lifecycle::STALL;
 use crate::output::{Output, Outputs};
 use crate::past::Past;
 use crate::peers::{PeerChange, Probe, Relay, Route, Signal};
@@ -340,6 +341,8 @@ impl Cluster {
     pub fn check_health(&mut self, disk_wait: Duration) -> bool {
         let (view, now) = (self.view(), self.clock.instant);
         let margin = view.peers().own_pauses().may_judge(now).then(|| view.margin(&[]));
+        let is_shared = disk_wait > STALL / 2 && neighbours_have_waited(STALL / 2, view);
+        let disk_wait = self.known.lifecycle_mut().own_share_of(disk_wait, is_shared, now);
         let has_changed = self.known.lifecycle_mut().check_health(disk_wait, margin);
         if has_changed {
             self.known.peers_mut().heartbeat_all();
@@ -497,4 +500,14 @@ fn peers_to_ask<'a>(replicas: impl Iterator<Item = &'a Replica>, view: View) -> 
     }
     nodes.remove(&view.me().node);
     nodes
+}
+
+/// Whether more closely monitored neighbours have waited this long for their disks than have finished
+/// a sync meanwhile. One that has had nothing to write counts for neither.
+fn neighbours_have_waited(wait: Duration, view: View) -> bool {
+    let nodes = view.peers().monitored().map(|peer| peer.node);
+    let neighbours = nodes.filter(|it| view.is_near(*it) && view.was_just_heard(*it));
+    let exceeds = |time_ms: u16| i32::from(u128::from(time_ms) > wait.as_millis());
+    let vote = |load: Load| exceeds(load.disk_wait_ms) - (1 - exceeds(load.since_sync_ms));
+    neighbours.map(|node| vote(view.load(node))).sum::<i32>() > 0
 }

@@ -8,7 +8,7 @@ use crate::report::Phase;
 use crate::time::{Instant, ms};
 
 /// A sync that takes this long, or as long with no page read finished, makes the node step aside.
-const STALL: Duration = ms(1000);
+pub(crate) const STALL: Duration = ms(1000);
 /// A leaving node stays this long after its last handoff, to redirect those who come late.
 const LINGER: Duration = ms(300);
 
@@ -18,6 +18,8 @@ pub(crate) struct Lifecycle {
     health: Health,
     disk_is_low: bool,
     disk_is_stalled: bool,
+    /// When the disks of its neighbours were last seen to stall together with its own.
+    shared_stall_at: Option<Instant>,
     /// When a leaving node last led anything.
     led_at: Instant,
     /// Whether it has stopped voting for good.
@@ -31,6 +33,7 @@ impl Lifecycle {
             health: Health::Unwell,
             disk_is_low: false,
             disk_is_stalled: false,
+            shared_stall_at: None,
             led_at: Instant::default(),
             is_stopped: false,
         }
@@ -111,6 +114,23 @@ impl Lifecycle {
 
     pub(crate) fn distrust(&mut self, why: String) {
         self.set_unless_untrusted(Phase::Untrusted(why));
+    }
+
+    /// The part of `disk_wait` that counts towards a stall. While its neighbours' disks stall too,
+    /// none of them could take over, and stepping aside would only cause elections once they recover.
+    /// After a few seconds it all counts, so that other zones can take over.
+    pub(crate) fn own_share_of(
+        &mut self,
+        disk_wait: Duration,
+        is_shared: bool,
+        now: Instant,
+    ) -> Duration {
+        if is_shared {
+            self.shared_stall_at = Some(now);
+        }
+        let excused_until =
+            self.shared_stall_at.filter(|_| disk_wait < STALL * 5 && !self.disk_is_stalled);
+        excused_until.map_or(disk_wait, |until| disk_wait.min(now - until))
     }
 
     /// `disk_wait` is how long the disk has kept the node waiting. A stall is only declared once that

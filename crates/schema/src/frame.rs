@@ -179,6 +179,9 @@ pub struct Load {
     /// The votes in this frame waited about this long, which is how a leader can tell a slow disk
     /// from a slow link.
     pub sync_wait: SyncWait,
+    /// For how long its disk has kept it waiting so far, and how long ago its last sync finished.
+    pub disk_wait_ms: u16,
+    pub since_sync_ms: u16,
     /// How fast each peer may send it the snapshots that can afford to wait.
     pub snapshot_bytes_per_second: u32,
     /// Set if most of its neighbours find it much slower than the rest of their zone.

@@ -245,11 +245,14 @@ impl Shard {
     /// How busy it is, for peers.
     pub fn load(&self, view: View) -> Load {
         let (usage, cache_bytes) = (self.partitions.usage(), view.settings().cache_bytes);
+        let in_ms = |time: Duration| time.as_millis().try_into().unwrap_or(u16::MAX);
         Load {
             partitions: usage.leading(),
             replicas: self.background.stats().replicas as u32,
             cache_percent: (100 * usage.cached_bytes() / cache_bytes.max(1)).min(100) as u8,
             sync_wait: self.disk().wal().sync_wait(),
+            disk_wait_ms: in_ms(self.disk().waiting_for(view.now())),
+            since_sync_ms: in_ms(view.now() - self.disk().wal().synced_at()),
             snapshot_bytes_per_second: usage.intake().rate(),
             ..Load::default()
         }

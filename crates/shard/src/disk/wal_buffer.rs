@@ -17,6 +17,7 @@ pub(crate) struct WalBuffer {
     batch: Batch,
     in_flight: Option<InFlight>,
     synced: Lsn,
+    synced_at: Instant,
     /// The position once everything pushed is synced.
     pushed: Position,
     position: Position,
@@ -53,6 +54,7 @@ impl WalBuffer {
             batch: Batch::after(found.synced),
             in_flight: None,
             synced: found.synced,
+            synced_at: Instant::default(),
             pushed: found,
             position: found,
             bytes_written: replayed_bytes,
@@ -115,7 +117,7 @@ impl WalBuffer {
     pub(crate) fn handle_synced(&mut self, through: Lsn, now: Instant) -> WriteId {
         let done = self.in_flight.take().expect("a batch was taken");
         assert_eq!(done.last, through);
-        (self.synced, self.position) = (done.last, done.position);
+        (self.synced, self.synced_at, self.position) = (done.last, now, done.position);
         let wait_us = |since: Instant| now.0.saturating_sub(since.0).try_into().unwrap_or(u32::MAX);
         let [mean_us, longest_us] = done.push_times.map(wait_us);
         self.sync_wait = SyncWait { mean_us, longest_us };
@@ -130,6 +132,10 @@ impl WalBuffer {
     /// The last record pushed.
     pub(crate) fn last(&self) -> Lsn {
         self.batch.last()
+    }
+
+    pub(crate) fn synced_at(&self) -> Instant {
+        self.synced_at
     }
 
     pub(crate) fn synced(&self) -> Lsn {

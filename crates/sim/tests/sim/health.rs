@@ -118,3 +118,37 @@ fn a_cluster_that_has_replaced_every_founding_disk_is_founded() -> Result<(), Vi
     watch(&mut cluster)?;
     cluster.finish()
 }
+
+#[test]
+fn a_short_stall_of_all_disks_causes_no_election_and_a_stall_of_one_does() -> Result<(), Violation>
+{
+    let mut cluster = Cluster::start(Plan::calm([1, 3, 1], &[Tolerance::LOCAL]))?;
+    let leader = NodeId(0);
+    cluster.put(0)?;
+    cluster.move_to(0, leader)?;
+    cluster.settle()?;
+    let ballot = |cluster: &Cluster| {
+        let nodes = cluster.all();
+        let replicas = nodes.iter().filter_map(|node| cluster.replica(node, 0));
+        replicas.map(|replica| replica.acceptor().promised()).max()
+    };
+    let write_for_a_while = |cluster: &mut Cluster| {
+        (0..40).try_for_each(|step| {
+            let put = cluster.draw_put(0);
+            cluster.start_asking(NodeId(step % 3), 0, put);
+            cluster.wait(100)
+        })
+    };
+    let before = ballot(&cluster);
+    // The leader's disk comes back last.
+    for (node, stall_ms) in [(0, 3300), (1, 3000), (2, 3000)] {
+        cluster.inflict_for(Harm::StalledDisk.on(NodeId(node)), stall_ms);
+    }
+    write_for_a_while(&mut cluster)?;
+    assert_eq!(ballot(&cluster), before);
+
+    cluster.inflict_for(Harm::StalledDisk.on(leader), 3000);
+    write_for_a_while(&mut cluster)?;
+    assert!(ballot(&cluster) > before);
+    cluster.finish()
+}
