@@ -1,17 +1,19 @@
 //! How much unanswered work a node lets each of its streams have.
 //!
-//! All streams get the same window, so lowering it holds back the heaviest senders first. It falls
-//! with the square of the node's queue delay. A fixed target for the delay would shut the window
-//! whenever the delay has another cause, such as a slow disk, or large batches near full load. The
-//! Swift congestion control scales its target with the root of the window for a similar reason.
+//! All streams get the same window, so lowering it holds back the heaviest senders first. It is
+//! inversely proportional to the node's queue delay. A fixed target for the delay would shut the
+//! window whenever the delay has another cause, such as a slow disk, or large batches near full
+//! load. The Swift congestion control scales its target with the window for a similar reason.
 
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
+/// The window is this divided by the delay in seconds: 4,000 at 10 ms, and 400 at 100 ms.
+const SIZE_TIMES_DELAY: f32 = 40.0;
 /// The least keeps a node busy, and the most fills a link to another zone.
 const SIZES: RangeInclusive<f32> = 128.0..=16384.0;
 /// A delay counts in full at once, and then for half as much after each of these.
-const HALF_LIFE_US: f32 = 100_000.0;
+const HALF_LIFE_US: f32 = 60_000.0;
 
 /// What a request of this size counts for: one, and one more for each 256 bytes.
 pub fn cost(bytes: usize) -> u32 {
@@ -26,16 +28,16 @@ pub struct Window {
 }
 
 impl Window {
-    /// Its present size, which is 10,000 at a delay of 10 ms, and 400 at 50 ms.
+    /// Its present size.
     pub fn size(self) -> u32 {
-        self.delay_s.powi(-2).clamp(*SIZES.start(), *SIZES.end()) as u32
+        (SIZE_TIMES_DELAY / self.delay_s).clamp(*SIZES.start(), *SIZES.end()) as u32
     }
 
     /// Takes the longest delay that the node has measured since the last call.
     pub fn update(&mut self, delay: Duration, now_us: u64) {
         let elapsed_us = now_us.saturating_sub(std::mem::replace(&mut self.updated_us, now_us));
         let remembered_s = self.delay_s * (-(elapsed_us as f32) / HALF_LIFE_US).exp2();
-        self.delay_s = remembered_s.max(delay.as_secs_f32()).min(SIZES.start().powf(-0.5));
+        self.delay_s = remembered_s.max(delay.as_secs_f32()).min(SIZE_TIMES_DELAY / SIZES.start());
     }
 }
 
@@ -57,14 +59,14 @@ mod tests {
         let mut window = Window::default();
         // This node serves 25 calls a millisecond.
         let flooded = [(); 3].map(|()| sizes(&mut window, |size| size / 25))[2];
-        assert!(flooded.iter().all(|size| (600..1300).contains(size)), "{flooded:?}");
-        assert!((2490..2510).contains(&sizes(&mut window, |_| 20)[9]));
+        assert!(flooded.iter().all(|size| (750..1300).contains(size)), "{flooded:?}");
+        assert!((1990..2010).contains(&sizes(&mut window, |_| 20)[9]));
     }
 
     #[test]
     fn a_stall_leaves_it_open_and_is_soon_forgotten() {
         let mut window = Window::default();
-        assert!(sizes(&mut window, |_| 3000).iter().all(|size| (128..130).contains(size)));
+        assert_eq!(sizes(&mut window, |_| 3000), [128; 10]);
         assert!(sizes(&mut window, |_| 0)[9] > 1000);
     }
 }
