@@ -106,7 +106,10 @@ async fn a_flood_is_refused_retryably_and_nothing_refused_is_applied() {
     while let Some((is_patient, result)) = flood.next().await {
         assert!(result.is_ok() || !is_patient, "{result:?}");
         let result = result.map_err(|error| (error.reason(), error.fate()));
-        if is_paused && result == Err((Reason::Overloaded, Fate::Retry)) {
+        // A call either gets no credit, or reaches a leader that has seen its quorum go.
+        if is_paused
+            && matches!(result, Err((Reason::Overloaded | Reason::Unavailable, Fate::Retry)))
+        {
             is_paused = false;
             followers().for_each(|node| cluster.resume(node).unwrap());
         }
