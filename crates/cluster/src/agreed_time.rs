@@ -13,15 +13,12 @@ use edgeward_schema::TimeReply;
 use edgeward_topology::NodeId;
 
 use crate::time::{Instant, LATEST_MS, Now, ms};
+use crate::timeouts;
 
 /// How far apart polls are while this node's wall clock shows the agreed time.
 const POLL_EVERY: Duration = ms(10_000);
 /// How far apart they are otherwise. A reply that comes after the next poll has begun is dropped.
 const POLL_IN_DOUBT_EVERY: Duration = ms(2000);
-/// Until a time is agreed, requests are repeated this often, since new connections lose some.
-const REPEAT_EVERY: Duration = ms(200);
-/// A node that starts waits this long for an agreed time, and then serves without one.
-const PATIENCE: Duration = ms(1500);
 /// Two times that differ by no more than this count as the same.
 const TOLERANCE_MS: u64 = 1000;
 
@@ -76,7 +73,7 @@ impl AgreedTime {
 
     /// Whether the node has only just started, and the other zones may be about to answer.
     pub(crate) fn is_worth_waiting_for(&self, now: Instant) -> bool {
-        matches!(self.standing, Standing::Guessed { since } if now - since < PATIENCE)
+        matches!(self.standing, Standing::Guessed { since } if now - since < timeouts::START)
     }
 
     /// Returns the nodes that are to be asked for the time now. `choose` gives the nodes to poll in
@@ -91,7 +88,7 @@ impl AgreedTime {
         let period = if is_in_doubt { POLL_IN_DOUBT_EVERY } else { POLL_EVERY };
         let poll = match &mut self.poll {
             Some(poll) if at - poll.began_at < period => {
-                if is_agreed || at - poll.asked_at < REPEAT_EVERY {
+                if is_agreed || at - poll.asked_at < timeouts::ASK_AGAIN {
                     return Vec::new();
                 }
                 poll.asked_at = at;

@@ -2,12 +2,8 @@
 
 use std::time::Duration;
 
-use crate::time::{Instant, ms};
-
-/// A newer catalog is given up on once its holders have been silent for this long.
-const PATIENCE: Duration = ms(3500);
-/// A peer is asked for its catalog this often at most, besides two round trips.
-const ASK_EVERY: Duration = ms(200);
+use crate::time::Instant;
+use crate::timeouts;
 
 pub(crate) struct CatalogSync {
     /// A disk that replaced another may be older than the cluster's catalog, even before any peer
@@ -53,7 +49,7 @@ impl CatalogSync {
         self.newer_heard_at = now;
         let is_due = now >= self.ask_at;
         if is_due {
-            self.ask_at = now + ASK_EVERY + round_trip * 2;
+            self.ask_at = now + timeouts::answer(round_trip, Duration::ZERO);
         }
         is_due
     }
@@ -70,7 +66,7 @@ impl CatalogSync {
     /// But if only dead nodes have that, it must come from the root partition, whose election may
     /// need this node's vote.
     pub(crate) fn is_worth_waiting_for(&self, own: u64) -> bool {
-        self.may_be_old(own) && self.heard_at - self.newer_heard_at < PATIENCE
+        self.may_be_old(own) && self.heard_at - self.newer_heard_at < timeouts::NEWER_CATALOG
     }
 
     /// Called in each turn once the node has begun to serve.
@@ -91,6 +87,7 @@ impl CatalogSync {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::time::ms;
 
     #[test]
     fn a_catalog_that_only_a_dead_node_had_holds_up_clients_but_not_votes() {
@@ -99,7 +96,7 @@ mod tests {
         assert!(sync.on_header(5, 4, round_trip, start));
         assert!(!sync.on_header(5, 4, round_trip, start), "it has only just asked");
         assert!(sync.is_worth_waiting_for(4));
-        sync.on_header(4, 4, round_trip, start + PATIENCE);
+        sync.on_header(4, 4, round_trip, start + timeouts::NEWER_CATALOG);
         assert!(!sync.is_worth_waiting_for(4));
         sync.on_serving(4);
         assert!(!sync.has_caught_up());

@@ -14,7 +14,6 @@ use edgeward_topology::{NodeId, Topology};
 
 use crate::catalog_sync::CatalogSync;
 use crate::founding::Founding;
-use crate::lifecycle::STALL;
 use crate::output::{Output, Outputs};
 use crate::past::Past;
 use crate::peers::{PeerChange, Probe, Relay, Route, Signal};
@@ -23,6 +22,7 @@ use crate::report::{Event, Phase, Stats, Status, Totals};
 use crate::rollback::RollbackCheck;
 use crate::settings::Settings;
 use crate::time::{Instant, Now, ms};
+use crate::timeouts::STALL;
 use crate::view::{Knowledge, View};
 
 /// How many nodes of its zone monitor each node closely, besides those that share partitions with it.

@@ -6,9 +6,8 @@ use edgeward_schema::Health;
 
 use crate::report::Phase;
 use crate::time::{Instant, ms};
+use crate::timeouts::STALL;
 
-/// A sync that takes this long, or as long with no page read finished, makes the node step aside.
-pub(crate) const STALL: Duration = ms(1000);
 /// A leaving node stays this long after its last handoff, to redirect those who come late.
 const LINGER: Duration = ms(300);
 

@@ -1,8 +1,9 @@
 //! Every timeout for liveness and failover.
 //!
-//! Each follows from one period, [`HEARTBEAT`], and from two things that the failure detector measures
-//! for each peer: its round trip, and a *margin* for the delays that it has lately shown. None decides
-//! safety. One that is too short causes needless work, and one that is too long causes a stall.
+//! Once a node has started, each follows from the two periods of heartbeats, and from two things that
+//! the failure detector knows of each peer: the round trip of the path in use, and a *margin* for the
+//! delays that it has lately measured. None decides safety. One that is too short causes needless
+//! work, and one that is too long causes a stall.
 
 use std::time::Duration;
 
@@ -10,7 +11,8 @@ use edgeward_schema::Pace;
 
 use crate::time::{TICK, ms};
 
-/// How often a frame is sent on an idle link that is monitored closely.
+/// How often a frame is sent on an idle link that is monitored closely. Whatever waits for the view
+/// to change, or for a neighbour's answer, looks again this often.
 pub const HEARTBEAT: Duration = ms(40);
 /// The same for a link on which no failover depends.
 pub(crate) const SLOW_HEARTBEAT: Duration = ms(1000);
@@ -20,6 +22,15 @@ pub const DETECTION: Duration = HEARTBEAT.saturating_mul(3);
 pub(crate) const LASTING_DETOUR: Duration = SLOW_HEARTBEAT.saturating_mul(60);
 /// How long a slow node has to hand off what it leads, before its peers elect other leaders.
 pub(crate) const STEP_ASIDE: Duration = DETECTION.saturating_mul(4);
+/// How often a question is repeated, if it is for a node as a whole and so is not acknowledged.
+pub const ASK_AGAIN: Duration = DETECTION;
+/// How long a disk, a quorum or a lagging member may keep a node waiting, before it does without.
+pub const STALL: Duration = SLOW_HEARTBEAT;
+
+/// How long a node that starts waits for silent peers, and for an agreed time.
+pub(crate) const START: Duration = ms(1500);
+/// How long such a node waits for a newer catalog, once the peers that have it are silent.
+pub(crate) const NEWER_CATALOG: Duration = ms(3500);
 
 /// The least time for which an idle partition waits for a silent leader. With a random quarter on top,
 /// and a second successor's election timeout, the wait stays under 10 s.
@@ -30,6 +41,12 @@ pub const FETCH: Duration = SLOW_HEARTBEAT.saturating_mul(2);
 pub const HANDOFF: Duration = HEARTBEAT.saturating_mul(5);
 /// How long a request waits for a partition whose members are all down.
 pub const DARK_PARTITION: Duration = SLOW_HEARTBEAT;
+/// How long a leader that has just lost its quorum holds requests. The members are often only slow.
+pub const FALSE_ALARM: Duration = HEARTBEAT.saturating_mul(10);
+/// How long the nodes of other zones have to say where a partition is.
+pub const ANY_ZONE: Duration = HEARTBEAT.saturating_mul(10);
+/// The timeout of a request that a node itself makes, to the directory or the root.
+pub const OWN_REQUEST_MS: u32 = 3 * SLOW_HEARTBEAT.as_millis() as u32;
 
 /// How long a link may be idle before a heartbeat is sent. Heartbeats are much of the work of a
 /// starved machine, so they are spaced out by some of the `margin` that their receiver allows.
@@ -56,6 +73,21 @@ pub(crate) fn first_contact(round_trip: Duration) -> Duration {
 /// How long after the last probe of a peer the next is sent, when it has been `suspect_for` so long.
 pub(crate) fn probe(suspect_for: Duration) -> Duration {
     (suspect_for / 4).clamp(heartbeat(Pace::Fast, Duration::ZERO), SLOW_HEARTBEAT)
+}
+
+/// How long a frame may go unacknowledged before its receiver is asked whether it came.
+pub fn acknowledgement(round_trip: Duration, margin: Duration) -> Duration {
+    HEARTBEAT + round_trip + margin
+}
+
+/// How long a peer has to answer a question, if one packet is lost on the way.
+pub fn answer(round_trip: Duration, margin: Duration) -> Duration {
+    DETECTION + round_trip * 2 + margin
+}
+
+/// How long the members have to sync the declaration of a handoff.
+pub fn declaration(round_trip: Duration, margin: Duration) -> Duration {
+    STALL + (round_trip * 2 + margin) * 2
 }
 
 /// The least time between two attempts to elect, after so many `failures`. It is short only while a

@@ -15,10 +15,9 @@ use edgeward_paxos::Member;
 use edgeward_schema::IncarnationRecord;
 use edgeward_topology::NodeId;
 
-use crate::time::{Instant, LATEST_MS, ms};
+use crate::time::{Instant, LATEST_MS};
+use crate::timeouts;
 
-/// How often a peer whose incarnation records differ is sent ours, besides a round trip.
-const TELL_EVERY: Duration = ms(100);
 /// For each node. An older one is known to be gone only while the node is heard.
 const DISKS_KEPT: usize = 4;
 
@@ -116,7 +115,7 @@ impl Exchange {
     pub(super) fn may_tell(&mut self, wait: Duration, now: Instant) -> bool {
         let is_due = now >= self.tell_at;
         if is_due {
-            self.tell_at = now + TELL_EVERY + wait;
+            self.tell_at = now + timeouts::ASK_AGAIN + wait;
         }
         is_due
     }

@@ -6,7 +6,6 @@
 //! nothing since the copy last saw them.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 use edgeward_paxos::{Configuration, Intents, Member, PartitionId, Reach, Replica, is_majority};
 use edgeward_schema::PeerMessage;
@@ -16,10 +15,10 @@ use rand::seq::IndexedRandom;
 
 use crate::output::Outputs;
 use crate::peers::Liveness;
-use crate::time::{Instant, ms};
+use crate::time::Instant;
+use crate::timeouts;
 use crate::view::View;
 
-const REVIEW_EVERY: Duration = ms(1000);
 const QUESTIONS_PER_REVIEW: usize = 1024;
 
 /// The extra check of a copied folder.
@@ -88,7 +87,7 @@ impl Copied {
         let Some(doubt) = (view.now() >= self.review_at).then(|| self.doubt()).flatten() else {
             return Ok(());
         };
-        self.review_at = view.now() + REVIEW_EVERY;
+        self.review_at = view.now() + timeouts::SLOW_HEARTBEAT;
         let all = replicas.map(|replica| (replica.id(), intents_of(replica, &self.newer)));
         let needing: Vec<_> =
             all.filter(|(_, it)| it.live().any(|it| needs_me(it, view))).collect();

@@ -19,7 +19,6 @@
 mod copied;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 use edgeward_paxos::{Intents, Member, Replica};
 use edgeward_schema::{LogRecord, Position};
@@ -28,14 +27,9 @@ use edgeward_topology::NodeId;
 use copied::Copied;
 
 use crate::output::Outputs;
-use crate::time::{Instant, ms};
+use crate::time::Instant;
+use crate::timeouts;
 use crate::view::View;
-
-/// How long silent peers are waited for.
-const PATIENCE: Duration = ms(1500);
-const ASK_EVERY: Duration = ms(100);
-/// Once the node has gone on without them.
-const ASK_LATE_EVERY: Duration = ms(2000);
 
 /// The check of one start.
 pub(crate) struct RollbackCheck {
@@ -94,7 +88,8 @@ impl RollbackCheck {
         if self.silent.is_empty() || view.now() < self.ask_at {
             return Vec::new();
         }
-        self.ask_at = view.now() + if self.has_passed { ASK_LATE_EVERY } else { ASK_EVERY };
+        self.ask_at = view.now()
+            + if self.has_passed { timeouts::SLOW_HEARTBEAT * 2 } else { timeouts::ASK_AGAIN };
         let topology = view.topology();
         self.silent.retain(|node| {
             topology.node(*node).is_none_or(|it| topology.site(it.site).nodes.contains(node))
@@ -178,7 +173,7 @@ impl RollbackCheck {
         let may_go_alone = !view.settings().strict
             && self.copied.is_none()
             && agreeing > zone.len() / 2
-            && view.now() - self.started >= PATIENCE;
+            && view.now() - self.started >= timeouts::START;
         self.silent.is_empty() && !self.is_in_doubt() || may_go_alone
     }
 }

@@ -15,9 +15,7 @@ mod reconfiguration;
 mod watchers;
 mod writes;
 
-use std::time::Duration;
-
-use edgeward_cluster::{Event, Instant, SETTLING_GRACE, View, ms, unavailable};
+use edgeward_cluster::{Event, Instant, SETTLING_GRACE, View, timeouts, unavailable};
 use edgeward_paxos::{Configuration, Member, Origin, Slot};
 use edgeward_schema::{Failure, Note, Operation, Pace, Reason, Request};
 use edgeward_store::{Command, Rejection, Stage, Written};
@@ -45,9 +43,6 @@ use crate::residency;
 
 /// One partition may not take more than its share of a node's requests.
 const MAX_QUEUED: usize = 16_384;
-/// A leader that has just lost its quorum holds requests this long. On a busy machine, the members
-/// have often only been slow.
-const FALSE_ALARM: Duration = ms(400);
 
 pub(crate) struct Leading {
     generation: Generation,
@@ -464,7 +459,7 @@ impl Leading {
 /// For a leader that has no quorum. It does not propose a write, which is then known not to apply.
 fn wait_or_refuse(key: RequestKey, stuck_since: Instant, core: &Core, env: &mut Env) {
     let (view, members) = (env.view(), core.leader().configuration().members());
-    let may_be_false_alarm = env.now() - stuck_since < FALSE_ALARM
+    let may_be_false_alarm = env.now() - stuck_since < timeouts::FALSE_ALARM
         && members.iter().any(|member| view.peers().is_silent(member.node));
     env.push(match may_be_false_alarm {
         true => Effect::RetryLater(key),

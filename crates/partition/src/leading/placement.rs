@@ -1,10 +1,8 @@
 //! Asks [`place`] where the partition should be and starts the handoff, or rescues a configuration
 //! that can no longer commit.
 
-use std::time::Duration;
-
 use edgeward_cluster::{
-    Demand, Instant, Profile, Quota, Target, View, Wish, ms, place, regroup, too_few_nodes,
+    Demand, Instant, Profile, Quota, Target, View, Wish, place, regroup, timeouts, too_few_nodes,
 };
 use edgeward_paxos::Ballot;
 use edgeward_schema::{Failure, Reason};
@@ -18,8 +16,6 @@ use crate::effect::{Effect, RequestKey};
 use crate::env::Env;
 use crate::priority::Priority;
 
-/// A leader that cannot commit for this long makes way, in case another node can.
-const RESIGN_AFTER: Duration = ms(1000);
 /// A larger partition keeps its followers after a move, and is not packed. There are few, and each
 /// snapshot is costly.
 const SMALL_BYTES: u64 = 1 << 20;
@@ -154,7 +150,7 @@ impl Placement {
                 self.reconfigurer.rescue(controls, core, env);
             }
         } else {
-            let resign_at = *self.stuck_since.get_or_insert(now) + RESIGN_AFTER;
+            let resign_at = *self.stuck_since.get_or_insert(now) + timeouts::STALL;
             if now >= resign_at {
                 return Some(StepDown::Resign);
             }

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use edgeward_cluster::{Instant, Rule, Target, View, ms, regroup};
+use edgeward_cluster::{Instant, Rule, Target, View, ms, regroup, timeouts};
 use edgeward_paxos::{Configuration, Member, Reach, Slot};
 use edgeward_schema::{Failure, Pace, Reason};
 use edgeward_topology::SiteId;
@@ -17,13 +17,8 @@ use crate::core::Core;
 use crate::effect::{Effect, RequestKey};
 use crate::env::Env;
 
-/// How often a reconfiguration is checked against what is known of the peers.
-const REPLAN_EVERY: Duration = ms(40);
 /// For catching up the learners, besides a second for each megabyte.
 const CATCH_UP_WITHIN: Duration = ms(20_000);
-/// How long the replacement of a lost disk waits for more than a quorum to catch up.
-const WAIT_FOR_ALL: Duration = ms(1000);
-const DECLARE_WITHIN: Duration = ms(1000);
 /// A handoff to the leader itself may be this much later.
 const REPAIR_OVERRUN: Duration = ms(10_000);
 
@@ -145,7 +140,7 @@ impl Reconfigurer {
             env.wake(current.replan_at);
             return None;
         }
-        current.replan_at = now + REPLAN_EVERY;
+        current.replan_at = now + timeouts::HEARTBEAT;
         current.askers.retain(|key| env.shard().request(*key).is_some());
         env.wake(current.replan_at);
         if !core.leader().is_declaring() {
@@ -204,7 +199,7 @@ impl Reconfigurer {
     fn begin(&mut self, target: Target, core: &Core, env: &mut Env) -> &mut Reconfiguration {
         assert!(self.is_idle(), "one reconfiguration at a time");
         let now = env.now();
-        env.wake(now + REPLAN_EVERY);
+        env.wake(now + timeouts::HEARTBEAT);
         self.current.insert(Box::new(Reconfiguration {
             target,
             through: core.log().commit(),
@@ -212,7 +207,7 @@ impl Reconfigurer {
             asked_for: None,
             is_background: false,
             since: now,
-            replan_at: now + REPLAN_EVERY,
+            replan_at: now + timeouts::HEARTBEAT,
             deadline: now,
         }))
     }
@@ -247,7 +242,7 @@ impl Reconfigurer {
 
     fn declare(&mut self, core: &mut Core, env: &mut Env) {
         let (view, members) = (env.view(), core.leader().configuration().members());
-        let wait = DECLARE_WITHIN + view.margin(members) * 2 + view.peers().furthest(members) * 4;
+        let wait = timeouts::declaration(view.peers().furthest(members), view.margin(members));
         let current = self.current.as_mut().expect("one is under way");
         current.deadline = env.now() + wait;
         let transferee = view.peers().member(current.target.leader);
@@ -303,7 +298,7 @@ impl Reconfiguration {
             present.members().iter().any(|member| is_gone(&member))
                 && kept.all(|member| self.target.configuration.holds_data(*member))
         };
-        waited < WAIT_FOR_ALL || !gives_up_nothing()
+        waited < timeouts::STALL || !gives_up_nothing()
     }
 
     fn turn_askers_away(&mut self, failure: &Failure, env: &mut Env) {

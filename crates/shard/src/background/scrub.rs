@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use edgeward_cluster::{Event, Instant, Stats, View, ms};
+use edgeward_cluster::{Event, Instant, Stats, View, timeouts};
 use edgeward_paxos::{Member, PartitionId, Slot};
 use edgeward_schema::{PeerMessage, Scrub, Stretch};
 use edgeward_store::PageId;
@@ -23,8 +23,6 @@ const STEP_BYTES: u64 = 128 << 10;
 const PAGES_PER_STEP: usize = 16;
 /// How many partitions with nothing to read are passed over in one step.
 const SKIPS_PER_STEP: usize = 256;
-/// Besides two round trips.
-const ANSWERS_WITHIN: Duration = ms(200);
 
 #[derive(Default)]
 pub(crate) struct Scrubber {
@@ -186,7 +184,8 @@ impl Scrubber {
         });
         let Some((stretch, sum, members)) = asked else { return Some(0) };
         visit.compare_from = sum.next;
-        let until = view.now() + ANSWERS_WITHIN + view.peers().furthest(&members) * 2;
+        let until =
+            view.now() + timeouts::answer(view.peers().furthest(&members), view.margin(&members));
         let (partition, answers) =
             (partitions.table()[index].replica().id(), vec![(view.me(), sum.value)]);
         self.comparison = Some(Comparison { partition, stretch, members, answers, until });

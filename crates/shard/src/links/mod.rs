@@ -8,9 +8,8 @@ mod ledger;
 mod window;
 
 use std::collections::VecDeque;
-use std::time::Duration;
 
-use edgeward_cluster::{Instant, Relay, Totals, View, ms};
+use edgeward_cluster::{Instant, Relay, Totals, View, timeouts};
 use edgeward_schema::{Delivery, Frame, Header, Lane, Loss, PeerMessage, Relayed};
 use edgeward_topology::NodeId;
 
@@ -23,10 +22,6 @@ const FRAME_BYTES: usize = 1 << 20;
 const FAR_PERIOD_US: u64 = 2000;
 /// The same while nothing but confirmations of reads is waiting. Most then ride with a write.
 const PATIENT_PERIOD_US: u64 = 8000;
-/// How often a monitored peer is sent an empty frame directly, to get a connection opened.
-const CONNECT_EVERY: Duration = ms(200);
-/// A peer that has not acknowledged a frame after this long, plus a round trip, is probed.
-const PROBE_AFTER: Duration = ms(40);
 /// The longest path has an exit and a gateway for each of two long links, and a detour inside a zone.
 const MOST_RELAYS: u8 = 6;
 
@@ -146,7 +141,8 @@ impl Links {
             link.ledger.note_disk(peers.member(peer));
             // A peer that is down is sent heartbeats anyway, and is probed once it is back.
             let is_up = peers.is_node_up(peer);
-            let wait = || PROBE_AFTER + peers.round_trip(peer) + peers.margin([peer], now);
+            let wait =
+                || timeouts::acknowledgement(peers.round_trip(peer), peers.margin([peer], now));
             let must_probe = is_up && link.ledger.begin_probes(wait, now);
             if let Some(loss) = link.ledger.take_loss(takes_messages && is_up, has_room) {
                 self.send(peer, Lane::Commit, PeerMessage::Lost(loss), view);
@@ -228,7 +224,7 @@ impl Links {
         let mut frames = Vec::new();
         link.seal(to, header, view, |lane, frame| frames.push((lane, frame)));
         if must_connect {
-            link.connect_at = now + CONNECT_EVERY;
+            link.connect_at = now + timeouts::ASK_AGAIN;
             self.frames.push_back((to, Lane::Commit, link.empty_frame(to, header, view)));
         }
         self.sent_to.push(to);

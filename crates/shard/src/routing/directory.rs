@@ -5,6 +5,7 @@
 //! For an issued name, the registry of its birth zone stands in for the directory.
 
 use edgeward_cluster::View;
+use edgeward_cluster::timeouts;
 use edgeward_paxos::PartitionId;
 use edgeward_schema::creation::{Entry, Update};
 use edgeward_schema::issued::IssuedName;
@@ -19,7 +20,6 @@ use crate::traffic::Traffic;
 pub(super) const UNREACHABLE: &str = "the directory cannot be reached";
 /// The place of the test for a watch marker among the conditions of a creation.
 pub(super) const UNWATCHED_CONDITION: u32 = 1;
-const DIRECTORY_TIMEOUT_MS: u32 = 3000;
 
 pub(super) fn look_up(
     kind: DirectoryRequest,
@@ -86,7 +86,7 @@ pub(super) fn send(
     // A registry is created in its zone, and stays there whoever asks it.
     let far_zone = birth_zone(about, view).filter(|zone| zone.id != view.zone());
     let origin = far_zone.and_then(|zone| zone.nodes.first().copied()).unwrap_or(view.me().node);
-    let request = Request { address, origin, timeout_ms: DIRECTORY_TIMEOUT_MS, operation };
+    let request = Request { address, origin, timeout_ms: timeouts::OWN_REQUEST_MS, operation };
     let key = traffic.requests_mut().insert(ReplyTo::Router(kind, about.id()), request, view.now());
     traffic.requests_mut().reroute(key);
 }

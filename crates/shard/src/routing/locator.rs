@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use edgeward_cluster::{Instant, View, founding_floors, ms, registrars};
+use edgeward_cluster::{Instant, View, founding_floors, ms, registrars, timeouts};
 use edgeward_partition::RequestKey;
 use edgeward_paxos::{Floor, Mistake, PartitionId};
 use edgeward_schema::creation::{Entry, is_birth, took_effect};
@@ -26,12 +26,9 @@ use crate::partitions::Partitions;
 use crate::requests::{DirectoryRequest, PendingRequest, ReplyTo, Requests};
 use crate::traffic::Traffic;
 
-const ZONE_WITHIN: Duration = ms(30);
 const HINT_CHECK_SPACING: Duration = ms(5);
-const RETRY_AFTER: Duration = ms(40);
 /// Nothing points to the root, so once its trail is lost, this many nodes are asked at random.
 const ROOT_ASKED: usize = 24;
-const OTHER_ZONES_WITHIN: Duration = ms(400);
 
 /// What a shard knows of where partitions are, and its searches for the others.
 pub(crate) struct Locator {
@@ -191,12 +188,12 @@ impl Locator {
                     view.topology().zones().iter().flat_map(|it| it.nodes.clone()).collect();
                 let nodes: Vec<_> =
                     all.choose_multiple(traffic.rng(), ROOT_ASKED).copied().collect();
-                self.ask_nodes(id, &nodes, OTHER_ZONES_WITHIN, traffic, view);
+                self.ask_nodes(id, &nodes, timeouts::ANY_ZONE, traffic, view);
             }
             true => self.ask_nodes(
                 id,
                 &registrars(view.topology(), view.zone(), id),
-                ZONE_WITHIN,
+                timeouts::HEARTBEAT,
                 traffic,
                 view,
             ),
@@ -357,7 +354,7 @@ impl Locator {
         self.searches.entry(id).and_modify(|search| search.has_asked_everywhere = true);
         let zones = view.topology().zones().iter().filter(|zone| !view.is_dark(zone.id));
         let nodes: Vec<_> = zones.flat_map(|it| registrars(view.topology(), it.id, id)).collect();
-        self.ask_nodes(id, &nodes, OTHER_ZONES_WITHIN, traffic, view);
+        self.ask_nodes(id, &nodes, timeouts::ANY_ZONE, traffic, view);
     }
 
     fn ask_directory(&mut self, id: PartitionId, traffic: &mut Traffic, view: View) {
@@ -494,7 +491,7 @@ impl Locator {
         for &waiting in &search.asking {
             traffic.requests_mut().update(waiting, |it| it.stage_timer().on_creating());
         }
-        search.stage = Stage::Resting { until: view.now() + RETRY_AFTER };
+        search.stage = Stage::Resting { until: view.now() + timeouts::HEARTBEAT };
         match plan_creation(key, search.tombstone.as_ref(), search.is_watched, traffic, view) {
             Ok(Creation::Here(update)) => {
                 let unwatched = (!search.is_watched).then(|| absent_watches::is_unwatched(id));

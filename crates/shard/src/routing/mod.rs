@@ -15,11 +15,7 @@ mod hints;
 mod locator;
 mod recheck;
 
-use std::time::Duration;
-
-use edgeward_cluster::{
-    Instant, TICK, View, first_successor, ms, successors, timeouts, unavailable,
-};
+use edgeward_cluster::{Instant, TICK, View, first_successor, successors, timeouts, unavailable};
 use edgeward_partition::{Input, Partition, RequestKey};
 use edgeward_paxos::PartitionId;
 use edgeward_schema::{Answer, Failure, Fate, Hint, Operation, Outcome, Reply, Response, Stage};
@@ -36,9 +32,6 @@ use recheck::Recheck;
 use crate::partitions::{Index, Partitions};
 use crate::requests::{DirectoryRequest, PendingRequest, Place, Requests};
 use crate::traffic::Traffic;
-
-/// The pause before going round the same nodes again.
-const REST: Duration = ms(40);
 
 pub(crate) struct Router {
     run_id: u32,
@@ -346,7 +339,7 @@ impl Router {
         // The first search may have got no further than this zone, whose hint can be as stale.
         if searches > 1 && targets.is_empty() && !is_defunct(hint, view.topology()) {
             // Waiting costs no message, whereas each retry after a refusal asks the directory again.
-            let until = view.now() + REST;
+            let until = view.now() + timeouts::HEARTBEAT;
             if until < pending.arrived_at() + timeouts::DARK_PARTITION.min(pending.timeout() / 2) {
                 return pending.set_place(Place::Resting { until });
             }
@@ -355,7 +348,7 @@ impl Router {
         hints.remove(id);
         if searches >= 2 && searches.is_multiple_of(2) {
             pending.add_search();
-            pending.set_place(Place::Resting { until: view.now() + REST });
+            pending.set_place(Place::Resting { until: view.now() + timeouts::HEARTBEAT });
         } else {
             self.locator.search(key, Some(hint.clone()), traffic, view);
         }

@@ -5,6 +5,7 @@
 
 use bytes::Bytes;
 use edgeward_cluster::View;
+use edgeward_cluster::timeouts;
 use edgeward_partition::RequestKey;
 use edgeward_schema::{
     Address, Answer, CATALOG_KEY, Catalog, Failure, Operation, Request, SYSTEM_KEYSPACE,
@@ -13,8 +14,6 @@ use edgeward_store::{Finding, Found, Read};
 
 use crate::requests::{DirectoryRequest, ReplyTo};
 use crate::traffic::Traffic;
-
-const READ_WITHIN_MS: u32 = 2000;
 
 /// One read is under way at a time, however many requests wait. They are pending requests, which
 /// bounds them.
@@ -85,7 +84,7 @@ impl Recheck {
         let (address, origin) = (Address::root(), view.me().node);
         let reply_to = ReplyTo::Router(DirectoryRequest::Recheck, address.id());
         let operation = Operation::Read(Read::Get { key: Bytes::from_static(CATALOG_KEY) });
-        let request = Request { address, origin, timeout_ms: READ_WITHIN_MS, operation };
+        let request = Request { address, origin, timeout_ms: timeouts::OWN_REQUEST_MS, operation };
         let key = traffic.requests_mut().insert(reply_to, request, view.now());
         traffic.requests_mut().reroute(key);
     }
