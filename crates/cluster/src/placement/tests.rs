@@ -251,7 +251,7 @@ const CASES: &[(&[Given], &[Handoff])] = {
         (&[Serves(0, 110_000), Serves(1, 90_000), Serves(2, 90_000), Moved(11)], &[(Shed, 3, [0, 3, 6])]),
         (&[Serves(0, 30_000), Serves(1, 14_000), Moved(11)], &[(Shed, 1, [1, 3, 6])]),
         (&[Serves(0, 30_000), Serves(1, 16_000), Moved(11)], &[(Shed, 2, [2, 3, 6])]),
-        (&[Leads(0, 4000)], &[]),
+        (&[Leads(0, 1500)], &[]),
         (&[Leads(0, 99), FullCache(0), Moved(11)], &[(Shed, 1, [1, 3, 6])]),
         (&[Leads(0, 30), FullCache(0)], &[]),
         (&[Leads(0, 5000), Serves(1, 25_000), Serves(2, 25_000)], &[]),
