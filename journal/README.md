@@ -23,6 +23,7 @@ Older entries use older words. [The usual names](usual-names.md) lists what each
 - [The slow moves](slow-moves.md): a fresh hint that was taken for a stale one, and two needless syncs.
 - [Routing](routing.md): the node that was asked stays in charge of a request.
 - [A roster of disks](roster.md): how a new group names the disk of a node that is silent.
+- [A `regional` move in one long round trip](one-round-trip-moves.md): a handoff to a member needs no declaration.
 - [Mending first](mending-first.md): moves wait for a lost disk to be replaced, and elections replace it on their way.
 - [Placement](placement.md): when a partition follows its players, and when it must not.
 - [One placement function](one-placement-function.md): nine rules in one order, in place of six mechanisms.
@@ -65,6 +66,8 @@ Older entries use older words. [The usual names](usual-names.md) lists what each
 - [A shard with no reader](no-reader.md): a committed slot waits for its pages, and so does a snapshot.
 - [A replay that fits in memory](replay-memory.md): the log itself was most of what a restart needed.
 - [Memory at rest](idle-memory.md): what an idle replica costs.
+- [Where the CPU and the memory go](where-the-cpu-goes.md): why the rebuilt node seemed dearer, and what won it back.
+- [One echo for all reads](read-echoes.md): it was safe, and saved nothing.
 - [Threads and wake-ups](threads-and-wake-ups.md): one thread, a log thread, and a short nap.
 - [Batching by need](batching-by-need.md): naps that follow how busy the thread is, in place of a fixed window and a sync pacer.
 - [A lean loop for the peer links](lean-peer-loop.md): sockets on the node's own task gained nothing.

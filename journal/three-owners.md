@@ -68,6 +68,7 @@ adapter that was thrown away in the next step, and would have been checked no be
 
 The goal was that `peak`, `node-loss` and `zone-loss` be no worse than on `882a4c8`. **That goal is missed.** Recovery from the loss of a zone
 is faster, but a write costs about 3% more CPU, a node uses more memory, and steady latency was higher in most runs. No check found a violation in any of the 18 runs.
+[A later entry](where-the-cpu-goes.md) traces the CPU and the memory.
 
 We compared `882a4c8` ("before") with `b644740` ("after"). They are 97 commits apart, so the figures do not isolate the split. The two builds took turns, three
 times, on an AMD EPYC with 32 virtual cores that did nothing else, on a host with other tenants. The nodes of both builds ran under the newer lab, SDK and scenarios:
