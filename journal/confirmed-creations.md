@@ -46,7 +46,7 @@ The formats were raised for the meaning as much as for the new field: on an olde
 The directory takes no more writes than before, but the lab keeps a fixed number of creations in flight, so its start slows with their
 latency. The cold start of 400,000 partitions took 51 s of the 120 allowed, and was not measured again. A `regional` name also waits
 for its first collection, which is two rounds between zones. A flag in the entry could confirm at the election and save those. We
-kept to one meaning: a floor from a leader.
+kept to one meaning: a floor from a leader. ([Later we did save them](issued-names.md#chosen-names).)
 
 ## How we know
 

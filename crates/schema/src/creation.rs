@@ -1,20 +1,20 @@
 //! Which generation of a name may serve: creation, confirmation, cancellation and deletion.
 //!
 //! **The rule: a leader proposes and answers nothing until it knows that the directory has held a
-//! leader's floor of its generation, and a creation is cancelled only while the directory has not.**
+//! leader's entry of its generation, and a creation is cancelled only while the directory has not.**
 //!
 //! A name has one [`Entry`] in the directory, and each change to it is a conditional [`Update`]:
 //!
 //! ```text
 //!            create                 publish                   retire
-//! free ──────────────▶ first floor ─────────▶ leader's floor ────────▶ tombstone (free again)
+//! free ──────────────▶ first floor ─────────▶ leader's entry ────────▶ tombstone (free again)
 //!  ▲                        │
 //!  └── tombstone ◀──────────┘ cancel
 //! ```
 //!
-//! Every update raises the entry's ballot, so one that arrives late or twice changes nothing. Of
-//! several creators of one generation, one succeeds. The first floor that a leader publishes *confirms*
-//! the creation. The directory's log puts that and a cancellation in order, and the later one fails. So
+//! Every update raises the entry's [rank](Entry::rank), so one that arrives late or twice changes
+//! nothing. Of several creators of one generation, one succeeds. The first entry that a leader publishes
+//! *confirms* the creation. The directory's log puts that and a cancellation in order, and the later one fails. So
 //! a cancelled generation has no past, whatever has become of its disks. A confirmed generation ends
 //! only after its state is frozen, or when an operator writes it off behind a fence.
 //!
@@ -35,7 +35,7 @@ use serde::{Deserialize, Serialize};
 use crate::issued::IssuedName;
 use crate::{Address, Answer, Descriptor, Hint, SYSTEM_KEYSPACE, is_directory_tombstone};
 
-/// An entry starts with its ballot in big-endian, so that a condition can compare two.
+/// An entry starts with its rank in big-endian, so that a condition can compare two.
 const BALLOT_BYTES: usize = 18;
 
 /// What the directory holds for one partition.
@@ -83,7 +83,14 @@ impl Entry {
 
     /// Whether the floor's members may not have heard of the partition.
     pub fn is_first(&self) -> bool {
-        self.floor.ballot.round == 0 || is_birth(&self.floor)
+        self.created_ms.is_some() || is_birth(&self.floor)
+    }
+
+    /// The order of a name's entries. This is the floor's ballot, except that a leader's entry outranks
+    /// the creator's even if both have the first floor. So a leader can confirm before it has collected.
+    pub fn rank(&self) -> Ballot {
+        let is_published = self.created_ms.is_none() && self.leader != NodeId::NOBODY;
+        if is_published { published_rank(self.floor.ballot) } else { self.floor.ballot }
     }
 
     /// What it means that a registry lacks an issued name: its first generation has ended. That says
@@ -109,7 +116,7 @@ impl Entry {
     }
 
     fn encode(&self) -> Bytes {
-        let bytes = sortable(self.floor.ballot);
+        let bytes = sortable(self.rank());
         postcard::to_extend(self, bytes).expect("writing to memory cannot fail").into()
     }
 }
@@ -178,7 +185,7 @@ impl Update {
         assert!(first.created_ms.is_some() && ballot.round == 0, "only a creation is cancelled");
         let mut entry = Entry::tombstone(ballot, &Descriptor::of(&first.floor));
         entry.floor.leftovers = first.floor.configuration.members().into();
-        Self::put(entry, Some(is_below(Ballot { round: 1, ..ballot })))
+        Self::put(entry, Some(is_below(published_rank(ballot))))
     }
 
     /// Ends the generation of `floor`, if its `state` is frozen. Before that, a leader that is cut off
@@ -204,6 +211,10 @@ impl Update {
     pub fn request_id(&self) -> Option<RequestId> {
         let is_birth = self.test == Some(Test::Absent) && is_birth(&self.entry.floor);
         Descriptor::of(&self.entry.floor).issued_name().filter(|_| is_birth).map(|name| name.id)
+    }
+
+    pub fn rank(&self) -> Ballot {
+        self.entry.rank()
     }
 
     pub fn into_entry(self) -> Entry {
@@ -264,10 +275,11 @@ impl Confirmation {
         self.is_known |= last > Slot(0);
     }
 
-    /// The directory has held a floor with the ballot `listed`, and the leader's generation is
+    /// The directory has held an entry with the rank `listed`, and the leader's generation is
     /// `generation`. Returns whether the leader has only now learned of the confirmation.
     pub fn on_listed(&mut self, listed: Ballot, generation: u32) -> bool {
-        let confirms = !self.is_known && listed.generation == generation && listed.round > 0;
+        let is_published = listed.generation == generation && listed > Ballot::origin(generation);
+        let confirms = !self.is_known && is_published;
         self.is_known |= confirms;
         confirms
     }
@@ -277,6 +289,11 @@ impl Confirmation {
 /// needs no election.
 pub fn is_birth(floor: &Floor) -> bool {
     (floor.ballot.round, floor.ballot.hop) == (1, 0) && is_issued_generation(floor)
+}
+
+/// No leader has the ballot that follows a first floor's, so it is free for use as a rank.
+fn published_rank(floor: Ballot) -> Ballot {
+    floor.max(Ballot::origin(floor.generation).next_hop())
 }
 
 fn is_issued_generation(floor: &Floor) -> bool {

@@ -120,9 +120,9 @@ impl Generation {
         transferee != view.me().node && self.fence(core, view).is_some_and(is_outside)
     }
 
-    /// The directory has held a floor of this ballot. Returns whether that confirms the creation.
-    pub(super) fn on_listed(&mut self, floor: Ballot, now: Instant) -> bool {
-        let confirms = self.confirmation.on_listed(floor, self.number);
+    /// The directory has held an entry of this rank. Returns whether that confirms the creation.
+    pub(super) fn on_listed(&mut self, rank: Ballot, now: Instant) -> bool {
+        let confirms = self.confirmation.on_listed(rank, self.number);
         if confirms {
             self.ask_at = now;
         }
@@ -242,7 +242,7 @@ impl Generation {
         share(&mut self.members);
     }
 
-    /// Even with collection switched off, it takes a floor to confirm a creation.
+    /// Even with collection switched off, it takes a floor to confirm a repaired creation.
     fn wants_floor(&self, view: View) -> bool {
         view.settings().collect || !self.is_confirmed()
     }
@@ -251,8 +251,9 @@ impl Generation {
     /// disks unnoticed. It replaces them first, or its writes would survive less than was promised.
     fn may_confirm(&self, core: &Core, view: View) -> bool {
         let (keyspace, present) = (|| core.descriptor().keyspace, core.leader().configuration());
+        // Until a repair has been collected, the next election would still need the lost disks.
         !self.is_confirmed()
-            && core.leader().has_collected()
+            && *present == core.intents().floor().configuration
             && !Placer::new(view, core.id(), keyspace(), Some(present))
                 .is_ok_and(|it| it.mend().is_some())
     }

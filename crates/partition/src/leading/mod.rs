@@ -245,8 +245,7 @@ impl Leading {
 
     /// The leader's ballot has become the floor.
     pub(crate) fn on_collected(&mut self, core: &Core, env: &mut Env) {
-        let (led_since, is_system) = (self.placement.led_since(), self.generation.is_system());
-        self.publication.on_collected(led_since, is_system, core, env);
+        self.publication.on_collected(self.placement.led_since(), core, env);
         self.placement.ask_for_turn(core, env);
     }
 
@@ -256,7 +255,7 @@ impl Leading {
                 return self.publication.on_published();
             }
             DirectoryNews::Published(_) => false,
-            DirectoryNews::Listed(floor) => self.generation.on_listed(floor, env.now()),
+            DirectoryNews::Listed(rank) => self.generation.on_listed(rank, env.now()),
             DirectoryNews::Vouched { generation, catalog_version } => {
                 self.generation.on_vouched(generation, catalog_version, env.now())
             }

@@ -40,22 +40,15 @@ impl Publication {
     }
 
     /// The leader's ballot has become the floor. This node has led since `led_since`.
-    pub(super) fn on_collected(
-        &mut self,
-        led_since: Instant,
-        is_system: bool,
-        core: &Core,
-        env: &mut Env,
-    ) {
+    pub(super) fn on_collected(&mut self, led_since: Instant, core: &Core, env: &mut Env) {
         let (partition, now) = (core.id(), env.now());
         env.push(Effect::Event(Event::Collected { partition, after: now - self.ballot_since }));
-        // An issued name says where it was born, and its registry has that floor already.
-        let is_birth = is_birth(core.intents().floor());
-        if std::mem::take(&mut self.is_unannounced) && !is_birth {
+        // An issued name says where it was born, so that is no news.
+        if std::mem::take(&mut self.is_unannounced) && !is_birth(core.intents().floor()) {
             announce_to_other_zones(core, env);
         }
-        // Every node can work out where the system's partitions began.
-        if has_moved(core) || !(is_system || is_birth) {
+        // The entry has the first members already. Every node can work out those of the system's.
+        if has_moved(core) {
             let was_handed = led_since == self.ballot_since && core.leader().ballot().hop > 0;
             self.publish_at = Some(if was_handed { now } else { now + PUBLISH_AFTER });
         }

@@ -9,6 +9,7 @@ mod world;
 
 use std::collections::BTreeSet;
 
+use edgeward_paxos::Ballot;
 use edgeward_schema::Address;
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
@@ -34,6 +35,7 @@ fn each_planted_mistake_breaks_a_property() {
     let cases = [
         (Mistake::CreatingUnconditionally, ONE_SERVES),
         (Mistake::CancellingUnconditionally, NOT_CANCELLED),
+        (Mistake::CancellingAnyFirstFloor, NOT_CANCELLED),
         (Mistake::ServingUnconfirmed, IN_ORDER),
         (Mistake::TrustingFailedPublication, NOT_CANCELLED),
         (Mistake::RetiringBeforeCommit, ONE_SERVES),
@@ -99,8 +101,8 @@ impl Model for Rules {
 /// Unless a leader has confirmed the name's generation, new nodes must be able to have a write
 /// acknowledged, with the next version, after all the old ones have died.
 fn recovers(rules: &Rules, world: &World) -> bool {
-    let ballot = world.entry().map(|entry| entry.floor().ballot);
-    if ballot.is_some_and(|ballot| ballot.round > 0) {
+    let ballot = world.entry().map(|entry| entry.rank());
+    if ballot.is_some_and(|ballot| ballot > Ballot::origin(ballot.generation)) {
         return true;
     }
     let (address, creations) = (rules.address.clone(), u32::MAX);

@@ -16,8 +16,8 @@ use edgeward_paxos::{Ballot, Configuration, Floor, Member, Slot};
 use edgeward_schema::creation::{Confirmation, Entry, Update, took_effect};
 use edgeward_schema::{Address, Answer, Descriptor, is_directory_tombstone};
 use edgeward_store::{
-    Action, Body, Clock, Command, Finding, MemoryPages, Read, RequestId, Retention, Stage, State,
-    Transaction, Version, Write, Written,
+    Action, Body, Clock, Command, Compare, Finding, MemoryPages, Read, RequestId, Retention, Stage,
+    State, Test, Transaction, Version, Write, Written,
 };
 use edgeward_topology::NodeId;
 
@@ -41,6 +41,7 @@ pub(crate) struct Rules {
 pub(crate) enum Mistake {
     CreatingUnconditionally,
     CancellingUnconditionally,
+    CancellingAnyFirstFloor,
     ServingUnconfirmed,
     TrustingFailedPublication,
     RetiringBeforeCommit,
@@ -95,13 +96,14 @@ struct Group {
 struct Packet {
     command: Bytes,
     floor: Floor,
+    rank: Ballot,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(crate) struct World {
     entry: Option<Bytes>,
     updates: BTreeMap<(GroupId, Purpose), Arc<Packet>>,
-    /// The ballots that the directory's answers have named.
+    /// The ranks that the directory's answers have named.
     listed: BTreeSet<Ballot>,
     groups: BTreeMap<GroupId, Group>,
     cancelled: BTreeSet<u32>,
@@ -222,7 +224,7 @@ impl World {
     /// Routers read the entry as it is now, and send all that it allows them to.
     fn look_up(&mut self, rules: &Rules) {
         let Some(entry) = self.entry() else { return self.create(None, rules) };
-        self.listed.insert(entry.floor().ballot);
+        self.listed.insert(entry.rank());
         if is_directory_tombstone(&entry.floor().configuration) {
             self.create(Some(entry.floor()), rules);
         } else if entry.created_ms().is_some() {
@@ -252,7 +254,15 @@ impl World {
         {
             body = transaction(actions);
         }
-        let packet = Packet { command: write(body, 1, 1), floor: update.into_entry().into_floor() };
+        if (purpose, rules.mistake) == (Purpose::Cancel, Some(Mistake::CancellingAnyFirstFloor))
+            && let Write::Transaction(mut it) = body.decode().unwrap()
+        {
+            let round_one = [group.generation.to_be_bytes(), 1_u32.to_be_bytes()].concat();
+            it.conditions[0].test = Test::Value(Compare::Less, round_one.into());
+            body = Body::encode(&Write::Transaction(it)).unwrap();
+        }
+        let (command, rank) = (write(body, 1, 1), update.rank());
+        let packet = Packet { command, rank, floor: update.into_entry().into_floor() };
         let sent = self.updates.entry((group, purpose)).or_insert_with(|| packet.clone().into());
         assert!(rules.mistake.is_some() || **sent == packet, "a step must name one update");
     }
@@ -266,7 +276,7 @@ impl World {
                 if took_effect(&answer)
                     || rules.mistake == Some(Mistake::TrustingFailedPublication) =>
             {
-                self.listed.insert(packet.floor.ballot);
+                self.listed.insert(packet.rank);
             }
             _ => {}
         }
@@ -292,8 +302,12 @@ impl World {
         let mut confirmation = Confirmation::new(&group.first_floor);
         confirmation.on_inherited(Slot(inherits));
         group.leaders.push(confirmation);
+        // The first leader publishes before it has collected, and the others publish their own floors.
         let (round, mut floor) = (group.leaders.len() as u32, Floor::clone(&group.first_floor));
-        floor.ballot = Ballot { round, candidate: Member::founding(id.creator), ..floor.ballot };
+        if round > 1 {
+            floor.ballot =
+                Ballot { round, candidate: Member::founding(id.creator), ..floor.ballot };
+        }
         self.send(id, Purpose::Publish { round }, Update::publish(&floor, id.creator), rules);
     }
 

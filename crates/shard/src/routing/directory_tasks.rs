@@ -20,7 +20,7 @@ pub(super) fn start(
 ) {
     let partition = &partitions.table()[index];
     let floor = partition.replica().acceptor().intents().floor();
-    let (address, ballot) = (Descriptor::of(floor).address(), floor.ballot);
+    let address = Descriptor::of(floor).address();
     match task {
         DirectoryTask::Inquire => {
             directory::look_up(DirectoryRequest::Inquire, &address, traffic, view);
@@ -30,7 +30,13 @@ pub(super) fn start(
         }
         DirectoryTask::Publish if partition.is_leading() => {
             let update = Update::publish(floor, view.me().node);
-            directory::update(DirectoryRequest::Publish(ballot), &address, &update, traffic, view);
+            directory::update(
+                DirectoryRequest::Publish(update.rank()),
+                &address,
+                &update,
+                traffic,
+                view,
+            );
         }
         DirectoryTask::Publish => {}
         DirectoryTask::PutTombstone => {
@@ -101,7 +107,7 @@ fn inform(
     abandoned::tell_members(id, entry, partitions, traffic, view);
     let (Some(index), ballot) = (partitions.table().find(id), entry.floor().ballot) else { return };
     partitions.handle(index, Input::Intents(&Intents::new(entry.floor().clone())), traffic, view);
-    partitions.handle(index, Input::Directory(DirectoryNews::Listed(ballot)), traffic, view);
+    partitions.handle(index, Input::Directory(DirectoryNews::Listed(entry.rank())), traffic, view);
     if let DirectoryRequest::Vouch(catalog_version) = kind {
         let news = DirectoryNews::Vouched { generation: ballot.generation, catalog_version };
         partitions.handle(index, Input::Directory(news), traffic, view);

@@ -32,6 +32,40 @@ fn generation(cluster: &Cluster, node: NodeId) -> Option<u32> {
     Some(cluster.replica(node, 0)?.acceptor().promised().generation)
 }
 
+/// The median time, in simulated milliseconds, of a first write to a chosen name, of the write after
+/// it, and of the call that issues a name.
+fn median_writes_ms(tolerance: Tolerance) -> Result<[u64; 3], Violation> {
+    const NAMES: usize = 144;
+    let mut cluster = Cluster::start(Plan::calm([6, 3, 1], &[tolerance; NAMES]))?;
+    cluster.settle()?;
+    // The first match of each zone creates its registry.
+    cluster.all().iter().try_for_each(|node| cluster.issue(tolerance, node, 1000).map(drop))?;
+    let mut times = [(); 3].map(|()| Vec::new());
+    for (name, node) in (0..NAMES).zip((0..18).map(NodeId).cycle()) {
+        for (kind, times) in times.iter_mut().enumerate() {
+            let began = cluster.now_ms();
+            match kind {
+                2 => drop(cluster.issue(tolerance, node, 1000)?),
+                _ => drop(cluster.try_put(node, name)?.expect("nothing is amiss")),
+            }
+            times.push(cluster.now_ms() - began);
+        }
+    }
+    times.iter_mut().for_each(|times| times.sort_unstable());
+    println!("{tolerance:?}: {:?}", times.each_ref().map(|times| times[NAMES / 2]));
+    Ok(times.map(|times| times[NAMES / 2]))
+}
+
+#[test]
+fn a_first_write_makes_only_the_long_trips_that_it_needs() -> Result<(), Violation> {
+    let [first_local, local, issued_local] = median_writes_ms(Tolerance::LOCAL)?;
+    let [first_regional, regional, issued_regional] = median_writes_ms(Tolerance::REGIONAL)?;
+    // A regional name adds its election and its write, but does not wait for its collection.
+    assert!(first_regional < first_local + 3 * regional);
+    assert!(issued_local < local + 5 && issued_regional < 5 * regional / 2);
+    Ok(())
+}
+
 #[test]
 fn a_name_outlives_every_disk_that_its_abandoned_creation_named() -> Result<(), Violation> {
     let mut cluster = begun(|cluster| cluster.replica(CREATOR, 0).is_some())?;
@@ -73,8 +107,9 @@ fn a_first_leader_that_is_cut_off_does_not_answer_for_a_name_that_starts_elsewhe
 fn of_a_late_confirmation_and_a_cancellation_only_one_succeeds() -> Result<(), Violation> {
     let mut winners = std::collections::BTreeSet::new();
     for wait_ms in (0..1600).step_by(20) {
-        let mut cluster = begun(|cluster| cluster.leader(0).is_some())?;
+        let mut cluster = begun(|cluster| cluster.replica(CREATOR, 0).is_some())?;
         cluster.isolate(cluster.zone(ZoneId(0)));
+        cluster.await_leader(0, CREATOR.into())?;
         cluster.wait(OVERDUE_MS)?;
         cluster.heal();
         let puts = [(); 2].map(|()| cluster.draw_put(0));
@@ -166,12 +201,12 @@ fn a_leader_does_not_take_its_first_floor_for_a_confirmation() -> Result<(), Vio
     let asked = totals(&cluster, creator).directory_requests;
     cluster.lay(Ambush { step: Step::Forward, blow: Blow::Hold });
     cluster.wait_until(|cluster| !cluster.is_ambush_waiting())?;
-    cluster.heal();
-    cluster.await_leader(0, creator.into())?;
     assert_eq!(totals(&cluster, creator).directory_requests, asked + 1, "it sent something else");
+    cluster.heal();
 
     // The answer can come in, but the leader's confirmation cannot get out.
     cluster.inflict(Harm::Cut(cluster.all(), Way::Out).on(zone));
+    cluster.await_leader(0, creator.into())?;
     let reads =
         |cluster: &Cluster| directory.iter().map(|it| totals(cluster, it).reads).sum::<u64>();
     let before = reads(&cluster);
