@@ -1,6 +1,7 @@
 //! What a node remembers about partitions that it has no part in.
 
 use std::collections::BTreeSet;
+use std::num::NonZeroU64;
 
 use edgeward_paxos::{Floor, PartitionId};
 use edgeward_schema::{Hint, is_directory_tombstone};
@@ -24,12 +25,16 @@ pub(super) struct Hints {
     ending: BTreeSet<(u64, PartitionId)>,
     /// When the first is full it becomes the second, and the second is forgotten.
     cached: [FxHashMap<PartitionId, Cached>; 2],
+    /// False only if no cached hint has an end.
+    has_cached_ends: bool,
 }
 
 struct Cached {
     hint: Hint,
     /// For a partition that has had no leader yet, whose members may not know that it exists.
     first_floor: Option<Box<Floor>>,
+    /// For an issued name, when its lifetime is over.
+    ends_ms: Option<NonZeroU64>,
 }
 
 impl Hints {
@@ -47,9 +52,10 @@ impl Hints {
 
     pub(super) fn insert(&mut self, id: PartitionId, hint: Hint) {
         if self.get(id).is_none_or(|known| known.ballot <= hint.ballot) {
-            let first_floor = self.cached[0].remove(&id).and_then(|known| known.first_floor);
+            let known = self.cached[0].remove(&id).map(|known| (known.first_floor, known.ends_ms));
+            let (first_floor, ends_ms) = known.unwrap_or_default();
             let first_floor = first_floor.filter(|floor| floor.ballot == hint.ballot);
-            self.put(id, Cached { hint, first_floor });
+            self.put(id, Cached { hint, first_floor, ends_ms });
         }
     }
 
@@ -100,16 +106,29 @@ impl Hints {
         }
     }
 
-    pub(super) fn set_end(&mut self, id: PartitionId, ends_ms: u64) {
+    /// Has the hints that it now holds for an issued name dropped when its lifetime is over.
+    pub(super) fn set_end(&mut self, id: PartitionId, ends_ms: Option<u64>) {
+        let Some(ends_ms) = ends_ms else { return };
+        if let Some(cached) = self.cached[0].get_mut(&id) {
+            (cached.ends_ms, self.has_cached_ends) = (NonZeroU64::new(ends_ms), true);
+        }
         if self.registered.contains_key(&id) {
             self.ending.insert((ends_ms, id));
         }
     }
 
-    /// Drops the registrations of the issued names whose lifetime is over.
+    /// Drops the hints for the issued names whose lifetime is over.
     pub(super) fn expire(&mut self, now_ms: u64) {
         for (_, id) in self.ending.extract_if(..(now_ms, PartitionId(0, 0)), |_| true) {
             self.registered.remove(&id);
+        }
+        if std::mem::take(&mut self.has_cached_ends) {
+            for generation in &mut self.cached {
+                generation.retain(|_, cached| {
+                    self.has_cached_ends |= cached.ends_ms.is_some();
+                    cached.ends_ms.is_none_or(|ends_ms| ends_ms.get() >= now_ms)
+                });
+            }
         }
     }
 
@@ -124,4 +143,31 @@ impl Hints {
 /// Whether its members have all been removed. The partition left them first, so it is elsewhere.
 pub(super) fn is_defunct(hint: &Hint, topology: &Topology) -> bool {
     hint.configuration.data_members().iter().all(|member| topology.is_removed(member.node))
+}
+
+#[cfg(test)]
+mod tests {
+    use edgeward_paxos::{Ballot, Configuration, Member};
+
+    use super::*;
+
+    #[test]
+    fn hints_for_an_issued_name_go_when_its_lifetime_is_over() {
+        let configuration = Configuration::new(vec![vec![Member::founding(NodeId(1))]]);
+        let hint = Hint { ballot: Ballot::origin(0), leader: None, configuration, fresh: true };
+        let (mut hints, ids) = (Hints::default(), [1, 2, 3].map(|it| PartitionId(it, it)));
+        let [chosen, cached, registered] = ids;
+        hints.register(registered, hint.clone(), true);
+        for id in [chosen, cached] {
+            hints.insert(id, hint.clone());
+        }
+        for id in [cached, registered] {
+            hints.set_end(id, Some(100));
+        }
+        hints.insert(cached, hint);
+        for (now_ms, held) in [(100, [true; 3]), (101, [true, false, false])] {
+            hints.expire(now_ms);
+            assert_eq!(ids.map(|id| hints.get(id).is_some()), held);
+        }
+    }
 }

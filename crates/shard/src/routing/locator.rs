@@ -115,7 +115,7 @@ impl Locator {
     ) {
         let is_here = hint.leader.is_some_and(|leader| view.is_near(leader));
         self.hints.register(id, hint, is_here);
-        ends_ms.inspect(|ends_ms| self.hints.set_end(id, *ends_ms));
+        self.hints.set_end(id, ends_ms);
     }
 
     /// Forgets where the generations before `floor` were.
@@ -202,7 +202,6 @@ impl Locator {
     }
 
     pub(super) fn on_tick(&mut self, traffic: &mut Traffic, view: View) {
-        self.hints.expire(view.agreed_ms());
         let due = self.searches.iter().filter_map(|(id, search)| match search.stage {
             Stage::Zone { until, .. } if until <= view.now() => Some((*id, false)),
             Stage::Resting { until } if until <= view.now() => Some((*id, true)),
@@ -404,6 +403,7 @@ impl Locator {
         self.hints.insert(id, hint);
         let Some(search) = self.searches.remove(&id) else { return };
         search.pointer.into_iter().for_each(|pointer| self.hints.insert(id, pointer));
+        self.hints.set_end(id, IssuedName::parse(search.address.name()).map(|name| name.ends_ms()));
         search
             .asking
             .into_iter()

@@ -18,6 +18,7 @@ mod recheck;
 use edgeward_cluster::{Instant, TICK, View, first_successor, successors, timeouts, unavailable};
 use edgeward_partition::{Input, Partition, RequestKey};
 use edgeward_paxos::PartitionId;
+use edgeward_schema::issued::IssuedName;
 use edgeward_schema::{Answer, Failure, Fate, Hint, Operation, Outcome, Reply, Response, Stage};
 use edgeward_topology::NodeId;
 use rustc_hash::FxHashMap;
@@ -219,6 +220,10 @@ impl Router {
         has_worked
     }
 
+    pub(crate) fn on_second(&mut self, view: View) {
+        self.locator.hints().expire(view.agreed_ms());
+    }
+
     /// Forgets the hints that the node's own records have overtaken.
     pub(crate) fn shrink(&mut self, partitions: &mut Partitions, view: View) {
         let hints = self.locator.hints();
@@ -300,6 +305,8 @@ impl Router {
             Some(hint) if (hint.fresh || is_near(&hint)) && hint.ballot > pending.heard_of() => {
                 pending.clear_misses();
                 hints.insert(id, hint);
+                let name = IssuedName::parse(pending.request().address.name());
+                hints.set_end(id, name.map(|name| name.ends_ms()));
                 traffic.requests_mut().reroute(key);
             }
             // The hint is nothing new, so the next member is tried.
