@@ -1,6 +1,6 @@
 //! Chooses a new partition's first leader and members, or the node that should choose them.
 
-use edgeward_cluster::{Phase, Placer, View, too_few_nodes};
+use edgeward_cluster::{Placer, View, too_few_nodes};
 use edgeward_partition::{KEEP_CHANGES_MS, RequestKey};
 use edgeward_paxos::Floor;
 use edgeward_schema::creation::Update;
@@ -28,7 +28,7 @@ pub(super) fn plan_creation(
     let pending = traffic.requests().get(key).expect("the caller has just seen it");
     let (address, topology) = (&pending.request().address.clone(), view.topology());
     let placer = Placer::new(view, address.id(), address.keyspace(), None)?;
-    let mut leader = match pending.operation() {
+    let leader = match pending.operation() {
         Operation::Create { site } => {
             let found =
                 topology.site_named(site).ok_or_else(|| Failure::NoSuchSite(site.clone()))?;
@@ -45,11 +45,6 @@ pub(super) fn plan_creation(
     };
     let is_birth =
         IssuedName::parse(address.name()).is_some_and(|it| it.is_asked_for_by(pending.operation()));
-    // A node that is as near to the caller leads a birth itself, which saves a forward.
-    let takes_partitions = *view.phase() == Phase::Serving && topology.is_active(view.me().node);
-    if is_birth && takes_partitions && view.site_of(leader) == Some(view.site()) {
-        leader = view.me().node;
-    }
     if view.zone_of(leader) != Some(view.zone()) && pending.forwarder().is_none() {
         return Ok(Creation::At(leader));
     }
