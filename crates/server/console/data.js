@@ -121,17 +121,27 @@ async function fillPartitions({ keyspace, prefix }, signal, draw) {
         ? h("small", { title: zones.join(", ") }, zones.length > 1 ? plural(zones.length, "zone") : zones)
         : h("small.bad", `lost with ${lost_with}`),
     );
-  let [first, total, page_token] = [[], 0, ""];
-  for (let pages = 0; page_token !== undefined && pages < MOST_DIRECTORY_PAGES; pages++) {
-    const page = await read("list-partitions", { keyspace, prefix, page_token }, signal);
-    first = [...first, ...page.entries.slice(0, PARTITIONS_SHOWN)]
-      .sort((a, b) => (binary(a.partition) < binary(b.partition) ? -1 : 1))
-      .slice(0, PARTITIONS_SHOWN);
-    [total, page_token] = [total + page.entries.length, page.next_page_token];
+  let [first, total] = [[], 0];
+  /** Lists the directory, or a registry of issued names, and says whether it got to the end. */
+  async function list(registry) {
+    let [page_token, registries] = ["", []];
+    for (let pages = 0; page_token !== undefined && pages < MOST_DIRECTORY_PAGES; pages++) {
+      const page = await read("list-partitions", { keyspace, prefix, registry, page_token }, signal);
+      first = [...first, ...page.entries.slice(0, PARTITIONS_SHOWN)]
+        .sort((a, b) => (binary(a.partition) < binary(b.partition) ? -1 : 1))
+        .slice(0, PARTITIONS_SHOWN);
+      [total, page_token] = [total + page.entries.length, page.next_page_token];
+      registries.push(...page.registries);
+    }
+    // A registry is out of reach while its zone is, and the other names are still worth showing.
+    const issued = await Promise.all(registries.map((it) => list(it.partition).catch(() => false)));
+    signal.throwIfAborted();
+    return page_token === undefined && issued.every(Boolean);
   }
+  const isWhole = await list("");
   const whole = `${total > first.length ? `The first ${first.length} of ` : ""}${plural(total, "partition")}`;
-  const partial = "The cluster is too large to list here, so these are only some. `edgeward ls` lists all.";
-  draw(note(page_token === undefined ? whole : partial), h("div", first.map(row)));
+  const partial = "These are only some, since the cluster is too large to list here or a zone did not answer. Try `edgeward ls`.";
+  draw(note(isWhole ? whole : partial), h("div", first.map(row)));
   markChoices();
 }
 

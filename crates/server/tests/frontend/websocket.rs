@@ -6,8 +6,9 @@ use bytes::Bytes;
 use edgeward_api::call::Request;
 use edgeward_api::reply::Response;
 use edgeward_api::{
-    Access, Call, CallBatch, GetRequest, MAX_REQUEST_BYTES, MAX_REQUEST_ENTRIES, PutRequest,
-    Reason, Reply, ReplyBatch, RevokeTokenRequest, StreamHello, json,
+    Access, Call, CallBatch, GetRequest, IssuePartitionRequest, MAX_REQUEST_BYTES,
+    MAX_REQUEST_ENTRIES, PutRequest, Reason, Reply, ReplyBatch, RevokeTokenRequest, StreamHello,
+    json,
 };
 use futures_util::{SinkExt, StreamExt};
 use prost::{Message as _, Name};
@@ -163,6 +164,28 @@ async fn the_replies_are_those_of_grpc_in_both_encodings() {
         let pong = socket.message().await.unwrap();
         assert!(pong.is_pong() && &**pong.as_payload() == b"echo");
     }
+}
+
+#[tokio::test]
+async fn a_call_gets_the_same_issued_name_in_both_encodings() {
+    let server = Server::start().await;
+    let issue = IssuePartitionRequest {
+        keyspace: "local".into(),
+        prefix: "match".into(),
+        request_id: edgeward_api::RequestId::generate().to_bytes(),
+        zone: "z0".into(),
+        lifetime_ms: 60_000,
+        actions: Vec::new(),
+    };
+    let mut answers = Vec::new();
+    for subprotocol in [PROTOBUF, JSON] {
+        let mut socket = Socket::open(&server, subprotocol, &server.token).await;
+        socket.send(&batch([Request::IssuePartition(issue.clone())])).await;
+        answers.push(socket.replies(1).await.unwrap().remove(0).response);
+    }
+    let is_named = |name: &[u8]| name.starts_with(b"match~z0~60000~");
+    assert!(matches!(&answers[0], Some(Response::Issued(it)) if is_named(&it.partition)));
+    assert_eq!(answers[0], answers[1]);
 }
 
 #[tokio::test]
