@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use edgeward_paxos::Member;
-use edgeward_schema::{Header, Health, LinkReport, Load, Pace};
+use edgeward_schema::{Header, Health, Hearing, LinkReport, Load, Pace};
 use edgeward_storage::Lsn;
 use edgeward_topology::ZoneId;
 
@@ -103,7 +103,10 @@ impl Peer {
 
     /// What the next frame tells it about the link.
     pub fn link_report(&self, now: Instant) -> LinkReport {
-        self.link.report(self.monitor.wanted(), now)
+        let report = self.link.report(self.monitor.wanted(), now);
+        // The peer may be monitoring this node, which has never heard it ask and so judges nothing.
+        let is_unheard = !self.is_in_touch() && is_long_ago(self.heard_at, now);
+        LinkReport { hearing: if is_unheard { Hearing::Nothing } else { report.hearing }, ..report }
     }
 
     pub(super) fn new(member: Member) -> Self {
@@ -336,7 +339,7 @@ impl Peer {
             self.verdict.set(Liveness::Down, now);
             self.verdict.has_failed = true;
         }
-        if self.link.is_dead(now) && now - self.heard_at.unwrap_or_default() > SLOW_HEARTBEAT * 3 {
+        if self.link.is_dead(now) && is_long_ago(self.heard_at, now) {
             self.monitor.set_asked(Pace::None);
         }
         self.forget_link_if_unused();
@@ -392,6 +395,10 @@ impl Peer {
             self.link.forget();
         }
     }
+}
+
+fn is_long_ago(heard_at: Option<Instant>, now: Instant) -> bool {
+    now - heard_at.unwrap_or_default() > SLOW_HEARTBEAT * 3
 }
 
 impl Verdict {

@@ -53,6 +53,25 @@ fn a_peer_that_speaks_is_down_if_it_is_unwell_or_no_path_reaches_it() {
     assert_eq!([1, 2].map(is_silent), [false, true], "only node 1 is down by its own word");
 }
 
+/// Otherwise a node that hears nothing, but sends a frame now and then, would count as up for good.
+#[test]
+fn a_node_does_not_claim_to_hear_a_stranger_that_has_been_silent() {
+    let (mut script, stranger) = (Script::serving(), 11);
+    let hearing = |script: &Script| {
+        let view = script.cluster.view();
+        let peer = view.peers().get(NodeId(stranger)).expect("it is a peer");
+        assert!(!peer.is_in_touch());
+        peer.link_report(view.now()).hearing
+    };
+    script.headers[usize::from(stranger)].link.wants = Pace::None;
+    script.hear(stranger, []);
+    assert_eq!(hearing(&script), Hearing::AsUsual);
+    script.run(ms(4000), NEIGHBOURS);
+    assert_eq!(hearing(&script), Hearing::Nothing);
+    script.hear(stranger, []);
+    assert_eq!(hearing(&script), Hearing::AsUsual);
+}
+
 #[test]
 fn a_peer_that_answers_through_a_third_party_is_not_down_and_is_sent_its_frames_that_way() {
     let (mut script, via) = (Script::serving(), NodeId(2));
