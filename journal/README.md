@@ -12,6 +12,7 @@ Older entries use older words. [The usual names](usual-names.md) lists what each
 - [When an old intent may be forgotten](collection.md): the published rule loses data, and what we do instead.
 - [Ending a generation](generations.md): deleted partitions and lost zones, whose names live on.
 - [A creation counts once it is confirmed](confirmed-creations.md): how a name died before its first write, and what closing that gap costs.
+- [Names that the cluster issues](issued-names.md): a match that begins in one zone and leaves nothing, built from parts that existed.
 
 ## Many partitions on many nodes
 

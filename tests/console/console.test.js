@@ -113,6 +113,9 @@ test("the data page lists partitions in order, and its keys follow writes withou
     await page.goto(demo.link);
     await page.getByRole("link", { name: "Data", exact: true }).click();
     await page.locator("#keyspaces").getByText("local").click();
+    demo.run("issue", "local", "--prefix", "duel", "--lifetime", "1h", "put round 1", "--site", "seattle");
+    await page.getByLabel("Prefix of partitions").fill("duel");
+    await sees("#partitions", /^1 partitionduel~greater-seattle~/);
     await page.getByLabel("Prefix of partitions").fill("shop-");
     await sees("#partitions", /^2 partitionsshop-10.*shop-2greater-seattle$/);
     await page.getByText("shop-10").click();
