@@ -1,5 +1,7 @@
 # Overload: refuse early, and take turns
 
+[One flow control](flow-control.md) has since replaced most of these mechanisms.
+
 ## The problem
 
 Offered more than it could take, the first version did not level off. It collapsed. At 200,000
