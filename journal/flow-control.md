@@ -34,7 +34,7 @@ Each row is one or two runs on one machine, so it shows a direction and no more.
 | grows or shrinks to hold the delay at 15 ms | `ramp` failed 975,198 and 1,186,197 requests, where the old code failed none. Near full load batches are large and the delay is over 15 ms whatever the window, so it stayed near its floor. |
 | moves towards 40 / delay | `ramp` failed 60,544. In the dip it took seconds to shrink, since a starved node has few ticks. |
 | is 40 / delay at once | In `spike`, each stream could fill a calm node's large window before the delay showed, and the first second's goodput fell. |
-| is 1 / delay², and each stream starts at 128 | `spike` reached 0.47 and 0.74 of its peak, which was no better. With its nodes on one core, the dip's zone failed requests before the fault began, and 60,221 and 178,854 in all. |
+| is 1 / delay² | `spike` reached 0.57, 0.83, 0.47 and 0.74 of its peak, the last two with streams that start small. That was no better. With its nodes on one core, the dip's zone failed requests before the fault began, and 60,221 and 178,854 in all. |
 | **is 40 / delay, and each stream starts at 128** | Kept. |
 
 The square was on main until 45f031b removed it. The first two were never committed.
