@@ -18,5 +18,5 @@ Our first patch counted requests: 15,000 a second to a node. That is a guess at 
 | the length of the naps | It also grows while a node waits for a core. The idle nodes of that run napped for over 900 µs. |
 | **the running share times the CPU time of a turn** | Kept. It is how long an input waits for the thread's other work. It was 12 to 15 µs on the idle nodes, 210 to 370 on the packed ones, and 550 on the one with the hot partition. |
 
-A node is busy at 700 µs, which is where its naps have reached their limit. It is crowded if it leads over 4,096 partitions, which bounds a failover, or if its cache
+A node is busy at 700 µs, which is where its naps have reached their limit. It is crowded if it leads over 4,096 partitions ([now 1,536](cohorts.md#choices)), which bounds a failover, or if its cache
 is full, so that a site's data is not left on one disk. The first of those two is still a count.

@@ -14,6 +14,7 @@
 //! - `partitions` is the table of partitions. It runs them, and acts on their effects;
 //! - `traffic` is all that waits to be answered, sent or reported, and owns the next two;
 //! - `requests` is the only table of requests, and `links` batches, numbers and acknowledges frames;
+//! - `bulk` packs the Prepares and Promises of many partitions into one message;
 //! - `intake` decides how fast peers may send this node snapshots;
 //! - `scheduler` shares the thread's time between the kinds of background work;
 //! - `disk` turns changes into log records and saves.

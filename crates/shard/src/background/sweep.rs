@@ -1,6 +1,6 @@
 //! A pass over every partition, made when something changes that may concern any of them.
 //!
-//! This is what lets a settled partition have no timer: when a peer dies, the sweep finds the
+//! This is what lets a settled partition have no timer: when a peer dies, the sweep finds the idle
 //! partitions that it led. On the way it counts them, and each says again which peers it depends on.
 
 use std::collections::BTreeSet;
