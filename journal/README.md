@@ -67,6 +67,8 @@ Older entries use older words. [The usual names](usual-names.md) lists what each
 - [Unanswered requests](unanswered-requests.md): a deadline that was measured from the wrong place.
 - [Cold reads](cold-reads.md): a partition waits for the disk, and its node does not.
 - [A shard with no reader](no-reader.md): a committed slot waits for its pages, and so does a snapshot.
+- [One memory budget](memory-budget.md): shares of the cgroup's limit, and a follower that drops what it has no room for.
+- [Why `aging` missed](aging.md): the host, values of 1 MiB, and a sweep that ran at full speed.
 - [A replay that fits in memory](replay-memory.md): the log itself was most of what a restart needed.
 - [Memory at rest](idle-memory.md): what an idle replica costs.
 - [Where the CPU and the memory go](where-the-cpu-goes.md): why the rebuilt node seemed dearer, and what won it back.

@@ -96,6 +96,8 @@ We did not find out why the second run of the new code was slow. One pair of 400
 The p99 target was met only on the quietest host, and **these runs show no gain in the latency of `aging`**. A bug in the lab lost the size of the filled
 data in them, so we worked out the disk's row afterwards from their samples, with 800 MB as a low estimate of it.
 
+We [traced those misses later](aging.md).
+
 ## What we did not keep
 
 - **Syncing each piece of 256 KiB**, in place of only starting its writeback, gave the same sync p99.9 (2.9 ms, one run each) with more
