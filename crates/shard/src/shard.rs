@@ -345,13 +345,11 @@ impl Shard {
                     self.traffic.links_mut().note_dropped(to.node);
                 }
                 Message::Snapshot(snapshot) => {
-                    let index = self.partitions.table().find(id).expect("it sent a snapshot");
-                    self.partitions.handle(
-                        index,
-                        Input::SnapshotReleased(to, snapshot),
-                        &mut self.traffic,
-                        view,
-                    );
+                    // An issued name may have finished, and been forgotten, while this waited for a sync.
+                    if let Some(index) = self.partitions.table().find(id) {
+                        let released = Input::SnapshotReleased(to, snapshot);
+                        self.partitions.handle(index, released, &mut self.traffic, view);
+                    }
                 }
                 message => {
                     if let Some(alone) = packer.pack(to.node, id, message) {
