@@ -134,3 +134,21 @@ The logs show two things that make repair slower than it need be. We have [since
 - **A rescue or an election keeps the lost disk in its configuration**, so the repair waits for that one's copies and collection.
 
 We also tried the audit on one core. It gave up before its first scene, unable to create its 3,000 partitions within a minute.
+
+## After the new detector, links and elections
+
+We ran `chaos` on one core again. Only the fifth run had its core to itself: the others shared theirs with compilers, at a lower priority, on a machine whose load was three times its cores.
+
+| code | seed | seconds | writes a second | unavailable afterwards | crashes reported | verdict |
+|---|---|---|---|---|---|---|
+| `26fe2d2`, with leaders that leave a slow node | 576050248; 7005 | 400 each | 280; 303 | 0; 0 | 0; 0 | passed |
+| `14066f2`, which also plays matches | 576050248 | 960 | 261 | 0 | 11 | **failed** |
+| `14066f2` | 2557902121 | 960 | 239 | 0 | 5 | **failed** |
+| `f546d95` | 576050248 | 540 | 102 | 0 | 1 | **failed** |
+| `14066f2` | 7005 | 900 | 228 | **44** | 21 | **failed** |
+
+The crashes had one message: a snapshot left the outbox for a partition that was no longer in the table. Only an issued name that has finished is ever removed from it.
+`7e972d9` drops such a snapshot. **We have not run `chaos` on that fix, and it has no story yet.**
+
+We do not know why the 44 partitions stayed unavailable. That run had 21 crashes on top of its planned faults, so it may have had more failures at once than a keyspace allows.
+We have not shown that, and seed 7005 has [lost partitions before](mending-first.md).
