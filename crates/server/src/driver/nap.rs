@@ -18,7 +18,7 @@ use edgeward_link::{Alarm, TICK_US, now_us};
 use super::thread_load::ThreadTimes;
 
 /// A write meets four naps, so longer ones cost more latency than a crowded machine does.
-const LONGEST_US: u64 = 1000;
+const LONGEST_US: u64 = 500;
 /// The naps' length changes by one step in each period. A single stall therefore moves it little.
 const STEP_US: u64 = 50;
 const PERIOD_US: u64 = 50_000;
@@ -142,9 +142,9 @@ mod tests {
     fn naps_grow_to_a_limit_while_the_thread_is_busy_and_end_once_it_has_been_idle() {
         let after_busy =
             |periods| (0..periods).fold(0, |us, _| next_length_us(us, true, PERIOD_US));
-        assert_eq!([after_busy(1), after_busy(10), after_busy(100)], [50, 500, 1000]);
-        assert_eq!(next_length_us(1000, false, PERIOD_US), 950);
-        assert_eq!(next_length_us(1000, false, 1_000_000), 0);
+        assert_eq!([after_busy(1), after_busy(10), after_busy(100)], [50, 500, 500]);
+        assert_eq!(next_length_us(500, false, PERIOD_US), 450);
+        assert_eq!(next_length_us(500, false, 1_000_000), 0);
     }
 
     #[test]
