@@ -118,7 +118,7 @@ Older entries use older words. [The usual names](usual-names.md) lists what each
 - [Copies on a slow budget](slow-copies.md): three kinds of waste, and two waits for the wrong copy.
 - [An hour of chaos](an-hour-of-chaos.md): what filled the disks, and how slow repair lost data.
 - [Starved nodes](starved-nodes.md): timeouts that follow delays, a replay that outlasted a life, and a folder that waited for ever.
-- [Leaders follow health](leaders-follow-health.md): leaders leave a slow node and come back gradually, and six ways in which we first got that wrong.
+- [Leaders follow health](leaders-follow-health.md): leaders leave a slow node and come back gradually, and the ways in which we first got that wrong.
 - [Hearsay about a leader that had finished](stale-hearsay.md): a partition with a quorum and no leader.
 - [Long runs](long-runs.md): whether anything drifts, and what an hour costs the lab.
 - [The history checker](history-checker.md): judging every operation of a run, not a sample.

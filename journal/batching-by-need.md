@@ -2,6 +2,7 @@
 
 This overturns the fixed window of [threads and wake-ups](threads-and-wake-ups.md), and the rests of
 [one disk for 54 logs](one-disk-for-many-logs.md).
+Since [leaders were packed](packing-leaders.md), the longest nap is 0.5 ms.
 
 ## The problem
 

@@ -31,7 +31,7 @@ partition wait that has lost a data zone, or the root: a node that lacks the cat
 
 **New leaders are spread only over the members that hold data.** A witness would have to fetch a snapshot first, from the same nodes that are the bottleneck.
 So the spread is decided by [packing](packing-leaders.md), and we lowered its limit from 4,096 leaders on a node to 1,536. With 2,100 partitions on one node,
-`site-loss` took 222 to 274 ms in six runs. With 275 it took 156 ms, and with the new limit 180 ms.
+`site-loss` took 222 to 274 ms in six runs. With 275 it took 156 ms, and with the new limit 180 ms. The limit has [since been raised to 2,304](packing-leaders.md#what-it-gave), for the sake of `peak`.
 
 ## Where the time goes
 

@@ -25,3 +25,25 @@ partition's place in that order comes from its ID, so the placement function kee
 - **A request that had been forwarded to the slow node stayed there**, because the link had lost nothing. It now goes to the successor once the elections begin.
 - **We let a client insist on a slow site.** The partition was handed there, its followers elected it away, and the move began again, until its deadline. A few such moves
   caused 2,008 elections in 9 s. A move to a site of slow nodes is now refused, as one to a dead site is.
+- **One pause of 4 s made a node slow**, so it gave up even its idle partitions. One sample now counts for an eighth of the window at most.
+
+## The result
+
+Each row is one run of one zone of the city on 8 cores, with 3, 9, 24 and 60 busy loops. The p99s are of `local` writes from 3 s into each fault, in ms.
+
+| | failed requests | healthy p99 | p99 under each fault |
+|---|---|---|---|
+| `slow-node`, packed and with none of this | 257,825 | about 16 | about 660, failed, failed, 16.9 |
+| `slow-node`, a first version, before flow control (100 s) | 0 | 13.9 | 15.1, 17.5, 22.8, 13.2 |
+| `slow-node`, as it landed | **773** | 11.6 | 13.6, 16.1, 13.4, 14.6 |
+| `slow-node`, after later changes to flow control, and with at most 1,536 leaders a node | 0 | 10.5 | 12.0, 11.7, 13.3, 12.2 |
+| `slow-site`, shortly before it landed | 0 | 11.7 | 12.4, 13.1, 11.9, 12.2 |
+
+The 773 were refused as overloaded in the first seconds beside nine loops, by the new [flow control](flow-control.md). We did not trace them, so one clean run does not show that they are cured. In the first seconds of that run's other faults, the write p99 was from 0.06 to 1.8 s.
+
+A 300 ms pause of the busiest node caused 884 elections and 882 moves back, and no moves for balance. A 4 s pause in an idle cluster caused 7 elections. When a whole zone lost nine tenths of its one core, nothing moved.
+
+## What remains
+
+A node that has been replaced as a follower has no work, and may then seem well although its trouble lasts. It is given partitions, is found slow, and loses them again. Nothing lengthens the wait
+after each such round. A node that one hot partition saturates could also be taken for slow. We have tested neither.

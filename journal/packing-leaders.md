@@ -18,5 +18,49 @@ Our first patch counted requests: 15,000 a second to a node. That is a guess at 
 | the length of the naps | It also grows while a node waits for a core. The idle nodes of that run napped for over 900 µs. |
 | **the running share times the CPU time of a turn** | Kept. It is how long an input waits for the thread's other work. It was 12 to 15 µs on the idle nodes, 210 to 370 on the packed ones, and 550 on the one with the hot partition. |
 
-A node is busy at 700 µs, which is where its naps have reached their limit. It is crowded if it leads over 4,096 partitions ([now 1,536](cohorts.md#choices)), which bounds a failover, or if its cache
+A node is busy at 700 µs, which is past the limit of its naps. It is crowded if it leads over 2,304 partitions, which bounds a failover, or if its cache
 is full, so that a site's data is not left on one disk. The first of those two is still a count.
+
+## What it gave
+
+These are runs of `peak` for 12 s on a 32-core virtual machine. Cells are the p50 / p99 of `local` writes in ms, server CPU for a write in µs, and in brackets the percentage of the cores' time that
+the hypervisor took. **That share moves the p99 more than anything that we changed**, so compare only within a row. Each variant is a setting of one experimental build. "Spread" deals a site's
+partitions out among its nodes, and the [floor](batching-by-need.md) leads from one node a site.
+
+| sitting | floor | spread | packed, naps to 1 ms | packed, naps to 0.5 ms |
+|---|---|---|---|---|
+| first | | 12.7 / 18.6; 379 (1.3) | 8.7 / 12.7; 315 (0.4) | 8.3 / 10.8; 322 (0.1) |
+| second | 5.8 / 8.5; 216 | | 11.6 / 19.2; 309 (9.3) | 11.1 / 19.5; 319 (8.9) |
+| second | 5.5 / 7.3; 222 | | | 9.8 / 15.2; 321 (4.6) |
+| third | 5.8 / 9.1; 222 | 14.9 / 29.4; 411 (1.6) | 10.4 / 16.2; 318 (2.8) | 10.7 / 20.2; 318 (6.7) |
+| third | 6.1 / 10.6; 222 | 22.8 / 80.9; 397 (8.3) | 14.8 / 31.6; 314 (7.8) | 12.2 / 27.9; 332 (5.4) |
+| third | 5.5 / 7.3; 226 | 14.1 / 24.3; 412 (1.1) | 9.5 / 15.2; 307 (1.2) | 8.7 / 12.0; 320 (0.2) |
+
+Packing won every comparison. At the p50 of the first row, the wait for syncs fell from 4.1 to 1.6 ms. With naps of 1 ms the busiest node also passed 700 µs in the third sitting, and shed 1,400 to 6,900
+leaders a minute. So the longest nap is now 0.5 ms, at up to 6% more CPU.
+
+The limit on leaders was 4,096 in those runs. A fourth sitting, on later code and with naps to 0.5 ms, compared two lower ones, since 1,536 [shortens a failover](cohorts.md#choices). The busiest site has about 1,680 partitions, and the others about 1,200.
+
+| floor | 1,536, which splits most sites | **2,304** |
+|---|---|---|
+| 6.0 / 10.5; 218 | 12.3 / 23.2; 350 (6.0) | 9.7 / 15.8; 336 (1.1) |
+| 5.6 / 7.9; 229 | 9.7 / 15.9; 358 (0.2) | 9.2 / 12.9; 335 (0.2) |
+| 5.5 / 7.4; 227 | 13.3 / 24.7; 339 (9.6) | 11.8 / 25.0; 320 (8.3) |
+
+## What it costs
+
+A lost node takes three times as many leaders with it. In the third sitting, `recovery_p99_ms` over runs of 16 s was as follows, against a target of 200.
+
+| | spread | packed |
+|---|---|---|
+| `node-loss` | 360, 326 | 334, 420, 528 |
+| `site-loss` | 487 | 340, 404 |
+
+Faults that chose a node at random now often struck an idle one: 10 of the 36 in one run of `chaos` hit under ten leaders, against 2 before. `chaos` now strikes a site's first node.
+
+## What is still missed
+
+The write p99 is under 15 ms only while the hypervisor takes under about 1%. The p50 of 7.5 ms, the read p99 of 8 ms and the 250 µs were met in no run, and no run lasted the 60 s that the target asks for.
+
+We expected three nodes a site to do as well as one, which gave 7.7 / 10.4 and 259 µs in the first sitting. But each of the 36 idle nodes ran for 6 to 9% of the time, and the system calls of one were nearly all for heartbeats.
+So the directory now begins on each site's first node, and spare nodes monitor each other only at the slow pace. We did not measure either change by itself, and the CPU in the tables did not fall with them.

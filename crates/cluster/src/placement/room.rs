@@ -10,8 +10,9 @@ use edgeward_schema::Load;
 pub(super) const BUSY_US: u16 = 700;
 /// At this point a client is better served by another site than by waiting.
 pub const SATURATED_US: u16 = 5 * BUSY_US;
-/// The followers of a lost node can elect this many leaders within the time allowed for a failover.
-const MOST_LEADERS: u32 = 1536;
+/// This bounds the elections after a node's loss. A lower limit would shorten those, but would split a
+/// site of ordinary size, which costs every write more.
+const MOST_LEADERS: u32 = 2304;
 const FULL_CACHE_PERCENT: u8 = 90;
 
 pub(super) fn has_room(load: Load) -> bool {
