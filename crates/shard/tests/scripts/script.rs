@@ -8,7 +8,7 @@ use edgeward_cluster::{
 use edgeward_paxos::{Ballot, Configuration, Floor, Member};
 use edgeward_schema::{
     Address, Answer, Client, Delivery, Failure, Forward, Header, Health, Hint, Operation, Outcome,
-    Pace, PeerMessage, Position, Reply, Request, Response, Ticket,
+    Pace, PeerMessage, Position, Reply, Request, Response, Ticket, TimeReply,
 };
 use edgeward_shard::{Replay, Shard};
 use edgeward_storage::Lsn;
@@ -148,6 +148,19 @@ impl Script {
         assert!(self.cluster.check_health(Duration::ZERO));
         self.shard.on_health_changed(self.cluster.view());
         self.turn();
+    }
+
+    /// A peer says that the cluster has agreed on this time.
+    pub(crate) fn agree_on_time(&mut self, unix_ms: u64) {
+        self.cluster.on_tick();
+        let reply = TimeReply {
+            asked_at_us: self.now.instant.0,
+            wall_ms: unix_ms,
+            agreed_ms: Some(unix_ms),
+        };
+        self.cluster
+            .on_message(&header(1), PeerMessage::TimeReply { run_id: RUN_ID, reply: reply.into() });
+        assert!(self.cluster.view().is_time_agreed());
     }
 
     /// Syncs all that waits for the log.

@@ -1,10 +1,14 @@
-//! How much of the thread a pass over all partitions takes.
+//! How much of the thread a pass over all partitions takes, and what it forgets.
 
-use edgeward_cluster::TICK;
-use edgeward_paxos::{Message, PartitionId};
-use edgeward_schema::PeerMessage;
+use edgeward_cluster::{PeerChange, TICK, ms};
+use edgeward_paxos::{Floor, Intents, Message, PartitionId};
+use edgeward_schema::creation::Entry;
+use edgeward_schema::issued::IssuedName;
+use edgeward_schema::{Address, Descriptor, PeerMessage};
+use edgeward_store::RequestId;
+use edgeward_topology::NodeId;
 
-use crate::script::{Script, floor};
+use crate::script::{ME, Script, ballot, floor};
 
 #[test]
 fn a_sweep_that_only_tidies_is_spread_over_several_ticks() {
@@ -28,4 +32,33 @@ fn a_sweep_that_only_tidies_is_spread_over_several_ticks() {
     (0..400).for_each(|_| _ = turns_in_tick());
     let most = (0..400).map(|_| turns_in_tick()).max().expect("there were ticks");
     assert!((1..PARTITIONS / 32 / 2).contains(&most), "{most} turns came in a row");
+}
+
+/// One sync releases the snapshot and makes the tombstone safe to forget, and the sweep goes first.
+#[test]
+fn a_name_may_be_forgotten_while_its_snapshot_waits_to_leave() {
+    let name = IssuedName { prefix: b"", zone: "z0", lifetime_ms: 1, id: RequestId::new(1, 1) };
+    let address = Address::new("local".into(), name.encode());
+    let floor = Floor { descriptor: Descriptor::new(&address).encode(), ..floor([1, 2, ME]) };
+    let (id, ballot, intents) = (address.id(), ballot(2, 1), Box::new(Intents::new(floor)));
+    let mut script = Script::new();
+    for message in [
+        Message::Prepare { ballot, intents, commit: Default::default() },
+        Message::Fetch { ballot },
+    ] {
+        script.hear(1, PeerMessage::Paxos(id, message));
+    }
+    script.run(TICK);
+    script.hear(1, PeerMessage::Ended(id, Box::new(Entry::of_finished(&address).into_floor())));
+    script.agree_on_time(3_600_000);
+    // The disk is slow, and meanwhile the partition gives its snapshot up.
+    script.run(ms(14_000));
+
+    let now = script.cluster.view().now();
+    while let Some(batch) = script.shard.poll_batch(now) {
+        script.shard.on_synced(batch.last(), now);
+    }
+    script.shard.on_peer_changed(PeerChange { node: NodeId(2), up: true }, script.cluster.view());
+    script.turn();
+    assert!(script.shard.replica(id).is_none());
 }
