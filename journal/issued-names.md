@@ -40,6 +40,9 @@ The models take the code around the rule on trust, and the seeds found our mista
 | A forgotten partition's place in the table holds nothing. | It still held cached state, and 17 of 400 seeds failed. | Only a saved tombstone is forgotten. |
 | The simulator need not wait for a deleted match to be repaired. | It wiped a second disk of that match, which then could not retire. | It waits until the entry is removed. |
 
+One mistake got past the seeds, and `chaos` on a single core found it. A snapshot could wait for the same sync as its partition's tombstone, and the node
+panicked when it then found no partition. Forgetting is the first thing that ever takes a partition out of the table, so whatever holds an ID across a sync must allow for that.
+
 ## What it costs
 
 These are medians of 144 writes in the simulator, with six zones that are 40 to 80 ms apart. `a_first_write_makes_only_the_long_trips_that_it_needs` prints them.
@@ -62,6 +65,23 @@ Matches began at the city's rate for each zone, which makes 275 a second, and li
 A first write takes 1.8 to 1.9 times an ordinary one, as two commits in a row should. We had expected the first row to save a forward. But the SDKs now send
 a call with no known leader to the node that leads their site's other partitions, so it saved nothing, and we removed that special case.
 
+At the same scale `matches-cut-off` gave a first write p99 of 33.8, 27.9 and 28.7 ms inside the zone that was cut off. The `local` write p99 was
+17.5, 13.6 and 12.7 ms, and the hypervisor took 3.9, 2.7 and 1.4%.
+
+## What a million matches leave
+
+`churn` ran in full, with 12 nodes. Each run takes 15 minutes, so these are single runs.
+
+| | matches | `churn_rss_growth` | `churn_disk_growth` |
+|---|---|---|---|
+| at first | 1,010,785 | 1.12, which misses | 1.03 |
+| once cached hints ended with their names | 1,012,146 | 1.01 | 1.03 |
+
+We had removed every record of a match, but not the hints that nodes cache for partitions that they do not hold. That cache is bounded, but it filled with
+dead matches and pushed live partitions out. Other changes to the core came between the two runs, so it may not account for all of the difference.
+
+Over nine tenths of the disk is the log, which takes about two minutes to reach its size. A run that is cut to 200 s therefore shows a growth of 3.75 and proves nothing.
+
 ## Chosen names
 
 A `regional` name waited for its first collection before it confirmed, because the directory could tell a leader's entry only by the ballot of its floor.
@@ -75,4 +95,5 @@ never heard of it. The lookup could be merged into the claim, but then every wri
 
 - A birth whose creator dies, and whose caller never retries, leaves its entry until some request for the name finishes it. A backup makes such a request.
 - A restored match keeps its entry and its tombstones for good, as a chosen name does.
+- At `churn`'s rate a site's first node is near its limit of leaders, and one such node took over 6,663 matches in 125 s only to keep its site packed.
 - A tombstone stays until the end of the lifetime that was asked for, even if the match was deleted long before. That keeps a node's spans behind the present, so births need not ask the registry twice.
