@@ -51,6 +51,10 @@ The square was on main until 45f031b removed it. The first two were never commit
   client's demand late and in one lump. It now excuses a slowdown for as long again as it lasted, and counts a long period as one.
 - **`stall` failed no request, and still held 33 to 677 elections.** Every node stepped aside after a second, and the first two to recover deposed the third. A node now
   stays while its neighbours' disks stall too. Our first rule counted neighbours with nothing to write as healthy, and one run had 301 elections.
+- **We let a call stop counting after four to eight times the node's delay,** and not after one to two seconds, so that calls which wait for an election would
+  free their credit. In `zone-loss` (12 nodes, 6,000 partitions lost) the bystanders' p99 fell from 18, 25 and 22 ms to 15, 15 and 18; with no credit at all it was 11 and 13.
+  But the dip then failed 115,000 to 159,000 requests, against 13,000 to 22,000, and `spike` fell to 0.1 of its peak. A starved node measures only part of
+  its delay, so unanswered calls are the feedback that holds. It was never committed.
 - **We gave the flooding client's connections a thread of their own in the lab,** to get `greedy-client`'s refusals under a second. The lab's remaining thread still could not
   make 150,000 requests a second on this machine, so we took that out again.
 
