@@ -4,6 +4,7 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -12,6 +13,7 @@ import (
 	"net"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"edgeward.dev/edgeward"
@@ -30,11 +32,15 @@ type order struct {
 	NewSite    string `json:"new_site"`
 	DawdleMs   int64  `json:"dawdle_ms"`
 	PageLength uint32 `json:"page_length"`
+	Writers    int
+	Width      int
+	DurationMs int64 `json:"duration_ms"`
 }
 
 type step struct {
 	Kind, Key string
 	Number    int64
+	Width     int
 }
 
 type answer struct {
@@ -106,8 +112,12 @@ func main() {
 	}
 }
 
+func (o order) context() (context.Context, context.CancelFunc) {
+	return context.WithTimeout(context.Background(), time.Duration(o.TimeoutMs)*time.Millisecond)
+}
+
 func obey(client *edgeward.Client, o order, tell func(answer, error)) {
-	ctx, cancel := context.WithTimeout(context.Background(), time.Duration(o.TimeoutMs)*time.Millisecond)
+	ctx, cancel := o.context()
 	defer cancel()
 	at, to := client.Partition(o.At[0], o.At[1]), client.Partition(o.To[0], o.To[1])
 	switch o.Do {
@@ -158,9 +168,33 @@ func obey(client *edgeward.Client, o order, tell func(answer, error)) {
 		tell(answer{Count: uint64(swept)}, err)
 	case "retries":
 		tell(answer{Count: client.Stats().Retries + client.Stats().Hedges}, nil)
+	case "flood":
+		tell(answer{Count: flood(client, o)}, nil)
 	default:
 		log.Fatalf("there is no order %q", o.Do)
 	}
+}
+
+// flood counts the puts that succeed while each writer makes one after another.
+func flood(client *edgeward.Client, o order) uint64 {
+	end := time.Now().Add(time.Duration(o.DurationMs) * time.Millisecond)
+	value := bytes.Repeat([]byte("0"), o.Width)
+	var count atomic.Uint64
+	var writers sync.WaitGroup
+	for writer := range o.Writers {
+		own := client.Partition(o.At[0], fmt.Sprintf("%s-%d", o.At[1], writer))
+		writers.Go(func() {
+			for time.Now().Before(end) {
+				ctx, cancel := o.context()
+				if _, err := own.Put(ctx, "flood", value); err == nil {
+					count.Add(1)
+				}
+				cancel()
+			}
+		})
+	}
+	writers.Wait()
+	return count.Load()
 }
 
 func transaction(o order) (t edgeward.Transaction) {
@@ -169,7 +203,7 @@ func transaction(o order) (t edgeward.Transaction) {
 	}
 	for _, s := range o.Steps {
 		t.Actions = append(t.Actions, map[string]edgeward.Action{
-			"put":    edgeward.Put(s.Key, fmt.Append(nil, s.Number)),
+			"put":    edgeward.Put(s.Key, fmt.Appendf(nil, "%0*d", s.Width, s.Number)),
 			"delete": edgeward.Delete(s.Key),
 			"add":    edgeward.Add(s.Key, s.Number),
 			"get":    edgeward.Get(s.Key),
