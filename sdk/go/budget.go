@@ -3,47 +3,55 @@ package edgeward
 import (
 	"context"
 	"math/rand/v2"
-	"sync"
 	"time"
 )
 
 const (
-	budgetFull       = 200
-	budgetPerSuccess = 0.1
-	budgetPerSecond  = 20
+	budgetFull       = 2000
+	budgetPerSuccess = 0.2
+	budgetPerSecond  = 100
 )
 
-// budget allows extra attempts in proportion to successes, so that they cannot feed on themselves.
-// The zero value is full.
+// need is how much an extra attempt is needed, as the share of the budget that it may use up.
+type need float64
+
+const (
+	// A call's first retry.
+	needHigh need = 1
+	// A later retry, or a hedge for an attempt that is overdue.
+	needMedium need = 0.5
+	// A hedge around a stream that has stalled, which only saves a few milliseconds.
+	needLow need = 0.1
+)
+
+// budget pays for every retry and hedge. It allows them in proportion to successes, so that they
+// cannot feed on themselves. The zero value is full.
 type budget struct {
-	mu      sync.Mutex
 	spent   float64
 	spentAt time.Time
 }
 
-func (b *budget) earn() {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	b.spent = max(0, b.spent-budgetPerSuccess)
-}
+func (b *budget) earn() { b.spent = max(0, b.spent-budgetPerSuccess) }
 
-func (b *budget) spend() bool {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	now := time.Now()
+func (b *budget) spend(now time.Time, need need) bool {
 	b.spent, b.spentAt = max(0, b.spent-now.Sub(b.spentAt).Seconds()*budgetPerSecond), now
-	if b.spent+1 > budgetFull {
+	if b.spent+1 > float64(need)*budgetFull {
 		return false
 	}
 	b.spent++
 	return true
 }
 
-// backoff doubles with each failure, and is spread so that clients do not return in step.
+// budgetPause is how long a call waits before it asks the budget again.
+func budgetPause() time.Duration { return jitter(100 * time.Millisecond) }
+
+// backoff doubles with each failure.
 func backoff(least, most time.Duration, failures int) time.Duration {
-	pause := min(least<<min(failures, 8), most)
-	return pause/2 + rand.N(pause/2)
+	return jitter(min(least<<min(failures, 8), most))
 }
+
+// jitter gives between half and all of a pause, so that clients do not return in step.
+func jitter(pause time.Duration) time.Duration { return pause/2 + rand.N(pause/2) }
 
 // sleep reports whether the whole time passed before the context ended.
 func sleep(ctx context.Context, pause time.Duration) bool {

@@ -3,9 +3,10 @@ package edgeward
 import (
 	"context"
 	"errors"
+	"net"
 	"regexp"
 	"slices"
-	"sync/atomic"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -131,23 +132,6 @@ func TestASiteThatShowsLifeButNeverGetsToACallIsLeft(t *testing.T) {
 	})
 }
 
-func TestCallsGoToALeaderOnlyIfItIsNear(t *testing.T) {
-	for leader, site := range map[uint32]string{2: "near", 3: "here"} {
-		onFakeTime(t, site, func(t *testing.T) {
-			reply := wrote(1)
-			reply.GetWrite().Leader = &leader
-			var last atomic.Uint32
-			ada, _ := connectToFakes(t, func(node uint32, _ *pb.Call) *pb.Reply { last.Store(node); return reply })
-			for _, expected := range []string{"here", site} {
-				_, err := ada.Delete(t.Context(), "gold")
-				if went := siteOf(ada.client.Topology(), last.Load()); err != nil || went != expected {
-					t.Errorf("a call went %s instead of %s: %v", went, expected, err)
-				}
-			}
-		})
-	}
-}
-
 func TestWhatWouldBreakAStreamIsNeverSent(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ada, cluster := connectToFakes(t, inTurn(wrote(1)))
@@ -185,24 +169,76 @@ func TestCallsAreLimitedAndEndWithTheClient(t *testing.T) {
 }
 
 func TestOnlyAnUnansweredPingCountsAgainstANode(t *testing.T) {
-	p, start := keepalive{roundTrip: 2 * time.Millisecond}, time.Unix(0, 0)
-	p.handleHeard(start, false, stakeCalls)
+	const ms = time.Millisecond
+	p := keepalive{roundTrip: 2 * ms}
+	p.noteHeard(time.Unix(0, 0), false, stakeCalls)
 	for range 100 {
-		if !p.check(p.due) || p.suspicion != sound {
+		if ping, grown := p.check(p.due, false); !ping || grown != sound {
 			t.Fatalf("a node that answers pings is suspected: %+v", p)
 		}
-		p.handleHeard(p.pinged.Add(2*time.Millisecond), true, stakeCalls)
+		p.noteHeard(p.pinged.Add(2*ms), true, stakeCalls)
 	}
 	pinged := p.due
-	p.check(pinged)
+	p.check(pinged, false)
+	paused := p
 	for _, step := range []struct {
 		after     time.Duration
 		suspicion suspicion
-	}{{6, sound}, {7, stalled}, {126, stalled}, {127, silent}, {2126, silent}, {2127, dead}} {
-		if p.check(pinged.Add(step.after * time.Millisecond)); p.suspicion != step.suspicion {
+	}{{6, sound}, {7, stalled}, {121, stalled}, {122, silent}, {2001, silent}, {2002, dead}} {
+		if p.check(pinged.Add(step.after*ms), false); p.suspicion != step.suspicion {
 			t.Errorf("%d ms after the ping: %+v", step.after, p)
 		}
 	}
+	if paused.check(pinged.Add(time.Minute), false); paused.suspicion >= silent {
+		t.Errorf("the client's own pause is held against the node: %+v", paused)
+	}
+}
+
+// slowConn reads a megabyte a second.
+type slowConn struct{ net.Conn }
+
+func (c slowConn) Read(buffer []byte) (int, error) {
+	n, err := c.Conn.Read(buffer[:min(len(buffer), 1000)])
+	time.Sleep(time.Duration(n) * time.Microsecond)
+	return n, err
+}
+
+func TestANodeIsNotSilentWhileALargeReplyArrives(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		slowly := func(s *settings) error {
+			dial := s.dial
+			s.dial = func(ctx context.Context, address string) (net.Conn, error) {
+				conn, err := dial(ctx, address)
+				return slowConn{conn}, err
+			}
+			return nil
+		}
+		large := &pb.GetResponse{Item: &pb.Item{Value: make([]byte, 500_000)}}
+		ada, cluster := connectToFakes(t, inTurn(&pb.Reply{Response: &pb.Reply_Get{Get: large}}), slowly)
+		if _, err := ada.Get(t.Context(), "map"); err != nil || len(cluster.seen()) != 1 {
+			t.Error(err, len(cluster.seen()))
+		}
+		// The fake clock stops with the test, so no read may still be under way.
+		ada.client.Close()
+		time.Sleep(time.Second)
+	})
+}
+
+func TestLargeWritesWaitForTheTransport(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ada, cluster := connectToFakes(t, inTurn(wrote(1)))
+		var writers sync.WaitGroup
+		for range 50 {
+			writers.Go(func() {
+				if _, err := ada.Put(t.Context(), "map", make([]byte, 50_000)); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+		if writers.Wait(); len(cluster.seen()) != 50 {
+			t.Errorf("there were %d attempts", len(cluster.seen()))
+		}
+	})
 }
 
 func TestRequestIDsCarryTheirTime(t *testing.T) {

@@ -5,7 +5,7 @@ import (
 	"os"
 	"slices"
 	"strings"
-	"sync/atomic"
+	"sync"
 	"time"
 
 	pb "edgeward.dev/edgeward/edgewardv1"
@@ -15,14 +15,10 @@ import (
 // Client is a connection to a cluster, from one site. It is safe for concurrent use, and meant to
 // be shared: it batches everything that is sent to a node at about the same time.
 type Client struct {
-	router          *router
-	leaders         *leaders
-	timeout         time.Duration
-	maxPending      int64
-	pending         atomic.Int64
-	hedges          budget
-	overloadRetries budget
-	counts          struct{ calls, retries, hedges, overloads atomic.Uint64 }
+	router     *router
+	dispatcher *dispatcher
+	timeout    time.Duration
+	spareCalls sync.Pool
 }
 
 // Stats counts what a client has done since it connected.
@@ -31,9 +27,9 @@ type Stats struct {
 	Calls uint64
 	// Retries are attempts sent because an earlier one failed, or its node was lost.
 	Retries uint64
-	// Hedges are attempts sent around a stream that had stalled.
+	// Hedges are attempts sent around a node that was late.
 	Hedges uint64
-	// Overloads are the refusals of that kind received.
+	// Overloads are attempts that a node refused as overload, and calls for which it had no room.
 	Overloads uint64
 }
 
@@ -49,12 +45,11 @@ func Connect(ctx context.Context, seeds []string, options ...Option) (*Client, e
 	if s.security == nil {
 		return nil, newError(ErrMalformed, ErrRefused, "give the cluster's CA, or ask for plaintext")
 	}
-	router, failure := startRouter(ctx, newDialer(&s), slices.Clone(seeds), s.site)
+	router, failure := startRouter(ctx, &s, slices.Clone(seeds))
 	if failure != nil {
 		return nil, failure
 	}
-	c := &Client{router: router, leaders: newLeaders(), timeout: s.timeout, maxPending: s.maxPending}
-	return c, nil
+	return &Client{router: router, dispatcher: router.dispatcher, timeout: s.timeout, spareCalls: sync.Pool{New: newCall}}, nil
 }
 
 // ConnectFromEnv connects as the edgeward command does: by EDGEWARD_ADDRESS, which is a list with
@@ -90,17 +85,11 @@ func (c *Client) Topology() *pb.Topology { return proto.CloneOf(c.router.topolog
 
 // SetToken replaces the token, such as before it expires. Calls under way are sent again with it.
 // A player's request IDs belong to its token's subject, so the new token must have the same one.
-func (c *Client) SetToken(token string) {
-	c.router.dialer.token.Store(&token)
-	c.router.reconnect()
-}
+func (c *Client) SetToken(token string) { c.router.setToken(token) }
 
 // Stats returns the counts so far.
 func (c *Client) Stats() Stats {
-	return Stats{
-		Calls:     c.counts.calls.Load(),
-		Retries:   c.counts.retries.Load(),
-		Hedges:    c.counts.hedges.Load(),
-		Overloads: c.counts.overloads.Load(),
-	}
+	c.dispatcher.mu.Lock()
+	defer c.dispatcher.mu.Unlock()
+	return c.dispatcher.stats
 }

@@ -3,8 +3,10 @@ package edgeward
 import (
 	"context"
 	"net"
+	"slices"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	pb "edgeward.dev/edgeward/edgewardv1"
@@ -24,6 +26,7 @@ const (
 // dialer reaches one node: the transport, TLS, and the token.
 type dialer struct {
 	options []grpc.DialOption
+	dial    func(ctx context.Context, address string) (net.Conn, error)
 	token   atomic.Pointer[string]
 }
 
@@ -37,21 +40,52 @@ func newDialer(s *settings) *dialer {
 		grpc.WithInitialConnWindowSize(windowBytes),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxResponseBytes)),
 	}}
-	dial := s.dial
-	if dial == nil {
-		dial = dialTCP
+	if d.dial = s.dial; d.dial == nil {
+		d.dial = func(ctx context.Context, address string) (net.Conn, error) {
+			return new(net.Dialer).DialContext(ctx, "tcp", address)
+		}
 	}
-	d.options = append(d.options, grpc.WithContextDialer(dial))
 	d.token.Store(&s.token)
 	return d
 }
 
-func dialTCP(ctx context.Context, address string) (net.Conn, error) {
-	return (&net.Dialer{Control: tune}).DialContext(ctx, "tcp", address)
+// connect adds the number of bytes that the connection reads to received.
+func (d *dialer) connect(address string, received *atomic.Uint64) (*grpc.ClientConn, error) {
+	dial := grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
+		conn, err := d.dial(ctx, address)
+		if err != nil {
+			return nil, err
+		}
+		if socket := socketOf(conn); socket != nil {
+			tune(socket)
+		}
+		return countingConn{conn, received}, nil
+	})
+	return grpc.NewClient("passthrough:///"+address, append(slices.Clip(d.options), dial)...)
 }
 
-func (d *dialer) connect(address string) (*grpc.ClientConn, error) {
-	return grpc.NewClient("passthrough:///"+address, d.options...)
+// socketOf looks through wrappers such as [tls.Conn]. It gives nil if it finds no socket.
+func socketOf(conn net.Conn) syscall.RawConn {
+	switch conn := conn.(type) {
+	case syscall.Conn:
+		socket, _ := conn.SyscallConn()
+		return socket
+	case interface{ NetConn() net.Conn }:
+		return socketOf(conn.NetConn())
+	default:
+		return nil
+	}
+}
+
+type countingConn struct {
+	net.Conn
+	received *atomic.Uint64
+}
+
+func (c countingConn) Read(buffer []byte) (int, error) {
+	n, err := c.Conn.Read(buffer)
+	c.received.Add(uint64(n))
+	return n, err
 }
 
 // sign replaces the context's metadata, which may hold credentials that are meant for others.
@@ -96,7 +130,7 @@ func (d *dialer) topology(ctx context.Context, addresses []string) (*pb.Topology
 func (d *dialer) askTopology(ctx context.Context, address string) (*pb.Topology, *Error) {
 	ctx, cancel := context.WithTimeout(d.sign(ctx), dialTimeout)
 	defer cancel()
-	conn, err := d.connect(address)
+	conn, err := d.connect(address, new(atomic.Uint64))
 	if err != nil {
 		return nil, connectionError(address, err, nil)
 	}

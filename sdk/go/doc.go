@@ -17,6 +17,7 @@
 // the error's [Fate] covers all of its attempts. Do not wrap writes in a retry loop of your own: a
 // second call is a second write, unless it is given the first one's ID with [WithRequestID].
 //
-// Inside, a call (call.go) asks the router (router.go) for a stream (stream.go), whose keepalive
-// (keepalive.go) says when its node has gone silent. The other files are the public face.
+// Inside, each call (call.go) goes to the dispatcher (dispatcher.go), which chooses a node (routes.go)
+// and sends the call on that node's stream (stream.go) as its credit allows. The router (router.go)
+// follows the topology and keeps the streams open. docs/sdk-behaviour.md specifies their rules.
 package edgeward

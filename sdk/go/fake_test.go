@@ -3,6 +3,7 @@ package edgeward
 import (
 	"context"
 	"fmt"
+	"math"
 	"net"
 	"sync"
 	"testing"
@@ -42,46 +43,62 @@ type fakeCluster struct {
 
 type fakeNode struct {
 	pb.UnimplementedDataServer
-	pb.UnimplementedClusterServer
 	*fakeCluster
 	id uint32
 }
 
 func connectToFakes(t *testing.T, script script, options ...Option) (Partition, *fakeCluster) {
 	cluster := &fakeCluster{script: script, frozen: map[uint32]bool{}}
+	topology := &pb.Topology{Zones: []*pb.Topology_Zone{
+		{Name: "home", Sites: []*pb.Topology_Site{fakeSite("here", 0, 1), fakeSite("near", 2)}, RoundTripsMs: []uint32{2, 40}},
+		{Name: "away", Sites: []*pb.Topology_Site{fakeSite("far", 3)}, RoundTripsMs: []uint32{40, 2}},
+	}}
+	node := func(id uint32) pb.DataServer { return &fakeNode{fakeCluster: cluster, id: id} }
+	client := connectInMemory(t, topology, node, append(options, WithTimeout(time.Minute))...)
+	return client.Partition("local", "ada"), cluster
+}
+
+// connectInMemory serves each node of a topology, and connects a client through node 0.
+func connectInMemory(t *testing.T, topology *pb.Topology, newNode func(id uint32) pb.DataServer, options ...Option) *Client {
 	listeners := map[string]*bufconn.Listener{}
-	for id := range uint32(4) {
-		listener, server, node := bufconn.Listen(1<<20), grpc.NewServer(), &fakeNode{fakeCluster: cluster, id: id}
-		listeners[fmt.Sprint("n", id)] = listener
-		pb.RegisterDataServer(server, node)
-		pb.RegisterClusterServer(server, node)
-		go server.Serve(listener)
-		t.Cleanup(server.Stop)
+	for _, zone := range topology.Zones {
+		for _, site := range zone.Sites {
+			for _, node := range site.Nodes {
+				listener, server := bufconn.Listen(64<<10), grpc.NewServer()
+				listeners[node.ClientAddress] = listener
+				pb.RegisterDataServer(server, newNode(node.Id))
+				pb.RegisterClusterServer(server, fixedTopology{topology: topology})
+				go server.Serve(listener)
+				t.Cleanup(server.Stop)
+			}
+		}
 	}
-	options = append(options, WithPlaintext(), WithTimeout(time.Minute),
-		WithDialer(func(ctx context.Context, address string) (net.Conn, error) {
-			return listeners[address].DialContext(ctx)
-		}))
-	client, err := Connect(t.Context(), []string{"n0"}, options...)
+	dial := func(ctx context.Context, address string) (net.Conn, error) {
+		return listeners[address].DialContext(ctx)
+	}
+	client, err := Connect(t.Context(), []string{"n0"}, append([]Option{WithPlaintext(), WithDialer(dial)}, options...)...)
 	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { client.Close() })
-	return client.Partition("local", "ada"), cluster
+	return client
 }
 
-func (n *fakeNode) GetTopology(context.Context, *pb.GetTopologyRequest) (*pb.Topology, error) {
-	site := func(name string, ids ...uint32) *pb.Topology_Site {
-		s := &pb.Topology_Site{Name: name}
-		for _, id := range ids {
-			s.Nodes = append(s.Nodes, &pb.Topology_Node{Id: id, ClientAddress: fmt.Sprint("n", id)})
-		}
-		return s
+type fixedTopology struct {
+	pb.UnimplementedClusterServer
+	topology *pb.Topology
+}
+
+func (f fixedTopology) GetTopology(context.Context, *pb.GetTopologyRequest) (*pb.Topology, error) {
+	return f.topology, nil
+}
+
+func fakeSite(name string, ids ...uint32) *pb.Topology_Site {
+	site := &pb.Topology_Site{Name: name}
+	for _, id := range ids {
+		site.Nodes = append(site.Nodes, &pb.Topology_Node{Id: id, ClientAddress: fmt.Sprint("n", id)})
 	}
-	return &pb.Topology{Node: n.id, Zones: []*pb.Topology_Zone{
-		{Name: "home", Sites: []*pb.Topology_Site{site("here", 0, 1), site("near", 2)}, RoundTripsMs: []uint32{2, 40}},
-		{Name: "away", Sites: []*pb.Topology_Site{site("far", 3)}, RoundTripsMs: []uint32{40, 2}},
-	}}, nil
+	return site
 }
 
 func (n *fakeNode) Stream(stream pb.Data_StreamServer) error {
@@ -119,7 +136,7 @@ func (n *fakeNode) refusal(token string) *pb.Error {
 func (n *fakeNode) answer(batch *pb.CallBatch, token string) (replies *pb.ReplyBatch, open bool) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	replies = &pb.ReplyBatch{Pong: batch.Ping}
+	replies = &pb.ReplyBatch{Pong: batch.Ping, CallLimit: math.MaxUint32}
 	for _, call := range batch.Calls {
 		n.calls, n.tokens = append(n.calls, call), append(n.tokens, token)
 		switch reply := n.script(n.id, call); reply {
@@ -161,9 +178,12 @@ func onFakeTime(t *testing.T, name string, test func(*testing.T)) {
 	t.Run(name, func(t *testing.T) { synctest.Test(t, test) })
 }
 
-// withoutHedges makes the attempts at a call follow each other.
+// withoutHedges leaves enough of the budget for retries, but not for hedges around a stalled stream.
 func withoutHedges(p Partition) {
-	p.client.hedges.spent, p.client.hedges.spentAt = 1e9, time.Now()
+	d := p.client.dispatcher
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.budget = budget{spent: budgetFull / 4, spentAt: time.Now()}
 }
 
 func failing(reason Reason, fate Fate) *pb.Reply {

@@ -40,7 +40,8 @@ func (c *Client) Issue(ctx context.Context, keyspace, prefix string, lifetime ti
 	issued := reply.GetIssued()
 	partition := c.Partition(keyspace, string(issued.GetPartition()))
 	if write := issued.GetWrite(); write != nil && write.Leader != nil {
-		c.leaders.set(c.leaders.hash(partition), *write.Leader)
+		leaders := c.dispatcher.leaders
+		leaders.set(leaders.hash(partition), *write.Leader)
 	}
 	return Issued{partition, writtenFrom(issued.GetWrite()), time.UnixMilli(int64(issued.GetEndsAtMs()))}, nil
 }

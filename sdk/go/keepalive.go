@@ -1,12 +1,23 @@
 package edgeward
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 const (
 	stallSlack = 4 * time.Millisecond
 	silence    = 120 * time.Millisecond
 	// TCP backs off on a dead path, so after this long a new connection will notice a return sooner.
 	death = 2 * time.Second
+
+	// A node that was silent and spoke again counts as starved for this long.
+	starvedFor = 5 * time.Second
+	// While most nodes are starved, leaving one for another would only add forwards. Each then gets
+	// this much longer before it is silent or dead.
+	starvedExtra = 3 * time.Second
+	// A check that is later than this means that the client itself was held up.
+	lateness = 2 * time.Millisecond
 
 	// How long a stream may be quiet once the node has shown that it is only waiting for others.
 	quietWithSlowCalls = 30 * time.Millisecond
@@ -51,49 +62,74 @@ type keepalive struct {
 	due time.Time
 	// When the oldest ping without a pong was sent, if any.
 	pinged time.Time
-	// Whether nothing at all has been heard since the last ping.
-	waiting      bool
+	// When the pong was expected, if nothing at all has been heard since the last ping.
+	expected     time.Time
 	unheardBytes int
+	starvedUntil time.Time
 }
 
-func (p *keepalive) handleSent(now time.Time, bytes int, stake stake) {
+// uploadTime is how long what has been sent since the node last spoke may take to reach it.
+func (p *keepalive) uploadTime() time.Duration { return time.Duration(p.unheardBytes) * timePerByte }
+
+func (p *keepalive) noteSent(now time.Time, bytes int, stake stake) {
 	p.unheardBytes += bytes
-	if due := now.Add(p.quiet(stake, false)); !p.waiting && due.Before(p.due) {
+	if due := now.Add(p.quiet(stake, false)); p.expected.IsZero() && due.Before(p.due) {
 		p.due = due
 	}
 }
 
-func (p *keepalive) handleHeard(now time.Time, pong bool, stake stake) {
+func (p *keepalive) noteHeard(now time.Time, pong bool, stake stake) {
 	if pong && !p.pinged.IsZero() {
 		// One long stall must not blunt the detector for the next.
 		sample := min(now.Sub(p.pinged), 4*p.roundTrip+stallSlack)
 		p.roundTrip, p.pinged = (3*p.roundTrip+sample)/4, time.Time{}
 	}
-	p.due = now.Add(p.quiet(stake, pong))
-	p.waiting, p.unheardBytes, p.suspicion = false, 0, sound
+	if !p.expected.IsZero() && now.Sub(p.expected)-p.ownPause(now) >= silence {
+		p.starvedUntil = now.Add(starvedFor)
+	}
+	if p.due.IsZero() {
+		// The stream has just opened, and a ping will measure its round trip.
+		p.due = now
+	} else {
+		p.due = now.Add(p.quiet(stake, pong))
+	}
+	p.expected, p.unheardBytes, p.suspicion = time.Time{}, 0, sound
 }
 
-// check takes the step that is due: first a ping, and then one more degree of suspicion at a time.
-// Each wait is counted from now, so a client that was itself paused does not blame its nodes.
-func (p *keepalive) check(now time.Time) (ping bool) {
-	if now.Before(p.due) || p.suspicion == dead {
-		return false
+// check says whether to send a ping. It also gives the suspicion if that has grown, or else sound.
+func (p *keepalive) check(now time.Time, isZoneStarved bool) (ping bool, grown suspicion) {
+	if now.Before(p.due) {
+		return false, sound
 	}
-	if !p.waiting {
-		if p.pinged.IsZero() {
-			p.pinged = now
-		}
-		queueing := time.Duration(p.unheardBytes) * timePerByte
-		p.waiting, p.due = true, now.Add(queueing+p.roundTrip*3/2+stallSlack)
-		return true
-	}
-	p.suspicion++
-	if p.suspicion == stalled {
-		p.due = now.Add(silence)
+	if ping = p.expected.IsZero(); ping {
+		p.pinged, p.expected = cmp.Or(p.pinged, now), now.Add(p.uploadTime()+p.roundTrip)
 	} else {
-		p.due = now.Add(death)
+		p.expected = p.expected.Add(p.ownPause(now))
 	}
-	return false
+	for p.suspicion < dead {
+		if p.due = p.expected.Add(p.grace(p.suspicion+1, isZoneStarved)); now.Before(p.due) {
+			break
+		}
+		p.suspicion++
+		grown = p.suspicion
+	}
+	if isZoneStarved && p.due.Sub(now) > silence {
+		// The zone may recover before then.
+		p.due = now.Add(silence)
+	}
+	return ping, grown
+}
+
+// ownPause is how long the client itself must have been held up, which says nothing about the node.
+func (p *keepalive) ownPause(now time.Time) time.Duration { return max(now.Sub(p.due)-lateness, 0) }
+
+// grace is how late a pong must be for a degree of suspicion.
+func (p *keepalive) grace(degree suspicion, isZoneStarved bool) time.Duration {
+	grace := [...]time.Duration{stalled: stallSlack + p.roundTrip/2, silent: silence, dead: death}[degree]
+	if isZoneStarved && degree >= silent {
+		return grace + starvedExtra
+	}
+	return grace
 }
 
 func (p *keepalive) quiet(stake stake, afterPong bool) time.Duration {

@@ -17,79 +17,111 @@ const (
 	handshakeRoundTrips = 3
 )
 
+// standing is how good a choice a node is, the best first.
+type standing int
+
+const (
+	good standing = iota
+	// It has said that it is slower than its peers. It is the worst that is usable.
+	slow
+	// It speaks, but has asked to be avoided.
+	avoided
+	unreachable
+)
+
 // link keeps one stream open to one node, for as long as the router wants that.
 type link struct {
 	node      uint32
 	site      string
 	address   string
 	roundTrip time.Duration
-	// Nil between connections.
-	stream atomic.Pointer[stream]
+
+	// The dispatcher's lock guards the rest. The stream is nil between connections.
+	stream *stream
 	// Whether the last connection failed.
-	failed atomic.Bool
-	// Nil unless the link is wanted. Only the router's own goroutine touches it.
+	failed bool
+	// Nil unless the link is running.
 	stop context.CancelFunc
 }
 
+func (l *link) standing() standing {
+	switch s := l.stream; {
+	case s == nil || s.keepalive.suspicion >= silent:
+		return unreachable
+	case s.avoid:
+		return avoided
+	case s.slow:
+		return slow
+	default:
+		return good
+	}
+}
+
+func (l *link) isBusy() bool {
+	return l.stream != nil && (len(l.stream.awaited) > 0 || !l.stream.held.isEmpty())
+}
+
+// keepOpen runs until its context ends, which carries the token.
 func (l *link) keepOpen(ctx context.Context, r *router) {
+	ctx = metadata.AppendToOutgoingContext(ctx, "edgeward-site", r.site)
 	for failures := 0; ; failures++ {
-		token := r.dialer.token.Load()
-		opened, why := l.carry(ctx, r, token)
-		if ctx.Err() != nil {
-			return
-		}
-		if opened {
+		s, why := l.carry(ctx, r)
+		if r.dispatcher.handleEnd(ctx, l, s, why); s != nil {
 			failures = 0
 		}
-		l.failed.Store(true)
-		r.changeWeather(why, token)
 		if !sleep(ctx, backoff(reconnectMin, reconnectMax, failures)) {
 			return
 		}
 	}
 }
 
-// carry runs one connection until it breaks, and says why it did.
-func (l *link) carry(ctx context.Context, r *router, token *string) (opened bool, why *Error) {
-	ctx, hangUp := context.WithCancel(r.dialer.sign(ctx))
+// carry runs one connection until it breaks, and says why it did. It gives the stream if that opened.
+func (l *link) carry(ctx context.Context, r *router) (*stream, *Error) {
+	ctx, hangUp := context.WithCancel(ctx)
 	defer hangUp()
-	began, patience := time.Now(), time.AfterFunc(connectTimeout, hangUp)
-	defer patience.Stop()
-	conn, err := r.dialer.connect(l.address)
+	began, limit := time.Now(), time.AfterFunc(connectTimeout, hangUp)
+	defer limit.Stop()
+	received := new(atomic.Uint64)
+	conn, err := r.dialer.connect(l.address, received)
 	if err != nil {
-		return false, connectionError(l.address, err, nil)
+		return nil, connectionError(l.address, err, nil)
 	}
 	defer conn.Close()
-	ctx = metadata.AppendToOutgoingContext(ctx, "edgeward-site", r.site)
 	rpc, err := pb.NewDataClient(conn).Stream(ctx)
 	if err != nil {
-		return false, connectionError(l.address, err, nil)
+		return nil, connectionError(l.address, err, nil)
 	}
 	batch, err := rpc.Recv()
 	if err != nil {
-		return false, connectionError(l.address, err, rpc.Trailer())
+		return nil, connectionError(l.address, err, rpc.Trailer())
 	}
-	patience.Stop()
+	limit.Stop()
 
+	d := r.dispatcher
+	s := &stream{link: l, ctx: ctx, hangUp: hangUp, received: received, awaited: map[*call]struct{}{}, wake: make(chan struct{}, 1)}
 	// The client may be further from its site than the topology supposes.
-	s := newStream(l.node, l.site, max(l.roundTrip, time.Since(began)/(2*handshakeRoundTrips)), hangUp)
-	l.stream.Store(s)
-	defer l.stream.CompareAndSwap(s, nil)
-	if r.dialer.token.Load() != token {
-		// SetToken came too early to find this stream, so it must not take any call.
-		why = newError(ErrUnreachable, ErrRetry, "the token was replaced")
-		s.handleEnd(why)
-		return true, why
-	}
-	l.failed.Store(false)
-	r.tasks.Go(func() { s.write(rpc) })
+	s.keepalive.roundTrip = max(l.roundTrip, time.Since(began)/(2*handshakeRoundTrips))
+	s.timer = time.AfterFunc(maxTimeout, func() { d.handleKeepalive(s) })
+	r.tasks.Go(func() { write(d, s, rpc) })
 	for ; err == nil; batch, err = rpc.Recv() {
 		r.handleCatalogVersion(batch.CatalogVersion, l.address)
-		if s.handleBatch(batch) {
-			r.changeWeather(nil, token)
-		}
+		d.handleBatch(s, batch)
 	}
-	why = connectionError(l.address, err, rpc.Trailer())
-	s.handleEnd(why)
-	return true, why
+	return s, connectionError(l.address, err, rpc.Trailer())
+}
+
+// write sends whatever has queued up for a stream, until its connection ends.
+func write(d *dispatcher, s *stream, rpc pb.Data_StreamClient) {
+	for spare := (outbox{}); ; {
+		select {
+		case <-s.ctx.Done():
+			return
+		case <-s.wake:
+		}
+		taken, demand := d.handleWriter(s, spare)
+		if taken.flush(rpc, demand) != nil {
+			return // The reader learns why.
+		}
+		spare = taken
+	}
 }

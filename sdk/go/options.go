@@ -20,7 +20,7 @@ type settings struct {
 	security   credentials.TransportCredentials
 	site       string
 	timeout    time.Duration
-	maxPending int64
+	maxPending int
 	dial       func(ctx context.Context, address string) (net.Conn, error)
 }
 
@@ -71,10 +71,12 @@ func WithTimeout(timeout time.Duration) Option {
 // WithMaxPending limits the operations under way. More fail with [ErrOverloaded]. The default is
 // 200,000.
 func WithMaxPending(limit int) Option {
-	return func(s *settings) error { s.maxPending = int64(limit); return nil }
+	return func(s *settings) error { s.maxPending = limit; return nil }
 }
 
-// WithDialer replaces plain TCP as the way to reach a node's host:port. TLS goes on top.
+// WithDialer replaces plain TCP as the way to reach a node's host:port. TLS goes on top. The SDK
+// tunes the socket's retransmission timers as it does its own, if the connection is a
+// [syscall.Conn] or gives one from a NetConn method.
 func WithDialer(dial func(ctx context.Context, address string) (net.Conn, error)) Option {
 	return func(s *settings) error { s.dial = dial; return nil }
 }

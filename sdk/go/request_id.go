@@ -3,6 +3,7 @@ package edgeward
 import (
 	"crypto/rand"
 	"encoding/binary"
+	"encoding/hex"
 	"fmt"
 	"time"
 )
@@ -18,7 +19,11 @@ func NewRequestID() RequestID {
 	rand.Read(id[6:])
 	id[6] = id[6]&0x0f | 0x70 // The version.
 	id[8] = id[8]&0x3f | 0x80 // The variant.
-	return RequestID(fmt.Sprintf("%x-%x-%x-%x-%x", id[:4], id[4:6], id[6:8], id[8:10], id[10:]))
+	text := hex.AppendEncode(make([]byte, 0, 36), id[:4])
+	for _, part := range [][]byte{id[4:6], id[6:8], id[8:10], id[10:]} {
+		text = hex.AppendEncode(append(text, '-'), part)
+	}
+	return RequestID(text)
 }
 
 // NamedRequestID gives the same ID to everybody who knows the same time and name, such as the

@@ -1,286 +1,195 @@
 package edgeward
 
 import (
+	"cmp"
 	"context"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	pb "edgeward.dev/edgeward/edgewardv1"
-	"google.golang.org/protobuf/encoding/protowire"
 )
 
 const (
-	// A batch is ended near this size, so that the node can start on it while the rest arrives.
-	batchBytes     = 64 << 10
-	maxOutboxBytes = 64 << 20
-	// Lets the node's own verdict, which says more than a timeout here would, arrive in time.
-	verdictSlack = 30 * time.Millisecond
-	// A node's clock starts only when it reads a call, and a starved node may be seconds behind with
-	// its reading while its answers to older calls keep the stream alive.
-	overdueAfter = 400 * time.Millisecond
-
-	// Field numbers of CallBatch and Call.
-	fieldCalls, fieldTag, fieldTimeout = 1, 1, 2
+	// The least time between two searches for calls that have been held for too long.
+	shedGap = 20 * time.Millisecond
+	// This many bytes with no whole batch are part of a large one, and not just HTTP/2's own frames.
+	progressBytes = 1 << 10
 )
 
-// health is what the router needs to know of a stream, best first.
-type health int32
-
-const (
-	healthy health = iota
-	slow
-	unusable
-)
-
-// An attempt is one copy of a call, sent to one node.
-type attempt struct {
-	stream  *stream
-	tag     uint64
-	isWatch bool
-	// When its node should long have answered, if only to say that its time is up.
-	overdue time.Time
-	// The attempt gets at most one hint of a stall, and then exactly one reply or loss.
-	news   chan<- news
-	hinted bool
-}
-
-// news is what became of an attempt: a reply, a loss, or with neither, a hint that it is held up.
-type news struct {
-	attempt *attempt
-	reply   *pb.Reply
-	lost    *Error
-}
-
-// stream carries the attempts at one node over one connection, in batches.
+// stream is one open connection to a node: what the node has granted, the calls held back for it,
+// and the attempts on it. The dispatcher's lock guards it.
 type stream struct {
-	node   uint32
-	site   string
-	health atomic.Int32
-	// Ends the connection.
+	link *link
+	// Ends with the connection.
+	ctx    context.Context
 	hangUp context.CancelFunc
-	// Tells the writer that there is something to send.
+
+	advice
+	// How many attempts have been sent, and how many new calls have chosen this stream.
+	sent, demand uint64
+	held         fairQueue
+	shedAt       time.Time
+	// The calls whose latest attempt is here, and how many of them are watches.
+	awaited map[*call]struct{}
+	watches int
+
+	outbox outbox
+	// Tells the writer that the outbox has something.
 	wake chan struct{}
 
-	mu       sync.Mutex
-	attempts map[uint64]*attempt
-	watches  int
-	lastTag  uint64
-	// Encoded batches, of which only the last still grows.
-	outbox      [][]byte
-	outboxBytes int
-	owesPing    bool
-	// The node has asked to be avoided.
-	avoid     bool
 	keepalive keepalive
-	timer     *time.Timer
+	// The bytes that the connection has read since the node was last heard.
+	received *atomic.Uint64
+	timer    *time.Timer
+	timerDue time.Time
 }
 
-func newStream(node uint32, site string, roundTrip time.Duration, hangUp context.CancelFunc) *stream {
-	s := &stream{node: node, site: site, hangUp: hangUp, wake: make(chan struct{}, 1)}
-	s.attempts, s.keepalive = map[uint64]*attempt{}, keepalive{roundTrip: roundTrip}
-	s.health.Store(int32(unusable))
-	s.timer = time.AfterFunc(quietWhenIdle, s.checkKeepalive)
-	return s
+// advice is what the node's latest batch said.
+type advice struct {
+	callLimit   uint64
+	maxWait     time.Duration
+	avoid, slow bool
 }
 
-func (s *stream) is(least health) bool { return s != nil && health(s.health.Load()) <= least }
+func (s *stream) hasEnded() bool { return s.ctx.Err() != nil }
 
-func (s *stream) isIdle() bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return len(s.attempts) == 0
+func (s *stream) isStalled() bool { return s.keepalive.suspicion != sound }
+
+// hasRoom reports whether a call that came now would be sent at once.
+func (s *stream) hasRoom() bool { return s.held.isEmpty() && s.maySend() }
+
+func (s *stream) maySend() bool {
+	return s.sent < s.callLimit && !s.outbox.isFull() && s.link.standing() <= slow
 }
 
-// send queues an attempt at c. Unless it returns one, nothing was queued: either the stream has
-// just become unusable, or there is an error.
-func (s *stream) send(c *call) (*attempt, *Error) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if !s.is(slow) {
-		return nil, nil
-	}
-	if s.outboxBytes >= maxOutboxBytes {
-		return nil, newError(ErrOverloaded, ErrRetry, "this client sends faster than its node reads")
-	}
-	s.lastTag++
-	a := &attempt{stream: s, tag: s.lastTag, isWatch: c.kind == kindWatch, news: c.news}
-	s.attempts[a.tag] = a
-	if a.isWatch {
-		s.watches++
-	}
-	if s.keepalive.suspicion == stalled {
-		a.hint()
-	}
-	now, due := time.Now(), s.keepalive.due
-	left := c.deadline.Sub(now)
-	timeout := min(max(left-s.keepalive.roundTrip-max(verdictSlack, left/10), left*3/4), c.attemptLimit())
-	s.keepalive.handleSent(now, s.queue(a.tag, timeout, c.request), s.stake())
-	a.overdue = now.Add(timeout + s.keepalive.roundTrip + time.Duration(s.outboxBytes)*timePerByte + overdueAfter)
-	if s.keepalive.due != due {
-		s.timer.Reset(s.keepalive.due.Sub(now))
-	}
-	return a, nil
+func (s *stream) noRoom() *Error {
+	return newError(ErrOverloaded, ErrRetry, "n%d had no room for the call in time", s.link.node)
 }
 
-// queue puts a tag and a timeout in front of a request that is already encoded. Protobuf reads two
-// messages in a row as one with the fields of both.
-func (s *stream) queue(tag uint64, timeout time.Duration, request []byte) (size int) {
-	head := make([]byte, 0, 24)
-	head = protowire.AppendVarint(protowire.AppendTag(head, fieldTag, protowire.VarintType), tag)
-	head = protowire.AppendTag(head, fieldTimeout, protowire.VarintType)
-	head = protowire.AppendVarint(head, uint64(max(timeout.Milliseconds(), 1)))
-	size = len(head) + len(request)
-	if len(s.outbox) == 0 || len(s.outbox[len(s.outbox)-1])+size > batchBytes {
-		s.outbox = append(s.outbox, nil)
-	}
-	batch := &s.outbox[len(s.outbox)-1]
-	*batch = protowire.AppendTag(*batch, fieldCalls, protowire.BytesType)
-	*batch = append(append(protowire.AppendVarint(*batch, uint64(size)), head...), request...)
-	s.outboxBytes += size
-	s.wakeWriter()
-	return size
-}
-
-// giveUp tells an attempt's call that it is lost, unless that has already been told its end.
-func (s *stream) giveUp(a *attempt) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.take(a.tag) != nil {
-		a.news <- news{attempt: a, lost: newError(ErrUnreachable, ErrRetry, "n%d is far behind", s.node)}
-	}
-}
-
-// forget stops waiting for an attempt, which may yet be applied.
-func (s *stream) forget(a *attempt) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.take(a.tag)
-}
-
-func (s *stream) take(tag uint64) *attempt {
-	a := s.attempts[tag]
-	if a != nil && a.isWatch {
-		s.watches--
-	}
-	delete(s.attempts, tag)
-	return a
-}
-
-// write sends whatever has queued up, until the connection ends.
-func (s *stream) write(out pb.Data_StreamClient) {
-	for {
-		select {
-		case <-out.Context().Done():
-			return
-		case <-s.wake:
-		}
-		s.mu.Lock()
-		batches, ping := s.outbox, s.owesPing
-		s.outbox, s.outboxBytes, s.owesPing = nil, 0, false
-		s.mu.Unlock()
-		for _, calls := range batches {
-			var batch pb.CallBatch
-			batch.ProtoReflect().SetUnknown(calls)
-			if out.Send(&batch) != nil {
-				return // The reader learns why.
-			}
-		}
-		if ping && out.Send(&pb.CallBatch{Ping: true}) != nil {
-			return
-		}
-	}
-}
-
-// handleBatch hands out the replies, and reports whether the stream has become usable.
-func (s *stream) handleBatch(batch *pb.ReplyBatch) (revived bool) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for _, reply := range batch.Replies {
-		if a := s.take(reply.Tag); a != nil {
-			a.news <- news{attempt: a, reply: reply}
-		}
-	}
-	now, wasUsable := time.Now(), s.is(slow)
-	s.avoid = batch.Avoid
-	s.keepalive.handleHeard(now, batch.Pong, s.stake())
-	s.timer.Reset(s.keepalive.due.Sub(now))
-	s.publishHealth()
-	return s.is(slow) && !wasUsable
-}
-
-// handleEnd is called once the connection is gone, and no more batches will come.
-func (s *stream) handleEnd(why *Error) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.keepalive.suspicion = dead
-	s.timer.Stop()
-	s.publishHealth()
-	s.loseAll(why)
-}
-
-func (s *stream) checkKeepalive() {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	now := time.Now()
-	if s.keepalive.check(now) {
-		s.owesPing = true
-		s.wakeWriter()
-	}
-	s.publishHealth()
-	switch s.keepalive.suspicion {
-	case stalled:
-		for _, a := range s.attempts {
-			a.hint()
-		}
-	case silent:
-		s.loseAll(newError(ErrUnreachable, ErrRetry, "n%d went silent", s.node))
-	case dead:
-		s.hangUp()
+// offer sends an attempt at a resting call, or holds the call until the node has room.
+func (s *stream) offer(now time.Time, c *call) {
+	c.stream = s
+	if s.hasRoom() {
+		s.send(now, c)
 		return
 	}
-	s.timer.Reset(s.keepalive.due.Sub(now))
+	c.place = held
+	s.held.push(c)
+	c.wakeAt(now, c.cutoff())
+	s.noteSent(now, 0)
 }
 
-func (s *stream) loseAll(why *Error) {
-	for tag := range s.attempts {
-		a := s.take(tag)
-		a.news <- news{attempt: a, lost: why}
+func (s *stream) sendHeld(now time.Time) {
+	for !s.held.isEmpty() && s.maySend() {
+		c := s.held.pop()
+		if now.Before(c.cutoff()) {
+			s.send(now, c)
+			continue
+		}
+		// Its timer is due, and will end it.
+		c.place, c.stream, c.verdict = resting, nil, cmp.Or(c.verdict, s.noRoom())
 	}
 }
 
-func (s *stream) publishHealth() {
-	switch {
-	case s.avoid || s.keepalive.suspicion >= silent:
-		s.health.Store(int32(unusable))
-	case s.keepalive.suspicion == stalled:
-		s.health.Store(int32(slow))
-	default:
-		s.health.Store(int32(healthy))
+func (s *stream) send(now time.Time, c *call) {
+	if c.verdict == nil && now.Sub(c.since) > c.timeout/2 {
+		// If the call fails, this wait is why, unless a node gives a better reason.
+		c.verdict = s.noRoom()
+	}
+	timeout := c.beginAttempt(now, s.keepalive.roundTrip)
+	c.place, s.awaited[c] = sent, struct{}{}
+	if s.sent++; c.kind == kindWatch {
+		s.watches++
+	}
+	s.wakeWriter()
+	s.noteSent(now, s.outbox.push(c.tag(), timeout, c.request))
+	c.hedgeAt(now, now.Add(s.keepalive.uploadTime()+patience<<min(c.attempts-1, 8)))
+}
+
+// forget stops waiting for a call's attempt, which may yet be applied.
+func (s *stream) forget(c *call) {
+	if delete(s.awaited, c); c.kind == kindWatch {
+		s.watches--
+	}
+}
+
+// excess gives the calls that have been held for longer than the node advises. Asking once for each
+// batch is enough, since a stream that holds calls is pinged.
+func (s *stream) excess(now time.Time) []*call {
+	if s.maxWait == 0 || now.Before(s.shedAt) {
+		return nil
+	}
+	s.shedAt = now.Add(shedGap)
+	return s.held.waitingSince(now.Add(-s.maxWait))
+}
+
+func (s *stream) noteAdvice(batch *pb.ReplyBatch) {
+	s.advice = advice{batch.CallLimit, fromMillis(batch.MaxWaitMs), batch.Avoid, batch.Slow}
+}
+
+func (s *stream) noteSent(now time.Time, bytes int) {
+	s.keepalive.noteSent(now, bytes, s.stake())
+	s.setTimer(now)
+}
+
+func (s *stream) noteHeard(now time.Time, pong bool) {
+	s.received.Store(0)
+	s.keepalive.noteHeard(now, pong, s.stake())
+	s.setTimer(now)
+}
+
+// checkKeepalive sends a ping if one is due. It gives the suspicion if that has grown, or else sound.
+func (s *stream) checkKeepalive(now time.Time, isZoneStarved bool) suspicion {
+	if s.received.Load() >= progressBytes {
+		s.noteHeard(now, false)
+		s.sendHeld(now)
+	}
+	ping, grown := s.keepalive.check(now, isZoneStarved)
+	if ping {
+		s.wakeWriter()
+		s.outbox.ping = true
+	}
+	s.timerDue = time.Time{}
+	s.setTimer(now)
+	return grown
+}
+
+// setTimer only ever brings the timer forward. Every batch puts off the next ping, and a check that
+// comes too early costs less than moving the timer each time.
+func (s *stream) setTimer(now time.Time) {
+	if due := s.keepalive.due; s.timerDue.IsZero() || due.Before(s.timerDue) {
+		s.timerDue = due
+		s.timer.Reset(due.Sub(now))
 	}
 }
 
 func (s *stream) stake() stake {
 	switch {
-	case len(s.attempts) > s.watches:
+	case len(s.awaited) > s.watches || !s.held.isEmpty():
 		return stakeCalls
-	case s.watches > 0 || s.avoid:
+	case s.watches > 0 || s.avoid || s.slow:
 		return stakeWatches
 	default:
 		return stakeNothing
 	}
 }
 
+// wakeWriter must be called before something is put in the outbox.
 func (s *stream) wakeWriter() {
-	select {
-	case s.wake <- struct{}{}:
-	default:
+	if s.outbox.isEmpty() {
+		select {
+		case s.wake <- struct{}{}:
+		default:
+		}
 	}
 }
 
-func (a *attempt) hint() {
-	if !a.hinted && !a.isWatch {
-		a.hinted = true
-		a.news <- news{attempt: a}
+func (s *stream) end() {
+	if s.link.stream == s {
+		s.link.stream = nil
 	}
+	s.timer.Stop()
+	s.hangUp()
 }
+
+func fromMillis(ms uint32) time.Duration { return time.Duration(ms) * time.Millisecond }

@@ -11,8 +11,8 @@ const (
 
 // tune makes a lost packet cost milliseconds rather than 200. An older kernel refuses the options,
 // and the connection works without them.
-func tune(_, _ string, socket syscall.RawConn) error {
-	return socket.Control(func(fd uintptr) {
+func tune(socket syscall.RawConn) {
+	socket.Control(func(fd uintptr) {
 		set := func(option, value int) bool {
 			return syscall.SetsockoptInt(int(fd), syscall.IPPROTO_TCP, option, value) == nil
 		}

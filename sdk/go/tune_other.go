@@ -5,4 +5,4 @@ package edgeward
 import "syscall"
 
 // tune has nothing to set: only Linux lets a socket choose its retransmission timers.
-func tune(_, _ string, _ syscall.RawConn) error { return nil }
+func tune(syscall.RawConn) {}

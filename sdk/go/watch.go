@@ -96,7 +96,7 @@ func waitOut(ctx context.Context, err error) error {
 	if errors.Is(err, ErrRefused) {
 		return err
 	}
-	if !sleep(ctx, backoff(stepPause, stepPause, 0)) {
+	if !sleep(ctx, jitter(stepPause)) {
 		return &Error{Reason: ErrTimedOut, Fate: ErrRetry, Message: "the watch has ended", cause: ctx.Err()}
 	}
 	return nil

@@ -1,0 +1,380 @@
+package edgeward
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	pb "edgeward.dev/edgeward/edgewardv1"
+)
+
+// dispatcher decides where and when each call is sent, sent again or given up, as
+// docs/sdk-behaviour.md specifies.
+//
+// It has no goroutine of its own. Callers, the streams' readers and writers, and their timers enter
+// through start, abandon, close and the methods named handle, which take the lock. All other methods
+// expect it to be held.
+type dispatcher struct {
+	mu      sync.Mutex
+	routes  *routes
+	leaders *leaders
+	budget  budget
+	// The calls under way, by serial number, and those of them that wait for any usable node.
+	calls    map[uint64]*call
+	parked   map[*call]struct{}
+	maxCalls int
+	// Why the last connection failed, for calls that never hear from a node.
+	trouble *Error
+	closed  bool
+	stats   Stats
+}
+
+func newDispatcher(routes *routes, maxCalls int) *dispatcher {
+	return &dispatcher{
+		routes: routes, leaders: newLeaders(), calls: map[uint64]*call{}, parked: map[*call]struct{}{},
+		maxCalls: maxCalls, trouble: newError(ErrUnreachable, ErrRetry, "no node is serving"),
+	}
+}
+
+func (d *dispatcher) start(c *call) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.stats.Calls++
+	c.serial = d.stats.Calls
+	switch {
+	case d.closed:
+		d.fail(c, clientClosed())
+	case len(d.calls) >= d.maxCalls:
+		d.fail(c, newError(ErrOverloaded, ErrRetry, "this client has too many calls under way"))
+	default:
+		d.calls[c.serial], c.since = c, time.Now()
+		if d.route(c.since, c); c.stream != nil {
+			c.stream.demand++
+		}
+	}
+}
+
+// abandon ends a call whose context has ended, unless it has its result already.
+func (d *dispatcher) abandon(c *call, cause error) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if c.place != ended {
+		d.expire(c, cause)
+	}
+}
+
+// close fails every call, now and from now on.
+func (d *dispatcher) close() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.closed = true
+	for _, c := range d.calls {
+		c.verdict = clientClosed()
+		d.fail(c, nil)
+	}
+}
+
+func (d *dispatcher) handleTimer(c *call) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	switch now := time.Now(); {
+	case c.place == ended || now.Before(c.due):
+		// The call moved on while its goroutine waited for the lock.
+	case !now.Before(c.deadline):
+		d.expire(c, context.DeadlineExceeded)
+	case c.place == resting:
+		d.retry(now, c)
+	case c.place != sent:
+		d.giveUp(now, c)
+	case !d.hedge(now, c, needMedium):
+		c.hedgeAt(now, now.Add(budgetPause()))
+	}
+}
+
+// handleBatch takes what a node has sent. The first batch makes the stream its link's.
+func (d *dispatcher) handleBatch(s *stream, batch *pb.ReplyBatch) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if s.hasEnded() {
+		return
+	}
+	now, before := time.Now(), s.link.standing()
+	s.link.stream, s.link.failed = s, false
+	s.noteAdvice(batch)
+	for _, reply := range batch.Replies {
+		d.noteReply(now, s, reply)
+	}
+	s.noteHeard(now, batch.Pong)
+	for _, c := range s.excess(now) {
+		d.giveUp(now, c)
+	}
+	if s.sendHeld(now); s.link.standing() != before {
+		d.chooseAgain(now)
+	}
+}
+
+// handleWriter swaps what waits to be written to a stream for an empty outbox.
+func (d *dispatcher) handleWriter(s *stream, empty outbox) (full outbox, demand uint64) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	full, s.outbox = s.outbox, empty
+	if !s.held.isEmpty() {
+		s.sendHeld(time.Now())
+	}
+	return full, s.demand
+}
+
+// handleKeepalive pings a stream that has been quiet, or acts on a ping that has had no answer.
+func (d *dispatcher) handleKeepalive(s *stream) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if s.link.stream != s {
+		return
+	}
+	now, before := time.Now(), s.link.standing()
+	switch s.checkKeepalive(now, d.routes.isZoneStarved(now)) {
+	case stalled:
+		// A stream with no room is late because of load, which a hedge would add to.
+		if s.hasRoom() {
+			for c := range s.awaited {
+				d.hedge(now, c, needLow)
+			}
+		}
+	case silent:
+		d.trouble = newError(ErrUnreachable, ErrRetry, "n%d went silent", s.link.node)
+		d.retryLost(now, s)
+	case dead:
+		d.endStreams(s)
+	}
+	if s.link.standing() != before {
+		d.chooseAgain(now)
+	}
+}
+
+// handleEnd takes the news that a link's connection is over. The stream is nil if it never opened.
+func (d *dispatcher) handleEnd(running context.Context, l *link, s *stream, why *Error) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if s != nil {
+		d.endStreams(s)
+	}
+	if running.Err() != nil {
+		// The link was stopped. If that was for a new token, a refusal of the old one means nothing.
+		return
+	}
+	l.failed, d.trouble = true, why
+	if why.Fate == ErrRefused && d.routes.bestStanding() > slow {
+		// Such as an expired token, which no amount of waiting mends.
+		for c := range d.parked {
+			d.fail(c, why)
+		}
+	}
+}
+
+// endStreams ends all the streams first, so that no call moves from one of them to the next.
+func (d *dispatcher) endStreams(streams ...*stream) {
+	now := time.Now()
+	for _, s := range streams {
+		s.end()
+	}
+	for _, s := range streams {
+		for _, c := range s.held.all() {
+			d.park(now, c)
+		}
+		d.retryLost(now, s)
+	}
+	if len(streams) > 0 {
+		d.chooseAgain(now)
+	}
+}
+
+// retryLost retries the calls on a stream that is no longer usable, with no pause.
+func (d *dispatcher) retryLost(now time.Time, s *stream) {
+	for c := range s.awaited {
+		d.rest(c)
+		d.retry(now, c)
+	}
+}
+
+// route gives a resting call to the best stream, or parks it.
+func (d *dispatcher) route(now time.Time, c *call) {
+	s := d.routes.choose(c.hash, d.leaderOf(c), c.leaving, nil)
+	if s == nil {
+		d.park(now, c)
+		return
+	}
+	if s.isStalled() && s.hasRoom() {
+		s = cmp.Or(d.hedgeTarget(now, c, s, needLow), s)
+	}
+	s.offer(now, c)
+}
+
+// leaderOf gives the link to the leader of the call's partition, or nil if that is in another zone.
+func (d *dispatcher) leaderOf(c *call) *link {
+	if node, known := d.leaders.get(c.hash); known {
+		return d.routes.home[node]
+	}
+	return d.routes.siteLeader
+}
+
+func (d *dispatcher) park(now time.Time, c *call) {
+	d.rest(c)
+	c.place, d.parked[c] = parked, struct{}{}
+	c.wakeAt(now, c.cutoff())
+}
+
+// rest takes a call from wherever it waits. A success of an attempt that was sent still counts.
+func (d *dispatcher) rest(c *call) {
+	switch c.place {
+	case parked:
+		delete(d.parked, c)
+	case held:
+		c.stream.held.remove(c)
+	case sent:
+		c.stream.forget(c)
+		c.leaving = c.stream.link
+	}
+	c.place, c.stream = resting, nil
+}
+
+// chooseAgain lets every parked or held call choose its node again, the oldest first.
+func (d *dispatcher) chooseAgain(now time.Time) {
+	waiting := slices.Collect(maps.Keys(d.parked))
+	for s := range d.routes.streams() {
+		waiting = append(waiting, s.held.all()...)
+	}
+	// The timers of the others are due, and will say why they fail.
+	waiting = slices.DeleteFunc(waiting, func(c *call) bool { return !now.Before(c.cutoff()) })
+	slices.SortFunc(waiting, func(a, b *call) int { return a.since.Compare(b.since) })
+	for _, c := range waiting {
+		d.rest(c)
+	}
+	for _, c := range waiting {
+		d.route(now, c)
+	}
+}
+
+// hedge sends a call that is sent through another node too, and reports whether it did.
+func (d *dispatcher) hedge(now time.Time, c *call, need need) bool {
+	s := d.hedgeTarget(now, c, c.stream, need)
+	if s != nil {
+		d.rest(c)
+		c.since = now
+		s.offer(now, c)
+	}
+	return s != nil
+}
+
+// hedgeTarget gives another stream that can take the call at once, if the budget pays for that.
+func (d *dispatcher) hedgeTarget(now time.Time, c *call, late *stream, need need) *stream {
+	if !c.mayHedge(now) {
+		return nil
+	}
+	isClear := func(s *stream) bool { return s != late && !s.isStalled() && s.hasRoom() }
+	s := d.routes.choose(c.hash, d.leaderOf(c), late.link, isClear)
+	if s == nil || !d.budget.spend(now, need) {
+		return nil
+	}
+	d.stats.Hedges++
+	return s
+}
+
+// retry makes the next attempt at a resting call, or lets it rest on until the budget allows one.
+func (d *dispatcher) retry(now time.Time, c *call) {
+	need := needHigh
+	if c.attempts > 1 {
+		need = needMedium
+	}
+	switch left := c.cutoff().Sub(now); {
+	case left <= 0:
+		d.giveUp(now, c)
+	// A watch has one step under way at a time, so its retries cannot multiply.
+	case c.kind == kindWatch || d.budget.spend(now, need):
+		d.stats.Retries++
+		c.since = now
+		d.route(now, c)
+	default:
+		c.wakeAt(now, now.Add(min(budgetPause(), left)))
+	}
+}
+
+func (d *dispatcher) noteReply(now time.Time, s *stream, reply *pb.Reply) {
+	c := d.calls[reply.Tag>>attemptBits]
+	if c == nil {
+		return
+	}
+	if leader := leaderIn(reply); leader != nil {
+		d.leaders.set(c.hash, *leader)
+		d.routes.noteLeader(*leader)
+	}
+	if reply.Response != nil && reply.GetError() == nil {
+		// It may answer an earlier attempt: they all have one request ID, and so one result.
+		d.budget.earn()
+		d.finish(c, result{reply: reply})
+		return
+	}
+	err := errorFrom(reply.GetError())
+	err.Message = cmp.Or(err.Message, "the node's reply is empty")
+	if c.noteError(err); c.place != sent || reply.Tag != c.tag() {
+		return
+	}
+	d.rest(c)
+	isFinal := err.Fate == ErrRefused || err.Reason == ErrRequestIDExpired || err.Reason == ErrRequestIDFromFuture
+	if err.Reason == ErrOverloaded {
+		d.stats.Overloads++
+		// Another node would only forward to the same overloaded leader.
+		c.leaving, isFinal = nil, isFinal || s.maxWait > 0
+	}
+	retryAt := now.Add(fromMillis(reply.GetError().GetRetryAfterMs()) + backoff(backoffMin, backoffMax, c.attempts))
+	if isFinal || !retryAt.Before(c.cutoff()) {
+		d.fail(c, err)
+		return
+	}
+	c.wakeAt(now, retryAt)
+}
+
+// giveUp ends a call that is not sent and will get no more attempts. If no node has said why, its
+// earlier attempts have until the deadline.
+func (d *dispatcher) giveUp(now time.Time, c *call) {
+	switch {
+	case c.place == held:
+		d.stats.Overloads++
+		d.fail(c, c.stream.noRoom())
+	case c.place == parked && d.routes.bestStanding() == avoided:
+		d.fail(c, newError(ErrNotServing, ErrRetry, "every node in reach has asked to be avoided"))
+	case c.verdict != nil:
+		d.fail(c, c.verdict)
+	default:
+		d.rest(c)
+		c.wakeAt(now, c.deadline)
+	}
+}
+
+// expire ends a call whose time is up, or whose caller has cancelled it.
+func (d *dispatcher) expire(c *call, cause error) {
+	why := d.trouble
+	switch c.place {
+	case sent:
+		why = timeIsUp()
+	case held:
+		why = c.stream.noRoom()
+	}
+	d.finish(c, result{err: c.failure(why, cause)})
+}
+
+func (d *dispatcher) fail(c *call, otherwise *Error) {
+	d.finish(c, result{err: c.failure(otherwise, nil)})
+}
+
+// finish gives a call back to its caller, who may use it again at once.
+func (d *dispatcher) finish(c *call, r result) {
+	d.rest(c)
+	delete(d.calls, c.serial)
+	c.place = ended
+	c.done <- r
+}
+
+func clientClosed() *Error { return newError(ErrUnreachable, ErrRefused, "the client is closed") }
