@@ -223,6 +223,9 @@ func (w *world) record(a attempt) {
 			w.t.Errorf("%s has no request ID", label)
 		}
 	}
+	if move := a.call.GetMove(); move != nil && move.MoveId == 0 {
+		w.t.Errorf("%s has no move ID", label)
+	}
 	name, digits, _ := strings.Cut(label, "/")
 	number, _ := strconv.Atoi(digits)
 	call := w.calls[name][number]

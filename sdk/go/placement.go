@@ -2,6 +2,7 @@ package edgeward
 
 import (
 	"context"
+	"math/rand/v2"
 
 	pb "edgeward.dev/edgeward/edgewardv1"
 )
@@ -22,23 +23,27 @@ func (p Partition) Locate(ctx context.Context) (*Location, error) {
 	return reply.GetLocation(), err
 }
 
-// Move moves the leader to site, and returns once it has committed there.
+// Move moves the leader to site, and returns once it has committed there. If it must be retried
+// and a later move or pin has come between, it fails with [ErrOvertaken] and does not undo that.
 func (p Partition) Move(ctx context.Context, site string) (*Location, error) {
-	move := &pb.MoveRequest{Keyspace: p.keyspace, Partition: []byte(p.name), Site: site}
+	move := &pb.MoveRequest{Keyspace: p.keyspace, Partition: []byte(p.name), Site: site, MoveId: newMoveID()}
 	return p.place(ctx, &pb.Call{Request: &pb.Call_Move{Move: move}})
 }
 
 // Pin moves the leader to site, and keeps it there.
 func (p Partition) Pin(ctx context.Context, site string) (*Location, error) {
-	pin := &pb.PinRequest{Keyspace: p.keyspace, Partition: []byte(p.name), Site: &site}
+	pin := &pb.PinRequest{Keyspace: p.keyspace, Partition: []byte(p.name), Site: &site, MoveId: newMoveID()}
 	return p.place(ctx, &pb.Call{Request: &pb.Call_Pin{Pin: pin}})
 }
 
 // Unpin lets the leader follow its requests again.
 func (p Partition) Unpin(ctx context.Context) (*Location, error) {
-	pin := &pb.PinRequest{Keyspace: p.keyspace, Partition: []byte(p.name)}
+	pin := &pb.PinRequest{Keyspace: p.keyspace, Partition: []byte(p.name), MoveId: newMoveID()}
 	return p.place(ctx, &pb.Call{Request: &pb.Call_Pin{Pin: pin}})
 }
+
+// newMoveID lets the partition refuse a repeated attempt that would undo a later move or pin.
+func newMoveID() uint64 { return rand.Uint64() | 1 }
 
 func (p Partition) place(ctx context.Context, request *pb.Call) (*Location, error) {
 	reply, err := p.call(ctx, kindPlacement, "", request)

@@ -1,5 +1,7 @@
 //! What a node keeps on its disk.
 
+use std::num::NonZeroU64;
+
 use bytes::Bytes;
 use edgeward_paxos::{Acceptor, Member, PartitionId, Record};
 use edgeward_storage::{Error, Lsn};
@@ -69,9 +71,27 @@ pub struct Note {
     /// The catalog version of the last fence after which the directory vouched for this generation.
     /// It is noted so that the directory is asked once after a fence, and not by every leader.
     pub vouched: u64,
+    /// The IDs of the last few moves and pins that a leader began, oldest first.
+    pub move_ids: Vec<NonZeroU64>,
 }
 
 impl Note {
+    const MOVE_IDS_KEPT: usize = 8;
+
+    /// Whether this move or pin has been begun before, and another one since. Carrying it out again,
+    /// for a retry or for a copy that was held up, would undo that other one.
+    pub fn is_overtaken(&self, id: NonZeroU64) -> bool {
+        self.move_ids.split_last().is_some_and(|(_, earlier)| earlier.contains(&id))
+    }
+
+    /// Makes a move or pin the latest, unless it is known already. Returns whether it was new.
+    pub fn add_move_id(&mut self, id: NonZeroU64) -> bool {
+        let is_new = !self.move_ids.contains(&id);
+        self.move_ids.extend(is_new.then_some(id));
+        self.move_ids.drain(..self.move_ids.len().saturating_sub(Self::MOVE_IDS_KEPT));
+        is_new
+    }
+
     /// A new partition's note is empty.
     pub fn decode(bytes: &[u8]) -> Self {
         decode(bytes).unwrap_or_default()

@@ -1,5 +1,6 @@
 //! What clients ask of a node, and what they get back.
 
+use std::num::NonZeroU64;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -102,9 +103,10 @@ pub enum Operation {
     /// Where the partition is.
     Locate,
     /// Moves the leader to the named site, and answers once it has committed there.
-    Move { site: String },
+    /// Every attempt has the same `id`, if any: see [`crate::Note::is_overtaken`].
+    Move { site: String, id: Option<NonZeroU64> },
     /// Moves the leader to the named site and keeps it there. `None` lets it follow again.
-    Pin { site: Option<String> },
+    Pin { site: Option<String>, id: Option<NonZeroU64> },
     /// One page for a backup. It is linearizable, and does not draw the partition towards it.
     /// With `own_copy` the node that is asked reads what it has applied, however old that is.
     Export { start: Bytes, own_copy: bool },
@@ -265,8 +267,8 @@ pub enum Failure {
     CannotPlace(String),
     #[error("the partition cannot be placed there just now, since {0}: try again")]
     NotPlaced(String),
-    #[error("a later move, to {0}, overtook this one")]
-    Overtaken(String),
+    #[error("a later move or pin overtook this one")]
+    Overtaken,
     #[error("the partition is pinned to {0}: unpin it first")]
     Pinned(String),
     #[error(transparent)]
@@ -288,7 +290,7 @@ impl Failure {
             | Self::Finished
             | Self::NoSuchSite(_)
             | Self::CannotPlace(_)
-            | Self::Overtaken(_)
+            | Self::Overtaken
             | Self::Pinned(_)
             | Self::Rejected(_) => Fate::Refused,
         }

@@ -135,13 +135,14 @@ impl Cluster {
     /// Moves a partition to the site of `node`, which must succeed before long.
     pub fn move_to(&mut self, partition: usize, node: NodeId) -> Result<(), Violation> {
         let site = self.topology.site(self.site_of(node)).name.clone();
-        self.insist(Some(partition), |_| Operation::Move { site: site.clone() }).map(drop)
+        self.insist(Some(partition), |_| Operation::Move { site: site.clone(), id: None }).map(drop)
     }
 
     /// Asks the leader for that move, and does not wait for the answer.
     pub fn start_move(&mut self, partition: usize, node: NodeId) {
         let site = self.topology.site(self.site_of(node)).name.clone();
-        let call = Call::new(Some(partition), Operation::Move { site }, self.site_of(node));
+        let call =
+            Call::new(Some(partition), Operation::Move { site, id: None }, self.site_of(node));
         self.begin_call(Call { via: self.leader(partition), ..call }, 0);
     }
 

@@ -2766,10 +2766,13 @@ func (x *LocateRequest) GetPartition() []byte {
 
 // Moves a partition. Of two moves that race, the later wins, and the other's caller is told.
 type MoveRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Keyspace      string                 `protobuf:"bytes,1,opt,name=keyspace,proto3" json:"keyspace,omitempty"`
-	Partition     []byte                 `protobuf:"bytes,2,opt,name=partition,proto3" json:"partition,omitempty"`
-	Site          string                 `protobuf:"bytes,3,opt,name=site,proto3" json:"site,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Keyspace  string                 `protobuf:"bytes,1,opt,name=keyspace,proto3" json:"keyspace,omitempty"`
+	Partition []byte                 `protobuf:"bytes,2,opt,name=partition,proto3" json:"partition,omitempty"`
+	Site      string                 `protobuf:"bytes,3,opt,name=site,proto3" json:"site,omitempty"`
+	// A random number that every attempt repeats, or zero. A partition remembers those of its last 8
+	// moves and pins. If a repeat would undo a later one, it fails with `REASON_OVERTAKEN`.
+	MoveId        uint64 `protobuf:"varint,4,opt,name=move_id,json=moveId,proto3" json:"move_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2825,13 +2828,22 @@ func (x *MoveRequest) GetSite() string {
 	return ""
 }
 
+func (x *MoveRequest) GetMoveId() uint64 {
+	if x != nil {
+		return x.MoveId
+	}
+	return 0
+}
+
 // Pins or unpins a partition.
 type PinRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Keyspace  string                 `protobuf:"bytes,1,opt,name=keyspace,proto3" json:"keyspace,omitempty"`
 	Partition []byte                 `protobuf:"bytes,2,opt,name=partition,proto3" json:"partition,omitempty"`
 	// Absent to unpin.
-	Site          *string `protobuf:"bytes,3,opt,name=site,proto3,oneof" json:"site,omitempty"`
+	Site *string `protobuf:"bytes,3,opt,name=site,proto3,oneof" json:"site,omitempty"`
+	// As for a move.
+	MoveId        uint64 `protobuf:"varint,4,opt,name=move_id,json=moveId,proto3" json:"move_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2885,6 +2897,13 @@ func (x *PinRequest) GetSite() string {
 		return *x.Site
 	}
 	return ""
+}
+
+func (x *PinRequest) GetMoveId() uint64 {
+	if x != nil {
+		return x.MoveId
+	}
+	return 0
 }
 
 // Where a partition is, as its leader sees it.
@@ -5023,16 +5042,18 @@ const file_edgeward_v1_edgeward_proto_rawDesc = "" +
 	"\x04site\x18\x03 \x01(\tR\x04site\"I\n" +
 	"\rLocateRequest\x12\x1a\n" +
 	"\bkeyspace\x18\x01 \x01(\tR\bkeyspace\x12\x1c\n" +
-	"\tpartition\x18\x02 \x01(\fR\tpartition\"[\n" +
+	"\tpartition\x18\x02 \x01(\fR\tpartition\"t\n" +
 	"\vMoveRequest\x12\x1a\n" +
 	"\bkeyspace\x18\x01 \x01(\tR\bkeyspace\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\fR\tpartition\x12\x12\n" +
-	"\x04site\x18\x03 \x01(\tR\x04site\"h\n" +
+	"\x04site\x18\x03 \x01(\tR\x04site\x12\x17\n" +
+	"\amove_id\x18\x04 \x01(\x04R\x06moveId\"\x81\x01\n" +
 	"\n" +
 	"PinRequest\x12\x1a\n" +
 	"\bkeyspace\x18\x01 \x01(\tR\bkeyspace\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\fR\tpartition\x12\x17\n" +
-	"\x04site\x18\x03 \x01(\tH\x00R\x04site\x88\x01\x01B\a\n" +
+	"\x04site\x18\x03 \x01(\tH\x00R\x04site\x88\x01\x01\x12\x17\n" +
+	"\amove_id\x18\x04 \x01(\x04R\x06moveIdB\a\n" +
 	"\x05_site\"\x96\x03\n" +
 	"\bLocation\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x16\n" +

@@ -228,6 +228,7 @@ export class World implements Platform {
     { tag, timeout_ms, ...request }: ReturnType<typeof decode>,
   ): void {
     assert(!request.put || request.put.request_id.length > 0, "a write has a request ID");
+    assert(!request.move || Number(request.move.move_id) > 0, "a move has an ID");
     const label =
       request.put?.key ?? request.get?.key ?? request.watch?.prefix ?? request.move.site;
     const [name, number] = String(label).split("/") as [string, string];

@@ -166,7 +166,7 @@ impl World {
             call::Request::Put(PutRequest { key, request_id, .. }) if !request_id.is_empty() => key,
             call::Request::Get(GetRequest { key, .. })
             | call::Request::Watch(WatchRequest { prefix: key, .. }) => key,
-            call::Request::Move(request) => request.site.as_bytes(),
+            call::Request::Move(request) if request.move_id != 0 => request.site.as_bytes(),
             other => panic!("no step starts {other:?}"),
         };
         let (name, number) = str::from_utf8(label).unwrap().split_once('/').unwrap();

@@ -181,7 +181,8 @@ impl Generator {
     /// Asks for a partition to be led at this client's site.
     pub(super) fn move_here(&self, number: u32) -> Request {
         let (keyspace, partition) = wire::address(&self.plan, number);
-        Request::Move(api::MoveRequest { keyspace, partition, site: self.site_name().into() })
+        let site = self.site_name().into();
+        Request::Move(api::MoveRequest { keyspace, partition, site, ..Default::default() })
     }
 
     /// Any request that is answered with a location.

@@ -419,29 +419,41 @@ impl Leading {
     fn run_control(
         &mut self,
         key: RequestKey,
-        note: Note,
+        mut note: Note,
         core: &mut Core,
         env: &mut Env,
     ) -> Result<(), Failure> {
         let Some(Request { operation, .. }) = env.shard().request(key) else { return Ok(()) };
-        let (site, pinned) = match (operation, &note.pinned) {
-            (Operation::Move { site }, Some(pinned)) if pinned != site => {
+        let (site, pinned, id) = match (operation, &note.pinned) {
+            (Operation::Move { site, .. }, Some(pinned)) if pinned != site => {
                 return Err(Failure::Pinned(pinned.clone()));
             }
-            (Operation::Move { site }, pinned) => (Some(site), pinned),
-            (Operation::Pin { site }, _) => (site.as_ref(), site),
-            (_, pinned) => (None, pinned),
+            (Operation::Move { site, id }, pinned) => (Some(site), pinned.clone(), *id),
+            (Operation::Pin { site, id }, _) => (site.as_ref(), site.clone(), *id),
+            (_, pinned) => (None, pinned.clone(), None),
         };
-        if let Some(name) = site {
-            let site = env.view().topology().site_named(name);
-            let site = site.ok_or_else(|| Failure::NoSuchSite(name.clone()))?.id;
-            if site != env.view().site() {
-                return self.placement.move_as_asked(site, key, core, env);
+        let topology = env.view().topology();
+        let find =
+            |name: &String| topology.site_named(name).ok_or(Failure::NoSuchSite(name.clone()));
+        let site = site.map(find).transpose()?.map(|site| site.id);
+        let elsewhere = site.filter(|site| *site != env.view().site());
+        let is_overtaken = id.is_some_and(|id| note.is_overtaken(id));
+        if is_overtaken && (elsewhere.is_some() || pinned != note.pinned) {
+            return Err(Failure::Overtaken);
+        }
+        let is_new = id.is_some_and(|id| note.add_move_id(id));
+        if let Some(site) = elsewhere {
+            if is_new {
+                // The move does not wait for this commit, which the transferee inherits.
+                self.generation.propose(&Command::Annotate(note.encode()), core, env);
             }
+            return self.placement.move_as_asked(site, key, core, env);
+        }
+        if let Some(site) = site.filter(|_| !is_overtaken) {
             self.placement.reconfigurer_mut().overtake(site, core, env);
         }
-        if *pinned != note.pinned {
-            let note = Note { pinned: pinned.clone(), ..note };
+        if is_new || pinned != note.pinned {
+            let note = Note { pinned, ..note };
             self.generation.propose(&Command::Annotate(note.encode()), core, env);
             self.controls.put_back([key]);
         } else if matches!(operation, Operation::Pin { .. }) {

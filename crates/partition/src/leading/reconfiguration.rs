@@ -87,14 +87,13 @@ impl Reconfigurer {
     /// unless it leads there anyway or replaces a lost disk.
     pub(super) fn overtake(&mut self, site: SiteId, core: &mut Core, env: &mut Env) {
         let (Some(current), view) = (&mut self.current, env.view()) else { return };
-        let failure = Failure::Overtaken(view.topology().site(site).name.clone());
         if current.asked_for != Some(site) {
-            current.turn_askers_away(&failure, env);
+            current.turn_askers_away(&Failure::Overtaken, env);
         }
         if view.site_of(current.target.leader) != Some(site)
             && current.target.rule != Rule::ReplaceDisk
         {
-            self.cancel(&failure, core, env);
+            self.cancel(&Failure::Overtaken, core, env);
         }
     }
 

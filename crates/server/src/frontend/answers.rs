@@ -71,7 +71,7 @@ pub(super) fn failure(failure: &Failure) -> Error {
         Failure::Finished => Reason::Finished,
         Failure::NoSuchSite(_) => Reason::NoSuchSite,
         Failure::CannotPlace(_) => Reason::CannotPlace,
-        Failure::Overtaken(_) => Reason::Overtaken,
+        Failure::Overtaken => Reason::Overtaken,
         Failure::Pinned(_) => Reason::Pinned,
         Failure::Rejected(it) => rejection(it).reason(),
     };

@@ -1,5 +1,7 @@
 //! Turns the API's requests into the node's operations, and refuses those that are ill-formed.
 
+use std::num::NonZeroU64;
+
 use bytes::Bytes;
 use edgeward_api::call::Request;
 use edgeward_api::{self as api, Error, Reason};
@@ -62,8 +64,15 @@ pub(super) fn operation(
         }
         Request::Locate(_) => return Ok(Operation::Locate),
         Request::CreatePartition(it) => return Ok(Operation::Create { site: site(it.site)? }),
-        Request::Move(it) => return Ok(Operation::Move { site: site(it.site)? }),
-        Request::Pin(it) => return Ok(Operation::Pin { site: it.site.map(site).transpose()? }),
+        Request::Move(it) => {
+            return Ok(Operation::Move { site: site(it.site)?, id: NonZeroU64::new(it.move_id) });
+        }
+        Request::Pin(it) => {
+            return Ok(Operation::Pin {
+                site: it.site.map(site).transpose()?,
+                id: NonZeroU64::new(it.move_id),
+            });
+        }
         Request::Put(api::PutRequest { request_id, key, value, ttl_ms, .. }) => {
             (request_id, one(Action::Put { key, value, ttl_ms }))
         }

@@ -28,8 +28,8 @@ pub(super) struct Recheck {
 #[inline]
 pub(super) fn site(operation: &Operation) -> Option<&str> {
     match operation {
-        Operation::Create { site } | Operation::Move { site } => Some(site),
-        Operation::Pin { site } => site.as_deref(),
+        Operation::Create { site } | Operation::Move { site, .. } => Some(site),
+        Operation::Pin { site, .. } => site.as_deref(),
         _ => None,
     }
 }

@@ -80,7 +80,8 @@ mod tests {
         cluster.check_remains()?;
         let far = (cluster.all() - cluster.members(0)).iter().next().expect("there are six");
         let site = cluster.site_of(far);
-        let operation = Operation::Move { site: cluster.topology.site(site).name.clone() };
+        let operation =
+            Operation::Move { site: cluster.topology.site(site).name.clone(), id: None };
         cluster.begin_call(Call::new(Some(0), operation, site), milliseconds * MS);
         Ok(cluster)
     }

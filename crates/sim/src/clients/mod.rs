@@ -199,7 +199,7 @@ impl Cluster {
                 if let Ok(Answer::Written(_)) = result {
                     self.read_after_write(number);
                 }
-                if matches!(result, Err(Failure::Overtaken(_))) {
+                if matches!(result, Err(Failure::Overtaken)) {
                     self.tally.note(Rare::Overtaken);
                 }
                 self.clients.calls[number].result = Some(result);
@@ -244,7 +244,7 @@ impl Cluster {
     fn inspect(&mut self, number: usize, answer: &Answer) -> Result<(), Violation> {
         match (&self.clients.calls[number].operation, answer) {
             (
-                Operation::Move { site } | Operation::Pin { site: Some(site) },
+                Operation::Move { site, .. } | Operation::Pin { site: Some(site), .. },
                 Answer::Located(at),
             ) => {
                 let nodes = self.topology.site_named(site).map(|site| &site.nodes);

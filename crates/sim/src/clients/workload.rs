@@ -263,8 +263,8 @@ impl Cluster {
                     self.clients.writes.iter().rev().filter(|it| it.0 == partition).take(8);
                 Operation::Read(Read::Outcome(self.dice.pick_from(latest)?.1))
             }
-            Kind::Move => Operation::Move { site },
-            Kind::Pin => Operation::Pin { site: self.dice.percent(30).then_some(site) },
+            Kind::Move => Operation::Move { site, id: None },
+            Kind::Pin => Operation::Pin { site: self.dice.percent(30).then_some(site), id: None },
             Kind::Create => Operation::Create { site },
             Kind::Locate => Operation::Locate,
             _ => {

@@ -236,7 +236,7 @@ impl Call {
         let site = || topology.site(self.site).name.clone();
         match self.kind {
             Kind::Create => Operation::Create { site: site() },
-            Kind::Move => Operation::Move { site: site() },
+            Kind::Move => Operation::Move { site: site(), id: None },
             Kind::Read | Kind::ReadBack => Operation::Read(Read::Get { key: KEY }),
             Kind::Write(serial) | Kind::Probe(serial) => {
                 let actions = vec![Action::Add { key: KEY, delta: 1 }];

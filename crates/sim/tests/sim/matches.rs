@@ -122,7 +122,7 @@ fn a_match_that_has_moved_is_found_while_its_birth_zone_is_dark() -> Result<(), 
     // The third zone misses the news of the move.
     cluster.isolate(cluster.zone(ZoneId(2)));
     let site = cluster.node(HOME).expect("it runs").catalog().topology.sites()[3].name.clone();
-    cluster.ask(HOME, it, Operation::Move { site })?.expect("both zones are up");
+    cluster.ask(HOME, it, Operation::Move { site, id: None })?.expect("both zones are up");
     cluster.wait(1000)?;
     cluster.heal();
     cluster.inflict(Harm::Kill.on(cluster.zone(ZoneId(0))));

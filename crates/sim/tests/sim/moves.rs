@@ -1,5 +1,8 @@
 //! Moves, with something going wrong at each step.
 
+use std::num::NonZeroU64;
+
+use edgeward_node::{Failure, Operation};
 use edgeward_sim::{Ambush, Blow, Cluster, End, Harm, Plan, Step, Violation, Way};
 use edgeward_topology::{NodeId, Tolerance, ZoneId};
 
@@ -124,4 +127,33 @@ fn a_regional_move_to_a_member_takes_one_long_round_trip() -> Result<(), Violati
         cluster.finish()?;
     }
     Ok(())
+}
+
+#[test]
+fn a_repeated_move_or_pin_does_not_undo_a_later_one() -> Result<(), Violation> {
+    let mut cluster = Cluster::start(Plan::calm([3, 3, 1], &[Tolerance::LOCAL]))?;
+    cluster.put(0)?;
+    let site = |zone: u16| format!("z{zone}-s0");
+    let move_to = |zone, id| Operation::Move { site: site(zone), id: NonZeroU64::new(id) };
+    let pin =
+        |zone: Option<u16>, id| Operation::Pin { site: zone.map(site), id: NonZeroU64::new(id) };
+    // Each step gives a request, whether it is overtaken, and the zone that leads afterwards.
+    let steps = [
+        (move_to(1, 1), false, 1),
+        (move_to(1, 1), false, 1),
+        (move_to(2, 2), false, 2),
+        (move_to(1, 1), true, 2),
+        (pin(Some(2), 3), false, 2),
+        (move_to(2, 2), false, 2),
+        (pin(None, 4), false, 2),
+        (pin(Some(2), 3), true, 2),
+        (move_to(1, 5), false, 1),
+    ];
+    for (operation, is_overtaken, zone) in steps {
+        let answer = cluster.ask(first_of(&cluster, 0), 0, operation.clone())?;
+        assert_eq!(answer.err(), is_overtaken.then_some(Failure::Overtaken), "{operation:?}");
+        cluster.settle()?;
+        assert_eq!(cluster.leader(0), Some(first_of(&cluster, zone)), "{operation:?}");
+    }
+    cluster.finish()
 }

@@ -57,7 +57,8 @@ fn a_node_with_a_blank_disk_does_not_deny_a_keyspace() -> Result<(), Violation> 
 #[test]
 fn a_node_that_cannot_check_its_catalog_denies_no_site() -> Result<(), Violation> {
     let (mut cluster, leader) = settled(Plan::calm([1, 3, 1], &[Tolerance::LOCAL]))?;
-    let (asked, nowhere) = (first(cluster.all() - leader), Operation::Move { site: "new".into() });
+    let (asked, nowhere) =
+        (first(cluster.all() - leader), Operation::Move { site: "new".into(), id: None });
     let refusal = cluster.ask(asked, 0, nowhere.clone())?;
     assert_eq!(refusal.err(), Some(Failure::NoSuchSite("new".into())));
 

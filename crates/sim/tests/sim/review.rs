@@ -12,8 +12,8 @@ fn a_deposed_leader_does_not_say_that_a_pin_holds() -> Result<(), Violation> {
     cluster.put(0)?;
     cluster.settle()?;
     let old = cluster.leader(0).expect("it has settled");
-    let pin = |node: NodeId| Operation::Pin { site: Some(format!("z0-s{}", node.0)) };
-    let unpin = Operation::Pin { site: None };
+    let pin = |node: NodeId| Operation::Pin { site: Some(format!("z0-s{}", node.0)), id: None };
+    let unpin = Operation::Pin { site: None, id: None };
     assert!(cluster.ask(old, 0, unpin.clone())?.is_ok());
 
     cluster.isolate(old);
@@ -178,7 +178,7 @@ fn a_stopped_nodes_copy_does_not_vote_if_its_next_boot_was_forgotten() -> Result
     // queue behind one.
     let leader = cluster.leader(0).expect("it has a quorum");
     let site = Some(format!("z0-s{}", leader.0));
-    cluster.start_asking(leader, 0, Operation::Pin { site });
+    cluster.start_asking(leader, 0, Operation::Pin { site, id: None });
     cluster.wait(300)?;
     assert_eq!(*cluster.node(follower).expect("it runs").phase(), Phase::Serving);
     cluster.inflict_for(Harm::PowerCut.on(cluster.all()), 100);

@@ -92,10 +92,14 @@ export const create = (at: Address, site: string) => request(10, at, (to) => to.
 
 export const locate = (at: Address) => request(13, at);
 
-export const move = (at: Address, site: string) => request(14, at, (to) => to.bytes(3, site));
+/** It lets the partition refuse a repeated attempt that would undo a later move or pin. */
+const newMoveId = () => 1 + Math.floor(Math.random() * 2 ** 52);
+
+export const move = (at: Address, site: string) =>
+  request(14, at, (to) => to.bytes(3, site).uint(4, newMoveId()));
 
 export const pin = (at: Address, site?: string) =>
-  request(15, at, (to) => to.optionalBytes(3, site));
+  request(15, at, (to) => to.optionalBytes(3, site).uint(4, newMoveId()));
 
 export const hello = (token: string, site: string) =>
   encode((to) => to.bytes(1, token).bytes(2, site));
