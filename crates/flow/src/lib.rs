@@ -9,10 +9,12 @@ mod client_queue;
 mod credit;
 mod excess;
 mod fair_queue;
+mod lateness;
 mod slow_start;
 mod window;
 
 pub use client_queue::ClientQueue;
 pub use credit::{Credit, Grant, Hold};
 pub use fair_queue::FairQueue;
+pub use lateness::Lateness;
 pub use window::{Window, cost};

@@ -4,6 +4,7 @@ use std::future::poll_fn;
 use std::iter::from_fn;
 use std::task::{Context, Poll};
 
+use edgeward_flow::Lateness;
 use edgeward_link::now_us;
 use edgeward_node::{Event, Frame, Instant, Node, Now, Phase, Request};
 
@@ -36,8 +37,7 @@ pub(super) struct NodeRun {
     has_reported_doubt: bool,
     report_at_us: u64,
     flushed_at_us: u64,
-    /// How late turns have lately been. It fades by half of the time that passes.
-    lateness_us: u64,
+    lateness: Lateness,
 }
 
 #[derive(Clone, Copy)]
@@ -69,7 +69,7 @@ impl NodeRun {
             has_reported_doubt: false,
             report_at_us: 0,
             flushed_at_us: 0,
-            lateness_us: 0,
+            lateness: Lateness::default(),
         }
     }
 
@@ -132,7 +132,7 @@ impl NodeRun {
 
     fn turn(&mut self, driver: &mut Driver, first: Input) -> Result<(), Ending> {
         let now = now(&driver.port.shared);
-        self.note_lateness(now.instant.0);
+        self.lateness.on_turn(self.node.next_deadline().0, now.instant.0);
         let mut inputs = self.take(driver, now, first)?;
         while let Ok(event) = self.disk.events.try_recv() {
             inputs += self.take(driver, now, Input::Disk(event))?;
@@ -171,12 +171,6 @@ impl NodeRun {
         Ok(())
     }
 
-    fn note_lateness(&mut self, now_us: u64) {
-        let faded_us =
-            self.lateness_us.saturating_sub(now_us.saturating_sub(self.flushed_at_us) / 2);
-        self.lateness_us = faded_us.max(now_us.saturating_sub(self.node.next_deadline().0));
-    }
-
     /// Returns how many things the node was told.
     fn take(&mut self, driver: &mut Driver, now: Now, input: Input) -> Result<usize, Ending> {
         match input {
@@ -196,12 +190,10 @@ impl NodeRun {
             Input::Requests(Submission { requests, .. }) if requests.is_empty() => {}
             Input::Requests(Submission { requests, sink, client, submitted_us }) => {
                 let count = requests.len();
-                // On a starved node a request has waited in its socket, and so will its answer.
-                let lost_us = now.instant.0.saturating_sub(submitted_us) + 2 * self.lateness_us;
+                let waited_us = now.instant.0.saturating_sub(submitted_us);
                 let group = self.tickets.open_group(sink, count, submitted_us);
                 let issue = |(tag, mut request): (u64, Request)| {
-                    request.timeout_ms -=
-                        (lost_us / 1000).min((request.timeout_ms / 4 * 3).into()) as u32;
+                    request.timeout_ms = self.lateness.time_left_ms(request.timeout_ms, waited_us);
                     (self.tickets.issue(&request, group, tag, now.instant.0), request)
                 };
                 self.node.handle_requests(now, client, requests.into_iter().map(issue).collect());
