@@ -12,8 +12,12 @@ const BURST_PERIODS: u32 = 2;
 const LONGEST_STALL_US: u64 = 12_000_000;
 /// The usual rate is averaged over about this many periods.
 const USUAL_PERIODS: f32 = 32.0;
-/// A node has slowed down if it serves less than this share of the usual rate.
-const SLOWED_SHARE: f32 = 0.5;
+/// It rises within this many while the node keeps up. If it lagged behind a load that has just grown,
+/// a node that then slowed down would seem to serve the stream as usual.
+const RISING_PERIODS: f32 = 4.0;
+/// A node has slowed down if it serves less than this share of the usual rate. One that serves more
+/// builds a backlog so slowly that its leaders can leave before any call has waited for long.
+const SLOWED_SHARE: f32 = 0.8;
 /// So it has if it serves fewer calls than this in a period, which is a quarter of the least window.
 const SLOWED_RATE: f32 = 32.0;
 /// Demand of this many times the usual rate is a spike, for which a slowdown is no excuse.
@@ -79,7 +83,9 @@ impl Excess {
             self.excused_until_us = (self.excused_until_us + slowed_us).max(now_us) + slowed_us;
             self.excused_until_us = self.excused_until_us.min(now_us + LONGEST_STALL_US / 2);
         } else {
-            self.usual_rate += (rate - self.usual_rate) / USUAL_PERIODS;
+            let is_rising = !is_behind && rate > self.usual_rate;
+            let periods = if is_rising { RISING_PERIODS } else { USUAL_PERIODS };
+            self.usual_rate += (rate - self.usual_rate) / periods;
         }
         if !is_behind {
             self.kept_up_us = now_us;
@@ -115,6 +121,17 @@ mod tests {
     fn a_burst_and_a_stall_are_not() {
         assert_eq!(verdicts(&[(9000, 300), (100, 300), (100, 300)]), "...");
         assert_eq!(verdicts(&[(100, 0), (100, 40), (100, 80), (100, 90), (100, 300)]), ".....");
+    }
+
+    #[test]
+    fn nor_is_a_node_that_loses_a_third_of_its_speed() {
+        assert_eq!(verdicts(&[(100, 65); 4]), "....");
+    }
+
+    #[test]
+    fn a_slowdown_soon_after_the_load_has_grown_is_not() {
+        let periods = [[(1000, 1000); 12].as_slice(), &[(1000, 500); 4]].concat();
+        assert_eq!(verdicts(&periods), ".".repeat(16));
     }
 
     #[test]
