@@ -114,6 +114,7 @@ Older entries use older words. [The usual names](usual-names.md) lists what each
 - [Checking creation and cancellation](checking-creation.md): one module for the rule, and a model that calls it.
 - [What the simulator found](what-the-simulator-found.md): the bugs around the protocol.
 - [Planted bugs that the tests missed](planted-bugs.md): which test now protects each guard, and why none did before.
+- [A simulator that can collapse](simulating-overload.md): work that takes time, three collapses planted again, and a slowdown that was taken for a spike.
 - [Making the seeds find stale reads](seeds-and-stale-reads.md): from one seed in 1,000 to one in ten.
 - [Copies on a slow budget](slow-copies.md): three kinds of waste, and two waits for the wrong copy.
 - [An hour of chaos](an-hour-of-chaos.md): what filled the disks, and how slow repair lost data.

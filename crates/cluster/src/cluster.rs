@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use edgeward_paxos::{Intents, Member, Replica};
+use edgeward_paxos::{Intents, Member, Mistake, Replica};
 use edgeward_schema::{
     Catalog, Header, Health, IncarnationRecord, Lane, LinkReport, Load, LogRecord, Pace,
     PeerMessage, Position,
@@ -43,6 +43,8 @@ pub struct Cluster {
     founding: Founding,
     log_watermarks_at: Instant,
     outputs: Outputs,
+    #[cfg(feature = "mistakes")]
+    mistake: Option<Mistake>,
 }
 
 impl Cluster {
@@ -70,6 +72,8 @@ impl Cluster {
             founding: Founding::Unproven,
             log_watermarks_at: now.instant,
             outputs: Outputs::default(),
+            #[cfg(feature = "mistakes")]
+            mistake: None,
         }
     }
 
@@ -269,7 +273,8 @@ impl Cluster {
     /// Judges who has gone silent, and sends the heartbeats and the requests for the time that are due.
     pub fn on_tick(&mut self) {
         let now = self.clock.instant;
-        self.known.peers_mut().on_tick(now);
+        let judges_slowness = !self.makes(Mistake::IgnoringSlowness);
+        self.known.peers_mut().on_tick(now, judges_slowness);
         for node in self.known.poll_clocks(self.clock) {
             self.outputs.send(node, PeerMessage::TimeRequest(now.0));
         }
@@ -341,13 +346,31 @@ impl Cluster {
     pub fn check_health(&mut self, disk_wait: Duration) -> bool {
         let (view, now) = (self.view(), self.clock.instant);
         let margin = view.peers().own_pauses().may_judge(now).then(|| view.margin(&[]));
-        let is_shared = disk_wait > STALL / 2 && neighbours_have_waited(STALL / 2, view);
+        let is_shared = disk_wait > STALL / 2
+            && neighbours_have_waited(STALL / 2, view)
+            && !self.makes(Mistake::SteppingAsideTogether);
         let disk_wait = self.known.lifecycle_mut().own_share_of(disk_wait, is_shared, now);
         let has_changed = self.known.lifecycle_mut().check_health(disk_wait, margin);
         if has_changed {
             self.known.peers_mut().heartbeat_all();
         }
         has_changed
+    }
+
+    /// Makes it commit a mistake, to show that a check can fail.
+    #[cfg(feature = "mistakes")]
+    pub fn plant(&mut self, mistake: Mistake) {
+        self.mistake = Some(mistake);
+    }
+
+    #[cfg(feature = "mistakes")]
+    fn makes(&self, mistake: Mistake) -> bool {
+        self.mistake == Some(mistake)
+    }
+
+    #[cfg(not(feature = "mistakes"))]
+    fn makes(&self, _: Mistake) -> bool {
+        false
     }
 
     /// While its disk is nearly full, the node steps aside as if it were dead.

@@ -249,9 +249,10 @@ impl Node {
         }
     }
 
-    /// Makes its replicas commit a mistake, to show that a check can fail.
+    /// Makes it commit a mistake, to show that a check can fail.
     #[cfg(feature = "mistakes")]
     pub fn plant(&mut self, mistake: edgeward_paxos::Mistake) {
+        self.cluster.plant(mistake);
         self.shard.plant(mistake);
     }
 

@@ -37,6 +37,11 @@ pub enum Mistake {
     /// A router tells a request that its partition is absent, although the request arrived after the
     /// directory was asked. The `shard` crate makes this one.
     JoiningSentLookup,
+    /// No node counts as slow, so no leader leaves one. The `cluster` crate makes this one.
+    IgnoringSlowness,
+    /// A node whose disk stalls steps aside, although its neighbours' disks have stalled too. The
+    /// `cluster` crate makes this one.
+    SteppingAsideTogether,
 }
 
 impl Mistake {

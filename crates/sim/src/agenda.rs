@@ -40,22 +40,27 @@ pub(crate) struct Packet {
 }
 
 /// Events in order of time, and for equal times in the order that they were added.
-#[derive(Default)]
-pub(crate) struct Agenda {
+pub(crate) struct Agenda<E = Event> {
     now: Micros,
     added: u64,
     /// Events are large, so the heap holds only their places.
     order: BinaryHeap<Reverse<(Micros, u64, usize)>>,
-    events: Vec<Option<Event>>,
+    events: Vec<Option<E>>,
     free: Vec<usize>,
 }
 
-impl Agenda {
+impl<E> Default for Agenda<E> {
+    fn default() -> Self {
+        Self { now: 0, added: 0, order: BinaryHeap::new(), events: Vec::new(), free: Vec::new() }
+    }
+}
+
+impl<E> Agenda<E> {
     pub(crate) fn now(&self) -> Micros {
         self.now
     }
 
-    pub(crate) fn after(&mut self, delay: Micros, event: Event) {
+    pub(crate) fn after(&mut self, delay: Micros, event: E) {
         let place = self.free.pop().unwrap_or_else(|| {
             self.events.push(None);
             self.events.len() - 1
@@ -66,7 +71,7 @@ impl Agenda {
     }
 
     /// Moves on to the next event, or to `limit` if that comes first.
-    pub(crate) fn next(&mut self, limit: Micros) -> Option<Event> {
+    pub(crate) fn next(&mut self, limit: Micros) -> Option<E> {
         match self.order.peek() {
             Some(&Reverse((at, _, place))) if at <= limit => {
                 self.order.pop();

@@ -3,6 +3,7 @@
 //! A [`Plan`] says what a [`Cluster`] is like. [`run()`] draws one from a seed, and takes it
 //! through load, faults and recovery; [`run_seeds()`] does that for many seeds. A test can instead
 //! drive a cluster step by step. Either way, everything in `checks` is checked all along.
+//! [`Fleet`] trades those checks for size, and [`Overload`] for work that takes time.
 //!
 //! ```
 //! use edgeward_sim::{Cluster, Harm, Plan};
@@ -23,6 +24,7 @@ mod checks;
 mod clients;
 mod cluster;
 mod dice;
+mod engine;
 mod faults;
 mod fleet;
 mod keys;
@@ -31,6 +33,7 @@ mod machine;
 mod matches;
 mod network;
 mod nodes;
+mod overload;
 mod plan;
 mod rare;
 mod run;
@@ -48,6 +51,7 @@ pub use faults::{Ambush, Blow, End, Fault, Harm, Step, Way};
 pub use fleet::{Figures, Fleet};
 pub use lost_zone::lose_zone;
 pub use nodes::Nodes;
+pub use overload::{Limits, Outcome, Overload, Second, Trouble};
 pub use plan::{PartitionPlan, Plan};
 pub use rare::{Rare, Tally};
 pub use run::{Report, run};

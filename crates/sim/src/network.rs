@@ -8,7 +8,7 @@ use crate::machine::Input;
 use crate::{Blow, Cluster, Rare, Violation};
 
 /// One way, inside a zone.
-const NEAR: Micros = 400;
+pub(crate) const NEAR: Micros = 400;
 
 impl Cluster {
     pub(crate) fn send(

@@ -24,14 +24,14 @@ const HANDSHAKE_ROUND_TRIPS: u32 = 3;
 
 /// Names one connection to one node, so that news from an abandoned one is ignored.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct LinkId {
-    pub(crate) node: u32,
+pub struct LinkId {
+    pub node: u32,
     pub(crate) epoch: u64,
 }
 
-/// What `tasks` must do about a node's connection.
+/// What the dispatcher's driver must do about a node's connection.
 #[derive(Debug, PartialEq, Eq)]
-pub(crate) enum Order {
+pub enum Order {
     Open(LinkId, String),
     Close(u32),
 }

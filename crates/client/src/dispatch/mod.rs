@@ -9,6 +9,7 @@ mod cases;
 mod keepalive;
 mod leaders;
 mod links;
+mod mistake;
 mod outbox;
 mod pending;
 mod stream;
@@ -33,11 +34,12 @@ use self::calls::{CallId, Calls};
 use self::keepalive::{Stake, Suspicion};
 use self::leaders::Leaders;
 use self::links::Links;
-pub(crate) use self::links::{LinkId, Order};
-pub(crate) use self::outbox::FRAME_HEADER_BYTES;
-pub(crate) use self::pending::Pending;
-pub use self::pending::went_unanswered;
+pub use self::links::{LinkId, Order};
+pub use self::mistake::Mistake;
+use self::mistake::Planted;
+pub use self::outbox::FRAME_HEADER_BYTES;
 use self::pending::{Finished, Kind, Place, no_room};
+pub use self::pending::{Pending, went_unanswered};
 use self::stream::{Held, Standing, Stream};
 use self::ticks::Ticks;
 pub use self::tracer::Trace;
@@ -61,7 +63,7 @@ pub struct Stats {
 }
 
 /// Invariant: every call has a timer that is due by its deadline.
-pub(crate) struct Dispatcher {
+pub struct Dispatcher {
     calls: Calls,
     links: Links,
     leaders: Leaders,
@@ -76,10 +78,11 @@ pub(crate) struct Dispatcher {
     newest_catalog_version: (u64, u32),
     finished: Vec<Finished>,
     stats: Stats,
+    planted: Planted,
 }
 
 impl Dispatcher {
-    pub(crate) fn new(
+    pub fn new(
         now: Instant,
         topology: &Topology,
         site: &str,
@@ -101,11 +104,18 @@ impl Dispatcher {
             newest_catalog_version: (topology.catalog_version, topology.node),
             finished: Vec::new(),
             stats: Stats::default(),
+            planted: Planted::default(),
         })
     }
 
+    /// Makes it commit a mistake from now on, besides any that were planted before.
+    #[cfg(feature = "mistakes")]
+    pub fn plant(&mut self, mistake: Mistake) {
+        self.planted.add(mistake);
+    }
+
     /// Returns whether [`Self::tick`] is now due sooner than it last said.
-    pub(crate) fn start(&mut self, now: Instant, call: Pending) -> bool {
+    pub fn start(&mut self, now: Instant, call: Pending) -> bool {
         self.stats.calls += 1;
         if let Err(error) = self.calls.check_room().and_then(|()| call.check_size()) {
             self.finished.push(call.fail(&error));
@@ -120,13 +130,14 @@ impl Dispatcher {
     }
 
     /// Anything came from the node, even part of a batch.
-    pub(crate) fn handle_heard(&mut self, now: Instant, id: LinkId, batch: Option<ReplyBatch>) {
+    pub fn handle_heard(&mut self, now: Instant, id: LinkId, batch: Option<ReplyBatch>) {
         if !self.links.is_current(id) {
             return;
         }
         let (node, standing) = (id.node, self.links.standing(id.node));
         let pong = batch.as_ref().is_some_and(|batch| batch.pong);
-        if let Some(batch) = batch {
+        if let Some(mut batch) = batch {
+            self.planted.distort(&mut batch);
             self.links.on_batch(now, node).on_batch(&batch);
             if batch.catalog_version > self.newest_catalog_version.0 {
                 self.newest_catalog_version = (batch.catalog_version, node);
@@ -178,9 +189,12 @@ impl Dispatcher {
     }
 
     /// Does whatever is due, and returns when to call it next.
-    pub(crate) fn tick(&mut self, now: Instant) -> Instant {
+    pub fn tick(&mut self, now: Instant) -> Instant {
         let own_pause = self.ticks.own_pause(now);
         self.budget.on_tick(now);
+        if self.planted.has(Mistake::RetryingWithoutBudget) {
+            self.budget = Budget::full(now);
+        }
         if self.ticks.may_run_timers(now) {
             self.calls.take_due(now).into_iter().for_each(|id| self.on_timer(now, id));
         }
@@ -197,12 +211,7 @@ impl Dispatcher {
     }
 
     /// What to write to a stream. It stays pending for an abandoned one, which is being closed.
-    pub(crate) fn poll_write(
-        &mut self,
-        now: Instant,
-        id: LinkId,
-        context: &Context<'_>,
-    ) -> Poll<Bytes> {
+    pub fn poll_write(&mut self, now: Instant, id: LinkId, context: &Context<'_>) -> Poll<Bytes> {
         let is_current = self.links.is_current(id);
         let Some(stream) = self.links.stream(id.node).filter(|_| is_current) else {
             return Poll::Pending;
@@ -211,11 +220,11 @@ impl Dispatcher {
         stream.poll_write(context)
     }
 
-    pub(crate) fn take_orders(&mut self) -> Vec<Order> {
+    pub fn take_orders(&mut self) -> Vec<Order> {
         self.links.take_orders()
     }
 
-    pub(crate) fn take_finished(&mut self) -> Vec<Finished> {
+    pub fn take_finished(&mut self) -> Vec<Finished> {
         std::mem::take(&mut self.finished)
     }
 
@@ -299,6 +308,8 @@ impl Dispatcher {
         } else if call.retry_need().is_none_or(|need| self.budget.spend(need)) {
             self.stats.retries += 1;
             self.route(now, (now, id));
+        } else if self.planted.has(Mistake::FailingWithoutBudget) {
+            self.give_up(id);
         } else {
             let at = (now + self.pause_for_budget()).min(self.calls[id].cutoff());
             self.calls.set_timer(id, at);

@@ -9,7 +9,7 @@ use edgeward_api::{Call, CallBatch};
 use prost::Message;
 
 /// What gRPC puts before each message: a compression flag, and a length.
-pub(crate) const FRAME_HEADER_BYTES: usize = 5;
+pub const FRAME_HEADER_BYTES: usize = 5;
 
 /// A batch is ended near this size, so that the node can start on it while the rest arrives.
 const BATCH_BYTES: usize = 64 << 10;

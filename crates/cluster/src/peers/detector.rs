@@ -310,7 +310,7 @@ impl Detector {
     }
 
     /// Judges who has gone silent, and queues the heartbeats and probes that are due.
-    pub(crate) fn on_tick(&mut self, now: Instant) {
+    pub(crate) fn on_tick(&mut self, now: Instant, judges_slowness: bool) {
         if self.pauses.may_judge(now) {
             let down = self.table.judge(self.pauses.margin(), now);
             self.changes.extend(down.into_iter().map(|node| PeerChange { node, up: false }));
@@ -318,7 +318,7 @@ impl Detector {
         self.table.signal_due(now);
         let (late_after, is_slow) = self.table.compare_neighbours();
         // A node that has lately stood still cannot tell how much of a delay was its own.
-        let is_judge = self.pauses.margin().left(now).is_zero();
+        let is_judge = judges_slowness && self.pauses.margin().left(now).is_zero();
         self.late_after = if is_judge { late_after } else { Duration::MAX };
         if self.own.set(is_slow, now) {
             self.changes.push(PeerChange { node: self.me.node, up: true });

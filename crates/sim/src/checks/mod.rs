@@ -41,6 +41,8 @@ pub enum Violation {
     BadFrame(String),
     #[error("the cluster is stuck: {0}")]
     Stuck(String),
+    #[error("the cluster did not cope with its load: {0}")]
+    Collapsed(String),
     #[error("a panic: {0}")]
     Panic(String),
     #[error("a second run of the same seed went differently")]

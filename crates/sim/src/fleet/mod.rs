@@ -5,7 +5,6 @@
 //! number of writes acknowledged. Zones are far enough apart that each can run a whole window by
 //! itself, so they run on all cores, and the result does not depend on how many there are.
 
-mod engine;
 mod players;
 mod zone;
 

@@ -2,15 +2,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
-use std::sync::Arc;
 
-use edgeward_node::{Event, Instant, Node, Now, Response, Settings, Status, Ticket};
-use edgeward_storage::{Label, Lsn, Records, Recovered};
+use edgeward_node::{Event, Node, Now, Response, Settings, Status, Ticket};
 use edgeward_topology::{NodeId, Topology, ZoneId};
 
-use super::engine::Engine;
 use super::zone_of;
-use crate::machine::{EPOCH_MS, Input};
+use crate::agenda::MS;
+use crate::engine::{Engine, true_time};
+use crate::machine::Input;
 use crate::stopwatch::{USUAL_STEP, stopwatch};
 
 /// An input on its way to a node.
@@ -46,17 +45,7 @@ impl Zone {
     pub(super) fn found(id: ZoneId, topology: &Topology, settings: &Settings, seed: u64) -> Self {
         let found = |&me: &NodeId| {
             let engine = Engine::default();
-            let recovered = Recovered {
-                label: Label { cluster: topology.cluster_id(), node: me.0, incarnation: 0 },
-                files_are_original: true,
-                reader: Arc::new(engine.clone()),
-                records: Records::default(),
-                last: Lsn(0),
-            };
-            let (settings, seed) = (Settings { me, ..settings.clone() }, seed << 16 | me.0 as u64);
-            let save = |_| unreachable!("there is nothing to replay");
-            let node = Node::start(settings, topology.clone(), recovered, save, seed, clock(0));
-            let node = node.expect("an empty disk has no damage");
+            let node = engine.start_node(Settings { me, ..settings.clone() }, topology, seed);
             Machine { node, engine, has_input: true, links: BTreeSet::new() }
         };
         let nodes = &topology.zone(id).nodes;
@@ -140,5 +129,5 @@ impl Zone {
 }
 
 fn clock(at_ms: u64) -> Now {
-    Now { instant: Instant(at_ms * 1000), unix_ms: EPOCH_MS + at_ms }
+    true_time(at_ms * MS)
 }

@@ -17,6 +17,7 @@ mod memory;
 mod mistakes;
 mod moves;
 mod old_news;
+mod overload;
 mod placement;
 mod regressions;
 mod repair;

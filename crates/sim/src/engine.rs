@@ -4,15 +4,40 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use bytes::Bytes;
-use edgeward_storage::{Error, Reader, Save, Table};
+use edgeward_node::{Instant, Node, Now, Settings};
+use edgeward_storage::{Error, Label, Lsn, Reader, Records, Recovered, Save, Table};
+use edgeward_topology::Topology;
+
+use crate::agenda::{MS, Micros};
+use crate::machine::EPOCH_MS;
 
 type Tables = BTreeMap<(u8, Vec<u8>), Bytes>;
 
 #[derive(Clone, Default)]
-pub(super) struct Engine(Arc<Mutex<Tables>>);
+pub(crate) struct Engine(Arc<Mutex<Tables>>);
+
+/// The clocks of a node that started at time zero, and whose wall clock is right.
+pub(crate) fn true_time(now: Micros) -> Now {
+    Now { instant: Instant(now), unix_ms: EPOCH_MS + now / MS }
+}
 
 impl Engine {
-    pub(super) fn save(&self, save: Save) {
+    /// Starts a founding node on this empty engine, at time zero.
+    pub(crate) fn start_node(&self, settings: Settings, topology: &Topology, seed: u64) -> Node {
+        let recovered = Recovered {
+            label: Label { cluster: topology.cluster_id(), node: settings.me.0, incarnation: 0 },
+            files_are_original: true,
+            reader: Arc::new(self.clone()),
+            records: Records::default(),
+            last: Lsn(0),
+        };
+        let seed = seed << 16 | u64::from(settings.me.0);
+        let save = |_| unreachable!("there is nothing to replay");
+        let node = Node::start(settings, topology.clone(), recovered, save, seed, true_time(0));
+        node.expect("an empty disk has no damage")
+    }
+
+    pub(crate) fn save(&self, save: Save) {
         let mut tables = self.tables();
         for (table, key, value) in save.changes {
             match value {

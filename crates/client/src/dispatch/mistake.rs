@@ -1,0 +1,51 @@
+//! Known ways to make an overload worse, which the simulator's tests plant to show that it finds them.
+
+use edgeward_api::ReplyBatch;
+
+/// A mistake that a dispatcher can commit. Planting one needs the `mistakes` feature; without it,
+/// every test for one is constant and compiles away.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Mistake {
+    /// Every call is sent at once, whatever its node has granted.
+    IgnoringCredit,
+    /// A call waits for credit until its cutoff, even if its node has said that the load is in excess.
+    WaitingInExcess,
+    /// The budget for retries and hedges is always full.
+    RetryingWithoutBudget,
+    /// A call whose retry gets no token fails, although it has time left.
+    FailingWithoutBudget,
+}
+
+/// The mistakes that one dispatcher commits.
+#[derive(Default)]
+pub(super) struct Planted {
+    #[cfg(feature = "mistakes")]
+    mistakes: Vec<Mistake>,
+}
+
+impl Planted {
+    #[cfg(feature = "mistakes")]
+    pub(super) fn add(&mut self, mistake: Mistake) {
+        self.mistakes.push(mistake);
+    }
+
+    #[cfg(feature = "mistakes")]
+    pub(super) fn has(&self, mistake: Mistake) -> bool {
+        self.mistakes.contains(&mistake)
+    }
+
+    #[cfg(not(feature = "mistakes"))]
+    pub(super) fn has(&self, _: Mistake) -> bool {
+        false
+    }
+
+    /// Takes the advice that is to be ignored out of a node's batch.
+    pub(super) fn distort(&self, batch: &mut ReplyBatch) {
+        if self.has(Mistake::IgnoringCredit) {
+            batch.call_limit = u64::MAX;
+        }
+        if self.has(Mistake::WaitingInExcess) {
+            batch.max_wait_ms = 0;
+        }
+    }
+}

@@ -1,0 +1,219 @@
+//! A run: the zone is founded, its partitions are created, and steady load meets one trouble.
+
+use std::ops::Range;
+use std::sync::mpsc::{self, Receiver};
+
+use edgeward_topology::{NodeId, Topology, TopologyFile};
+
+use super::client::{Client, Ended, TIMEOUT};
+use super::hardware::Hardware;
+use super::outcome::Outcome;
+use super::server::Server;
+use super::{Event, Trouble};
+use crate::Violation;
+use crate::agenda::{Agenda, MS, Micros, SECOND};
+use crate::dice::Dice;
+
+/// By then every node knows that the others are up, so the partitions are placed as usual.
+const CREATION_AT: Micros = 3 * SECOND;
+const LOAD_AT: Micros = 4 * SECOND;
+/// Streams need some seconds of load to learn their usual rate.
+const TROUBLE_AT: Micros = 10 * SECOND;
+
+/// One zone under open-loop load, half puts and half gets, which one [`Trouble`] strikes.
+#[derive(Clone, Debug)]
+pub struct Overload {
+    /// Decides all that is left to chance.
+    pub seed: u64,
+    /// Sites, and nodes in each. Each site has one client.
+    pub shape: [usize; 2],
+    /// Each client uses its own, and at most 1,000.
+    pub partitions_per_site: usize,
+    /// The usual load of all clients together.
+    pub requests_per_s: u64,
+    /// What happens once that load is steady.
+    pub trouble: Trouble,
+    /// How long the trouble lasts.
+    pub trouble_ms: u64,
+    /// How long the load goes on afterwards.
+    pub after_ms: u64,
+    /// A mistake for every node to make.
+    #[cfg(feature = "mistakes")]
+    pub node_mistake: Option<edgeward_paxos::Mistake>,
+    /// The mistakes for every client to make.
+    #[cfg(feature = "mistakes")]
+    pub client_mistakes: Vec<edgeward_client::dispatch::Mistake>,
+}
+
+struct World<'a> {
+    plan: &'a Overload,
+    agenda: Agenda<Event>,
+    dice: Dice,
+    servers: Vec<Server>,
+    clients: Vec<Client>,
+    ended: Receiver<Ended>,
+    calls_under_way: u64,
+    outcome: Outcome,
+}
+
+impl Overload {
+    /// Three sites of three nodes, at about a third of the load that they can serve.
+    pub fn new(trouble: Trouble, trouble_ms: u64) -> Self {
+        Self {
+            seed: 0,
+            shape: [3, 3],
+            partitions_per_site: 100,
+            requests_per_s: 10_000,
+            trouble,
+            trouble_ms,
+            after_ms: 4000,
+            #[cfg(feature = "mistakes")]
+            node_mistake: None,
+            #[cfg(feature = "mistakes")]
+            client_mistakes: Vec::new(),
+        }
+    }
+
+    /// Runs until every call has ended. It fails only if a request fails before the trouble.
+    pub fn run(&self) -> Result<Outcome, Violation> {
+        let mut world = World::new(self);
+        world.advance_to(TROUBLE_AT)?;
+        let before: Vec<_> = world.servers.iter().map(Server::counts).collect();
+        world.advance_to(self.load_span().end)?;
+        let limit = self.load_span().end + TIMEOUT.as_micros() as Micros + SECOND;
+        while world.calls_under_way > 0 && world.agenda.now() < limit {
+            world.advance_to(world.agenda.now() + 100 * MS)?;
+        }
+        let mut outcome = world.outcome;
+        outcome.unanswered += world.calls_under_way;
+        for (before, after) in before.iter().zip(world.servers.iter().map(Server::counts)) {
+            outcome.attempts += after.attempts - before.attempts;
+            outcome.elections += after.elections - before.elections;
+        }
+        Ok(outcome)
+    }
+
+    fn trouble_span(&self) -> Range<Micros> {
+        TROUBLE_AT..TROUBLE_AT + self.trouble_ms * MS
+    }
+
+    fn load_span(&self) -> Range<Micros> {
+        LOAD_AT..self.trouble_span().end + self.after_ms * MS
+    }
+
+    fn rate_at(&self, now: Micros) -> u64 {
+        match self.trouble {
+            Trouble::Spike(rate) if self.trouble_span().contains(&now) => rate,
+            _ if self.load_span().contains(&now) => self.requests_per_s,
+            _ => 0,
+        }
+    }
+
+    fn hardware(&self, node: NodeId, seed: u64) -> Hardware {
+        let mut hardware = Hardware::new(seed);
+        match self.trouble {
+            Trouble::Starved(nodes, busy_loops) if nodes.contains(node) => {
+                hardware.share_core(self.trouble_span(), busy_loops);
+            }
+            Trouble::StalledDisks(nodes) if nodes.contains(node) => {
+                hardware.stall_disk(self.trouble_span());
+            }
+            _ => {}
+        }
+        hardware
+    }
+}
+
+impl<'a> World<'a> {
+    fn new(plan: &'a Overload) -> Self {
+        let addresses = |node| (format!("{node}:1"), format!("{node}:2"));
+        let grid = TopologyFile::grid([1, plan.shape[0], plan.shape[1]], |_, _| 0, addresses);
+        let topology = Topology::new(grid).expect("a grid is a valid topology");
+        let (mut dice, mut agenda) = (Dice::new(plan.seed), Agenda::default());
+        let (mut servers, mut clients, (sender, ended)) = (Vec::new(), Vec::new(), mpsc::channel());
+        for id in topology.nodes().map(|node| node.id) {
+            let mut server = Server::start(id, &topology, plan.hardware(id, dice.any()), plan.seed);
+            server.wake_by(dice.within(0..=20 * MS), &mut agenda);
+            servers.push(server);
+        }
+        for site in topology.sites() {
+            clients.push(Client::new(site.id, &topology, dice.any(), sender.clone()));
+        }
+        #[cfg(feature = "mistakes")]
+        if let Some(mistake) = plan.node_mistake {
+            servers.iter_mut().for_each(|server| server.plant(mistake));
+        }
+        #[cfg(feature = "mistakes")]
+        for mistake in &plan.client_mistakes {
+            clients.iter_mut().for_each(|client| client.plant(*mistake));
+        }
+        agenda.after(0, Event::Load);
+        let outcome = Outcome::default();
+        Self { plan, agenda, dice, servers, clients, ended, calls_under_way: 0, outcome }
+    }
+
+    fn advance_to(&mut self, limit: Micros) -> Result<(), Violation> {
+        while let Some(event) = self.agenda.next(limit) {
+            let Self { agenda, servers, clients, .. } = self;
+            match event {
+                Event::Wake(node) => servers[node.index()].wake(agenda),
+                Event::Arrive(node, input) => servers[node.index()].receive(input, agenda),
+                Event::Replies(site, link, batch) => {
+                    clients[site.index()].hear(link, batch, agenda.now());
+                }
+                Event::Load => {
+                    self.start_calls();
+                    self.clients
+                        .iter_mut()
+                        .for_each(|it| it.run(&mut self.servers, &mut self.agenda));
+                    self.measure()?;
+                    self.agenda.after(MS, Event::Load);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn start_calls(&mut self) {
+        let (now, partitions) = (self.agenda.now(), self.plan.partitions_per_site);
+        // A client's first put to a partition creates it at the client's site.
+        if let Some(partition) = now.checked_sub(CREATION_AT).map(|it| (it / MS) as usize)
+            && partition < partitions
+        {
+            self.clients.iter_mut().for_each(|client| client.put(partition, now));
+            self.calls_under_way += self.clients.len() as u64;
+        }
+        let rate = self.plan.rate_at(now);
+        for _ in rate * now / SECOND..rate * (now + MS) / SECOND {
+            let (site, partition) =
+                (self.dice.index(self.clients.len()), self.dice.index(partitions));
+            if self.dice.percent(50) {
+                self.clients[site].put(partition, now);
+            } else {
+                self.clients[site].get(partition, now);
+            }
+            self.calls_under_way += 1;
+        }
+    }
+
+    fn measure(&mut self) -> Result<(), Violation> {
+        let now = self.agenda.now();
+        for (started, result) in self.ended.try_iter() {
+            self.calls_under_way -= 1;
+            match (now.checked_sub(TROUBLE_AT), result) {
+                (Some(ended), result) => {
+                    self.outcome.record(started.saturating_sub(TROUBLE_AT), ended, &result);
+                }
+                (None, Ok(())) => {}
+                (None, Err(error)) => {
+                    return Err(Violation::Collapsed(format!(
+                        "a request failed before any trouble: {error}"
+                    )));
+                }
+            }
+        }
+        let held = self.servers.iter().map(Server::bytes_held);
+        self.outcome.bytes_held = held.fold(self.outcome.bytes_held, usize::max);
+        Ok(())
+    }
+}

@@ -1,0 +1,172 @@
+//! A slow node, a spike or a stall costs a little time, and nothing else. Each story is told once as
+//! the code is, and once with its fix taken out, to show that the simulator finds the collapse.
+
+use edgeward_client::dispatch::Mistake as ClientMistake;
+use edgeward_paxos::Mistake;
+use edgeward_sim::{Limits, Nodes, Outcome, Overload, Trouble};
+use edgeward_topology::NodeId;
+
+/// About what the zone can serve in a second.
+const CAPACITY: u64 = 31_000;
+/// What a zone must meet after any trouble, unless its story says otherwise.
+const USUAL: Limits = Limits {
+    failed: 0,
+    goodput: (0, 0),
+    normal_after_ms: 0,
+    attempts_per_success: 1.5,
+    bytes_held: 2 << 20,
+    elections: 0,
+};
+/// An SDK with no flow control: it sends at once, retries freely, and gives up only at its deadline.
+const NO_FLOW_CONTROL: [ClientMistake; 3] = [
+    ClientMistake::IgnoringCredit,
+    ClientMistake::WaitingInExcess,
+    ClientMistake::RetryingWithoutBudget,
+];
+
+struct Story(Overload, Limits);
+
+impl Story {
+    fn run(&self) -> Outcome {
+        let Overload { trouble, node_mistake, client_mistakes, .. } = &self.0;
+        let outcome = self.0.run().expect("no request fails before the trouble");
+        println!("{trouble:?} {node_mistake:?} {client_mistakes:?}: {outcome}");
+        outcome
+    }
+
+    fn passes(&self) {
+        assert_eq!(self.run().broken(&self.1), [""; 0]);
+    }
+
+    /// Seeds change their meaning with the code, so it is enough that one of three breaks these limits.
+    fn breaks(mut self, limits: &[&str]) {
+        let is_caught = |seed| {
+            self.0.seed = seed;
+            let broken = self.run().broken(&self.1);
+            limits.iter().all(|limit| broken.contains(limit))
+        };
+        assert!((0..3).any(is_caught), "the mistake did not break {limits:?}");
+    }
+
+    fn with_node_mistake(self, mistake: Mistake) -> Self {
+        Self(Overload { node_mistake: Some(mistake), ..self.0 }, self.1)
+    }
+
+    fn with_client_mistakes(self, mistakes: &[ClientMistake]) -> Self {
+        Self(Overload { client_mistakes: mistakes.to_vec(), ..self.0 }, self.1)
+    }
+}
+
+/// Node 0 leads its site's partitions, and nodes 0 to 2 are that site.
+fn first(count: u16) -> Nodes {
+    (0..count).map(NodeId).collect()
+}
+
+/// The nodes get a quarter of a core. That is too little for a leader's work, and too much to seem dead.
+fn starved(nodes: u16) -> Story {
+    let limits =
+        Limits { goodput: (6500, 10), normal_after_ms: 3000, elections: u64::MAX, ..USUAL };
+    Story(Overload::new(Trouble::Starved(first(nodes), 3), 10_000), limits)
+}
+
+fn spike() -> Story {
+    let goodput = (CAPACITY * 8 / 10, 5);
+    let limits = Limits { failed: u64::MAX, goodput, normal_after_ms: 7000, ..USUAL };
+    Story(Overload::new(Trouble::Spike(3 * CAPACITY), 5000), limits)
+}
+
+/// Every node all but stops for as long as a request's timeout, so the first second's may fail.
+fn dip() -> Story {
+    let limits = Limits { failed: 10_000, normal_after_ms: 8000, ..USUAL };
+    Story(Overload::new(Trouble::Starved(first(9), 30), 5000), limits)
+}
+
+fn stall() -> Story {
+    let limits = Limits { normal_after_ms: 5500, ..USUAL };
+    Story(Overload::new(Trouble::StalledDisks(first(9)), 3000), limits)
+}
+
+#[test]
+fn a_starved_node_or_site_fails_no_request_and_is_soon_left() {
+    starved(1).passes();
+    starved(3).passes();
+}
+
+#[test]
+fn a_starved_node_or_site_fails_requests_if_leaders_stay_on_it() {
+    for nodes in [1, 3] {
+        let story = starved(nodes).with_node_mistake(Mistake::IgnoringSlowness);
+        story.breaks(&["failed", "normal_after_ms"]);
+    }
+}
+
+/// Such a site stays a follower, and falls behind. It then delays a few requests until it has caught up.
+#[test]
+fn a_site_that_is_starved_harder_fails_no_request_either() {
+    let limits =
+        Limits { goodput: (6000, 5), normal_after_ms: 7000, bytes_held: 16 << 20, ..starved(3).1 };
+    for busy_loops in [5, 22, 60] {
+        Story(Overload::new(Trouble::Starved(first(3), busy_loops), 5000), limits).passes();
+    }
+}
+
+/// A node that still serves over half of its load was once taken for one that is offered too much.
+#[test]
+fn a_slight_slowdown_of_all_nodes_fails_no_request() {
+    let limits = Limits { normal_after_ms: 7000, ..USUAL };
+    Story(Overload::new(Trouble::Starved(first(9), 3), 5000), limits).passes();
+}
+
+#[test]
+fn a_spike_is_served_at_capacity_and_leaves_no_backlog() {
+    spike().passes();
+}
+
+#[test]
+fn a_spike_collapses_the_zone_without_flow_control() {
+    let limits = ["goodput", "normal_after_ms", "attempts_per_success", "bytes_held"];
+    spike().with_client_mistakes(&NO_FLOW_CONTROL).breaks(&limits);
+}
+
+#[test]
+fn a_spike_leaves_a_backlog_if_the_excess_waits() {
+    spike().with_client_mistakes(&[ClientMistake::WaitingInExcess]).breaks(&["normal_after_ms"]);
+}
+
+#[test]
+fn a_dip_fails_only_requests_that_run_out_of_time_in_it() {
+    dip().passes();
+}
+
+#[test]
+fn a_dip_outlives_its_cause_without_flow_control() {
+    let limits = ["unanswered", "failed", "normal_after_ms", "attempts_per_success"];
+    dip().with_client_mistakes(&NO_FLOW_CONTROL).breaks(&limits);
+}
+
+#[test]
+fn a_stall_of_all_disks_fails_no_request_and_causes_no_election() {
+    stall().passes();
+}
+
+/// Either fix is nearly enough by itself, since a call that waits for credit is never refused.
+#[test]
+fn a_stall_fails_requests_if_they_may_wait_neither_for_credit_nor_for_the_budget() {
+    let mistakes = [ClientMistake::IgnoringCredit, ClientMistake::FailingWithoutBudget];
+    stall().with_client_mistakes(&mistakes).breaks(&["failed"]);
+}
+
+#[test]
+fn a_stall_causes_elections_if_every_node_steps_aside() {
+    stall().with_node_mistake(Mistake::SteppingAsideTogether).breaks(&["elections"]);
+}
+
+#[test]
+fn the_seed_decides_everything() {
+    let short = Overload::new(Trouble::Starved(first(3), 9), 1000);
+    let short = Overload { requests_per_s: 4000, after_ms: 500, ..short };
+    let [one, again, other] =
+        [1, 1, 2].map(|seed| Overload { seed, ..short.clone() }.run().unwrap());
+    assert_eq!(one, again);
+    assert_ne!(one, other);
+}
