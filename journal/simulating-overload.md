@@ -19,7 +19,7 @@ So the fixes had only minute-long runs on eight cores to guard them, and no two 
 
 ## It finds the three collapses
 
-These are simulated figures for seed 0, with 10,000 requests a second. Times count from the start of the trouble. The load ends 4 s after the trouble, so "never" means not by then.
+These are simulated figures for seed 0, with 10,000 requests a second. They shift a little with any change to the code. Times count from the start of the trouble. The load ends 4 s after the trouble, so "never" means not by then.
 
 | story | | failed | unanswered | normal after | attempts a success | most bytes held |
 |---|---|---|---|---|---|---|
