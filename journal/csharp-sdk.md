@@ -1,0 +1,55 @@
+# The C# SDK
+
+## The problem
+
+Unity games had no SDK. Unity has no HTTP/2, so gRPC is out, and a package for it should have no dependencies and no reflection, which ahead-of-time
+compilers handle badly. The SDK also has to keep its p99 within 2 ms of the Rust SDK's. We had Debian's Mono 6.8, and **did not run Unity** or Microsoft's .NET.
+
+## One thread for each client
+
+| option | for | against |
+|---|---|---|
+| `ClientWebSocket`, with a lock round the dispatcher | There is no framing to write. | .NET Standard 2.0 cannot tell it to trust a cluster's authority. Reads, writes and timers all go through the thread pool. |
+| A blocking thread for each socket | It is simple. | A phone would have a thread for every node of its zone. |
+| One thread that polls every socket (chosen) | The dispatcher needs no lock, and runs unchanged on the tests' virtual clock. A game's main thread only encodes its request. | It needs its own WebSocket framing, and a stream beneath `SslStream` that ends reads on that thread. |
+
+Only the last was built, so there is no comparison of speed. A call changes threads twice: to the client's thread, and to whichever thread continues its task. Running
+continuations on the client's thread would save the second, but one caller that blocked there would stall every call, so we did not.
+
+## Mono cannot check a cluster's certificates
+
+The usual way is an `X509Chain` with the cluster's authority as an extra root. On Mono that throws `Cannot decode public key from unknown OID` for an
+elliptic-curve certificate, and `ECDsa.Create` is not implemented.
+
+| option | against |
+|---|---|
+| Accept any certificate | Anybody on the path could take the token. |
+| Install the authority in the machine's trust store | Every Mono program there would trust it for every host, and a player's device allows no such thing. |
+| Give clusters an RSA authority | It would change every cluster for one runtime's sake. We did not try whether Mono then accepts the nodes' certificates. |
+| Verify the one signature in the SDK (chosen) | It is cryptography by hand, against the rule to use libraries. |
+
+The exception is kept small. The authority signs nodes' certificates directly, so there is one signature, two dates and one name to check. The check handles no secret, and uses an addition
+formula without special cases. The runtime still does all of TLS. The tests try certificates from OpenSSL: genuine, altered, self-signed, signed by a namesake, signed by
+a node, out of date, and for another host. A client without `AuthorityPem`, as on a player's device, never reaches this code.
+
+Our first version knew only P-256, which we had assumed. The demo's authority was on P-384, and the SDK now takes both.
+
+## Mono's TLS makes most of the garbage
+
+The client's thread allocated about 71,000 bytes for each of 2,000 calls made one after another. That fits Mono's `SslStream` replacing a 16 KB buffer before and after
+every read and every write. Those buffers count as large objects, so they bring on full collections:
+
+| `MONO_GC_PARAMS` | full collections in 2,000 calls |
+|---|---|
+| none | 8, each in two pauses |
+| `major=marksweep` | 8 |
+| `major=marksweep,nursery-size=1m` | 31 |
+
+Only reflection could reach the buffer. At thousands of calls a second, more than 1% of calls meet a collection with any of these settings, so the p99 depends on how long a
+pause is, and not on how many there are. The guide and the driver therefore use the last setting, which has the least to free each time. That choice is reasoned and not measured:
+the machine was too busy for pauses to be timed.
+
+## What the tests caught
+
+- One case of `sdk/cases.json` failed because a new stream's first ping waited for the next idle tick, up to 50 ms, instead of leaving at once.
+- The conformance suite gives some calls a timeout of more than a day, which the SDK refused. It now takes any positive timeout.

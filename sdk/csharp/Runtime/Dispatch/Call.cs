@@ -1,0 +1,202 @@
+using System;
+using System.Collections.Generic;
+using System.Threading;
+using System.Threading.Tasks;
+using Edgeward.Wire;
+
+namespace Edgeward.Dispatch
+{
+    /// <summary>What a call waits for.</summary>
+    internal enum Place
+    {
+        /// <summary>The time of its next attempt.</summary>
+        Resting,
+
+        /// <summary>Any usable node.</summary>
+        Parked,
+
+        /// <summary>Credit on one node's stream.</summary>
+        Held,
+
+        /// <summary>The answer to its latest attempt.</summary>
+        Sent,
+
+        Ended,
+    }
+
+    /// <summary>One call, from its start to its one result, and what its attempts allow it to claim.</summary>
+    internal abstract class Call
+    {
+        /// <summary>A tag is the call's serial number, followed by this many bits of the attempt's number.</summary>
+        public const int AttemptBits = 8;
+
+        private const double PatienceMs = 1000;
+        private const double MaxMarginMs = 2000;
+        private const double MaxCutoffMs = 500;
+        private const double FirstBackoffMs = 4;
+        private const double MaxBackoffMs = 250;
+
+        private readonly RequestType _type;
+        private readonly byte[] _request;
+        private readonly string _requestId;
+        private readonly double _timeoutMs;
+        private int _attempts;
+        private int _attemptsInDoubt;
+        private Failure _lastError;
+
+        protected Call(RequestType type, Route route, byte[] request, string requestId, double now, double timeoutMs)
+        {
+            _type = type;
+            _request = request;
+            _requestId = requestId;
+            _timeoutMs = timeoutMs;
+            Route = route;
+            Deadline = now + timeoutMs;
+            WaitingSince = now;
+        }
+
+        public Route Route { get; }
+
+        public double Deadline { get; }
+
+        /// <summary>No attempt begins from then on, since it would mostly turn a clean failure into a doubt.</summary>
+        public double Cutoff => Deadline - Math.Min(MaxCutoffMs, _timeoutMs / 10);
+
+        public long Serial { get; set; }
+
+        public Place Place { get; set; }
+
+        /// <summary>The stream on which it is held or sent.</summary>
+        public NodeStream Stream { get; set; }
+
+        /// <summary>The node to pass over next time, if there is another.</summary>
+        public Node Leaving { get; set; }
+
+        /// <summary>Since when it has been parked or held.</summary>
+        public double WaitingSince { get; set; }
+
+        /// <summary>Its entry in a <see cref="FairQueue"/>, while it is parked or held.</summary>
+        public LinkedListNode<Call> QueueEntry { get; set; }
+
+        /// <summary>Its position in the <see cref="TimerHeap"/>, or -1.</summary>
+        public int TimerIndex { get; set; } = -1;
+
+        public double DueAt { get; set; }
+
+        /// <summary>Whether the budget has paid for a retry. A hedge is not one.</summary>
+        public bool WasRetried { get; set; }
+
+        public CancellationTokenRegistration Cancellation { get; set; }
+
+        public int Size => _request.Length;
+
+        public bool IsWatch => _type == RequestType.Watch;
+
+        public bool HasError => _lastError != null;
+
+        public int RetryReserve => _attempts <= 1 ? RetryBudget.FirstRetryReserve : RetryBudget.LaterRetryReserve;
+
+        /// <summary>The longest pause before its next retry.</summary>
+        public double BackoffMs => Math.Min(FirstBackoffMs * Math.Pow(2, _attempts), MaxBackoffMs);
+
+        private bool IsPlacement => _type == RequestType.CreatePartition || _type == RequestType.Move || _type == RequestType.Pin;
+
+        private bool MayYetApply => _attemptsInDoubt > 0 && (_requestId != null || IsPlacement);
+
+        private long Tag => (Serial << AttemptBits) + _attempts % (1 << AttemptBits);
+
+        /// <summary>A placement is never hedged, since a second copy of a move could overtake somebody's later one.</summary>
+        public bool MayHedge(double at) => !IsWatch && !IsPlacement && at < Cutoff;
+
+        /// <summary>When to hedge an attempt that has reached its node by <paramref name="arrival"/>.</summary>
+        public double OverdueAt(double arrival)
+        {
+            double at = arrival + PatienceMs * Math.Pow(2, _attempts - 1);
+            return MayHedge(at) ? at : Deadline;
+        }
+
+        /// <summary>Adds a new attempt to a <c>CallBatch</c>.</summary>
+        public void WriteAttempt(ProtoWriter batch, double now, int node, double roundTripMs)
+        {
+            // If waiting took most of its time, that is why the call fails, unless a node knows better.
+            if (_lastError == null && now - WaitingSince > _timeoutMs / 2) _lastError = Failure.NoRoom(node);
+            _attempts++;
+            _attemptsInDoubt++;
+            double left = Deadline - now;
+            double margin = Math.Min(MaxMarginMs, left / 3) + 2 * roundTripMs;
+            long allowedMs = (long)Math.Max(Math.Max(left - margin, left / 4), 1);
+            int mark = batch.Begin(1);
+            batch.Integer(1, Tag).Integer(2, allowedMs).Blob((int)_type, (Bytes)_request).End(mark);
+        }
+
+        public bool IsAwaiting(long tag) => Place == Place.Sent && tag == Tag;
+
+        /// <summary>Any one of its attempts has failed.</summary>
+        public void OnError(Failure error)
+        {
+            if (error.Fate != Fate.Unknown) _attemptsInDoubt--;
+            _lastError = error;
+        }
+
+        /// <summary>Throws, and leaves the call as it was, if the response is malformed.</summary>
+        public abstract void Decode(ProtoReader response);
+
+        /// <summary>Ends with what <see cref="Decode"/> has read.</summary>
+        public abstract void Succeed();
+
+        /// <summary>Fails with the last error that a node gave, if there was one.</summary>
+        public void Fail(Failure otherwise) => Abandon(_lastError ?? otherwise);
+
+        /// <summary>Fails with this reason, and with the fate of all its attempts together.</summary>
+        public void Abandon(Failure failure)
+        {
+            Fate fate = failure.Fate;
+            string message = failure.Message;
+            if (MayYetApply)
+            {
+                if (fate != Fate.Unknown) message += "; an attempt may yet apply";
+                fate = Fate.Unknown;
+            }
+            else if (fate == Fate.Unknown && failure.Reason != ErrorReason.RequestIdExpired)
+            {
+                fate = Fate.Retry;
+            }
+            SetException(new EdgewardException(failure.Reason, fate, message, MayYetApply ? _requestId : null, failure.RetryAfterMs));
+        }
+
+        public void Cancel(CancellationToken token)
+        {
+            if (MayYetApply && _requestId != null) SetException(new WriteCanceledException(_requestId, token));
+            else SetCanceled(token);
+        }
+
+        protected abstract void SetException(Exception exception);
+
+        protected abstract void SetCanceled(CancellationToken token);
+    }
+
+    /// <summary>A call that decodes its response straight into its task's result.</summary>
+    internal sealed class Call<T> : Call
+    {
+        // The caller's code must never run on the event loop, where blocking would stall every other call.
+        private readonly TaskCompletionSource<T> _completion = new TaskCompletionSource<T>(TaskCreationOptions.RunContinuationsAsynchronously);
+        private readonly Func<ProtoReader, T> _decode;
+        private T _result;
+
+        public Call(RequestType type, Route route, byte[] request, string requestId, double now, double timeoutMs, Func<ProtoReader, T> decode)
+            : base(type, route, request, requestId, now, timeoutMs)
+        {
+            _decode = decode;
+        }
+
+        public Task<T> Task => _completion.Task;
+
+        public override void Decode(ProtoReader response) => _result = _decode(response);
+
+        public override void Succeed() => _completion.TrySetResult(_result);
+
+        protected override void SetException(Exception exception) => _completion.TrySetException(exception);
+
+        protected override void SetCanceled(CancellationToken token) => _completion.TrySetCanceled(token);
+    }
+}

@@ -1,0 +1,115 @@
+using System;
+
+namespace Edgeward.Dispatch
+{
+    /// <summary>How bad an unanswered ping looks. Each follows the one before.</summary>
+    internal enum Suspicion
+    {
+        None,
+        Stalled,
+        Silent,
+        Dead,
+    }
+
+    /// <summary>What depends on a stream. Each value is the most milliseconds that it may be quiet before a ping.</summary>
+    internal enum Stake
+    {
+        Calls = 30,
+        Watches = 200,
+        Nothing = 2000,
+    }
+
+    /// <summary>Tells a silent node from a slow call. A call may rightly take long, so only an unanswered ping counts.</summary>
+    internal sealed class Keepalive
+    {
+        private const double StallSlackMs = 4;
+        private const double SilenceMs = 120;
+        private const double DeathMs = 2000;
+        private const double StarvedForMs = 5000;
+        private const double StarvedExtraMs = 3000;
+
+        /// <summary>A ping waits behind whatever was sent before it. This allows for a link of 10 MB/s.</summary>
+        private const double MsPerByte = 1e-4;
+
+        private double _pingDueAt;
+
+        /// <summary>When the oldest ping without a pong was sent.</summary>
+        private double? _pingedAt;
+
+        /// <summary>When the ping was sent after which nothing at all was heard.</summary>
+        private double? _unheardSince;
+        private double _excusedMs;
+        private long _unheardBytes;
+        private double _starvedUntil = double.NegativeInfinity;
+
+        /// <summary>The first ping is due at once, to measure the round trip that the guess stands in for.</summary>
+        public Keepalive(double now, double guessedRoundTripMs)
+        {
+            _pingDueAt = now;
+            RoundTripMs = guessedRoundTripMs;
+        }
+
+        public double RoundTripMs { get; private set; }
+
+        public Suspicion Suspicion { get; private set; }
+
+        /// <summary>How long what has been sent since the node last spoke may take to reach it.</summary>
+        public double UploadMs => _unheardBytes * MsPerByte;
+
+        public bool IsStarved(double now) => now < _starvedUntil;
+
+        public void OnSent(double now, int bytes, Stake stake)
+        {
+            _unheardBytes += bytes;
+            _pingDueAt = Math.Min(_pingDueAt, now + QuietMs(stake));
+        }
+
+        public void OnHeard(double now, bool isPong, Stake stake)
+        {
+            if (isPong && _pingedAt.HasValue)
+            {
+                // One long stall must not blunt the detector for the next.
+                double sample = Math.Min(now - _pingedAt.Value, 4 * RoundTripMs + StallSlackMs);
+                RoundTripMs += (sample - RoundTripMs) / 4;
+                _pingedAt = null;
+            }
+            if (OverdueMs(now) >= SilenceMs) _starvedUntil = now + StarvedForMs;
+            _pingDueAt = now + (isPong ? (int)stake : QuietMs(stake));
+            _unheardSince = null;
+            _unheardBytes = 0;
+            Suspicion = Suspicion.None;
+        }
+
+        /// <summary>Says whether to send a ping now, and takes it as sent.</summary>
+        public bool TakePing(double now)
+        {
+            if (_unheardSince.HasValue || now < _pingDueAt) return false;
+            _pingedAt = _pingedAt ?? now;
+            _unheardSince = now;
+            _excusedMs = UploadMs;
+            return true;
+        }
+
+        /// <summary>Returns whether the suspicion has grown. The client's own pause is not held against the node.</summary>
+        public bool Judge(double now, double ownPauseMs, bool isZoneStarved)
+        {
+            if (!_unheardSince.HasValue) return false;
+            _excusedMs += Math.Min(ownPauseMs, now - _unheardSince.Value);
+            double overdueMs = OverdueMs(now);
+            double extraMs = isZoneStarved ? StarvedExtraMs : 0;
+            Suspicion suspicion =
+                overdueMs >= DeathMs + extraMs ? Suspicion.Dead :
+                overdueMs >= SilenceMs + extraMs ? Suspicion.Silent :
+                overdueMs >= StallSlackMs + RoundTripMs / 2 ? Suspicion.Stalled :
+                Suspicion.None;
+            if (suspicion <= Suspicion) return false;
+            Suspicion = suspicion;
+            return true;
+        }
+
+        private double OverdueMs(double now) => _unheardSince.HasValue ? now - _unheardSince.Value - _excusedMs - RoundTripMs : 0;
+
+        // A write in the zone takes two round trips and a sync.
+        private double QuietMs(Stake stake) => stake == Stake.Calls ? Math.Min(2 * RoundTripMs + StallSlackMs, (int)stake) : (int)stake;
+    }
+}

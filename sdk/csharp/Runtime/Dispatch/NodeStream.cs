@@ -1,0 +1,154 @@
+using System;
+using System.Collections.Generic;
+using System.Linq;
+using Edgeward.Wire;
+
+namespace Edgeward.Dispatch
+{
+    /// <summary>How good a choice a node is, the best first. The first two are usable.</summary>
+    internal enum Standing
+    {
+        Good,
+        Slow,
+        Avoided,
+        Unreachable,
+    }
+
+    /// <summary>One open stream: what its node has granted, the calls held back for it, and the attempts on it.</summary>
+    internal sealed class NodeStream
+    {
+        /// <summary>A batch is ended near this size, so that the node can start on it while the rest arrives.</summary>
+        private const int BatchBytes = 64 << 10;
+
+        /// <summary>With this much unsent, further calls wait as they do for credit.</summary>
+        private const int FullBytes = 256 << 10;
+
+        /// <summary>The least time between two searches for calls that have been held for too long.</summary>
+        private const double ShedGapMs = 20;
+
+        private readonly IConnection _connection;
+        private readonly TimerHeap _timers;
+        private readonly ProtoWriter _batch = new ProtoWriter();
+        private readonly FairQueue _held = new FairQueue();
+
+        /// <summary>The calls whose latest attempt is here.</summary>
+        private readonly HashSet<Call> _awaited = new HashSet<Call>();
+        private int _awaitedWatches;
+        private ReplyBatch _advice;
+        private long _sent;
+        private long _demand;
+        private double _shedAt = double.NegativeInfinity;
+
+        public NodeStream(Node node, IConnection connection, Keepalive keepalive, TimerHeap timers)
+        {
+            Node = node;
+            Keepalive = keepalive;
+            _connection = connection;
+            _timers = timers;
+        }
+
+        public Node Node { get; }
+
+        public Keepalive Keepalive { get; }
+
+        public Standing Standing =>
+            Keepalive.Suspicion >= Suspicion.Silent ? Standing.Unreachable :
+            _advice.Avoid ? Standing.Avoided :
+            _advice.Slow ? Standing.Slow :
+            Standing.Good;
+
+        public bool IsStalled => Keepalive.Suspicion != Suspicion.None;
+
+        /// <summary>Whether the node has said that this client has more calls than it can serve.</summary>
+        public bool IsInExcess => _advice.MaxWaitMs > 0;
+
+        /// <summary>Whether a call that came now would be sent at once.</summary>
+        public bool HasRoom => _held.IsEmpty && MaySend;
+
+        public bool IsIdle => _awaited.Count == 0 && _held.IsEmpty;
+
+        private bool MaySend => Standing <= Standing.Slow && _sent < _advice.CallLimit && _connection.UnsentBytes < FullBytes;
+
+        private Stake Stake =>
+            _awaited.Count > _awaitedWatches || !_held.IsEmpty ? Stake.Calls :
+            _awaitedWatches > 0 || _advice.Avoid || _advice.Slow ? Stake.Watches :
+            Stake.Nothing;
+
+        public List<Call> ListAwaited() => _awaited.OrderBy(call => call.Serial).ToList();
+
+        public List<Call> ListHeld() => _held.ToList();
+
+        public void Advise(ReplyBatch advice) => _advice = advice;
+
+        public void OnHeard(double now, bool isPong)
+        {
+            Keepalive.OnHeard(now, isPong, Stake);
+            SendHeld(now);
+        }
+
+        public bool PingIfDue(double now)
+        {
+            if (!Keepalive.TakePing(now)) return false;
+            _batch.Boolean(2, true);
+            return true;
+        }
+
+        public void CountNewCall() => _demand++;
+
+        /// <summary>Sends an attempt at the call, or holds it back until the node has room.</summary>
+        public void Offer(double now, Call call)
+        {
+            call.Stream = this;
+            if (HasRoom)
+            {
+                Send(now, call);
+                return;
+            }
+            call.Place = Place.Held;
+            _held.Enqueue(call);
+            _timers.Set(call, call.Cutoff);
+            Keepalive.OnSent(now, 0, Stake.Calls);
+        }
+
+        public void SendHeld(double now)
+        {
+            while (!_held.IsEmpty && MaySend) Send(now, _held.Dequeue());
+        }
+
+        /// <summary>The calls that have been held back for longer than the node advises.</summary>
+        public IReadOnlyList<Call> FindExcess(double now)
+        {
+            if (!IsInExcess || now < _shedAt) return Array.Empty<Call>();
+            _shedAt = now + ShedGapMs;
+            return _held.WaitingSinceBefore(now - _advice.MaxWaitMs);
+        }
+
+        /// <summary>The call is no longer held or awaited here.</summary>
+        public void Forget(Call call)
+        {
+            if (call.Place == Place.Held) _held.Remove(call);
+            else if (_awaited.Remove(call) && call.IsWatch) _awaitedWatches--;
+        }
+
+        /// <summary>Sends everything that one turn of the loop has gathered as one batch.</summary>
+        public void Flush()
+        {
+            if (_batch.Length == 0) return;
+            _batch.Integer(3, _demand);
+            _connection.Send(_batch.Buffer, _batch.Length);
+            _batch.Clear();
+        }
+
+        private void Send(double now, Call call)
+        {
+            if (_batch.Length + call.Size > BatchBytes) Flush();
+            call.Place = Place.Sent;
+            call.WriteAttempt(_batch, now, Node.Id, Keepalive.RoundTripMs);
+            _sent++;
+            _awaited.Add(call);
+            if (call.IsWatch) _awaitedWatches++;
+            Keepalive.OnSent(now, call.Size, Stake);
+            _timers.Set(call, call.OverdueAt(now + Keepalive.UploadMs));
+        }
+    }
+}

@@ -1,0 +1,204 @@
+using System;
+using System.Diagnostics;
+using System.Linq;
+using System.Threading;
+using System.Threading.Tasks;
+using Edgeward.Dispatch;
+using Edgeward.Net;
+using Edgeward.Wire;
+
+namespace Edgeward
+{
+    /// <summary>
+    /// A connection to a cluster. Make one, and share it between threads. It has one background thread, which keeps a
+    /// stream open to each node of its zone until the client is disposed.
+    /// </summary>
+    public sealed class EdgewardClient : IDisposable
+    {
+        /// <summary>How long connecting waits for the zone's streams, so that the first calls go the shortest way.</summary>
+        private const int WarmUpMs = 250;
+        private const int TopologyCheckMs = 500;
+
+        /// <summary>With no node in reach, the seeds are asked once in this many checks where the nodes have gone.</summary>
+        private const int ChecksPerSearch = 10;
+
+        private readonly TimeSpan _timeout;
+        private readonly Func<DateTimeOffset> _clock;
+        private readonly CancellationTokenSource _disposal = new CancellationTokenSource();
+
+        /// <summary>It orders changes to the topology, the site and the token, so that the site is always in the topology.</summary>
+        private readonly object _gate = new object();
+        private volatile string _token;
+
+        internal EdgewardClient(IEventLoop loop, Random random, Topology topology, string site, ClientOptions options)
+        {
+            _timeout = Durations.CheckTimeout(options.Timeout, nameof(options));
+            _clock = options.Clock;
+            _token = options.Token;
+            Topology = topology;
+            Site = site;
+            Session = new Session(loop, random, options.MaxCalls);
+            Session.Open(topology, site, _token);
+        }
+
+        /// <summary>Where this client is.</summary>
+        public string Site { get; private set; }
+
+        /// <summary>The name of its site's zone.</summary>
+        public string Zone
+        {
+            get
+            {
+                lock (_gate) return Topology.ZoneOf(Site).Name;
+            }
+        }
+
+        /// <summary>The cluster as the client last heard of it.</summary>
+        public Topology Topology { get; private set; }
+
+        /// <summary>A copy of the client's counters.</summary>
+        public ClientStatistics Statistics => Session.Statistics;
+
+        internal Session Session { get; }
+
+        /// <summary>Learns the cluster's topology from any of the given nodes, and opens streams to the near ones.</summary>
+        /// <exception cref="EdgewardException">No node answered in time, or the token or the site was refused.</exception>
+        public static async Task<EdgewardClient> ConnectAsync(ClientOptions options, CancellationToken cancellationToken = default)
+        {
+            if (options == null) throw new ArgumentNullException(nameof(options));
+            if (options.Addresses?.Any() != true) throw new ArgumentException("Give the address of at least one node.", nameof(options));
+            CheckToken(options.Token, nameof(options));
+            TimeSpan timeout = Durations.CheckTimeout(options.Timeout, nameof(options));
+
+            ClusterAuthority authority = options.AuthorityPem == null ? null : new ClusterAuthority(options.AuthorityPem);
+            var dialer = new Dialer(authority, options.Redirect);
+            Uri[] seeds = options.Addresses.Select(address => new Uri(address.Contains("://") ? address : "https://" + address)).ToArray();
+            var source = new TopologySource(dialer, seeds, authority == null, timeout);
+            Topology topology = await source.FetchAsync(seeds, options.Token, cancellationToken).ConfigureAwait(false);
+            string site = options.Site ?? topology.AnsweringSite;
+            topology.ZoneOf(site);
+
+            var client = new EdgewardClient(new SocketLoop(dialer), new Random(Guid.NewGuid().GetHashCode()), topology, site, options);
+            client.FollowTopology(source);
+            for (var clock = Stopwatch.StartNew(); clock.ElapsedMilliseconds < WarmUpMs;)
+            {
+                if (await client.Session.AskAsync(dispatcher => dispatcher.IsSettled).ConfigureAwait(false)) break;
+                await Task.Delay(2).ConfigureAwait(false);
+            }
+            return client;
+        }
+
+        /// <summary>Names a partition, without asking any node. Its first write creates it.</summary>
+        public Partition GetPartition(string keyspace, Bytes name) => new Partition(this, new Route(keyspace, name.ToArray()), _timeout);
+
+        /// <summary>
+        /// Creates a partition near this client under a name that the cluster chooses. This is for things that come and go,
+        /// such as matches. Once it is deleted or its lifetime is over, every call for it fails as <see cref="ErrorReason.Finished"/>.
+        /// </summary>
+        /// <param name="keyspace">The keyspace that is to hold it.</param>
+        /// <param name="prefix">The name begins with this, such as for tokens that cover a prefix. It may be empty.</param>
+        /// <param name="lifetime">At most 30 days. Nothing extends it.</param>
+        /// <param name="firstActions">Its first transaction, which may not have conditions.</param>
+        /// <param name="requestId">Repeats a call whose fate was unknown.</param>
+        /// <param name="zone">To repeat a call that was begun in another zone, that <see cref="Zone"/>.</param>
+        /// <param name="cancellationToken">Ends the wait.</param>
+        public Task<IssuedPartition> IssuePartitionAsync(
+            string keyspace, Bytes prefix, TimeSpan lifetime, Transaction firstActions,
+            string requestId = null, string zone = null, CancellationToken cancellationToken = default)
+        {
+            if (firstActions == null) throw new ArgumentNullException(nameof(firstActions));
+            requestId = OrNewRequestId(requestId);
+            ProtoWriter request = Session.BeginRequest(keyspace, prefix)
+                .Text(3, requestId).Text(4, zone ?? Zone).Integer(5, Durations.ToMilliseconds(lifetime, nameof(lifetime)));
+            firstActions.WriteActionsTo(request, 6);
+            var route = new Route(keyspace, requestId);
+            return Session.CallAsync(RequestType.IssuePartition, route, request, requestId, _timeout, body => ReadIssued(keyspace, body), cancellationToken);
+        }
+
+        /// <summary>For a caller that records a write's ID before making it, so that it can repeat it after a crash.</summary>
+        public string NewRequestId() => RequestIds.Create(_clock());
+
+        /// <summary>Call this before the old token expires. Calls and watches carry on.</summary>
+        public void SetToken(string token)
+        {
+            CheckToken(token, nameof(token));
+            lock (_gate) SetIdentity(Site, token);
+        }
+
+        /// <summary>Call this when the player has travelled. Calls and watches carry on, and partitions follow.</summary>
+        /// <exception cref="EdgewardException">There is no such site.</exception>
+        public void SetSite(string site)
+        {
+            lock (_gate)
+            {
+                Topology.ZoneOf(site);
+                if (site != Site) SetIdentity(site, _token);
+            }
+        }
+
+        /// <summary>Closes the streams, and fails the calls and watches under way as <see cref="ErrorReason.Closed"/>.</summary>
+        public void Dispose()
+        {
+            _disposal.Cancel();
+            Session.Close();
+        }
+
+        /// <summary>With an empty ID, each attempt would get one of its own from its node, and all of them could apply.</summary>
+        internal string OrNewRequestId(string requestId) => string.IsNullOrEmpty(requestId) ? NewRequestId() : requestId;
+
+        private static void CheckToken(string token, string parameter)
+        {
+            if (string.IsNullOrEmpty(token) || token.Any(char.IsControl)) throw new ArgumentException("Give a token, with no line break.", parameter);
+        }
+
+        private void SetIdentity(string site, string token)
+        {
+            Topology topology = Topology;
+            Site = site;
+            _token = token;
+            Session.Post(dispatcher => dispatcher.SetIdentity(topology, site, token));
+        }
+
+        private IssuedPartition ReadIssued(string keyspace, ProtoReader body)
+        {
+            var route = new Route(keyspace, body.Find(1).Blob());
+            ProtoReader write = body.Find(3).Message();
+            int? leader = write.Find(2).OptionalInt32;
+            if (leader.HasValue) Session.Post(dispatcher => dispatcher.NoteLeader(route, leader.Value));
+            return new IssuedPartition(new Partition(this, route, _timeout), body.Find(2).Time, Responses.Write(write));
+        }
+
+        /// <summary>The task ends as canceled when the client is disposed, so nothing needs to await it.</summary>
+        private void FollowTopology(TopologySource source) => Task.Run(async () =>
+        {
+            for (int checksAlone = 0; ;)
+            {
+                await Task.Delay(TopologyCheckMs, _disposal.Token).ConfigureAwait(false);
+                var news = await Session.AskAsync(it => new { it.CatalogVersion, it.CatalogNode, it.NearestNode }).ConfigureAwait(false);
+                checksAlone = news.NearestNode == null ? (checksAlone + 1) % ChecksPerSearch : 0;
+                if (news.CatalogVersion <= Topology.CatalogVersion && checksAlone < ChecksPerSearch - 1) continue;
+                try
+                {
+                    var near = new[] { news.CatalogNode, news.NearestNode }.Where(node => node != null).Select(node => node.Url);
+                    SetTopology(await source.FetchAsync(near, _token, _disposal.Token).ConfigureAwait(false));
+                }
+                catch (EdgewardException)
+                {
+                    // The old routes serve until a later check succeeds.
+                }
+            }
+        });
+
+        private void SetTopology(Topology topology)
+        {
+            lock (_gate)
+            {
+                if (topology.CatalogVersion <= Topology.CatalogVersion) return;
+                string site = Site;
+                topology.ZoneOf(site);
+                Topology = topology;
+                Session.Post(dispatcher => dispatcher.SetTopology(topology, site));
+            }
+        }
+    }
+}

@@ -1,0 +1,205 @@
+using System;
+using System.Collections.Generic;
+using System.Threading;
+using System.Threading.Tasks;
+using Edgeward.Dispatch;
+using Edgeward.Wire;
+
+namespace Edgeward
+{
+    /// <summary>An ordered map of keys to versioned values. It is linearizable, wherever it is led.</summary>
+    /// <remarks>
+    /// A call that fails throws <see cref="EdgewardException"/>. Every write takes an optional request ID, with which it repeats
+    /// a write whose fate was unknown. If the repeat fails too, the fate is still unknown, whatever its exception says.
+    /// </remarks>
+    public sealed class Partition
+    {
+        private const int LargestPage = 1000;
+
+        private readonly Route _route;
+        private readonly TimeSpan _timeout;
+
+        internal Partition(EdgewardClient client, Route route, TimeSpan timeout)
+        {
+            Client = client;
+            _route = route;
+            _timeout = timeout;
+        }
+
+        /// <summary>The keyspace that holds it.</summary>
+        public string Keyspace => _route.Keyspace;
+
+        /// <summary>Its name.</summary>
+        public Bytes Name => _route.Name;
+
+        internal EdgewardClient Client { get; }
+
+        /// <summary>The same partition, with another limit on how long each call may take, retries included.</summary>
+        public Partition WithTimeout(TimeSpan timeout) => new Partition(Client, _route, Durations.CheckTimeout(timeout, nameof(timeout)));
+
+        /// <summary>Reads one key, and returns null if it is absent. A partition that does not exist reads as empty.</summary>
+        public Task<Item> GetAsync(Bytes key, CancellationToken cancellationToken = default) =>
+            CallAsync(RequestType.Get, Request().Blob(3, key), null, Responses.Item, cancellationToken);
+
+        /// <summary>Like <see cref="GetAsync"/>, but also returns the version of the partition that was read.</summary>
+        public Task<Lookup> LookUpAsync(Bytes key, CancellationToken cancellationToken = default) =>
+            CallAsync(RequestType.Get, Request().Blob(3, key), null, Responses.Lookup, cancellationToken);
+
+        /// <summary>Reads one page of a range, from its lowest key up or, in reverse, from its highest down.</summary>
+        public Task<Page> ScanPageAsync(KeyRange range, int limit = 100, bool reverse = false, CancellationToken cancellationToken = default)
+        {
+            if (limit <= 0) throw new ArgumentOutOfRangeException(nameof(limit));
+            ProtoWriter request = range.WriteTo(Request(), 3).Integer(6, limit).Boolean(7, reverse);
+            return CallAsync(RequestType.Scan, request, null, body => Responses.ReadPage(body, range, reverse), cancellationToken);
+        }
+
+        /// <summary>Reads a range up to a limit, in as many pages as that takes. Writes may come between the pages.</summary>
+        public async Task<IReadOnlyList<Item>> ScanAsync(
+            KeyRange range, int limit = int.MaxValue, bool reverse = false, CancellationToken cancellationToken = default)
+        {
+            var items = new List<Item>();
+            for (KeyRange? rest = range; rest.HasValue && items.Count < limit;)
+            {
+                int wanted = Math.Min(limit - items.Count, LargestPage);
+                Page page = await ScanPageAsync(rest.Value, wanted, reverse, cancellationToken).ConfigureAwait(false);
+                items.AddRange(page.Items);
+                rest = page.Rest;
+            }
+            return items;
+        }
+
+        /// <summary>Counts the keys of a range, at about the cost of two gets however many there are.</summary>
+        public Task<long> CountAsync(KeyRange range, CancellationToken cancellationToken = default) =>
+            CallAsync(RequestType.Count, range.WriteTo(Request(), 3), null, Responses.Count, cancellationToken);
+
+        /// <summary>Sets one key, and returns the partition's new version. With a time to live, the key is removed that much later.</summary>
+        public Task<long> PutAsync(Bytes key, Bytes value, TimeSpan? timeToLive = null, string requestId = null, CancellationToken cancellationToken = default)
+        {
+            ProtoWriter request = WriteRequest(ref requestId).Blob(4, key).Blob(5, value);
+            request.Integer(6, Durations.ToMilliseconds(timeToLive, nameof(timeToLive)));
+            return CallAsync(RequestType.Put, request, requestId, Responses.Version, cancellationToken);
+        }
+
+        /// <summary>Removes one key, and returns whether it was there.</summary>
+        public Task<bool> DeleteAsync(Bytes key, string requestId = null, CancellationToken cancellationToken = default)
+        {
+            ProtoWriter request = WriteRequest(ref requestId).Blob(4, key);
+            return CallAsync(RequestType.Delete, request, requestId, Responses.Existed, cancellationToken);
+        }
+
+        /// <summary>Adds to an integer that is kept as decimal text, and returns the sum. An absent key counts as zero.</summary>
+        public Task<long> AddAsync(Bytes key, long delta, string requestId = null, CancellationToken cancellationToken = default)
+        {
+            ProtoWriter request = new Transaction().Add(key, delta).WriteTo(WriteRequest(ref requestId));
+            return CallAsync(RequestType.Transact, request, requestId, Responses.Sum, cancellationToken);
+        }
+
+        /// <summary>Runs a transaction. A condition that does not hold is not an error, so look at <see cref="WriteResult.Applied"/>.</summary>
+        public Task<WriteResult> TransactAsync(Transaction transaction, string requestId = null, CancellationToken cancellationToken = default)
+        {
+            if (transaction == null) throw new ArgumentNullException(nameof(transaction));
+            ProtoWriter request = transaction.WriteTo(WriteRequest(ref requestId));
+            return CallAsync(RequestType.Transact, request, requestId, Responses.Write, cancellationToken);
+        }
+
+        /// <summary>
+        /// Says what became of a write, or returns null if it has not been applied so far. It still may be:
+        /// to be sure, repeat it with its ID.
+        /// </summary>
+        public Task<WriteOutcome> GetOutcomeAsync(string requestId, CancellationToken cancellationToken = default)
+        {
+            if (requestId == null) throw new ArgumentNullException(nameof(requestId));
+            return CallAsync(RequestType.Outcome, Request().Text(3, requestId), null, Responses.Outcome, cancellationToken);
+        }
+
+        /// <summary>Removes every key, and returns the new version. A partition with an issued name has then finished.</summary>
+        public Task<long> DeletePartitionAsync(string requestId = null, CancellationToken cancellationToken = default)
+        {
+            ProtoWriter request = WriteRequest(ref requestId);
+            return CallAsync(RequestType.DeletePartition, request, requestId, Responses.Version, cancellationToken);
+        }
+
+        /// <summary>Has the partition deleted after this time. Null calls that off.</summary>
+        public Task ExpirePartitionAsync(TimeSpan? timeToLive, string requestId = null, CancellationToken cancellationToken = default)
+        {
+            ProtoWriter request = WriteRequest(ref requestId).Integer(4, Durations.ToMilliseconds(timeToLive, nameof(timeToLive)));
+            return CallAsync(RequestType.ExpirePartition, request, requestId, Responses.Version, cancellationToken);
+        }
+
+        /// <summary>Follows the keys with a prefix, from just after a version. Without one, it begins when it is first asked.</summary>
+        public Watcher Watch(Bytes prefix = default, long? after = null) => new Watcher(this, prefix, after);
+
+        /// <summary>Reads all keys with a prefix as of one version, however many pages that takes. A watch can follow on from it.</summary>
+        public async Task<Snapshot> SnapshotAsync(Bytes prefix = default, CancellationToken cancellationToken = default)
+        {
+            // A partition keeps its changes only once somebody has asked for them.
+            await WatchStepAsync(prefix, null, cancellationToken).ConfigureAwait(false);
+            var items = new Dictionary<Bytes, Item>();
+            long version = long.MaxValue, lastVersion = 0;
+            for (KeyRange? rest = KeyRange.Prefix(prefix); rest.HasValue;)
+            {
+                Page page = await ScanPageAsync(rest.Value, LargestPage, false, cancellationToken).ConfigureAwait(false);
+                foreach (Item item in page.Items) items[item.Key] = item;
+                version = Math.Min(version, page.Version);
+                lastVersion = page.Version;
+                rest = page.Rest;
+            }
+
+            // Each page is from some version between the first's and the last's. Edits set whole values, so replaying
+            // that stretch gives every key its last value, whichever page had it.
+            while (version < lastVersion)
+            {
+                Update update = await WatchStepAsync(prefix, version, cancellationToken).ConfigureAwait(false);
+                update.ApplyTo(items);
+                version = Math.Max(version, update.Through);
+            }
+            return new Snapshot(version, items);
+        }
+
+        /// <summary>Creates the partition at a site, by default the client's, unless it exists. That spares its first write the wait.</summary>
+        public Task<Location> CreateAsync(string site = null, CancellationToken cancellationToken = default) =>
+            PlaceAsync(RequestType.CreatePartition, site ?? Client.Site, cancellationToken);
+
+        /// <summary>Says where the partition is.</summary>
+        public Task<Location> LocateAsync(CancellationToken cancellationToken = default) =>
+            CallAsync(RequestType.Locate, Request(), null, Responses.Location, cancellationToken);
+
+        /// <summary>Moves the leader to a site. The partition goes on following its requests.</summary>
+        public Task<Location> MoveAsync(string site, CancellationToken cancellationToken = default) =>
+            PlaceAsync(RequestType.Move, site ?? throw new ArgumentNullException(nameof(site)), cancellationToken);
+
+        /// <summary>Moves the leader to a site, and keeps it there.</summary>
+        public Task<Location> PinAsync(string site, CancellationToken cancellationToken = default) =>
+            PlaceAsync(RequestType.Pin, site ?? throw new ArgumentNullException(nameof(site)), cancellationToken);
+
+        /// <summary>Lets the partition follow its requests again.</summary>
+        public Task<Location> UnpinAsync(CancellationToken cancellationToken = default) => PlaceAsync(RequestType.Pin, null, cancellationToken);
+
+        /// <inheritdoc/>
+        public override string ToString() => $"{Keyspace}/{Name}";
+
+        /// <summary>Another partition, with the same client and timeout.</summary>
+        internal Partition Sibling(string keyspace, Bytes name) => new Partition(Client, new Route(keyspace, name), _timeout);
+
+        internal Task<Update> WatchStepAsync(Bytes prefix, long? after, CancellationToken cancellationToken) =>
+            CallAsync(RequestType.Watch, Request().Blob(3, prefix).Integer(4, after), null, Responses.Update, cancellationToken);
+
+        private ProtoWriter Request() => Session.BeginRequest(Keyspace, Name);
+
+        private ProtoWriter WriteRequest(ref string requestId)
+        {
+            requestId = Client.OrNewRequestId(requestId);
+            return Request().Text(3, requestId);
+        }
+
+        private Task<Location> PlaceAsync(RequestType type, string site, CancellationToken cancellationToken)
+        {
+            ProtoWriter request = Request().Text(3, site);
+            if (type != RequestType.CreatePartition) request.Integer(4, RequestIds.CreateMoveId());
+            return CallAsync(type, request, null, Responses.Location, cancellationToken);
+        }
+
+        private Task<T> CallAsync<T>(RequestType type, ProtoWriter request, string requestId, Func<ProtoReader, T> decode, CancellationToken cancellationToken) =>
+            Client.Session.CallAsync(type, _route, request, requestId, _timeout, decode, cancellationToken);
+    }
+}
