@@ -8,7 +8,6 @@ import (
 	"time"
 
 	pb "edgeward.dev/edgeward/edgewardv1"
-	"google.golang.org/protobuf/proto"
 )
 
 const (
@@ -26,10 +25,6 @@ const (
 	backoffMin = 4 * time.Millisecond
 	backoffMax = 250 * time.Millisecond
 
-	// A node ends the whole stream over a batch that is too large, so none must be sent. These are
-	// its limits, less room for what a batch holds besides one large call.
-	maxRequestBytes = 8<<20 - 64
-	maxSteps        = 1<<16 - 64
 	// A buffer that has grown beyond this is not used again.
 	maxSpareBytes = 4 << 10
 
@@ -101,13 +96,20 @@ type result struct {
 
 // call sends a request until it has a reply that is not an error, or must give up.
 func (p Partition) call(ctx context.Context, kind kind, id RequestID, request *pb.Call) (*pb.Reply, error) {
+	return p.callWith(ctx, kind, id, func(buffer []byte) ([]byte, error) { return encodeMessage(buffer, request) })
+}
+
+func (p Partition) callWith(ctx context.Context, kind kind, id RequestID, encode encoder) (*pb.Reply, error) {
 	d := p.client.dispatcher
 	c := p.client.spareCalls.Get().(*call)
 	defer p.client.spareCalls.Put(c)
 	defer c.reset()
-	encoded, err := encode(c.request, request)
+	encoded, err := encode(c.request)
 	if err != nil {
 		return nil, err
+	}
+	if len(encoded) > maxRequestBytes {
+		return nil, newError(ErrRequestTooLarge, ErrRefused, "%d bytes is too large", len(encoded))
 	}
 	now := time.Now()
 	deadline, limited := ctx.Deadline()
@@ -147,22 +149,6 @@ func (c *call) reset() {
 	if cap(buffer) <= maxSpareBytes {
 		c.request = buffer
 	}
-}
-
-func encode(buffer []byte, request *pb.Call) ([]byte, error) {
-	transact := request.GetTransact()
-	steps := len(transact.GetConditions()) + len(transact.GetActions()) + len(request.GetIssuePartition().GetActions())
-	if steps > maxSteps {
-		return nil, newError(ErrTooManySteps, ErrRefused, "%d conditions and actions are too many", steps)
-	}
-	encoded, err := proto.MarshalOptions{}.MarshalAppend(buffer, request)
-	if err != nil {
-		return nil, newError(ErrMalformed, ErrRefused, "the request cannot be encoded: %v", err)
-	}
-	if len(encoded) > maxRequestBytes {
-		return nil, newError(ErrRequestTooLarge, ErrRefused, "%d bytes is too large", len(encoded))
-	}
-	return encoded, nil
 }
 
 // cutoff is when it is too late for an attempt, which would mostly turn a clean failure into a doubt.

@@ -262,7 +262,7 @@ func TestEveryAttemptAsksForTheSameName(t *testing.T) {
 		calls := cluster.seen()
 		for _, call := range calls {
 			issue := call.GetIssuePartition()
-			if len(issue.RequestId) == 0 || issue.Zone != "home" || !proto.Equal(issue, calls[0].GetIssuePartition()) {
+			if len(issue.RequestId) == 0 || issue.Zone != "home" || len(issue.Actions) != 1 || !proto.Equal(issue, calls[0].GetIssuePartition()) {
 				t.Errorf("%v follows %v", call, calls[0])
 			}
 		}

@@ -21,6 +21,9 @@ type Issued struct {
 // The partition finishes when it is deleted or its lifetime is over. Every request for it then
 // fails with [ErrFinished], and the cluster keeps nothing of it.
 func (c *Client) Issue(ctx context.Context, keyspace, prefix string, lifetime time.Duration, actions []Action, options ...WriteOption) (Issued, error) {
+	if err := checkSteps(len(actions)); err != nil {
+		return Issued{}, err
+	}
 	id, zone := requestID(options), settingsOf(options).zone
 	if zone == "" {
 		zone = c.Zone()
@@ -28,9 +31,11 @@ func (c *Client) Issue(ctx context.Context, keyspace, prefix string, lifetime ti
 	request := &pb.IssuePartitionRequest{
 		Keyspace: keyspace, Prefix: []byte(prefix), RequestId: []byte(id), Zone: zone, LifetimeMs: *millis(lifetime),
 	}
+	var encoded []byte
 	for _, action := range actions {
-		request.Actions = append(request.Actions, action.encoded)
+		encoded = appendAction(encoded, 6, action)
 	}
+	request.ProtoReflect().SetUnknown(encoded)
 	// It has no name yet, so its ID chooses among the nearest nodes.
 	unnamed := c.Partition(keyspace, string(id))
 	reply, err := unnamed.call(ctx, kindWrite, id, &pb.Call{Request: &pb.Call_IssuePartition{IssuePartition: request}})

@@ -2,6 +2,7 @@ package edgeward
 
 import (
 	"context"
+	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -118,6 +119,8 @@ func write(d *dispatcher, s *stream, rpc pb.Data_StreamClient) {
 			return
 		case <-s.wake:
 		}
+		// Callers whose replies came in one batch often call again at once, and can share a batch too.
+		runtime.Gosched()
 		taken, demand := d.handleWriter(s, spare)
 		if taken.flush(rpc, demand) != nil {
 			return // The reader learns why.

@@ -72,8 +72,7 @@ func (p Partition) String() string { return p.keyspace + "/" + p.name }
 
 // Get reads one key. A key that is not there is no error, and nor is a partition that is not.
 func (p Partition) Get(ctx context.Context, key string) (Lookup, error) {
-	get := &pb.GetRequest{Keyspace: p.keyspace, Partition: []byte(p.name), Key: []byte(key)}
-	reply, err := p.call(ctx, kindRead, "", &pb.Call{Request: &pb.Call_Get{Get: get}})
+	reply, err := p.callWith(ctx, kindRead, "", func(buffer []byte) ([]byte, error) { return encodeGet(buffer, p, key) })
 	got := reply.GetGet()
 	return Lookup{Item: itemFrom(got.GetItem()), Found: got.GetItem() != nil, AsOf: got.GetVersion()}, err
 }

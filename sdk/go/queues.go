@@ -33,10 +33,8 @@ func (o *outbox) isFull() bool { return len(o.calls) >= fullBytes }
 // push puts a tag and a timeout in front of a request that is already encoded. Protobuf reads two
 // messages in a row as one with the fields of both.
 func (o *outbox) push(tag uint64, timeout time.Duration, request []byte) (size int) {
-	head := make([]byte, 0, 24)
-	head = protowire.AppendVarint(protowire.AppendTag(head, fieldTag, protowire.VarintType), tag)
-	head = protowire.AppendTag(head, fieldTimeout, protowire.VarintType)
-	head = protowire.AppendVarint(head, uint64(timeout.Milliseconds()))
+	head := appendVarint(make([]byte, 0, 24), fieldTag, tag)
+	head = appendVarint(head, fieldTimeout, uint64(timeout.Milliseconds()))
 	size = len(head) + len(request)
 	start := 0
 	if len(o.ends) > 0 {

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	pb "edgeward.dev/edgeward/edgewardv1"
+	"google.golang.org/protobuf/encoding/protowire"
 )
 
 // Transaction is an atomic change to one partition. If every condition holds, the actions happen
@@ -16,10 +17,26 @@ type Transaction struct {
 }
 
 // Condition is something that must be true of one key.
-type Condition struct{ encoded *pb.Condition }
+type Condition struct {
+	key     string
+	compare Compare
+	// The field of the message that holds the value or the number, which is as on the wire.
+	test   protowire.Number
+	value  []byte
+	number uint64
+}
 
 // Action is one step of a transaction.
-type Action struct{ encoded *pb.Action }
+type Action struct {
+	kind protowire.Number
+	// For a range it is the start.
+	key   string
+	value []byte
+	ttl   *uint64
+	// The operand of an add or a max, or the limit of a range, as on the wire.
+	number uint64
+	keys   *Range
+}
 
 // Compare is how what is stored, on the left, must relate to what is given.
 type Compare pb.Compare
@@ -47,74 +64,65 @@ func Do(actions ...Action) Transaction { return Transaction{Actions: actions} }
 
 // Exists holds if the key is there.
 func Exists(key string) Condition {
-	return Condition{&pb.Condition{Key: []byte(key), Test: &pb.Condition_Exists{Exists: true}}}
+	return Condition{key: key, test: testExists, number: 1}
 }
 
 // Absent holds if the key is not there.
 func Absent(key string) Condition {
-	return Condition{&pb.Condition{Key: []byte(key), Test: &pb.Condition_Exists{Exists: false}}}
+	return Condition{key: key, test: testExists}
 }
 
 // Version compares the version that last wrote the key, which is zero if it is absent.
 func Version(key string, compare Compare, version uint64) Condition {
-	test := &pb.Condition_Version{Version: version}
-	return Condition{&pb.Condition{Key: []byte(key), Compare: pb.Compare(compare), Test: test}}
+	return Condition{key: key, compare: compare, test: testVersion, number: version}
 }
 
 // Value compares the value, byte by byte. It fails if the key is absent.
 func Value(key string, compare Compare, value []byte) Condition {
-	test := &pb.Condition_Value{Value: value}
-	return Condition{&pb.Condition{Key: []byte(key), Compare: pb.Compare(compare), Test: test}}
+	return Condition{key: key, compare: compare, test: testValue, value: value}
 }
 
 // Integer compares the value as decimal text, which is zero if the key is absent.
 func Integer(key string, compare Compare, integer int64) Condition {
-	test := &pb.Condition_Integer{Integer: integer}
-	return Condition{&pb.Condition{Key: []byte(key), Compare: pb.Compare(compare), Test: test}}
+	return Condition{key: key, compare: compare, test: testInteger, number: protowire.EncodeZigZag(integer)}
 }
 
 // Put sets a key.
 func Put(key string, value []byte) Action {
-	put := &pb.Action_Put{Key: []byte(key), Value: value}
-	return Action{&pb.Action{Kind: &pb.Action_Put_{Put: put}}}
+	return Action{kind: actionPut, key: key, value: value}
 }
 
 // PutFor sets a key, which is removed after ttl.
 func PutFor(key string, value []byte, ttl time.Duration) Action {
-	put := &pb.Action_Put{Key: []byte(key), Value: value, TtlMs: millis(ttl)}
-	return Action{&pb.Action{Kind: &pb.Action_Put_{Put: put}}}
+	return Action{kind: actionPut, key: key, value: value, ttl: millis(ttl)}
 }
 
 // Delete removes a key, if it is there.
 func Delete(key string) Action {
-	return Action{&pb.Action{Kind: &pb.Action_Delete_{Delete: &pb.Action_Delete{Key: []byte(key)}}}}
+	return Action{kind: actionDelete, key: key}
 }
 
 // Add adds to an integer, kept as decimal text. An absent key counts as zero.
 func Add(key string, delta int64) Action {
-	add := &pb.Action_Add{Key: []byte(key), Delta: delta}
-	return Action{&pb.Action{Kind: &pb.Action_Add_{Add: add}}}
+	return Action{kind: actionAdd, key: key, number: protowire.EncodeZigZag(delta)}
 }
 
 // Max raises an integer to value, or sets an absent key to it. A key that holds as much or more is
 // left alone.
 func Max(key string, value int64) Action {
-	return Action{&pb.Action{Kind: &pb.Action_Max_{Max: &pb.Action_Max{Key: []byte(key), Value: value}}}}
+	return Action{kind: actionMax, key: key, number: protowire.EncodeZigZag(value)}
 }
 
 // DeleteRange removes the lowest keys of a range: limit of them, or 1,000 if that is zero or higher.
 // Its [Result] says whether more remain. The range's PageSize and Reverse are ignored.
 func DeleteRange(keys Range, limit uint32) Action {
-	deletion := &pb.Action_DeleteRange{
-		Prefix: []byte(keys.Prefix), Start: []byte(keys.Start), End: keys.end(), Limit: limit,
-	}
-	return Action{&pb.Action{Kind: &pb.Action_DeleteRange_{DeleteRange: deletion}}}
+	return Action{kind: actionDeleteRange, key: keys.Start, keys: &keys, number: uint64(limit)}
 }
 
 // Get reads a key. The value is stored with the transaction's result, and a partition that holds too
 // many such values refuses with [ErrResultsFull]. Read large values with [Partition.Get].
 func Get(key string) Action {
-	return Action{&pb.Action{Kind: &pb.Action_Get_{Get: &pb.Action_Get{Key: []byte(key)}}}}
+	return Action{kind: actionGet, key: key}
 }
 
 // millis takes a time that has already passed as no time at all, rather than as nearly for ever.

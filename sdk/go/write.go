@@ -67,14 +67,8 @@ func (p Partition) Delete(ctx context.Context, key string, options ...WriteOptio
 // Transact runs a transaction. A condition that fails is not an error: see [Written].
 func (p Partition) Transact(ctx context.Context, t Transaction, options ...WriteOption) (Written, error) {
 	id := requestID(options)
-	request := &pb.TransactRequest{Keyspace: p.keyspace, Partition: []byte(p.name), RequestId: []byte(id)}
-	for _, condition := range t.Conditions {
-		request.Conditions = append(request.Conditions, condition.encoded)
-	}
-	for _, action := range t.Actions {
-		request.Actions = append(request.Actions, action.encoded)
-	}
-	return p.write(ctx, id, &pb.Call{Request: &pb.Call_Transact{Transact: request}})
+	reply, err := p.callWith(ctx, kindWrite, id, func(buffer []byte) ([]byte, error) { return encodeTransact(buffer, p, id, t) })
+	return writtenFrom(reply.GetWrite()), err
 }
 
 // DeletePartition removes every key.
@@ -118,13 +112,14 @@ func (p Partition) Outcome(ctx context.Context, id RequestID) (written Written, 
 
 func (p Partition) write(ctx context.Context, id RequestID, request *pb.Call) (Written, error) {
 	reply, err := p.call(ctx, kindWrite, id, request)
-	if err != nil {
-		return Written{}, err
-	}
-	return writtenFrom(reply.GetWrite()), nil
+	return writtenFrom(reply.GetWrite()), err
 }
 
-func settingsOf(options []WriteOption) (s writeSettings) {
+func settingsOf(options []WriteOption) writeSettings {
+	if len(options) == 0 {
+		return writeSettings{} // The one below escapes to the heap.
+	}
+	var s writeSettings
 	for _, option := range options {
 		option(&s)
 	}
