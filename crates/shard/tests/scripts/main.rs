@@ -2,6 +2,7 @@
 
 mod admission;
 mod forwarding;
+mod replaying;
 mod script;
 mod searching;
 mod sweeping;

@@ -230,7 +230,7 @@ impl Script {
 }
 
 /// It has heard every peer and has passed its rollback check, but still waits for the agreed time.
-fn starting_cluster(now: Now) -> Cluster {
+pub(crate) fn starting_cluster(now: Now) -> Cluster {
     let file = TopologyFile::grid([1, 7, 1], |_, _| 0, |_| Default::default());
     let topology = Topology::new(TopologyFile { directory_partitions: 1, ..file });
     // Requests are then refused once 32 MiB wait for the log.

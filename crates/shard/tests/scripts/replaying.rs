@@ -1,0 +1,63 @@
+//! A start on a disk whose saved state is damaged.
+
+use bytes::Bytes;
+use edgeward_cluster::Now;
+use edgeward_paxos::{Chosen, Intents, Record, Replica, Slot};
+use edgeward_schema::{Descriptor, LogRecord, Position, Row, encode};
+use edgeward_shard::Replay;
+use edgeward_storage::{Error, Lsn, Reader, Table};
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+
+use crate::script::{ME, RUN_ID, address, ballot, floor, member, starting_cluster};
+
+/// An engine with one partition's row, and this answer to a read of its head.
+struct OneRow(Row, fn() -> Result<Option<Bytes>, Error>);
+
+impl Reader for OneRow {
+    fn get(&self, table: Table, _: &[u8]) -> Result<Option<Bytes>, Error> {
+        if table == Table::Pages { self.1() } else { Ok(None) }
+    }
+
+    fn scan(&self, _: Table, _: &[u8], visit: &mut dyn FnMut(&[u8], Bytes)) -> Result<(), Error> {
+        visit(&address().id().to_bytes(), encode(&self.0));
+        Ok(())
+    }
+
+    fn keys(&self, _: Table, _: &[u8]) -> Result<Vec<Vec<u8>>, Error> {
+        Ok(Vec::new())
+    }
+}
+
+fn sound_head() -> Bytes {
+    Descriptor::new(&address()).first_state().seal().head
+}
+
+fn snapshot(through: u64) -> Record {
+    let chosen = Chosen { through: Slot(through), by: ballot(1, 1) };
+    Record::Installed { ballot: chosen.by, chosen, image: sound_head() }
+}
+
+/// Starts on a saved state with this head, and a log in which a snapshot replaces that state.
+fn replay_snapshot_over(head: fn() -> Result<Option<Bytes>, Error>) -> Result<(), Error> {
+    let (id, cluster) = (address().id(), starting_cluster(Now::default()));
+    let first = Record::Learned(Box::new(Intents::new(floor([1, 2, ME]))));
+    let mut saved = Replica::from_first_record(id, &first).expect("it has a floor");
+    saved.replay(&snapshot(1));
+    let (through, acceptor) = (Lsn(1), saved.to_save());
+    let row = Row { through, acceptor, leader: None, spare: Vec::new(), has_orphaned_head: false };
+    let reader = OneRow(row, head);
+    let (mut replay, _) = Replay::new(member(ME), &reader, |_| Ok(()), SmallRng::seed_from_u64(0))?;
+    replay.push(Lsn(2), LogRecord::Paxos(id, snapshot(2)), 0, cluster.view())?;
+    replay.finish(Position { boot: 1, synced: Lsn(2) }, 0, RUN_ID, cluster.view()).map(drop)
+}
+
+#[test]
+fn a_damaged_head_under_a_logged_snapshot_is_reported_as_damage() {
+    replay_snapshot_over(|| Ok(Some(sound_head()))).expect("nothing is damaged");
+    let unreadable = || Err(Error::Damaged("a block fails its checksum".into()));
+    for head in [unreadable, || Ok(None), || Ok(Some("garbage".into()))] {
+        let result = replay_snapshot_over(head);
+        assert!(matches!(result, Err(Error::Damaged(_))), "{result:?}");
+    }
+}
