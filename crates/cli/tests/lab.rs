@@ -1,6 +1,9 @@
 //! The lab's short scenarios, against real processes. They check answers, and never speed.
 
+use std::fs::Permissions;
+use std::io::{BufRead, BufReader};
 use std::net::{SocketAddr, TcpListener};
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
 use std::sync::{Mutex, PoisonError};
@@ -97,6 +100,41 @@ fn a_short_chaos_breaks_no_promise() {
     let flags = format!("{SMALL} --duration 25s --seed 1 --out .");
     expect_success(start(folder.path(), "run", "chaos", &flags));
     assert_eq!(passed_figures(folder.path(), 150)["unavailable_after_heal"], 0);
+}
+
+/// A script stands in for the nodes' binary. It makes node 0 crash once the load has begun, and it
+/// puts a panic into the log of node 1, which goes on running.
+#[test]
+fn a_crash_fails_the_run_and_so_does_a_panic_that_a_node_survives() {
+    let _turn = MACHINE.lock().unwrap_or_else(PoisonError::into_inner);
+    let folder = tempfile::tempdir().unwrap();
+    let (script, binary) = (folder.path().join("node.sh"), env!("CARGO_BIN_EXE_edgeward"));
+    let pid_file = folder.path().join("pid");
+    let text = format!(
+        "#!/bin/sh
+        case \"$*\" in
+        'node --id 0 '*) echo $$ > {pid_file:?} ;;
+        'node --id 1 '*) echo \"thread 'io' panicked at somewhere\" >&2 ;;
+        esac
+        exec {binary:?} \"$@\""
+    );
+    std::fs::write(&script, text).unwrap();
+    std::fs::set_permissions(&script, Permissions::from_mode(0o755)).unwrap();
+    let flags = format!("{SMALL} --set faults=[] --duration 3s --seed 1 --out .");
+    let mut lab =
+        start(folder.path(), "run", "chaos", &format!("{flags} --binary {}", script.display()));
+    for line in BufReader::new(lab.stderr.take().unwrap()).lines() {
+        if line.unwrap().ends_with("starting the load") {
+            let pid = std::fs::read_to_string(&pid_file).unwrap();
+            let kill = Command::new("sh").args(["-c", &format!("kill -KILL {pid}")]).status();
+            assert!(kill.unwrap().success());
+        }
+    }
+    let output = lab.wait_with_output().unwrap();
+    let report = String::from_utf8_lossy(&output.stdout);
+    assert!(!output.status.success(), "{report}");
+    assert!(report.contains("VIOLATION n0 ended"), "{report}");
+    assert!(report.contains("VIOLATION n1 panicked"), "{report}");
 }
 
 /// Three zones leave a `regional` partition nowhere to go.

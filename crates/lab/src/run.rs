@@ -157,6 +157,8 @@ impl<'a> Run<'a> {
         if let Some(cluster) = &self.cluster {
             self.summary.incidents.extend(Injector::crashes(cluster));
             cluster.kill_all()?;
+            let panics = Injector::other_panics(cluster, &self.summary.incidents)?;
+            self.summary.incidents.extend(panics);
         }
         self.summary.verdict = self.check(origin_us, uncertainty_us)?;
         say(began, &format!("checked {} operations", self.summary.verdict.operations));

@@ -75,6 +75,24 @@ impl<'a> Injector<'a> {
         cluster.exits().into_iter().map(describe).collect()
     }
 
+    /// The panics in the nodes' logs that are not among the `known` incidents. A panic while a
+    /// connection is served leaves the node running, and a planned kill may come before a node has
+    /// finished ending.
+    pub(crate) fn other_panics(cluster: &Cluster, known: &[String]) -> Result<Vec<String>> {
+        let mut panics = Vec::new();
+        for &node in cluster.nodes() {
+            let log = fs::read(cluster.log_path(node))?;
+            let log = String::from_utf8_lossy(&log);
+            let next_lines = log.lines().skip(1).chain([""]);
+            for (line, message) in log.lines().zip(next_lines) {
+                if line.contains("panicked at") && !known.iter().any(|it| it.contains(line)) {
+                    panics.push(format!("{node} panicked:\n{line}\n{message}"));
+                }
+            }
+        }
+        Ok(panics)
+    }
+
     fn change_rules(self) -> Result<Tally> {
         let episodes = self.plan.episodes.iter();
         let episodes = episodes.filter(|it| matches!(it.harm, Harm::Cuts(_) | Harm::Ailing(_)));
