@@ -37,6 +37,8 @@ pub(super) struct Generation {
     /// Whether this is the root or a directory partition, which exist from the cluster's founding.
     is_system: bool,
     confirmation: Confirmation,
+    /// Whether a majority of every data group elected this leader, and so knows of the partition.
+    has_data_voters: bool,
     /// As of the last slot that was applied.
     stage: Stage,
     /// The catalog version of the last fence after which the directory still named this generation.
@@ -57,6 +59,7 @@ impl Generation {
             members: core.leader().configuration().clone(),
             is_system: core.descriptor().keyspace == SYSTEM_KEYSPACE,
             confirmation: Confirmation::new(core.intents().floor()),
+            has_data_voters: false,
             stage: Stage::default(),
             vouched: 0,
             far_voter: None,
@@ -80,6 +83,8 @@ impl Generation {
         let leader = core.leader();
         (self.number, self.members) = (leader.ballot().generation, leader.configuration().clone());
         self.confirmation.on_inherited(leader.inherited());
+        self.has_data_voters = voters
+            .is_some_and(|voters| self.members.is_replication_quorum(|it| voters.contains(&it)));
         if let Some(voters) = voters {
             self.far_voter = voters.iter().map(|it| it.node).find(|node| !view.is_near(*node));
         }
@@ -251,8 +256,10 @@ impl Generation {
     /// disks unnoticed. It replaces them first, or its writes would survive less than was promised.
     fn may_confirm(&self, core: &Core, view: View) -> bool {
         let (keyspace, present) = (|| core.descriptor().keyspace, core.leader().configuration());
-        // Until a repair has been collected, the next election would still need the lost disks.
+        // Only data members campaign, so each data group must know of the partition before it can no
+        // longer be cancelled. Until a repair has been collected, an election still needs the lost disks.
         !self.is_confirmed()
+            && (self.has_data_voters || core.leader().has_collected())
             && *present == core.intents().floor().configuration
             && !Placer::new(view, core.id(), keyspace(), Some(present))
                 .is_ok_and(|it| it.mend().is_some())

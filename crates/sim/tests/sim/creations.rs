@@ -175,6 +175,32 @@ fn a_creation_that_has_lost_a_group_is_repaired_before_it_answers() -> Result<()
     Ok(())
 }
 
+/// The first zone and the witnesses can elect a leader, and so confirm the creation, before the second
+/// zone has heard of it. Only that zone's members can lead once the first zone has failed.
+#[test]
+fn a_creation_that_its_second_zone_has_missed_outlives_its_first_zone() -> Result<(), Violation> {
+    for (first, wait_ms) in (0..5).flat_map(|zone| [100, 150, 200, 250].map(|it| (zone, it))) {
+        let mut plan = Plan::calm([5, 3, 1], &[Tolerance::REGIONAL]);
+        plan.settings.placement.follow = false;
+        let mut cluster = Cluster::start(plan)?;
+        cluster.wait(2000)?;
+        let (first, put) = (cluster.zone(ZoneId(first)), cluster.draw_put(0));
+        let creator = first.iter().next().expect("a zone has nodes");
+        cluster.start_asking(creator, 0, put);
+        cluster.wait_until(|cluster| !cluster.recorders(0).is_empty())?;
+        let creator = cluster.recorders(0).iter().next().expect("there is one");
+        let floor = cluster.replica(creator, 0).expect("it is one").acceptor().intents().floor();
+        let second = floor.configuration.data_members().last().expect("there are six").node;
+        let second = cluster.zone(cluster.zone_of(second));
+        cluster.inflict_for(Harm::Cut(cluster.all() - second, Way::Both).on(second), wait_ms);
+        cluster.wait(wait_ms - 1)?;
+        cluster.inflict(Harm::PowerCut.on(first));
+        cluster.put(0)?;
+        cluster.finish()?;
+    }
+    Ok(())
+}
+
 /// A member that finds no quorum asks the directory what has become of its partition. If it is
 /// elected before the answer comes, it hears of its own first floor, which may still be taken back.
 #[test]
