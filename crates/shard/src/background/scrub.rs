@@ -76,8 +76,9 @@ impl Scrubber {
         {
             return;
         }
-        let bytes = match self.visit.take().or_else(|| self.begin_visit(partitions, traffic, view))
-        {
+        // The partition may have been forgotten since the last step, and nothing could wake it then.
+        let visit = self.visit.take().filter(|it| !partitions.table().is_vacant(it.index));
+        let bytes = match visit.or_else(|| self.begin_visit(partitions, traffic, view)) {
             Some(mut visit) => {
                 let Some(bytes) = self.go_on(&mut visit, partitions, traffic, view) else {
                     self.visit = Some(visit);

@@ -2,7 +2,7 @@
 
 use edgeward_node::{Answer, Failure, Fate, Operation};
 use edgeward_sim::{Cluster, Harm, Plan, Violation};
-use edgeward_store::{Read, Rejection, Version};
+use edgeward_store::{Action, Read, Rejection, Transaction, Version, Write};
 use edgeward_topology::{NodeId, Tolerance, ZoneId};
 
 const LOCAL: Tolerance = Tolerance::LOCAL;
@@ -209,4 +209,27 @@ fn a_watcher_sees_the_end_and_is_then_told_that_the_match_has_finished() -> Resu
     assert!(matches!(told, Ok(Answer::Changes(told)) if told.changes.len() == 1));
     assert!(is_finished(&cluster.ask(AWAY, it, watch(Version(2)))?));
     Ok(())
+}
+
+/// The scrubber notes a partition's pages in one step, and reads them in the next. It rests while any
+/// replica is missing, so there may be any time between the two.
+#[test]
+fn a_name_may_be_forgotten_while_the_scrubber_is_half_way_through_it() -> Result<(), Violation> {
+    let mut plan = Plan::calm([3, 3, 1], &[LOCAL]);
+    (plan.settings.placement.follow, plan.result_ttl_ms) = (false, 8000);
+    // One step every 65 s.
+    plan.settings.scrub_bytes_per_second = 2000;
+    plan.settings.scrub_every = std::time::Duration::from_secs(160);
+    let mut cluster = Cluster::start(plan)?;
+    for node in (0..9).map(NodeId).cycle().take(90) {
+        let it = cluster.issue(LOCAL, node, 70_000)?;
+        let (key, value) = ("k01".into(), vec![b'x'; 20_000].into());
+        let actions = vec![Action::Put { key, value, ttl_ms: None }];
+        let put =
+            cluster.identify(&Write::Transaction(Transaction { conditions: vec![], actions }));
+        cluster.ask(node, it, put)?.expect("it lives");
+    }
+    cluster.await_forgetting()?;
+    assert!(cluster.now_ms() < 130_000, "the step after the first visit's is yet to come");
+    cluster.wait(70_000)
 }
