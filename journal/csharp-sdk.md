@@ -46,8 +46,14 @@ every read and every write. Those buffers count as large objects, so they bring 
 | `major=marksweep,nursery-size=1m` | 31 |
 
 Only reflection could reach the buffer. At thousands of calls a second, more than 1% of calls meet a collection with any of these settings, so the p99 depends on how long a
-pause is, and not on how many there are. The guide and the driver therefore use the last setting, which has the least to free each time. That choice is reasoned and not measured:
-the machine was too busy for pauses to be timed.
+pause is, and not on how many there are. The guide and the driver therefore use the last setting, which has the least to free each time. That choice is reasoned:
+the machine was too busy to compare the settings' latencies.
+
+With that setting, Mono's log gave a full collection about 1.5 ms, and stopping the threads 0.4 ms more. `MONO_THREADS_SUSPEND=coop` cut the latter to 0.1 ms, so the driver sets that too.
+(These are the lower quartiles of 15 collections each.)
+
+**The target is not shown to be met.** Before that last change, a 4 s run of `edgeward lab sdks`, on four cores of a busy machine, gave a write p99 of 7.75 ms against Rust's 4.97 ms,
+and medians of 3.88 and 3.31 ms. It was meant only to check the driver, and the comparison needs a quiet machine.
 
 ## What the tests caught
 
