@@ -162,7 +162,7 @@ func audit(layout *cluster.Layout, processes *cluster.Processes) (bool, error) {
 	}
 	log.Print("checking the record")
 	judge(verdict, clients, director.Pauses)
-	return report(os.Stdout, verdict, clients, director.Played), nil
+	return report(os.Stdout, verdict, clients, director.Played, director.Led), nil
 }
 
 func launch(processes *cluster.Processes, verdict *check.Verdict, rng *rand.Rand) {

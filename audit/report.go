@@ -13,7 +13,7 @@ import (
 )
 
 // report prints the table in Markdown, and tells whether every promise was kept.
-func report(out io.Writer, verdict *check.Verdict, clients *load.Load, played map[string]int) bool {
+func report(out io.Writer, verdict *check.Verdict, clients *load.Load, played map[string]int, led []uint64) bool {
 	var scenes []string
 	total := 0
 	for _, name := range slices.Sorted(maps.Keys(played)) {
@@ -30,11 +30,15 @@ func report(out io.Writer, verdict *check.Verdict, clients *load.Load, played ma
 		check.Membership:  fmt.Sprint("replace-node ×", played["replace-node"], ", add-zone ×", played["add-zone"]),
 		check.Placement:   fmt.Sprint("commute ×", played["commute"], ", absences ×", played["disk-forgotten"]+played["disk-unseen"]+played["disk-missed"]+played["drained-in"]),
 		check.Rolling:     fmt.Sprint("rolling ×", played["rolling"]),
+		check.BadLinks:    fmt.Sprint("bad links ×", 3*(played["zone-link"]+played["site-link"]+played["far-site-link"])),
 		check.Limits:      "none",
 		check.Credentials: "bad tokens and certificates",
 		check.BadInput:    "hostile fields and bytes",
 	}
 	fmt.Fprintf(out, "\nSeed %d, %d nodes. %s\n\n%s\n\n", *seed, len(clients.Nodes), strings.Join(scenes, ", "), tally(clients))
+	if slices.Sort(led); len(led) > 0 {
+		fmt.Fprintf(out, "The %d nodes that were chosen as leaders led from %d to %d partitions, and %d at the median.\n\n", len(led), led[0], led[len(led)-1], led[len(led)/2])
+	}
 	const row = "| %-33s | %-28s | %18v | %-11s |\n"
 	fmt.Fprintf(out, row+"|---|---|--:|---|\n", "promise", "faults tried", "operations checked", "result")
 	var findings []string
@@ -74,6 +78,8 @@ func tally(clients *load.Load) string {
 				answers["none"]++
 			case failure != nil:
 				answers[strings.ToLower(strings.TrimPrefix(failure.Reason.String(), "REASON_")+"/"+strings.TrimPrefix(failure.Fate.String(), "FATE_"))]++
+			case a.Reply.GetIssued() != nil:
+				answers["issued"]++
 			case a.Reply.GetWrite() != nil:
 				written[fmt.Sprintf("%s(%d,%d)", p.Keyspace, p.Fd, p.Fz)]++
 			case a.Call.GetMove() != nil:

@@ -46,13 +46,19 @@ const (
 	Preconditions Promise = "If-Match and ETag hold"
 	EarlyWatches  Promise = "A watch may precede its partition"
 	TimelyIDs     Promise = "No timely request ID is refused"
+
+	IssuedNames Promise = "One call issues one name"
+	Finishes    Promise = "A finished match stays finished"
+	BadLinks    Promise = "A bad link fails nothing"
+	Ranges      Promise = "Ranges and max are exact"
+	Credit      Promise = "A stream is given credit"
 )
 
 // Promises is every promise, in the order of the table.
 var Promises = []Promise{NothingLost, Linearizable, OneValue, AtMostOnce, FirstResult, NotApplied,
 	Answered, Serves, Watches, DarkZone, CutOffZone, Recovers, SoundDisks, Credentials, BadInput,
 	Conditions, Expiry, Transfers, Backups, LostZone, Membership, Keyspaces, Pins, Limits, Placement, Rolling,
-	Applied, Preconditions, EarlyWatches, TimelyIDs}
+	Applied, Preconditions, EarlyWatches, TimelyIDs, IssuedNames, Finishes, BadLinks, Ranges, Credit}
 
 // Verdict gathers findings. Its zero value is ready, and it is safe to share.
 type Verdict struct {
@@ -112,6 +118,7 @@ func Partition(verdict *Verdict, history *record.Partition, pauses []record.Paus
 		j.watches()
 		j.backups()
 		j.timelyIDs()
+		j.oneName()
 	}
 	j.answers(pauses)
 	j.windows()

@@ -132,7 +132,7 @@ func TestRestartsAndPlacement(t *testing.T) {
 	}
 	judge := func(v *Verdict, c *calm) {
 		HandedOff(v, []Succession{{&pb.Ballot{Round: 1}, c.ballot}})
-		Undisturbed(v, 1, []*record.Attempt{{Reply: c.request}})
+		Undisturbed(v, Rolling, "n1 restarted", []*record.Attempt{{Reply: c.request}})
 		Done(v, Placement, LedIn(&record.Attempt{Reply: c.located}, "europe"))
 	}
 	plant(t, newCalm, judge, []spoiled[calm]{
@@ -144,6 +144,31 @@ func TestRestartsAndPlacement(t *testing.T) {
 		{"the node hands nothing off", Rolling, func(c *calm) { c.ballot.Round++ }},
 		{"a partition stays behind", Placement, func(c *calm) { c.located.GetLocation().Zone = "asia" }},
 		{"its move is refused", Placement, func(c *calm) { c.located = failed(pb.Fate_FATE_RETRY) }},
+	})
+}
+
+func TestRepeatedPins(t *testing.T) {
+	newLocation := func() *pb.Location { return &pb.Location{Pinned: proto.String("paris")} }
+	judge := func(v *Verdict, location *pb.Location) {
+		StillPinned(v, "paris", &record.Attempt{Reply: failed(pb.Fate_FATE_REFUSED)}, &record.Attempt{Reply: &pb.Reply{Response: &pb.Reply_Location{Location: location}}})
+	}
+	plant(t, newLocation, judge, []spoiled[pb.Location]{
+		{"a repeat undoes a later pin", Pins, func(l *pb.Location) { l.Pinned = proto.String("boston") }},
+	})
+}
+
+func TestBadLinks(t *testing.T) {
+	newMove := func() *record.Attempt {
+		return &record.Attempt{Call: &pb.Call{Request: &pb.Call_Move{Move: &pb.MoveRequest{}}}, Reply: &pb.Reply{Response: &pb.Reply_Location{}}}
+	}
+	notPlaced := &pb.Reply{Response: &pb.Reply_Error{Error: &pb.Error{Reason: pb.Reason_REASON_NOT_PLACED}}}
+	judge := func(v *Verdict, move *record.Attempt) {
+		Undisturbed(v, BadLinks, "a link was cut", []*record.Attempt{move})
+	}
+	plant(t, newMove, judge, []spoiled[record.Attempt]{
+		{"the far end is taken for dead", BadLinks, func(a *record.Attempt) { a.Reply = notPlaced }},
+		{"the far end says that it is slow", sound, func(a *record.Attempt) { a.Reply, a.Slow = notPlaced, true }},
+		{"a move to a slow node times out", BadLinks, func(a *record.Attempt) { a.Reply, a.Slow = failed(pb.Fate_FATE_UNKNOWN), true }},
 	})
 }
 

@@ -34,7 +34,7 @@ func (j *judge) linearizable() {
 		return
 	}
 	limit := searchLimit
-	if j.Last == nil {
+	if j.Last == nil && !j.isMortal() {
 		limit = j.verdict.blindSearchLimit()
 	}
 	result := porcupine.CheckOperationsTimeout(model.ToModel(), operations, limit)

@@ -12,18 +12,29 @@ import (
 // final refusal is as wrong as silence.
 func (j *judge) answers(pauses []record.Pause) {
 	for _, a := range j.Attempts {
-		excused := a.Silent && slices.ContainsFunc(pauses, func(p record.Pause) bool {
-			return p.Node == a.Node && p.Start < a.End && a.Start < p.End
-		})
+		excused := a.Silent && wasFrozen(pauses, a.Node, record.Span{Start: a.Start, End: a.End})
 		placing := a.Call.GetMove() != nil || a.Call.GetPin() != nil || a.Call.GetLocate() != nil
-		final := a.Reply.GetError().GetFate() == pb.Fate_FATE_REFUSED && !placing
+		final := a.Reply.GetError().GetFate() == pb.Fate_FATE_REFUSED && !placing && !j.saysFinished(a)
 		j.require(Answered, (!a.Silent || excused) && a.Extra == 0 && !final && a.Garbled == nil,
 			"%v (silent: %v, extra replies: %d, garbled: %v)", a, a.Silent, a.Extra, a.Garbled)
 		// All other checks go by failed_condition, and so hold for applied if the two agree.
-		if written := cmp.Or(a.Reply.GetWrite(), a.Reply.GetOutcome().GetWritten()); written != nil {
+		if written := cmp.Or(resultOf(a), a.Reply.GetOutcome().GetWritten()); written != nil {
 			j.require(Applied, written.Applied == (written.FailedCondition == nil), "%v", a)
 		}
 	}
+}
+
+func wasFrozen(pauses []record.Pause, node int, during record.Span) bool {
+	return slices.ContainsFunc(pauses, func(p record.Pause) bool { return p.Node == node && p.Start < during.End && during.Start < p.End })
+}
+
+// The widest window of docs/flow-control.md.
+const widestWindow = 16_384
+
+// Credited requires a node to raise a stream's limit unasked, and never by more than a window.
+func Credited(verdict *Verdict, credit record.Credit, pauses []record.Pause) {
+	starved := credit.Longest.End-credit.Longest.Start >= record.SilenceLimit && !wasFrozen(pauses, credit.Node, credit.Longest)
+	verdict.Require(Credit, !starved && credit.Widest <= widestWindow, "%+v", credit)
 }
 
 func (j *judge) windows() {

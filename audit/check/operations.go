@@ -96,6 +96,14 @@ func Pinned(verdict *Verdict, history *record.Partition) bool {
 	return j.clean
 }
 
+// StillPinned requires each answer that gives a location to show the latest pin.
+func StillPinned(verdict *Verdict, site string, attempts ...*record.Attempt) {
+	for _, attempt := range attempts {
+		location := attempt.Reply.GetLocation()
+		verdict.Require(Pins, location == nil || location.GetPinned() == site, "%v, though last pinned to %s", attempt, site)
+	}
+}
+
 // LedIn is nil if the answer to a move, a pin or a locate shows a leader in the zone.
 func LedIn(attempt *record.Attempt, zone string) error {
 	if attempt.Reply.GetLocation().GetZone() != zone {
@@ -104,11 +112,13 @@ func LedIn(attempt *record.Attempt, zone string) error {
 	return nil
 }
 
-// Undisturbed requires success of every request that other nodes were sent while one restarted. Only
-// overload is excused, which the floods are there to cause.
-func Undisturbed(verdict *Verdict, restarted int, attempts []*record.Attempt) {
+// Undisturbed requires success of every request that was sent during a restart, or while a link was bad.
+// Overload is excused, which the floods are there to cause. So is a move to the site of a node that says
+// that it is slow, which docs/guides/placement.md refuses.
+func Undisturbed(verdict *Verdict, promise Promise, while string, attempts []*record.Attempt) {
 	for _, attempt := range attempts {
-		verdict.Require(Rolling, attempt.Succeeded() || attempt.Failed(pb.Reason_REASON_OVERLOADED), "%v, while n%d restarted", attempt, restarted)
+		excused := attempt.Failed(pb.Reason_REASON_OVERLOADED) || attempt.Call.GetMove() != nil && attempt.Slow && attempt.Failed(pb.Reason_REASON_NOT_PLACED)
+		verdict.Require(promise, attempt.Succeeded() || excused, "%v, while %s", attempt, while)
 	}
 }
 

@@ -78,6 +78,12 @@ func (j *judge) versions() {
 	j.versionsNeverGoBack()
 }
 
+// readAt is the version that a get, a scan or a count was answered at.
+func readAt(a *record.Attempt) (version uint64, isRead bool) {
+	get, scan, count := a.Reply.GetGet(), a.Reply.GetScan(), a.Reply.GetCount()
+	return max(get.GetVersion(), scan.GetVersion(), count.GetVersion()), get != nil || scan != nil || count != nil
+}
+
 func (j *judge) versionsNeverGoBack() {
 	type sighting struct {
 		start, end time.Duration
@@ -86,8 +92,8 @@ func (j *judge) versionsNeverGoBack() {
 	}
 	var byStart []sighting
 	for _, a := range j.Attempts {
-		if a.Reply.GetGet() != nil || a.Reply.GetScan() != nil {
-			byStart = append(byStart, sighting{a.Start, a.End, max(a.Reply.GetGet().GetVersion(), a.Reply.GetScan().GetVersion()), a})
+		if version, isRead := readAt(a); isRead {
+			byStart = append(byStart, sighting{a.Start, a.End, version, a})
 		}
 	}
 	for _, w := range j.writes {

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"math"
 	"strings"
 	"time"
@@ -41,16 +42,26 @@ func parse(call *pb.Call) *write {
 	case *pb.Call_DeletePartition:
 		return &write{id: string(request.DeletePartition.RequestId), deletesAll: true}
 	case *pb.Call_Transact:
-		t := request.Transact
-		w := &write{id: string(t.RequestId), conditions: t.Conditions, actions: t.Actions}
-		for _, action := range t.Actions {
-			if key := string(action.GetAdd().GetKey()); strings.HasPrefix(key, record.ReceiptPrefix) {
-				w.receipt = key
-			}
-		}
-		return w
+		return newTransaction(request.Transact.RequestId, request.Transact.Conditions, request.Transact.Actions)
+	case *pb.Call_IssuePartition:
+		return newTransaction(request.IssuePartition.RequestId, nil, request.IssuePartition.Actions)
 	}
 	return nil
+}
+
+func newTransaction(id []byte, conditions []*pb.Condition, actions []*pb.Action) *write {
+	w := &write{id: string(id), conditions: conditions, actions: actions}
+	for _, action := range actions {
+		if key := string(action.GetAdd().GetKey()); strings.HasPrefix(key, record.ReceiptPrefix) {
+			w.receipt = key
+		}
+	}
+	return w
+}
+
+// resultOf is nil unless the attempt is a write that succeeded.
+func resultOf(attempt *record.Attempt) *pb.WriteResponse {
+	return cmp.Or(attempt.Reply.GetWrite(), attempt.Reply.GetIssued().GetWrite())
 }
 
 func gather(history *record.Partition) map[string]*write {
@@ -74,7 +85,7 @@ func gather(history *record.Partition) map[string]*write {
 			w.end = min(w.end, attempt.End)
 		}
 		if attempt.Succeeded() && attempt.End < w.acknowledged {
-			w.result, w.acknowledged = attempt.Reply.GetWrite(), attempt.End
+			w.result, w.acknowledged = resultOf(attempt), attempt.End
 		}
 	}
 	return writes
@@ -127,18 +138,25 @@ func (j *judge) receipts() {
 // timelyIDs requires that no ID is called expired before its result time is over, or is said to be from
 // the future. The load's clock is right, and so are those of most zones. Giving a zone up forgets results.
 func (j *judge) timelyIDs() {
-	kept := 2 * time.Minute
-	if j.Deleted {
-		kept = record.BriefResults
-	}
 	for _, w := range j.writes {
-		issued, _, _ := strings.Cut(w.id, "-")
 		for _, a := range w.attempts {
-			isOld := uint64(integer(issued)) <= record.UnixMs(a.End+Skew-kept) || j.Loss != nil
+			isOld := j.mayForget(w, a.End) || j.Loss != nil
 			refused := a.Failed(pb.Reason_REASON_REQUEST_ID_FROM_FUTURE) || a.Failed(pb.Reason_REASON_REQUEST_ID_EXPIRED) && !isOld
 			j.require(TimelyIDs, !refused, "%v", a)
 		}
 	}
+}
+
+// mayForget tells whether a write's result time may be over.
+func (j *judge) mayForget(w *write, at time.Duration) bool {
+	kept := record.UsualResults
+	if j.Match != nil {
+		kept = j.Match.Results
+	} else if j.Deleted {
+		kept = record.BriefResults
+	}
+	issued, _, _ := strings.Cut(w.id, "-")
+	return uint64(integer(issued)) <= record.UnixMs(at+Skew-kept)
 }
 
 // retries requires every answer about one request ID to tell the same story.
@@ -150,10 +168,10 @@ func (j *judge) retries() {
 	}
 	for _, w := range j.writes {
 		for _, attempt := range w.attempts {
-			if again := attempt.Reply.GetWrite(); again != nil && again != w.result {
+			if again := resultOf(attempt); again != nil && again != w.result {
 				j.require(FirstResult, same(again, w.result), "%v, after %v", attempt, w.result)
 			} else if attempt.Reply.GetError().GetFate() == pb.Fate_FATE_REFUSED && w.result != nil {
-				j.require(FirstResult, false, "%v, but also %v", attempt, w.result)
+				j.require(FirstResult, j.saysFinished(attempt) && j.mayForget(w, attempt.End), "%v, but also %v", attempt, w.result)
 			}
 		}
 	}

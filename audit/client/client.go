@@ -24,9 +24,6 @@ const (
 	Cluster = "/edgeward.v1.Cluster/"
 )
 
-// A node has 5 s at most for any call of the load. The rest is slack for a starved machine.
-const silenceLimit = 25 * time.Second
-
 // Node is a connection to one node.
 type Node struct {
 	ID    int
@@ -73,7 +70,7 @@ func (n *Node) Unary(call *pb.Call) *record.Attempt {
 	method, request, response, reply := unaryForm(call)
 	ctx, cancel := context.WithCancel(Bearing(context.Background(), n.token))
 	defer cancel()
-	defer time.AfterFunc(silenceLimit, cancel).Stop()
+	defer time.AfterFunc(record.SilenceLimit, cancel).Stop()
 	var trailer metadata.MD
 	attempt := &record.Attempt{Node: n.ID, Via: record.Unary, Call: call, Start: record.Now()}
 	err := n.Conn.Invoke(ctx, Data+method, request, response, grpc.Trailer(&trailer))

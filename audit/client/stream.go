@@ -2,7 +2,9 @@ package client
 
 import (
 	"context"
+	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"edgeward.dev/audit/pb"
@@ -21,6 +23,9 @@ type stream struct {
 	calls  chan *pb.Call
 	broken chan struct{}
 	cancel context.CancelFunc
+	// limit is the latest call_limit, and granted has a value once a batch has replaced it.
+	limit, demand atomic.Uint64
+	granted       chan struct{}
 
 	mutex   sync.Mutex
 	replies []*slot
@@ -39,12 +44,17 @@ func (n *Node) Socketed(call *pb.Call) *record.Attempt { return n.streamed(recor
 
 func (n *Node) streamed(via record.Transport, call *pb.Call) *record.Attempt {
 	attempt := &record.Attempt{Node: n.ID, Via: via, Call: call, Start: record.Now()}
-	s, first := n.open(via), make(chan *pb.Reply, 1)
+	return n.open(via).carry(attempt)
+}
+
+// carry sends an attempt's call, and fills in the rest.
+func (s *stream) carry(attempt *record.Attempt) *record.Attempt {
+	call, first := attempt.Call, make(chan *pb.Reply, 1)
 	s.mutex.Lock()
 	tagged := &pb.Call{Tag: uint64(len(s.replies)), TimeoutMs: call.TimeoutMs, Request: call.Request}
 	s.replies = append(s.replies, &slot{attempt, first})
 	s.mutex.Unlock()
-	limit := time.After(silenceLimit)
+	limit := time.After(record.SilenceLimit)
 	for calls, waiting := s.calls, true; waiting; {
 		select {
 		case calls <- tagged:
@@ -88,14 +98,19 @@ func (n *Node) open(via record.Transport) *stream {
 	if n.streams == nil {
 		n.streams = map[record.Transport]*stream{}
 	}
+	n.streams[via] = n.newStream(via)
+	return n.streams[via]
+}
+
+func (n *Node) newStream(via record.Transport) *stream {
 	connect := n.openStream
 	if via == record.WebSocket {
 		connect = n.openSocket
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-	n.streams[via] = &stream{calls: make(chan *pb.Call, 256), broken: make(chan struct{}), cancel: cancel}
-	go n.streams[via].run(ctx, connect)
-	return n.streams[via]
+	s := &stream{calls: make(chan *pb.Call, 256), broken: make(chan struct{}), cancel: cancel, granted: make(chan struct{}, 1)}
+	go s.run(ctx, connect)
+	return s
 }
 
 func (n *Node) openStream(ctx context.Context) (wire, error) {
@@ -110,14 +125,25 @@ func (s *stream) run(ctx context.Context, connect func(context.Context) (wire, e
 		return
 	}
 	go s.send(wire)
-	for {
+	for slowUntil := time.Duration(0); ; {
 		batch := &pb.ReplyBatch{}
 		if wire.RecvMsg(batch) != nil {
 			return
 		}
+		if batch.Slow {
+			slowUntil = math.MaxInt64
+		} else {
+			slowUntil = min(slowUntil, record.Now()+2*time.Second)
+		}
+		s.limit.Store(batch.CallLimit)
+		select {
+		case s.granted <- struct{}{}:
+		default:
+		}
 		s.mutex.Lock()
 		for _, reply := range batch.Replies {
 			if slot := s.replies[reply.Tag]; slot.first != nil {
+				slot.attempt.Slow = record.Now() < slowUntil
 				slot.first <- reply
 				slot.first = nil
 			} else {
@@ -132,7 +158,7 @@ func (s *stream) send(wire wire) {
 	for {
 		select {
 		case call := <-s.calls:
-			batch := &pb.CallBatch{Calls: []*pb.Call{call}}
+			batch := &pb.CallBatch{Calls: []*pb.Call{call}, Demand: s.demand.Load()}
 			for len(s.calls) > 0 && len(batch.Calls) < cap(s.calls) {
 				batch.Calls = append(batch.Calls, <-s.calls)
 			}

@@ -51,7 +51,7 @@ func (n *Node) KV(call *pb.Call) *record.Attempt {
 }
 
 func (n *Node) exchange(call *pb.Call, method, path string, header http.Header, body []byte) *record.Attempt {
-	ctx, cancel := context.WithTimeout(context.Background(), silenceLimit)
+	ctx, cancel := context.WithTimeout(context.Background(), record.SilenceLimit)
 	defer cancel()
 	url := fmt.Sprintf("https://%s/v1/%s", n.address, path)
 	if call.TimeoutMs != 0 {

@@ -63,7 +63,7 @@ func (d *Director) restartInUse(id int) (back bool) {
 		defer close(done)
 		load.Each(d.Load.Partitions, func(p *load.Partition) {
 			if p.Kind <= load.Pinned {
-				check.Undisturbed(d.Verdict, id, d.Load.Steadily(p, d.others(id), over.Load))
+				check.Undisturbed(d.Verdict, check.Rolling, fmt.Sprint("n", id, " restarted"), d.Load.Steadily(p, d.others(id), over.Load))
 			}
 		})
 	}()

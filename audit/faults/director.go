@@ -29,6 +29,8 @@ type Director struct {
 
 	// Played counts the scenes by name.
 	Played map[string]int
+	// Led has, for each node that was chosen as a leader, how many partitions it said that it led.
+	Led    []uint64
 	Pauses []record.Pause
 	// Unagreed is when some zone could not know the agreed time.
 	Unagreed []record.Span
@@ -130,6 +132,12 @@ func (d *Director) status(id int) *pb.NodeStatus {
 
 // leader is who leads a pinned `local` partition in a zone, so that faults hit where they hurt.
 func (d *Director) leader(zone int) int {
+	id := d.pinnedLeader(zone)
+	d.Led = append(d.Led, d.status(id).GetStats().GetLeading())
+	return id
+}
+
+func (d *Director) pinnedLeader(zone int) int {
 	request := &pb.LocateRequest{Keyspace: "local", Partition: fmt.Append(nil, "pinned-", zone)}
 	location, asked := &pb.Location{}, load.Pick(d.RNG, d.Cluster.Zones[zone])
 	if d.Load.Nodes[asked].Ask(client.Data+"Locate", request, location) != nil || !slices.Contains(d.Cluster.Zones[zone], int(location.Leader)) {

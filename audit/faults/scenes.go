@@ -57,6 +57,10 @@ var scenes = []scene{
 	{"disk-missed", unseen((*Director).freeze)},
 	{"zone-clock", (*Director).zoneClock},
 	{"no-agreed-time", (*Director).noAgreedTime},
+	{"zone-link", badLink((*Director).neighbouringZones)},
+	{"site-link", badLink((*Director).neighbouringSites)},
+	{"far-site-link", badLink((*Director).farSites)},
+	{"cut-off-matches", (*Director).cutOffMatches},
 }
 
 func lose(fault func(*Director, ...int)) func(*Director) {
@@ -113,8 +117,7 @@ func (d *Director) clock() {
 
 // site is two nodes in a zone of five, which only f_d = 2 is sure to survive.
 func (d *Director) site() {
-	site := d.Cluster.Nodes[d.leader(d.RNG.IntN(2))].Site
-	ids := slices.DeleteFunc(d.Cluster.All(), func(id int) bool { return d.Cluster.Nodes[id].Site != site })
+	ids := d.siteOf(d.leader(d.RNG.IntN(2)))
 	d.say("nodes %v", ids)
 	d.kill(ids...)
 	d.survive(ids...)

@@ -12,6 +12,7 @@ import (
 	"edgeward.dev/audit/check"
 	"edgeward.dev/audit/cluster"
 	"edgeward.dev/audit/load"
+	"edgeward.dev/audit/pb"
 	"edgeward.dev/audit/record"
 )
 
@@ -82,8 +83,16 @@ func (r *Run) backUp(keyspace string, rng *rand.Rand) {
 }
 
 func (r *Run) readRestored(p *load.Partition, keyspace string, began time.Duration) error {
-	snapshot := load.ScanWhole(keyspace, p.Name, r.Nodes[rand.IntN(len(r.Nodes))].Unary)
-	if snapshot == nil {
+	absent := false
+	snapshot := load.ScanWhole(keyspace, p.Name, func(call *pb.Call) *record.Attempt {
+		attempt := r.Nodes[rand.IntN(len(r.Nodes))].Unary(call)
+		absent = p.Match != nil && attempt.Failed(pb.Reason_REASON_FINISHED)
+		return attempt
+	})
+	if absent {
+		// A match that the backup lacks is judged like a chosen name that it lacks, which reads as empty.
+		snapshot = &record.Snapshot{}
+	} else if snapshot == nil {
 		return fmt.Errorf("%s/%s could not be read", keyspace, p.Name)
 	}
 	p.Update(func() {

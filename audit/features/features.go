@@ -35,6 +35,10 @@ var features = []feature{
 	{"early-watches", startEarlyWatches},
 	{"revocations", startRevocations},
 	{"limits", startLimits},
+	{"matches", startMatches},
+	{"ranges", startRanges},
+	{"credit", startCredit},
+	{"repeated-pins", startRepeatedPins},
 }
 
 // Names lists the features.
@@ -51,8 +55,9 @@ type Run struct {
 	verdict  *check.Verdict
 	finishes []func()
 	ledgers  []*load.Partition
-	// clocks is known only once the load has ended.
+	// clocks and pauses are known only once the load has ended.
 	clocks check.Clocks
+	pauses []record.Pause
 
 	mutex      sync.Mutex
 	partitions []*load.Partition
@@ -77,7 +82,7 @@ func Start(clients *load.Load, verdict *check.Verdict, names []string) (*Run, er
 
 // Finish comes after the load's. It adds the features' findings to the verdict.
 func (r *Run) Finish(pauses []record.Pause, unagreed []record.Span) {
-	r.clocks = unagreed
+	r.clocks, r.pauses = unagreed, pauses
 	load.Each(r.finishes, func(finish func()) { finish() })
 	for _, p := range r.partitions {
 		r.keepUnless(check.Answers(r.verdict, p.Partition, pauses), p)

@@ -69,15 +69,39 @@ func (l *Load) floods() {
 	}
 }
 
-// flood leaves the registers alone, so that its writes commute and Porcupine need not order them.
-// It sends some twice, and scans the receipts for answers that are large.
+// flood ignores the stream's credit.
 func (w *worker) flood() {
-	name, node := []byte(w.p.Name), Pick(w.rng, w.Nodes)
+	node := Pick(w.rng, w.Nodes)
+	var group sync.WaitGroup
+	for _, call := range w.floodCalls() {
+		group.Go(func() {
+			attempt := node.Streamed(call)
+			w.p.Update(func() { w.p.Attempts = append(w.p.Attempts, attempt) })
+		})
+	}
+	w.raceMoves()
+	group.Wait()
+}
+
+// FloodOnCredit offers a new partition one flood, on a stream of its own that follows the node's credit.
+func (l *Load) FloodOnCredit(number int, rng *rand.Rand) record.Credit {
+	w := &worker{Load: l, p: newPartition(Pick(rng, l.lasting()), Flooded, "credited", number), rng: rng}
+	l.admit(w.p)
+	calls := w.floodCalls()
+	w.raceMoves()
+	credit, attempts := Pick(rng, l.Nodes).Credited(Pick(rng, []record.Transport{record.Stream, record.WebSocket}), calls)
+	w.p.Update(func() { w.p.Attempts = append(w.p.Attempts, attempts...) })
+	return credit
+}
+
+// floodCalls leaves the registers alone, so that its writes commute and Porcupine need not order them.
+// It has some twice, and scans the receipts for answers that are large.
+func (w *worker) floodCalls() (calls []*pb.Call) {
+	name := []byte(w.p.Name)
 	padding, writes := bytes.Repeat([]byte{'.'}, floodPadding), w.Flood
 	if w.rng.IntN(2) == 0 {
 		padding, writes = nil, 3*writes
 	}
-	var calls []*pb.Call
 	for range writes {
 		id := w.NewID()
 		call := &pb.Call{Request: &pb.Call_Transact{Transact: &pb.TransactRequest{
@@ -94,13 +118,5 @@ func (w *worker) flood() {
 			calls = append(calls, &pb.Call{Request: &pb.Call_Scan{Scan: scan}})
 		}
 	}
-	var group sync.WaitGroup
-	for _, call := range calls {
-		group.Go(func() {
-			attempt := node.Streamed(call)
-			w.p.Update(func() { w.p.Attempts = append(w.p.Attempts, attempt) })
-		})
-	}
-	w.raceMoves()
-	group.Wait()
+	return calls
 }

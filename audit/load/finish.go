@@ -25,7 +25,7 @@ func (l *Load) Finish() {
 	l.calls.Wait()
 	Each(l.Partitions, func(p *Partition) {
 		rng := l.newRNG()
-		if Eventually(func() bool { return p.scanWhole(Pick(rng, l.Nodes)) }) && p.Kind <= Pinned {
+		if Eventually(func() bool { return p.scanWhole(Pick(rng, l.Nodes)) }) && (p.Kind <= Pinned || len(p.Watches) > 0 && p.Kind == Issued) {
 			Eventually(func() bool { return p.Watched(p.Last.Version) })
 		}
 	})

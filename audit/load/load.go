@@ -36,6 +36,8 @@ const (
 	Sleeper
 	// Flooded partitions are sent thousands of calls at once, and then left idle.
 	Flooded
+	// Issued partitions are matches, whose names the cluster chose.
+	Issued
 )
 
 // Partition is a history, and how it is to be made.

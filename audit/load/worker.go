@@ -124,7 +124,7 @@ func (w *worker) write(id []byte, call *pb.Call) {
 	}
 	for !w.stopping.Load() {
 		attempt := await(w.send(call, w.node()))
-		if attempt != nil && (attempt.Succeeded() || attempt.Failed(pb.Reason_REASON_REQUEST_ID_EXPIRED)) {
+		if attempt != nil && (attempt.Succeeded() || isFinal(attempt)) {
 			return
 		}
 		unknown = unknown || attempt == nil || !attempt.NotApplied()
@@ -135,6 +135,11 @@ func (w *worker) write(id []byte, call *pb.Call) {
 		}
 		time.Sleep(w.Rest)
 	}
+}
+
+// isFinal tells whether an error leaves nothing to be learned from a retry.
+func isFinal(attempt *record.Attempt) bool {
+	return attempt.Failed(pb.Reason_REASON_REQUEST_ID_EXPIRED) || attempt.Failed(pb.Reason_REASON_FINISHED)
 }
 
 func (w *worker) node() int {
@@ -221,6 +226,10 @@ func (l *Load) watch(ctx context.Context, p *Partition, rng *rand.Rand) {
 				p.watched.Store(response)
 			})
 			watch.Gone, watch.Unheard = failure.GetReason() == pb.Reason_REASON_CHANGES_GONE, record.Now()-heard
+			if failure.GetReason() == pb.Reason_REASON_FINISHED {
+				watch.Finished = record.Now()
+				return
+			}
 			time.Sleep(50 * time.Millisecond)
 		}
 	}

@@ -46,3 +46,23 @@ type Lifetime struct {
 	// Cancelled is when the expiry had been called off, or zero if that was never tried.
 	Cancelled time.Duration
 }
+
+// Match is what was asked of a partition with an issued name.
+type Match struct {
+	// Prefix is what the name must begin with. No other call has the same.
+	Prefix string
+	// EndsAtMs is the time in the issuing call's request ID, plus the lifetime.
+	EndsAtMs uint64
+	// Results is how long its keyspace keeps them.
+	Results time.Duration
+}
+
+// Credit is what one stream was granted, while its client sent no call without credit.
+type Credit struct {
+	Node int
+	Via  Transport
+	// Longest is the longest time for which the client held calls, on a stream that had not broken.
+	Longest Span
+	// Widest is the most by which the limit was ahead of the calls that had been sent.
+	Widest int64
+}

@@ -21,7 +21,8 @@ const (
 )
 
 // BriefResults is how long results are kept in the keyspace whose partitions are deleted now and then.
-const BriefResults = 2 * time.Second
+// The other keyspaces keep them for UsualResults.
+const BriefResults, UsualResults = 2 * time.Second, 2 * time.Minute
 
 // Registers are in key order.
 var Registers = [...]string{"k/a", "k/b", "k/c", Counter}
@@ -33,6 +34,10 @@ func Now() time.Duration { return time.Since(origin) }
 
 // UnixMs turns a time on the record's clock into milliseconds since 1970.
 func UnixMs(at time.Duration) uint64 { return uint64(origin.Add(at).UnixMilli()) }
+
+// SilenceLimit is how long a client waits for a node. The node has 5 s at most for most calls of the load,
+// and the rest is slack for a starved machine.
+const SilenceLimit = 25 * time.Second
 
 // Span is a stretch of time.
 type Span struct{ Start, End time.Duration }
@@ -60,6 +65,8 @@ type Attempt struct {
 	Silent bool
 	// Extra counts replies after the first.
 	Extra int
+	// Slow means that the stream had said `slow` within two seconds of the reply.
+	Slow bool
 
 	// Status and ETag are those of an HTTP response. Garbled says why its body could not be read as a reply.
 	Status  int
@@ -90,6 +97,8 @@ type Watch struct {
 	// Gone means that it ended with REASON_CHANGES_GONE, after going Unheard for that long.
 	Gone    bool
 	Unheard time.Duration
+	// Finished is when it ended with REASON_FINISHED, or zero.
+	Finished time.Duration
 }
 
 // Demand is what the documents promise of a partition during some fault.
@@ -120,8 +129,10 @@ type Snapshot struct {
 // Partition is one partition's history.
 type Partition struct {
 	Keyspace, Name string
-	// Deleted means that the load deletes the whole partition now and then, so it has no receipts.
+	// Deleted means that the load deletes the whole partition, or lets it finish, so it has no receipts.
 	Deleted bool
+	// Match is set if the cluster issued its name.
+	Match *Match
 
 	mutex    sync.Mutex
 	Attempts []*Attempt
