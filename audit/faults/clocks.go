@@ -68,7 +68,9 @@ func (d *Director) noAgreedTime() {
 			return nil
 		})
 		d.Unagreed = append(d.Unagreed, record.Span{Start: start, End: record.Now()})
-		d.afflict(cluster.NodeFaults{}, nodes...)
+		if d.afflict(cluster.NodeFaults{}, nodes...); offset > 0 {
+			d.Load.SpellsAhead.Add(1)
+		}
 	}
 }
 

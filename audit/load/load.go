@@ -64,6 +64,9 @@ type Load struct {
 	// Rest is the longest that a client waits between requests.
 	Rest time.Duration
 
+	// SpellsAhead counts the times, now over, that a zone's clocks were ahead while it had no agreed time.
+	SpellsAhead atomic.Int32
+
 	// Partitions leaves out the latecomers, which are made during the run, until Finish has returned.
 	Partitions []*Partition
 	latecomers []*Partition
