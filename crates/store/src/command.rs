@@ -72,6 +72,11 @@ impl Command {
         bytes.first() == Some(&WRITE)
     }
 
+    /// The note, if `bytes` encode a [`Command::Annotate`].
+    pub fn as_note(bytes: &[u8]) -> Option<&[u8]> {
+        bytes.strip_prefix(&[ANNOTATE])
+    }
+
     /// The reverse of [`Command::encode`], sharing `bytes`. `None` if they are empty or malformed.
     pub fn decode(bytes: &Bytes) -> Option<Self> {
         Some(match CommandView::parse(bytes)? {

@@ -61,13 +61,13 @@ impl Controls {
     }
 
     /// Whether the arrival may be proposed right behind the inherited slots, before they commit. That
-    /// saves a move one round trip. It may be if they are all clients' writes, which leave the note alone.
+    /// saves a move one round trip. It may be if each is a client's write, which leaves the note alone,
+    /// or a whole note, which [`inherited_note`] then gives.
     pub(super) fn may_record_arrival_early(&self, core: &Core) -> bool {
-        let (log, inherited) = (core.log(), core.leader().inherited());
-        let mut open = log.from(log.applied().next()).take_while(|entry| entry.slot <= inherited);
         self.is_arrival_due(core)
             && !core.leader().is_current()
-            && open.all(|entry| Command::is_write(&entry.value))
+            && inherited(core)
+                .all(|command| Command::is_write(command) || Command::as_note(command).is_some())
     }
 
     /// Adds the arrival to `note` if it is time to, and says whether it did.
@@ -99,4 +99,16 @@ impl Controls {
             Some(_) => true,
         }
     }
+}
+
+/// The note that the inherited slots will leave once they are applied, if they change it.
+pub(super) fn inherited_note(core: &Core) -> Option<Note> {
+    inherited(core).filter_map(Command::as_note).last().map(Note::decode)
+}
+
+/// The commands in the inherited slots that have not been applied yet.
+fn inherited(core: &Core) -> impl Iterator<Item = &[u8]> {
+    let (log, last) = (core.log(), core.leader().inherited());
+    let open = log.from(log.applied().next()).take_while(move |entry| entry.slot <= last);
+    open.map(|entry| &entry.value[..])
 }

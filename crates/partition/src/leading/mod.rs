@@ -389,7 +389,8 @@ impl Leading {
             && (core.is_current() || self.controls.may_record_arrival_early(core))
             && !core.leader().is_declaring()
         {
-            let Some(mut note) = describe::note(core, env) else { return };
+            let Some(applied) = describe::note(core, env) else { return };
+            let mut note = controls::inherited_note(core).unwrap_or(applied);
             self.placement.set_pinned(note.pinned.as_deref(), view);
             if self.controls.on_note_read() {
                 self.expiry.on_change(&mut self.generation, core, env);

@@ -157,3 +157,19 @@ fn a_repeated_move_or_pin_does_not_undo_a_later_one() -> Result<(), Violation> {
     }
     cluster.finish()
 }
+
+#[test]
+fn recording_a_moves_id_costs_no_round_trip() -> Result<(), Violation> {
+    let time_to_move = |id| {
+        let mut cluster = Cluster::start(Plan::calm([3, 3, 1], &[Tolerance::REGIONAL]))?;
+        cluster.put(0)?;
+        cluster.move_to(0, NodeId(0))?;
+        cluster.settle()?;
+        let (began, site) = (cluster.now_ms(), "z0-s1".into());
+        cluster.ask(NodeId(1), 0, Operation::Move { site, id })?.expect("nothing is wrong");
+        Ok(cluster.now_ms() - began)
+    };
+    let (with, without) = (time_to_move(NonZeroU64::new(1))?, time_to_move(None)?);
+    assert!(with <= without + 5, "{with} ms with an ID, and {without} ms without");
+    Ok(())
+}
