@@ -70,15 +70,15 @@ At the same scale `matches-cut-off` gave a first write p99 of 33.8, 27.9 and 28.
 
 ## What a million matches leave
 
-`churn` ran in full, with 12 nodes. Each run takes 15 minutes, so these are single runs.
+`churn` ran in full, with 12 nodes. Each run takes 15 minutes, so there are only three.
 
 | | matches | `churn_rss_growth` | `churn_disk_growth` |
 |---|---|---|---|
 | at first | 1,010,785 | 1.12, which misses | 1.03 |
-| once cached hints ended with their names | 1,012,146 | 1.01 | 1.03 |
+| once cached hints ended with their names, twice | 1,012,146 and 1,013,042 | 1.01 and 0.99 | 1.03 and 1.07 |
 
 We had removed every record of a match, but not the hints that nodes cache for partitions that they do not hold. That cache is bounded, but it filled with
-dead matches and pushed live partitions out. Other changes to the core came between the two runs, so it may not account for all of the difference.
+dead matches and pushed live partitions out. Other changes to the core came between the runs, so it may not account for all of the difference.
 
 Over nine tenths of the disk is the log, which takes about two minutes to reach its size. A run that is cut to 200 s therefore shows a growth of 3.75 and proves nothing.
 
