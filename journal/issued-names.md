@@ -42,6 +42,7 @@ The models take the code around the rule on trust, and the seeds found our mista
 
 One mistake got past the seeds, and `chaos` on a single core found it. A snapshot could wait for the same sync as its partition's tombstone, and the node
 panicked when it then found no partition. Forgetting is the first thing that ever takes a partition out of the table, so whatever holds an ID across a sync must allow for that.
+A review then found the same mistake in the scrubber.
 
 ## What it costs
 
@@ -50,7 +51,7 @@ These are medians of 144 writes in the simulator, with six zones that are 40 to 
 | first write | `local` | `regional` |
 |---|---|---|
 | to a chosen name, before | 280 ms | 415 ms |
-| to a chosen name, now | 276 ms | 331 ms |
+| to a chosen name, now | 276 ms | 359 ms |
 | to an issued name | 4 ms | 83 ms |
 | (any later write) | 1 ms | 41 ms |
 
@@ -87,6 +88,9 @@ Over nine tenths of the disk is the log, which takes about two minutes to reach 
 A `regional` name waited for its first collection before it confirmed, because the directory could tell a leader's entry only by the ballot of its floor.
 A leader's entry now outranks the creator's even if both hold the first floor, so the leader confirms as soon as it is elected. That saves the two rounds that
 [we had named](confirmed-creations.md#what-it-costs). A leader that has never moved also publishes nothing afterwards.
+
+That first gave 331 ms, but a review found a gap. The first zone and the witnesses could elect and confirm before the second zone had heard of the name, which then
+could not outlive the first zone. So a leader that was elected that way still collects first.
 
 Three requests to the directory are left. The claim makes the name unique. The confirmation must follow the election, or a name could again die with disks that
 never heard of it. The lookup could be merged into the claim, but then every write that missed a cache would be a write to the directory.
