@@ -1,8 +1,8 @@
 //! A partition's state machine, and how much of it is in memory, in the log and in the engine.
 
 use bytes::Bytes;
-use edgeward_cluster::Trace;
-use edgeward_paxos::{Entry, Log, Replica, Slot};
+use edgeward_cluster::{Phase, Trace};
+use edgeward_paxos::{Ballot, Entry, Log, Replica, Slot};
 use edgeward_schema::{Descriptor, Row};
 use edgeward_storage::Lsn;
 use edgeward_store::{Damage, PageId, Pages, Rejection, State, Written};
@@ -236,9 +236,13 @@ impl Content {
     ) -> Option<Result<Written, Rejection>> {
         let (partition, acceptor) = (replica.id(), replica.acceptor());
         let Entry { ballot, value, .. } = acceptor.log().get(slot).expect("it was just taken");
+        let view = env.view();
         env.trace(|| {
-            // A replay may meet a later generation's floor before it has applied this slot.
-            let generation = ballot.generation;
+            // A replay may meet a later generation's floor before it has applied this slot. At any
+            // other time, a slot of an earlier generation must be judged as one of the present.
+            let is_replaying = *view.phase() == Phase::Checking;
+            let Ballot { generation, .. } =
+                if is_replaying { *ballot } else { acceptor.intents().floor().ballot };
             Trace::Committed { partition, generation, slot, value: Bytes::copy_from_slice(value) }
         });
         let result = self.use_state(replica, slot == Slot(1), env)?.apply(value, env.disk());
