@@ -40,7 +40,7 @@ These are from one virtual machine of 8 cores, with three nodes. The second case
 | the most of any node, MiB: resident; counted by `RLIMIT_DATA` | | 350, 355, 371; 570, 494, 488 |
 
 The budget alone only prevents the crash. While the node with 1 s writes still led a third of the partitions, a third of the requests failed, in a run with 5,000 partitions. None fail
-because its leaders now move off it (`4b2a5b3`), and since that commit the lab does not move them back before the load. `memory-limit-fast-disks` passed too, and we removed it.
+because its leaders now move off it (`4b2a5b3`), and since that commit the lab does not move them back before the load. `memory-limit-fast-disks` passed too. It stays, because only there can a quorum outrun a follower whose disk is fast.
 
 ## What we got wrong
 

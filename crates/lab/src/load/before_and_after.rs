@@ -1,6 +1,5 @@
 //! What is done to every partition before the load and after it.
 
-use std::cell::Cell;
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
@@ -37,19 +36,16 @@ pub(crate) async fn set_up(generator: Rc<Generator>) -> Result<()> {
     })
     .await?;
     for_each_partition(generator, 0, BULKY_AT_ONCE, |number| fill(generator, number)).await?;
-    // A site whose nodes are slow from the start takes no leaders, and the run begins without them.
-    let is_slow = &Cell::new(false);
+    // A node whose disk is slow from the start takes no leaders, and the run begins without them.
+    if generator.plan.has_only_a_slow_disk(generator.site) {
+        return Ok(());
+    }
     for_each_partition(generator, 0, SMALL_AT_ONCE, |number| async move {
         let location = generator.locate(number, generator.deadline()).await;
-        if is_slow.get() || location.is_some_and(|it| it.site == generator.site_name()) {
+        if location.is_some_and(|location| location.site == generator.site_name()) {
             return Ok(());
         }
-        match generator.place(number, generator.move_here(number), generator.deadline()).await {
-            Ok(_) => {}
-            Err(error) if error.to_string().contains("are slow") => is_slow.set(true),
-            Err(_) => place(generator, number, generator.move_here(number)).await?,
-        }
-        Ok(())
+        place(generator, number, generator.move_here(number)).await
     })
     .await
 }

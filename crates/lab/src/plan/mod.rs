@@ -32,6 +32,9 @@ pub(crate) const SECOND_US: u64 = 1_000_000;
 /// The hot partition's number. It is `local`, and begins at the first site, which is the busiest.
 pub(crate) const HOT: u32 = 0;
 
+/// The node whose disk a scenario can make slow for the whole run.
+const SLOW_NODE: NodeId = NodeId(0);
+
 /// How long after a fault has ended a request may still go unanswered because of it.
 const AFTERMATH_US: u64 = 5 * SECOND_US;
 
@@ -222,10 +225,15 @@ impl Plan {
         rules
     }
 
+    /// Whether the site's one node is that to which `slow_disk_ms` applies.
+    pub(crate) fn has_only_a_slow_disk(&self, site: SiteId) -> bool {
+        self.scenario.cluster.slow_disk_ms > 0 && self.topology.site(site).nodes == [SLOW_NODE]
+    }
+
     pub(crate) fn rules_without_faults(&self) -> Rules {
         let network = &self.scenario.network;
         let disk_delay_us = 1000 * self.scenario.cluster.slow_disk_ms;
-        let slow_disk = (NodeId(0), NodeFaults { disk_delay_us, ..NodeFaults::default() });
+        let slow_disk = (SLOW_NODE, NodeFaults { disk_delay_us, ..NodeFaults::default() });
         Rules {
             nodes: (disk_delay_us > 0).then_some(slow_disk).into_iter().collect(),
             delay_scale: network.delay_factor,
