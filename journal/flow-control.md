@@ -82,6 +82,10 @@ of the final code is listed, and several scenarios have fewer than three.
 
 In `hot-partition` and `greedy-client` no other request failed. Three faults planted in the SDK (no limit, no budget, no doubt) failed 13, 4 and 3 of the table's cases.
 
+**The budget at first starved a backlog.** When a quorum returned, the calls that had been refused meanwhile were the only ones left, so each success paid for a fifth of the next retry,
+and they drained at 125 a second. In the test of a flood, puts with 90 s each failed with the error of an outage that had ended 87 s before, in two runs of two on three busy cores.
+A retry that succeeds now gives its token back. A hedge does not. The figures above were taken before that change.
+
 ## What is left
 
 - **The flood scenarios and `ramp` are limited by the lab on this machine.** In the three missed runs above its own threads were 1.8, 5.0 and 3.1 s late at p99. In the SDK, the
@@ -91,5 +95,5 @@ In `hot-partition` and `greedy-client` no other request failed. Three faults pla
 - **A backlog that stands still is not excess.** If a client stops adding calls because too many are waiting, its demand equals its service, and they wait until their cutoff. We believe that one run
   of `hot-partition`, with a wait of 100 ms in place of 200, did that. Its refusals took 4.5 s.
 - **Calls that wait for an election count against the window** for one to two seconds, so a client with thousands of them may delay its own other calls.
-- **A call that was denied credit for over half of its time** and then gets no answer fails as `overloaded`, as a refused call did before. The lab does not count it as unanswered.
+- **A call that was denied credit for over half of its time** and then gets no answer fails as `overloaded`, as a refused call did before. At first the lab did not count it as unanswered, and the figures above were taken that way. It now does, since the node had the call and owed it an answer.
 - **A request is still entered in three places:** the shard's table, the driver's tickets and the stream's tags. Only the first decides anything, apart from the stream's timeout.

@@ -31,7 +31,14 @@ type budget struct {
 	spentAt time.Time
 }
 
-func (b *budget) earn() { b.spent = max(0, b.spent-budgetPerSuccess) }
+// earn counts a success. A retry that succeeds also gives its token back, so that a backlog drains
+// soon after an outage.
+func (b *budget) earn(wasRetried bool) {
+	if wasRetried {
+		b.spent--
+	}
+	b.spent = max(0, b.spent-budgetPerSuccess)
+}
 
 func (b *budget) spend(now time.Time, need need) bool {
 	b.spent, b.spentAt = max(0, b.spent-now.Sub(b.spentAt).Seconds()*budgetPerSecond), now

@@ -68,6 +68,8 @@ type call struct {
 	attempts int
 	// How many attempts are not known to have come to nothing. Only a success ends that doubt.
 	inDoubt int
+	// Whether the budget has paid for a retry. A hedge is none.
+	wasRetried bool
 	// The last error that a node gave.
 	verdict *Error
 

@@ -294,7 +294,7 @@ func (d *dispatcher) retry(now time.Time, c *call) {
 	// A watch has one step under way at a time, so its retries cannot multiply.
 	case c.kind == kindWatch || d.budget.spend(now, need):
 		d.stats.Retries++
-		c.since = now
+		c.since, c.wasRetried = now, c.kind != kindWatch
 		d.route(now, c)
 	default:
 		c.wakeAt(now, now.Add(min(budgetPause(), left)))
@@ -312,7 +312,7 @@ func (d *dispatcher) noteReply(now time.Time, s *stream, reply *pb.Reply) {
 	}
 	if reply.Response != nil && reply.GetError() == nil {
 		// It may answer an earlier attempt: they all have one request ID, and so one result.
-		d.budget.earn()
+		d.budget.earn(c.wasRetried && c.place == sent && reply.Tag == c.tag())
 		d.finish(c, result{reply: reply})
 		return
 	}

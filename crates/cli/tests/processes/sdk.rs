@@ -1,6 +1,6 @@
 //! The SDK's promises, while the nodes that it talks to fail.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use edgeward_client::{Fate, Partition, Reason, Transaction};
 use edgeward_topology::NodeId;
@@ -94,28 +94,31 @@ async fn a_flood_is_refused_retryably_and_nothing_refused_is_applied() {
     let leader = leader(&partition).await;
     let followers = || cluster.nodes().iter().copied().filter(|node| *node != leader);
 
-    // With no quorum nothing drains, so the flood must meet a bound. Calls wait behind it for as
-    // long as they have time, and every second one has little.
+    // With no quorum nothing drains, so the flood must meet a bound. Calls wait behind it for as long
+    // as they have time, and every second one has little. A few more have too little to be let in.
+    const SHORT: Duration = Duration::from_secs(3);
+    const PROBE: Duration = Duration::from_millis(100);
     followers().for_each(|node| cluster.pause(node).unwrap());
-    let put = |is_patient| {
-        let timeout = if is_patient { PATIENCE } else { Duration::from_secs(3) };
-        partition.put("k", "v").timeout(timeout).into_future().map(move |it| (is_patient, it))
+    let put = |timeout| {
+        partition.put("k", "v").timeout(timeout).into_future().map(move |it| (timeout, it))
     };
-    let mut flood: FuturesUnordered<_> = (0..60_000).map(|it| put(it % 2 == 0)).collect();
-    let (mut results, mut is_paused) = (Vec::new(), true);
-    while let Some((is_patient, result)) = flood.next().await {
-        assert!(result.is_ok() || !is_patient, "{result:?}");
+    let thousand = || [PATIENCE, SHORT].repeat(500).into_iter().chain([PROBE]);
+    let mut flood: FuturesUnordered<_> = (0..60).flat_map(|_| thousand()).map(put).collect();
+    let (mut results, mut is_paused, mut met_bound) = (Vec::new(), true, false);
+    let began = Instant::now();
+    while let Some((timeout, result)) = flood.next().await {
+        // A node may shed a put as excess, but none may be left waiting until its time runs out.
+        assert!(result.is_ok() || began.elapsed() < PATIENCE - SHORT, "{result:?}");
         let result = result.map_err(|error| (error.reason(), error.fate()));
-        // A call either gets no credit, or reaches a leader that has seen its quorum go.
-        if is_paused
-            && matches!(result, Err((Reason::Overloaded | Reason::Unavailable, Fate::Retry)))
-        {
+        met_bound |= is_paused && matches!(result, Err((Reason::Overloaded, Fate::Retry)));
+        if is_paused && timeout != PROBE {
             is_paused = false;
             followers().for_each(|node| cluster.resume(node).unwrap());
         }
         results.push(result.map_err(|(_, fate)| fate));
     }
 
+    assert!(met_bound, "nothing was refused as overload while there was no quorum");
     let saved = results.iter().flatten().count() as u64;
     let unknown = results.iter().filter(|result| **result == Err(Fate::Unknown)).count() as u64;
     assert!(!results.contains(&Err(Fate::Refused)));

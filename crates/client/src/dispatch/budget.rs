@@ -34,8 +34,10 @@ impl Budget {
         Self { tokens: FULL, refilled_at: now }
     }
 
-    pub(super) fn on_success(&mut self) {
-        self.tokens = (self.tokens + PER_SUCCESS).min(FULL);
+    /// A retry that succeeds gives its token back. Otherwise the calls that have failed during an
+    /// outage would be retried at little more than the trickle, long after the outage has ended.
+    pub(super) fn on_success(&mut self, was_retried: bool) {
+        self.tokens = (self.tokens + PER_SUCCESS + f32::from(was_retried)).min(FULL);
     }
 
     pub(super) fn on_tick(&mut self, now: Instant) {

@@ -307,6 +307,7 @@ impl Dispatcher {
             self.give_up(id);
         } else if call.retry_need().is_none_or(|need| self.budget.spend(need)) {
             self.stats.retries += 1;
+            self.calls[id].on_retry();
             self.route(now, (now, id));
         } else if self.planted.has(Mistake::FailingWithoutBudget) {
             self.give_up(id);
@@ -380,7 +381,7 @@ impl Dispatcher {
             reply::Response::Error(error) => call.on_error(error),
             // Even from an earlier attempt: they all have one request ID, and so one result.
             response => {
-                self.budget.on_success();
+                self.budget.on_success(is_awaited && call.was_retried());
                 self.stop_awaiting(id);
                 self.finished.push(self.calls.remove(id).succeed(response));
             }

@@ -144,7 +144,7 @@ impl Stream {
     /// Sends an attempt at the call, or holds it back until the node has room.
     pub(super) fn offer(&mut self, now: Instant, (since, id): Held, calls: &mut Calls) {
         if self.has_room() {
-            calls[id].on_released(self.node, now - since);
+            calls[id].on_released(now - since);
             return self.send(now, id, calls);
         }
         calls[id].set_place(Place::Held(self.node));
@@ -159,7 +159,7 @@ impl Stream {
             && let Some((since, id)) = self.held.pop()
         {
             if calls.get(id).is_some() {
-                calls[id].on_released(self.node, now.saturating_duration_since(since));
+                calls[id].on_released(now.saturating_duration_since(since));
                 self.send(now, id, calls);
             }
         }

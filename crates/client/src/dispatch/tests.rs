@@ -61,6 +61,26 @@ fn a_call_that_no_node_answers_lists_its_attempts() {
 }
 
 #[test]
+fn a_call_that_had_no_credit_counts_as_unanswered_only_if_it_was_sent_in_the_end() {
+    for is_sent in [false, true] {
+        let mut world = World::new(&topology(), "s0", 0);
+        let grant = |world: &mut World, call_limit| {
+            for node in 0..12 {
+                world.node(node).call_limit = call_limit;
+                world.say(node, ReplyBatch::default());
+            }
+        };
+        grant(&mut world, Some(0));
+        world.start("a", "put", "p", 3000);
+        world.run(1600);
+        grant(&mut world, if is_sent { None } else { Some(0) });
+        world.run(1500);
+        let error = outcome(&mut world).unwrap().unwrap_err();
+        assert_eq!((error.reason(), went_unanswered(&error)), (Reason::Overloaded, is_sent));
+    }
+}
+
+#[test]
 fn calls_follow_a_new_topology() {
     let mut world = world_with_a_call();
     let mut changed = topology();

@@ -18,8 +18,9 @@ export class Budget {
     this.#refilledAt = now;
   }
 
-  onSuccess(): void {
-    this.#tokens = Math.min(this.#tokens + PER_SUCCESS, FULL);
+  /** A retry that succeeds gives its token back, so that a backlog drains soon after an outage. */
+  onSuccess(wasRetried: boolean): void {
+    this.#tokens = Math.min(this.#tokens + PER_SUCCESS + Number(wasRetried), FULL);
   }
 
   onTick(now: number): void {

@@ -76,6 +76,8 @@ export class Call {
 
   readonly #operation: Operation;
   readonly #tracer: Tracer | undefined;
+  /** Whether the budget has paid for a retry. A hedge is none. */
+  wasRetried = false;
   #attempts = 0;
   /** The attempts that are not known to have come to nothing. */
   #inDoubt = 0;

@@ -208,6 +208,7 @@ export class Dispatcher {
       this.#giveUp(call);
     } else if (!need || this.#budget.spend(need)) {
       this.stats.retries++;
+      call.wasRetried = need !== undefined;
       call.waitingSince = now;
       this.#route(now, call);
     } else {
@@ -269,7 +270,7 @@ export class Dispatcher {
     if (leader !== undefined) this.noteLeader(call.route, leader);
     if (reply.response) {
       // Even from an earlier attempt: they all have one request ID, and so one result.
-      this.#budget.onSuccess();
+      this.#budget.onSuccess(isAwaited && call.wasRetried);
       return this.#remove(call).succeed(reply.response);
     }
     const error = reply.error ?? { reason: "unspecified", fate: "unknown", message: "no response" };
