@@ -86,4 +86,4 @@ after one of their five requests, and conserved every item. Delivering without t
 
 Reading the Rust SDK's retries against these rules found no double write. It did find that moves and
 pins carry no ID in either SDK. An abandoned attempt can land after the caller's next one, so a late
-*pin* could undo an *unpin*. That costs latency, never data, and the placement guide says so.
+*pin* could undo an *unpin*. That costs latency, never data. They have [since been given IDs](go-sdk.md#a-repeated-move).

@@ -10,7 +10,7 @@ import (
 )
 
 // Gets and transactions are nearly all that a client sends, so they are encoded here, straight from
-// the caller's values. Building generated messages for them took a fifth of the SDK's CPU time.
+// the caller's values. Building generated messages for them took over a tenth of the SDK's CPU time.
 // The numbers are those of the fields in edgeward.proto.
 
 const (
