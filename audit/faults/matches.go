@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"edgeward.dev/audit/check"
+	"edgeward.dev/audit/cluster"
 	"edgeward.dev/audit/load"
 	"edgeward.dev/audit/pb"
 	"edgeward.dev/audit/record"
@@ -37,6 +38,33 @@ func (d *Director) cutOffMatches() {
 	if d.mend() {
 		d.issue(outside, refused)
 	}
+}
+
+// strandedMatch pins a `local` match in an added zone, and kills the zone. The directory has never heard
+// of the match, and the zone has nothing else of its own, but its nodes must not be removed.
+func (d *Director) strandedMatch() {
+	home, zone := d.zone(), d.Cluster.NewZone()
+	guests, added := d.add(zone, 0, 1, 2)
+	if !added {
+		return
+	}
+	d.say("nodes %v", guests)
+	match, site := d.Load.NewMatch(local, home, load.Lasting, true), cluster.ZoneName(zone)+"-s0"
+	d.issue(d.Cluster.Zones[home], match)
+	d.call(d.Cluster.Zones[home], "Pin", &pb.PinRequest{Keyspace: match.Keyspace, Partition: []byte(match.Name), Site: &site}, &pb.Location{})
+	d.Load.Probe(match.Partition, d.Cluster.All(), (*record.Attempt).Succeeded)
+	d.linger()
+	d.kill(guests...)
+	d.insist(check.Membership, func() error { return d.setState(pb.SetNodeStateRequest_STATE_DRAINING, guests...) })
+	// Other partitions have second copies there, and need some seconds to replace them.
+	for range 15 {
+		time.Sleep(time.Second)
+		d.askInVain("removing the only copies of a match", pb.SetNodeStateRequest_STATE_REMOVED, guests...)
+	}
+	for _, id := range guests {
+		d.Cluster.Start(id)
+	}
+	d.remove(guests, guests)
 }
 
 // issue demands a name for each match, and then another write, through some nodes.

@@ -61,6 +61,7 @@ var scenes = []scene{
 	{"site-link", badLink((*Director).neighbouringSites)},
 	{"far-site-link", badLink((*Director).farSites)},
 	{"cut-off-matches", (*Director).cutOffMatches},
+	{"stranded-match", (*Director).strandedMatch},
 }
 
 func lose(fault func(*Director, ...int)) func(*Director) {
