@@ -167,6 +167,25 @@ async fn nodes_that_hold_the_only_copies_are_not_removed() {
     history.check(&client_of(&cluster, 3).await).await;
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn nodes_that_hold_the_only_copies_of_a_match_are_not_removed() {
+    let cluster = founded([4, 3, 1], |_| true);
+    // The match is born in z1, so its entry is in that zone's registry and not in the directory.
+    let name = run(&cluster, 0, "edgeward issue local --lifetime 1h 'put round 1' --site z1-s0");
+    let name = name.trim();
+    run(&cluster, 0, &format!("edgeward pin '{name}' z0-s0"));
+    until("the registry's word", || run(&cluster, 0, "edgeward ls local --long").contains("z0"));
+    (0..3).for_each(|node| cluster.kill(NodeId(node)).unwrap());
+    check(&cluster, &[("cluster drain z0 --no-wait", 0, "Draining")]);
+    until("the refusal to name the match", || {
+        run(&cluster, 1, "edgeward cluster remove z0").contains(name)
+    });
+    start(&cluster, 0..3);
+    check(&cluster, &[("cluster drain z0", 0, "Drained."), ("cluster remove z0", 0, "Removed")]);
+    destroy(&cluster, 0..3);
+    check(&cluster, &[(&format!("get '{name}' round"), 0, "1")]);
+}
+
 #[test]
 fn a_node_serves_only_once_a_sound_file_has_added_it() {
     let cluster = founded([1, 4, 1], |node| node < 3);

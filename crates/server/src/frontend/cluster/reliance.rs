@@ -1,8 +1,9 @@
 //! Finds out whether any partition still relies on some disks.
 //!
 //! Their own nodes cannot tell, and may be dead. So two others are asked. The other nodes know the
-//! moves under way, but only of partitions that they hold. The directory knows every partition,
-//! also one that nobody who answers holds, and must itself point elsewhere before the disks go.
+//! moves under way, but only of partitions that they hold. The directory and the registries
+//! of issued names know every partition, also one that nobody who answers holds, and must
+//! themselves point elsewhere before the disks go.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -10,7 +11,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use edgeward_api::node_status::Phase;
 use edgeward_api::{self as api, Error, NodeStatus};
-use edgeward_node::{Address, Answer, Catalog, Incarnation, Listing, Member, Operation, Request};
+use edgeward_node::{
+    Address, Answer, Catalog, Incarnation, Listing, Member, Operation, Request, is_registry,
+};
 use edgeward_store::{Finding, Found, Read};
 use edgeward_topology::{NodeId, NodeState};
 use futures_util::future::join_all;
@@ -38,6 +41,16 @@ pub(super) enum Subject<'a> {
     Draining(&'a [NodeId]),
     /// All but their present ones.
     PastDisks(&'a [NodeId]),
+}
+
+/// What was found among the entries of the directory, or of the registries of issued names.
+#[derive(Default)]
+struct Entries {
+    /// How many name the disks.
+    lagging: u64,
+    /// Some of those.
+    examples: Vec<Address>,
+    registries: Vec<Address>,
 }
 
 struct Survey<'a> {
@@ -119,26 +132,47 @@ impl Survey<'_> {
     }
 
     async fn obstacle_in_directory(&self) -> Result<Option<String>, Error> {
-        let indexes = stream::iter(0..self.catalog.topology.file().directory_partitions);
-        let scans = indexes.map(|index| self.lagging(index)).buffered(DIRECTORY_PARTITIONS_AT_ONCE);
-        let found: Vec<_> = scans.try_collect().await?;
-        let count: u64 = found.iter().map(|(count, _)| count).sum();
-        let some: Vec<_> = found.into_iter().flat_map(|(_, some)| some).collect();
-        let Some(example) = some.first().cloned() else { return Ok(None) };
+        let indexes = 0..self.catalog.topology.file().directory_partitions;
+        let mut entries = self.read_all(indexes.map(Address::directory).collect()).await?;
+        // The registries come second, since one that is itself on those disks may not answer.
+        if entries.lagging == 0 {
+            entries = match self.read_all(entries.registries).await {
+                Ok(entries) => entries,
+                Err(error) => {
+                    let why = error.message;
+                    return Ok(Some(format!("a registry of issued names cannot be read: {why}")));
+                }
+            };
+        }
+        let Entries { lagging, examples, .. } = entries;
+        let Some(example) = examples.first().cloned() else { return Ok(None) };
         // An abandoned creation has no leader to move it. Any request starts it, or takes it back.
-        join_all(some.into_iter().map(|it| self.call(it, Operation::Locate, WAKE_WITHIN_MS))).await;
+        let wake = |address| self.call(address, Operation::Locate, WAKE_WITHIN_MS);
+        join_all(examples.into_iter().map(wake)).await;
         let (keyspace, name) = (example.keyspace(), example.name().escape_ascii());
         Ok(Some(format!(
-            "the directory still places {count} partitions there, such as {keyspace}/{name}"
+            "the directory still places {lagging} partitions there, such as {keyspace}/{name}"
         )))
     }
 
-    /// How many of one directory partition's entries name the disks, and some of those.
-    async fn lagging(&self, index: u16) -> Result<(u64, Vec<Address>), Error> {
-        let (mut count, mut some, mut next) = (0, Vec::new(), Some(Bytes::new()));
+    async fn read_all(&self, homes: Vec<Address>) -> Result<Entries, Error> {
+        let scans = stream::iter(homes).map(|home| self.read(home));
+        let mut scans = scans.buffered(DIRECTORY_PARTITIONS_AT_ONCE);
+        let mut all = Entries::default();
+        while let Some(entries) = scans.try_next().await? {
+            all.lagging += entries.lagging;
+            all.examples.extend(entries.examples);
+            all.registries.extend(entries.registries);
+        }
+        Ok(all)
+    }
+
+    /// Reads one partition of the directory, or one registry.
+    async fn read(&self, home: Address) -> Result<Entries, Error> {
+        let (mut entries, mut next) = (Entries::default(), Some(Bytes::new()));
         while let Some(start) = next {
             let scan = Operation::Read(Read::Scan { start, end: None, limit: ENTRIES_AT_ONCE });
-            let answer = self.call(Address::directory(index), scan, READ_WITHIN_MS).await?;
+            let answer = self.call(home.clone(), scan, READ_WITHIN_MS).await?;
             let Answer::Found(Found { finding: Finding::Items { items, next: after }, .. }) =
                 answer
             else {
@@ -146,16 +180,21 @@ impl Survey<'_> {
             };
             for item in items.iter().filter(|item| Listing::is_entry(item)) {
                 let Listing { address, members, .. } = recovery::decode(item)?;
+                // A registry that was written off with its zone has no members.
+                if is_registry(address.name()) && !members.is_empty() {
+                    entries.registries.push(address.clone());
+                }
                 let concerns =
                     |Member { node, incarnation: Incarnation(it) }| self.concerns(node, it);
                 if members.into_iter().any(concerns) {
-                    count += 1;
-                    some.extend((some.len() < WOKEN_AT_ONCE).then_some(address));
+                    entries.lagging += 1;
+                    let has_room = entries.examples.len() < WOKEN_AT_ONCE;
+                    entries.examples.extend(has_room.then_some(address));
                 }
             }
             next = after;
         }
-        Ok((count, some))
+        Ok(entries)
     }
 
     async fn call(
