@@ -233,3 +233,21 @@ fn a_name_may_be_forgotten_while_the_scrubber_is_half_way_through_it() -> Result
     assert!(cluster.now_ms() < 130_000, "the step after the first visit's is yet to come");
     cluster.wait(70_000)
 }
+
+#[test]
+fn a_birth_that_nobody_retries_leaves_no_replica() -> Result<(), Violation> {
+    for (tolerance, steps) in
+        [(LOCAL, (0..8).step_by(1)), (Tolerance::REGIONAL, (0..100).step_by(7))]
+    {
+        for wait_ms in steps {
+            let mut cluster = cluster(tolerance)?;
+            let (it, call) = cluster.draw_issue(tolerance, HOME, 2000);
+            cluster.start_asking(HOME, it, call);
+            cluster.wait(wait_ms)?;
+            cluster.inflict_for(Harm::PowerCut.on(HOME), 1000);
+            cluster.wait(60_000)?;
+            assert!(cluster.recorders(it).is_empty(), "{tolerance} after {wait_ms} ms");
+        }
+    }
+    Ok(())
+}
