@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use edgeward_api::{Access, Error, Reason, Span, call, reply};
 use edgeward_link::now_us;
-use edgeward_node::{Address, Catalog, Client, Failure, Request, Response};
+use edgeward_node::{Address, Catalog, Client, Failure, Request, Response, is_registry};
 use edgeward_topology::NodeId;
 
 use super::allowance::Allowance;
@@ -172,7 +172,7 @@ impl Caller {
         let asked = Asked::of(&operation);
         let timeout_ms = timeout.min(MAX_TIMEOUT).as_millis() as u32;
         let origin = match asked {
-            Asked::Question if self.is_observer => NodeId::NOBODY,
+            Asked::Question if self.is_observer || is_registry(address.name()) => NodeId::NOBODY,
             _ => self.origin,
         };
         let mut request = Request { address, origin, timeout_ms, operation };

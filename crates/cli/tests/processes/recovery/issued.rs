@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use edgeward_client::api::restore_partition_request::Replaces;
+use edgeward_client::api::{ListPartitionsRequest, RestorePartitionRequest};
 use edgeward_client::{Client, Partition, Reason, RequestId, Transaction, TransferError};
 use serde_json::json;
 
@@ -47,6 +49,35 @@ async fn a_retry_from_another_zone_gets_the_same_name_and_nobody_can_forge_one()
         home.issue("local", HOUR * 721, earn()).await.unwrap_err().reason(),
         Reason::Malformed
     );
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn no_reader_draws_a_registry_out_of_its_zone_and_no_restore_overwrites_it() {
+    let cluster = TestCluster::running(3, &[]);
+    let (home, away) = (cluster.client().await, cluster.client_at("z2-s0").await);
+    let game = issue(&home, "local", HOUR).await;
+    let registry = away.partition("local", "~issued~z0");
+    let (keyspace, name) = ("local".to_owned(), registry.name().clone());
+    let mut api = away.cluster(Some(cluster.zone("z2")[0].0.into())).await.unwrap();
+    let list = ListPartitionsRequest { keyspace, registry: name, ..Default::default() };
+    for _ in 0..30 {
+        api.list_partitions(list.clone()).await.unwrap();
+        registry.get("any").await.unwrap();
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+    assert_eq!(registry.locate().await.unwrap().zone, "z0");
+
+    // Every name that it lacked afterwards would count as finished, and its replicas would be dropped.
+    let empty = RestorePartitionRequest {
+        keyspace: list.keyspace,
+        partition: list.registry,
+        site: "z0-s0".into(),
+        replaces: Replaces::Anything.into(),
+        last: true,
+        ..Default::default()
+    };
+    api.restore_partition(empty).await.unwrap_err();
+    assert_eq!(text(&seen_by(&away, &game), "gold").await.unwrap(), "1");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -134,6 +134,11 @@ impl Recovery {
         let action = format!("restore partition {name:.64} ({})", replaces.as_str_name());
         self.admit(&request.keyspace, (request.number == 0).then_some(&action)).await?;
         let address = address(&request.keyspace, &request.partition)?;
+        // The live names that it lacked afterwards would count as finished, and lose their replicas.
+        if is_registry(address.name()) && replaces != Allowed::Unfinished {
+            let message = "a registry can be restored only after it was lost with its zone";
+            return Err(Error::new(Reason::BadName, message));
+        }
         let Some(site) = self.topology().site_named(&request.site) else {
             return Err(self.deny(answers::failure(&Failure::NoSuchSite(request.site))).await);
         };
@@ -294,8 +299,10 @@ impl Recovery {
         Operation::Write { id: RequestId::new(self.caller.handle.unix_ms(), rand::random()), body }
     }
 
+    /// It reads as an observer. A zone that had lost its registry to a reader elsewhere could issue no
+    /// names while it was cut off.
     async fn read(&self, address: Address, read: Read) -> Result<Finding, Error> {
-        match answer(self.call(address, Operation::Read(read), None).await)? {
+        match answer(self.call(address, Operation::Read(read), Some(NodeId::NOBODY)).await)? {
             Answer::Found(found) => Ok(found.finding),
             other => unreachable!("a read gave {other:?}"),
         }
