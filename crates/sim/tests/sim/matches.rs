@@ -251,3 +251,18 @@ fn a_birth_that_nobody_retries_leaves_no_replica() -> Result<(), Violation> {
     }
     Ok(())
 }
+
+#[test]
+fn a_retry_finishes_a_regional_birth_whose_whole_zone_died_at_any_step() -> Result<(), Violation> {
+    for wait_ms in (0..100).step_by(7) {
+        let mut cluster = cluster(Tolerance::REGIONAL)?;
+        let (it, call) = cluster.draw_issue(Tolerance::REGIONAL, HOME, 20_000);
+        cluster.start_asking(HOME, it, call.clone());
+        cluster.wait(wait_ms)?;
+        cluster.isolate(cluster.zone(ZoneId(0)));
+        assert_eq!(repeat(&mut cluster, THIRD, it, &call)?, Version(1), "after {wait_ms} ms");
+        cluster.heal();
+        cluster.finish()?;
+    }
+    Ok(())
+}
