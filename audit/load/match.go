@@ -80,18 +80,22 @@ func (m *Match) Play(length time.Duration) {
 	})
 }
 
-// Delete ends a named match, unless its lifetime does so first.
+// Delete ends a named match, unless its lifetime does so first. It outlasts any fault.
 func (m *Match) Delete() {
 	w := m.newWorker()
 	id := w.NewID()
-	Eventually(func() bool {
+	try := func() bool {
 		request := &pb.DeletePartitionRequest{Keyspace: m.Keyspace, Partition: []byte(m.Name), RequestId: id}
 		attempt := await(w.send(&pb.Call{Request: &pb.Call_DeletePartition{DeletePartition: request}}, w.node()))
 		if attempt != nil && attempt.Failed(pb.Reason_REASON_REQUEST_ID_EXPIRED) {
 			id = w.NewID()
 		}
 		return attempt != nil && (attempt.Succeeded() || attempt.Failed(pb.Reason_REASON_FINISHED))
-	})
+	}
+	for isLast := false; !isLast; {
+		isLast = w.Stopping()
+		isLast = Eventually(try) || isLast
+	}
 }
 
 // Revisit sends what could bring a finished match back, each through any node: the call that issued it,
