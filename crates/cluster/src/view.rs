@@ -65,6 +65,11 @@ impl<'a> View<'a> {
         self.known.time.is_agreed()
     }
 
+    /// A time that has surely come. It is zero until there is an agreed time, so nothing ends early.
+    pub fn surely_past_ms(self) -> u64 {
+        if self.is_time_agreed() { self.agreed_ms() } else { 0 }
+    }
+
     /// What the operator chose.
     #[inline]
     pub fn settings(self) -> &'a Settings {

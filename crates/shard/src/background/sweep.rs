@@ -200,7 +200,7 @@ fn wind_up(
     let floor = partition.replica().acceptor().intents().floor();
     let is_overdue = |name: IssuedName| {
         let kept_ms = view.catalog().result_ttl_ms(Descriptor::of(floor).keyspace);
-        view.is_time_agreed() && name.ends_ms().saturating_add(kept_ms) < view.agreed_ms()
+        name.ends_ms().saturating_add(kept_ms) < view.surely_past_ms()
     };
     if !partitions.table().has_issued_names() || !partition.issued_name().is_some_and(is_overdue) {
         return false;

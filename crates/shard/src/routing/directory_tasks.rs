@@ -62,7 +62,7 @@ pub(super) fn finish(
             let partition = partitions.table().get(id)?;
             let floor = partition.replica().acceptor().intents().floor();
             let has_finished =
-                partition.issued_name()?.has_finished_if_absent(version, view.agreed_ms());
+                partition.issued_name()?.has_finished_if_absent(version, view.surely_past_ms());
             has_finished.then(|| Entry::of_finished(&Descriptor::of(floor).address()))
         };
         return Entry::from_found(found)

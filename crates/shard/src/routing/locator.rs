@@ -228,7 +228,7 @@ impl Locator {
         let Some(Answer::Found(found)) = answer else { return self.give_up(id, traffic, view) };
         let name = self.searches.get(&id).and_then(|it| IssuedName::parse(it.address.name()));
         let is_conclusive =
-            name.is_none_or(|it| it.has_finished_if_absent(found.version, view.agreed_ms()));
+            name.is_none_or(|it| it.has_finished_if_absent(found.version, view.surely_past_ms()));
         match Entry::from_found(found) {
             Some(entry) if abandoned::is_overdue(&entry, view) => {
                 let tombstone = abandoned::cancel(DirectoryRequest::Put, &entry, traffic, view);
@@ -550,6 +550,6 @@ impl Search {
     /// What a name that has no partition answers, or `None` if the request creates one.
     fn answer(&self, request: &Request, view: View) -> Option<Result<Answer, Failure>> {
         let tombstone = self.tombstone.as_ref();
-        directory_tombstone::answer(request, tombstone, self.may_be_issued, view.agreed_ms())
+        directory_tombstone::answer(request, tombstone, self.may_be_issued, view.surely_past_ms())
     }
 }

@@ -67,6 +67,20 @@ fn a_zone_that_is_cut_off_issues_names_and_no_other_zone_does_so_for_it() -> Res
 }
 
 #[test]
+fn fast_clocks_finish_no_name_in_a_zone_that_has_no_agreed_time() -> Result<(), Violation> {
+    let mut cluster = cluster(LOCAL)?;
+    let zone = cluster.zone(ZoneId(0));
+    cluster.inflict(Harm::ClockJump(600_000).on(zone));
+    cluster.isolate(zone);
+    cluster.inflict_for(Harm::Kill.on(zone), 100);
+    cluster.wait(6000)?;
+    let (it, call) = cluster.draw_issue(LOCAL, HOME, 20_000);
+    assert_eq!(repeat(&mut cluster, HOME, it, &call)?, Version(1));
+    cluster.heal();
+    cluster.finish()
+}
+
+#[test]
 fn attempts_from_every_zone_race_and_make_one_partition() -> Result<(), Violation> {
     for lead_ms in (0..60).step_by(3) {
         let mut cluster = cluster(LOCAL)?;

@@ -85,7 +85,8 @@ impl Recovery {
                 let listing = decode(item)?;
                 let is_retired = listing.members.is_empty() && listing.lost_with.is_none();
                 let (its_keyspace, name) = (listing.address.keyspace(), listing.address.name());
-                let is_over = IssuedName::parse(name).is_some_and(|name| name.ends_ms() <= now_ms);
+                let is_over = self.caller.handle.has_agreed_time()
+                    && IssuedName::parse(name).is_some_and(|name| name.ends_ms() <= now_ms);
                 match name {
                     _ if **its_keyspace != *keyspace || is_retired || is_over => {}
                     name if is_registry(name) => registries.push(self.entry(listing)),
