@@ -111,7 +111,8 @@ async fn a_flood_is_refused_retryably_and_nothing_refused_is_applied() {
         assert!(result.is_ok() || began.elapsed() < PATIENCE - SHORT, "{result:?}");
         let result = result.map_err(|error| (error.reason(), error.fate()));
         met_bound |= is_paused && matches!(result, Err((Reason::Overloaded, Fate::Retry)));
-        if is_paused && timeout != PROBE {
+        // The first puts may succeed, since a process does not stop the moment that it is signalled.
+        if is_paused && result.is_err() && timeout != PROBE {
             is_paused = false;
             followers().for_each(|node| cluster.resume(node).unwrap());
         }
