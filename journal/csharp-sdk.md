@@ -26,6 +26,7 @@ elliptic-curve certificate, and `ECDsa.Create` is not implemented.
 | Accept any certificate | Anybody on the path could take the token. |
 | Install the authority in the machine's trust store | Every Mono program there would trust it for every host, and a player's device allows no such thing. |
 | Give clusters an RSA authority | It would change every cluster for one runtime's sake. We did not try whether Mono then accepts the nodes' certificates. |
+| Pin the hashes of the nodes' certificates | Every renewal and every new node would need a change to every client. |
 | Verify the one signature in the SDK (chosen) | It is cryptography by hand, against the rule to use libraries. |
 
 The exception is kept small. The authority signs nodes' certificates directly, so there is one signature, two dates and one name to check. The check handles no secret, and uses an addition
@@ -33,6 +34,14 @@ formula without special cases. The runtime still does all of TLS. The tests try 
 a node, out of date, and for another host. A client without `AuthorityPem`, as on a player's device, never reaches this code.
 
 Our first version knew only P-256, which we had assumed. The demo's authority was on P-384, and the SDK now takes both.
+
+A review then attacked the check. It forged nothing against a `ca.pem` that `edgeward certs` had made, but the first version accepted too much:
+
+- It took any certificate in `ca.pem` as an authority, even a node's, and it did not check that the key was on the curve.
+- It accepted a client's certificate or an intermediate's as a server's, and ignored the issuer's name and name constraints. These matter with an authority that signs other things too.
+- It accepted padded signatures, and it remembered refused certificates, so that a peer could fill its cache.
+
+All of these are fixed. The check should go as soon as the oldest runtime that we support can build an elliptic-curve chain.
 
 ## Mono's TLS makes most of the garbage
 

@@ -3,6 +3,7 @@ using System.Collections.Concurrent;
 using System.Collections.Generic;
 using System.Linq;
 using System.Net;
+using System.Security.Cryptography;
 using System.Security.Cryptography.X509Certificates;
 using System.Text;
 
@@ -16,84 +17,129 @@ namespace Edgeward.Net
     internal sealed class ClusterAuthority
     {
         private const string PemBegin = "-----BEGIN CERTIFICATE-----";
-        private const byte ExtensionsTag = 0xa3;
+        private const string KeyUsageOid = "2.5.29.15";
+        private const string SubjectAltNameOid = "2.5.29.17";
+        private const string BasicConstraintsOid = "2.5.29.19";
+        private const string NameConstraintsOid = "2.5.29.30";
+        private const string ExtendedKeyUsageOid = "2.5.29.37";
+        private const string ServerAuthOid = "1.3.6.1.5.5.7.3.1";
+        private const byte IntegerTag = 0x02;
+        private const byte BitStringTag = 0x03;
+        private const byte SequenceTag = 0x30;
         private const byte DnsNameTag = 0x82;
         private const byte IpAddressTag = 0x87;
+        private const int AlgorithmField = 2;
+        private const int IssuerField = 3;
+        private const int SubjectField = 5;
+        private const int PublicKeyField = 6;
         private const int MaxRemembered = 4096;
 
-        private static readonly byte[] SubjectAltNameOid = { 0x55, 0x1d, 0x11 };
+        private static readonly string[] KnownExtensions = { KeyUsageOid, SubjectAltNameOid, BasicConstraintsOid, ExtendedKeyUsageOid };
         private static readonly byte[] P256Oid = { 0x2a, 0x86, 0x48, 0xce, 0x3d, 0x03, 0x01, 0x07 };
         private static readonly byte[] P384Oid = { 0x2b, 0x81, 0x04, 0x00, 0x22 };
 
-        private readonly List<Verifier> _publicKeys;
+        private readonly List<Verifier> _authorities;
 
-        /// <summary>Whether each certificate has the authority's signature, which takes milliseconds to find out.</summary>
-        private readonly ConcurrentDictionary<Bytes, bool> _isSigned = new ConcurrentDictionary<Bytes, bool>();
+        /// <summary>The set of certificates that have the authority's signature, which takes milliseconds to find out.</summary>
+        private readonly ConcurrentDictionary<Bytes, bool> _signed = new ConcurrentDictionary<Bytes, bool>();
 
         public ClusterAuthority(string pem)
         {
             try
             {
-                _publicKeys = pem.Split(new[] { PemBegin }, StringSplitOptions.None).Skip(1)
-                    .Select(block => ReadPublicKey(Convert.FromBase64String(block.Split('-')[0]))).ToList();
+                _authorities = pem.Split(new[] { PemBegin }, StringSplitOptions.None).Skip(1)
+                    .Select(block => ReadAuthority(Convert.FromBase64String(block.Split('-')[0]))).ToList();
             }
-            catch (Exception malformed) when (malformed is FormatException || malformed is ArgumentException)
+            catch (Exception failure) when (IsMalformed(failure))
             {
-                throw new ArgumentException("The authority must be the text of a cluster's ca.pem.", malformed);
+                throw new ArgumentException("The authority must be the text of a cluster's ca.pem. " + failure.Message, failure);
             }
-            if (_publicKeys.Count == 0) throw new ArgumentException("The authority must be the text of a cluster's ca.pem.");
+            if (_authorities.Count == 0) throw new ArgumentException("The authority must be the text of a cluster's ca.pem.");
         }
 
-        private delegate bool Verifier(byte[] message, byte[] r, byte[] s);
+        private delegate bool Verifier(DerValue signed, byte[] r, byte[] s);
 
-        /// <summary>Whether the certificate is this authority's, is valid at this time, and names this host.</summary>
-        public bool HasIssued(X509Certificate certificate, string host, DateTime utcNow)
+        /// <summary>Whether the certificate is this authority's, is for a server, is valid at this time, and names this host.</summary>
+        public bool HasIssued(byte[] der, string host, DateTime utcNow)
         {
-            if (certificate == null) return false;
-            byte[] der = certificate.GetRawCertData();
+            if (der == null) return false;
             try
             {
-                if (_isSigned.Count > MaxRemembered) _isSigned.Clear();
-                if (!_isSigned.GetOrAdd(der, key => IsSigned(der))) return false;
-                using (var parsed = new X509Certificate2(der))
+                if (!_signed.ContainsKey(der))
                 {
-                    return parsed.NotBefore.ToUniversalTime() <= utcNow && utcNow <= parsed.NotAfter.ToUniversalTime() && Names(der, host);
+                    if (!IsSigned(der)) return false;
+                    if (_signed.Count >= MaxRemembered) _signed.Clear();
+                    _signed[der] = true;
+                }
+                using (var certificate = new X509Certificate2(der))
+                {
+                    return certificate.NotBefore.ToUniversalTime() <= utcNow && utcNow <= certificate.NotAfter.ToUniversalTime()
+                        && IsForServer(certificate) && Names(certificate, host);
                 }
             }
-            catch (Exception malformed) when (malformed is FormatException || malformed is ArgumentException)
+            catch (Exception failure) when (IsMalformed(failure))
             {
                 return false;
             }
         }
 
-        private static List<DerValue> Fields(byte[] certificate) => DerValue.Parse(certificate).Children[0].Children;
+        private static bool IsMalformed(Exception failure) =>
+            failure is FormatException || failure is ArgumentException || failure is CryptographicException;
 
-        private static Verifier ReadPublicKey(byte[] certificate)
+        private static Verifier ReadAuthority(byte[] der)
         {
-            List<DerValue> keyInfo = Fields(certificate)[6].Children;
-            byte[] oid = keyInfo[0].Children[1].Content, key = keyInfo[1].Content.Skip(1).ToArray();
+            List<DerValue> fields = DerValue.Parse(der).Children[0].Children, keyInfo = fields[PublicKeyField].Children;
+            byte[] oid = keyInfo[0].Children.ElementAtOrDefault(1)?.Content ?? new byte[0], key = keyInfo[1].Content.Skip(1).ToArray();
             EllipticCurve curve = oid.SequenceEqual(P256Oid) ? EllipticCurve.P256 : oid.SequenceEqual(P384Oid) ? EllipticCurve.P384 : null;
-            if (curve == null) throw new FormatException("Its key is on neither P-256 nor P-384.");
-            return (message, r, s) => curve.Verify(key, message, r, s);
+            if (curve == null || !curve.Contains(key)) throw new FormatException("Its key is not an uncompressed point of P-256 or P-384.");
+            using (var certificate = new X509Certificate2(der))
+            {
+                if (!IsAuthority(certificate)) throw new FormatException("It holds a certificate that is not an authority's.");
+                if (certificate.Extensions[NameConstraintsOid] != null) throw new FormatException("It has name constraints, which the SDK cannot enforce.");
+            }
+            byte[] name = fields[SubjectField].Encoded;
+            return (signed, r, s) => signed.Children[IssuerField].Encoded.SequenceEqual(name) && curve.Verify(key, signed.Encoded, r, s);
         }
 
-        private static bool Names(byte[] certificate, string host)
+        private static bool IsAuthority(X509Certificate2 certificate) =>
+            certificate.Extensions.OfType<X509BasicConstraintsExtension>().Any(constraints => constraints.CertificateAuthority);
+
+        private static bool IsForServer(X509Certificate2 certificate) =>
+            !IsAuthority(certificate)
+            && certificate.Extensions.Cast<X509Extension>().All(extension => !extension.Critical || KnownExtensions.Contains(extension.Oid.Value))
+            && certificate.Extensions.OfType<X509EnhancedKeyUsageExtension>()
+                .All(extension => extension.EnhancedKeyUsages.Cast<Oid>().Any(usage => usage.Value == ServerAuthOid));
+
+        private static bool Names(X509Certificate2 certificate, string host)
         {
-            IEnumerable<DerValue> names = Fields(certificate).Where(field => field.Tag == ExtensionsTag)
-                .SelectMany(field => field.Children[0].Children).Select(extension => extension.Children)
-                .Where(extension => extension[0].Content.SequenceEqual(SubjectAltNameOid))
-                .SelectMany(extension => extension.Last().Children[0].Children);
+            X509Extension extension = certificate.Extensions[SubjectAltNameOid];
+            if (extension == null) return false;
+            List<DerValue> names = DerValue.Parse(extension.RawData).Children;
             return IPAddress.TryParse(host, out IPAddress address)
                 ? names.Any(name => name.Tag == IpAddressTag && name.Content.SequenceEqual(address.GetAddressBytes()))
                 : names.Any(name => name.Tag == DnsNameTag && host.Equals(Encoding.ASCII.GetString(name.Content), StringComparison.OrdinalIgnoreCase));
         }
 
-        /// <summary>The authority's key decides how it is checked, whatever algorithm the certificate claims.</summary>
-        private bool IsSigned(byte[] certificate)
+        private static byte[] ReadPositive(DerValue integer)
         {
-            List<DerValue> parts = DerValue.Parse(certificate).Children;
-            List<DerValue> signature = DerValue.Parse(parts[2].Content.Skip(1).ToArray()).Children;
-            return _publicKeys.Any(verify => verify(parts[0].Encoded, signature[0].Content, signature[1].Content));
+            byte[] digits = integer.Content;
+            bool isShortest = digits.Length > 0 && (digits[0] != 0 || (digits.Length > 1 && digits[1] >= 0x80));
+            return integer.Tag == IntegerTag && isShortest && digits[0] < 0x80 ? digits : throw new FormatException("A number is not positive, or is padded.");
+        }
+
+        /// <summary>
+        /// The authority's key decides how it is checked, whatever algorithm the certificate claims. What the signature does not cover
+        /// must have its one correct form, so that the runtime cannot read other contents into the same bytes.
+        /// </summary>
+        private bool IsSigned(byte[] der)
+        {
+            DerValue whole = DerValue.Parse(der);
+            List<DerValue> parts = whole.Children;
+            if (whole.Tag != SequenceTag || parts.Count != 3 || parts[2].Tag != BitStringTag || parts[2].Content.FirstOrDefault() != 0) return false;
+            if (!parts[1].Encoded.SequenceEqual(parts[0].Children[AlgorithmField].Encoded)) return false;
+            DerValue signature = DerValue.Parse(parts[2].Content.Skip(1).ToArray());
+            List<byte[]> numbers = signature.Children.ConvertAll(ReadPositive);
+            return signature.Tag == SequenceTag && numbers.Count == 2 && _authorities.Any(verify => verify(parts[0], numbers[0], numbers[1]));
         }
 
         /// <summary>One tag, length and content of ASN.1's encoding.</summary>
@@ -109,6 +155,7 @@ namespace Edgeward.Net
                 _headBytes = 2 + lengthBytes;
                 if (length >= 0x80) length = bytes.Skip(offset + 2).Take(lengthBytes).Aggregate(0, (sum, next) => sum << 8 | next);
                 if (lengthBytes > 2 || _headBytes + length > bytes.Length - offset) throw new FormatException("A value is cut short.");
+                if (_headBytes != (length < 0x80 ? 2 : length < 0x100 ? 3 : 4) || bytes[offset + 1] == 0x80) throw new FormatException("A length is not in its shortest form.");
                 Encoded = new ArraySegment<byte>(bytes, offset, _headBytes + length).ToArray();
             }
 
@@ -128,7 +175,11 @@ namespace Edgeward.Net
                 }
             }
 
-            public static DerValue Parse(byte[] bytes) => new DerValue(bytes, 0);
+            public static DerValue Parse(byte[] bytes)
+            {
+                var value = new DerValue(bytes, 0);
+                return value.Encoded.Length == bytes.Length ? value : throw new FormatException("Something follows a value.");
+            }
         }
     }
 }

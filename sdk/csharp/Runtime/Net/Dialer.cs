@@ -38,7 +38,7 @@ namespace Edgeward.Net
                     if (node.Scheme == Uri.UriSchemeHttps)
                     {
                         tls = new SslStream(raw, false, (sender, certificate, chain, errors) =>
-                            _authority?.HasIssued(certificate, node.DnsSafeHost, DateTime.UtcNow) ?? errors == SslPolicyErrors.None);
+                            _authority?.HasIssued(certificate?.GetRawCertData(), node.DnsSafeHost, DateTime.UtcNow) ?? errors == SslPolicyErrors.None);
                         await tls.AuthenticateAsClientAsync(node.DnsSafeHost, null, SslProtocols.Tls12, false).ConfigureAwait(false);
                     }
                     return await exchange(new HttpConnection(node, raw, (Stream)tls ?? raw)).ConfigureAwait(false);

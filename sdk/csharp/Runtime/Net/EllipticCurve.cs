@@ -30,8 +30,10 @@ namespace Edgeward.Net
             y: "3617de4a96262c6f5d9e98bf9292dc29f8f41dbd289a147ce9da3113b5f0b8c00a60b1ce1d7e819d7a431d7c90ea0e5f");
 
         private const int A = -3;
+        private const byte Uncompressed = 4;
 
         private readonly Func<HashAlgorithm> _createHash;
+        private readonly int _size;
         private readonly BigInteger _prime;
         private readonly BigInteger _order;
         private readonly BigInteger _threeB;
@@ -40,28 +42,36 @@ namespace Edgeward.Net
         private EllipticCurve(Func<HashAlgorithm> createHash, string prime, string order, string b, string x, string y)
         {
             _createHash = createHash;
+            _size = prime.Length / 2;
             _prime = Hex(prime);
             _order = Hex(order);
             _threeB = 3 * Hex(b);
             _generator = new Point(Hex(x), Hex(y), 1);
         }
 
-        /// <summary>The key is a trusted, uncompressed point, and the hash is the one of the curve's size. Numbers are big-endian.</summary>
+        /// <summary>Whether the key is an uncompressed point of this curve. The order is prime, so any such point is a valid key.</summary>
+        public bool Contains(byte[] publicKey)
+        {
+            if (publicKey.Length != 1 + 2 * _size || publicKey[0] != Uncompressed) return false;
+            Point key = ToPoint(publicKey);
+            return key.X < _prime && key.Y < _prime && Reduce(3 * (key.Y * key.Y - key.X * key.X * key.X - A * key.X) - _threeB).IsZero;
+        }
+
+        /// <summary>The curve must contain the key, and the hash is the one of the curve's size. Numbers are big-endian.</summary>
         public bool Verify(byte[] publicKey, byte[] message, byte[] rBytes, byte[] sBytes)
         {
             BigInteger r = Unsigned(rBytes), s = Unsigned(sBytes);
             if (r.IsZero || s.IsZero || r >= _order || s >= _order) return false;
             byte[] hash;
             using (HashAlgorithm algorithm = _createHash()) hash = algorithm.ComputeHash(message);
-            int size = hash.Length;
-            var key = new Point(Unsigned(publicKey.Skip(1).Take(size)), Unsigned(publicKey.Skip(1 + size)), 1);
+            Point key = ToPoint(publicKey);
             BigInteger inverse = Invert(s, _order);
             BigInteger u1 = Unsigned(hash) * inverse % _order, u2 = r * inverse % _order;
 
             // This is u1 * generator + u2 * key.
             Point[] addends = { null, _generator, key, Add(_generator, key) };
             var sum = new Point(0, 1, 0);
-            for (int bit = 8 * size - 1; bit >= 0; bit--)
+            for (int bit = 8 * _size - 1; bit >= 0; bit--)
             {
                 sum = Add(sum, sum);
                 Point addend = addends[((u1 >> bit).IsEven ? 0 : 1) + ((u2 >> bit).IsEven ? 0 : 2)];
@@ -75,6 +85,8 @@ namespace Edgeward.Net
         private static BigInteger Unsigned(IEnumerable<byte> bigEndian) => new BigInteger(bigEndian.Reverse().Concat(new byte[1]).ToArray());
 
         private static BigInteger Invert(BigInteger value, BigInteger prime) => BigInteger.ModPow(value, prime - 2, prime);
+
+        private Point ToPoint(byte[] key) => new Point(Unsigned(key.Skip(1).Take(_size)), Unsigned(key.Skip(1 + _size)), 1);
 
         /// <summary>The complete formula of Renes, Costello and Batina (2016), which has no special cases.</summary>
         private Point Add(Point p, Point q)
