@@ -175,8 +175,10 @@ impl Pass {
         if count(&partitions.table()[index], &mut self.stats, view) {
             partitions.usage_mut().set_stats_stale(true);
         }
+        // A drain waits for every replica that missed its partition's end, so those cannot take turns.
+        let is_awaited = purpose.tidy && !view.topology().is_active(view.me().node);
         let visit = Visit {
-            check_leader: purpose.to_check.contains(&index.0),
+            check_leader: is_awaited || purpose.to_check.contains(&index.0),
             register_with: &purpose.register_with,
             register_all: purpose.register_all,
         };

@@ -195,6 +195,28 @@ fn a_replica_that_returns_after_the_name_was_forgotten_cannot_revive_it() -> Res
 }
 
 #[test]
+fn a_drain_does_not_wait_for_matches_that_retired_while_its_zone_was_away() -> Result<(), Violation>
+{
+    let mut plan = Plan::calm([4, 3, 1], &[Tolerance::REGIONAL]);
+    (plan.settings.placement.follow, plan.result_ttl_ms) = (false, 2000);
+    let mut cluster = Cluster::start(plan)?;
+    let matches = (0..100).map(|_| cluster.issue(Tolerance::REGIONAL, HOME, HOUR_MS));
+    let matches = matches.collect::<Result<Vec<_>, _>>()?;
+    let zone = cluster.zone(ZoneId(1));
+    assert!(cluster.holders(matches[0]).contains(AWAY));
+    cluster.inflict(Harm::Kill.on(zone));
+    matches.iter().try_for_each(|it| cluster.delete(*it).map(drop))?;
+    zone.iter().try_for_each(|node| cluster.drain(node))?;
+    cluster.wait(17_000)?;
+    cluster.heal();
+    cluster.wait(25_000)?;
+    let replicas = matches.iter().filter_map(|it| cluster.replica(AWAY, *it));
+    let members = replicas.flat_map(|it| it.acceptor().intents().floor().configuration.members());
+    assert_eq!(members.filter(|it| it.node == AWAY).count(), 0);
+    Ok(())
+}
+
+#[test]
 fn a_node_that_has_forgotten_only_other_names_can_still_become_a_member() -> Result<(), Violation> {
     let mut cluster = cluster(LOCAL)?;
     let it = cluster.issue(LOCAL, AWAY, 4000)?;
