@@ -272,6 +272,12 @@ impl Peer {
         if self.place.is_removed || header.from != self.member {
             return false;
         }
+        let was_only_late = self.is_down()
+            && self.run_id() == Some(header.run_id)
+            && self.report.health != Health::Unwell
+            && now - self.verdict.since < timeouts::STALL;
+        // After a false alarm it is not treated as a node that has just come back.
+        self.verdict.has_failed &= !was_only_late || header.health == Health::Unwell;
         if self.run_id() != Some(header.run_id) {
             // A higher boot count proves a restart. Otherwise there is no telling a late frame from
             // a new process, so the one that is speaking keeps the name until it falls silent.

@@ -1,5 +1,6 @@
 //! A link that fails between two zones or two sites is routed round, and deposes nobody.
 
+use edgeward_node::Operation;
 use edgeward_sim::{BadLink, Cluster, Harm, Nodes, Plan, Rare, Violation, Way};
 use edgeward_topology::{NodeId, Tolerance, ZoneId};
 
@@ -91,5 +92,17 @@ fn a_second_zone_is_given_up_only_if_its_detour_lasts_and_is_taken_back_afterwar
     cluster.heal();
     cluster.wait(20_000)?;
     assert!(is_second(&cluster));
+    cluster.finish()
+}
+
+/// A detour that is found a moment too late looks like this, and so does a pause of the leader.
+#[test]
+fn a_false_alarm_does_not_make_a_move_fail() -> Result<(), Violation> {
+    let mut cluster = cluster(96)?;
+    let (_, far) = zones(&cluster);
+    cluster.inflict_for(Harm::Cut(cluster.all(), Way::Both).on(far), 400);
+    cluster.wait(700)?;
+    let moved = cluster.ask(NodeId(0), 1, Operation::Move { site: "z1-s0".into(), id: None })?;
+    assert!(moved.is_ok(), "{moved:?}");
     cluster.finish()
 }
