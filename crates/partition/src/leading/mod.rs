@@ -280,9 +280,8 @@ impl Leading {
             self.generation.resolve_doubt(core, env);
         }
         // Expiry cannot wait for its timer, by which time the head would have been dropped again.
-        if self.expiry.is_due(env.view()) {
-            self.expiry.on_timer(&mut self.generation, core, env);
-        }
+        // If the clock has been set back meanwhile, this sets the timer again.
+        self.expiry.on_timer(&mut self.generation, core, env);
         self.watchers.on_change(&mut self.generation, &mut self.large_answers, core, env);
         self.on_progress(core, env);
     }

@@ -302,3 +302,19 @@ fn a_retry_finishes_a_regional_birth_whose_whole_zone_died_at_any_step() -> Resu
     }
     Ok(())
 }
+
+#[test]
+fn a_match_ends_although_the_clock_went_back_while_its_head_was_read() -> Result<(), Violation> {
+    let alone = Tolerance { f_d: 0, f_z: 0 };
+    let mut plan = Plan::calm([1, 1, 1], &[alone]);
+    (plan.settings.cache_bytes, plan.result_ttl_ms) = (0, 3000);
+    let mut cluster = Cluster::start(plan)?;
+    let end_ms = cluster.now_ms() + 2000;
+    cluster.issue(alone, HOME, 2000)?;
+    cluster.wait(end_ms - 100 - cluster.now_ms())?;
+    cluster.inflict_for(Harm::StalledPageReads.on(HOME), 300);
+    cluster.wait(150)?;
+    cluster.inflict_for(Harm::ClockJump(-1500).on(HOME), 400);
+    cluster.wait(1000)?;
+    cluster.await_forgetting()
+}
