@@ -59,7 +59,7 @@ func (j *judge) finishes() {
 	for _, a := range j.Attempts {
 		version, isRead := readAt(a)
 		if a.Failed(pb.Reason_REASON_FINISHED) {
-			j.require(Finishes, mayBeOver(a.End), "%v, before its end at %d", a, j.Match.EndsAtMs)
+			j.require(Finishes, mayBeOver(a.End) || j.cameTooLate(a), "%v, before its end at %d", a, j.Match.EndsAtMs)
 			refusedRead, refusedWrite = refusedRead || a.Call.GetGet() != nil, refusedWrite || a.Call.GetTransact() != nil
 		} else if isRead || a.Reply.GetLocation() != nil {
 			// Its first transaction made version one, so zero is an empty partition under its name.
@@ -86,6 +86,13 @@ func (j *judge) finishes() {
 		j.require(Finishes, watch.Gone || watch.Finished != 0 && mayBeOver(watch.Finished), "a watch ended as finished at %v", watch.Finished)
 		j.lastChanges(watch)
 	}
+}
+
+// cameTooLate tells whether an attempt at issuing outlived its request ID, and no other got a name. The name
+// can then never be issued, and the .proto calls such a name finished too.
+func (j *judge) cameTooLate(a *record.Attempt) bool {
+	w := j.writes[string(a.Call.GetIssuePartition().GetRequestId())]
+	return w != nil && w.result == nil && j.mayForget(w, a.End)
 }
 
 // ending says from when a deletion may have applied, by when the match was known to have finished, and

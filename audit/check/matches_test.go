@@ -60,6 +60,14 @@ func newMatch() *match {
 	return m
 }
 
+// refusedAt leaves only one attempt at issuing, which is told at some time that the match has finished.
+func refusedAt(at time.Duration) func(*match) {
+	return func(m *match) {
+		m.reissue.Reply, m.reissue.End = finished(), at
+		m.Attempts, m.Watches, m.Name, m.listed = m.Attempts[1:2], nil, m.Match.Prefix, []string{m.Match.Prefix}
+	}
+}
+
 func TestMatches(t *testing.T) {
 	judge := func(v *Verdict, m *match) {
 		Finished(v, m.Partition, nil)
@@ -79,6 +87,12 @@ func TestMatches(t *testing.T) {
 			for _, a := range m.Attempts[:2] {
 				a.Reply.GetIssued().EndsAtMs = m.Match.EndsAtMs
 			}
+		}},
+		{"it is never issued, since its ID has expired", sound, refusedAt(record.UsualResults)},
+		{"it is refused before that", Finishes, refusedAt(time.Minute)},
+		{"it was issued, and a late retry is told that it has finished", Finishes, func(m *match) {
+			m.reissue.Reply, m.reissue.End = finished(), record.UsualResults
+			m.deletion.Start, m.deletion.End = time.Hour, time.Hour
 		}},
 		{"it reads as empty", Finishes, func(m *match) { m.lateRead.Reply = &pb.Reply{Response: &pb.Reply_Get{Get: &pb.GetResponse{}}} }},
 		{"its old data is read", Finishes, func(m *match) { m.lateRead.Reply = m.read.Reply }},
