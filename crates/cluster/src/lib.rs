@@ -40,8 +40,8 @@ pub use output::Output;
 pub use past::Past;
 pub use peers::{Detector, Liveness, OwnPauses, Peer, PeerChange, Relay, Route};
 pub use placement::{
-    Demand, Placer, Profile, Quota, Rule, SATURATED_US, SETTLE, Target, Wish, able_successors,
-    first_floor, founding_floors, is_lost, is_repair_urgent, place, registrars, regroup,
+    Demand, Placer, Profile, Quota, Rule, SATURATED_US, SETTLE, Target, Wish, first_floor,
+    first_successor, founding_floors, is_lost, is_repair_urgent, place, registrars, regroup,
     successors, too_few_nodes, unavailable,
 };
 pub use report::{

@@ -164,10 +164,6 @@ impl Role {
         if let Some(how) = self.leading_mut().and_then(|leading| leading.on_timer(core, env)) {
             self.step_down(how, core, env);
         }
-        if let Some(election) = self.election_mut() {
-            election.on_timer(core, env);
-            self.take_output(core, env);
-        }
         self.check_leader(core, env);
     }
 
@@ -176,11 +172,6 @@ impl Role {
         let (snapshots, replica) = core.snapshots_mut();
         snapshots.on_lost(peers, replica, env);
         self.resend(peers, core, env);
-        if let Some(election) = self.election_mut() {
-            election.on_lost(peers, core, env);
-            self.take_output(core, env);
-            self.check_leader(core, env);
-        }
     }
 
     pub(crate) fn on_sweep(&mut self, visit: Visit, core: &mut Core, env: &mut Env) {

@@ -399,22 +399,21 @@ pub fn successors(
     members.filter(move |member| Some(*member) != last_leader).chain(last_leader)
 }
 
-/// The members that could lead once `last_leader` no longer does, in the order in which they campaign.
-/// Every node can work that out, so requests go straight to the first.
-pub fn able_successors(
+/// The member that campaigns first once `last_leader` no longer leads. Every node can work that out,
+/// so requests go straight to it.
+pub fn first_successor(
     configuration: &Configuration,
     id: PartitionId,
     last_leader: Option<NodeId>,
     view: View,
-) -> impl Iterator<Item = Member> {
+) -> Option<Member> {
     let last_leader = configuration.members().iter().find(|it| Some(it.node) == last_leader);
-    let can_commit = move |member: &Member| {
+    let can_commit = |member: &Member| {
         let mut groups = configuration.data_groups();
         groups.any(|group| group.contains(member) && is_majority(group, |it| view.is_up(it)))
     };
-    successors(configuration, id, last_leader.copied()).filter(move |it| {
-        !view.has_failed(*it) && !view.peers().is_leaving(it.node) && can_commit(it)
-    })
+    successors(configuration, id, last_leader.copied())
+        .find(|it| !view.has_failed(*it) && !view.peers().is_leaving(it.node) && can_commit(it))
 }
 
 fn rotated<T: Copy>(items: &[T], hash: u64) -> impl Iterator<Item = T> + use<'_, T> {

@@ -18,7 +18,7 @@ pub(crate) use copysets::partners;
 pub use demand::Demand;
 pub use first_floors::{first_floor, founding_floors};
 pub use groups::{
-    Placer, SETTLE, able_successors, is_lost, is_repair_urgent, regroup, successors, too_few_nodes,
+    Placer, SETTLE, first_successor, is_lost, is_repair_urgent, regroup, successors, too_few_nodes,
     unavailable,
 };
 pub use place::{Profile, Target, Wish, place};

@@ -14,14 +14,13 @@ use std::time::Duration;
 use edgeward_cluster::{Instant, Phase, SETTLING_GRACE, View, regroup, timeouts};
 use edgeward_paxos::{Ballot, Configuration, Form, Member, is_majority};
 use edgeward_schema::{Pace, PreVoteReply, Reason};
-use edgeward_topology::NodeId;
 use rand::Rng;
 
 use parked::Parked;
 use pre_vote::Round;
 pub(crate) use pre_vote::reply;
 pub(crate) use situation::{Situation, Trouble, failed_leader, monitor_leader, successor};
-use situation::{has_lost_disk, may_wait_for_leader, own_configuration, own_group, round_trip};
+use situation::{may_wait_for_leader, own_configuration, own_group, round_trip};
 
 use crate::core::Core;
 use crate::effect::{DirectoryTask, Effect, RequestKey};
@@ -127,9 +126,6 @@ impl Election {
             (Trouble::Campaigning, _) => self.advance_campaign(core, env),
             (_, Step::Queued { is_awaited }) if *is_awaited || self.parked.is_empty() => {}
             (_, Step::Queued { .. }) => self.queue(core, env),
-            (_, Step::PreVoting(round)) if round.has_lost_rival(env.view()) => {
-                self.queue(core, env)
-            }
             (_, Step::Waiting | Step::PreVoting(_)) => self.queue_if_due(core, env),
         }
     }
@@ -152,7 +148,7 @@ impl Election {
             (None, _) => {}
         }
         let rival = self.other_candidate(core, view);
-        self.restart(Step::PreVoting(Round::new(env.rng().random(), rival, view)), env);
+        self.restart(Step::PreVoting(Round::new(env.rng().random(), view.me(), rival)), env);
         self.advance_pre_vote(core, env);
     }
 
@@ -169,26 +165,6 @@ impl Election {
         let objects = reply.is_candidate && !is_sender;
         round.count(from, objects, reply.leader, core.intents().floor().ballot);
         true
-    }
-
-    /// Asks these peers again, if the pre-vote that is under way lacks their votes. The caller must
-    /// then take the replica's output.
-    pub(crate) fn on_lost(&mut self, peers: &[NodeId], core: &mut Core, env: &mut Env) {
-        if let Step::PreVoting(round) = &mut self.step {
-            round.on_lost(peers);
-            self.advance_pre_vote(core, env);
-        }
-    }
-
-    /// Asks those that object to the pre-vote again, if that is due. The caller must then take the
-    /// replica's output.
-    pub(crate) fn on_timer(&mut self, core: &mut Core, env: &mut Env) {
-        if self.objections_due(core, env.view()).is_some_and(|at| env.now() >= at)
-            && let Step::PreVoting(round) = &mut self.step
-        {
-            round.doubt_objections(env.now());
-            self.advance_pre_vote(core, env);
-        }
     }
 
     /// The leader itself has answered the pre-vote.
@@ -258,7 +234,7 @@ impl Election {
         rival.inspect(|rival| env.monitor(rival.node, Pace::Fast));
         let due = self.since + self.patience(rival, core, env.view());
         if env.now() < due {
-            return env.wake(due.min(self.objections_due(core, env.view()).unwrap_or(due)));
+            return env.wake(due);
         }
         if matches!(self.step, Step::PreVoting(_)) {
             self.fail(core, env);
@@ -300,15 +276,6 @@ impl Election {
         }
         let is_pressing = is_awaited && self.seen.trouble() == Trouble::Leaderless;
         idle + self.timeout(is_pressing, core, view)
-    }
-
-    /// When to ask those that object again. A voter may still hear a failed leader for as long as its
-    /// margin lasts, and a partition that has lost a disk cannot spare an election timeout for that.
-    fn objections_due(&self, core: &Core, view: View) -> Option<Instant> {
-        let Step::PreVoting(round) = &self.step else { return None };
-        let margin = || view.margin(core.intents().newest().1.members());
-        (round.is_overruled() && has_lost_disk(core, view))
-            .then(|| round.asked_at() + timeouts::cohort_pre_vote(margin()))
     }
 
     fn is_first_attempt(&self) -> bool {

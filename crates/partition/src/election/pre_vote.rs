@@ -2,13 +2,11 @@
 //!
 //! Its replies tell the asker of newer floors, and of a leader that others can still hear.
 
-use edgeward_cluster::{Instant, View};
+use edgeward_cluster::View;
 use edgeward_paxos::{Ballot, Configuration, Member};
 use edgeward_schema::{KnownLeader, PreVote, PreVoteReply};
-use edgeward_topology::NodeId;
 
 use crate::core::Core;
-use crate::effect::Effect;
 use crate::env::Env;
 
 /// One attempt. The asker itself counts as asked, and as a voter.
@@ -16,27 +14,14 @@ pub(super) struct Round {
     /// Drawn at random, and repeated by the replies.
     number: u32,
     asked: Vec<Member>,
-    /// When it began, or last asked those that object again.
-    asked_at: Instant,
     voters: Vec<Member>,
-    objections: Vec<Objection>,
-}
-
-/// A leader that somebody still hears, or a candidate that may be about to win.
-struct Objection {
-    by: Member,
-    rival: Member,
+    /// Leaders that voters still hear, and candidates that may be about to win.
+    objections: Vec<Member>,
 }
 
 impl Round {
-    pub(super) fn new(number: u32, rival: Option<Member>, view: View) -> Self {
-        let (me, asked_at) = (view.me(), view.now());
-        let objections = Vec::from_iter(rival.map(|rival| Objection { by: me, rival }));
-        Self { number, asked: vec![me], asked_at, voters: vec![me], objections }
-    }
-
-    pub(super) fn asked_at(&self) -> Instant {
-        self.asked_at
+    pub(super) fn new(number: u32, me: Member, rival: Option<Member>) -> Self {
+        Self { number, asked: vec![me], voters: vec![me], objections: Vec::from_iter(rival) }
     }
 
     pub(super) fn is_answered_by(&self, reply: &PreVoteReply) -> bool {
@@ -51,17 +36,10 @@ impl Round {
     /// depose it (Raft thesis, 9.6). If that leader itself grants the pre-vote, it no longer leads,
     /// and the voter's report is ignored.
     pub(super) fn is_overruled(&self) -> bool {
-        self.objections.iter().any(|it| !self.has_voted(it.rival))
+        self.objections.iter().any(|leader| !self.has_voted(*leader))
     }
 
-    /// Whether the asker itself objects, for a candidate that has gone down since.
-    pub(super) fn has_lost_rival(&self, view: View) -> bool {
-        let mut own = self.objections.iter().filter(|it| it.by == view.me());
-        own.any(|it| !self.has_voted(it.rival) && !view.is_up(it.rival))
-    }
-
-    /// Counts a reply, in place of any earlier one. `from` objects instead of voting if it is a
-    /// candidate that must be let finish.
+    /// Counts a reply. `from` objects instead of voting if it is a candidate that must be let finish.
     pub(super) fn count(
         &mut self,
         from: Member,
@@ -69,24 +47,13 @@ impl Round {
         leader: Option<KnownLeader>,
         floor: Ballot,
     ) {
-        self.voters.retain(|it| *it != from);
-        self.voters.extend((!objects).then_some(from));
-        self.objections.retain(|it| it.by != from);
+        if objects {
+            self.objections.push(from);
+        } else {
+            self.voters.push(from);
+        }
         // A leader below the floor has finished. It may be no member now, and so never be asked.
-        let leader = leader.filter(|it| it.ballot >= floor).map(|it| it.member);
-        let rivals = objects.then_some(from).into_iter().chain(leader);
-        self.objections.extend(rivals.map(|rival| Objection { by: from, rival }));
-    }
-
-    /// Those of these peers that have not voted are to be asked again.
-    pub(super) fn on_lost(&mut self, peers: &[NodeId]) {
-        self.asked.retain(|it| self.voters.contains(it) || !peers.contains(&it.node));
-    }
-
-    /// Those that object are to be asked again.
-    pub(super) fn doubt_objections(&mut self, now: Instant) {
-        self.asked.retain(|member| self.objections.iter().all(|it| it.by != *member));
-        self.asked_at = now;
+        self.objections.extend(leader.filter(|it| it.ballot >= floor).map(|it| it.member));
     }
 
     /// Asks the members of the live intents that have not been asked, or `only` some of them.
@@ -100,7 +67,6 @@ impl Round {
                 env.send_pre_vote(member.node, PreVote::Question { number, promised, intents });
             }
         }
-        env.push(Effect::AwaitsAnswers);
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use edgeward_cluster::{View, able_successors};
+use edgeward_cluster::{View, first_successor};
 use edgeward_paxos::{Ballot, Configuration, Member};
 use edgeward_schema::{Pace, SYSTEM_KEYSPACE};
 
@@ -90,14 +90,10 @@ pub(crate) fn failed_leader(core: &Core, view: View) -> Option<Member> {
     core.last_leader(view).map(|known| known.member).filter(|it| view.has_failed(*it))
 }
 
-/// The first successor, as far as this replica knows. A member that is only now replacing a lost disk
-/// is passed over. It would have to fetch the state first, and may not have heard of the partition.
+/// The first successor, as far as this replica knows.
 pub(crate) fn successor(core: &Core, view: View) -> Option<Member> {
     let last_leader = core.known_leader().map(|known| known.member.node);
-    let (own, floor) = (own_configuration(core, view.me())?, &core.intents().floor().configuration);
-    let has_lost_disk = has_lost_disk(core, view);
-    let able = able_successors(own, core.id(), last_leader, view);
-    able.min_by_key(|member| has_lost_disk && !floor.holds_data(*member))
+    first_successor(own_configuration(core, view.me())?, core.id(), last_leader, view)
 }
 
 /// Whether the leader is only silent, and nothing is lost by waiting for it while no request does.
@@ -109,11 +105,7 @@ pub(super) fn may_wait_for_leader(core: &Core, view: View) -> bool {
         && core.descriptor().keyspace != SYSTEM_KEYSPACE
         && (intents.above().is_empty() && !core.replica().has_handed_off())
         && intents.floor().configuration.is_replication_quorum(is_up)
-        && !has_lost_disk(core, view)
-}
-
-pub(super) fn has_lost_disk(core: &Core, view: View) -> bool {
-    Priority::of(core.intents(), view) >= Priority::DiskLost
+        && Priority::of(intents, view) < Priority::DiskLost
 }
 
 /// A data member monitors the leader's group closely, since that holds the first successors. Once a

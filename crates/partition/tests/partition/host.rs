@@ -2,14 +2,10 @@
 
 use std::time::Duration;
 
-use edgeward_cluster::{
-    Cluster, Instant, Now, Past, Phase, Quota, Route, Settings, first_floor, ms,
-};
-use edgeward_partition::{Effect, Effects, Env, Input, Partition, RequestKey, ShardView, Visit};
+use edgeward_cluster::{Cluster, Instant, Now, Past, Phase, Quota, Settings, first_floor, ms};
+use edgeward_partition::{Effect, Effects, Env, Input, Partition, RequestKey, ShardView};
 use edgeward_paxos::{Ballot, Configuration, Member, Message, Outbox, Replica};
-use edgeward_schema::{
-    Address, Answer, Failure, Header, Health, Lane, Operation, Pace, PeerMessage, Position, Request,
-};
+use edgeward_schema::{Address, Answer, Failure, Lane, Operation, PeerMessage, Position, Request};
 use edgeward_storage::Lsn;
 use edgeward_topology::{NodeId, Topology, TopologyFile};
 use rand::SeedableRng;
@@ -93,16 +89,6 @@ impl Host {
             PeerMessage::SnapshotStep(_, step) => self.handle(Input::Snapshot(from, *step)),
             _ => {}
         }
-    }
-
-    /// A peer says which disk it has and how it is, and a sweep follows.
-    pub(crate) fn hear_of(&mut self, from: Member, health: Health) {
-        let incarnation_number = from.incarnation.0.into();
-        let header = Header { from, run_id: 1, sequence: 1, health, ..Header::default() };
-        let header = Header { incarnation_number, incarnations_checksum: 1, ..header };
-        self.cluster.monitor(from.node, Pace::Fast);
-        self.cluster.on_frame(&header, &[], Route::Direct);
-        self.handle(Input::Sweep(Visit::default()));
     }
 
     /// Enters a request in the table, and gives it to nobody.

@@ -15,7 +15,7 @@ mod hints;
 mod locator;
 mod recheck;
 
-use edgeward_cluster::{Instant, TICK, View, able_successors, successors, timeouts, unavailable};
+use edgeward_cluster::{Instant, TICK, View, first_successor, successors, timeouts, unavailable};
 use edgeward_partition::{Input, Partition, RequestKey};
 use edgeward_paxos::PartitionId;
 use edgeward_schema::issued::IssuedName;
@@ -400,7 +400,7 @@ impl Router {
 fn targets(id: PartitionId, hint: &Hint, view: View) -> Vec<NodeId> {
     let failed = hint.leader.filter(|leader| view.has_failed(view.peers().member(*leader)));
     let first = match failed {
-        Some(_) => able_successors(&hint.configuration, id, failed, view).next().map(|it| it.node),
+        Some(_) => first_successor(&hint.configuration, id, failed, view).map(|it| it.node),
         None => hint.leader,
     };
     let members = successors(&hint.configuration, id, None).filter(|it| view.is_up(*it));
