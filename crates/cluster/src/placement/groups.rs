@@ -184,10 +184,17 @@ impl<'a> Placer<'a> {
         (groups.len() == tolerance.groups()).then(|| Configuration::new(groups))
     }
 
-    /// The present configuration with nothing changed but the members whose disks are gone. `None`
-    /// if there are none, or their zones have no other nodes.
+    /// The present configuration with nothing changed but the members whose disks are gone or in doubt.
+    /// `None` if there are none, or their zones have no other nodes.
     pub fn mend(&self) -> Option<Configuration> {
-        let (current, is_gone) = (self.current?, |it| self.view.reach(it) == Reach::Gone);
+        let is_gone = |member| self.view.reach(member) == Reach::Gone;
+        let is_in_doubt = |member: Member| self.view.peers().is_in_doubt(member.node);
+        // A node that is in doubt cannot take its own place until it has given its disk up.
+        self.replace(|it| is_gone(it) || is_in_doubt(it)).or_else(|| self.replace(is_gone))
+    }
+
+    fn replace(&self, is_gone: impl Fn(Member) -> bool) -> Option<Configuration> {
+        let current = self.current?;
         current.members().iter().find(|member| is_gone(**member))?;
         let mend = |group: &[Member]| {
             let mut kept: Vec<_> = group.iter().copied().filter(|it| !is_gone(*it)).collect();

@@ -5,8 +5,8 @@ use edgeward_schema::Reason;
 /// Why a partition should be somewhere else, the most pressing reason first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Rule {
-    /// A member's disk is gone. It is replaced with no other change, because any other change would
-    /// wait for more nodes, and the next disk could be lost meanwhile.
+    /// A member's disk is gone or in doubt. It is replaced with no other change, because any other
+    /// change would wait for more nodes, and the next disk could be lost meanwhile.
     ReplaceDisk,
     /// A client has asked for a move.
     Move,

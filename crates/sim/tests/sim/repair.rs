@@ -120,6 +120,26 @@ fn a_slow_move_does_not_hold_up_a_repair() -> Result<(), Violation> {
 }
 
 #[test]
+fn a_disk_in_doubt_is_replaced_before_a_move_goes_on() -> Result<(), Violation> {
+    let mut cluster = with_slow_snapshots([2, 4, 1])?;
+    let copied = (cluster.members(0) - NodeId(0)).iter().next().expect("there are two");
+    let far = cluster.zone(ZoneId(1)).iter().next().expect("there are four");
+    cluster.back_up(copied);
+    cluster.put_back(Restore::CopiedFolder);
+    for _ in 0..60 {
+        if has_replaced(&cluster, 0, copied) {
+            break;
+        }
+        cluster.start_move(0, far);
+        cluster.wait(300)?;
+    }
+    assert!(cluster.node(copied).expect("it runs").status().doubt.is_some());
+    assert!(has_replaced(&cluster, 0, copied));
+    assert_eq!(cluster.leader(0), Some(NodeId(0)), "the move went first");
+    cluster.finish()
+}
+
+#[test]
 fn the_later_move_wins_although_the_earlier_waited_for_a_repair() -> Result<(), Violation> {
     let mut plan = Plan::calm([3, 3, 1], &[Tolerance::REGIONAL]);
     plan.settings.placement.follow = false;
