@@ -91,3 +91,49 @@ fn clients_are_turned_away_only_while_a_starved_node_has_a_disk_to_replace() -> 
     cluster.heal();
     cluster.finish()
 }
+
+#[test]
+fn a_starved_leader_gives_a_silent_zone_time_unless_a_request_waits_or_a_disk_is_lost()
+-> Result<(), Violation> {
+    let mut plan = Plan::calm([3, 3, 1], &[Tolerance::REGIONAL; 2]);
+    plan.settings.placement.follow = false;
+    let (leader, idle, written) = (NodeId(0), 0, 1);
+    for loses_disk in [false, true] {
+        let mut cluster = Cluster::start(plan.clone())?;
+        for partition in [idle, written] {
+            cluster.put(partition)?;
+            cluster.move_to(partition, leader)?;
+        }
+        cluster.settle()?;
+        // The whole zone stands still again and again, so that none of its nodes is an outlier.
+        for _ in 0..12 {
+            cluster.inflict_for(Harm::Pause.on(cluster.zone(ZoneId(0))), 140);
+            cluster.wait(200)?;
+        }
+        let second_zone = |cluster: &Cluster, partition| {
+            let replica = cluster.replica(cluster.leader(partition)?, partition)?;
+            Some(cluster.zone_of(replica.leader()?.configuration().groups().nth(1)?[0].node))
+        };
+        let silent = second_zone(&cluster, idle).expect("it has a leader");
+        cluster.inflict(Harm::Kill.on(cluster.zone(silent)));
+        let needs_it = |cluster: &Cluster, it| second_zone(cluster, it) == Some(silent);
+        for round in 0..50 {
+            cluster.inflict_for(Harm::Pause.on(cluster.zone(ZoneId(0))), 140);
+            cluster.wait(200)?;
+            match round {
+                10 => {
+                    assert!(needs_it(&cluster, idle) && needs_it(&cluster, written));
+                    cluster.put(written)?;
+                    assert!(needs_it(&cluster, idle));
+                    loses_disk.then(|| cluster.wipe(NodeId(2)));
+                }
+                27 => assert_eq!(needs_it(&cluster, idle), !loses_disk),
+                _ => {}
+            }
+        }
+        assert!(!needs_it(&cluster, idle));
+        cluster.heal();
+        cluster.finish()?;
+    }
+    Ok(())
+}
