@@ -193,9 +193,7 @@ impl Leading {
         if self.generation.is_in_doubt(core, env.view()) {
             return self.generation.hold(key, core, env);
         }
-        if let Some(since) = self.placement.stuck_since()
-            && !self.placement.rescue_if_possible(&mut self.controls, core, env)
-        {
+        if let Some(since) = self.placement.stuck_since() {
             return wait_or_refuse(key, since, core, env);
         }
         let has_room =
@@ -320,10 +318,7 @@ impl Leading {
 
     /// Checks that the configuration can still commit, and that it is still the right one.
     pub(crate) fn review(&mut self, core: &mut Core, env: &mut Env) -> Option<StepDown> {
-        let is_idle = (self.writes.is_empty() && self.watchers.is_empty())
-            && self.reads.len() + self.controls.len() == 0
-            && (self.generation.is_confirmed() && !self.generation.is_system());
-        self.placement.review(is_idle, &mut self.controls, core, env)
+        self.placement.review(&mut self.controls, core, env)
     }
 
     pub(crate) fn on_placement_turn(&mut self, core: &mut Core, env: &mut Env) {

@@ -125,11 +125,9 @@ impl Placement {
         Ok(())
     }
 
-    /// Checks that the configuration can still commit, and rescues it if it cannot. `is_idle` says that
-    /// no request waits for the partition.
+    /// Checks that the configuration can still commit, and rescues it if it cannot.
     pub(super) fn review(
         &mut self,
-        is_idle: bool,
         controls: &mut Controls,
         core: &mut Core,
         env: &mut Env,
@@ -140,47 +138,25 @@ impl Placement {
             // Somebody's candidacy left an intent that only a higher ballot can collect.
             return Some(StepDown::CampaignAbove(newest));
         }
-        let may_wait = is_idle && self.may_wait_for_members(core, view);
-        if core.leader().configuration().is_replication_quorum(|member| view.is_up(member)) {
+        let (configuration, is_up) = (core.leader().configuration(), |member| view.is_up(member));
+        if configuration.is_replication_quorum(is_up) {
             self.stuck_since = None;
             self.ask_for_turn(core, env);
-        } else if may_wait || !self.rescue_if_possible(controls, core, env) {
-            let wait = if may_wait { timeouts::IDLE_ELECTION } else { timeouts::STALL };
-            let act_at = *self.stuck_since.get_or_insert(now) + wait;
-            if now >= act_at {
-                return Some(StepDown::Resign);
-            }
-            env.wake(act_at);
-        }
-        None
-    }
-
-    /// For a configuration that cannot commit. Returns whether a rescue is under way.
-    pub(super) fn rescue_if_possible(
-        &mut self,
-        controls: &mut Controls,
-        core: &mut Core,
-        env: &mut Env,
-    ) -> bool {
-        let view = env.view();
-        let is_possible = can_rescue(core, view);
-        if is_possible {
+        } else if core.intents().below(own.next_hop()).all(|it| it.is_election_quorum(is_up))
+            && regroup(configuration, is_up, view).is_some()
+        {
             self.stuck_since = None;
             if !self.reconfigurer.is_rescuing(core, view) {
                 self.reconfigurer.rescue(controls, core, env);
             }
+        } else {
+            let resign_at = *self.stuck_since.get_or_insert(now) + timeouts::STALL;
+            if now >= resign_at {
+                return Some(StepDown::Resign);
+            }
+            env.wake(resign_at);
         }
-        is_possible
-    }
-
-    /// Whether an idle partition's rescue can wait, as its election would. A rescue sends a snapshot to
-    /// each member of another zone, and a node that is short of CPU needs that time for lost disks.
-    fn may_wait_for_members(&self, core: &Core, view: View) -> bool {
-        view.is_short_of_cpu(view.me().node)
-            && self.stuck_since.is_none_or(|since| view.now() - since < timeouts::IDLE_ELECTION)
-            && (self.reconfigurer.is_idle() && core.intents().above().is_empty())
-            && Priority::of(core.intents(), view) < Priority::DiskLost
-            && can_rescue(core, view)
+        None
     }
 
     /// Joins the shard's queue, if a quick test finds that the partition may be misplaced.
@@ -233,12 +209,4 @@ impl Placement {
                 && core.intents().newest().0 > leader.ballot(),
         }
     }
-}
-
-/// Whether the configuration cannot commit, and the same groups in another order could.
-fn can_rescue(core: &Core, view: View) -> bool {
-    let (leader, is_up) = (core.leader(), |member| view.is_up(member));
-    !leader.configuration().is_replication_quorum(is_up)
-        && core.intents().below(leader.ballot().next_hop()).all(|it| it.is_election_quorum(is_up))
-        && regroup(leader.configuration(), is_up, view).is_some()
 }

@@ -31,10 +31,6 @@ pub(super) struct Watchers {
 }
 
 impl Watchers {
-    pub(super) fn is_empty(&self) -> bool {
-        self.waiting.is_empty()
-    }
-
     pub(super) fn add(
         &mut self,
         key: RequestKey,
