@@ -118,6 +118,7 @@ Older entries use older words. [The usual names](usual-names.md) lists what each
 - [Making the seeds find stale reads](seeds-and-stale-reads.md): from one seed in 1,000 to one in ten.
 - [Copies on a slow budget](slow-copies.md): three kinds of waste, and two waits for the wrong copy.
 - [An hour of chaos](an-hour-of-chaos.md): what filled the disks, and how slow repair lost data.
+- [One core, with matches](one-core-with-matches.md): a move went ahead of a disk in doubt, and more pre-votes made things worse.
 - [Starved nodes](starved-nodes.md): timeouts that follow delays, a replay that outlasted a life, and a folder that waited for ever.
 - [Leaders follow health](leaders-follow-health.md): leaders leave a slow node and come back gradually, and the ways in which we first got that wrong.
 - [Hearsay about a leader that had finished](stale-hearsay.md): a partition with a quorum and no leader.

@@ -148,7 +148,7 @@ We ran `chaos` on one core again. Only the fifth run had its core to itself: the
 | `14066f2` | 7005 | 900 | 228 | **44** | 21 | **failed** |
 
 The crashes had one message: a snapshot left the outbox for a partition that was no longer in the table. Only an issued name that has finished is ever removed from it.
-`7e972d9` drops such a snapshot. **We have not run `chaos` on that fix, and it has no story yet.**
+`7e972d9` drops such a snapshot, and [later runs](one-core-with-matches.md) had no crash.
 
 We do not know why the 44 partitions stayed unavailable. That run had 21 crashes on top of its planned faults, so it may have had more failures at once than a keyspace allows.
 We have not shown that, and seed 7005 has [lost partitions before](mending-first.md).
