@@ -260,7 +260,7 @@ one "page is missing from the state engine" had no other explanation. Two runs o
 Reading the code gave a way to that error, which `e1e8216` had opened. When a replica drops a state that is not in memory, only the saved head names its pages, and that head is now read in the background.
 A save during that read deleted the spare pages, which can include the state's own. The head then made those pages spare again, and the next snapshot looked for them on the disk.
 A scripted test shows the same error, and passes since `20664be`, which deletes nothing until the head has been read. **We cannot prove that this is what the audit met.**
-On that commit the same seed passed, as did [two fresh ones](../docs/guarantees.md#results).
+On that commit the same seed passed, as did two fresh ones.
 
 The same rehearsal broke three more rows, through the audit's own fault. Its new HTTP client replaced bytes that are not UTF-8, which spoiled transfers' tickets once versions passed 127.
 The short runs in which we had tried it never got that far.
@@ -286,3 +286,64 @@ too wide, in runs with that scene only: a provisional deadline may move later by
 One run of `scripts/test-audit` broke three rows about time, because the machine's wall clock stepped. Between two lines of its log, the wall
 clock advanced by 95.5 s and the monotonic clock by 7.8 s. The clients' IDs and all zones' clocks jumped together, and the nodes followed
 them, as they should. The audit derives the time from its monotonic clock, so it took the deadlines for 88 s late. It does not yet notice such a step.
+
+## The sixth audit
+
+An eighth person took the audit over on the day that the failure detector, the links, the elections, flow control and the memory budget were
+rewritten. We first ran it unchanged on `955414e` (seeds 355619839 and 200563033, all 36 scenes), and it kept every row. We then added what the
+documents had come to promise since `618b08f`: issued names, finished matches, bad links, ranges, credit and repeated pins.
+
+**A match that finishes has no last scan**, so it can have no receipts. Its clients retry each write until they know the outcome or are told `finished`, and Porcupine
+searches what is left. The version that its deletion returns counts the writes. A match that lasts is simply one more of the load's partitions.
+
+**Leaders are now packed onto a site's first node**, so a fault that strikes a random node may miss them all. The audit has always asked who leads, and now
+prints how many partitions its victims led. In the two large runs of the last check, the median was 199 and 302. One run's least was 0, which a node that does not answer also counts as.
+
+### What it found
+
+| finding | cause | now |
+|---|---|---|
+| **`cluster remove` lost a match.** A `local` match had moved to a zone that then died, and the zone's removal was accepted | The check read the directory, which has no entries for issued names. We saw that in the code while we traced the stuck drain below, and wrote the scene `stranded-match` to prove it | `0cc48fa` reads the registries too |
+| An issuing call was refused as `finished`, for good, 2.9 s before its end | Its zone had restarted while cut off, with fast clocks, and three places used the time without asking whether it was agreed | `438437e`. The same commit keeps such a node from leaving live matches out of a listing, which no test holds |
+| A drained zone could not be removed within the minute, in three runs | Its nodes had been down while some matches retired. Nobody tells a past member, and a replica asks its leader only in turns, 32 partitions every 15 s | Since `719af07`, a draining node asks about all of them every 15 s |
+| A bad link failed moves: 6 of 10,337 requests in one run, and 14 of 5,395 in another | On a busy machine the verdict can come just before the first probe. In one trace a peer was down for 1 ms, and moves to its zone were then refused because it had only just come back | Since `2d6e1f7`, a peer that is back after a false alarm does not count as just returned. The next run had 21 bad links, and none of 23,041 requests failed |
+
+The stuck drain had consequences of its own in that run (seed 578329169). The audit killed nodes that it took for removed, so a later `lost restore` rightly
+refused, and a zone stayed dark for 123 s. That is longer than a partition keeps its changes after it last saw a watcher. Three watchers were
+given their next changes, and then `changes_gone` 47 to 70 ms later. That answer is allowed, but the audit's rule calls it too early, and we left the rule as it is.
+
+Our first story for the drain passed without any fix. It killed one node of a `local` group, which elects when it returns and so learns of the end. The failure takes a whole
+second zone, whose nodes go on believing in a leader that is up.
+
+### What the audit got wrong
+
+- One run of `scripts/test-audit` reported a restore that never finished. It had begun on a leader whose zone was ten minutes ahead with no agreed time, which
+  [the documents forbid](../docs/clocks.md#what-a-partition-forgets). We started the nodes again on that run's disks: the same command failed four minutes after that restore, and
+  succeeded after ten. The audit now restores into a new keyspace once such a spell is over.
+- It held that an issuing call is never told `finished` before its end. But a call whose request ID has expired can never issue its name, and the `.proto` calls such a name finished too
+  (seed 661090784, in a keyspace that keeps results for 2 s). The audit now accepts that only if the result time is over and no attempt ever got a name.
+- It gave up deleting a match after a minute of darkness, and then complained that the match had not finished.
+- Its first check of a watch's last changes left out the deletion itself, and so missed the fault that we planted for it.
+
+### Planted faults
+
+Each was planted in a real node, and given a run of nine nodes.
+
+| planted | what the audit reported |
+|---|---|
+| The name depends on the node that is asked | 28 violations of one name, and 21 of the first result |
+| A finished match reads as empty | 3,480 violations of its row, and 6 histories that were not linearizable |
+| A finished match takes writes | 6,062 violations of its row, and 13 histories that were not linearizable |
+| A watch ends before its last change | 5 violations |
+| A max writes an equal value | 1 violation each of ranges, watches and promise 1. The boards now have fewer keys for maxes, so that they collide more |
+| A range delete says `more` wrongly | 21 violations |
+| A count skips a page | 48 violations |
+| A scan ignores `reverse` | 122 violations |
+| A stream's limit never passes 128 | The one stream that it had opened was reported |
+| No detours (`618b08f`) | 247 of 5,691 requests failed. All of the eight that it printed were moves. No request took over 2.2 s, so the old routing already got reads and writes round a bad link |
+| No move IDs (`955414e`) | 41 of 60 answers showed the older pin |
+
+### The last check
+
+On `01ce713`, three runs with fresh seeds played all 41 scenes, and [kept all 35 rows](../docs/guarantees.md#results). We wrote three of the four fixes above ourselves, so for
+those we are no stranger. The audit's code still shares nothing with the system, but we read the system's source to trace each finding.
