@@ -61,8 +61,14 @@ the machine was too busy to compare the settings' latencies.
 With that setting, Mono's log gave a full collection about 1.5 ms, and stopping the threads 0.4 ms more. `MONO_THREADS_SUSPEND=coop` cut the latter to 0.1 ms, so the driver sets that too.
 (These are the lower quartiles of 15 collections each.)
 
-**The target is not shown to be met.** Before that last change, a 4 s run of `edgeward lab sdks`, on four cores of a busy machine, gave a write p99 of 7.75 ms against Rust's 4.97 ms,
-and medians of 3.88 and 3.31 ms. It was meant only to check the driver, and the comparison needs a quiet machine.
+**The target is missed.** `edgeward lab sdks scenarios/quiet-zone.toml --driver sdk/csharp/driver --set duration_s=20` gave these on an 8-core machine that ran nothing else, in three rounds:
+
+| | write p50, ms | write p99 | read p99 | most writes a second | CPU µs a write |
+|---|---|---|---|---|---|
+| Rust | 3.29, 3.16, 3.43 | 4.39, 4.61, 5.05 | 3.88, 4.13, 4.42 | 129,000, 130,000, 100,000 | 3.1, 3.1, 4.3 |
+| C# on Mono | 3.59, 4.01, 5.27 | 6.61, 7.99, 10.95 | 6.15, 7.30, 9.89 | 57,000, 49,000, 44,000 | 46, 57, 64 |
+
+The median p99 is 3.4 ms above Rust's, where 2 ms are allowed. No request failed. We believe that the collections above are the cause, and have not run another runtime.
 
 ## What the tests caught
 

@@ -63,5 +63,9 @@ timeout gains. We did not shorten the first step, since a tick can delay a heart
 - **Probes for others took a node's own messages with them.** A link that carried relayed frames was never itself relayed, so as not to wrap them
   twice. Behind a bad link, a probe through the usual gateway therefore sent the gateway's Accepts into the cut. Only the story with gateways showed it.
 - **Two stories cut one link in order to keep a member behind.** The frames now went round, and the member caught up. They cut all of the leader's links instead.
+- **A false alarm failed moves for three seconds.** On a crowded machine a detour's first frame came 1 ms after the verdict. The peer then counted as just returned, and
+  nothing may move to such a node. The audit found it. A peer that was down for under a second, and has not restarted, no longer counts as returned.
+- **A peer that heard nothing could stay up for good.** If it did not monitor us, it had no reason to say that it was deaf, and the frames that it relayed for others
+  kept it alive. We had dropped the old flag for this case as needless. The simulator's seeds found it (8e128a8).
 - **A path that wins a race is not a detour.** After a pause, a peer answers on all paths at once, and a relayed frame can be read first. So a detour is
   held in proportion to how long the usual path stayed silent, and not for a fixed time.

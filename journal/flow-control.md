@@ -55,6 +55,8 @@ The square was on main until 45f031b removed it. The first two were never commit
   free their credit. In `zone-loss` (12 nodes, 6,000 partitions lost) the bystanders' p99 fell from 18, 25 and 22 ms to 15, 15 and 18; with no credit at all it was 11 and 13.
   But the dip then failed 115,000 to 159,000 requests, against 13,000 to 22,000, and `spike` fell to 0.1 of its peak. A starved node measures only part of
   its delay, so unanswered calls are the feedback that holds. It was never committed.
+- **We took the slow start out,** suspecting it of delaying failovers. In the city `node-loss` took 373 ms at p99 without it and 430 with it, one run each, and the p50 hardly moved.
+  `spike` was no better, and one run of the dip left 4,641 requests unanswered. It stays.
 - **We gave the flooding client's connections a thread of their own in the lab,** to get `greedy-client`'s refusals under a second. The lab's remaining thread still could not
   make 150,000 requests a second on this machine, so we took that out again.
 
@@ -85,6 +87,22 @@ In `hot-partition` and `greedy-client` no other request failed. Three faults pla
 **The budget at first starved a backlog.** When a quorum returned, the calls that had been refused meanwhile were the only ones left, so each success paid for a fifth of the next retry,
 and they drained at 125 a second. In the test of a flood, puts with 90 s each failed with the error of an outage that had ended 87 s before, in two runs of two on three busy cores.
 A retry that succeeds now gives its token back. A hedge does not. The figures above were taken before that change.
+
+### With everything else in place
+
+The dip is worse on the code that followed than in the table, and it fails the lab's check for unanswered requests. Two things changed. That check again counts a call that was held,
+then sent, and never answered (baad4f4). And the longest nap was halved for the sake of `peak`, which leaves the dip's one core almost full before the fault begins. All but the last row are from one machine.
+
+| code | write p50 before the fault, ms | failed | unanswered | elections |
+|---|---|---|---|---|
+| 955414e: naps to 1 ms, the looser check | 13, 13, 20 | 17,834, 13,208, 21,827 | 0, 0, not read | 0, 0, 0 |
+| naps to 0.5 ms, the stricter check | failed, 46, 62 | 252,168, 42,692, 33,060 | 1,142, 11, 368 | 893, 0, 619 |
+| that with naps to 1 ms | 18, 32, 25 | 37,946, 48,018, 19,005 | 692, 143, 166 | 635, 0, 0 |
+| 097da27: naps to 0.5 ms, and a slow node gets 2 s to hand off | 148, 66 | 61,628, 35,507 | 166, 239 | 0, 0 |
+| the same on a quicker machine | 20, 18, 19 | 24,849, 20,223, 21,954 | 76, 59, 16 | 0, 0, 0 |
+
+So one limit on naps does not suit both a crowded machine and a full core. In the city, `ramp` failed 209,699 requests as overload and held 611 elections (80bc857, one run). Its nodes
+are at their limit at 150,000 writes a second, where the old code queued and this code sheds.
 
 ## What is left
 

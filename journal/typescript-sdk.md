@@ -51,3 +51,13 @@ The benchmark could have had each driver make and time its own load, which leave
 a clock that stops with it. Only the flood, which counts writes and times none, is inside the drivers.
 
 To see that the suite can fail, the TypeScript SDK was made to send writes with no request ID. The ten thousand adds were told a wrong sum, and the checker rejected the history.
+
+## Its speed
+
+`edgeward lab sdks scenarios/quiet-zone.toml --driver sdk/typescript/driver --set duration_s=20` gave these on an 8-core machine that ran nothing else, in three rounds.
+No request failed, and each p99 is within the 2 ms that are allowed.
+
+| | write p50, ms | write p99 | read p99 | most writes a second | CPU µs a write |
+|---|---|---|---|---|---|
+| Rust | 2.88, 2.95, 2.99 | 3.49, 3.54, 3.55 | 3.10, 3.14, 3.18 | 154,000, 133,000, 134,000 | 2.0, 2.9, 2.9 |
+| TypeScript on Node 20 | 2.78, 3.13, 3.06 | 3.96, 5.08, 4.68 | 3.60, 4.85, 4.37 | 146,000, 112,000, 117,000 | 8.6, 10.9, 10.8 |
