@@ -18,6 +18,7 @@ Older entries use older words. [The usual names](usual-names.md) lists what each
 
 - [Liveness by pairs](liveness-by-pairs.md): nodes watch each other, and a settled partition has no timer.
 - [One detector, and detours](detours.md): telling a dead zone from a bad link. It replaces the timeouts of the entry above.
+- [The city after the rewrite](the-city-after-the-rewrite.md): quicker at peak, and worse when a node is lost or a zone comes back.
 - [Election storms](election-storms.md): two feedback loops, and how 22,000 elections came to take under a second.
 - [Resending on evidence of loss](acknowledged-links.md): numbered frames in place of a timer for each partition, and what the timers had been hiding.
 - [Receivers pace snapshots](paced-snapshots.md): what that gives the bystanders of a lost zone, and what it does not.
