@@ -134,3 +134,31 @@ Older entries use older words. [The usual names](usual-names.md) lists what each
 - [Tracing a request](tracing.md): durations that travel with the answer, and how a leader tells a slow disk from a slow link.
 - [Measuring slow nodes, spikes and bad links](measuring-faults.md): figures that a collapse cannot flatter.
 - [Injecting delay](injecting-delay.md): accurately, and without paying for it in CPU.
+
+## Bugs: disks
+
+How each bug showed, what caused it, the fix, its test and its cost.
+
+## Bugs: quorums
+
+Partitions that stopped serving although their disks were there.
+
+## Bugs: answers
+
+Writes that applied twice, and answers that were false.
+
+## Bugs: access
+
+Tokens that had ended, and clients that could stop a node.
+
+## Bugs: recovery
+
+Backups, restores, imports and lost zones.
+
+## Bugs: hangs
+
+Calls that did not end, and watches that stopped.
+
+## Bugs: tests and checks
+
+Checks that were wrong, too kind, or dependent on timing.
