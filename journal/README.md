@@ -147,6 +147,10 @@ Partitions that stopped serving although their disks were there.
 
 Writes that applied twice, and answers that were false.
 
+- [A request ID and a token that changes](request-ids-and-tokens.md): one add paid twice, and a player who used up a server's ID.
+- [A retry after the match](retry-after-the-match.md): a write that had applied was told `finished`.
+- [Exit codes that lied](exit-codes.md): "changed nothing" after 93,208 keys.
+
 ## Bugs: access
 
 Tokens that had ended, and clients that could stop a node.

@@ -109,6 +109,28 @@ impl Admin {
         }
     }
 
+    /// Like [`Self::call`], for one that changes something. Each attempt counts in the client's
+    /// footprint, from which the command line learns that a run which failed was partly done.
+    pub(crate) async fn change<T>(
+        &self,
+        call: impl AsyncFn(ClusterClient) -> Result<tonic::Response<T>, tonic::Status>,
+    ) -> Result<T, Error> {
+        self.change_if(call, |_| true).await
+    }
+
+    /// The same for a call whose answer may say that it has changed nothing.
+    pub(crate) async fn change_if<T>(
+        &self,
+        call: impl AsyncFn(ClusterClient) -> Result<tonic::Response<T>, tonic::Status>,
+        has_changed: impl Fn(&T) -> bool,
+    ) -> Result<T, Error> {
+        let counted = async |cluster| {
+            let attempt = async { Ok(call(cluster).await?) };
+            Ok(self.client.change_if(attempt, |it| has_changed(it.get_ref())).await?)
+        };
+        self.call(counted).await
+    }
+
     pub(crate) async fn attempt<T>(
         &self,
         call: impl AsyncFn(ClusterClient) -> Result<tonic::Response<T>, tonic::Status>,

@@ -247,7 +247,10 @@ impl Recovery<'_> {
         let (keyspace, zone) = (self.keyspace.into(), self.zone.into());
         let (partition, entry_version) = (loss.partition, loss.entry.entry_version);
         let request = WriteOffPartitionRequest { keyspace, partition, zone, entry_version };
-        let call = admin.call(async |mut it| it.write_off_partition(request.clone()).await);
+        let call = admin.change_if(
+            async |mut it| it.write_off_partition(request.clone()).await,
+            |it| it.written_off,
+        );
         let response = call.await.map_err(|error| {
             let name = request.partition.escape_ascii();
             anyhow!("cannot write off {name}: {error}. Run the same command again to resume")
@@ -258,7 +261,7 @@ impl Recovery<'_> {
     async fn fence(&self, admin: &Admin, settled: bool) -> Result<u64> {
         let (keyspace, zone) = (self.keyspace.into(), self.zone.into());
         let request = FenceZoneRequest { keyspace, zone, settled };
-        let fenced = admin.call(async |mut it| it.fence_zone(request.clone()).await).await;
+        let fenced = admin.change(async |mut it| it.fence_zone(request.clone()).await).await;
         Ok(fenced.map_err(|error| anyhow!("cannot fence the zone: {error}"))?.catalog_version)
     }
 }

@@ -78,7 +78,7 @@ pub async fn restore(admin: &Admin, backup: &Backup, target: &Target) -> Result<
         let (name, it) = (target.keyspace.clone(), backup.manifest.clone());
         let (f_d, f_z, result_ttl_ms, zones) = (it.f_d, it.f_z, it.result_ttl_ms, it.zones);
         let keyspace = Keyspace { name, f_d, f_z, result_ttl_ms, zones };
-        let created = admin.call(async |mut it| it.create_keyspace(keyspace.clone()).await).await;
+        let created = admin.change(async |mut it| it.create_keyspace(keyspace.clone()).await).await;
         let advice = "create it by hand, with settings that suit this cluster";
         created.map_err(|error| anyhow!("cannot create {}: {error}; {advice}", keyspace.name))?;
     }
@@ -207,7 +207,10 @@ impl<'a> Loader<'a> {
 
     async fn send(&self, part: &RestorePartitionRequest) -> Result<Outcome, Error> {
         self.admin.pay(size(&part.items)).await;
-        let response = self.admin.call(async |mut it| it.restore_partition(part.clone()).await);
+        let response = self.admin.change_if(
+            async |mut it| it.restore_partition(part.clone()).await,
+            |it| it.outcome() == Outcome::Loaded,
+        );
         Ok(response.await?.outcome())
     }
 

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use edgeward_client::{Client, Error, Fate, Reason, Trace};
+use edgeward_client::{Client, Error, Fate, Footprint, Reason, Trace};
 use edgeward_local::Demo;
 
 #[derive(Clone, clap::Args)]
@@ -42,6 +42,9 @@ pub(crate) struct Options {
     /// Say on standard error where the time of each read, write or move went
     #[arg(long, global = true)]
     trace: bool,
+    /// What the command has changed so far, through any of its connections.
+    #[arg(skip)]
+    pub(crate) footprint: Footprint,
 }
 
 impl Options {
@@ -84,7 +87,8 @@ impl Options {
         };
         // Nothing has been asked for yet, so nothing is in doubt.
         let harmless = |error| Error { fate: Fate::Refused.into(), ..error };
-        let client = builder.connect().await.map_err(harmless)?;
+        let client =
+            builder.connect().await.map_err(harmless)?.with_footprint(self.footprint.clone());
         Ok(if self.trace { client.traced(|trace| eprint!("{}", explain(&trace))) } else { client })
     }
 }

@@ -1,5 +1,16 @@
 //! The `edgeward` command. Each subcommand has a file in `commands`.
 
+/// The standard one panics if nobody reads, and a panic's exit code says nothing of the outcome.
+macro_rules! eprint {
+    ($($text:tt)*) => {
+        drop(std::io::Write::write_fmt(&mut std::io::stderr(), format_args!($($text)*)))
+    };
+}
+
+macro_rules! eprintln {
+    ($($text:tt)*) => { eprint!("{}\n", format_args!($($text)*)) };
+}
+
 mod commands;
 mod connection;
 mod identity;

@@ -6,13 +6,13 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use edgeward_api::console_client::ConsoleClient;
 use edgeward_api::{
-    Error, GetNodeReportRequest, GetOverviewRequest, GetStatusRequest, Keyspace,
+    Access, Error, GetNodeReportRequest, GetOverviewRequest, GetStatusRequest, Keyspace,
     ListKeyspacesRequest, NodeReport, NodeStatus, Overview, Reason, Topology, call, reply,
 };
 
 use crate::dispatch::{Observer, Pending, Tracer};
 use crate::tasks::Tasks;
-use crate::{Builder, ClusterClient, Partition, Stats, Trace};
+use crate::{Builder, ClusterClient, Footprint, Partition, Stats, Trace};
 
 /// A longer timeout is cut to this, so that adding it to the time cannot overflow.
 const MAX_TIMEOUT: Duration = Duration::from_secs(24 * 60 * 60);
@@ -24,6 +24,7 @@ pub struct Client {
     tasks: Arc<Tasks>,
     timeout: Duration,
     observer: Option<Observer>,
+    footprint: Option<Footprint>,
 }
 
 impl Client {
@@ -33,7 +34,7 @@ impl Client {
     }
 
     pub(crate) fn new(tasks: Tasks, timeout: Duration) -> Self {
-        Self { tasks: Arc::new(tasks), timeout, observer: None }
+        Self { tasks: Arc::new(tasks), timeout, observer: None, footprint: None }
     }
 
     /// A clone, on the same connections, that asks where the time of each of its operations went.
@@ -41,6 +42,12 @@ impl Client {
     /// of the client's tasks, and must not block.
     pub fn traced(&self, observer: impl Fn(Trace) + Send + Sync + 'static) -> Self {
         Self { observer: Some(Arc::new(observer)), ..self.clone() }
+    }
+
+    /// A clone, on the same connections, that counts its writes, placements and other
+    /// [changes](Self::change) in `footprint`.
+    pub fn with_footprint(&self, footprint: Footprint) -> Self {
+        Self { footprint: Some(footprint), ..self.clone() }
     }
 
     /// Names a partition, which need not exist.
@@ -57,6 +64,16 @@ impl Client {
         timeout: Duration,
         done: impl FnOnce(Result<reply::Response, Error>) + Send + 'static,
     ) {
+        let footprint = self.footprint.clone().filter(|_| request.access() > Access::Read);
+        footprint.iter().for_each(Footprint::add);
+        let done = move |result: Result<reply::Response, Error>| {
+            match (footprint, &result) {
+                (Some(it), Ok(reply::Response::Write(write))) if !write.applied => it.take_back(),
+                (Some(it), Err(error)) => it.on_error(error),
+                _ => {}
+            }
+            done(result);
+        };
         let now = Instant::now();
         let mut call = Pending::new(request, now, timeout.min(MAX_TIMEOUT), Box::new(done));
         if let Some(observer) = &self.observer {
@@ -151,7 +168,31 @@ impl Client {
 
     /// Adds a keyspace. Repeating it with the same settings is harmless.
     pub async fn create_keyspace(&self, keyspace: Keyspace) -> Result<Keyspace, Error> {
-        self.in_time(async { Ok(self.cluster(None).await?.create_keyspace(keyspace).await?) }).await
+        let create = async { Ok(self.cluster(None).await?.create_keyspace(keyspace).await?) };
+        self.change(self.in_time(create)).await
+    }
+
+    /// Counts a call to [`Self::cluster`] that changes something in this client's footprint, if any.
+    pub async fn change<T>(
+        &self,
+        call: impl Future<Output = Result<T, Error>>,
+    ) -> Result<T, Error> {
+        self.change_if(call, |_| true).await
+    }
+
+    /// The same for a call whose answer may say that it has changed nothing.
+    pub async fn change_if<T>(
+        &self,
+        call: impl Future<Output = Result<T, Error>>,
+        has_changed: impl FnOnce(&T) -> bool,
+    ) -> Result<T, Error> {
+        let Some(footprint) = &self.footprint else { return call.await };
+        footprint.add();
+        let answer = call.await.inspect_err(|error| footprint.on_error(error))?;
+        if !has_changed(&answer) {
+            footprint.take_back();
+        }
+        Ok(answer)
     }
 
     /// Puts this client's timeout on a call to [`Self::cluster`].

@@ -55,7 +55,7 @@ pub(crate) fn load_for_export(core: &mut Core, start: &Bytes, env: &mut Env) -> 
 
 pub(crate) fn load_for_read(core: &mut Core, read: &Read, env: &mut Env) -> bool {
     // Results leave memory when they are saved, even if all the keys stay.
-    core.content().is_resident() && !matches!(read, Read::Outcome(_))
+    core.content().is_resident() && read.request_id().is_none()
         || load(core, env, |state, _, pages| state.preload_for_read(read, pages))
 }
 

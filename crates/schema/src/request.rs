@@ -79,7 +79,7 @@ pub struct Request {
     /// Which partition.
     pub address: Address,
     /// Any node at the client's site, or the node that was asked if the client did not say.
-    /// Partitions are created near it and follow it.
+    /// Partitions are created near it and follow it. [`NodeId::NOBODY`] neither creates nor draws one.
     pub origin: NodeId,
     /// How long the node may keep trying before it answers with a failure.
     pub timeout_ms: u32,

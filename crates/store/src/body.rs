@@ -8,13 +8,13 @@ use crate::limits::{
     MAX_RANGE_DELETES, MAX_STEPS, MAX_TRANSACTION_BYTES, check_key, check_range, check_value,
 };
 use crate::retention::MAX_RANGES;
-use crate::{Compare, Rejection, Restore, Version, Write};
+use crate::{Compare, Rejection, Restore, Sender, Version, Write};
 
-/// A [`Write`], encoded once and then passed around as it is.
+/// A [`Write`], encoded once and then passed around as it is, and who sent it if a client did.
 ///
 /// One that was deserialised may hold anything, so replicas check it again as they apply it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Body(pub(crate) Bytes);
+pub struct Body(pub(crate) Bytes, pub(crate) Option<Sender>);
 
 impl Body {
     /// Checks and encodes a write.
@@ -22,9 +22,19 @@ impl Body {
         let size = postcard::experimental::serialized_size(write).expect("a write has a size");
         let mut bytes = vec![0; size];
         postcard::to_slice(write, &mut bytes).expect("a write fits its own size");
-        let body = Self(bytes.into());
+        let body = Self(bytes.into(), None);
         body.check()?;
         Ok(body)
+    }
+
+    /// Says who sent it. That is no part of what makes two writes the same.
+    pub fn set_sender(&mut self, sender: Option<Sender>) {
+        self.1 = sender;
+    }
+
+    /// `None` for the cluster's own writes.
+    pub fn sender(&self) -> Option<Sender> {
+        self.1
     }
 
     /// Checks that it is a write within the limits, as it is if it came from [`Body::encode`].

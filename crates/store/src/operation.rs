@@ -24,6 +24,20 @@ impl RequestId {
     }
 }
 
+/// Who sent a request, so that a retry finds its result whatever token it comes with.
+///
+/// Servers share their request IDs, and each player has its own, so one ID of a client's can be
+/// remembered under either of two. The request bears the one that suits its present token.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sender {
+    /// A hash of the token's subject, and never zero. It is remembered with the result.
+    #[serde(with = "postcard::fixint::le")]
+    pub subject: u64,
+    /// The ID that the request would bear with the other kind of token. It has the same time. A
+    /// result under it is this request's only if it has the same subject.
+    pub other_id: RequestId,
+}
+
 /// A change to a partition.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Write {
@@ -171,9 +185,20 @@ pub enum Read {
     ReverseScan { start: Bytes, end: Option<Bytes>, limit: u32 },
     /// How many keys there are from `start` to just before `end`.
     Count { start: Bytes, end: Option<Bytes> },
+    /// What became of a write of this sender's.
+    OutcomeFor(RequestId, Sender),
 }
 
 impl Read {
+    /// The write that it asks about, if it asks about one.
+    pub fn request_id(&self) -> Option<RequestId> {
+        if let Self::Outcome(id) | Self::OutcomeFor(id, _) = self { Some(*id) } else { None }
+    }
+
+    pub(crate) fn sender(&self) -> Option<Sender> {
+        if let Self::OutcomeFor(_, sender) = self { Some(*sender) } else { None }
+    }
+
     /// Checks the limits, so that a read can be refused before it is routed.
     pub fn check(&self) -> Result<(), Rejection> {
         match self {
@@ -181,7 +206,7 @@ impl Read {
             Self::Scan { start, end, .. }
             | Self::ReverseScan { start, end, .. }
             | Self::Count { start, end } => limits::check_range(start, end.as_deref()),
-            Self::Outcome(_) => Ok(()),
+            Self::Outcome(_) | Self::OutcomeFor(..) => Ok(()),
         }
     }
 }

@@ -15,15 +15,30 @@ const ENCODED_RECEIPT_BYTES: usize = 21;
 /// A write's result, as a retry must get it again.
 pub(crate) type Outcome = Result<Written, Rejection>;
 
+/// What tells a retry from another write under the same ID.
+#[derive(Clone, Copy)]
+pub(crate) struct Marks {
+    /// A hash of the body.
+    pub(crate) fingerprint: u64,
+    /// See [`crate::Sender`]. It is zero if the write had none.
+    pub(crate) subject: u64,
+}
+
 /// What is remembered of one write.
 #[derive(Clone, Copy)]
+#[repr(C, packed(8))]
 struct Receipt {
     id: RequestId,
-    /// A hash of the body, to notice an ID that is used again for another write.
-    fingerprint: u64,
+    marks: Marks,
     /// The version that a lone put made. Or [`DETAILED`], with the offset (upper half) and length
     /// (lower half) of any other outcome in the run's details.
     outcome: u64,
+}
+
+impl Receipt {
+    fn id(&self) -> RequestId {
+        self.id
+    }
 }
 
 const DETAILED: u64 = 1 << 63;
@@ -40,17 +55,17 @@ impl Run {
     #[inline]
     fn position(&self, id: RequestId) -> usize {
         let (mut end, mut stride) = (self.receipts.len(), 1);
-        while end >= stride && self.receipts[end - stride].id >= id {
+        while end >= stride && self.receipts[end - stride].id() >= id {
             end -= stride;
             stride *= 2;
         }
         let start = (end + 1).saturating_sub(stride);
-        start + self.receipts[start..end].partition_point(|receipt| receipt.id < id)
+        start + self.receipts[start..end].partition_point(|receipt| receipt.id() < id)
     }
 
-    /// The fingerprint and outcome recorded for `id`.
-    pub(crate) fn get(&self, id: RequestId) -> Result<Option<(u64, Outcome)>, Damage> {
-        let Some(receipt) = self.receipts.get(self.position(id)).filter(|found| found.id == id)
+    /// The marks and outcome recorded for `id`.
+    pub(crate) fn get(&self, id: RequestId) -> Result<Option<(Marks, Outcome)>, Damage> {
+        let Some(receipt) = self.receipts.get(self.position(id)).filter(|found| found.id() == id)
         else {
             return Ok(None);
         };
@@ -59,12 +74,12 @@ impl Run {
             Some(detail) => postcard::from_bytes(detail)
                 .map_err(|_| Damage(format!("the result of {id:?} cannot be decoded")))?,
         };
-        Ok(Some((receipt.fingerprint, outcome)))
+        Ok(Some((receipt.marks, outcome)))
     }
 
     /// The size of the outcome recorded for `id`. It is zero for a lone put, and if there is none.
     pub(crate) fn detail_size(&self, id: RequestId) -> usize {
-        let receipt = self.receipts.get(self.position(id)).filter(|found| found.id == id);
+        let receipt = self.receipts.get(self.position(id)).filter(|found| found.id() == id);
         receipt.and_then(|receipt| self.detail(receipt)).map_or(0, <[u8]>::len)
     }
 
@@ -75,7 +90,7 @@ impl Run {
 
     /// The caller has checked that `id` is new.
     #[inline]
-    pub(crate) fn insert(&mut self, id: RequestId, fingerprint: u64, outcome: &Outcome) {
+    pub(crate) fn insert(&mut self, id: RequestId, marks: Marks, outcome: &Outcome) {
         let outcome = match outcome {
             Ok(Written { version, failed_condition: None, results })
                 if matches!(results[..], [ActionResult::Put]) && version.0 < DETAILED =>
@@ -86,7 +101,7 @@ impl Run {
                 postcard::to_io(outcome, details).expect("writing to memory cannot fail");
             }),
         };
-        self.receipts.insert(self.position(id), Receipt { id, fingerprint, outcome });
+        self.receipts.insert(self.position(id), Receipt { id, marks, outcome });
     }
 
     #[inline]
@@ -124,31 +139,37 @@ impl Run {
     /// and the first that it does not.
     pub(crate) fn split(&mut self) -> (RequestId, RequestId, Self) {
         let (lower, upper) = self.receipts.split_at(self.receipts.len() * 2 / 3);
-        let divided = (lower[lower.len() - 1].id, upper[0].id, self.copy(upper));
+        let divided = (lower[lower.len() - 1].id(), upper[0].id(), self.copy(upper));
         *self = self.copy(lower);
         divided
     }
 
     pub(crate) fn forget_before(&mut self, horizon_ms: u64) {
-        let old = self.receipts.partition_point(|receipt| receipt.id.issued_ms() < horizon_ms);
+        let old = self.receipts.partition_point(|receipt| receipt.id().issued_ms() < horizon_ms);
         if old > 0 {
             *self = self.copy(&self.receipts[old..]);
         }
     }
 }
 
-/// A receipt is its ID's time, as a step from the one before; the rest of its ID; its fingerprint;
-/// and then either the length of its detail and that detail, or zero and a step in version.
+/// A receipt is its ID's time, as a step from the one before, with a bit that says whether its subject
+/// differs too; the rest of its ID; its fingerprint; that other subject; and then either the length of
+/// its detail and that detail, or zero and a step in version.
 impl Content for Run {
     const KIND: Kind = Kind::Run;
 
     fn encode(&mut self, out: &mut Vec<u8>) {
-        let (mut time_ms, mut version) = (0, 0);
+        let (mut time_ms, mut version, mut subject) = (0, 0, 0);
         for receipt in &self.receipts {
-            out.number(receipt.id.issued_ms() - time_ms);
-            time_ms = receipt.id.issued_ms();
-            out.extend_from_slice(&receipt.id.0.to_le_bytes()[..RANDOM_BYTES]);
-            out.extend_from_slice(&receipt.fingerprint.to_le_bytes());
+            let is_new_subject = receipt.marks.subject != subject;
+            out.number((receipt.id().issued_ms() - time_ms) << 1 | u64::from(is_new_subject));
+            time_ms = receipt.id().issued_ms();
+            out.extend_from_slice(&receipt.id().0.to_le_bytes()[..RANDOM_BYTES]);
+            out.extend_from_slice(&receipt.marks.fingerprint.to_le_bytes());
+            if is_new_subject {
+                subject = receipt.marks.subject;
+                out.extend_from_slice(&subject.to_le_bytes());
+            }
             if let Some(detail) = self.detail(receipt) {
                 out.string(detail);
             } else {
@@ -163,13 +184,17 @@ impl Content for Run {
 
     fn decode(bytes: &[u8]) -> Option<Self> {
         let (mut cursor, mut run) = (Cursor(bytes), Self::default());
-        let (mut time_ms, mut version) = (0_u64, 0_u64);
+        let (mut time_ms, mut version, mut subject) = (0_u64, 0_u64, 0);
         while !cursor.is_empty() {
-            time_ms = time_ms.checked_add(cursor.number()?)?;
+            let time_step = cursor.number()?;
+            time_ms = time_ms.checked_add(time_step >> 1)?;
             let mut random = [0; 16];
             random[..RANDOM_BYTES].copy_from_slice(cursor.take(RANDOM_BYTES)?);
             let id = RequestId::new(time_ms, u128::from_le_bytes(random));
             let fingerprint = cursor.u64()?;
+            if time_step & 1 == 1 {
+                subject = cursor.u64()?;
+            }
             let outcome = match cursor.string()? {
                 [] => {
                     let step = cursor.number()?;
@@ -178,7 +203,7 @@ impl Content for Run {
                 }
                 detail => run.add_detail(|details| details.extend(detail)),
             };
-            run.receipts.push(Receipt { id, fingerprint, outcome });
+            run.receipts.push(Receipt { id, marks: Marks { fingerprint, subject }, outcome });
         }
         run.receipts.shrink_to_fit();
         Some(run)

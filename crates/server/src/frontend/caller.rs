@@ -15,8 +15,8 @@ use super::connection::Connection;
 use super::issuing::{self, Terms};
 use super::player::Player;
 use super::quota::{Pool, Room};
-use super::requests;
 use super::token::Token;
+use super::{request_ids, requests};
 use crate::handle::payload;
 use crate::{NodeHandle, Trace};
 
@@ -49,9 +49,8 @@ pub(super) enum Identity {
 pub(super) struct Admitted {
     asked: Asked,
     room: Room,
-    must_exist: bool,
-    /// The name that it is to be issued.
-    issued: Option<Box<Bytes>>,
+    /// The name that it is issued, once [`Caller::send`] knows it, if it asks for one.
+    issued: Option<Arc<OnceLock<Bytes>>>,
 }
 
 /// Keyspace names that have been checked, kept so that a stream's requests can share them.
@@ -176,29 +175,38 @@ impl Caller {
             _ => self.origin,
         };
         let mut request = Request { address, origin, timeout_ms, operation };
-        let mut must_exist = false;
+        self.token().inspect(|token| request_ids::assign(&mut request.operation, token));
         if let Some((player, role)) = self.player().zip(role) {
-            must_exist = player.confine(&mut request, role, &self.handle)?;
+            player.confine(&mut request, role, &self.handle)?;
         }
         match &terms {
             Some(terms) => terms.name(&mut request)?,
             None if is_change => issuing::check_change(&request)?,
             None => {}
         }
-        let issued = terms.map(|_| Box::new(request.address.name().clone()));
+        let issued = terms.map(|_| Arc::default());
         let room = self.connection.quota.take(pool, payload(&request));
         let room = room.inspect_err(|_| _ = self.handle.metrics().shed_requests.inc())?;
-        Ok((Admitted { asked, room, must_exist, issued }, request))
+        Ok((Admitted { asked, room, issued }, request))
     }
 
-    /// Passes one admitted request to the node. A stream must use this if [`Admitted::must_exist`].
+    /// Passes one admitted request to the node. A stream must use this if it [`Admitted::issues`].
     pub(super) async fn send(&self, admitted: &Admitted, request: Request) -> (Response, Trace) {
-        match self.player().filter(|_| admitted.must_exist) {
-            Some(player) => {
-                player.call_if_partition_exists(&self.handle, self.client(), request).await
-            }
-            None => self.handle.call_traced(self.client(), request).await,
+        let Some(issued) = &admitted.issued else {
+            return self.handle.call_traced(self.client(), request).await;
+        };
+        let (mut request, started) = (request, tokio::time::Instant::now());
+        let mut answer = self.handle.call_traced(self.client(), request.clone()).await;
+        if answer.0.result == Err(Failure::Finished)
+            && let Some(address) = issuing::other_name(&request)
+        {
+            let spent_ms = started.elapsed().as_millis() as u32;
+            (request.address, request.timeout_ms) =
+                (address, request.timeout_ms.saturating_sub(spent_ms));
+            answer = self.handle.call_traced(self.client(), request.clone()).await;
         }
+        issued.get_or_init(|| request.address.name().clone());
+        answer
     }
 
     pub(super) fn finish(
@@ -215,13 +223,15 @@ impl Caller {
         {
             return reply::Response::Error(error);
         }
-        if admitted.must_exist && response.result == Err(Failure::NoSuchPartition) {
+        if matches!(admitted.asked, Asked::Write(_))
+            && response.result == Err(Failure::NoSuchPartition)
+        {
             let message =
                 "the partition does not exist, and edit access by a prefix cannot create it";
             return reply::Response::Error(Error::new(Reason::NoSuchPartition, message));
         }
         let mut reply = answers::reply(admitted.asked, response, &catalog.topology);
-        if let Some(name) = &admitted.issued {
+        if let Some(name) = admitted.issued.as_ref().and_then(|it| it.get()) {
             reply = issuing::reply(name, reply);
         }
         if let Some(allowance) = self.allowance() {
@@ -260,9 +270,9 @@ impl Caller {
 }
 
 impl Admitted {
-    /// Whether it is a write that may not create its partition, which is not known to exist.
-    pub(super) fn must_exist(&self) -> bool {
-        self.must_exist
+    /// Whether it asks for an issued name, which may take more than one request to the node.
+    pub(super) fn issues(&self) -> bool {
+        self.issued.is_some()
     }
 
     /// What to say when the node has said nothing in time, and may yet act on it.

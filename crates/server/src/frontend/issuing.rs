@@ -51,6 +51,15 @@ impl Terms {
     }
 }
 
+/// The name that a write which asks for one would have been given with the other kind of token. If
+/// an earlier attempt was given that, the registry refuses this one's, as a name that has finished.
+pub(super) fn other_name(write: &Request) -> Option<Address> {
+    let Operation::Write { body, .. } = &write.operation else { return None };
+    let name =
+        IssuedName { id: body.sender()?.other_id, ..IssuedName::parse(write.address.name())? };
+    Some(Address::new(write.address.keyspace().clone(), name.encode()))
+}
+
 /// For any other call that changes a partition.
 pub(super) fn check_change(Request { address, operation, .. }: &Request) -> Result<(), Error> {
     check_not_reserved(address.name())?;

@@ -27,6 +27,7 @@ mod overview;
 mod player;
 mod quota;
 mod refusal;
+mod request_ids;
 mod requests;
 mod stream;
 mod token;

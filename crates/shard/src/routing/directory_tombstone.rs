@@ -72,7 +72,7 @@ impl Listing {
 /// What a name that has a directory tombstone or no entry answers, or `None` if the operation creates
 /// a partition. `may_be_issued` is false once the registry has refused the request ID in the name.
 pub(super) fn answer(
-    Request { address, operation, .. }: &Request,
+    Request { address, origin, operation, .. }: &Request,
     tombstone: Option<&Floor>,
     may_be_issued: bool,
     now_ms: u64,
@@ -84,7 +84,8 @@ pub(super) fn answer(
         _ if issued.is_some_and(|name| name.ends_ms() <= now_ms) => {
             return Some(Err(Failure::Finished));
         }
-        Operation::Write { id, .. } | Operation::Read(Read::Outcome(id))
+        Operation::Write { id, .. }
+        | Operation::Read(Read::Outcome(id) | Read::OutcomeFor(id, _))
             if descriptor
                 .as_ref()
                 .is_some_and(|descriptor| descriptor.retention.has_forgotten(*id)) =>
@@ -99,6 +100,9 @@ pub(super) fn answer(
         _ if let Some(name) = issued => {
             let is_birth = name.is_asked_for_by(operation) && may_be_issued && tombstone.is_none();
             return (!is_birth).then_some(Err(Failure::Finished));
+        }
+        Operation::Write { .. } if *origin == NodeId::NOBODY => {
+            return Some(Err(Failure::NoSuchPartition));
         }
         Operation::Write { .. } | Operation::Create { .. } => return None,
         Operation::Changes { after, .. } if *after < version => {
@@ -118,7 +122,7 @@ pub(super) fn answer(
             Finding::Items { items: Vec::new(), next: None }
         }
         Operation::Read(Read::Count { .. }) => Finding::Count(0),
-        Operation::Read(Read::Outcome(_)) => Finding::Outcome(None),
+        Operation::Read(Read::Outcome(_) | Read::OutcomeFor(..)) => Finding::Outcome(None),
     };
     Some(Ok(Answer::Found(Found { version, finding })))
 }

@@ -495,9 +495,15 @@ impl Locator {
         match plan_creation(key, search.tombstone.as_ref(), search.is_watched, traffic, view) {
             Ok(Creation::Here(update)) => {
                 let unwatched = (!search.is_watched).then(|| absent_watches::is_unwatched(id));
-                let request_id =
-                    update.request_id().unwrap_or_else(|| directory::fresh_id(traffic, view));
-                let write = Operation::Write { id: request_id, body: update.body(id, unwatched) };
+                let mut body = update.body(id, unwatched);
+                let write = match (update.request_id(), traffic.requests()[key].operation()) {
+                    // The registry must know a retry for one, whatever token it comes with.
+                    (Some(id), Operation::Write { body: first, .. }) => {
+                        body.set_sender(first.sender());
+                        Operation::Write { id, body }
+                    }
+                    _ => Operation::Write { id: directory::fresh_id(traffic, view), body },
+                };
                 directory::send(DirectoryRequest::Put, &search.address, write, traffic, view);
                 search.stage = Stage::Putting(Box::new(update.into_entry()));
             }

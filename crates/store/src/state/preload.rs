@@ -35,12 +35,12 @@ impl State {
         let (contents, mut pager) = self.parts(pages)?;
         match CommandView::parse(command) {
             // Results leave memory when they are sealed, even if all the keys stay.
-            Some(CommandView::Write { id, .. }) if is_resident => {
-                contents.results.preload(id, &mut pager)
+            Some(CommandView::Write { id, sender, .. }) if is_resident => {
+                contents.results.preload(id, sender, &mut pager)
             }
-            Some(CommandView::Write { id, body, clock }) => {
+            Some(CommandView::Write { id, sender, body, clock }) => {
                 contents.preload_for_clock(clock, &mut pager)?;
-                contents.results.preload(id, &mut pager)?;
+                contents.results.preload(id, sender, &mut pager)?;
                 contents.preload_for_write(body, &mut pager)
             }
             Some(CommandView::Tick(clock) | CommandView::Retire(clock)) => {
@@ -62,7 +62,9 @@ impl State {
             Read::Count { start, end } => {
                 contents.keys.preload_count(KeyRange::new(start, end), &mut pager)
             }
-            Read::Outcome(id) => contents.results.preload(*id, &mut pager),
+            Read::Outcome(id) | Read::OutcomeFor(id, _) => {
+                contents.results.preload(*id, read.sender(), &mut pager)
+            }
         }
     }
 

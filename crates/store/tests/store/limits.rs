@@ -12,8 +12,10 @@ fn sized_put(key_size: usize, value_size: usize) -> Action {
 
 /// A body as a faulty peer could send it.
 fn unchecked(bytes: Vec<u8>) -> Body {
-    postcard::from_bytes(&postcard::to_stdvec(&Bytes::from(bytes)).expect("bytes encode"))
-        .expect("any bytes make a body")
+    postcard::from_bytes(
+        &postcard::to_stdvec(&(Bytes::from(bytes), None::<()>)).expect("bytes encode"),
+    )
+    .expect("any bytes make a body")
 }
 
 #[test]

@@ -81,6 +81,7 @@ impl Model {
                 let next = next.map(|item| item.key.clone());
                 Finding::Items { items, next }
             }
+            Read::OutcomeFor(..) => unreachable!("senders are tested through the frontend"),
             Read::Outcome(id) if self.has_forgotten(*id) => {
                 return Err(Rejection::RequestIdExpired);
             }

@@ -89,7 +89,7 @@ impl Run for Args {
         let nodes = nodes.resolve(&topology)?;
         let request = SetNodeStateRequest { nodes: numbers(&nodes), state: state.into() };
         let set = async { Ok(client.cluster(None).await?.set_node_state(request).await?) };
-        let catalog_version = client.in_time(set).await?.catalog_version;
+        let catalog_version = client.change(client.in_time(set)).await?.catalog_version;
         if output.is_json {
             output.line(json!({ "nodes": numbers(&nodes), "catalog_version": catalog_version }))?;
         } else {

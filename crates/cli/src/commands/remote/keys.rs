@@ -305,6 +305,7 @@ impl Run for Watch {
         }
         let mut left = self.count.unwrap_or(usize::MAX);
         while left > 0 {
+            output.check_open()?;
             for change in watch.next().await?.changes.iter().take(left) {
                 show_change(change, output)?;
                 left -= 1;

@@ -35,7 +35,7 @@ use crate::connection::{Options, advice};
 
 /// The key is absent, a condition failed, or `status --check` found a problem.
 const EXIT_NO: u8 = 3;
-/// A write may or may not have been applied.
+/// The command failed, and has changed something or may have.
 const EXIT_UNKNOWN: u8 = 4;
 
 #[derive(clap::Subcommand)]
@@ -142,14 +142,22 @@ fn execute(Remote { args, options }: Remote<impl Run>) -> Result<ExitCode> {
         Ok(yes) => return Ok(if yes { ExitCode::SUCCESS } else { EXIT_NO.into() }),
         // Whoever was reading, such as `head`, has seen enough.
         Err(error) if error.is::<output::Closed>() => return Ok(ExitCode::SUCCESS),
-        Err(error) => error.downcast::<Error>()?,
+        Err(error) => error,
     };
-    if options.json {
-        output.line(json!({ "error": edgeward_client::api::json::to_json(&error) }))?;
+    let refusal = error.downcast_ref::<Error>();
+    if let Some(refusal) = refusal.filter(|_| options.json) {
+        // The exit code says more than a failure to print would.
+        output.line(json!({ "error": edgeward_client::api::json::to_json(refusal) })).ok();
     }
-    eprintln!("error: {error}");
-    advice(&error).inspect(|advice| eprintln!("hint: {advice}"));
-    Ok(if error.fate() == Fate::Unknown { EXIT_UNKNOWN.into() } else { ExitCode::FAILURE })
+    eprintln!("error: {error:#}");
+    refusal.and_then(advice).inspect(|advice| eprintln!("hint: {advice}"));
+    if refusal.is_none_or(|it| it.fate() != Fate::Unknown) {
+        if options.footprint.is_empty() {
+            return Ok(ExitCode::FAILURE);
+        }
+        eprintln!("note: some or all of the changes were made before that, or may have been");
+    }
+    Ok(EXIT_UNKNOWN.into())
 }
 
 /// The partition that a command is about.

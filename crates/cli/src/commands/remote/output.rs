@@ -8,7 +8,7 @@ use anyhow::Result;
 use edgeward_client::api::json;
 use tabwriter::TabWriter;
 
-/// Standard output's reader has gone.
+/// Standard output's reader has gone, which ends a command that does nothing but print.
 #[derive(Debug, thiserror::Error)]
 #[error("standard output is closed")]
 pub(super) struct Closed;
@@ -16,11 +16,12 @@ pub(super) struct Closed;
 pub(super) struct Output {
     pub(super) is_json: bool,
     stdout: io::Stdout,
+    is_closed: bool,
 }
 
 impl Output {
     pub(super) fn new(is_json: bool) -> Self {
-        Self { is_json, stdout: io::stdout() }
+        Self { is_json, stdout: io::stdout(), is_closed: false }
     }
 
     /// Prints `message` as JSON if that was asked for, and otherwise `text`, whose tabs line up.
@@ -42,11 +43,18 @@ impl Output {
         self.raw(format!("{line}\n").as_bytes())
     }
 
+    /// For a command that would otherwise go on printing for ever.
+    pub(super) fn check_open(&self) -> Result<(), Closed> {
+        if self.is_closed { Err(Closed) } else { Ok(()) }
+    }
+
+    /// A reader that has gone is no error, so that the command still comes to its true exit code.
     pub(super) fn raw(&mut self, bytes: &[u8]) -> Result<()> {
         match self.stdout.write_all(bytes).and_then(|()| self.stdout.flush()) {
-            Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Err(Closed.into()),
-            written => Ok(written?),
+            Err(error) if error.kind() == io::ErrorKind::BrokenPipe => self.is_closed = true,
+            written => written?,
         }
+        Ok(())
     }
 }
 

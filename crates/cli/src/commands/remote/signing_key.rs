@@ -95,7 +95,7 @@ impl Run for Args {
                 let client = options.connect().await?;
                 let retire =
                     async { Ok(client.cluster(None).await?.retire_signing_key(request).await?) };
-                let key = client.in_time(retire).await?;
+                let key = client.change(client.in_time(retire)).await?;
                 output.show(&key, &summary(&key))?;
             }
         }
@@ -122,7 +122,9 @@ async fn add(args: Add, options: &Options) -> Result<SigningKey> {
     let token = signer.sign("signing-key add", &grant, SystemTime::now() + ADDING_TTL)?;
     let client = options.connect_with(Some(token.secret)).await?;
     Ok(client
-        .in_time(async { Ok(client.cluster(None).await?.add_signing_key(key).await?) })
+        .change(
+            client.in_time(async { Ok(client.cluster(None).await?.add_signing_key(key).await?) }),
+        )
         .await?)
 }
 

@@ -55,7 +55,7 @@ impl Run for Args {
             Action::Revoke { id } => {
                 let (client, request) = (options.connect().await?, RevokeTokenRequest { id });
                 let revoke = async { Ok(client.cluster(None).await?.revoke_token(request).await?) };
-                output.show(&client.in_time(revoke).await?, "Revoked.")?;
+                output.show(&client.change(client.in_time(revoke)).await?, "Revoked.")?;
             }
         }
         Ok(true)

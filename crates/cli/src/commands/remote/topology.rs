@@ -14,5 +14,6 @@ pub(super) async fn apply_topology_file(
     client: &Client,
     file: TopologyFile,
 ) -> Result<TopologyFile, Error> {
-    client.in_time(async { Ok(client.cluster(None).await?.apply_topology_file(file).await?) }).await
+    let apply = async { Ok(client.cluster(None).await?.apply_topology_file(file).await?) };
+    client.change(client.in_time(apply)).await
 }

@@ -1,0 +1,109 @@
+//! A request takes effect once, whatever token its retries come with, and what its caller is told is true.
+
+use std::time::Duration;
+
+use edgeward_client::{Client, Issued, Reason, RequestId, Transaction};
+
+use crate::clients::{run, shell};
+use crate::support::{PATIENCE, TestCluster};
+
+/// The kinds of token that one subject may hold in turn. The last is a server's.
+const GRANTS: [&str; 4] = [
+    "--access edit --partition-prefix p/",
+    "--access write --partition-prefix p/",
+    "--access write --rate 1000",
+    "--access write",
+];
+
+async fn holder(cluster: &TestCluster, subject: &str, grant: &str) -> Client {
+    let create = format!("edgeward token create {subject} --keyspace local {grant}");
+    let token = String::from_utf8(shell(cluster, &create).stdout).unwrap();
+    let builder = Client::builder(cluster.topology().nodes().map(|node| &node.client_address));
+    let builder = builder.ca_pem(std::fs::read(cluster.ca_path()).unwrap()).timeout(PATIENCE);
+    builder.token(token.trim()).connect().await.unwrap()
+}
+
+fn prize() -> Transaction {
+    Transaction::new().add("gold", 5)
+}
+
+async fn issue(client: &Client, id: RequestId) -> Issued {
+    let issue = client.issue("local", Duration::from_secs(3600), prize());
+    issue.prefix("p/").request_id(id).birth_zone("z0").await.unwrap()
+}
+
+#[tokio::test]
+async fn a_retry_gets_the_first_result_whatever_token_its_subject_holds_by_then() {
+    let cluster = TestCluster::running(1, &[]);
+    let mut clients = Vec::new();
+    for grant in GRANTS {
+        clients.push(holder(&cluster, "ada", grant).await);
+    }
+    let (bob, other_server) =
+        (holder(&cluster, "bob", GRANTS[1]).await, holder(&cluster, "lobby", GRANTS[3]).await);
+    let of = |client: &Client| client.partition("local", "p/guild");
+    of(&bob).put("gold", "0").await.unwrap();
+    for (first, grant) in clients.iter().zip(GRANTS) {
+        let id = RequestId::generate();
+        let version = of(first).transact(prize()).request_id(id).await.unwrap().version;
+        for later in &clients {
+            assert!(of(later).outcome(id).await.unwrap().outcome.is_some(), "{grant}");
+            assert_eq!(of(later).transact(prize()).request_id(id).await.unwrap().version, version);
+        }
+        // Only servers share their IDs.
+        let is_shared = of(&other_server).outcome(id).await.unwrap().outcome.is_some();
+        assert_eq!(is_shared, grant == GRANTS[3]);
+        assert_eq!(of(&bob).outcome(id).await.unwrap().outcome, None);
+        assert_eq!(of(&bob).transact(prize()).request_id(id).await.unwrap().version, version + 1);
+    }
+
+    for first in &clients[1..] {
+        let id = RequestId::generate();
+        // Another player is first with the ID, in the same registry and with the same terms.
+        let squatter = issue(&bob, id).await;
+        let issued = issue(first, id).await;
+        assert_ne!(issued.partition.name(), squatter.partition.name());
+        for later in &clients[1..] {
+            let again = issue(later, id).await;
+            assert_eq!(again.partition.name(), issued.partition.name());
+            assert_eq!(again.written.version, issued.written.version);
+        }
+    }
+    let id = RequestId::generate();
+    let (first, again) = (issue(&clients[3], id).await, issue(&other_server, id).await);
+    assert_eq!(first.partition.name(), again.partition.name());
+}
+
+#[tokio::test]
+async fn a_player_with_a_prefix_creates_nothing_and_gets_its_result_after_the_match() {
+    let cluster = TestCluster::running(1, &[]);
+    let (server, ada) = (cluster.client().await, holder(&cluster, "ada", GRANTS[0]).await);
+    let refused = ada.partition("local", "p/new").put("k", "v").await.unwrap_err();
+    assert_eq!(refused.reason(), Reason::NoSuchPartition);
+
+    let (game, id) = (issue(&server, RequestId::generate()).await.partition, RequestId::generate());
+    let play =
+        |ada: Client| ada.partition("local", game.name().clone()).put("move", "e4").request_id(id);
+    let version = play(ada).await.unwrap().version;
+    game.delete_partition().await.unwrap();
+    assert_eq!(play(holder(&cluster, "ada", GRANTS[0]).await).await.unwrap().version, version);
+}
+
+#[test]
+fn an_exit_code_says_whether_anything_was_changed() {
+    let cluster = TestCluster::running(1, &[]);
+    run(&cluster, 4, "edgeward txn local/a 'add gold 5' > /dev/full");
+    run(&cluster, 1, "edgeward txn local/a --if 'gold > 5' 'add gold 5' > /dev/full");
+    // The reader has gone before the command begins.
+    let closed = |line: &str| format!("exec 3> >(true); wait $!; edgeward {line} >&3 2>&3");
+    run(&cluster, 3, &closed("txn local/a --if 'gold > 5' 'add gold 5'"));
+    run(&cluster, 3, &closed("get local/a hat"));
+    run(&cluster, 0, &closed("watch local/a --snapshot"));
+    run(&cluster, 0, &closed("put local/a hat red"));
+    run(&cluster, 1, &closed("txn local/a 'add hat 1' --json"));
+
+    let import = |lines: &str| format!("{{ {lines}; }} | edgeward import local");
+    let good = r#"seq -f '{"partition":"b","key":"k%06g","value":"v"}' 100000"#;
+    run(&cluster, 1, &import("echo oops"));
+    run(&cluster, 4, &import(&format!("{good}; echo oops")));
+}

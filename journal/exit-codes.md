@@ -1,0 +1,14 @@
+# Exit codes that lied
+
+**How it showed.** The command line exited with 1, "changed nothing", after an add whose output met a full disk, after `del --prefix` had deleted 12,000 keys, and after `import`
+had written 93,208. A failed condition exited with 0 if its output was closed.
+
+**Cause.** The code went by the last error alone, and the backup commands turn their errors into text. A closed output ended any command as a success.
+
+**Fix.** The SDK counts every change that it sends in a `Footprint`, and takes back those that are known to have come to nothing. A command that fails exits with 1 only if its footprint
+is empty, and otherwise with 4. No command has to remember that, except to mark its calls to the cluster service as changes. A closed output is no longer an error, so each command
+comes to its own code, and a closed standard error no longer panics.
+
+**Test.** `an_exit_code_says_whether_anything_was_changed`, in `crates/cli/tests/processes/answers.rs`.
+
+**Cost.** Scripts see 4 for work that is partly done, where they saw 1.
