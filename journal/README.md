@@ -155,6 +155,8 @@ Writes that applied twice, and answers that were false.
 
 Tokens that had ended, and clients that could stop a node.
 
+- [Tokens that had ended were served](ended-tokens.md): late bodies, a node that was starting, and slow clocks.
+
 ## Bugs: recovery
 
 Backups, restores, imports and lost zones.

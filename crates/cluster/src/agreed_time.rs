@@ -29,6 +29,8 @@ pub(crate) struct AgreedTime {
     offset_ms: i64,
     standing: Standing,
     poll: Option<Poll>,
+    /// The least that the offset can be, by the last agreed time on this disk or on a peer's.
+    least_offset_ms: Option<i64>,
 }
 
 enum Standing {
@@ -59,7 +61,20 @@ struct Bounds {
 impl AgreedTime {
     pub(crate) fn new(me: NodeId, now: Now) -> Self {
         let standing = Standing::Guessed { since: now.instant };
-        Self { me, offset_ms: offset_ms(now.unix_ms, now.instant), standing, poll: None }
+        let offset_ms = offset_ms(now.unix_ms, now.instant);
+        Self { me, offset_ms, standing, poll: None, least_offset_ms: None }
+    }
+
+    /// Takes a disk's or a peer's word that a time has come.
+    pub(crate) fn on_reached(&mut self, reached_ms: Option<u64>, now: Instant) {
+        self.least_offset_ms = self.least_offset_ms.max(reached_ms.map(|it| offset_ms(it, now)));
+    }
+
+    /// The agreed time, or else the last one from before the start and what has passed since the
+    /// start. Slow wall clocks cannot set it back, so a token that has expired stays so.
+    pub(crate) fn reached_ms(&self, now: Instant) -> Option<u64> {
+        let offset_ms = if self.is_agreed() { self.offset_ms } else { self.least_offset_ms? };
+        Some((now.0 / 1000).saturating_add_signed(offset_ms))
     }
 
     /// Milliseconds since 1970. It is only a guess unless [`Self::is_agreed`].
@@ -108,10 +123,12 @@ impl AgreedTime {
 
     pub(crate) fn reply(&self, asked_at_us: u64, now: Now) -> TimeReply {
         let agreed_ms = self.is_agreed().then(|| self.now_ms(now.instant));
-        TimeReply { asked_at_us, wall_ms: now.unix_ms, agreed_ms }
+        let reached_ms = self.reached_ms(now.instant);
+        TimeReply { asked_at_us, wall_ms: now.unix_ms, agreed_ms, reached_ms }
     }
 
     pub(crate) fn handle_reply(&mut self, from: NodeId, reply: TimeReply, now: Instant) {
+        self.on_reached(reply.reached_ms, now);
         let asked_at = Instant(reply.asked_at_us);
         let is_current = |poll: &&mut Poll| (poll.began_at..=now).contains(&asked_at);
         let Some(poll) = self.poll.as_mut().filter(is_current) else { return };
@@ -276,6 +293,16 @@ mod tests {
         bench.ask(&[wrong(WEEK), DARK, DARK]);
         let reply = Bench::agreed(3).0.reply(bench.1.0, read(bench.1 + ms(20), WEEK));
         assert_eq!(bench.deliver(vec![(NodeId(1), reply)], ms(40)), Some(0));
+    }
+
+    #[test]
+    fn an_empty_disk_learns_from_a_peer_what_time_has_come() {
+        let (mut bench, mut peer) = (Bench::start(-WEEK), Bench::start(-WEEK));
+        peer.0.on_reached(Some(EPOCH_MS), Instant(0));
+        bench.ask(&[wrong(-WEEK), DARK, DARK]);
+        let reply = peer.0.reply(bench.1.0, read(bench.1, -WEEK));
+        assert_eq!(bench.deliver(vec![(NodeId(1), reply)], ms(0)), None);
+        assert_eq!(bench.0.reached_ms(bench.1), Some(read(bench.1, 0).unix_ms));
     }
 
     #[test]

@@ -61,7 +61,9 @@ impl Cluster {
         let catalog = past.catalog().unwrap_or_else(|| Catalog::founding(topology));
         let (incarnations, stopped_cleanly) =
             (past.incarnations().to_vec(), past.stopped_cleanly());
+        let reached_ms = past.reached_ms();
         let mut known = Knowledge::new(settings, me, found, catalog, past.into_watermarks(), now);
+        known.time_mut().on_reached(reached_ms, now.instant);
         known.peers_mut().record_incarnations(&incarnations);
         Self {
             known,

@@ -12,6 +12,7 @@ pub struct Past {
     catalog: Bytes,
     incarnations: Vec<IncarnationRecord>,
     watermarks: Watermarks,
+    reached_ms: Option<u64>,
     /// The last boot that stopped cleanly, and since which boot it had forgotten no watermark.
     stopped: (u32, u32),
 }
@@ -19,8 +20,8 @@ pub struct Past {
 impl Past {
     /// Starts from what the last checkpoint saved.
     pub fn new(facts: Facts) -> Self {
-        let Facts { boot, watermarks, catalog, incarnations } = facts;
-        let mut past = Self { boot, catalog, incarnations, ..Self::default() };
+        let Facts { boot, watermarks, catalog, incarnations, reached_ms } = facts;
+        let mut past = Self { boot, catalog, incarnations, reached_ms, ..Self::default() };
         watermarks.into_iter().for_each(|watermark| past.watermarks.restore(watermark));
         past
     }
@@ -34,6 +35,8 @@ impl Past {
             }
             LogRecord::Incarnations(news) => self.incarnations.extend(news),
             LogRecord::Catalog(bytes) => self.catalog = bytes,
+            // The last and not the greatest, so that a spell of fast clocks is not kept for good.
+            LogRecord::TimeReached(unix_ms) => self.reached_ms = Some(unix_ms),
             LogRecord::Stopped { boot, unbroken_since } => self.stopped = (boot, unbroken_since),
             LogRecord::Paxos(..) | LogRecord::Page(..) | LogRecord::Following(..) => {
                 return Some(record);
@@ -55,6 +58,10 @@ impl Past {
     /// `None` for version zero, which is whatever the topology file says.
     pub(crate) fn catalog(&self) -> Option<Catalog> {
         Catalog::decode(&self.catalog).filter(|catalog| catalog.version > 0)
+    }
+
+    pub(crate) fn reached_ms(&self) -> Option<u64> {
+        self.reached_ms
     }
 
     pub(crate) fn incarnations(&self) -> &[IncarnationRecord] {

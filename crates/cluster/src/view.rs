@@ -65,6 +65,11 @@ impl<'a> View<'a> {
         self.known.time.is_agreed()
     }
 
+    /// The agreed time, or else one that had come by this node's disk or by a peer's.
+    pub fn reached_ms(self) -> Option<u64> {
+        self.known.time.reached_ms(self.now)
+    }
+
     /// A time that has surely come. It is zero until there is an agreed time, so nothing ends early.
     pub fn surely_past_ms(self) -> u64 {
         if self.is_time_agreed() { self.agreed_ms() } else { 0 }
@@ -239,6 +244,7 @@ impl<'a> View<'a> {
             watermarks: self.known.watermarks.all(),
             catalog: self.catalog().encode(),
             incarnations: self.peers().incarnations().all(),
+            reached_ms: self.reached_ms(),
         }
     }
 }

@@ -4,6 +4,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use edgeward_topology::NodeId;
 use rustls::pki_types::CertificateDer;
 use rustls::server::Acceptor;
 use socket2::{SockRef, TcpKeepalive};
@@ -65,19 +66,19 @@ impl Clients {
         let config = tls.current().for_client_port(&start.client_hello());
         let stream = start.into_stream(config).await?;
         let certificate = stream.get_ref().1.peer_certificates().and_then(|chain| chain.first());
-        let frontend = match certificate {
-            Some(certificate) if self.is_node(certificate, tls) => self.frontend.for_node(),
-            _ => self.frontend.clone(),
+        let frontend = match certificate.and_then(|certificate| self.node_of(certificate, tls)) {
+            Some(node) => self.frontend.for_node(node),
+            None => self.frontend.clone(),
         };
         frontend.serve(stream, permit).await;
         Ok(())
     }
 
     /// The authority may also sign certificates for other clusters, and for nodes since removed.
-    fn is_node(&self, certificate: &CertificateDer<'_>, tls: &Tls) -> bool {
+    fn node_of(&self, certificate: &CertificateDer<'_>, tls: &Tls) -> Option<NodeId> {
         let topology = &self.handle.catalog().topology;
-        let mut nodes = topology.nodes().filter(|node| !topology.is_removed(node.id));
-        nodes.any(|node| names_node(certificate, tls.cluster(), node.id))
+        let mut nodes = topology.nodes().map(|node| node.id).filter(|it| !topology.is_removed(*it));
+        nodes.find(|node| names_node(certificate, tls.cluster(), *node))
     }
 
     /// `None` if this connection is served in plain text.

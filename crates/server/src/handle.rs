@@ -1,8 +1,8 @@
 //! The channel from client connections to the node, and the node's state that they may read.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU32};
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU32, AtomicU64};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use edgeward_flow::Window;
@@ -18,6 +18,10 @@ use crate::metrics::{EventCounts, Metrics};
 /// How long a connection waits for the node's response after a request's timeout. The node's error
 /// says more than a plain timeout would.
 pub(crate) const RESPONSE_GRACE: Duration = Duration::from_millis(50);
+
+/// How often the node logs the time, by which it judges tokens if it starts without an agreed one.
+/// A log that is written more often would seldom count as idle, which checkpoints wait for.
+pub(crate) const LOG_TIME_EVERY_MS: u64 = 20_000;
 
 /// Where responses go, each with its request's tag and trace. They travel in batches, because
 /// crossing threads once for each request is slow. Its owner bounds it, by bounding what it submits.
@@ -59,6 +63,7 @@ pub(crate) struct Sample<'a> {
 }
 
 const NOT_AGREED: i64 = i64::MIN;
+const NO_VERSION: u64 = u64::MAX;
 
 pub(crate) struct Shared {
     pub(crate) me: NodeId,
@@ -71,6 +76,10 @@ pub(crate) struct Shared {
     pub(crate) clock_offset_ms: AtomicI64,
     /// Added to the monotonic clock, this gives the agreed time. It is [`NOT_AGREED`] at first.
     agreed_offset_ms: AtomicI64,
+    /// Likewise for a time that has surely come, while there is no agreed time.
+    reached_offset_ms: AtomicI64,
+    /// The catalog's version when the node had caught up with its peers, or else [`NO_VERSION`].
+    caught_up_at: AtomicU64,
     pub(crate) metrics: Metrics,
     pub(crate) activity: Activity,
     window: AtomicU32,
@@ -88,6 +97,8 @@ impl NodeHandle {
             slow: AtomicBool::new(false),
             clock_offset_ms: AtomicI64::new(0),
             agreed_offset_ms: AtomicI64::new(NOT_AGREED),
+            reached_offset_ms: AtomicI64::new(NOT_AGREED),
+            caught_up_at: AtomicU64::new(NO_VERSION),
             metrics: Metrics::default(),
             activity: Activity::default(),
             window: AtomicU32::new(Window::default().size()),
@@ -133,6 +144,12 @@ impl NodeHandle {
         self.shared.catalog.borrow().clone()
     }
 
+    /// Whether a catalog has every revocation that the node has ever heard of. The one that it
+    /// has while it starts may not.
+    pub(crate) fn is_caught_up(&self, catalog: &Catalog) -> bool {
+        catalog.version >= self.shared.caught_up_at.load(Acquire)
+    }
+
     /// Follows the catalog.
     pub(crate) fn watch_catalog(&self) -> watch::Receiver<Arc<Catalog>> {
         self.shared.catalog.subscribe()
@@ -173,6 +190,11 @@ impl NodeHandle {
         self.shared.agreed_offset_ms.load(Relaxed) != NOT_AGREED
     }
 
+    /// A time that had come by the node's disk or by a peer's, and what has passed since.
+    pub(crate) fn reached_ms(&self) -> Option<u64> {
+        time_by(&self.shared.reached_offset_ms)
+    }
+
     /// Resolves once the node has left, and connections should finish what they owe and close.
     pub async fn stopping(&self) {
         let mut stopping = self.shared.stopping.subscribe();
@@ -205,6 +227,13 @@ impl NodePort {
                 && !it.lacks_catalog
                 && !it.is_unfounded
         };
+        let version = match &status {
+            Some(status) if !status.lacks_catalog => {
+                self.shared.caught_up_at.load(Relaxed).min(self.shared.catalog.borrow().version)
+            }
+            _ => NO_VERSION,
+        };
+        self.shared.caught_up_at.store(version, Release);
         let has_room = self.shared.metrics.disk_low.get() == 0;
         self.shared.ready.store(has_room && status.as_ref().is_some_and(ready), Relaxed);
         self.shared.slow.store(status.as_ref().is_some_and(|it| it.is_slow), Relaxed);
@@ -221,6 +250,11 @@ impl NodePort {
         if self.shared.agreed_offset_ms.load(Relaxed) != offset_ms {
             self.shared.agreed_offset_ms.store(offset_ms, Relaxed);
         }
+    }
+
+    /// Tells the handle's holders of a time that has come, for lack of an agreed one.
+    pub(crate) fn publish_time_reached(&self, reached_ms: u64, now_us: u64) {
+        self.shared.reached_offset_ms.store(reached_ms as i64 - (now_us / 1000) as i64, Relaxed);
     }
 
     /// Counts an event for the handle's holders.
@@ -264,12 +298,7 @@ impl Shared {
     }
 
     fn unix_ms(&self) -> u64 {
-        self.agreed_ms().unwrap_or_else(|| self.wall_ms())
-    }
-
-    fn agreed_ms(&self) -> Option<u64> {
-        let offset_ms = Some(self.agreed_offset_ms.load(Relaxed)).filter(|it| *it != NOT_AGREED)?;
-        Some((edgeward_link::now_us() / 1000).saturating_add_signed(offset_ms))
+        time_by(&self.agreed_offset_ms).unwrap_or_else(|| self.wall_ms())
     }
 
     pub(crate) fn wall_ms(&self) -> u64 {
@@ -287,6 +316,11 @@ impl Submission {
         // A client that has hung up needs no answer.
         let _ = self.sink.send(self.requests.into_iter().map(refuse).collect());
     }
+}
+
+fn time_by(offset_ms: &AtomicI64) -> Option<u64> {
+    let offset_ms = Some(offset_ms.load(Relaxed)).filter(|it| *it != NOT_AGREED)?;
+    Some((edgeward_link::now_us() / 1000).saturating_add_signed(offset_ms))
 }
 
 /// The bytes that a request carries.

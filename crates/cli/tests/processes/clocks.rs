@@ -9,8 +9,9 @@ use edgeward_server::Secrets;
 use edgeward_token::{ALL_KEYSPACES, whole_keyspaces};
 use edgeward_topology::NodeId;
 
+use crate::clients::shell;
 use crate::load::Load;
-use crate::support::{PATIENCE, TestCluster};
+use crate::support::{PATIENCE, TestCluster, until};
 
 const HOUR_MS: i64 = 3_600_000;
 const WEEK_MS: i64 = 168 * HOUR_MS;
@@ -103,5 +104,35 @@ async fn tokens_expire_by_the_agreed_time() {
         until_off_by(&cluster, &ZONE[..1], error_ms);
         put(&good).await.unwrap();
         assert_eq!(put(&expired).await.unwrap_err().reason(), Reason::TokenExpired);
+    }
+}
+
+#[test]
+fn an_expired_token_stays_expired_when_its_zone_restarts_cut_off_with_slow_clocks() {
+    let cluster = TestCluster::running(3, &[]);
+    let signer = Secrets::read_signer(&cluster.secrets().signing_key_path()).unwrap();
+    let rules = vec![whole_keyspaces(Access::Read, &[ALL_KEYSPACES])];
+    let (grant, now) = (Grant { rules, ..Grant::default() }, SystemTime::now());
+    let token = |expires_at| signer.sign("player", &grant, expires_at).unwrap().secret;
+    let (good, expired) = (token(now + Duration::from_secs(3600)), token(now));
+    let ask = |node: NodeId, token: &str| {
+        let address = &cluster.topology().node(node).unwrap().client_address;
+        let curl = format!(r#"curl -s --cacert "$EDGEWARD_CA" -H 'authorization: Bearer {token}'"#);
+        let output = shell(&cluster, &format!("{curl} https://{address}/v1/list-keyspaces"));
+        String::from_utf8(output.stdout).unwrap()
+    };
+    for node in ZONE {
+        until("the token to expire", || ask(node, &expired).contains("token_expired"));
+    }
+    // A node that stops in good order has synced its log, however slow the disk is.
+    ZONE.iter().for_each(|node| _ = cluster.terminate(*node).unwrap());
+    let mut rules = wrong_by(-24 * HOUR_MS, &ZONE);
+    rules.cuts.extend(Cut::around_nodes(&ZONE, cluster.topology()));
+    cluster.set_rules(&rules).unwrap();
+    cluster.start_all().unwrap();
+    for node in ZONE {
+        until("the node to serve", || ask(node, &good).contains("regional"));
+        let answer = ask(node, &expired);
+        assert!(answer.contains("not_serving"), "{answer}");
     }
 }

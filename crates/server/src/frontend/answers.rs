@@ -39,6 +39,24 @@ pub(super) fn reply(asked: Asked, response: Response, topology: &Topology) -> Re
     }
 }
 
+/// Whether the response is that of a write which has read values.
+pub(super) fn shows_values(response: &Response) -> bool {
+    let shows = |it: &ActionResult| {
+        matches!(it, ActionResult::Got(_) | ActionResult::Added { .. } | ActionResult::Max { .. })
+    };
+    matches!(&response.result, Ok(Answer::Written(written)) if written.results.iter().any(shows))
+}
+
+/// What is said in place of an answer that the caller may no longer see. With a good token, a retry
+/// of a write finds its result.
+pub(super) fn withheld(asked: Asked, mut why: Error) -> Error {
+    if let Asked::Write(id) = asked {
+        why.set_fate(Fate::Unknown);
+        why.request_id = api::RequestId(id.0).to_string();
+    }
+    why
+}
+
 /// A failure, as it bears on what was asked.
 pub(super) fn error(asked: Asked, it: &Failure) -> Error {
     let mut error = failure(it);

@@ -22,7 +22,7 @@ use crate::{NodeHandle, Trace};
 
 pub(super) const DEFAULT_TIMEOUT: Duration = Duration::from_secs(5);
 /// Bounds how long a request can hold its room.
-const MAX_TIMEOUT: Duration = Duration::from_secs(300);
+pub(super) const MAX_TIMEOUT: Duration = Duration::from_secs(300);
 const MAX_CACHED_KEYSPACES: usize = 8;
 
 pub(super) struct Caller {
@@ -79,9 +79,20 @@ impl Caller {
         Ok(caller)
     }
 
-    /// The one that the gate attached.
-    pub(super) fn of<T>(request: &tonic::Request<T>) -> Arc<Self> {
-        request.extensions().get().cloned().expect("every service is behind the gate")
+    /// The one that the gate attached, if its token is still good. A handler has no other way to the
+    /// node, and calls this with the whole message in hand, which may be long after the headers came.
+    pub(super) fn of<T>(request: &tonic::Request<T>) -> Result<Arc<Self>, Error> {
+        let caller = Self::provisional(request)?;
+        caller.check_token(&caller.handle.catalog())?;
+        Ok(caller)
+    }
+
+    /// Like [`Self::of`], but does not wait for the node to have its catalog. It is only for what a
+    /// starting node must tell, and for a stream, whose calls are judged as they come.
+    pub(super) fn provisional<T>(request: &tonic::Request<T>) -> Result<Arc<Self>, Error> {
+        let caller: &Arc<Self> = request.extensions().get().expect("it is behind the gate");
+        caller.check_not_ended(&caller.handle.catalog())?;
+        Ok(caller.clone())
     }
 
     pub(super) fn identity(&self) -> &Identity {
@@ -110,9 +121,24 @@ impl Caller {
         }
     }
 
-    /// Streams and watches outlive the gate's check, so they repeat it.
+    /// Whether the caller may act, or be told something, now. `catalog` is the node's. Whatever has
+    /// waited since the last check must repeat it.
     pub(super) fn check_token(&self, catalog: &Catalog) -> Result<(), Error> {
-        self.token().map_or(Ok(()), |token| token.check(&self.handle, catalog))
+        self.check_not_ended(catalog)?;
+        if self.token().is_some() && !self.handle.is_caught_up(catalog) {
+            let message = "this node is starting, and cannot tell a revoked token yet: try another";
+            return Err(Error::new(Reason::NotServing, message));
+        }
+        Ok(())
+    }
+
+    /// Whether `catalog` and the time show no end to the caller's token or certificate.
+    pub(super) fn check_not_ended(&self, catalog: &Catalog) -> Result<(), Error> {
+        match self.token() {
+            Some(token) => token.check(&self.handle, catalog),
+            None if self.connection.may_be_node(catalog) => Ok(()),
+            None => Err(Error::new(Reason::BadToken, "the certificate's node has been removed")),
+        }
     }
 
     /// Checks for `access` in one keyspace, or in all. A player may have it for only a part.
@@ -216,12 +242,12 @@ impl Caller {
         catalog: &Catalog,
     ) -> reply::Response {
         self.forget(admitted);
-        // A watch or a read can wait for long, and must not bring news from after a revocation. A
-        // change has been made by now, and its caller has to be told so.
-        if !admitted.changes_things()
+        // A request can wait for long, and must not bring news from after a revocation. A change has
+        // been made by now, and its caller is told so, unless that would show what keys hold.
+        if (!admitted.changes_things() || answers::shows_values(&response))
             && let Err(error) = self.check_token(catalog)
         {
-            return reply::Response::Error(error);
+            return reply::Response::Error(answers::withheld(admitted.asked, error));
         }
         if matches!(admitted.asked, Asked::Write(_))
             && response.result == Err(Failure::NoSuchPartition)

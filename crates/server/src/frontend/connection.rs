@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use edgeward_api::{Error, Reason};
 use edgeward_node::Catalog;
+use edgeward_topology::NodeId;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::allowance::{Allowance, Held, Resource};
@@ -28,11 +29,19 @@ pub(super) struct Connection {
     pub(super) quota: Quota,
     pub(super) backlog: Arc<Backlog>,
     state: Mutex<State>,
-    may_be_node: bool,
+    node_proof: Option<NodeProof>,
     /// The last token that was verified here, with the hash of its text.
     verified: Mutex<Option<(blake3::Hash, Arc<Token>)>>,
     leases: Mutex<Vec<Weak<Lease>>>,
     turns: Semaphore,
+}
+
+/// Why a connection is taken for a node's.
+#[derive(Clone, Copy)]
+pub(super) enum NodeProof {
+    /// The cluster has no TLS.
+    TrustedNetwork,
+    Certificate(NodeId),
 }
 
 /// What a request was admitted with.
@@ -78,7 +87,7 @@ struct Place {
 impl Connection {
     pub(super) fn new(
         permit: Permit,
-        may_be_node: bool,
+        node_proof: Option<NodeProof>,
         quota: Quota,
         backlog: Arc<Backlog>,
     ) -> Self {
@@ -88,16 +97,19 @@ impl Connection {
             quota,
             backlog,
             state,
-            may_be_node,
+            node_proof,
             verified: Mutex::default(),
             leases: Mutex::default(),
             turns: Semaphore::new(REQUESTS_PER_TURN),
         }
     }
 
-    /// Whether it showed a node's certificate, or the cluster has no TLS and trusts its network.
-    pub(super) fn may_be_node(&self) -> bool {
-        self.may_be_node
+    /// A certificate is shown once, and its node may have been removed since.
+    pub(super) fn may_be_node(&self, catalog: &Catalog) -> bool {
+        self.node_proof.is_some_and(|proof| match proof {
+            NodeProof::TrustedNetwork => true,
+            NodeProof::Certificate(node) => !catalog.topology.is_removed(node),
+        })
     }
 
     /// A signature takes longer to verify than a request to serve, and a connection's requests
@@ -219,6 +231,7 @@ impl Connection {
             State::Authenticated { holder: Holder::Server(tokens), .. } => {
                 tokens.iter().all(has_ended)
             }
+            State::Authenticated { holder: Holder::Node, .. } => !self.may_be_node(catalog),
             _ => false,
         }
     }

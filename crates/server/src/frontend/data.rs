@@ -11,7 +11,7 @@ use futures_util::StreamExt;
 use futures_util::stream::BoxStream;
 use tonic::{Request, Response, Status, Streaming};
 
-use super::caller::{Caller, DEFAULT_TIMEOUT};
+use super::caller::{Caller, DEFAULT_TIMEOUT, MAX_TIMEOUT};
 use super::{answers, requests, stream};
 
 const MAX_CREATIONS: usize = 1000;
@@ -90,7 +90,7 @@ impl Data for Service {
         &self,
         request: Request<api::CreatePartitionsRequest>,
     ) -> Answer<api::CreatePartitionsResponse> {
-        let (caller, timeout) = (Caller::of(&request), timeout(&request));
+        let (caller, timeout) = (Caller::of(&request)?, timeout(&request));
         let api::CreatePartitionsRequest { keyspace, partitions, site } = request.into_inner();
         caller.check_keyspace(Access::Write, Some(&keyspace))?;
         requests::check_keyspace_name(&keyspace)?;
@@ -114,7 +114,7 @@ impl Data for Service {
 
     async fn watch(&self, request: Request<api::WatchRequest>) -> Answer<Self::WatchStream> {
         // A step is taken only when the client has room for it, so a slow watcher queues nothing.
-        let start = (Caller::of(&request), request.into_inner());
+        let start = (Caller::of(&request)?, request.into_inner());
         let steps = futures_util::stream::try_unfold(start, async |(caller, mut watch)| {
             let response = watch_step(&caller, &watch).await?;
             watch.after = Some(response.through);
@@ -126,7 +126,7 @@ impl Data for Service {
     type StreamStream = stream::Replies;
 
     async fn stream(&self, request: Request<Streaming<api::CallBatch>>) -> Answer<stream::Replies> {
-        Ok(Response::new(stream::open(Caller::of(&request), request.into_inner())))
+        Ok(Response::new(stream::open(Caller::provisional(&request)?, request.into_inner())))
     }
 }
 
@@ -134,7 +134,7 @@ async fn unary<M, T>(request: Request<M>, kind: fn(M) -> Call) -> Answer<T>
 where
     T: TryFrom<reply::Response, Error = Error>,
 {
-    let (caller, timeout) = (Caller::of(&request), timeout(&request));
+    let (caller, timeout) = (Caller::of(&request)?, timeout(&request));
     Ok(Response::new(caller.call(kind(request.into_inner()), timeout).await?))
 }
 
@@ -179,5 +179,6 @@ pub(super) fn timeout<T>(request: &Request<T>) -> Duration {
         };
         unit.checked_mul(digits.parse().ok()?)
     });
-    deadline.map_or(DEFAULT_TIMEOUT, |deadline| deadline - RESPONSE_SLACK.min(deadline / 10))
+    let timeout = deadline.map(|deadline| deadline - RESPONSE_SLACK.min(deadline / 10));
+    timeout.unwrap_or(DEFAULT_TIMEOUT).min(MAX_TIMEOUT)
 }

@@ -44,6 +44,7 @@ use edgeward_api::data_server::DataServer;
 use edgeward_api::{DESCRIPTORS, MAX_REQUEST_BYTES};
 use edgeward_node::MemoryBudget;
 use edgeward_token::PublicKey;
+use edgeward_topology::NodeId;
 use hyper::body::Incoming;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::server::conn::auto;
@@ -55,7 +56,7 @@ use tower::{Layer, ServiceExt};
 
 use self::backlog::{Backlog, Backlogs};
 pub(crate) use self::cluster::drop_replication;
-use self::connection::{Connection, ConnectionLimit};
+use self::connection::{Connection, ConnectionLimit, NodeProof};
 use self::gate::Gate;
 use self::keyring::Keyring;
 use self::other_nodes::OtherNodes;
@@ -82,8 +83,8 @@ pub struct Frontend {
     origins: Arc<[AllowedOrigin]>,
     pools: Arc<Pools>,
     backlogs: Arc<Backlogs>,
-    /// Whether the connections that it serves may ask what nodes ask each other.
-    admits_nodes: bool,
+    /// Why the connections that it serves may ask what nodes ask each other, if they may.
+    node_proof: Option<NodeProof>,
 }
 
 impl Frontend {
@@ -116,6 +117,7 @@ impl Frontend {
             .add_service(reflection().build_v1().expect("the build checked the descriptors"))
             .add_service(reflection().build_v1alpha().expect("the build checked the descriptors"))
             .into_axum_router()
+            .layer(axum::middleware::from_fn(gate::judge_again))
             .layer(axum::middleware::from_fn(gate::restrict_methods))
             .layer(axum::middleware::map_response(refusal::explain_status));
         let guarded = http::routes(grpc.clone()).merge(grpc).fallback(refusal::no_such_route);
@@ -134,13 +136,13 @@ impl Frontend {
             origins: Arc::default(),
             pools: Arc::new(Pools::new(memory)),
             backlogs: Arc::new(Backlogs::new(memory.unread_replies())),
-            admits_nodes: is_plaintext,
+            node_proof: is_plaintext.then_some(NodeProof::TrustedNetwork),
         }
     }
 
     /// For a connection that has shown the certificate of one of the cluster's nodes.
-    pub(crate) fn for_node(&self) -> Self {
-        Self { admits_nodes: true, ..self.clone() }
+    pub(crate) fn for_node(&self, node: NodeId) -> Self {
+        Self { node_proof: Some(NodeProof::Certificate(node)), ..self.clone() }
     }
 
     /// Lets the pages of these origins use the node. By default only its own console may.
@@ -156,8 +158,7 @@ impl Frontend {
         permit: Permit,
     ) {
         let (quota, backlog) = (Quota::new(self.pools), Backlog::new(&self.backlogs));
-        let connection =
-            Arc::new(Connection::new(permit.clone(), self.admits_nodes, quota, backlog));
+        let connection = Arc::new(Connection::new(permit.clone(), self.node_proof, quota, backlog));
         let (connection, remote) =
             (scopeguard::guard(connection, |it| it.close()), permit.remote());
         let check_origin = axum::middleware::from_fn_with_state(self.origins, cors::check_origin);

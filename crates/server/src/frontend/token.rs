@@ -7,11 +7,14 @@ use edgeward_token::{Claims, PublicKey, Scope};
 
 use super::keyring::Retirement;
 use crate::NodeHandle;
+use crate::handle::LOG_TIME_EVERY_MS;
 
 /// The rate of a token with narrow rules that names none.
 const DEFAULT_RATE: u32 = 100;
 /// How far ahead of the cluster's clock a login service's may be.
 const CLOCK_LEEWAY_MS: u64 = 60_000;
+/// How far the time on a node's disk may lag behind the last by which the node judged a token.
+const UNLOGGED_TIME_MS: u64 = LOG_TIME_EVERY_MS + 5000;
 
 /// Begins the names of the catalog's extras that are revocations.
 const REVOKED: &str = "revoked-token/";
@@ -63,11 +66,13 @@ impl Token {
         self.rate
     }
 
-    /// Whether the token is good now.
+    /// Whether the token is good now, as far as `catalog` shows.
     pub(super) fn check(&self, handle: &NodeHandle, catalog: &Catalog) -> Result<(), Error> {
         // Read first, so that a time which is agreed in between is not mistaken for the one used.
         let is_agreed = handle.has_agreed_time();
-        match self.check_at(handle.unix_ms(), catalog) {
+        let reached_ms = if is_agreed { None } else { handle.reached_ms() };
+        let now_ms = handle.unix_ms().max(reached_ms.map_or(0, |it| it + UNLOGGED_TIME_MS));
+        match self.check_at(now_ms, catalog) {
             // That error is final, which one machine's clock is not enough for.
             Err(error) if error.reason() == Reason::TokenExpired && !is_agreed => Err(Error::new(
                 Reason::NotServing,

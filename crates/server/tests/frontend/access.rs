@@ -17,12 +17,12 @@ const FOR_ANY_TOKEN: [&str; 6] =
 const FOR_READERS: [&str; 7] =
     ["Get", "Scan", "Count", "ListPartitions", "Outcome", "Locate", "Watch"];
 
-fn methods() -> Vec<MethodDescriptor> {
+pub(crate) fn methods() -> Vec<MethodDescriptor> {
     json::descriptors().services().flat_map(|it| it.methods().collect::<Vec<_>>()).collect()
 }
 
 /// The verb, path and body of every way to call a method about keyspace `local`.
-fn routes(method: &MethodDescriptor) -> Vec<(&'static str, String, Vec<u8>)> {
+pub(crate) fn routes(method: &MethodDescriptor) -> Vec<(&'static str, String, Vec<u8>)> {
     let fields = [("keyspace", "local"), ("name", "local"), ("partition", "p")].into_iter();
     let fields = fields.filter(|(name, _)| method.input().get_field_by_name(name).is_some());
     let body = serde_json::Value::from_iter(fields);
@@ -46,7 +46,7 @@ fn routes(method: &MethodDescriptor) -> Vec<(&'static str, String, Vec<u8>)> {
     routes
 }
 
-async fn revoke(server: &Server, id: String) {
+pub(crate) async fn revoke(server: &Server, id: String) {
     let mut cluster = server.client().await.cluster(None).await.unwrap();
     cluster.revoke_token(RevokeTokenRequest { id }).await.unwrap();
 }

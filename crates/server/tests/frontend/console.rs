@@ -51,7 +51,8 @@ impl Fleet {
                 }
             });
         }
-        Self { first: Server { address, token, stalled, clock_lead: Default::default() }, accepted }
+        let (clock_lead, holding) = Default::default();
+        Self { first: Server { address, token, stalled, clock_lead, holding }, accepted }
     }
 
     async fn overview(&self, keyspaces: &[&str]) -> Overview {

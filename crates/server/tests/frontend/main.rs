@@ -6,6 +6,7 @@ mod access;
 mod bad_input;
 mod browsers;
 mod console;
+mod ended_tokens;
 mod hostile;
 mod http;
 mod overload;

@@ -37,11 +37,22 @@ pub(crate) struct Server {
     pub(crate) stalled: watch::Sender<bool>,
     /// How far the agreed time is ahead of this machine's, from the node's next request on.
     pub(crate) clock_lead: watch::Sender<Duration>,
+    /// Whether the node is keeping a request waiting because it is `stalled`.
+    pub(crate) holding: watch::Sender<bool>,
 }
 
 impl Server {
     /// One zone of three nodes, all of them this one.
     pub(crate) async fn start() -> Self {
+        Self::start_with(false).await
+    }
+
+    /// A node that has only just started. Its stand-in would serve whatever reached it.
+    pub(crate) async fn start_without_catalog() -> Self {
+        Self::start_with(true).await
+    }
+
+    async fn start_with(lacks_catalog: bool) -> Self {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap().to_string();
         let file = TopologyFile::grid([1, 1, 3], |_, _| 0, |_| (String::new(), address.clone()));
@@ -52,7 +63,7 @@ impl Server {
             phase: Phase::Serving,
             disk_stalled: false,
             is_slow: false,
-            lacks_catalog: false,
+            lacks_catalog,
             is_unfounded: false,
             doubt: None,
             peers: Vec::new(),
@@ -64,7 +75,8 @@ impl Server {
             (Frontend::new(handle.clone(), &KEY.public_key(), 10_000), watch::Sender::new(false));
         let frontend = frontend.with_origins(&[LISTED_ORIGIN.parse().unwrap()]);
         let pool = Pool::new(&handle);
-        let node = StandIn { handle, port, states: BTreeMap::new(), waiting: Vec::new() };
+        let (states, waiting, holding) = (BTreeMap::new(), Vec::new(), watch::Sender::new(false));
+        let node = StandIn { handle, port, states, waiting, holding: holding.clone() };
         let clock_lead = watch::Sender::default();
         tokio::spawn(node.run(stalled.subscribe(), clock_lead.subscribe()));
         tokio::spawn(async move {
@@ -73,7 +85,11 @@ impl Server {
                 pool.spawn(remote, |permit| frontend.clone().serve(stream, permit));
             }
         });
-        Self { address, token: KEY.admin_token(), stalled, clock_lead }
+        Self { address, token: KEY.admin_token(), stalled, clock_lead, holding }
+    }
+
+    pub(crate) async fn until_submitted(&self) {
+        self.holding.subscribe().wait_for(|it| *it).await.unwrap();
     }
 
     pub(crate) async fn set_clock_ahead(&self, lead: Duration) {
@@ -200,11 +216,13 @@ struct StandIn {
     port: NodePort,
     states: BTreeMap<PartitionId, State>,
     waiting: Vec<(u64, Request, ReplySink)>,
+    holding: watch::Sender<bool>,
 }
 
 impl StandIn {
     async fn run(mut self, mut stalled: watch::Receiver<bool>, lead: watch::Receiver<Duration>) {
         while let Some(submission) = self.port.submissions.recv().await {
+            self.holding.send_replace(*stalled.borrow());
             // A test that has dropped the switch has no use for it.
             drop(stalled.wait_for(|stalled| !stalled).await);
             let now = SystemTime::UNIX_EPOCH.elapsed().unwrap() + *lead.borrow();

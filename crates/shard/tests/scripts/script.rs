@@ -154,6 +154,7 @@ impl Script {
     pub(crate) fn agree_on_time(&mut self, unix_ms: u64) {
         self.cluster.on_tick();
         let reply = TimeReply {
+            reached_ms: None,
             asked_at_us: self.now.instant.0,
             wall_ms: unix_ms,
             agreed_ms: Some(unix_ms),

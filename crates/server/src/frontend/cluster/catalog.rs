@@ -13,6 +13,7 @@ use tokio::time::Instant;
 
 use crate::NodeHandle;
 use crate::frontend::answers;
+use crate::frontend::caller::Caller;
 
 const PAUSE: Duration = Duration::from_millis(50);
 /// How long to wait for the new catalog version to reach this node, so that its next
@@ -23,7 +24,23 @@ const SPREAD_TIME: Duration = Duration::from_secs(2);
 ///
 /// It starts over if somebody else gets in first, or if it cannot tell whether it was saved, so
 /// `change` must accept a catalog in which its work is already done.
+///
+/// Each attempt judges the caller by the catalog that it changes, so no change follows the
+/// revocation of its token, even on a node that has not heard of that.
 pub(super) async fn change_catalog(
+    caller: &Caller,
+    timeout: Duration,
+    change: impl Fn(&mut Catalog) -> Result<(), Error>,
+) -> Result<Catalog, Error> {
+    let if_allowed = |catalog: &mut Catalog| {
+        caller.check_not_ended(catalog)?;
+        change(catalog)
+    };
+    change_catalog_as_node(&caller.handle, timeout, if_allowed).await
+}
+
+/// As [`change_catalog`], for a change that no client has asked for.
+pub(super) async fn change_catalog_as_node(
     handle: &NodeHandle,
     timeout: Duration,
     change: impl Fn(&mut Catalog) -> Result<(), Error>,

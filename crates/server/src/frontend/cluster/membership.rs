@@ -15,7 +15,7 @@ use crate::frontend::other_nodes::OtherNodes;
 /// Reads through the root partition, since this node's copy may be behind.
 pub(super) async fn read(caller: &Caller, timeout: Duration) -> Result<api::TopologyFile, Error> {
     caller.admin(None, "read the topology file")?;
-    Ok(file(&change_catalog(&caller.handle, timeout, |_| Ok(())).await?))
+    Ok(file(&change_catalog(caller, timeout, |_| Ok(())).await?))
 }
 
 pub(super) async fn apply(
@@ -36,7 +36,7 @@ pub(super) async fn apply(
         catalog.topology = new;
         Ok(())
     };
-    let catalog = change_catalog(&caller.handle, timeout, amend).await?;
+    let catalog = change_catalog(caller, timeout, amend).await?;
     let nodes = catalog.topology.nodes().count();
     tracing::info!(catalog_version = catalog.version, nodes, "applied a topology file");
     Ok(file(&catalog))
@@ -75,7 +75,7 @@ pub(super) async fn set_state(
         catalog.topology = new;
         Ok(())
     };
-    Ok(file(&change_catalog(&caller.handle, timeout, set).await?))
+    Ok(file(&change_catalog(caller, timeout, set).await?))
 }
 
 pub(super) async fn reliance(
@@ -87,7 +87,7 @@ pub(super) async fn reliance(
     // It is asked every second while a drain is watched, and changes nothing, so it is not logged.
     caller.check_keyspace(api::Access::Admin, None)?;
     let nodes = nodes(&request.nodes)?;
-    let catalog = change_catalog(&caller.handle, timeout, |_| Ok(())).await?;
+    let catalog = change_catalog(caller, timeout, |_| Ok(())).await?;
     let subject = if request.past_disks {
         catalog.topology.with_state(&nodes, NodeState::Draining).map_err(refusal)?;
         Subject::PastDisks(&nodes)
@@ -105,7 +105,7 @@ async fn check_drained(
     timeout: Duration,
     nodes: &[NodeId],
 ) -> Result<u64, Error> {
-    let catalog = change_catalog(&caller.handle, timeout, |_| Ok(())).await?;
+    let catalog = change_catalog(caller, timeout, |_| Ok(())).await?;
     let drained = catalog.topology.with_state(nodes, NodeState::Draining).map_err(refusal)?;
     check_promises(&catalog, &drained).map_err(|why| Error::new(Reason::UnsafeChange, why))?;
     catalog.topology.with_state(nodes, NodeState::Removed).map_err(refusal)?;

@@ -46,7 +46,7 @@ impl Cluster for Service {
         &self,
         request: Request<api::GetTopologyRequest>,
     ) -> Answer<api::Topology> {
-        let handle = &Caller::of(&request).handle;
+        let handle = &Caller::provisional(&request)?.handle;
         let catalog = handle.catalog();
         // A client takes the node that answers for its neighbour.
         if catalog.topology.is_removed(handle.me()) {
@@ -56,14 +56,14 @@ impl Cluster for Service {
     }
 
     async fn get_status(&self, request: Request<api::GetStatusRequest>) -> Answer<api::NodeStatus> {
-        Ok(Response::new(status(&Caller::of(&request).handle)))
+        Ok(Response::new(status(&Caller::provisional(&request)?.handle)))
     }
 
     async fn list_keyspaces(
         &self,
         request: Request<api::ListKeyspacesRequest>,
     ) -> Answer<api::ListKeyspacesResponse> {
-        let caller = Caller::of(&request);
+        let caller = Caller::of(&request)?;
         let catalog = caller.handle.catalog();
         let all = catalog.keyspaces.iter().map(|(name, keyspace)| describe(name, keyspace));
         let readable = all.filter(|it| caller.check_keyspace(Access::Read, Some(&it.name)).is_ok());
@@ -71,11 +71,11 @@ impl Cluster for Service {
     }
 
     async fn create_keyspace(&self, request: Request<api::Keyspace>) -> Answer<api::Keyspace> {
-        let (caller, name) = (Caller::of(&request), &request.get_ref().name);
+        let (caller, name) = (Caller::of(&request)?, &request.get_ref().name);
         caller.admin(Some(name), &format!("create keyspace {name:.64}"))?;
         let keyspace = keyspace(request.get_ref())?;
         let add = |catalog: &mut Catalog| add_keyspace(catalog, name, &keyspace);
-        change_catalog(&caller.handle, timeout(&request), add).await?;
+        change_catalog(&caller, timeout(&request), add).await?;
         Ok(Response::new(describe(name, &keyspace)))
     }
 
@@ -83,12 +83,13 @@ impl Cluster for Service {
         &self,
         request: Request<api::ListSigningKeysRequest>,
     ) -> Answer<api::ListSigningKeysResponse> {
-        let keys = signing_keys::list(&Caller::of(&request), &self.keys, timeout(&request)).await?;
+        let caller = Caller::of(&request)?;
+        let keys = signing_keys::list(&caller, &self.keys, timeout(&request)).await?;
         Ok(Response::new(api::ListSigningKeysResponse { keys }))
     }
 
     async fn add_signing_key(&self, request: Request<api::SigningKey>) -> Answer<api::SigningKey> {
-        let (caller, timeout) = (Caller::of(&request), timeout(&request));
+        let (caller, timeout) = (Caller::of(&request)?, timeout(&request));
         Ok(Response::new(signing_keys::add(&caller, &self.keys, timeout, request.get_ref()).await?))
     }
 
@@ -96,7 +97,7 @@ impl Cluster for Service {
         &self,
         request: Request<api::RetireSigningKeyRequest>,
     ) -> Answer<api::SigningKey> {
-        let (caller, timeout) = (Caller::of(&request), timeout(&request));
+        let (caller, timeout) = (Caller::of(&request)?, timeout(&request));
         let retire = signing_keys::retire(&caller, &self.keys, timeout, request.get_ref());
         Ok(Response::new(retire.await?))
     }
@@ -105,11 +106,11 @@ impl Cluster for Service {
         &self,
         request: Request<api::RevokeTokenRequest>,
     ) -> Answer<api::RevokeTokenResponse> {
-        let (caller, id) = (Caller::of(&request), &request.get_ref().id);
+        let (caller, id) = (Caller::of(&request)?, &request.get_ref().id);
         // The ID is logged only once it has proved not to be a secret that was given by mistake.
         caller.admin(None, "revoke token")?;
         let revoke = |catalog: &mut Catalog| token::revoke(catalog, id, caller.handle.unix_ms());
-        change_catalog(&caller.handle, timeout(&request), revoke).await?;
+        change_catalog(&caller, timeout(&request), revoke).await?;
         tracing::info!(token = id, "revoked a token");
         Ok(Response::new(api::RevokeTokenResponse {}))
     }
@@ -118,14 +119,15 @@ impl Cluster for Service {
         &self,
         request: Request<api::GetTopologyFileRequest>,
     ) -> Answer<api::TopologyFile> {
-        Ok(Response::new(membership::read(&Caller::of(&request), timeout(&request)).await?))
+        let caller = Caller::of(&request)?;
+        Ok(Response::new(membership::read(&caller, timeout(&request)).await?))
     }
 
     async fn apply_topology_file(
         &self,
         request: Request<api::TopologyFile>,
     ) -> Answer<api::TopologyFile> {
-        let (caller, file) = (Caller::of(&request), request.get_ref());
+        let (caller, file) = (Caller::of(&request)?, request.get_ref());
         Ok(Response::new(membership::apply(&caller, timeout(&request), file).await?))
     }
 
@@ -133,7 +135,7 @@ impl Cluster for Service {
         &self,
         request: Request<api::SetNodeStateRequest>,
     ) -> Answer<api::TopologyFile> {
-        let (caller, timeout) = (Caller::of(&request), timeout(&request));
+        let (caller, timeout) = (Caller::of(&request)?, timeout(&request));
         let set = membership::set_state(&caller, &self.others, timeout, request.get_ref());
         Ok(Response::new(set.await?))
     }
@@ -142,7 +144,7 @@ impl Cluster for Service {
         &self,
         request: Request<api::GetRelianceRequest>,
     ) -> Answer<api::Reliance> {
-        let (caller, timeout) = (Caller::of(&request), timeout(&request));
+        let (caller, timeout) = (Caller::of(&request)?, timeout(&request));
         let survey = membership::reliance(&caller, &self.others, timeout, request.get_ref());
         Ok(Response::new(survey.await?))
     }
@@ -151,42 +153,42 @@ impl Cluster for Service {
         &self,
         request: Request<api::ListPartitionsRequest>,
     ) -> Answer<api::ListPartitionsResponse> {
-        Ok(Response::new(Recovery::of(&request).list(request.into_inner()).await?))
+        Ok(Response::new(Recovery::of(&request)?.list(request.into_inner()).await?))
     }
 
     async fn export_partition(
         &self,
         request: Request<api::ExportPartitionRequest>,
     ) -> Answer<api::ExportPartitionResponse> {
-        Ok(Response::new(Recovery::of(&request).export(request.into_inner()).await?))
+        Ok(Response::new(Recovery::of(&request)?.export(request.into_inner()).await?))
     }
 
     async fn restore_partition(
         &self,
         request: Request<api::RestorePartitionRequest>,
     ) -> Answer<api::RestorePartitionResponse> {
-        Ok(Response::new(Recovery::of(&request).restore(request.into_inner()).await?))
+        Ok(Response::new(Recovery::of(&request)?.restore(request.into_inner()).await?))
     }
 
     async fn inspect_partitions(
         &self,
         request: Request<api::InspectPartitionsRequest>,
     ) -> Answer<api::InspectPartitionsResponse> {
-        Ok(Response::new(Recovery::of(&request).inspect(request.into_inner()).await?))
+        Ok(Response::new(Recovery::of(&request)?.inspect(request.into_inner()).await?))
     }
 
     async fn fence_zone(
         &self,
         request: Request<api::FenceZoneRequest>,
     ) -> Answer<api::FenceZoneResponse> {
-        Ok(Response::new(Recovery::of(&request).fence(request.into_inner()).await?))
+        Ok(Response::new(Recovery::of(&request)?.fence(request.into_inner()).await?))
     }
 
     async fn write_off_partition(
         &self,
         request: Request<api::WriteOffPartitionRequest>,
     ) -> Answer<api::WriteOffPartitionResponse> {
-        Ok(Response::new(Recovery::of(&request).write_off(request.into_inner()).await?))
+        Ok(Response::new(Recovery::of(&request)?.write_off(request.into_inner()).await?))
     }
 }
 

@@ -38,9 +38,9 @@ pub(super) struct Recovery {
 }
 
 impl Recovery {
-    pub(super) fn of<T>(request: &tonic::Request<T>) -> Self {
-        let caller = Caller::of(request);
-        Self { catalog: caller.handle.catalog(), caller, timeout: data::timeout(request) }
+    pub(super) fn of<T>(request: &tonic::Request<T>) -> Result<Self, Error> {
+        let caller = Caller::of(request)?;
+        Ok(Self { catalog: caller.handle.catalog(), caller, timeout: data::timeout(request) })
     }
 
     /// A directory partition that does not answer is left for the next page, unless none answers.
@@ -207,8 +207,7 @@ impl Recovery {
             catalog.fence(&zone, &keyspace, settled);
             Ok(())
         };
-        let catalog_version =
-            change_catalog(&self.caller.handle, self.timeout, fence).await?.version;
+        let catalog_version = change_catalog(&self.caller, self.timeout, fence).await?.version;
         Ok(api::FenceZoneResponse { catalog_version })
     }
 
@@ -233,6 +232,7 @@ impl Recovery {
         let written_off = if listing.members.is_empty() {
             listing.lost_with.is_some()
         } else if listing.entry_version.0 == entry_version {
+            self.caller.check_token(&self.caller.handle.catalog())?;
             let write = self.write(listing.write_off(&zone, self.caller.handle.unix_ms()));
             let answer = answer(self.call(home, write, None).await)?;
             matches!(answer, Answer::Written(put) if put.failed_condition.is_none())

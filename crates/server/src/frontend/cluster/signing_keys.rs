@@ -38,11 +38,10 @@ pub(super) async fn add(
         return Err(Error::new(Reason::Forbidden, message));
     }
     let add = |catalog: &mut Catalog| {
-        caller.check_token(catalog)?;
         token.check_key_is_unlimited(catalog)?;
         keys.add(catalog, &key, caller.handle.unix_ms())
     };
-    change_catalog(&caller.handle, timeout, add).await?;
+    change_catalog(caller, timeout, add).await?;
     tracing::info!(key = key.id, key.fingerprint, ?key.rules, "added a signing key");
     Ok(key)
 }
@@ -64,7 +63,6 @@ pub(super) async fn retire(
     };
     // The checks see the newest catalog, so two keys that race to retire each other leave one.
     let retire = |catalog: &mut Catalog| {
-        caller.check_token(catalog)?;
         token.check_key_is_unlimited(catalog)?;
         let key = find(catalog)?;
         if key.fingerprint == token.key().fingerprint {
@@ -75,7 +73,7 @@ pub(super) async fn retire(
         Retirement::of(&key).record(catalog, at_ms);
         Ok(())
     };
-    let key = find(&change_catalog(&caller.handle, timeout, retire).await?)?;
+    let key = find(&change_catalog(caller, timeout, retire).await?)?;
     tracing::info!(key = key.id, at_ms = key.retires_at_ms, "retired a signing key");
     Ok(key)
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use edgeward_node::Catalog;
 use edgeward_topology::Tolerance;
 
-use super::catalog::change_catalog;
+use super::catalog::change_catalog_as_node;
 use crate::NodeHandle;
 
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -23,7 +23,7 @@ pub(crate) async fn drop_replication(handle: NodeHandle) {
         }
         Ok(())
     };
-    while let Err(error) = change_catalog(&handle, ATTEMPT_TIMEOUT, lower).await {
+    while let Err(error) = change_catalog_as_node(&handle, ATTEMPT_TIMEOUT, lower).await {
         tracing::warn!(%error, "cannot make the keyspaces unreplicated yet");
         tokio::time::sleep(ATTEMPT_TIMEOUT).await;
     }

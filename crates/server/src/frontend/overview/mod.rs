@@ -55,19 +55,20 @@ impl Console for Service {
         &self,
         request: Request<GetOverviewRequest>,
     ) -> Result<Response<Overview>, Status> {
+        let caller = Caller::of(&request)?;
         let overview = match request.get_ref().scope() {
             Scope::Node => summary::of_node(&self.handle),
             Scope::Zone => self.zone.get(self.gather_zone()).await,
             Scope::Cluster => self.cluster.get(self.gather_cluster()).await,
         };
-        Ok(Response::new(visible_to(&Caller::of(&request), overview)))
+        Ok(Response::new(visible_to(&caller, overview)))
     }
 
     async fn get_node_report(
         &self,
         request: Request<GetNodeReportRequest>,
     ) -> Result<Response<NodeReport>, Status> {
-        let number = request.get_ref().node;
+        let (caller, number) = (Caller::of(&request)?, request.get_ref().node);
         let is_known = |node: &NodeId| self.handle.catalog().topology.node(*node).is_some();
         let node = u16::try_from(number).ok().map(NodeId).filter(is_known);
         let node = node
@@ -81,7 +82,7 @@ impl Console for Service {
             },
         };
         let silent = || Error::new(Reason::Unavailable, format!("{node} does not answer"));
-        let overview = Some(visible_to(&Caller::of(&request), overview.ok_or_else(silent)?));
+        let overview = Some(visible_to(&caller, overview.ok_or_else(silent)?));
         Ok(Response::new(NodeReport { status, overview }))
     }
 }
