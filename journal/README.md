@@ -165,6 +165,11 @@ Backups, restores, imports and lost zones.
 
 Calls that did not end, and watches that stopped.
 
+- [One frozen node hung the C# client](csharp-blocked-send.md): a send that spins on a socket that does not block.
+- [A slow link was taken for a dead node](slow-links.md): a node that speaks while bytes arrive, and a client that adds no copies.
+- [Watches and mirrors stopped in silence](silent-watches.md): deadlines that a large change or a player's rate could never meet.
+- [One call's bad text ended other watches](lone-surrogates.md): a string that protobuf refuses.
+
 ## Bugs: tests and checks
 
 Checks that were wrong, too kind, or dependent on timing.

@@ -25,6 +25,9 @@ const (
 	backoffMin = 4 * time.Millisecond
 	backoffMax = 250 * time.Millisecond
 
+	// A node needs longer to say that a call of this size is arriving than a stream does to stall.
+	largeBytes = 4 << 10
+
 	// A buffer that has grown beyond this is not used again.
 	maxSpareBytes = 4 << 10
 
@@ -60,6 +63,7 @@ type call struct {
 	place  place
 	// These say where a held or sent call is, and since when a held or parked one has waited.
 	stream *stream
+	queue  *fairQueue
 	inLine *list.Element
 	since  time.Time
 	// The node to pass over next time, if there is another.
@@ -79,7 +83,7 @@ type call struct {
 	done chan result
 }
 
-// operation is what the caller asked for. It never changes.
+// operation is what the caller asked for. Only a patient one changes, in its deadline.
 type operation struct {
 	kind kind
 	// Encoded once, request ID and all. So every attempt is the same write, whatever the caller
@@ -89,6 +93,8 @@ type operation struct {
 	hash     uint64
 	deadline time.Time
 	timeout  time.Duration
+	// Whether it is part of a watch or a snapshot, and so waits out a slow link and a token's rate.
+	isPatient bool
 }
 
 type result struct {
@@ -102,6 +108,17 @@ func (p Partition) call(ctx context.Context, kind kind, id RequestID, request *p
 }
 
 func (p Partition) callWith(ctx context.Context, kind kind, id RequestID, encode encoder) (*pb.Reply, error) {
+	return p.run(ctx, kind, id, 0, encode)
+}
+
+// callPatiently makes a call whose timeout does not count a slow link or the wait for a token's rate.
+// The context still ends it.
+func (p Partition) callPatiently(ctx context.Context, kind kind, timeout time.Duration, request *pb.Call) (*pb.Reply, error) {
+	return p.run(ctx, kind, "", timeout, func(buffer []byte) ([]byte, error) { return encodeMessage(buffer, request) })
+}
+
+// run makes any call. It is patient if it is given a timeout of its own.
+func (p Partition) run(ctx context.Context, kind kind, id RequestID, timeout time.Duration, encode encoder) (*pb.Reply, error) {
 	d := p.client.dispatcher
 	c := p.client.spareCalls.Get().(*call)
 	defer p.client.spareCalls.Put(c)
@@ -115,10 +132,10 @@ func (p Partition) callWith(ctx context.Context, kind kind, id RequestID, encode
 	}
 	now := time.Now()
 	deadline, limited := ctx.Deadline()
-	if !limited {
-		deadline = now.Add(p.client.timeout)
+	if timeout != 0 || !limited {
+		deadline = now.Add(cmp.Or(timeout, p.client.timeout))
 	}
-	c.operation = operation{kind, encoded, id, d.leaders.hash(p), deadline, deadline.Sub(now)}
+	c.operation = operation{kind, encoded, id, d.leaders.hash(p), deadline, deadline.Sub(now), timeout != 0}
 	if err := ctx.Err(); err != nil || c.timeout <= 0 {
 		return nil, c.failure(timeIsUp(), cmp.Or(err, context.DeadlineExceeded))
 	}
@@ -158,6 +175,31 @@ func (c *call) cutoff() time.Time { return c.deadline.Add(-min(c.timeout/10, max
 
 func (c *call) mayHedge(at time.Time) bool {
 	return (c.kind == kindRead || c.kind == kindWrite) && at.Before(c.cutoff())
+}
+
+// mayHedgeStall limits copies, since on a slow link a stream also stalls as a large call or reply sets out.
+func (c *call) mayHedgeStall() bool { return c.attempts <= 1 && len(c.request) < largeBytes }
+
+// renew lets a patient call's time begin again if it is about to run out, and reports whether it did.
+func (c *call) renew(now time.Time) bool {
+	isDue := c.isPatient && !now.Before(c.cutoff())
+	if isDue {
+		c.deadline = now.Add(c.timeout)
+	}
+	return isDue
+}
+
+// excuse keeps a patient call's time from running during a wait that a node has asked for.
+func (c *call) excuse(wait time.Duration) {
+	if c.isPatient {
+		c.deadline = c.deadline.Add(wait)
+	}
+}
+
+// hasTimeLeft reports whether a starved node that needs this long could answer in time. A new call
+// always may try.
+func (c *call) hasTimeLeft(now time.Time, needed time.Duration) bool {
+	return c.deadline.Sub(now) >= min(needed, c.timeout/4*3)
 }
 
 // wakeAt replaces the call's one timer.

@@ -171,12 +171,12 @@ func TestCallsAreLimitedAndEndWithTheClient(t *testing.T) {
 func TestOnlyAnUnansweredPingCountsAgainstANode(t *testing.T) {
 	const ms = time.Millisecond
 	p := keepalive{roundTrip: 2 * ms}
-	p.noteHeard(time.Unix(0, 0), false, stakeCalls)
+	p.noteHeard(time.Unix(0, 0), heardBatch, stakeCalls)
 	for range 100 {
 		if ping, grown := p.check(p.due, false); !ping || grown != sound {
 			t.Fatalf("a node that answers pings is suspected: %+v", p)
 		}
-		p.noteHeard(p.pinged.Add(2*ms), true, stakeCalls)
+		p.noteHeard(p.pinged.Add(2*ms), heardPong, stakeCalls)
 	}
 	pinged := p.due
 	p.check(pinged, false)

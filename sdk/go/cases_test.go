@@ -44,15 +44,16 @@ type step struct {
 	Count, Attempt                 int
 	Ms                             uint32
 	// A number in a start, and a range in an expect.
-	Timeout             json.RawMessage `json:"timeout_ms"`
-	Attempts            [2]int
-	At, Nodes           []uint32
-	Leader              *uint32
-	Error, Refuse       *scriptedError
-	Silent, Avoid, Slow *bool
-	Room                *uint64
-	MaxWait             *uint32 `json:"max_wait_ms"`
-	Calls               uint64
+	Timeout                        json.RawMessage `json:"timeout_ms"`
+	Attempts                       [2]int
+	At, Nodes                      []uint32
+	Leader                         *uint32
+	Error, Refuse                  *scriptedError
+	Silent, Avoid, Slow, Receiving *bool
+	Room                           *uint64
+	MaxWait                        *uint32 `json:"max_wait_ms"`
+	MinTime                        *uint32 `json:"min_time_ms"`
+	Calls                          uint64
 }
 
 type scriptedError struct{ pb.Error }
@@ -193,7 +194,9 @@ func (w *world) start(ctx context.Context, s step) {
 	call, label := new(started), fmt.Sprint(s.Call, "/", len(w.calls[s.Call]))
 	w.calls[s.Call] = append(w.calls[s.Call], call)
 	timeout, _ := strconv.Atoi(string(s.Timeout))
-	ctx, cancel := context.WithTimeout(ctx, fromMillis(uint32(cmp.Or(timeout, 3000))))
+	limit := fromMillis(uint32(cmp.Or(timeout, 3000)))
+	unlimited := ctx
+	ctx, cancel := context.WithTimeout(ctx, limit)
 	p := w.client.Partition("local", cmp.Or(s.Partition, "p"))
 	go func() {
 		defer cancel()
@@ -204,7 +207,7 @@ func (w *world) start(ctx context.Context, s step) {
 		case "get":
 			_, err = p.Get(ctx, label)
 		case "watch":
-			_, err = p.changes(ctx, label, nil)
+			_, err = p.changes(unlimited, limit, label, nil)
 		case "move":
 			_, err = p.Move(ctx, label)
 		default:
@@ -289,10 +292,10 @@ type scriptedNode struct {
 	id     uint32
 	stream *scriptedStream
 
-	silent, avoid, slow bool
-	callLimit, demand   uint64
-	maxWaitMs           uint32
-	refusal             *pb.Error
+	silent, avoid, slow, receiving bool
+	callLimit, demand              uint64
+	maxWaitMs, minTimeMs           uint32
+	refusal                        *pb.Error
 }
 
 type scriptedStream struct {
@@ -352,6 +355,7 @@ func (n *scriptedNode) say(pong bool, replies ...*pb.Reply) {
 		n.stream.hasOpened = true
 		n.stream.out <- &pb.ReplyBatch{
 			Replies: replies, Pong: pong, Avoid: n.avoid, Slow: n.slow, CallLimit: n.callLimit, MaxWaitMs: n.maxWaitMs,
+			Receiving: n.receiving, MinTimeMs: n.minTimeMs,
 		}
 	}
 }
@@ -359,7 +363,8 @@ func (n *scriptedNode) say(pong bool, replies ...*pb.Reply) {
 func (n *scriptedNode) set(s step) {
 	wasSilent := n.silent
 	n.silent, n.avoid, n.slow = *cmp.Or(s.Silent, &n.silent), *cmp.Or(s.Avoid, &n.avoid), *cmp.Or(s.Slow, &n.slow)
-	n.maxWaitMs = *cmp.Or(s.MaxWait, &n.maxWaitMs)
+	n.maxWaitMs, n.minTimeMs = *cmp.Or(s.MaxWait, &n.maxWaitMs), *cmp.Or(s.MinTime, &n.minTimeMs)
+	n.receiving = *cmp.Or(s.Receiving, &n.receiving)
 	if s.Room != nil {
 		n.callLimit = cmp.Or(n.stream, new(scriptedStream)).received + *s.Room
 	}

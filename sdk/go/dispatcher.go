@@ -11,6 +11,9 @@ import (
 	pb "edgeward.dev/edgeward/edgewardv1"
 )
 
+// The client's link counts as slow for this long after a message was seen to cross it slowly.
+const slowLinkFor = 2 * time.Second
+
 // dispatcher decides where and when each call is sent, sent again or given up, as
 // docs/sdk-behaviour.md specifies.
 //
@@ -28,8 +31,10 @@ type dispatcher struct {
 	maxCalls int
 	// Why the last connection failed, for calls that never hear from a node.
 	trouble *Error
-	closed  bool
-	stats   Stats
+	// All streams share the link, so until then another copy of a call would only slow it further.
+	linkSlowUntil time.Time
+	closed        bool
+	stats         Stats
 }
 
 func newDispatcher(routes *routes, maxCalls int) *dispatcher {
@@ -80,9 +85,15 @@ func (d *dispatcher) close() {
 func (d *dispatcher) handleTimer(c *call) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	switch now := time.Now(); {
-	case c.place == ended || now.Before(c.due):
-		// The call moved on while its goroutine waited for the lock.
+	now := time.Now()
+	if c.place == ended || now.Before(c.due) {
+		return // The call moved on while its goroutine waited for the lock.
+	}
+	switch isRenewed := now.Before(d.linkSlowUntil) && c.renew(now); {
+	case isRenewed && c.place == sent:
+		c.wakeAt(now, c.deadline)
+	case isRenewed && c.place != resting:
+		c.wakeAt(now, c.cutoff())
 	case !now.Before(c.deadline):
 		d.expire(c, context.DeadlineExceeded)
 	case c.place == resting:
@@ -107,7 +118,14 @@ func (d *dispatcher) handleBatch(s *stream, batch *pb.ReplyBatch) {
 	for _, reply := range batch.Replies {
 		d.noteReply(now, s, reply)
 	}
-	s.noteHeard(now, batch.Pong)
+	if batch.Receiving {
+		d.linkSlowUntil = now.Add(slowLinkFor)
+	}
+	if batch.Pong {
+		s.noteHeard(now, heardPong)
+	} else {
+		s.noteHeard(now, heardBatch)
+	}
 	for _, c := range s.excess(now) {
 		d.giveUp(now, c)
 	}
@@ -121,7 +139,7 @@ func (d *dispatcher) handleWriter(s *stream, empty outbox) (full outbox, demand 
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	full, s.outbox = s.outbox, empty
-	if !s.held.isEmpty() {
+	if s.holdsCalls() {
 		s.sendHeld(time.Now())
 	}
 	return full, s.demand
@@ -135,12 +153,17 @@ func (d *dispatcher) handleKeepalive(s *stream) {
 		return
 	}
 	now, before := time.Now(), s.link.standing()
-	switch s.checkKeepalive(now, d.routes.isZoneStarved(now)) {
+	if s.checkProgress(now) {
+		d.linkSlowUntil = now.Add(slowLinkFor)
+	}
+	switch s.checkKeepalive(now, now.Before(d.linkSlowUntil) || d.routes.isZoneStarved(now)) {
 	case stalled:
 		// A stream with no room is late because of load, which a hedge would add to.
 		if s.hasRoom() {
 			for c := range s.awaited {
-				d.hedge(now, c, needLow)
+				if c.mayHedgeStall() {
+					d.hedge(now, c, needLow)
+				}
 			}
 		}
 	case silent:
@@ -166,6 +189,9 @@ func (d *dispatcher) handleEnd(running context.Context, l *link, s *stream, why 
 		return
 	}
 	l.failed, d.trouble = true, why
+	if s != nil && (why.Reason == ErrMalformed || why.Reason == ErrRequestTooLarge) {
+		return // A batch that a node could not read says nothing about the calls that wait.
+	}
 	if why.Fate == ErrRefused && d.routes.bestStanding() > slow {
 		// Such as an expired token, which no amount of waiting mends.
 		for c := range d.parked {
@@ -181,7 +207,7 @@ func (d *dispatcher) endStreams(streams ...*stream) {
 		s.end()
 	}
 	for _, s := range streams {
-		for _, c := range s.held.all() {
+		for _, c := range s.allHeld() {
 			d.park(now, c)
 		}
 		d.retryLost(now, s)
@@ -232,7 +258,7 @@ func (d *dispatcher) rest(c *call) {
 	case parked:
 		delete(d.parked, c)
 	case held:
-		c.stream.held.remove(c)
+		c.queue.remove(c)
 	case sent:
 		c.stream.forget(c)
 		c.leaving = c.stream.link
@@ -244,7 +270,7 @@ func (d *dispatcher) rest(c *call) {
 func (d *dispatcher) chooseAgain(now time.Time) {
 	waiting := slices.Collect(maps.Keys(d.parked))
 	for s := range d.routes.streams() {
-		waiting = append(waiting, s.held.all()...)
+		waiting = append(waiting, s.allHeld()...)
 	}
 	// The timers of the others are due, and will say why they fail.
 	waiting = slices.DeleteFunc(waiting, func(c *call) bool { return !now.Before(c.cutoff()) })
@@ -270,10 +296,10 @@ func (d *dispatcher) hedge(now time.Time, c *call, need need) bool {
 
 // hedgeTarget gives another stream that can take the call at once, if the budget pays for that.
 func (d *dispatcher) hedgeTarget(now time.Time, c *call, late *stream, need need) *stream {
-	if !c.mayHedge(now) {
+	if !c.mayHedge(now) || now.Before(d.linkSlowUntil) {
 		return nil
 	}
-	isClear := func(s *stream) bool { return s != late && !s.isStalled() && s.hasRoom() }
+	isClear := func(s *stream) bool { return s != late && !s.isStalled() && s.hasRoom() && s.isInTimeFor(now, c) }
 	s := d.routes.choose(c.hash, d.leaderOf(c), late.link, isClear)
 	if s == nil || !d.budget.spend(now, need) {
 		return nil
@@ -328,7 +354,9 @@ func (d *dispatcher) noteReply(now time.Time, s *stream, reply *pb.Reply) {
 		// Another node would only forward to the same overloaded leader.
 		c.leaving, isFinal = nil, isFinal || s.maxWait > 0
 	}
-	retryAt := now.Add(fromMillis(reply.GetError().GetRetryAfterMs()) + backoff(backoffMin, backoffMax, c.attempts))
+	wait := fromMillis(reply.GetError().GetRetryAfterMs())
+	c.excuse(wait)
+	retryAt := now.Add(wait + backoff(backoffMin, backoffMax, c.attempts))
 	if isFinal || !retryAt.Before(c.cutoff()) {
 		d.fail(c, err)
 		return

@@ -13,14 +13,17 @@ const (
 
 	// A node that was silent and spoke again counts as starved for this long.
 	starvedFor = 5 * time.Second
-	// While most nodes are starved, leaving one for another would only add forwards. Each then gets
-	// this much longer before it is silent or dead.
-	starvedExtra = 3 * time.Second
+	// On a slow link, or while most nodes are starved, leaving one for another would only add load.
+	// Each then gets this much longer before it is silent or dead.
+	extra = 3 * time.Second
+	// A message that takes this much longer than a round trip to arrive shows that the link is slow.
+	slowMessage = 20 * time.Millisecond
 	// A check that is later than this means that the client itself was held up.
 	lateness = 2 * time.Millisecond
 
 	// How long a stream may be quiet once the node has shown that it is only waiting for others.
 	quietWithSlowCalls = 30 * time.Millisecond
+	quietInMessage     = 100 * time.Millisecond
 	quietWithWatches   = 200 * time.Millisecond
 	quietWhenIdle      = 2 * time.Second
 
@@ -50,6 +53,15 @@ const (
 	stakeCalls
 )
 
+// heard is what has come from a node: part of a batch, a whole one, or a whole one with a pong.
+type heard int
+
+const (
+	heardPart heard = iota
+	heardBatch
+	heardPong
+)
+
 // keepalive tells a silent node from a slow call. It reads no clock.
 //
 // A call may rightly take hundreds of milliseconds, so its age says nothing about the node. When a
@@ -66,6 +78,12 @@ type keepalive struct {
 	expected     time.Time
 	unheardBytes int
 	starvedUntil time.Time
+	// When the message that is still arriving was first heard, if any.
+	messageSince time.Time
+}
+
+func (p *keepalive) isInSlowMessage(now time.Time) bool {
+	return !p.messageSince.IsZero() && now.Sub(p.messageSince) >= p.roundTrip+slowMessage
 }
 
 // uploadTime is how long what has been sent since the node last spoke may take to reach it.
@@ -73,13 +91,16 @@ func (p *keepalive) uploadTime() time.Duration { return time.Duration(p.unheardB
 
 func (p *keepalive) noteSent(now time.Time, bytes int, stake stake) {
 	p.unheardBytes += bytes
-	if due := now.Add(p.quiet(stake, false)); p.expected.IsZero() && due.Before(p.due) {
+	if due := now.Add(p.quiet(stake, heardBatch)); p.expected.IsZero() && due.Before(p.due) {
 		p.due = due
 	}
 }
 
-func (p *keepalive) noteHeard(now time.Time, pong bool, stake stake) {
-	if pong && !p.pinged.IsZero() {
+func (p *keepalive) noteHeard(now time.Time, heard heard, stake stake) {
+	if p.messageSince = cmp.Or(p.messageSince, now); heard != heardPart {
+		p.messageSince = time.Time{}
+	}
+	if heard == heardPong && !p.pinged.IsZero() {
 		// One long stall must not blunt the detector for the next.
 		sample := min(now.Sub(p.pinged), 4*p.roundTrip+stallSlack)
 		p.roundTrip, p.pinged = (3*p.roundTrip+sample)/4, time.Time{}
@@ -91,13 +112,13 @@ func (p *keepalive) noteHeard(now time.Time, pong bool, stake stake) {
 		// The stream has just opened, and a ping will measure its round trip.
 		p.due = now
 	} else {
-		p.due = now.Add(p.quiet(stake, pong))
+		p.due = now.Add(p.quiet(stake, heard))
 	}
 	p.expected, p.unheardBytes, p.suspicion = time.Time{}, 0, sound
 }
 
 // check says whether to send a ping. It also gives the suspicion if that has grown, or else sound.
-func (p *keepalive) check(now time.Time, isZoneStarved bool) (ping bool, grown suspicion) {
+func (p *keepalive) check(now time.Time, isLenient bool) (ping bool, grown suspicion) {
 	if now.Before(p.due) {
 		return false, sound
 	}
@@ -107,14 +128,14 @@ func (p *keepalive) check(now time.Time, isZoneStarved bool) (ping bool, grown s
 		p.expected = p.expected.Add(p.ownPause(now))
 	}
 	for p.suspicion < dead {
-		if p.due = p.expected.Add(p.grace(p.suspicion+1, isZoneStarved)); now.Before(p.due) {
+		if p.due = p.expected.Add(p.grace(p.suspicion+1, isLenient)); now.Before(p.due) {
 			break
 		}
 		p.suspicion++
 		grown = p.suspicion
 	}
-	if isZoneStarved && p.due.Sub(now) > silence {
-		// The zone may recover before then.
+	if isLenient && p.due.Sub(now) > silence {
+		// The zone or the link may recover before then.
 		p.due = now.Add(silence)
 	}
 	return ping, grown
@@ -124,17 +145,19 @@ func (p *keepalive) check(now time.Time, isZoneStarved bool) (ping bool, grown s
 func (p *keepalive) ownPause(now time.Time) time.Duration { return max(now.Sub(p.due)-lateness, 0) }
 
 // grace is how late a pong must be for a degree of suspicion.
-func (p *keepalive) grace(degree suspicion, isZoneStarved bool) time.Duration {
+func (p *keepalive) grace(degree suspicion, isLenient bool) time.Duration {
 	grace := [...]time.Duration{stalled: stallSlack + p.roundTrip/2, silent: silence, dead: death}[degree]
-	if isZoneStarved && degree >= silent {
-		return grace + starvedExtra
+	if isLenient && degree >= silent {
+		return grace + extra
 	}
 	return grace
 }
 
-func (p *keepalive) quiet(stake stake, afterPong bool) time.Duration {
+func (p *keepalive) quiet(stake stake, after heard) time.Duration {
 	switch {
-	case stake == stakeCalls && afterPong:
+	case after == heardPart:
+		return quietInMessage
+	case stake == stakeCalls && after == heardPong:
 		return quietWithSlowCalls
 	case stake == stakeCalls:
 		// A write in the zone takes two round trips and a sync.

@@ -59,7 +59,7 @@ func (l *link) standing() standing {
 }
 
 func (l *link) isBusy() bool {
-	return l.stream != nil && (len(l.stream.awaited) > 0 || !l.stream.held.isEmpty())
+	return l.stream != nil && (len(l.stream.awaited) > 0 || l.stream.holdsCalls())
 }
 
 // keepOpen runs until its context ends, which carries the token.

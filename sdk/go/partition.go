@@ -79,12 +79,19 @@ func (p Partition) Get(ctx context.Context, key string) (Lookup, error) {
 
 // ScanPage reads the first page of a range.
 func (p Partition) ScanPage(ctx context.Context, keys Range) (Page, error) {
+	return pageFrom(p.call(ctx, kindRead, "", p.scanRequest(keys)))
+}
+
+func (p Partition) scanRequest(keys Range) *pb.Call {
 	scan := &pb.ScanRequest{
 		Keyspace: p.keyspace, Partition: []byte(p.name),
 		Prefix: []byte(keys.Prefix), Start: []byte(keys.Start), End: keys.end(),
 		Limit: keys.PageSize, Reverse: keys.Reverse,
 	}
-	reply, err := p.call(ctx, kindRead, "", &pb.Call{Request: &pb.Call_Scan{Scan: scan}})
+	return &pb.Call{Request: &pb.Call_Scan{Scan: scan}}
+}
+
+func pageFrom(reply *pb.Reply, err error) (Page, error) {
 	page := Page{AsOf: reply.GetScan().GetVersion(), Next: string(reply.GetScan().GetNext())}
 	for _, item := range reply.GetScan().GetItems() {
 		page.Items = append(page.Items, itemFrom(item))

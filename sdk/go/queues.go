@@ -88,7 +88,7 @@ func (q *fairQueue) push(c *call) {
 	if q.turnOf[c.hash] == nil {
 		q.turnOf[c.hash] = q.turns.PushBack(list.New())
 	}
-	c.inLine = lane(q.turnOf[c.hash]).PushBack(c)
+	c.queue, c.inLine = q, lane(q.turnOf[c.hash]).PushBack(c)
 }
 
 func (q *fairQueue) pop() *call {

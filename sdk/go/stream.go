@@ -28,7 +28,9 @@ type stream struct {
 	// How many attempts have been sent, and how many new calls have chosen this stream.
 	sent, demand uint64
 	held         fairQueue
-	shedAt       time.Time
+	// The held calls that have too little time left for a starved node. They go first once it is well.
+	deferred fairQueue
+	shedAt   time.Time
 	// The calls whose latest attempt is here, and how many of them are watches.
 	awaited map[*call]struct{}
 	watches int
@@ -46,9 +48,9 @@ type stream struct {
 
 // advice is what the node's latest batch said.
 type advice struct {
-	callLimit   uint64
-	maxWait     time.Duration
-	avoid, slow bool
+	callLimit        uint64
+	maxWait, minTime time.Duration
+	avoid, slow      bool
 }
 
 func (s *stream) hasEnded() bool { return s.ctx.Err() != nil }
@@ -57,6 +59,14 @@ func (s *stream) isStalled() bool { return s.keepalive.suspicion != sound }
 
 // hasRoom reports whether a call that came now would be sent at once.
 func (s *stream) hasRoom() bool { return s.held.isEmpty() && s.maySend() }
+
+func (s *stream) holdsCalls() bool { return !s.held.isEmpty() || !s.deferred.isEmpty() }
+
+func (s *stream) allHeld() []*call { return append(s.deferred.all(), s.held.all()...) }
+
+func (s *stream) isInTimeFor(now time.Time, c *call) bool {
+	return s.minTime == 0 || c.hasTimeLeft(now, s.minTime)
+}
 
 func (s *stream) maySend() bool {
 	return s.sent < s.callLimit && !s.outbox.isFull() && s.link.standing() <= slow
@@ -69,25 +79,41 @@ func (s *stream) noRoom() *Error {
 // offer sends an attempt at a resting call, or holds the call until the node has room.
 func (s *stream) offer(now time.Time, c *call) {
 	c.stream = s
-	if s.hasRoom() {
+	if s.hasRoom() && s.isInTimeFor(now, c) {
 		s.send(now, c)
 		return
 	}
 	c.place = held
-	s.held.push(c)
+	s.hold(now, c)
 	c.wakeAt(now, c.cutoff())
 	s.noteSent(now, 0)
 }
 
+func (s *stream) hold(now time.Time, c *call) {
+	if s.isInTimeFor(now, c) {
+		s.held.push(c)
+	} else {
+		s.deferred.push(c)
+	}
+}
+
 func (s *stream) sendHeld(now time.Time) {
-	for !s.held.isEmpty() && s.maySend() {
-		c := s.held.pop()
-		if now.Before(c.cutoff()) {
-			s.send(now, c)
-			continue
+	for s.holdsCalls() && s.maySend() {
+		queue := &s.held
+		if s.minTime == 0 && !s.deferred.isEmpty() {
+			queue = &s.deferred
+		} else if queue.isEmpty() {
+			return
 		}
-		// Its timer is due, and will end it.
-		c.place, c.stream, c.verdict = resting, nil, cmp.Or(c.verdict, s.noRoom())
+		switch c := queue.pop(); {
+		case !now.Before(c.cutoff()):
+			// Its timer is due, and will end it.
+			c.place, c.stream, c.verdict = resting, nil, cmp.Or(c.verdict, s.noRoom())
+		case s.isInTimeFor(now, c):
+			s.send(now, c)
+		default:
+			s.deferred.push(c)
+		}
 	}
 }
 
@@ -120,11 +146,12 @@ func (s *stream) excess(now time.Time) []*call {
 		return nil
 	}
 	s.shedAt = now.Add(shedGap)
-	return s.held.waitingSince(now.Add(-s.maxWait))
+	since := now.Add(-s.maxWait)
+	return append(s.deferred.waitingSince(since), s.held.waitingSince(since)...)
 }
 
 func (s *stream) noteAdvice(batch *pb.ReplyBatch) {
-	s.advice = advice{batch.CallLimit, fromMillis(batch.MaxWaitMs), batch.Avoid, batch.Slow}
+	s.advice = advice{batch.CallLimit, fromMillis(batch.MaxWaitMs), fromMillis(batch.MinTimeMs), batch.Avoid, batch.Slow}
 }
 
 func (s *stream) noteSent(now time.Time, bytes int) {
@@ -132,19 +159,25 @@ func (s *stream) noteSent(now time.Time, bytes int) {
 	s.setTimer(now)
 }
 
-func (s *stream) noteHeard(now time.Time, pong bool) {
+func (s *stream) noteHeard(now time.Time, heard heard) {
 	s.received.Store(0)
-	s.keepalive.noteHeard(now, pong, s.stake())
+	s.keepalive.noteHeard(now, heard, s.stake())
 	s.setTimer(now)
 }
 
-// checkKeepalive sends a ping if one is due. It gives the suspicion if that has grown, or else sound.
-func (s *stream) checkKeepalive(now time.Time, isZoneStarved bool) suspicion {
-	if s.received.Load() >= progressBytes {
-		s.noteHeard(now, false)
-		s.sendHeld(now)
+// checkProgress hears any part of a batch that has come, and reports whether that shows a slow link.
+func (s *stream) checkProgress(now time.Time) bool {
+	if s.received.Load() < progressBytes {
+		return false
 	}
-	ping, grown := s.keepalive.check(now, isZoneStarved)
+	s.noteHeard(now, heardPart)
+	s.sendHeld(now)
+	return s.keepalive.isInSlowMessage(now)
+}
+
+// checkKeepalive sends a ping if one is due. It gives the suspicion if that has grown, or else sound.
+func (s *stream) checkKeepalive(now time.Time, isLenient bool) suspicion {
+	ping, grown := s.keepalive.check(now, isLenient)
 	if ping {
 		s.wakeWriter()
 		s.outbox.ping = true
@@ -165,7 +198,7 @@ func (s *stream) setTimer(now time.Time) {
 
 func (s *stream) stake() stake {
 	switch {
-	case len(s.awaited) > s.watches || !s.held.isEmpty():
+	case len(s.awaited) > s.watches || s.holdsCalls():
 		return stakeCalls
 	case s.watches > 0 || s.avoid || s.slow:
 		return stakeWatches

@@ -14,6 +14,8 @@ const (
 	stepTimeout      = 8 * time.Second
 	stepPause        = 200 * time.Millisecond
 	snapshotPageSize = 1000
+	// A mirror ends once this many snapshots in a row could not keep up with the partition's changes.
+	maxSnapshots = 3
 )
 
 // Update is a stretch of a watch. With no changes it is a progress mark.
@@ -76,9 +78,7 @@ func (p Partition) WatchAfter(ctx context.Context, prefix string, version uint64
 func (p Partition) watch(ctx context.Context, prefix string, start *uint64) iter.Seq2[Update, error] {
 	return func(yield func(Update, error) bool) {
 		for after := start; ; {
-			step, cancel := context.WithTimeout(ctx, stepTimeout)
-			update, err := p.changes(step, prefix, after)
-			cancel()
+			update, err := p.changes(ctx, stepTimeout, prefix, after)
 			if err == nil {
 				after = &update.Through
 			} else if err = waitOut(ctx, err); err == nil {
@@ -102,9 +102,9 @@ func waitOut(ctx context.Context, err error) error {
 	return nil
 }
 
-func (p Partition) changes(ctx context.Context, prefix string, after *uint64) (Update, error) {
+func (p Partition) changes(ctx context.Context, timeout time.Duration, prefix string, after *uint64) (Update, error) {
 	watch := &pb.WatchRequest{Keyspace: p.keyspace, Partition: []byte(p.name), Prefix: []byte(prefix), After: after}
-	reply, err := p.call(ctx, kindWatch, "", &pb.Call{Request: &pb.Call_Watch{Watch: watch}})
+	reply, err := p.callPatiently(ctx, kindWatch, timeout, &pb.Call{Request: &pb.Call_Watch{Watch: watch}})
 	if err != nil {
 		return Update{}, err
 	}
@@ -122,47 +122,76 @@ func (p Partition) changes(ctx context.Context, prefix string, after *uint64) (U
 // Snapshot reads all the keys with a prefix as of one version, however many pages that takes and
 // however busy the partition is.
 func (p Partition) Snapshot(ctx context.Context, prefix string) (*Snapshot, error) {
-	// A partition keeps its changes only once somebody has asked for them.
-	if _, err := p.changes(ctx, prefix, nil); err != nil {
-		return nil, err
+	timeout := p.client.timeout
+	if deadline, limited := ctx.Deadline(); limited {
+		timeout = max(time.Until(deadline), 1)
+	}
+	return p.snapshot(ctx, prefix, timeout, func(err error) error { return err })
+}
+
+// snapshot makes a call that has failed again, for as long as judge gives nil for its error.
+func (p Partition) snapshot(ctx context.Context, prefix string, timeout time.Duration, judge func(error) error) (*Snapshot, error) {
+	step := func(after *uint64) (Update, error) {
+		return repeat(judge, func() (Update, error) { return p.changes(ctx, timeout, prefix, after) })
 	}
 	snapshot := &Snapshot{Items: map[string][]byte{}}
-	var versions []uint64
-	for page, err := range p.pages(ctx, Range{Prefix: prefix, PageSize: snapshotPageSize}) {
+	for rest := (Range{Prefix: prefix, PageSize: snapshotPageSize}); ; {
+		// A partition keeps its changes only for a while after somebody has asked for them.
+		if _, err := step(nil); err != nil {
+			return nil, err
+		}
+		page, err := repeat(judge, func() (Page, error) {
+			return pageFrom(p.callPatiently(ctx, kindRead, timeout, p.scanRequest(rest)))
+		})
 		if err != nil {
 			return nil, err
 		}
 		for _, item := range page.Items {
 			snapshot.Items[item.Key] = item.Value
 		}
-		versions = append(versions, page.AsOf)
-	}
-	// Each page is from some version between the first's and the last's. Edits set whole values, so
-	// replaying that stretch gives every key its last value, whichever page had it.
-	for snapshot.Version = versions[0]; snapshot.Version < versions[len(versions)-1]; {
-		update, err := p.changes(ctx, prefix, &snapshot.Version)
-		if err != nil {
-			return nil, err
+		if rest.Start == "" {
+			snapshot.Version = page.AsOf
 		}
-		snapshot.Apply(update)
+		// Edits set whole values, so replaying those since the last page gives every key its last value.
+		for snapshot.Version < page.AsOf {
+			update, err := step(&snapshot.Version)
+			if err != nil {
+				return nil, err
+			}
+			snapshot.Apply(update)
+		}
+		if rest.Start = page.Next; page.Next == "" {
+			return snapshot, nil
+		}
 	}
-	return snapshot, nil
+}
+
+func repeat[T any](judge func(error) error, call func() (T, error)) (T, error) {
+	for {
+		result, err := call()
+		if err == nil {
+			return result, nil
+		}
+		if err = judge(err); err != nil {
+			return result, err
+		}
+	}
 }
 
 // Mirror keeps a copy of the keys with a prefix. It gives the copy at once, and again whenever it
 // has changed. A copy is good only until the loop goes on. If the mirror falls too far behind, it
-// takes a new snapshot by itself.
+// takes a new snapshot by itself. It ends with [ErrChangesGone] only if its snapshots cannot keep up.
 func (p Partition) Mirror(ctx context.Context, prefix string) iter.Seq2[*Snapshot, error] {
 	return func(yield func(*Snapshot, error) bool) {
-		for {
-			err := p.mirror(ctx, prefix, func(s *Snapshot) bool { return yield(s, nil) })
+		for snapshots := 1; ; snapshots++ {
+			err := p.mirror(ctx, prefix, func(s *Snapshot) bool {
+				snapshots = 0
+				return yield(s, nil)
+			})
 			if err == nil {
 				return
 			}
-			if errors.Is(err, ErrChangesGone) {
-				continue
-			}
-			if err = waitOut(ctx, err); err != nil {
+			if !errors.Is(err, ErrChangesGone) || snapshots == maxSnapshots {
 				yield(nil, err)
 				return
 			}
@@ -172,7 +201,7 @@ func (p Partition) Mirror(ctx context.Context, prefix string) iter.Seq2[*Snapsho
 
 // mirror gives nil once show has had enough.
 func (p Partition) mirror(ctx context.Context, prefix string, show func(*Snapshot) bool) error {
-	snapshot, err := p.Snapshot(ctx, prefix)
+	snapshot, err := p.snapshot(ctx, prefix, p.client.timeout, func(err error) error { return waitOut(ctx, err) })
 	if err != nil || !show(snapshot) {
 		return err
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	pb "edgeward.dev/edgeward/edgewardv1"
 )
@@ -99,6 +100,56 @@ func TestAMirrorThatFallsBehindStartsAgain(t *testing.T) {
 		}
 		if !slices.Equal(seen, []string{"1", "50", "51"}) {
 			t.Error(seen)
+		}
+	})
+}
+
+func TestAMirrorGoesOnFromThePageThatFailed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		firstPages, recovery := 0, time.Now().Add(3*time.Minute)
+		ada, _ := connectToFakes(t, func(_ uint32, call *pb.Call) *pb.Reply {
+			switch scan := call.GetScan(); {
+			case scan == nil:
+				return changed(1, "", "")
+			case len(scan.Start) == 0:
+				firstPages++
+				return page(1, "a", "1", "b")
+			case time.Now().Before(recovery):
+				return unavailable
+			default:
+				return page(1, "b", "1", "")
+			}
+		})
+		for view, err := range ada.Mirror(t.Context(), "") {
+			if err != nil || len(view.Items) != 2 || firstPages != 1 {
+				t.Error(view, err, firstPages)
+			}
+			break
+		}
+	})
+}
+
+func TestAMirrorWhoseSnapshotsCannotKeepUpSaysSo(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		calls := 0
+		ada, _ := connectToFakes(t, func(_ uint32, call *pb.Call) *pb.Reply {
+			switch calls++; {
+			case calls > 100:
+				return failing(ErrForbidden, ErrRefused)
+			case call.GetScan() != nil && len(call.GetScan().Start) == 0:
+				return page(1, "a", "1", "b")
+			case call.GetScan() != nil:
+				return page(9, "b", "1", "")
+			case call.GetWatch().After == nil:
+				return changed(1, "", "")
+			default:
+				return failing(ErrChangesGone, ErrRefused)
+			}
+		})
+		for _, err := range ada.Mirror(t.Context(), "") {
+			if !errors.Is(err, ErrChangesGone) {
+				t.Error(err)
+			}
 		}
 	})
 }

@@ -64,6 +64,17 @@ impl Client {
         timeout: Duration,
         done: impl FnOnce(Result<reply::Response, Error>) + Send + 'static,
     ) {
+        self.start_call(request, timeout, false, done);
+    }
+
+    /// A patient call's timeout does not count a slow link, or the wait for a token's rate.
+    pub(crate) fn start_call(
+        &self,
+        request: call::Request,
+        timeout: Duration,
+        is_patient: bool,
+        done: impl FnOnce(Result<reply::Response, Error>) + Send + 'static,
+    ) {
         let footprint = self.footprint.clone().filter(|_| request.access() > Access::Read);
         footprint.iter().for_each(Footprint::add);
         let done = move |result: Result<reply::Response, Error>| {
@@ -76,6 +87,9 @@ impl Client {
         };
         let now = Instant::now();
         let mut call = Pending::new(request, now, timeout.min(MAX_TIMEOUT), Box::new(done));
+        if is_patient {
+            call.make_patient();
+        }
         if let Some(observer) = &self.observer {
             call.trace(Tracer::new(observer.clone(), now));
         }

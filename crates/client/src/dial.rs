@@ -1,6 +1,7 @@
 //! Reaches one node: the connector, TLS, and the token.
 
 use std::io;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -13,6 +14,7 @@ use rustls::pki_types::{CertificateDer, ServerName};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
+use tokio_util::io::InspectReader;
 use tonic::body::Body;
 use tonic::transport::Endpoint;
 use tower::ServiceExt;
@@ -116,7 +118,22 @@ impl Dialer {
     }
 
     pub(crate) async fn dial(&self, node: Option<u32>, address: &str) -> io::Result<Box<dyn Io>> {
-        let stream = self.connector.connect(node, address).await?;
+        self.secure(self.connector.connect(node, address).await?, address).await
+    }
+
+    /// Like [`Self::dial`], and adds the bytes that the socket reads to `received`.
+    pub(crate) async fn dial_counting(
+        &self,
+        node: u32,
+        address: &str,
+        received: Arc<AtomicUsize>,
+    ) -> io::Result<Box<dyn Io>> {
+        let socket = self.connector.connect(Some(node), address).await?;
+        let count = move |read: &[u8]| _ = received.fetch_add(read.len(), Ordering::Relaxed);
+        self.secure(Box::new(InspectReader::new(socket, count)), address).await
+    }
+
+    async fn secure(&self, stream: Box<dyn Io>, address: &str) -> io::Result<Box<dyn Io>> {
         let Some(tls) = &self.tls else { return Ok(stream) };
         let host = address.rsplit_once(':').map_or(address, |(host, _)| host);
         let host = host.trim_matches(['[', ']']).to_owned();

@@ -28,6 +28,7 @@ pub struct Operation<T> {
     client: Client,
     request: Request,
     timeout: Duration,
+    is_patient: bool,
     response: PhantomData<fn() -> T>,
 }
 
@@ -175,12 +176,23 @@ impl fmt::Debug for Partition {
 
 impl<T> Operation<T> {
     pub(crate) fn new(client: &Client, request: Request) -> Self {
-        Self { client: client.clone(), request, timeout: client.timeout(), response: PhantomData }
+        Self {
+            client: client.clone(),
+            request,
+            timeout: client.timeout(),
+            is_patient: false,
+            response: PhantomData,
+        }
     }
 
     /// How long it may take, retries included.
     pub fn timeout(self, timeout: Duration) -> Self {
         Self { timeout, ..self }
+    }
+
+    /// For a page of a snapshot, which waits out a slow link and a token's rate as a watch does.
+    pub(crate) fn patiently(self) -> Self {
+        Self { is_patient: true, ..self }
     }
 }
 
@@ -245,7 +257,8 @@ impl<T: TryFrom<reply::Response, Error = Error>> IntoFuture for Operation<T> {
 
     fn into_future(self) -> Pending<T> {
         let (sender, result) = oneshot::channel();
-        self.client.start(self.request, self.timeout, |result| drop(sender.send(result)));
+        let done = |result| drop(sender.send(result));
+        self.client.start_call(self.request, self.timeout, self.is_patient, done);
         Pending { result, _keep_running: self.client, response: PhantomData }
     }
 }

@@ -45,22 +45,23 @@ impl Partition {
     /// however busy the partition is.
     pub async fn snapshot(&self, prefix: impl Into<Bytes>) -> Result<Snapshot, Error> {
         let prefix = prefix.into();
-        // A partition keeps its changes only once somebody has asked for them.
-        self.changes(prefix.clone(), None).await?;
-        let (mut snapshot, mut first, mut last) = (Snapshot::default(), None, 0);
-        let mut next = Some(Bytes::new());
+        let (mut snapshot, mut next) = (Snapshot::default(), Some(Bytes::new()));
         while let Some(start) = next {
-            let page = self.scan(prefix.clone()).start(start).limit(PAGE_KEYS).await?;
+            // A partition keeps its changes only for a while after somebody has asked for them.
+            self.changes(prefix.clone(), None).await?;
+            let is_first = start.is_empty();
+            let page = self.scan(prefix.clone()).start(start).limit(PAGE_KEYS).patiently().await?;
             snapshot.items.extend(page.items.into_iter().map(|item| (item.key, item.value)));
-            (first, last, next) = (first.or(Some(page.version)), page.version, page.next);
-        }
-        // Each page is from some version between the first's and the last's. Edits set whole
-        // values, so replaying that stretch gives every key its last value, whichever page had it.
-        snapshot.version = first.unwrap_or(last);
-        while snapshot.version < last {
-            let step = self.changes(prefix.clone(), Some(snapshot.version)).await?;
-            step.changes.iter().for_each(|change| snapshot.apply(change));
-            snapshot.version = step.through;
+            if is_first {
+                snapshot.version = page.version;
+            }
+            // Edits set whole values, so replaying those since the last page gives every key its last value.
+            while snapshot.version < page.version {
+                let step = self.changes(prefix.clone(), Some(snapshot.version)).await?;
+                step.changes.iter().for_each(|change| snapshot.apply(change));
+                snapshot.version = snapshot.version.max(step.through);
+            }
+            next = page.next;
         }
         Ok(snapshot)
     }

@@ -1,25 +1,42 @@
-//! Shortens a request's timeout on a node whose thread is starved, so that its answer is in time.
+//! Allows for a node whose thread is starved, so that its answers are in time.
+
+/// A node counts as starved from a turn that is this late, until its turns have been timely for a while.
+const STARVED_US: u64 = 100_000;
+const RECOVERY_US: u64 = 150_000;
+/// A call waits for a turn at each step: to be read, to be refused or timed out, and to be answered.
+/// The next of those may also be later than any so far.
+const WAITS_PER_CALL: u64 = 8;
 
 /// How late a node's turns have lately been. It fades by half of the time that passes.
-#[derive(Debug, Default)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct Lateness {
     late_us: u64,
     updated_us: u64,
+    starved_until_us: u64,
 }
 
 impl Lateness {
     /// A turn that was due at `due_us` begins.
     pub fn on_turn(&mut self, due_us: u64, now_us: u64) {
         let elapsed_us = now_us.saturating_sub(std::mem::replace(&mut self.updated_us, now_us));
-        self.late_us =
-            self.late_us.saturating_sub(elapsed_us / 2).max(now_us.saturating_sub(due_us));
+        let late_us = now_us.saturating_sub(due_us);
+        self.late_us = self.late_us.saturating_sub(elapsed_us / 2).max(late_us);
+        if late_us >= STARVED_US {
+            self.starved_until_us = now_us + RECOVERY_US;
+        }
     }
 
-    /// What remains of the timeout of a request that has waited for `waited_us` since it was read.
-    /// It has also waited in its socket, and so will its answer. A quarter always remains.
-    pub fn time_left_ms(&self, timeout_ms: u32, waited_us: u64) -> u32 {
-        let lost_ms = (waited_us + 2 * self.late_us) / 1000;
-        timeout_ms - lost_ms.min((timeout_ms / 4 * 3).into()) as u32
+    /// What remains of the timeout of a request that has just been read. It has waited in its
+    /// socket, and so will its answer. A quarter always remains.
+    pub fn time_left_ms(&self, timeout_ms: u32) -> u32 {
+        timeout_ms - (2 * self.late_us / 1000).min((timeout_ms / 4 * 3).into()) as u32
+    }
+
+    /// The least time that a call should have left when its client sends it, or zero if any will do.
+    pub fn min_time_ms(&self) -> u32 {
+        let is_starved = self.updated_us < self.starved_until_us;
+        let needed_ms = (WAITS_PER_CALL * self.late_us / 1000).try_into().unwrap_or(u32::MAX);
+        if is_starved { needed_ms } else { 0 }
     }
 }
 
@@ -31,8 +48,19 @@ mod tests {
     fn lateness_counts_twice_and_fades() {
         let mut lateness = Lateness::default();
         lateness.on_turn(0, 200_000);
-        assert_eq!([1000, 400].map(|it| lateness.time_left_ms(it, 10_000)), [590, 100]);
+        assert_eq!([1000, 400].map(|it| lateness.time_left_ms(it)), [600, 100]);
         lateness.on_turn(600_000, 600_000);
-        assert_eq!(lateness.time_left_ms(1000, 0), 1000);
+        assert_eq!(lateness.time_left_ms(1000), 1000);
+    }
+
+    #[test]
+    fn a_node_asks_for_more_time_only_while_it_is_starved() {
+        let mut lateness = Lateness::default();
+        lateness.on_turn(0, STARVED_US - 1);
+        assert_eq!(lateness.min_time_ms(), 0);
+        lateness.on_turn(STARVED_US, 3_000_000);
+        assert!(lateness.min_time_ms() > 3000);
+        lateness.on_turn(3_000_000 + RECOVERY_US, 3_000_000 + RECOVERY_US);
+        assert_eq!(lateness.min_time_ms(), 0);
     }
 }

@@ -13,7 +13,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio_rustls::LazyConfigAcceptor;
 
 use crate::NodeHandle;
-use crate::frontend::Frontend;
+use crate::frontend::{Frontend, Inflow};
 use crate::listener::{Throttle, accept};
 use crate::tls::{Tls, names_node};
 use crate::unauthenticated::{Permit, Pool};
@@ -61,6 +61,7 @@ impl Clients {
             self.frontend.clone().serve(stream, permit).await;
             return Ok(());
         };
+        let (stream, inflow) = Inflow::of(stream);
         let stream = BufReader::with_capacity(READ_BYTES, stream);
         let start = LazyConfigAcceptor::new(Acceptor::default(), stream).await?;
         let config = tls.current().for_client_port(&start.client_hello());
@@ -70,7 +71,7 @@ impl Clients {
             Some(node) => self.frontend.for_node(node),
             None => self.frontend.clone(),
         };
-        frontend.serve(stream, permit).await;
+        frontend.serve_secured(stream, inflow, permit).await;
         Ok(())
     }
 

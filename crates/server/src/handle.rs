@@ -1,11 +1,11 @@
 //! The channel from client connections to the node, and the node's state that they may read.
 
-use std::sync::Arc;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU32, AtomicU64};
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use edgeward_flow::Window;
+use edgeward_flow::{Lateness, Window};
 use edgeward_node::{Catalog, Client, Failure, MoveRecord, Operation, Request, Response, Status};
 use edgeward_store::Read;
 use edgeward_topology::NodeId;
@@ -83,6 +83,8 @@ pub(crate) struct Shared {
     pub(crate) metrics: Metrics,
     pub(crate) activity: Activity,
     window: AtomicU32,
+    /// As of the node's last turn, and when its next is due.
+    lateness: Mutex<(Lateness, u64)>,
 }
 
 impl NodeHandle {
@@ -102,6 +104,7 @@ impl NodeHandle {
             metrics: Metrics::default(),
             activity: Activity::default(),
             window: AtomicU32::new(Window::default().size()),
+            lateness: Mutex::new((Lateness::default(), u64::MAX)),
         });
         let (sender, submissions) = mpsc::unbounded_channel();
         (Self { shared: shared.clone(), submissions: sender }, NodePort { submissions, shared })
@@ -178,6 +181,13 @@ impl NodeHandle {
     /// How much unanswered work each stream may have at present.
     pub(crate) fn window(&self) -> u32 {
         self.shared.window.load(Relaxed)
+    }
+
+    /// How starved the node's thread is. After a pause a connection may run before the node does.
+    pub(crate) fn lateness(&self) -> Lateness {
+        let (mut lateness, due_us) = *self.shared.lateness.lock().expect("no holder panics");
+        lateness.on_turn(due_us, edgeward_link::now_us());
+        lateness
     }
 
     /// The agreed time in milliseconds since 1970, or this machine's until there is one.
@@ -265,6 +275,11 @@ impl NodePort {
             let record = MoveRecord { unix_ms: self.shared.unix_ms(), from, to, reason };
             self.shared.activity.note_move(address.clone(), record, edgeward_link::now_us());
         }
+    }
+
+    /// Tells connections how late the node's turns have been, and when its next is due.
+    pub fn publish_lateness(&self, lateness: Lateness, due_us: u64) {
+        *self.shared.lateness.lock().expect("no holder panics") = (lateness, due_us);
     }
 
     /// Tells connections to finish.

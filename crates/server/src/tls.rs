@@ -16,6 +16,10 @@ use crate::public_certificate::{PublicCertificate, Resolver};
 use crate::secrets::{node_name, read};
 use crate::{Secrets, SecretsError};
 
+/// Most clients see nothing of a record until all of it has come. On a slow link, one of the usual
+/// 16 KiB takes so long that they would take the node for dead.
+const CLIENT_RECORD_BYTES: usize = 4 << 10;
+
 /// Who this node is, and whom it trusts. Connections keep the settings that they began with.
 #[derive(Clone)]
 pub(crate) struct Tls {
@@ -155,6 +159,7 @@ impl Identity {
             accepting.send_tls13_tickets = 0;
             clients.alpn_protocols = vec![b"h2".into(), b"http/1.1".into()];
             clients.ignore_client_order = true;
+            clients.max_fragment_size = Some(CLIENT_RECORD_BYTES);
             Ok(Self {
                 dialling_peers: dialling.into(),
                 accepting_peers: accepting.into(),

@@ -92,6 +92,8 @@ namespace Edgeward.Conformance
                         Update update = await watcher.NextAsync();
                         Tell(order, Version(update.Through) + ",\"changes\":" + List(update.Changes, Describe));
                     }
+                case "snapshot":
+                    return Count((await partition.SnapshotAsync()).Items.Count);
                 case "move":
                     await timed.MoveAsync(order["new_site"].Text);
                     return "";

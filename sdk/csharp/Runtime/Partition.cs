@@ -49,8 +49,7 @@ namespace Edgeward
         public Task<Page> ScanPageAsync(KeyRange range, int limit = 100, bool reverse = false, CancellationToken cancellationToken = default)
         {
             if (limit <= 0) throw new ArgumentOutOfRangeException(nameof(limit));
-            ProtoWriter request = range.WriteTo(Request(), 3).Integer(6, limit).Boolean(7, reverse);
-            return CallAsync(RequestType.Scan, request, null, body => Responses.ReadPage(body, range, reverse), cancellationToken);
+            return PageAsync(range, limit, reverse, isPatient: false, cancellationToken);
         }
 
         /// <summary>Reads a range up to a limit, in as many pages as that takes. Writes may come between the pages.</summary>
@@ -132,28 +131,25 @@ namespace Edgeward
         /// <summary>Reads all keys with a prefix as of one version, however many pages that takes. A watch can follow on from it.</summary>
         public async Task<Snapshot> SnapshotAsync(Bytes prefix = default, CancellationToken cancellationToken = default)
         {
-            // A partition keeps its changes only once somebody has asked for them.
-            await WatchStepAsync(prefix, null, cancellationToken).ConfigureAwait(false);
             var items = new Dictionary<Bytes, Item>();
-            long version = long.MaxValue, lastVersion = 0;
+            long? version = null;
             for (KeyRange? rest = KeyRange.Prefix(prefix); rest.HasValue;)
             {
-                Page page = await ScanPageAsync(rest.Value, LargestPage, false, cancellationToken).ConfigureAwait(false);
+                // A partition keeps its changes only for a while after somebody has asked for them.
+                await WatchStepAsync(prefix, null, cancellationToken).ConfigureAwait(false);
+                Page page = await PageAsync(rest.Value, LargestPage, reverse: false, isPatient: true, cancellationToken).ConfigureAwait(false);
                 foreach (Item item in page.Items) items[item.Key] = item;
-                version = Math.Min(version, page.Version);
-                lastVersion = page.Version;
+
+                // Edits set whole values, so replaying those since the last page gives every key its last value.
+                for (version = version ?? page.Version; version < page.Version;)
+                {
+                    Update update = await WatchStepAsync(prefix, version, cancellationToken).ConfigureAwait(false);
+                    update.ApplyTo(items);
+                    version = Math.Max(version.Value, update.Through);
+                }
                 rest = page.Rest;
             }
-
-            // Each page is from some version between the first's and the last's. Edits set whole values, so replaying
-            // that stretch gives every key its last value, whichever page had it.
-            while (version < lastVersion)
-            {
-                Update update = await WatchStepAsync(prefix, version, cancellationToken).ConfigureAwait(false);
-                update.ApplyTo(items);
-                version = Math.Max(version, update.Through);
-            }
-            return new Snapshot(version, items);
+            return new Snapshot(version.Value, items);
         }
 
         /// <summary>Creates the partition at a site, by default the client's, unless it exists. That spares its first write the wait.</summary>
@@ -182,7 +178,13 @@ namespace Edgeward
         internal Partition Sibling(string keyspace, Bytes name) => new Partition(Client, new Route(keyspace, name), _timeout);
 
         internal Task<Update> WatchStepAsync(Bytes prefix, long? after, CancellationToken cancellationToken) =>
-            CallAsync(RequestType.Watch, Request().Blob(3, prefix).Integer(4, after), null, Responses.Update, cancellationToken);
+            CallAsync(RequestType.Watch, Request().Blob(3, prefix).Integer(4, after), null, Responses.Update, cancellationToken, isPatient: true);
+
+        private Task<Page> PageAsync(KeyRange range, int limit, bool reverse, bool isPatient, CancellationToken cancellationToken)
+        {
+            ProtoWriter request = range.WriteTo(Request(), 3).Integer(6, limit).Boolean(7, reverse);
+            return CallAsync(RequestType.Scan, request, null, body => Responses.ReadPage(body, range, reverse), cancellationToken, isPatient);
+        }
 
         private ProtoWriter Request() => Session.BeginRequest(Keyspace, Name);
 
@@ -199,7 +201,8 @@ namespace Edgeward
             return CallAsync(type, request, null, Responses.Location, cancellationToken);
         }
 
-        private Task<T> CallAsync<T>(RequestType type, ProtoWriter request, string requestId, Func<ProtoReader, T> decode, CancellationToken cancellationToken) =>
-            Client.Session.CallAsync(type, _route, request, requestId, _timeout, decode, cancellationToken);
+        private Task<T> CallAsync<T>(
+            RequestType type, ProtoWriter request, string requestId, Func<ProtoReader, T> decode, CancellationToken cancellationToken, bool isPatient = false) =>
+            Client.Session.CallAsync(type, _route, request, requestId, _timeout, decode, cancellationToken, isPatient);
     }
 }

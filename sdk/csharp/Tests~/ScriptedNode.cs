@@ -49,7 +49,9 @@ namespace Edgeward.Tests
         private bool _silent;
         private bool _avoid;
         private bool _slow;
+        private bool _receiving;
         private long _maxWaitMs;
+        private long _minTimeMs;
         private Json _refusal;
 
         public ScriptedNode(int id, Action<Attempt> onAttempt)
@@ -101,6 +103,8 @@ namespace Edgeward.Tests
             if (!step["avoid"].IsNull) _avoid = step["avoid"].Boolean;
             if (!step["slow"].IsNull) _slow = step["slow"].Boolean;
             if (!step["max_wait_ms"].IsNull) _maxWaitMs = step["max_wait_ms"].Integer;
+            if (!step["receiving"].IsNull) _receiving = step["receiving"].Boolean;
+            if (!step["min_time_ms"].IsNull) _minTimeMs = step["min_time_ms"].Integer;
             if (!step["room"].IsNull) _callLimit = _received + step["room"].Integer;
             if (!step["refuse"].IsNull) _refusal = step["refuse"];
             Say(new ProtoWriter().Boolean(4, wasSilent));
@@ -148,7 +152,7 @@ namespace Edgeward.Tests
         {
             if (_silent || _listener == null) return;
             IsOpen = true;
-            batch.Boolean(3, _avoid).Integer(5, _callLimit).Integer(6, _maxWaitMs).Boolean(7, _slow);
+            batch.Boolean(3, _avoid).Integer(5, _callLimit).Integer(6, _maxWaitMs).Boolean(7, _slow).Boolean(8, _receiving).Integer(9, _minTimeMs);
             _listener.OnMessage(new ProtoReader(batch.Buffer, 0, batch.Length));
         }
     }

@@ -3253,7 +3253,9 @@ type StreamHello struct {
 	// What would follow "Bearer".
 	Token string `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
 	// Where the client is. If it is empty, at the site of the node.
-	Site          string `protobuf:"bytes,2,opt,name=site,proto3" json:"site,omitempty"`
+	Site string `protobuf:"bytes,2,opt,name=site,proto3" json:"site,omitempty"`
+	// Asks for large batches in parts, for a client that cannot see a message until all of it has come.
+	InParts       bool `protobuf:"varint,3,opt,name=in_parts,json=inParts,proto3" json:"in_parts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3300,6 +3302,13 @@ func (x *StreamHello) GetSite() string {
 		return x.Site
 	}
 	return ""
+}
+
+func (x *StreamHello) GetInParts() bool {
+	if x != nil {
+		return x.InParts
+	}
+	return false
 }
 
 // What a client sends on a stream.
@@ -3705,6 +3714,15 @@ type ReplyBatch struct {
 	MaxWaitMs uint32 `protobuf:"varint,6,opt,name=max_wait_ms,json=maxWaitMs,proto3" json:"max_wait_ms,omitempty"`
 	// The node works, but is slower than its peers: prefer any other node of the zone.
 	Slow bool `protobuf:"varint,7,opt,name=slow,proto3" json:"slow,omitempty"`
+	// Bytes are reaching the node, but no whole batch has for a while: the client's link is slow.
+	Receiving bool `protobuf:"varint,8,opt,name=receiving,proto3" json:"receiving,omitempty"`
+	// Unless this is zero, the node is starved, and may need this long to read a call and answer it.
+	// The client should hold back the calls that have less time left.
+	MinTimeMs uint32 `protobuf:"varint,9,opt,name=min_time_ms,json=minTimeMs,proto3" json:"min_time_ms,omitempty"`
+	// Only on a WebSocket with `StreamHello.in_parts`, each alone in its message: the pieces of one
+	// encoded `ReplyBatch`, in order. No other batch comes between them.
+	Part     []byte `protobuf:"bytes,13,opt,name=part,proto3" json:"part,omitempty"`
+	LastPart []byte `protobuf:"bytes,14,opt,name=last_part,json=lastPart,proto3" json:"last_part,omitempty"`
 	// Only on a WebSocket, alone in its last message: what gRPC would give as the stream's status.
 	Error         *Error `protobuf:"bytes,15,opt,name=error,proto3" json:"error,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -3788,6 +3806,34 @@ func (x *ReplyBatch) GetSlow() bool {
 		return x.Slow
 	}
 	return false
+}
+
+func (x *ReplyBatch) GetReceiving() bool {
+	if x != nil {
+		return x.Receiving
+	}
+	return false
+}
+
+func (x *ReplyBatch) GetMinTimeMs() uint32 {
+	if x != nil {
+		return x.MinTimeMs
+	}
+	return 0
+}
+
+func (x *ReplyBatch) GetPart() []byte {
+	if x != nil {
+		return x.Part
+	}
+	return nil
+}
+
+func (x *ReplyBatch) GetLastPart() []byte {
+	if x != nil {
+		return x.LastPart
+	}
+	return nil
 }
 
 func (x *ReplyBatch) GetError() *Error {
@@ -5097,10 +5143,11 @@ const file_edgeward_v1_edgeward_proto_rawDesc = "" +
 	"\x0eCAUSE_BALANCED\x10\x03\x12\x11\n" +
 	"\rCAUSE_DRAINED\x10\x04\x12\x12\n" +
 	"\x0eCAUSE_REPAIRED\x10\x05\x12\x11\n" +
-	"\rCAUSE_ELECTED\x10\x06\"7\n" +
+	"\rCAUSE_ELECTED\x10\x06\"R\n" +
 	"\vStreamHello\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x12\n" +
-	"\x04site\x18\x02 \x01(\tR\x04site\"`\n" +
+	"\x04site\x18\x02 \x01(\tR\x04site\x12\x19\n" +
+	"\bin_parts\x18\x03 \x01(\bR\ainParts\"`\n" +
 	"\tCallBatch\x12'\n" +
 	"\x05calls\x18\x01 \x03(\v2\x11.edgeward.v1.CallR\x05calls\x12\x12\n" +
 	"\x04ping\x18\x02 \x01(\bR\x04ping\x12\x16\n" +
@@ -5126,7 +5173,7 @@ const file_edgeward_v1_edgeward_proto_rawDesc = "" +
 	"\x05count\x18\x14 \x01(\v2\x19.edgeward.v1.CountRequestH\x00R\x05count\x12M\n" +
 	"\x0fissue_partition\x18\x11 \x01(\v2\".edgeward.v1.IssuePartitionRequestH\x00R\x0eissuePartition\x12\x14\n" +
 	"\x05trace\x18\x10 \x01(\bR\x05traceB\t\n" +
-	"\arequest\"\x8a\x02\n" +
+	"\arequest\"\xf9\x02\n" +
 	"\n" +
 	"ReplyBatch\x12,\n" +
 	"\areplies\x18\x01 \x03(\v2\x12.edgeward.v1.ReplyR\areplies\x12'\n" +
@@ -5136,7 +5183,11 @@ const file_edgeward_v1_edgeward_proto_rawDesc = "" +
 	"\n" +
 	"call_limit\x18\x05 \x01(\x04R\tcallLimit\x12\x1e\n" +
 	"\vmax_wait_ms\x18\x06 \x01(\rR\tmaxWaitMs\x12\x12\n" +
-	"\x04slow\x18\a \x01(\bR\x04slow\x12(\n" +
+	"\x04slow\x18\a \x01(\bR\x04slow\x12\x1c\n" +
+	"\treceiving\x18\b \x01(\bR\treceiving\x12\x1e\n" +
+	"\vmin_time_ms\x18\t \x01(\rR\tminTimeMs\x12\x12\n" +
+	"\x04part\x18\r \x01(\fR\x04part\x12\x1b\n" +
+	"\tlast_part\x18\x0e \x01(\fR\blastPart\x12(\n" +
 	"\x05error\x18\x0f \x01(\v2\x12.edgeward.v1.ErrorR\x05error\"\xa3\x04\n" +
 	"\x05Reply\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12*\n" +

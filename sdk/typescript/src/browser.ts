@@ -9,6 +9,7 @@ export type { ConnectOptions };
 
 const browser: Platform = {
   ...clock,
+  hearsBytes: false,
 
   async get(url, token, signal) {
     const headers = { authorization: `Bearer ${token}` };

@@ -49,6 +49,7 @@ export async function connectFromEnv(options: Partial<ConnectOptions> = {}): Pro
 function platform({ ca, agent }: ConnectOptions): Platform {
   return {
     ...clock,
+    hearsBytes: true,
 
     async get(url, token, signal) {
       const headers = { authorization: `Bearer ${token}`, connection: "close" };

@@ -3,7 +3,7 @@
 import type { Bytes } from "./bytes.js";
 import { type Kind, type Route, routeOf } from "./dispatch/call.js";
 import { EdgewardError } from "./errors.js";
-import type { Session } from "./session.js";
+import type { Options, Session } from "./session.js";
 import { type Action, type Condition, type Integer, type ResultsOf, add } from "./transaction.js";
 import * as transfers from "./transfer.js";
 import type { Applied, CallOptions, Change, Item, Location, Lookup, Page } from "./types.js";
@@ -226,18 +226,15 @@ export class Partition {
 
   get #source(): watches.Source {
     return {
-      page: (options) => this.page(options),
+      page: (range, limit, signal) =>
+        this.#call<"scan">("read", requests.scan(this, range, limit), { signal, isPatient: true }),
       step: (prefix, after, options) =>
         this.#call<"watch">("watch", requests.watch(this, prefix, after), options),
       pause: (ms, signal) => this.#session.pause(ms, signal),
     };
   }
 
-  #call<Name extends keyof Responses>(
-    kind: Kind,
-    request: requests.Request,
-    options?: CallOptions,
-  ) {
+  #call<Name extends keyof Responses>(kind: Kind, request: requests.Request, options?: Options) {
     return this.#session.call<Name>(kind, this.#route, request, options);
   }
 

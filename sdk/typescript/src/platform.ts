@@ -1,6 +1,8 @@
 // All that the SDK takes from its surroundings. Browsers, Node and the tests each provide it.
 
 export interface Platform {
+  /** Whether its sockets call `onBytes`. If not, nodes are asked to send large batches in parts. */
+  readonly hearsBytes: boolean;
   /** Milliseconds on a clock that never goes back. */
   now(): number;
   /** From 0 up to 1. */

@@ -41,6 +41,9 @@ export interface ConnectOptions {
 }
 
 /** @internal */
+export type Options = CallOptions & { isPatient?: boolean };
+
+/** @internal */
 export class Session {
   readonly dispatcher: Dispatcher;
   readonly timeoutMs: number;
@@ -100,13 +103,23 @@ export class Session {
     kind: Kind,
     route: Route,
     request: Request,
-    { signal, timeoutMs = this.timeoutMs, onTrace }: CallOptions = {},
+    { signal, timeoutMs = this.timeoutMs, onTrace, isPatient = kind === "watch" }: Options = {},
     requestId?: string,
   ): Promise<Responses[Name]> {
     return new Promise((resolve, reject) => {
       if (!(timeoutMs > 0 && timeoutMs < Infinity)) throw new RangeError("timeoutMs is not a time");
       if (signal?.aborted) throw new EdgewardError(aborted(signal));
-      const operation = { kind, route, request, requestId, timeoutMs, onTrace, resolve, reject };
+      const operation = {
+        kind,
+        route,
+        request,
+        requestId,
+        timeoutMs,
+        isPatient,
+        onTrace,
+        resolve,
+        reject,
+      };
       if (signal) this.#startAbortable(operation as Operation, signal);
       else this.dispatcher.start(operation as Operation);
     });

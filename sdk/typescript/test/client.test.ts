@@ -4,6 +4,7 @@
 import assert from "node:assert/strict";
 import { getEventListeners } from "node:events";
 import { test } from "node:test";
+import { encode } from "./proto.js";
 import { type Started, World } from "./world.js";
 
 const failure = ({ error }: Started) => [error?.reason, error?.fate];
@@ -142,4 +143,49 @@ test("a message that is no batch ends its stream, and nothing else", async () =>
   world.node(3).connection!.listeners.onMessage(Uint8Array.of(0x0a, 0x7f));
   await world.run(2);
   assert.deepEqual([call.attempts.length, world.openStreams], [2, [0, 1, 2]]);
+});
+
+test("text that is not Unicode is refused, and never sent", async () => {
+  const world = await World.create();
+  const [bad, ada] = ["\udc80", world.client.partition("local", "ada")];
+  const calls = [
+    () => ada.moveTo(bad),
+    () => ada.pin(bad),
+    () => ada.create(bad),
+    () => world.client.partition(bad, "ada").get("gold"),
+  ];
+  const reasons: string[] = [];
+  for (const call of calls) call().catch((error) => reasons.push(`${error.reason} ${error.fate}`));
+  await world.run(5);
+  assert.deepEqual(reasons, Array(calls.length).fill("malformed refused"));
+  assert.equal(world.client.stats.calls, 0);
+});
+
+test("streams that are ended over one call do not end the calls that wait", async () => {
+  const world = await World.create();
+  const nodes = [0, 1, 2, 3].map((id) => world.node(id));
+  const watch = world.start("a", "watch");
+  await world.run(5);
+  for (const node of nodes)
+    node.say({ error: { reason: "REASON_MALFORMED", fate: "FATE_REFUSED" } });
+  await world.run(100);
+  assert.equal(watch.state, "pending");
+});
+
+test("a batch that comes slowly and in parts is joined, and its call is sent only once", async () => {
+  const world = await World.create();
+  await world.learn(3);
+  const [node, get] = [world.node(3), world.start("a", "get", "p", { timeoutMs: 9000 })];
+  await world.run(2);
+  const replies = [{ tag: get.attempts[0]!.tag, get: { item: { value: new Uint8Array(100) } } }];
+  const batch = encode("ReplyBatch", { ...node.advice, replies });
+  node.silent = true;
+  for (let at = 0; at < batch.length; at++) {
+    const field = at < batch.length - 1 ? "part" : "last_part";
+    node.connection!.listeners.onMessage(
+      encode("ReplyBatch", { [field]: batch.slice(at, at + 1) }),
+    );
+    await world.run(40);
+  }
+  assert.deepEqual([get.state, get.attempts.length], ["succeeded", 1]);
 });

@@ -24,7 +24,7 @@ type Order = { n: number; site: string; at: Place; timeout_ms: number } & (
   | { do: "transfer" | "begin"; key: string; to: Place }
   | { do: "finish"; dawdle_ms: number }
   | { do: "flood"; writers: number; width: number; duration_ms: number }
-  | { do: "watch" | "sweep" | "retries" }
+  | { do: "watch" | "snapshot" | "sweep" | "retries" }
 );
 
 const [routesJson, ...sites] = process.argv.slice(2);
@@ -75,6 +75,8 @@ async function obey(client: edgeward.Client, order: Order): Promise<object> {
         tell(order, { version: Number(through), changes: changes.map(describeChange) });
       }
       throw new Error("the watch ended");
+    case "snapshot":
+      return { count: (await partition.snapshot()).items.size };
     case "move":
       await partition.moveTo(order.new_site, { timeoutMs });
       return {};

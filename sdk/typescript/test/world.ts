@@ -55,6 +55,7 @@ export interface Started {
 }
 
 export class World implements Platform {
+  readonly hearsBytes = true;
   readonly nodes = new Map<number, ScriptedNode>();
   /** A group of calls has one name. */
   readonly calls = new Map<string, Started[]>();

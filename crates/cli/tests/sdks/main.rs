@@ -9,6 +9,7 @@ mod history;
 mod market;
 mod relay;
 mod rolling;
+mod slow;
 
 use std::collections::BTreeMap;
 use std::hash::{DefaultHasher, Hash, Hasher};
@@ -99,16 +100,24 @@ async fn start_drivers(
     cluster: &Cluster,
     routes: &BTreeMap<String, String>,
 ) -> Result<Vec<Arc<Driver>>> {
-    let start = async |name: &str| {
-        let mut command =
-            Command::new(format!("{}/../../sdk/{name}/driver", env!("CARGO_MANIFEST_DIR")));
-        if name == "rust" {
-            command = Command::new(BINARY);
-            command.args(["lab", "driver"]);
-        }
-        Driver::start(name, command, cluster, routes, &CLIENT_SITES).await.map(Arc::new)
+    let start = async |name: String| {
+        let command = driver_command(&name);
+        Driver::start(&name, command, cluster, routes, &CLIENT_SITES).await.map(Arc::new)
     };
-    try_join_all(std::env::var("SDKS").unwrap_or(SDKS.into()).split(',').map(start)).await
+    try_join_all(sdk_names().into_iter().map(start)).await
+}
+
+fn sdk_names() -> Vec<String> {
+    std::env::var("SDKS").unwrap_or(SDKS.into()).split(',').map(str::to_owned).collect()
+}
+
+fn driver_command(name: &str) -> Command {
+    if name != "rust" {
+        return Command::new(format!("{}/../../sdk/{name}/driver", env!("CARGO_MANIFEST_DIR")));
+    }
+    let mut command = Command::new(BINARY);
+    command.args(["lab", "driver"]);
+    command
 }
 
 fn check_no_crash(cluster: &Cluster) -> Result<()> {

@@ -101,6 +101,8 @@ struct Settings {
     slow: Option<bool>,
     room: Option<u64>,
     max_wait_ms: Option<u32>,
+    min_time_ms: Option<u32>,
+    receiving: Option<bool>,
     refuse: Option<Failure>,
 }
 
@@ -224,6 +226,8 @@ fn set(world: &mut World, settings: &Settings) {
         node.slow = settings.slow.unwrap_or(node.slow);
         node.call_limit = settings.room.map(|room| node.received + room).or(node.call_limit);
         node.max_wait_ms = settings.max_wait_ms.unwrap_or(node.max_wait_ms);
+        node.min_time_ms = settings.min_time_ms.unwrap_or(node.min_time_ms);
+        node.receiving = settings.receiving.unwrap_or(node.receiving);
         if let Some(refusal) = &settings.refuse {
             node.refuses_with = refusal.error();
         }

@@ -10,6 +10,8 @@ pub enum Mistake {
     IgnoringCredit,
     /// A call waits for credit until its cutoff, even if its node has said that the load is in excess.
     WaitingInExcess,
+    /// A call is sent to a starved node however little time it has left.
+    SendingLate,
     /// The budget for retries and hedges is always full.
     RetryingWithoutBudget,
     /// A call whose retry gets no token fails, although it has time left.
@@ -46,6 +48,9 @@ impl Planted {
         }
         if self.has(Mistake::WaitingInExcess) {
             batch.max_wait_ms = 0;
+        }
+        if self.has(Mistake::SendingLate) {
+            batch.min_time_ms = 0;
         }
     }
 }

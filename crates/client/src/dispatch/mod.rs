@@ -31,7 +31,7 @@ use rand::{Rng, SeedableRng};
 
 use self::budget::{Budget, Need};
 use self::calls::{CallId, Calls};
-use self::keepalive::{Stake, Suspicion};
+use self::keepalive::{Heard, Stake, Suspicion};
 use self::leaders::Leaders;
 use self::links::Links;
 pub use self::links::{LinkId, Order};
@@ -44,6 +44,9 @@ use self::stream::{Held, Standing, Stream};
 use self::ticks::Ticks;
 pub use self::tracer::Trace;
 pub(crate) use self::tracer::{Observer, Tracer};
+
+/// The client's link counts as slow for this long after a message was seen to cross it slowly.
+const SLOW_LINK_FOR: Duration = Duration::from_secs(2);
 
 /// What a client has done since it connected.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -71,6 +74,8 @@ pub struct Dispatcher {
     /// The calls that wait for any node to become usable.
     parked: VecDeque<Held>,
     ticks: Ticks,
+    /// All streams share the link, so until then another copy of a call would only slow it further.
+    link_slow_until: Instant,
     rng: SmallRng,
     /// Why the last connection failed, for calls that never hear from a node.
     connection_error: Error,
@@ -99,6 +104,7 @@ impl Dispatcher {
             budget: Budget::full(now),
             parked: VecDeque::new(),
             ticks: Ticks::new(now),
+            link_slow_until: now,
             rng,
             connection_error: Error::new(Reason::Unreachable, "no node is serving"),
             newest_catalog_version: (topology.catalog_version, topology.node),
@@ -135,7 +141,10 @@ impl Dispatcher {
             return;
         }
         let (node, standing) = (id.node, self.links.standing(id.node));
-        let pong = batch.as_ref().is_some_and(|batch| batch.pong);
+        let (heard, receiving) = match &batch {
+            Some(batch) => (if batch.pong { Heard::Pong } else { Heard::Batch }, batch.receiving),
+            None => (Heard::Part, false),
+        };
         if let Some(mut batch) = batch {
             self.planted.distort(&mut batch);
             self.links.on_batch(now, node).on_batch(&batch);
@@ -145,7 +154,10 @@ impl Dispatcher {
             batch.replies.into_iter().for_each(|reply| self.on_reply(now, node, reply));
         }
         let Some(stream) = self.links.stream(node) else { return };
-        stream.on_heard(now, pong);
+        stream.on_heard(now, heard);
+        if receiving || stream.is_in_slow_message(now) {
+            self.link_slow_until = now + SLOW_LINK_FOR;
+        }
         stream.send_held(now, &mut self.calls);
         if stream.standing() != standing {
             self.choose_again(now);
@@ -157,8 +169,14 @@ impl Dispatcher {
             return;
         }
         let ended = self.links.close(now, id.node);
+        // A batch that a node could not read says nothing about the calls that wait.
+        let is_bad_batch = ended.is_some()
+            && matches!(error.reason(), Reason::Malformed | Reason::RequestTooLarge);
         self.on_streams_ended(now, ended);
-        if error.fate() == Fate::Refused && self.links.best_standing() > Standing::Slow {
+        if error.fate() == Fate::Refused
+            && !is_bad_batch
+            && self.links.best_standing() > Standing::Slow
+        {
             // Such as an expired token, which no amount of waiting mends.
             let parked = std::mem::take(&mut self.parked);
             parked.into_iter().for_each(|(_, id)| self.fail(id, &error));
@@ -198,9 +216,9 @@ impl Dispatcher {
         if self.ticks.may_run_timers(now) {
             self.calls.take_due(now).into_iter().for_each(|id| self.on_timer(now, id));
         }
-        let is_zone_starved = self.links.is_zone_starved(now);
+        let is_lenient = now < self.link_slow_until || self.links.is_zone_starved(now);
         for node in self.links.in_reach().collect::<Vec<_>>() {
-            self.check_stream(now, node, own_pause, is_zone_starved);
+            self.check_stream(now, node, own_pause, is_lenient);
         }
         self.links.maintain(now, own_pause);
         while self.parked.pop_front_if(|(_, id)| self.calls.get(*id).is_none()).is_some() {}
@@ -283,8 +301,10 @@ impl Dispatcher {
 
     /// A node other than `late` that can take the call at once, if the budget allows a hedge.
     fn hedge_target(&mut self, now: Instant, id: CallId, late: u32, need: Need) -> Option<u32> {
-        let call = Some(&self.calls[id]).filter(|call| call.may_hedge(now))?;
-        let is_clear = |stream: &Stream| !stream.is_stalled() && stream.has_room();
+        let call = Some(&self.calls[id])
+            .filter(|call| call.may_hedge(now) && now >= self.link_slow_until)?;
+        let is_clear =
+            |it: &Stream| !it.is_stalled() && it.has_room() && it.is_in_time_for(now, call);
         let leader = self.leaders.get(call.hash());
         let node = self.links.choose(call.hash(), leader, Some(late), is_clear)?;
         (node != late && self.budget.spend(need)).then(|| self.stats.hedges += 1)?;
@@ -344,8 +364,11 @@ impl Dispatcher {
     }
 
     fn on_timer(&mut self, now: Instant, id: CallId) {
+        let is_renewed = now < self.link_slow_until && self.calls[id].renew(now);
         let call = &self.calls[id];
         match call.place() {
+            Place::Sent { .. } if is_renewed => self.calls.set_timer(id, call.deadline()),
+            Place::Held(_) | Place::Parked if is_renewed => self.calls.set_timer(id, call.cutoff()),
             Place::Held(_) => self.give_up(id),
             Place::Parked if self.links.best_standing() == Standing::Avoided => self.give_up(id),
             _ if now >= call.deadline() => self.fail(id, &call.silence(&self.connection_error)),
@@ -398,7 +421,9 @@ impl Dispatcher {
         self.stats.overloads += u64::from(is_overload);
         let call = &mut self.calls[id];
         let backoff = self.rng.random_range(call.backoff() / 2..=call.backoff());
-        let retry_at = now + Duration::from_millis(error.retry_after_ms.into()) + backoff;
+        let wait = Duration::from_millis(error.retry_after_ms.into());
+        let retry_at = now + wait + backoff;
+        call.excuse(wait);
         // Another node would only forward to the same overloaded leader.
         call.avoid((!is_overload).then_some(node));
         call.on_error(error);
@@ -409,7 +434,7 @@ impl Dispatcher {
         }
     }
 
-    fn check_stream(&mut self, now: Instant, node: u32, own_pause: Duration, is_starved: bool) {
+    fn check_stream(&mut self, now: Instant, node: u32, own_pause: Duration, is_lenient: bool) {
         let Some(stream) = self.links.stream(node) else { return };
         if matches!(stream.stake(), Stake::Calls) {
             self.ticks.note_busy(now);
@@ -417,15 +442,16 @@ impl Dispatcher {
         let has_pinged = stream.ping_if_due(now);
         self.stats.pings += u64::from(has_pinged);
         let suspicion =
-            if has_pinged { None } else { stream.poll_suspicion(now, own_pause, is_starved) };
+            if has_pinged { None } else { stream.poll_suspicion(now, own_pause, is_lenient) };
         let has_room = stream.has_room();
-        let awaited = suspicion.map(|_| stream.awaited()).unwrap_or_default();
+        let mut awaited = suspicion.map(|_| stream.awaited()).unwrap_or_default();
         stream.take_excess(now, &self.calls).into_iter().for_each(|id| self.give_up(id));
         match suspicion {
             // A stream with no room is late because of load, which a hedge would add to.
             Some(Suspicion::Stalled) if !has_room => return,
             None | Some(Suspicion::None) => return,
             Some(Suspicion::Stalled) => {
+                awaited.retain(|id| self.calls[*id].may_hedge_stall());
                 return awaited.into_iter().for_each(|id| _ = self.hedge(now, id, node, Need::Low));
             }
             Some(Suspicion::Silent) => {

@@ -81,6 +81,39 @@ fn a_call_that_had_no_credit_counts_as_unanswered_only_if_it_was_sent_in_the_end
 }
 
 #[test]
+fn streams_that_are_ended_over_one_call_do_not_end_the_calls_that_wait() {
+    let mut world = world_with_a_call();
+    for node in 0..4 {
+        let id = world.node(node).stream.take().unwrap();
+        world.dispatcher.handle_closed(world.now, id, Error::new(Reason::Malformed, "bad text"));
+    }
+    assert!(outcome(&mut world).is_none());
+}
+
+#[test]
+fn a_large_write_is_not_hedged_around_a_stall() {
+    let mut world = World::new(&topology(), "s0", 0);
+    let partition = "p".repeat(5000);
+    world.learn(&partition, 3);
+    world.node(3).silent = true;
+    world.start("a", "put", &partition, 3000);
+    world.run(100);
+    assert_eq!(world.calls["a"][0].attempts.len(), 1);
+}
+
+#[test]
+fn a_call_is_sent_only_once_while_its_reply_arrives() {
+    let mut world = world_with_a_call();
+    world.node(3).silent = true;
+    for _ in 0..50 {
+        let id = world.node(3).stream.unwrap();
+        world.dispatcher.handle_heard(world.now, id, None);
+        world.run(50);
+    }
+    assert_eq!(world.calls["a"][0].attempts.len(), 1);
+}
+
+#[test]
 fn calls_follow_a_new_topology() {
     let mut world = world_with_a_call();
     let mut changed = topology();

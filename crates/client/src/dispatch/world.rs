@@ -39,6 +39,8 @@ pub(super) struct Node {
     pub(super) slow: bool,
     pub(super) call_limit: Option<u64>,
     pub(super) max_wait_ms: u32,
+    pub(super) min_time_ms: u32,
+    pub(super) receiving: bool,
     pub(super) refuses_with: Option<Error>,
 }
 
@@ -133,9 +135,10 @@ impl World {
         let node = self.node(node);
         let Some(id) = node.stream.filter(|_| !node.silent) else { return };
         node.has_opened = true;
-        let Node { avoid, slow, max_wait_ms, .. } = *node;
+        let Node { avoid, slow, max_wait_ms, min_time_ms, receiving, .. } = *node;
         let call_limit = node.call_limit.unwrap_or(u32::MAX.into());
-        let batch = ReplyBatch { avoid, slow, call_limit, max_wait_ms, ..batch };
+        let batch =
+            ReplyBatch { avoid, slow, call_limit, max_wait_ms, min_time_ms, receiving, ..batch };
         self.dispatcher.handle_heard(self.now, id, Some(batch));
     }
 

@@ -59,6 +59,8 @@ pub enum Task {
     },
     /// Watches all keys from now on, and answers for each step, the first progress mark included.
     Watch,
+    /// Takes a snapshot of all keys, with the client's own timeout. Counts them.
+    Snapshot,
     Move {
         new_site: String,
     },

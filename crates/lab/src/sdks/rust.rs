@@ -96,6 +96,7 @@ async fn obey(client: &Client, order: Order, tell: impl Fn(Answer)) -> Result<An
                 tell(update(&watch.next().await?));
             }
         }
+        Task::Snapshot => answer.count = at.snapshot("").await?.items.len() as u64,
         Task::Move { new_site } => drop(at.move_to(new_site).timeout(limit).await?),
         Task::Transfer { key, to } => {
             timeout(limit, at.transfer(key.clone(), &partition(to), key)).await??;

@@ -196,6 +196,7 @@ impl Caller {
         let operation = requests::operation(request, || self.handle.unix_ms())?;
         let asked = Asked::of(&operation);
         let timeout_ms = timeout.min(MAX_TIMEOUT).as_millis() as u32;
+        let timeout_ms = self.handle.lateness().time_left_ms(timeout_ms);
         let origin = match asked {
             Asked::Question if self.is_observer || is_registry(address.name()) => NodeId::NOBODY,
             _ => self.origin,

@@ -11,6 +11,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::allowance::{Allowance, Held, Resource};
 use super::backlog::Backlog;
+use super::inflow::Inflow;
 use super::quota::Quota;
 use super::token::Token;
 use crate::NodeHandle;
@@ -28,6 +29,7 @@ pub(super) struct Connection {
     pub(super) remote: SocketAddr,
     pub(super) quota: Quota,
     pub(super) backlog: Arc<Backlog>,
+    pub(super) inflow: Arc<Inflow>,
     state: Mutex<State>,
     node_proof: Option<NodeProof>,
     /// The last token that was verified here, with the hash of its text.
@@ -90,12 +92,14 @@ impl Connection {
         node_proof: Option<NodeProof>,
         quota: Quota,
         backlog: Arc<Backlog>,
+        inflow: Arc<Inflow>,
     ) -> Self {
         let (remote, state) = (permit.remote(), Mutex::new(State::Unauthenticated(permit)));
         Self {
             remote,
             quota,
             backlog,
+            inflow,
             state,
             node_proof,
             verified: Mutex::default(),

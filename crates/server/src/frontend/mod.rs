@@ -19,6 +19,7 @@ mod gate;
 mod health;
 mod http;
 mod http_headers;
+mod inflow;
 mod issuing;
 mod keyring;
 mod openapi;
@@ -58,6 +59,7 @@ use self::backlog::{Backlog, Backlogs};
 pub(crate) use self::cluster::drop_replication;
 use self::connection::{Connection, ConnectionLimit, NodeProof};
 use self::gate::Gate;
+pub(crate) use self::inflow::Inflow;
 use self::keyring::Keyring;
 use self::other_nodes::OtherNodes;
 use self::quota::{Pools, Quota};
@@ -157,8 +159,20 @@ impl Frontend {
         stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
         permit: Permit,
     ) {
+        let (stream, inflow) = Inflow::of(stream);
+        self.serve_secured(stream, inflow, permit).await;
+    }
+
+    /// Likewise, for a stream that lies on top of the socket that `inflow` follows.
+    pub(crate) async fn serve_secured(
+        self,
+        stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+        inflow: Arc<Inflow>,
+        permit: Permit,
+    ) {
         let (quota, backlog) = (Quota::new(self.pools), Backlog::new(&self.backlogs));
-        let connection = Arc::new(Connection::new(permit.clone(), self.node_proof, quota, backlog));
+        let connection =
+            Arc::new(Connection::new(permit.clone(), self.node_proof, quota, backlog, inflow));
         let (connection, remote) =
             (scopeguard::guard(connection, |it| it.close()), permit.remote());
         let check_origin = axum::middleware::from_fn_with_state(self.origins, cors::check_origin);

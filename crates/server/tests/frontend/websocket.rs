@@ -40,7 +40,9 @@ impl Socket {
 
     async fn open(server: &Server, subprotocol: &'static str, token: &str) -> Self {
         let mut socket = Self::connect(server, subprotocol).await;
-        socket.send(&StreamHello { token: token.into(), site: "z0-s0".into() }).await;
+        socket
+            .send(&StreamHello { token: token.into(), site: "z0-s0".into(), in_parts: false })
+            .await;
         socket
     }
 
@@ -229,7 +231,9 @@ async fn nothing_is_done_for_a_socket_whose_hello_is_refused() {
             (&server.token, "atlantis", Reason::NoSuchSite),
         ] {
             let mut socket = Socket::connect(&server, subprotocol).await;
-            socket.send(&StreamHello { token: token.into(), site: site.into() }).await;
+            socket
+                .send(&StreamHello { token: token.into(), site: site.into(), in_parts: false })
+                .await;
             socket.send(&write).await;
             assert_eq!(socket.failure().await, (0, reason));
         }
@@ -408,4 +412,29 @@ async fn a_stranger_cannot_send_frames_without_end_before_its_hello() {
 fn player_token(rate: u32) -> String {
     let rule = json!({ "access": "edit", "keyspaces": ["local"], "partitions": ["p"], "key_prefixes": [""] });
     sign(&KEY, "ada", &json!({ "rules": [rule], "rate": rate }))
+}
+
+#[tokio::test]
+async fn a_large_batch_comes_in_parts_to_a_client_that_asks() {
+    let server = Server::start().await;
+    let value = Bytes::from(vec![7; 100_000]);
+    server.client().await.partition("local", "p").put("k", value.clone()).await.unwrap();
+    let mut socket = Socket::connect(&server, PROTOBUF).await;
+    let hello = StreamHello { token: server.token.clone(), in_parts: true, ..Default::default() };
+    socket.send(&hello).await;
+    let get = GetRequest { keyspace: "local".into(), partition: "p".into(), key: "k".into() };
+    socket.send(&batch([Request::Get(get)])).await;
+    let mut joined = Vec::new();
+    loop {
+        let message = socket.batch().await.unwrap();
+        assert!(message.encoded_len() < 4096);
+        joined.extend([message.part, message.last_part.clone()].concat());
+        if !message.last_part.is_empty() {
+            break;
+        }
+    }
+    let reply = ReplyBatch::decode(Bytes::from(joined)).unwrap().replies.remove(0);
+    assert!(
+        matches!(reply.response, Some(Response::Get(it)) if it.item.as_ref().unwrap().value == value)
+    );
 }

@@ -164,7 +164,7 @@ impl Server {
                 calls += requests.len();
                 work += PACKET + CALL * requests.len() as u64;
                 for (_, request) in &mut requests {
-                    request.timeout_ms = self.lateness.time_left_ms(request.timeout_ms, 0);
+                    request.timeout_ms = self.lateness.time_left_ms(request.timeout_ms);
                 }
                 self.node.handle_requests(now, Client(site.0.into()), requests);
             }
@@ -209,7 +209,8 @@ impl Server {
         for (site, stream) in &mut self.streams {
             if let Some(batch) = stream.take_batch(self.node.window(), now) {
                 work += PACKET + REPLY * batch.replies.len() as u64;
-                let batch = ReplyBatch { avoid, slow, ..batch };
+                let batch =
+                    ReplyBatch { avoid, slow, min_time_ms: self.lateness.min_time_ms(), ..batch };
                 output.push(Event::Replies(*site, stream.link(), batch));
             }
         }

@@ -81,6 +81,12 @@ fn dip() -> Story {
     Story(Overload::new(Trouble::Starved(first(9), 30), 5000), limits)
 }
 
+/// It outlasts a request's timeout, so every call that is waiting for credit is near its deadline.
+fn long_dip() -> Story {
+    let limits = Limits { failed: 35_000, normal_after_ms: 10_000, ..USUAL };
+    Story(Overload::new(Trouble::Starved(first(9), 40), 7000), limits)
+}
+
 fn stall() -> Story {
     let limits = Limits { normal_after_ms: 5500, ..USUAL };
     Story(Overload::new(Trouble::StalledDisks(first(9)), 3000), limits)
@@ -142,6 +148,16 @@ fn a_dip_fails_only_requests_that_run_out_of_time_in_it() {
 fn a_dip_outlives_its_cause_without_flow_control() {
     let limits = ["unanswered", "failed", "normal_after_ms", "attempts_per_success"];
     dip().with_client_mistakes(&NO_FLOW_CONTROL).breaks(&limits);
+}
+
+#[test]
+fn a_long_dip_leaves_no_request_unanswered() {
+    long_dip().passes();
+}
+
+#[test]
+fn a_long_dip_leaves_requests_unanswered_if_they_are_sent_late() {
+    long_dip().with_client_mistakes(&[ClientMistake::SendingLate]).breaks(&["unanswered"]);
 }
 
 #[test]

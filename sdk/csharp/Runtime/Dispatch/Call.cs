@@ -36,6 +36,9 @@ namespace Edgeward.Dispatch
         private const double FirstBackoffMs = 4;
         private const double MaxBackoffMs = 250;
 
+        /// <summary>A node needs longer to say that a call of this size is arriving than a stream does to stall.</summary>
+        private const int LargeBytes = 4 << 10;
+
         private readonly RequestType _type;
         private readonly byte[] _request;
         private readonly string _requestId;
@@ -57,7 +60,10 @@ namespace Edgeward.Dispatch
 
         public Route Route { get; }
 
-        public double Deadline { get; }
+        public double Deadline { get; private set; }
+
+        /// <summary>Whether it is part of a watch or a snapshot, and so waits out a slow link and a token's rate.</summary>
+        public bool IsPatient { get; set; }
 
         /// <summary>No attempt begins from then on, since it would mostly turn a clean failure into a doubt.</summary>
         public double Cutoff => Deadline - Math.Min(MaxCutoffMs, _timeoutMs / 10);
@@ -99,6 +105,9 @@ namespace Edgeward.Dispatch
         /// <summary>The longest pause before its next retry.</summary>
         public double BackoffMs => Math.Min(FirstBackoffMs * Math.Pow(2, _attempts), MaxBackoffMs);
 
+        /// <summary>On a slow link a stream also stalls as a large call or reply sets out, so copies are limited.</summary>
+        public bool MayHedgeStall => _attempts <= 1 && Size < LargeBytes;
+
         private bool IsPlacement => _type == RequestType.CreatePartition || _type == RequestType.Move || _type == RequestType.Pin;
 
         private bool MayYetApply => _attemptsInDoubt > 0 && (_requestId != null || IsPlacement);
@@ -107,6 +116,20 @@ namespace Edgeward.Dispatch
 
         /// <summary>A placement is never hedged, since a second copy of a move could overtake somebody's later one.</summary>
         public bool MayHedge(double at) => !IsWatch && !IsPlacement && at < Cutoff;
+
+        /// <summary>A patient call's time begins again if it is about to run out. Returns whether it did.</summary>
+        public bool Renew(double now)
+        {
+            if (!IsPatient || now < Cutoff) return false;
+            Deadline = now + _timeoutMs;
+            return true;
+        }
+
+        /// <summary>A patient call's time does not run during a wait that a node has asked for.</summary>
+        public void Excuse(double ms) => Deadline += IsPatient ? ms : 0;
+
+        /// <summary>Whether a starved node that needs this long could answer in time. A new call always may try.</summary>
+        public bool HasTimeLeft(double now, double neededMs) => Deadline - now >= Math.Min(neededMs, _timeoutMs * 3 / 4);
 
         /// <summary>When to hedge an attempt that has reached its node by <paramref name="arrival"/>.</summary>
         public double OverdueAt(double arrival)

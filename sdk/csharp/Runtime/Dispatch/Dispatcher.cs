@@ -22,6 +22,9 @@ namespace Edgeward.Dispatch
         /// <summary>The longest that a call waits before it asks the budget again.</summary>
         private const double BudgetPauseMs = 100;
 
+        /// <summary>The client's link counts as slow for this long after a message was seen to cross it slowly.</summary>
+        private const double SlowLinkMs = 2000;
+
         /// <summary>The leaders are all forgotten when there are this many, which costs each partition one hop.</summary>
         private const int MaxLeaders = 1 << 18;
 
@@ -39,6 +42,9 @@ namespace Edgeward.Dispatch
         private int _watches;
         private double _tickAt;
         private bool _wereTimersPutOff;
+
+        /// <summary>All streams share the link, so until then another copy of a call would only slow it further.</summary>
+        private double _linkSlowUntil = double.NegativeInfinity;
 
         public Dispatcher(IEventLoop loop, Random random, Action onCallEnded)
         {
@@ -129,7 +135,7 @@ namespace Edgeward.Dispatch
             ChooseAgain(now);
         }
 
-        public void OnBytes(NodeStream stream) => OnHeard(_loop.Now, stream, stream.Standing, false);
+        public void OnBytes(NodeStream stream) => OnHeard(_loop.Now, stream, stream.Standing, Heard.Part);
 
         public void OnBatch(NodeStream stream, ReplyBatch batch, ProtoReader replies)
         {
@@ -145,13 +151,17 @@ namespace Edgeward.Dispatch
             {
                 if (replies.Field == ReplyBatch.ReplyField) OnReply(now, stream, new Reply(replies.Message()));
             }
-            OnHeard(now, stream, before, batch.Pong);
+            if (batch.Receiving) _linkSlowUntil = now + SlowLinkMs;
+            OnHeard(now, stream, before, batch.Pong ? Heard.Pong : Heard.Batch);
         }
 
         public void OnClosed(NodeStream stream, Failure why)
         {
             _connectionError = why;
             if (stream != null) OnStreamsEnded(new List<NodeStream> { stream });
+
+            // A batch that a node could not read says nothing about the calls that wait.
+            if (stream != null && (why.Reason == ErrorReason.Malformed || why.Reason == ErrorReason.RequestTooLarge)) return;
 
             // No amount of waiting mends an expired token, for example.
             if (why.Fate != Fate.Refused || _links.BestStanding <= Standing.Slow) return;
@@ -169,10 +179,10 @@ namespace Edgeward.Dispatch
             {
                 for (Call due = Timers.TakeDue(now); due != null; due = Timers.TakeDue(now)) OnTimer(now, due);
             }
-            bool isZoneStarved = _links.IsZoneStarved(now);
+            bool isLenient = now < _linkSlowUntil || _links.IsZoneStarved(now);
             foreach (Link link in _links.InReach)
             {
-                if (link.Stream != null) Check(now, link, ownPauseMs, isZoneStarved);
+                if (link.Stream != null) Check(now, link, ownPauseMs, isLenient);
             }
             _links.Maintain(now, ownPauseMs);
             _tickAt = now + (_calls.Count > _watches ? BusyTickMs : IdleTickMs);
@@ -221,9 +231,9 @@ namespace Edgeward.Dispatch
         /// <summary>A stream other than the late node's that can take the call at once, if the budget allows.</summary>
         private NodeStream PayForHedge(double now, Call call, Node late, int reserve)
         {
-            if (!call.MayHedge(now)) return null;
+            if (!call.MayHedge(now) || now < _linkSlowUntil) return null;
             NodeStream stream = _links.Choose(call.Route.GetHashCode(), LeaderOf(call), late, true);
-            if (stream == null || stream.Node.Id == late.Id || !_budget.TrySpend(reserve)) return null;
+            if (stream == null || stream.Node.Id == late.Id || !stream.IsInTimeFor(now, call) || !_budget.TrySpend(reserve)) return null;
             Statistics.Hedges++;
             return stream;
         }
@@ -284,7 +294,11 @@ namespace Edgeward.Dispatch
 
         private void OnTimer(double now, Call call)
         {
-            if (call.Place == Place.Held || call.Place == Place.Parked)
+            if (now < _linkSlowUntil && call.Renew(now) && call.Place != Place.Resting)
+            {
+                Timers.Set(call, call.Place == Place.Sent ? call.Deadline : call.Cutoff);
+            }
+            else if (call.Place == Place.Held || call.Place == Place.Parked)
             {
                 GiveUp(call);
             }
@@ -306,9 +320,10 @@ namespace Edgeward.Dispatch
             }
         }
 
-        private void OnHeard(double now, NodeStream stream, Standing before, bool isPong)
+        private void OnHeard(double now, NodeStream stream, Standing before, Heard heard)
         {
-            stream.OnHeard(now, isPong);
+            stream.OnHeard(now, heard);
+            if (stream.Keepalive.IsInSlowMessage(now)) _linkSlowUntil = now + SlowLinkMs;
             if (stream.Standing != before) ChooseAgain(now);
         }
 
@@ -341,12 +356,13 @@ namespace Edgeward.Dispatch
                 call.Leaving = null;
                 Statistics.Overloads++;
             }
+            call.Excuse(error.RetryAfterMs);
             double retryAt = now + error.RetryAfterMs + _random.Jitter(call.BackoffMs);
             if (isFinal || retryAt >= call.Cutoff) GiveUp(call);
             else Timers.Set(call, retryAt);
         }
 
-        private void Check(double now, Link link, double ownPauseMs, bool isZoneStarved)
+        private void Check(double now, Link link, double ownPauseMs, bool isLenient)
         {
             NodeStream stream = link.Stream;
 
@@ -355,13 +371,13 @@ namespace Edgeward.Dispatch
             bool hadRoom = stream.HasRoom;
             IReadOnlyList<Call> excess = stream.FindExcess(now);
             for (int i = 0; i < excess.Count; i++) GiveUp(excess[i]);
-            if (stream.PingIfDue(now) || !stream.Keepalive.Judge(now, ownPauseMs, isZoneStarved)) return;
+            if (stream.PingIfDue(now) || !stream.Keepalive.Judge(now, ownPauseMs, isLenient)) return;
 
             if (stream.Keepalive.Suspicion == Suspicion.Stalled)
             {
                 // A stream with no room is late because of load, which a hedge would add to.
                 if (!hadRoom) return;
-                foreach (Call call in stream.ListAwaited()) TryHedge(now, call, RetryBudget.StallHedgeReserve);
+                foreach (Call call in stream.ListAwaited().Where(call => call.MayHedgeStall)) TryHedge(now, call, RetryBudget.StallHedgeReserve);
                 return;
             }
             _connectionError = Failure.Retryable(ErrorReason.Unreachable, $"n{link.Node.Id} went silent");

@@ -32,6 +32,8 @@ namespace Edgeward.Dispatch
             return call;
         }
 
+        public bool Contains(Call call) => _lanes.TryGetValue(call.Route, out var lane) && lane.Value == call.QueueEntry?.List;
+
         public void Remove(Call call)
         {
             var lane = _lanes[call.Route];

@@ -19,6 +19,14 @@ namespace Edgeward.Dispatch
         Nothing = 2000,
     }
 
+    /// <summary>What has come from a node: part of a batch, a whole one, or a whole one with a pong.</summary>
+    internal enum Heard
+    {
+        Part,
+        Batch,
+        Pong,
+    }
+
     /// <summary>Tells a silent node from a slow call. A call may rightly take long, so only an unanswered ping counts.</summary>
     internal sealed class Keepalive
     {
@@ -26,7 +34,13 @@ namespace Edgeward.Dispatch
         private const double SilenceMs = 120;
         private const double DeathMs = 2000;
         private const double StarvedForMs = 5000;
-        private const double StarvedExtraMs = 3000;
+        private const double QuietInMessageMs = 100;
+
+        /// <summary>On a slow link, or while most nodes are starved, each gets this much longer before it is silent or dead.</summary>
+        private const double ExtraMs = 3000;
+
+        /// <summary>A message that takes this much longer than a round trip to arrive shows that the link is slow.</summary>
+        private const double SlowMessageMs = 20;
 
         /// <summary>A ping waits behind whatever was sent before it. This allows for a link of 10 MB/s.</summary>
         private const double MsPerByte = 1e-4;
@@ -41,6 +55,9 @@ namespace Edgeward.Dispatch
         private double _excusedMs;
         private long _unheardBytes;
         private double _starvedUntil = double.NegativeInfinity;
+
+        /// <summary>When the message that is still arriving was first heard.</summary>
+        private double? _messageSince;
 
         /// <summary>The first ping is due at once, to measure the round trip that the guess stands in for.</summary>
         public Keepalive(double now, double guessedRoundTripMs)
@@ -58,15 +75,18 @@ namespace Edgeward.Dispatch
 
         public bool IsStarved(double now) => now < _starvedUntil;
 
+        public bool IsInSlowMessage(double now) => now - _messageSince >= RoundTripMs + SlowMessageMs;
+
         public void OnSent(double now, int bytes, Stake stake)
         {
             _unheardBytes += bytes;
             _pingDueAt = Math.Min(_pingDueAt, now + QuietMs(stake));
         }
 
-        public void OnHeard(double now, bool isPong, Stake stake)
+        public void OnHeard(double now, Heard heard, Stake stake)
         {
-            if (isPong && _pingedAt.HasValue)
+            _messageSince = heard == Heard.Part ? _messageSince ?? now : (double?)null;
+            if (heard == Heard.Pong && _pingedAt.HasValue)
             {
                 // One long stall must not blunt the detector for the next.
                 double sample = Math.Min(now - _pingedAt.Value, 4 * RoundTripMs + StallSlackMs);
@@ -74,7 +94,7 @@ namespace Edgeward.Dispatch
                 _pingedAt = null;
             }
             if (OverdueMs(now) >= SilenceMs) _starvedUntil = now + StarvedForMs;
-            _pingDueAt = now + (isPong ? (int)stake : QuietMs(stake));
+            _pingDueAt = now + (heard == Heard.Part ? QuietInMessageMs : heard == Heard.Pong ? (int)stake : QuietMs(stake));
             _unheardSince = null;
             _unheardBytes = 0;
             Suspicion = Suspicion.None;
@@ -91,12 +111,12 @@ namespace Edgeward.Dispatch
         }
 
         /// <summary>Returns whether the suspicion has grown. The client's own pause is not held against the node.</summary>
-        public bool Judge(double now, double ownPauseMs, bool isZoneStarved)
+        public bool Judge(double now, double ownPauseMs, bool isLenient)
         {
             if (!_unheardSince.HasValue) return false;
             _excusedMs += Math.Min(ownPauseMs, now - _unheardSince.Value);
             double overdueMs = OverdueMs(now);
-            double extraMs = isZoneStarved ? StarvedExtraMs : 0;
+            double extraMs = isLenient ? ExtraMs : 0;
             Suspicion suspicion =
                 overdueMs >= DeathMs + extraMs ? Suspicion.Dead :
                 overdueMs >= SilenceMs + extraMs ? Suspicion.Silent :

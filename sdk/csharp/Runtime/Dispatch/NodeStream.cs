@@ -31,6 +31,9 @@ namespace Edgeward.Dispatch
         private readonly ProtoWriter _batch = new ProtoWriter();
         private readonly FairQueue _held = new FairQueue();
 
+        /// <summary>The held calls that have too little time left for a starved node. They go first once it is well.</summary>
+        private readonly FairQueue _deferred = new FairQueue();
+
         /// <summary>The calls whose latest attempt is here.</summary>
         private readonly HashSet<Call> _awaited = new HashSet<Call>();
         private int _awaitedWatches;
@@ -65,24 +68,28 @@ namespace Edgeward.Dispatch
         /// <summary>Whether a call that came now would be sent at once.</summary>
         public bool HasRoom => _held.IsEmpty && MaySend;
 
-        public bool IsIdle => _awaited.Count == 0 && _held.IsEmpty;
+        public bool IsIdle => _awaited.Count == 0 && !HoldsCalls;
+
+        private bool HoldsCalls => !_held.IsEmpty || !_deferred.IsEmpty;
 
         private bool MaySend => Standing <= Standing.Slow && _sent < _advice.CallLimit && _connection.UnsentBytes < FullBytes;
 
         private Stake Stake =>
-            _awaited.Count > _awaitedWatches || !_held.IsEmpty ? Stake.Calls :
+            _awaited.Count > _awaitedWatches || HoldsCalls ? Stake.Calls :
             _awaitedWatches > 0 || _advice.Avoid || _advice.Slow ? Stake.Watches :
             Stake.Nothing;
 
         public List<Call> ListAwaited() => _awaited.OrderBy(call => call.Serial).ToList();
 
-        public List<Call> ListHeld() => _held.ToList();
+        public List<Call> ListHeld() => _deferred.ToList().Concat(_held.ToList()).ToList();
+
+        public bool IsInTimeFor(double now, Call call) => _advice.MinTimeMs == 0 || call.HasTimeLeft(now, _advice.MinTimeMs);
 
         public void Advise(ReplyBatch advice) => _advice = advice;
 
-        public void OnHeard(double now, bool isPong)
+        public void OnHeard(double now, Heard heard)
         {
-            Keepalive.OnHeard(now, isPong, Stake);
+            Keepalive.OnHeard(now, heard, Stake);
             SendHeld(now);
         }
 
@@ -99,20 +106,28 @@ namespace Edgeward.Dispatch
         public void Offer(double now, Call call)
         {
             call.Stream = this;
-            if (HasRoom)
+            bool isInTime = IsInTimeFor(now, call);
+            if (HasRoom && isInTime)
             {
                 Send(now, call);
                 return;
             }
             call.Place = Place.Held;
-            _held.Enqueue(call);
+            (isInTime ? _held : _deferred).Enqueue(call);
             _timers.Set(call, call.Cutoff);
             Keepalive.OnSent(now, 0, Stake.Calls);
         }
 
         public void SendHeld(double now)
         {
-            while (!_held.IsEmpty && MaySend) Send(now, _held.Dequeue());
+            while (HoldsCalls && MaySend)
+            {
+                FairQueue queue = _advice.MinTimeMs == 0 && !_deferred.IsEmpty ? _deferred : _held;
+                if (queue.IsEmpty) return;
+                Call call = queue.Dequeue();
+                if (IsInTimeFor(now, call)) Send(now, call);
+                else _deferred.Enqueue(call);
+            }
         }
 
         /// <summary>The calls that have been held back for longer than the node advises.</summary>
@@ -120,13 +135,14 @@ namespace Edgeward.Dispatch
         {
             if (!IsInExcess || now < _shedAt) return Array.Empty<Call>();
             _shedAt = now + ShedGapMs;
-            return _held.WaitingSinceBefore(now - _advice.MaxWaitMs);
+            double time = now - _advice.MaxWaitMs;
+            return _deferred.WaitingSinceBefore(time).Concat(_held.WaitingSinceBefore(time)).ToList();
         }
 
         /// <summary>The call is no longer held or awaited here.</summary>
         public void Forget(Call call)
         {
-            if (call.Place == Place.Held) _held.Remove(call);
+            if (call.Place == Place.Held) (_deferred.Contains(call) ? _deferred : _held).Remove(call);
             else if (_awaited.Remove(call) && call.IsWatch) _awaitedWatches--;
         }
 

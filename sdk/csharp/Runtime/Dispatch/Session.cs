@@ -67,10 +67,10 @@ namespace Edgeward.Dispatch
         /// <summary>Makes a call. Only a write has a request ID, which must be in its request too.</summary>
         public Task<T> CallAsync<T>(
             RequestType type, Route route, ProtoWriter request, string requestId, TimeSpan timeout,
-            Func<ProtoReader, T> decode, CancellationToken cancellationToken)
+            Func<ProtoReader, T> decode, CancellationToken cancellationToken, bool isPatient = false)
         {
             if (cancellationToken.IsCancellationRequested) return Task.FromCanceled<T>(cancellationToken);
-            var call = new Call<T>(type, route, request.ToArray(), requestId, _loop.Now, timeout.TotalMilliseconds, decode);
+            var call = new Call<T>(type, route, request.ToArray(), requestId, _loop.Now, timeout.TotalMilliseconds, decode) { IsPatient = isPatient };
             request.Clear();
             if (call.Size > MaxRequestBytes)
             {

@@ -17,6 +17,8 @@ namespace Edgeward.Wire
                     case 5: CallLimit = batch.Integer < 0 ? long.MaxValue : batch.Integer; break;
                     case 6: MaxWaitMs = batch.Int32; break;
                     case 7: Slow = batch.Boolean; break;
+                    case 8: Receiving = batch.Boolean; break;
+                    case 9: MinTimeMs = batch.Int32; break;
                     case 15: Error = Responses.ReadFailure(batch.Message()); break;
                 }
             }
@@ -33,6 +35,11 @@ namespace Edgeward.Wire
         public int MaxWaitMs { get; }
 
         public bool Slow { get; }
+
+        /// <summary>Whether a batch is on its way to the node, slowly.</summary>
+        public bool Receiving { get; }
+
+        public int MinTimeMs { get; }
 
         /// <summary>Why the socket is ending, or null.</summary>
         public Failure Error { get; }

@@ -144,6 +144,12 @@ func obey(client *edgeward.Client, o order, tell func(answer, error)) {
 		for update, err := range at.Watch(ctx, "") {
 			tell(updateAnswer(update), err)
 		}
+	case "snapshot":
+		if snapshot, err := at.Snapshot(context.Background(), ""); err != nil {
+			tell(answer{}, err)
+		} else {
+			tell(answer{Count: uint64(len(snapshot.Items))}, nil)
+		}
 	case "move":
 		_, err := at.Move(ctx, o.NewSite)
 		tell(answer{}, err)

@@ -13,6 +13,8 @@ const PATIENCE_MS = 1000;
 const MAX_MARGIN_MS = 2000;
 /** No attempt begins in the last tenth of a call's time, or in this much of it if that is less. */
 const MAX_CUTOFF_MS = 500;
+/** A node needs longer to say that a call of this size is arriving than a stream does to stall. */
+const LARGE_BYTES = 4 << 10;
 const FIRST_BACKOFF_MS = 4;
 const MAX_BACKOFF_MS = 250;
 /** A tag is a call's serial number times this, plus the attempt's number. */
@@ -42,6 +44,8 @@ export interface Operation {
   /** A write's, which is in its request too. */
   readonly requestId: string | undefined;
   readonly timeoutMs: number;
+  /** Whether it is part of a watch or a snapshot, and so waits out a slow link and a token's rate. */
+  readonly isPatient: boolean;
   readonly onTrace: ((trace: Trace) => void) | undefined;
   resolve(response: Response): void;
   reject(error: EdgewardError): void;
@@ -62,9 +66,6 @@ export class Call {
   readonly serial: number;
   readonly kind: Kind;
   readonly route: Route;
-  readonly deadline: number;
-  /** No attempt begins from then on, since it would mostly turn a clean failure into a doubt. */
-  readonly cutoff: number;
 
   place: Place = "resting";
   /** The node at which it is held, or to which it is sent. */
@@ -78,6 +79,7 @@ export class Call {
   readonly #tracer: Tracer | undefined;
   /** Whether the budget has paid for a retry. A hedge is none. */
   wasRetried = false;
+  #deadline: number;
   #attempts = 0;
   /** The attempts that are not known to have come to nothing. */
   #inDoubt = 0;
@@ -87,11 +89,24 @@ export class Call {
     this.serial = serial;
     this.kind = operation.kind;
     this.route = operation.route;
-    this.deadline = now + operation.timeoutMs;
-    this.cutoff = this.deadline - Math.min(MAX_CUTOFF_MS, operation.timeoutMs / 10);
+    this.#deadline = now + operation.timeoutMs;
     this.waitingSince = now;
     this.#operation = operation;
     this.#tracer = operation.onTrace && this.kind !== "watch" ? new Tracer(now) : undefined;
+  }
+
+  get deadline(): number {
+    return this.#deadline;
+  }
+
+  /** No attempt begins from then on, since it would mostly turn a clean failure into a doubt. */
+  get cutoff(): number {
+    return this.#deadline - Math.min(MAX_CUTOFF_MS, this.#operation.timeoutMs / 10);
+  }
+
+  /** On a slow link a stream also stalls as a large call or reply sets out, so copies are limited. */
+  get mayHedgeStall(): boolean {
+    return this.#attempts <= 1 && this.#operation.request.length < LARGE_BYTES;
   }
 
   get hasError(): boolean {
@@ -107,6 +122,23 @@ export class Call {
   /** The longest pause before its next retry. */
   get backoffMs(): number {
     return Math.min(FIRST_BACKOFF_MS * 2 ** this.#attempts, MAX_BACKOFF_MS);
+  }
+
+  /** A patient call's time begins again if it is about to run out. Gives whether it did. */
+  renew(now: number): boolean {
+    if (!this.#operation.isPatient || now < this.cutoff) return false;
+    this.#deadline = now + this.#operation.timeoutMs;
+    return true;
+  }
+
+  /** A patient call's time does not run during a wait that a node has asked for. */
+  excuse(ms: number): void {
+    if (this.#operation.isPatient) this.#deadline += ms;
+  }
+
+  /** Whether a starved node that needs this long could answer in time. A new call always may try. */
+  hasTimeLeft(now: number, neededMs: number): boolean {
+    return this.#deadline - now >= Math.min(neededMs, (this.#operation.timeoutMs * 3) / 4);
   }
 
   mayHedge(at: number): boolean {

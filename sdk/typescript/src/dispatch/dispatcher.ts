@@ -16,6 +16,8 @@ import { Ticker } from "./ticker.js";
 
 /** The longest that a call waits before it asks the budget again. */
 const BUDGET_PAUSE_MS = 100;
+/** The client's link counts as slow for this long after a message was seen to cross it slowly. */
+const SLOW_LINK_MS = 2000;
 /** The leaders are all forgotten when there are this many, which costs each partition one hop. */
 const MAX_LEADERS = 1 << 18;
 
@@ -58,6 +60,8 @@ export class Dispatcher {
   /** Why the last connection failed, for calls that never hear from a node. */
   #connectionError = retryable("unreachable", "no node is serving");
   #newestCatalog = { version: 0, node: -1 };
+  /** All streams share the link, so until then another copy of a call would only slow it further. */
+  #linkSlowUntil = -Infinity;
 
   constructor(platform: Platform, topology: Topology, identity: Identity, maxCalls: number) {
     const now = platform.now();
@@ -68,7 +72,7 @@ export class Dispatcher {
     this.#budget = new Budget(now);
     this.#links = new Links(platform, {
       timers: this.#timers,
-      hello: () => hello(this.#identity.token, this.#identity.site),
+      hello: () => hello(this.#identity.token, this.#identity.site, !platform.hearsBytes),
       onHeard: (stream, batch) => this.#onHeard(stream, batch),
       onClosed: (stream, why) => this.#onClosed(stream, why),
     });
@@ -146,8 +150,8 @@ export class Dispatcher {
   #tick(now: number, ownPauseMs: number, mayRunTimers: boolean): void {
     this.#budget.onTick(now);
     if (mayRunTimers) for (const call of this.#timers.takeDue(now)) this.#onTimer(now, call);
-    const isZoneStarved = this.#links.isZoneStarved(now);
-    for (const stream of this.#links.streams) this.#check(now, stream, ownPauseMs, isZoneStarved);
+    const isLenient = now < this.#linkSlowUntil || this.#links.isZoneStarved(now);
+    for (const stream of this.#links.streams) this.#check(now, stream, ownPauseMs, isLenient);
     this.#links.maintain(now, ownPauseMs);
   }
 
@@ -182,8 +186,8 @@ export class Dispatcher {
 
   /** A stream other than the `late` node's that can take the call at once, if the budget allows. */
   #payForHedge(now: number, call: Call, late: number, need: Need): Stream | undefined {
-    if (!call.mayHedge(now)) return undefined;
-    const isClear = (stream: Stream) => !stream.isStalled && stream.hasRoom;
+    if (!call.mayHedge(now) || now < this.#linkSlowUntil) return undefined;
+    const isClear = (it: Stream) => !it.isStalled && it.hasRoom && it.isInTimeFor(now, call);
     const { hash, name } = call.route;
     const stream = this.#links.choose(hash, this.#leaders.get(name), late, isClear);
     if (!stream || stream.node === late || !this.#budget.spend(need)) return undefined;
@@ -235,6 +239,9 @@ export class Dispatcher {
   }
 
   #onTimer(now: number, call: Call): void {
+    if (now < this.#linkSlowUntil && call.renew(now) && call.place !== "resting") {
+      return this.#timers.set(call, call.place === "sent" ? call.deadline : call.cutoff);
+    }
     if (call.place === "held" || call.place === "parked") return this.#giveUp(call);
     if (now >= call.deadline) {
       const silence = retryable("timed_out", `no answer came from n${call.node} in time`);
@@ -258,7 +265,10 @@ export class Dispatcher {
       }
       for (const reply of batch.replies) this.#onReply(now, stream, reply);
     }
-    stream.onHeard(now, batch?.pong ?? false);
+    stream.onHeard(now, batch ? (batch.pong ? "pong" : "batch") : "part");
+    if (batch?.receiving || stream.keepalive.isInSlowMessage(now)) {
+      this.#linkSlowUntil = now + SLOW_LINK_MS;
+    }
     if (stream.standing !== standing) this.#chooseAgain(now);
   }
 
@@ -292,21 +302,23 @@ export class Dispatcher {
       // Another node would only forward to the same overloaded leader.
       call.leaving = undefined;
     }
+    call.excuse(error.retryAfterMs ?? 0);
     const retryAt = now + (error.retryAfterMs ?? 0) + jitter(this.#platform, call.backoffMs);
     if (isFinal || retryAt >= call.cutoff) this.#giveUp(call);
     else this.#timers.set(call, retryAt);
   }
 
-  #check(now: number, stream: Stream, ownPauseMs: number, isZoneStarved: boolean): void {
+  #check(now: number, stream: Stream, ownPauseMs: number, isLenient: boolean): void {
     // The socket says nothing when it has drained.
     stream.sendHeld(now);
     const { hasRoom, keepalive, node } = stream;
     for (const call of stream.findExcess(now)) this.#giveUp(call);
     if (stream.pingIfDue(now)) return;
-    const suspicion = keepalive.judge(now, ownPauseMs, isZoneStarved);
+    const suspicion = keepalive.judge(now, ownPauseMs, isLenient);
     if (suspicion === Suspicion.Stalled) {
       // A stream with no room is late because of load, which a hedge would add to.
-      if (hasRoom) for (const call of stream.awaited) this.#hedge(now, call, "stallHedge");
+      const calls = hasRoom ? stream.awaited.filter((call) => call.mayHedgeStall) : [];
+      for (const call of calls) this.#hedge(now, call, "stallHedge");
     } else if (suspicion !== undefined) {
       this.#connectionError = retryable("unreachable", `n${node} went silent`);
       if (suspicion === Suspicion.Dead) return this.#links.close(now, node, this.#connectionError);
@@ -318,6 +330,8 @@ export class Dispatcher {
   #onClosed(stream: Stream | undefined, why: Failure): void {
     this.#connectionError = why;
     this.#onStreamsEnded(this.#platform.now(), stream ? [stream] : []);
+    // A batch that a node could not read says nothing about the calls that wait.
+    if (stream && (why.reason === "malformed" || why.reason === "request_too_large")) return;
     // No amount of waiting mends an expired token, for example.
     if (why.fate === "refused" && this.#links.bestStanding > Standing.Slow) {
       for (const call of this.#parked) this.#remove(call).fail(why);

@@ -3,7 +3,7 @@
 import { EdgewardError, type Failure, refused, retryable } from "../errors.js";
 import { type Platform, type Socket, jitter } from "../platform.js";
 import type { ClusterNode, Topology } from "../topology.js";
-import { type ReplyBatch, readReplyBatch } from "../wire/replies.js";
+import { type ReplyBatch, BatchReader } from "../wire/replies.js";
 import type { Call } from "./call.js";
 import { Keepalive } from "./keepalive.js";
 import type { Timers } from "./queues.js";
@@ -224,13 +224,16 @@ export class Links {
       (...args: Args) => {
         if (link.socket === socket) listener(...args);
       };
+    const batches = new BatchReader();
+    const onBytes = () => link.stream && this.#owner.onHeard(link.stream);
     const onMessage = (message: Uint8Array) => {
       let batch;
       try {
-        batch = readReplyBatch(message);
+        batch = batches.read(message);
       } catch (error) {
         return unreachable(error);
       }
+      if (!batch) return onBytes();
       if (batch.error) return fail(batch.error);
       this.#owner.onHeard((link.stream ??= this.#openStream(link, socket)), batch);
     };
@@ -238,7 +241,7 @@ export class Links {
     try {
       socket = this.#platform.open(`${url.replace(/^http/, "ws")}/v1/stream`, "edgeward.v1", {
         onOpen: ifCurrent(() => socket.send(this.#owner.hello())),
-        onBytes: ifCurrent(() => link.stream && this.#owner.onHeard(link.stream)),
+        onBytes: ifCurrent(onBytes),
         onMessage: ifCurrent(onMessage),
         onClose: ifCurrent(unreachable),
       });

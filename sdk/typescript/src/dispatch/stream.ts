@@ -5,7 +5,7 @@ import { Writer } from "../wire/protobuf.js";
 import type { Advice } from "../wire/replies.js";
 import { writeCall, writeDemand, writePing } from "../wire/requests.js";
 import type { Call } from "./call.js";
-import { type Keepalive, type Stake, Suspicion } from "./keepalive.js";
+import { type Heard, type Keepalive, type Stake, Suspicion } from "./keepalive.js";
 import { FairQueue, type Timers } from "./queues.js";
 
 /** A batch is ended near this size, so that the node can start on it while the rest arrives. */
@@ -15,7 +15,7 @@ const FULL_BYTES = 256 << 10;
 /** The least time between two searches for calls that have been held for too long. */
 const SHED_GAP_MS = 20;
 
-const NO_ADVICE: Advice = { callLimit: 0, maxWaitMs: 0, avoid: false, slow: false };
+const NO_ADVICE: Advice = { callLimit: 0, maxWaitMs: 0, minTimeMs: 0, avoid: false, slow: false };
 
 /** How good a choice a node is, the best first. The first two are usable. */
 export const Standing = { Good: 0, Slow: 1, Avoided: 2, Unreachable: 3 } as const;
@@ -28,6 +28,8 @@ export class Stream {
   readonly #timers: Timers<Call>;
   readonly #batch = new Writer();
   readonly #held = new FairQueue<Call>((call) => call.route.name);
+  /** The held calls that have too little time left for a starved node. They go first once it is well. */
+  readonly #deferred = new FairQueue<Call>((call) => call.route.name);
   /** The calls whose latest attempt is here, and how many of them are watches. */
   readonly #awaited = new Set<Call>();
   #watches = 0;
@@ -65,7 +67,7 @@ export class Stream {
   }
 
   get isIdle(): boolean {
-    return this.#awaited.size === 0 && this.#held.size === 0;
+    return this.#awaited.size === 0 && !this.#holdsCalls;
   }
 
   get awaited(): Call[] {
@@ -73,15 +75,19 @@ export class Stream {
   }
 
   get held(): Call[] {
-    return this.#held.leading(() => true);
+    return this.#findHeld(() => true);
+  }
+
+  isInTimeFor(now: number, call: Call): boolean {
+    return this.#advice.minTimeMs === 0 || call.hasTimeLeft(now, this.#advice.minTimeMs);
   }
 
   advise(advice: Advice): void {
     this.#advice = advice;
   }
 
-  onHeard(now: number, isPong: boolean): void {
-    this.keepalive.onHeard(now, isPong, this.#stake);
+  onHeard(now: number, heard: Heard): void {
+    this.keepalive.onHeard(now, heard, this.#stake);
     this.sendHeld(now);
   }
 
@@ -97,29 +103,36 @@ export class Stream {
 
   /** Sends an attempt at the call, or holds it back until the node has room. */
   offer(now: number, call: Call): void {
-    if (this.hasRoom) return this.#send(now, call);
+    const isInTime = this.isInTimeFor(now, call);
+    if (this.hasRoom && isInTime) return this.#send(now, call);
     call.place = "held";
     call.node = this.node;
-    this.#held.push(call);
+    (isInTime ? this.#held : this.#deferred).push(call);
     this.#timers.set(call, call.cutoff);
     this.keepalive.onSent(now, 0, "calls");
   }
 
   /** Sends the calls that were held back, as far as there is room. */
   sendHeld(now: number): void {
-    while (this.#held.size > 0 && this.#maySend) this.#send(now, this.#held.shift()!);
+    while (this.#holdsCalls && this.#maySend) {
+      const deferred = this.#advice.minTimeMs === 0 ? this.#deferred.shift() : undefined;
+      const call = deferred ?? this.#held.shift();
+      if (!call) return;
+      if (this.isInTimeFor(now, call)) this.#send(now, call);
+      else this.#deferred.push(call);
+    }
   }
 
   /** The calls that have been held back for longer than the node advises. */
   findExcess(now: number): Call[] {
     if (!this.isInExcess || now < this.#shedAt) return [];
     this.#shedAt = now + SHED_GAP_MS;
-    return this.#held.leading((call) => now - call.waitingSince > this.#advice.maxWaitMs);
+    return this.#findHeld((call) => now - call.waitingSince > this.#advice.maxWaitMs);
   }
 
   /** The call is no longer held or awaited here. */
   forget(call: Call): void {
-    if (call.place === "held") this.#held.delete(call);
+    if (call.place === "held") [this.#held, this.#deferred].forEach((it) => it.delete(call));
     else if (this.#awaited.delete(call) && call.kind === "watch") this.#watches--;
   }
 
@@ -134,9 +147,17 @@ export class Stream {
     return isUsable && hasCredit && this.#socket.bufferedAmount < FULL_BYTES;
   }
 
+  get #holdsCalls(): boolean {
+    return this.#held.size + this.#deferred.size > 0;
+  }
+
   get #stake(): Stake {
-    if (this.#awaited.size > this.#watches || this.#held.size > 0) return "calls";
+    if (this.#awaited.size > this.#watches || this.#holdsCalls) return "calls";
     return this.#watches > 0 || this.#advice.avoid || this.#advice.slow ? "watches" : "nothing";
+  }
+
+  #findHeld(test: (call: Call) => boolean): Call[] {
+    return this.#deferred.leading(test).concat(this.#held.leading(test));
   }
 
   #send(now: number, call: Call): void {

@@ -5,8 +5,9 @@ import type { ActionResult } from "../transaction.js";
 import { Item, STAGES } from "../types.js";
 import type { Applied, Change, Edit, Location, Lookup, Page, Stages } from "../types.js";
 import type { Update, Versioned, Written } from "../types.js";
-import { Reader } from "./protobuf.js";
+import { Reader, Writer } from "./protobuf.js";
 
+const MAX_BATCH_BYTES = 16 << 20;
 const EMPTY: Uint8Array = new Uint8Array();
 const REASON_NAMES = new Map<number, Reason>(
   Object.entries(REASONS).map(([name, number]) => [number, name as Reason]),
@@ -16,6 +17,7 @@ const REASON_NAMES = new Map<number, Reason>(
 export interface Advice {
   callLimit: number;
   maxWaitMs: number;
+  minTimeMs: number;
   avoid: boolean;
   slow: boolean;
 }
@@ -25,6 +27,10 @@ export interface ReplyBatch {
   readonly advice: Advice;
   catalogVersion: number;
   pong: boolean;
+  /** A batch is on its way to the node, slowly. */
+  receiving?: boolean;
+  /** The message is not a batch, but a piece of one. */
+  part?: { bytes: Uint8Array; isLast: boolean };
   /** Why the stream is ending. */
   error?: Failure;
 }
@@ -50,9 +56,23 @@ export interface Reply {
   stages?: Stages;
 }
 
+/** Reads one socket's messages, and joins the batches that come in parts. */
+export class BatchReader {
+  #parts: Writer | undefined;
+
+  /** Gives nothing if the rest of the batch is still to come. */
+  read(message: Uint8Array): ReplyBatch | undefined {
+    const batch = readReplyBatch(message);
+    if (!batch.part) return batch;
+    const parts = (this.#parts ??= new Writer()).raw(batch.part.bytes);
+    if (parts.length > MAX_BATCH_BYTES) throw new RangeError("a batch is too large");
+    return batch.part.isLast ? readReplyBatch(parts.take()) : undefined;
+  }
+}
+
 export function readReplyBatch(bytes: Uint8Array): ReplyBatch {
   const from = new Reader(bytes);
-  const advice = { callLimit: 0, maxWaitMs: 0, avoid: false, slow: false };
+  const advice = { callLimit: 0, maxWaitMs: 0, minTimeMs: 0, avoid: false, slow: false };
   const batch: ReplyBatch = { replies: [], advice, catalogVersion: 0, pong: false };
   for (let field; (field = from.next());) {
     if (field === 1) batch.replies.push(from.message(readReply));
@@ -62,6 +82,10 @@ export function readReplyBatch(bytes: Uint8Array): ReplyBatch {
     else if (field === 5) advice.callLimit = from.uint();
     else if (field === 6) advice.maxWaitMs = from.uint();
     else if (field === 7) advice.slow = from.bool();
+    else if (field === 8) batch.receiving = from.bool();
+    else if (field === 9) advice.minTimeMs = from.uint();
+    else if (field === 13) batch.part = { bytes: from.bytes(), isLast: false };
+    else if (field === 14) batch.part = { bytes: from.bytes(), isLast: true };
     else if (field === 15) batch.error = from.message(readError);
   }
   return batch;

@@ -10,6 +10,9 @@ import { type Writer, encode } from "./protobuf.js";
 const MAX_REQUEST_BYTES = (8 << 20) - 128;
 const MAX_STEPS = (1 << 16) - 64;
 
+/** The `u` flag keeps this from matching half of a pair. */
+const LONE_SURROGATE = /[\ud800-\udfff]/u;
+
 const COMPARISONS: readonly Comparison[] = ["==", "!=", "<", "<=", ">", ">="];
 
 /** Every request begins with these two fields. */
@@ -24,7 +27,7 @@ export type Request = Uint8Array;
 function request(field: number, { keyspace, name }: Address, rest?: (to: Writer) => void): Request {
   const bytes = encode((call) =>
     call.message(field, (to) => {
-      to.bytes(1, keyspace).bytes(2, name);
+      to.bytes(1, text(keyspace)).bytes(2, name);
       rest?.(to);
     }),
   );
@@ -77,7 +80,7 @@ export function issue(
 ): Request {
   checkSteps(actions.length);
   return request(17, at, (to) => {
-    to.bytes(3, id).bytes(4, zone).uint(5, millis(lifetimeMs));
+    to.bytes(3, id).bytes(4, text(zone)).uint(5, millis(lifetimeMs));
     for (const action of actions) to.message(6, () => writeAction(to, action));
   });
 }
@@ -88,7 +91,8 @@ export const deletePartition = (at: Address, id: string) =>
 export const expirePartition = (at: Address, id: string, ttlMs?: number) =>
   request(12, at, (to) => to.bytes(3, id).uint(4, millis(ttlMs)));
 
-export const create = (at: Address, site: string) => request(10, at, (to) => to.bytes(3, site));
+export const create = (at: Address, site: string) =>
+  request(10, at, (to) => to.bytes(3, text(site)));
 
 export const locate = (at: Address) => request(13, at);
 
@@ -96,13 +100,15 @@ export const locate = (at: Address) => request(13, at);
 const newMoveId = () => 1 + Math.floor(Math.random() * 2 ** 52);
 
 export const move = (at: Address, site: string) =>
-  request(14, at, (to) => to.bytes(3, site).uint(4, newMoveId()));
+  request(14, at, (to) => to.bytes(3, text(site)).uint(4, newMoveId()));
 
 export const pin = (at: Address, site?: string) =>
-  request(15, at, (to) => to.optionalBytes(3, site).uint(4, newMoveId()));
+  request(15, at, (to) =>
+    to.optionalBytes(3, site === undefined ? site : text(site)).uint(4, newMoveId()),
+  );
 
-export const hello = (token: string, site: string) =>
-  encode((to) => to.bytes(1, token).bytes(2, site));
+export const hello = (token: string, site: string, inParts: boolean) =>
+  encode((to) => to.bytes(1, token).bytes(2, site).bool(3, inParts));
 
 /** One copy of a request, for one node. */
 export interface Attempt {
@@ -162,6 +168,13 @@ function writeAction(to: Writer, action: Action): Writer {
     case "removeRange":
       return to.message(6, () => writeRange(to, 1, action).uint(4, uint32(action.limit)));
   }
+}
+
+/** A node ends the whole stream over a `string` field that is not UTF-8, so none must be sent. */
+function text(value: string): string {
+  if (typeof value !== "string") throw new TypeError(`expected a string, and got ${typeof value}`);
+  if (!LONE_SURROGATE.test(value)) return value;
+  throw new EdgewardError(refused("malformed", `${JSON.stringify(value)} is not valid Unicode`));
 }
 
 function checkSteps(steps: number): void {

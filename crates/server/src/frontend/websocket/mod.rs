@@ -46,6 +46,7 @@ pub(super) async fn serve(
             () = handle.stopping() => return Err(Ending::NodeStopping),
         };
         let (calls, replies) = grpc::open(router, connection.clone(), &hello).await?;
+        writer.set_in_parts(hello.in_parts);
         reader.authenticate(replies.allowance().cloned());
         Ok(relay(&mut reader, &mut writer, calls, replies, connection).await)
     };

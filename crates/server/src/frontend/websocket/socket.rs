@@ -25,6 +25,8 @@ use crate::frontend::refusal::too_large;
 
 /// All that a client without a token can make the node hold. It has room for the longest token.
 const MAX_HELLO_BYTES: usize = 16 << 10;
+/// A browser hears the node once for each part, which a link of 0.8 Mbit/s carries in 40 ms.
+const PART_BYTES: usize = 4000;
 /// How long the last messages have to reach the client.
 const LINGER: Duration = Duration::from_secs(5);
 /// How much input is read and discarded meanwhile.
@@ -69,6 +71,7 @@ pub(super) struct Reader {
 pub(super) struct Writer {
     frames: WebSocketStream<Join<Empty, WriteHalf<Io>>>,
     encoding: Encoding,
+    in_parts: bool,
 }
 
 pub(super) fn split(socket: Io, encoding: Encoding) -> (Reader, Writer) {
@@ -77,7 +80,10 @@ pub(super) fn split(socket: Io, encoding: Encoding) -> (Reader, Writer) {
     let builder = ServerBuilder::new().limits(limits);
     let reader =
         Reader { frames: builder.serve(io::join(Meter::new(input), io::sink())), encoding };
-    (reader, Writer { frames: builder.serve(io::join(io::empty(), output)), encoding })
+    (
+        reader,
+        Writer { frames: builder.serve(io::join(io::empty(), output)), encoding, in_parts: false },
+    )
 }
 
 /// Tells the client why, and then discards its input until it hangs up. Closing a socket with
@@ -160,12 +166,20 @@ fn explain(error: tokio_websockets::Error) -> Ending {
 }
 
 impl Writer {
+    /// JSON is never sent in parts.
+    pub(super) fn set_in_parts(&mut self, in_parts: bool) {
+        self.in_parts = in_parts && self.encoding == Encoding::Protobuf;
+    }
+
     /// Returns once the socket has taken this encoded `ReplyBatch`.
     pub(super) async fn send(
         &mut self,
         batch: Bytes,
         backlog: &Arc<Backlog>,
     ) -> Result<(), Ending> {
+        if self.in_parts && batch.len() > PART_BYTES {
+            return self.send_parts(batch).await;
+        }
         let message = self.encode(batch);
         // Protobuf is the stream's own bytes, which the backlog counts already.
         let _charge = message.is_text().then(|| backlog.charge(message.as_payload().len()));
@@ -174,6 +188,15 @@ impl Writer {
 
     pub(super) async fn pong(&mut self, payload: Bytes) -> Result<(), Ending> {
         self.write(Message::pong(payload)).await
+    }
+
+    async fn send_parts(&mut self, mut batch: Bytes) -> Result<(), Ending> {
+        let message = |part: ReplyBatch| Message::binary(part.encode_to_vec());
+        while batch.len() > PART_BYTES {
+            let part = ReplyBatch { part: batch.split_to(PART_BYTES), ..ReplyBatch::default() };
+            self.frames.feed(message(part)).await.map_err(|_| Ending::ClientLeft)?;
+        }
+        self.write(message(ReplyBatch { last_part: batch, ..ReplyBatch::default() })).await
     }
 
     async fn close(&mut self, ending: Ending) -> Result<(), Ending> {
