@@ -85,7 +85,7 @@ func (l *ledger) snapshots() {
 func (l *ledger) restores(state contents, restored record.Restored) bool {
 	for key, item := range restored.Items {
 		was := state[key]
-		omitted := item.ExpiresAtMs == nil && l.provisionalFloor(was) != 0
+		omitted := item.ExpiresAtMs == nil && l.bounds(was).earliest != 0
 		if was == nil || !omitted && !l.keepsDeadline(was, item.GetExpiresAtMs()) || !bytes.Equal(was.Value, item.Value) {
 			return false
 		}

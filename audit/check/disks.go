@@ -5,19 +5,25 @@ package check
 type Disks struct {
 	known  map[int]uint32
 	harmed map[int]bool
+	// either has the nodes that may go on with their disks, or take new ones.
+	either map[int]bool
 }
 
 // NewDisks knows of no node yet.
-func NewDisks() *Disks { return &Disks{map[int]uint32{}, map[int]bool{}} }
+func NewDisks() *Disks { return &Disks{map[int]uint32{}, map[int]bool{}, map[int]bool{}} }
 
 // Harm notes that a node's disk was wiped, damaged or put back to an earlier state.
 func (d *Disks) Harm(node int) { d.harmed[node] = true }
 
+// Revert notes that a node's volume was put back beneath the file system. The node must catch up, which the
+// histories show, and it may keep its disk to do so.
+func (d *Disks) Revert(node int) { d.either[node] = true }
+
 // See is told a serving node's incarnation, which must be new if, and only if, its disk was harmed.
 func (d *Disks) See(verdict *Verdict, node int, incarnation uint32, after string) {
 	if before, seen := d.known[node]; seen {
-		verdict.Require(SoundDisks, (incarnation != before) == d.harmed[node],
+		verdict.Require(SoundDisks, (incarnation != before) == d.harmed[node] || d.either[node],
 			"after %s, n%d went from incarnation %d to %d (disk harmed: %v)", after, node, before, incarnation, d.harmed[node])
 	}
-	d.known[node], d.harmed[node] = incarnation, false
+	d.known[node], d.harmed[node], d.either[node] = incarnation, false, false
 }

@@ -21,6 +21,21 @@ func (c Clocks) Agreed(start, end time.Duration) bool {
 	return !slices.ContainsFunc(c, func(span record.Span) bool { return span.Start <= end && start <= span.End+5*time.Second })
 }
 
+// agreedBy is the first moment from some time on at which every zone had the agreed time.
+func (c Clocks) agreedBy(at time.Duration) time.Duration {
+	for !c.Agreed(at, at) {
+		at += time.Second
+	}
+	return at
+}
+
+// A zone with no agreed time is ahead by at most mostAhead. Once there is one, a provisional time to live
+// must start again within mostDelay, in which the next fault may keep its partition from serving.
+const mostAhead, mostDelay = 10 * time.Minute, time.Minute
+
+// provisional is the bounds of a deadline that may have been set with no agreed time.
+type provisional struct{ earliest, latest, ttl uint64 }
+
 // replay takes a change that a watcher received at a time. It is one write, or one step of expiry.
 func (l *ledger) replay(change *pb.Change, arrival time.Duration) {
 	before := l.states[change.Version-1]
@@ -43,18 +58,18 @@ type revision struct {
 	version uint64
 }
 
-// provisionalFloor is the earliest that an item may expire if its deadline may be provisional, or else zero.
-func (l *ledger) provisionalFloor(item *pb.Item) uint64 {
+// bounds is zero unless an item's deadline may be provisional.
+func (l *ledger) bounds(item *pb.Item) provisional {
 	return l.provisional[revision{string(item.GetKey()), item.GetVersion()}]
 }
 
 func (l *ledger) isDue(item *pb.Item, now time.Duration) bool {
-	return item.GetExpiresAtMs() != 0 && max(item.GetExpiresAtMs(), l.provisionalFloor(item)) <= record.UnixMs(now+Skew)
+	return item.GetExpiresAtMs() != 0 && max(item.GetExpiresAtMs(), l.bounds(item).earliest) <= record.UnixMs(now+Skew)
 }
 
-// keepsDeadline allows a provisional deadline to have moved later.
+// keepsDeadline allows a provisional deadline to have moved later, within its bounds.
 func (l *ledger) keepsDeadline(was *pb.Item, atMs uint64) bool {
-	return atMs == was.GetExpiresAtMs() || l.provisionalFloor(was) != 0 && atMs > was.GetExpiresAtMs()
+	return atMs == was.GetExpiresAtMs() || atMs > was.GetExpiresAtMs() && atMs <= l.bounds(was).latest
 }
 
 // same compares an item that was read with what the watcher was told.
@@ -76,12 +91,13 @@ func (l *ledger) deadline(w *write, action *pb.Action, edit *pb.Edit, before con
 	case action.GetAdd() != nil:
 		was := before[string(edit.Key)]
 		l.require(Expiry, l.keepsDeadline(was, at), "%v changed an expiry from %d to %d", w.attempts, was.GetExpiresAtMs(), at)
-		l.provisional[made] = l.provisionalFloor(was)
+		l.provisional[made] = l.bounds(was)
 	case ttl == 0:
 		l.require(Expiry, at == 0, "%v expires at %d", w.attempts, at)
 	case !l.clocks.Agreed(w.start, min(w.end, arrival)):
-		l.require(Expiry, at != 0, "%v never expires", w.attempts)
-		l.provisional[made] = earliest
+		applied := min(w.end, arrival)
+		l.require(Expiry, at != 0 && at <= record.UnixMs(applied+mostAhead+Skew)+ttl, "%v expires at %d", w.attempts, at)
+		l.provisional[made] = provisional{earliest, max(at, record.UnixMs(l.clocks.agreedBy(applied)+mostDelay)+ttl), ttl}
 	default:
 		latest := record.UnixMs(min(w.end, arrival)+Skew) + ttl
 		l.require(Expiry, earliest <= at && at <= latest, "%v expires at %d, not from %d to %d", w.attempts, at, earliest, latest)
@@ -89,8 +105,8 @@ func (l *ledger) deadline(w *write, action *pb.Action, edit *pb.Edit, before con
 }
 
 // Lifetime requires a key to be there until its time, and gone in the end. If the expiry was called
-// off in time, it must stay.
-func Lifetime(verdict *Verdict, life record.Lifetime, clocks Clocks) bool {
+// off in time, it must stay. One that was set by a clock that was ahead may last as much longer.
+func Lifetime(verdict *Verdict, life record.Lifetime) bool {
 	j := newJudge(verdict, life.Partition)
 	if j.require(NothingLost, j.Last != nil, "could not be read after every fault had ended"); j.Last == nil {
 		return false
@@ -102,7 +118,10 @@ func Lifetime(verdict *Verdict, life record.Lifetime, clocks Clocks) bool {
 		}
 	}
 	switch {
-	case life.Cancelled == 0 && clocks.Agreed(life.Set.Start, life.Set.End):
+	case life.Cancelled == 0 && life.Ahead:
+		at := j.Last.Items["k"].GetExpiresAtMs()
+		j.require(Expiry, at <= record.UnixMs(life.Set.End+life.TTL+mostAhead+Skew), "holds %v, which was given %v at %v", j.Last.Items, life.TTL, life.Set)
+	case life.Cancelled == 0:
 		j.require(Expiry, len(j.Last.Items) == 0, "still holds %v, which was given %v at %v", j.Last.Items, life.TTL, life.Set)
 	case life.Cancelled != 0 && life.Cancelled < earliest:
 		j.require(Expiry, len(j.Last.Items) == 1, "expired, though that was called off at %v", life.Cancelled)

@@ -124,21 +124,24 @@ func TestZonesThatReturnEarly(t *testing.T) {
 type calm struct {
 	request, located *pb.Reply
 	ballot           *pb.Ballot
+	at               time.Duration
 }
 
 func TestRestartsAndPlacement(t *testing.T) {
 	newCalm := func() *calm {
-		return &calm{written(1), &pb.Reply{Response: &pb.Reply_Location{Location: &pb.Location{Zone: "europe"}}}, &pb.Ballot{Round: 1, Hop: 1}}
+		return &calm{written(1), &pb.Reply{Response: &pb.Reply_Location{Location: &pb.Location{Zone: "europe"}}}, &pb.Ballot{Round: 1, Hop: 1}, 0}
 	}
+	floods := &record.Periods{}
+	floods.Begin()()
+	overloaded := &pb.Reply{Response: &pb.Reply_Error{Error: &pb.Error{Reason: pb.Reason_REASON_OVERLOADED}}}
 	judge := func(v *Verdict, c *calm) {
 		HandedOff(v, []Succession{{&pb.Ballot{Round: 1}, c.ballot}})
-		Undisturbed(v, Rolling, "n1 restarted", []*record.Attempt{{Reply: c.request}})
+		Undisturbed(v, Rolling, "n1 restarted", []*record.Attempt{{Reply: c.request, Start: c.at, End: c.at}}, floods)
 		Done(v, Placement, LedIn(&record.Attempt{Reply: c.located}, "europe"))
 	}
 	plant(t, newCalm, judge, []spoiled[calm]{
-		{"a flood crowds a request out", sound, func(c *calm) {
-			c.request = &pb.Reply{Response: &pb.Reply_Error{Error: &pb.Error{Reason: pb.Reason_REASON_OVERLOADED}}}
-		}},
+		{"a flood crowds a request out", sound, func(c *calm) { c.request, c.at = overloaded, record.Now() }},
+		{"it is refused long after the flood", Rolling, func(c *calm) { c.request, c.at = overloaded, record.Now()+2*time.Second }},
 		{"a request must be sent again", Rolling, func(c *calm) { c.request = failed(pb.Fate_FATE_RETRY) }},
 		{"it gets no answer", Rolling, func(c *calm) { c.request = nil }},
 		{"the node hands nothing off", Rolling, func(c *calm) { c.ballot.Round++ }},
@@ -163,7 +166,7 @@ func TestBadLinks(t *testing.T) {
 	}
 	notPlaced := &pb.Reply{Response: &pb.Reply_Error{Error: &pb.Error{Reason: pb.Reason_REASON_NOT_PLACED}}}
 	judge := func(v *Verdict, move *record.Attempt) {
-		Undisturbed(v, BadLinks, "a link was cut", []*record.Attempt{move})
+		Undisturbed(v, BadLinks, "a link was cut", []*record.Attempt{move}, &record.Periods{})
 	}
 	plant(t, newMove, judge, []spoiled[record.Attempt]{
 		{"the far end is taken for dead", BadLinks, func(a *record.Attempt) { a.Reply = notPlaced }},

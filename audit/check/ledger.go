@@ -24,13 +24,13 @@ type ledger struct {
 	// states is indexed by version: every transaction on a ledger shows, so none is skipped.
 	states  []contents
 	applied map[*write]uint64
-	// provisional has the true earliest expiry of each key whose deadline may have been set with no agreed time.
-	provisional map[revision]uint64
+	// provisional has the bounds of each key whose deadline may have been set with no agreed time.
+	provisional map[revision]provisional
 }
 
 // Ledger checks a partition whose first watch began before its first write.
 func Ledger(verdict *Verdict, history *record.Partition, clocks Clocks) bool {
-	l := &ledger{newJudge(verdict, history), clocks, []contents{{}}, map[*write]uint64{}, map[revision]uint64{}}
+	l := &ledger{newJudge(verdict, history), clocks, []contents{{}}, map[*write]uint64{}, map[revision]provisional{}}
 	watch := history.Watches[0]
 	for i, response := range watch.Responses {
 		for _, change := range response.Changes {

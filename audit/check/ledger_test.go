@@ -60,6 +60,7 @@ func TestLedgers(t *testing.T) {
 	unagreed := Clocks{{End: time.Second}}
 	plant(t, newLedgerStory, func(v *Verdict, s *ledgerStory) { Ledger(v, s.Partition, s.clocks) }, []spoiled[ledgerStory]{
 		{"a provisional deadline moves later", sound, func(s *ledgerStory) { s.clocks = unagreed; move(s, 1000) }},
+		{"it moves an hour later", OneValue, func(s *ledgerStory) { s.clocks = unagreed; move(s, 3_600_000) }},
 		{"it moves earlier", OneValue, func(s *ledgerStory) { s.clocks = unagreed; move(s, -1000) }},
 		{"a final one moves later", OneValue, func(s *ledgerStory) { move(s, 1000) }},
 		{"a slow clock's deadline is acted on", Expiry, func(s *ledgerStory) {
@@ -107,11 +108,16 @@ func TestLifetimes(t *testing.T) {
 		return &record.Lifetime{Partition: &record.Partition{Attempts: []*record.Attempt{read}, Last: &record.Snapshot{}}, TTL: 5 * time.Second}
 	}
 	stay := func(l *record.Lifetime) { l.Last.Items = map[string]*pb.Item{"k": {}} }
-	plant(t, newLife, func(v *Verdict, l *record.Lifetime) { Lifetime(v, *l, nil) }, []spoiled[record.Lifetime]{
+	plant(t, newLife, func(v *Verdict, l *record.Lifetime) { Lifetime(v, *l) }, []spoiled[record.Lifetime]{
 		{"expiry is called off", sound, func(l *record.Lifetime) { stay(l); l.Cancelled = time.Second }},
 		{"it is called off too late", sound, func(l *record.Lifetime) { l.Cancelled = 5 * time.Second }},
 		{"it is called off in vain", Expiry, func(l *record.Lifetime) { l.Cancelled = time.Second }},
 		{"an idle partition never expires", Expiry, stay},
+		{"a clock that was ahead keeps it", sound, func(l *record.Lifetime) { stay(l); l.Ahead = true }},
+		{"it keeps it for longer than its error", Expiry, func(l *record.Lifetime) {
+			stay(l)
+			l.Ahead, l.Last.Items["k"].ExpiresAtMs = true, proto.Uint64(record.UnixMs(time.Hour))
+		}},
 		{"it expires early", Expiry, func(l *record.Lifetime) { l.Attempts[0].Reply.GetGet().Item = nil }},
 	})
 }

@@ -106,3 +106,33 @@ func isEmpty(call *pb.Call, reply *pb.Reply) bool {
 	return reply.GetScan() != nil && len(reply.GetScan().Items) == 0 ||
 		string(call.GetGet().GetKey()) == record.Counter && reply.GetGet().GetItem() == nil
 }
+
+// Outlasted requires a match that survived its zone to be whole, one that finished elsewhere to stay finished, and
+// one that was lost to be as its backup had it and named as lost. All that serve must be listed and backed up.
+func Outlasted(verdict *Verdict, when string, career record.Career, seen record.Sighting) {
+	require := func(holds bool, what string) {
+		verdict.Require(LostMatches, holds, "%s, a match %s: %+v, and then %+v", when, what, career, seen)
+	}
+	serves := seen.Answered && !seen.Finished
+	switch {
+	case career.Finished && (career.Early || !career.EndedThere):
+		require(seen.Finished, "did not stay finished")
+	case !career.EndedThere:
+		require(serves && seen.Count >= career.Last, "that was elsewhere lost writes")
+	case career.Saved == 0 && career.BornThere:
+		// Nobody else ever heard of it, so nothing can be said but that it refuses or is not half there.
+		require(seen.Count == 0 || seen.Count >= career.Last, "has only some of its writes")
+		return
+	case career.Finished:
+		// Its deletion may be among the writes that were lost.
+		require(seen.Finished || serves && seen.Count >= career.Saved && seen.Named, "came back unannounced, or not as it was saved")
+	default:
+		require(seen.Answered && seen.Count >= career.Saved, "is not as it was saved")
+		require(seen.Named || seen.Count >= career.Last, "lost writes that the command did not print")
+	}
+	if serves {
+		require(seen.Listed == 1 && seen.Copied >= seen.Count, "serves, but is not listed once and backed up")
+	} else {
+		require(seen.Listed == 0 && seen.Copied == 0, "does not serve, but is listed or backed up")
+	}
+}

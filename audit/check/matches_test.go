@@ -63,7 +63,7 @@ func newMatch() *match {
 // refusedAt leaves only one attempt at issuing, which is told at some time that the match has finished.
 func refusedAt(at time.Duration) func(*match) {
 	return func(m *match) {
-		m.reissue.Reply, m.reissue.End = finished(), at
+		m.reissue.Reply, m.reissue.Start, m.reissue.End = finished(), at, at
 		m.Attempts, m.Watches, m.Name, m.listed = m.Attempts[1:2], nil, m.Match.Prefix, []string{m.Match.Prefix}
 	}
 }
@@ -91,7 +91,7 @@ func TestMatches(t *testing.T) {
 		{"it is never issued, since its ID has expired", sound, refusedAt(record.UsualResults)},
 		{"it is refused before that", Finishes, refusedAt(time.Minute)},
 		{"it was issued, and a late retry is told that it has finished", Finishes, func(m *match) {
-			m.reissue.Reply, m.reissue.End = finished(), record.UsualResults
+			m.reissue.Reply, m.reissue.Start, m.reissue.End = finished(), record.UsualResults, record.UsualResults
 			m.deletion.Start, m.deletion.End = time.Hour, time.Hour
 		}},
 		{"it reads as empty", Finishes, func(m *match) { m.lateRead.Reply = &pb.Reply{Response: &pb.Reply_Get{Get: &pb.GetResponse{}}} }},
@@ -99,7 +99,9 @@ func TestMatches(t *testing.T) {
 		{"it starts again", Finishes, func(m *match) { m.lateWrite.Reply = written(1) }},
 		{"it never says that it has finished", Finishes, func(m *match) { m.Attempts = m.Attempts[:6] }},
 		{"a retry is denied its result", FirstResult, func(m *match) { m.retry.Reply = finished() }},
-		{"so is a late one", sound, func(m *match) { m.retry.Reply, m.retry.End = finished(), record.UsualResults }},
+		{"so is a late one", sound, func(m *match) {
+			m.retry.Reply, m.retry.Start, m.retry.End = finished(), record.UsualResults, record.UsualResults
+		}},
 		{"a watch does not end", Finishes, func(m *match) { m.watch.Finished = 0 }},
 		{"a watch ends early", Finishes, func(m *match) { m.watch.Finished = 39 }},
 		{"a watch ends without its last change", Watches, func(m *match) { m.watch.Responses = m.watch.Responses[:2] }},

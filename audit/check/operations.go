@@ -3,6 +3,7 @@ package check
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"edgeward.dev/audit/pb"
 	"edgeward.dev/audit/record"
@@ -113,11 +114,12 @@ func LedIn(attempt *record.Attempt, zone string) error {
 }
 
 // Undisturbed requires success of every request that was sent during a restart, or while a link was bad.
-// Overload is excused, which the floods are there to cause. So is a move to the site of a node that says
-// that it is slow, which docs/guides/placement.md refuses.
-func Undisturbed(verdict *Verdict, promise Promise, while string, attempts []*record.Attempt) {
+// Overload is excused during a flood, which is there to cause it, and for a second after. So is a move to the
+// site of a node that says that it is slow, which docs/guides/placement.md refuses.
+func Undisturbed(verdict *Verdict, promise Promise, while string, attempts []*record.Attempt, floods *record.Periods) {
 	for _, attempt := range attempts {
-		excused := attempt.Failed(pb.Reason_REASON_OVERLOADED) || attempt.Call.GetMove() != nil && attempt.Slow && attempt.Failed(pb.Reason_REASON_NOT_PLACED)
+		crowdedOut := attempt.Failed(pb.Reason_REASON_OVERLOADED) && floods.Overlap(attempt.Start-time.Second, attempt.End)
+		excused := crowdedOut || attempt.Call.GetMove() != nil && attempt.Slow && attempt.Failed(pb.Reason_REASON_NOT_PLACED)
 		verdict.Require(promise, attempt.Succeeded() || excused, "%v, while %s", attempt, while)
 	}
 }

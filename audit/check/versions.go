@@ -115,8 +115,8 @@ func (j *judge) versionsNeverGoBack() {
 	}
 }
 
-// A watcher is promised five minutes of changes, but only while the partition counts as watched.
-const stillWatching = 30 * time.Second
+// A watcher is promised five minutes of changes, or 64 MiB, which no watched partition is sent in that time.
+const stillWatching = 5 * time.Minute
 
 func (j *judge) watches() {
 	told := map[uint64]*pb.Change{}

@@ -48,8 +48,8 @@ func TestEarlyWatches(t *testing.T) {
 	}
 	judge := func(v *Verdict, w *record.Watch) { Awaited(v, &record.Partition{Watches: []*record.Watch{w}}, 2) }
 	plant(t, newWatch, judge, []spoiled[record.Watch]{
-		{"a watcher that was long away is dropped", sound, gone(time.Minute)},
-		{"one that was not is dropped", EarlyWatches, gone(time.Second)},
+		{"a watcher that was long away is dropped", sound, gone(6 * time.Minute)},
+		{"one that was not is dropped", EarlyWatches, gone(4 * time.Minute)},
 		{"the first change is skipped", EarlyWatches, func(w *record.Watch) { w.Responses[1].Changes = nil }},
 		{"the last never comes", EarlyWatches, func(w *record.Watch) { w.Responses = w.Responses[:2] }},
 		{"the name cannot be watched", EarlyWatches, func(w *record.Watch) { w.Responses = nil }},

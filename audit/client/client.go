@@ -26,9 +26,10 @@ const (
 
 // Node is a connection to one node.
 type Node struct {
-	ID    int
-	Conn  *grpc.ClientConn
-	token string
+	ID       int
+	Conn     *grpc.ClientConn
+	token    string
+	observes bool
 
 	address       string
 	web, upgrades *http.Client
@@ -52,6 +53,14 @@ func Dial(id int, address string, trust *tls.Config, token string) (*Node, error
 // As shares the gRPC connection with the holder of another token.
 func (n *Node) As(token string) *Node { return &Node{ID: n.ID, Conn: n.Conn, token: token} }
 
+// Observing shares the gRPC connection with a client whose unary calls say that it only inspects data.
+func (n *Node) Observing() *Node {
+	return &Node{ID: n.ID, Conn: n.Conn, token: n.token, observes: true}
+}
+
+// Token is what the node is shown.
+func (n *Node) Token() string { return n.token }
+
 // Bearing adds a token to a context.
 func Bearing(ctx context.Context, token string) context.Context {
 	return metadata.AppendToOutgoingContext(ctx, "authorization", "Bearer "+token)
@@ -71,6 +80,9 @@ func (n *Node) Unary(call *pb.Call) *record.Attempt {
 	ctx, cancel := context.WithCancel(Bearing(context.Background(), n.token))
 	defer cancel()
 	defer time.AfterFunc(record.SilenceLimit, cancel).Stop()
+	if n.observes {
+		ctx = metadata.AppendToOutgoingContext(ctx, "edgeward-observer", "true")
+	}
 	var trailer metadata.MD
 	attempt := &record.Attempt{Node: n.ID, Via: record.Unary, Call: call, Start: record.Now()}
 	err := n.Conn.Invoke(ctx, Data+method, request, response, grpc.Trailer(&trailer))

@@ -125,3 +125,20 @@ func (s socket) RecvMsg(message any) error {
 	}
 	return proto.Unmarshal(encoded, message.(proto.Message))
 }
+
+// Page gets a route that needs no token. The status is zero if there was no answer.
+func (n *Node) Page(path string) (status int, body string) {
+	ctx, cancel := context.WithTimeout(context.Background(), 5*time.Second)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, "GET", "https://"+n.address+path, nil)
+	if err != nil {
+		panic(err)
+	}
+	answer, err := n.web.Do(request)
+	if err != nil {
+		return 0, ""
+	}
+	defer answer.Body.Close()
+	text, _ := io.ReadAll(answer.Body)
+	return answer.StatusCode, string(text)
+}

@@ -29,6 +29,8 @@ type Layout struct {
 	Nodes          []Node
 	// Zones lists each zone's nodes.
 	Zones [][]int
+	// Volumes gives each founder a file system of its own.
+	Volumes bool
 
 	firstPort int
 	// guests were added after the founding. No client knows them, and each is removed again.
@@ -75,8 +77,21 @@ func (l *Layout) Prepare() error {
 	if err := l.WriteTopology(); err != nil {
 		return err
 	}
-	_, err := l.Command("init", "--topology", l.Path("topology.toml"), "--secrets", l.Path("secrets"), "--here", l.Path("{node}"))
+	return l.Init()
+}
+
+// Init founds all nodes on this machine, or those that further flags name.
+func (l *Layout) Init(flags ...string) error {
+	_, err := l.Command(append([]string{"init", "--topology", l.Path("topology.toml"), "--secrets", l.Path("secrets"), "--here", l.data("{node}")}, flags...)...)
 	return err
+}
+
+// data is a node's data folder. One that is on a volume is not its root, so that it can be deleted.
+func (l *Layout) data(node string) string {
+	if l.Volumes {
+		return l.Path(node+".volume", "data")
+	}
+	return l.Path(node)
 }
 
 func (l *Layout) topology() string {

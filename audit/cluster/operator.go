@@ -29,23 +29,29 @@ func (l *Layout) Operate(limit time.Duration, args ...string) (string, error) {
 
 // OperateUntil is Operate for a command that is killed when a context ends.
 func (l *Layout) OperateUntil(ctx context.Context, args ...string) (string, error) {
-	token, err := l.AdminToken()
-	Must(err)
-	var addresses []string
-	for _, node := range l.Nodes {
-		addresses = append(addresses, node.ClientAddress)
-	}
 	var complaint strings.Builder
-	command, start := exec.CommandContext(ctx, l.Binary, args...), record.Now()
+	command, start := l.AsAdmin(ctx, l.Binary, args...), record.Now()
 	command.Stderr = &complaint
-	command.Env = append(os.Environ(), "EDGEWARD_ADDRESS="+strings.Join(addresses, ","),
-		"EDGEWARD_CA="+l.Path("secrets", "ca.pem"), "EDGEWARD_TOKEN="+token)
 	out, err := command.Output()
 	l.note(fmt.Sprintf("%.2f..%.2f edgeward %s => %v\n%.4000s%.4000s\n", start.Seconds(), record.Now().Seconds(), strings.Join(args, " "), err, out, &complaint))
 	if err != nil {
 		err = fmt.Errorf("edgeward %v: %w: %.600s", args, err, &complaint)
 	}
 	return strings.TrimSpace(string(out)), err
+}
+
+// AsAdmin is a program, not yet started, whose environment leads to the cluster.
+func (l *Layout) AsAdmin(ctx context.Context, program string, args ...string) *exec.Cmd {
+	token, err := l.AdminToken()
+	Must(err)
+	var addresses []string
+	for _, node := range l.Nodes {
+		addresses = append(addresses, node.ClientAddress)
+	}
+	command := exec.CommandContext(ctx, program, args...)
+	command.Env = append(os.Environ(), "EDGEWARD_ADDRESS="+strings.Join(addresses, ","),
+		"EDGEWARD_CA="+l.Path("secrets", "ca.pem"), "EDGEWARD_TOKEN="+token)
+	return command
 }
 
 func (l *Layout) note(text string) {

@@ -2,6 +2,7 @@ package faults
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -10,6 +11,7 @@ import (
 
 	"edgeward.dev/audit/check"
 	"edgeward.dev/audit/cluster"
+	"edgeward.dev/audit/intruder"
 	"edgeward.dev/audit/load"
 	"edgeward.dev/audit/pb"
 	"edgeward.dev/audit/record"
@@ -57,25 +59,32 @@ func (d *Director) ledBy(id int) map[*load.Partition]*pb.Ballot {
 
 // restartInUse keeps clients on all other nodes meanwhile, who try nothing twice.
 func (d *Director) restartInUse(id int) (back bool) {
+	d.undisturbed(check.Rolling, fmt.Sprint("n", id, " restarted"), d.others(id), func() {
+		d.Cluster.Stop(syscall.SIGTERM, id)
+		d.say("it has exited")
+		d.linger()
+		back = d.startAndAwait(id)
+	})
+	return back
+}
+
+// undisturbed has clients use every busy partition through some nodes while something is done. They try nothing twice.
+func (d *Director) undisturbed(promise check.Promise, while string, through []int, do func()) {
 	var over atomic.Bool
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
 		load.Each(d.Load.Partitions, func(p *load.Partition) {
 			if p.Kind <= load.Pinned {
-				check.Undisturbed(d.Verdict, check.Rolling, fmt.Sprint("n", id, " restarted"), d.Load.Steadily(p, d.others(id), over.Load))
+				check.Undisturbed(d.Verdict, promise, while, d.Load.Steadily(p, through, over.Load), &d.Load.Floods)
 			}
 		})
 	}()
 	time.Sleep(200 * time.Millisecond)
-	d.Cluster.Stop(syscall.SIGTERM, id)
-	d.say("it has exited")
-	d.linger()
-	back = d.startAndAwait(id)
+	do()
 	time.Sleep(500 * time.Millisecond)
 	over.Store(true)
 	<-done
-	return back
 }
 
 // commute has the users of some new partitions go to another zone, and then to a third. Nobody asks
@@ -112,4 +121,42 @@ func (d *Director) draw(p *load.Partition, to cluster.Node) error {
 		return nil
 	}
 	return load.Insist(try)
+}
+
+// zoneReturns keeps a zone dark until it has been replaced, and has clients elsewhere try nothing twice as it returns.
+func (d *Director) zoneReturns() {
+	zone := d.zone()
+	lost := d.Cluster.Zones[zone]
+	d.say("nodes %v", lost)
+	load.Pick(d.RNG, []func(...int){d.kill, d.freeze, d.isolate})(lost...)
+	d.survive(lost...)
+	time.Sleep(25 * time.Second)
+	var over atomic.Bool
+	var clients sync.WaitGroup
+	for _, p := range d.Load.Partitions {
+		if p.Kind <= load.Pinned && p.Fz > 0 || p.Kind == load.Pinned && p.Zone != zone {
+			clients.Go(func() {
+				check.Undisturbed(d.Verdict, check.ZoneReturns, "a zone returned", d.Load.Steadily(p, d.others(lost...), over.Load), &d.Load.Floods)
+			})
+		}
+	}
+	d.say("it returns")
+	d.calm()
+	time.Sleep(20 * time.Second)
+	over.Store(true)
+	clients.Wait()
+}
+
+// hostileClients sets each of a mob's attacks on one zone in turn. No other client's request may fail.
+func (d *Director) hostileClients() {
+	mob, err := intruder.NewMob(d.Cluster.Layout, d.Verdict)
+	cluster.Must(err)
+	attacks := mob.Attacks()
+	for _, name := range slices.Sorted(maps.Keys(attacks)) {
+		nodes := d.Cluster.Zones[d.zone()]
+		d.say("nodes %v are sent %s", nodes, name)
+		d.undisturbed(check.Bystanders, "others sent "+name, d.Cluster.All(), func() {
+			load.Each(nodes, func(id int) { attacks[name](d.Load.Nodes[id]) })
+		})
+	}
 }

@@ -48,6 +48,10 @@ func (d *Director) noAgreedTime() {
 		idle, site := append([]byte("idle-"), d.Load.NewID()...), d.Cluster.Nodes[nodes[0]].Site
 		d.call(nodes, "Put", &pb.PutRequest{Keyspace: "local", Partition: idle, Key: idle}, &pb.WriteResponse{})
 		d.call(nodes, "Pin", &pb.PinRequest{Keyspace: "local", Partition: idle, Site: &site}, &pb.Location{})
+		agreed := func() {}
+		if offset > 0 {
+			agreed = d.Load.Ahead.Begin()
+		}
 		d.kill(nodes...)
 		d.isolate(nodes...)
 		d.afflict(cluster.NodeFaults{ClockOffsetMs: offset.Milliseconds()}, nodes...)
@@ -62,11 +66,12 @@ func (d *Director) noAgreedTime() {
 		// Nothing but the agreed time itself tells this partition to correct its key's deadline.
 		d.insist(check.Expiry, func() error {
 			read, request := &pb.GetResponse{}, &pb.GetRequest{Keyspace: "local", Partition: idle, Key: idle}
-			if d.call(nodes, "Get", request, read); read.GetItem().GetExpiresAtMs() < earliest {
-				return fmt.Errorf("%s has %v, though it had until %d", idle, read, earliest)
+			if d.call(nodes, "Get", request, read); read.GetItem().GetExpiresAtMs() < earliest || read.GetItem().GetExpiresAtMs() > record.UnixMs(record.Now()+max(offset, 0)+check.Skew)+hourMs {
+				return fmt.Errorf("%s has %v, though it had an hour, until %d at least", idle, read, earliest)
 			}
 			return nil
 		})
+		agreed()
 		d.Unagreed = append(d.Unagreed, record.Span{Start: start, End: record.Now()})
 		if d.afflict(cluster.NodeFaults{}, nodes...); offset > 0 {
 			d.Load.SpellsAhead.Add(1)
@@ -79,4 +84,25 @@ func (d *Director) call(through []int, method string, request, response proto.Me
 	d.insist(check.Serves, func() error {
 		return d.Load.Nodes[through[rand.IntN(len(through))]].Ask(client.Data+method, request, response)
 	})
+}
+
+// mostClocks sets most zones' clocks wrong through a storm. Leave out the features that check expiry.
+func (d *Director) mostClocks() {
+	offset := load.Pick(d.RNG, []time.Duration{50 * time.Second, 10 * time.Minute, 24 * time.Hour}) * time.Duration(1-2*d.RNG.IntN(2))
+	wrong := d.others(load.Pick(d.RNG, [][]int{nil, d.Cluster.Zones[d.zone()]})...)
+	d.say("nodes %v by %v", wrong, offset)
+	corrected := d.Verdict.WrongClocks.Begin()
+	d.afflict(cluster.NodeFaults{ClockOffsetMs: offset.Milliseconds()}, wrong...)
+	for range 12 {
+		d.kill(load.Pick(d.RNG, [][]int{nil, {load.Pick(d.RNG, d.Cluster.All())}, d.Cluster.Zones[d.zone()]})...)
+		d.nap(1000)
+		d.Cluster.StartStopped()
+		d.nap(2000)
+	}
+	d.afflict(cluster.NodeFaults{}, wrong...)
+	time.Sleep(15 * time.Second)
+	start := record.Now()
+	corrected()
+	d.survive()
+	d.Verdict.Require(check.ClocksRecover, record.Now()-start < 15*time.Second, "writes took %v to resume, 15 s after an error of %v ended", record.Now()-start, offset)
 }

@@ -82,7 +82,7 @@ func (d *Director) acrossLink(while string, near, far []int, fault func()) {
 	var mutex sync.Mutex
 	var slowest time.Duration
 	judge := func(attempts []*record.Attempt) {
-		check.Undisturbed(d.Verdict, check.BadLinks, while, attempts)
+		check.Undisturbed(d.Verdict, check.BadLinks, while, attempts, &d.Load.Floods)
 		mutex.Lock()
 		defer mutex.Unlock()
 		for _, attempt := range attempts {

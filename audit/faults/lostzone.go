@@ -20,9 +20,11 @@ type recovery struct {
 	*Director
 	record.Loss
 	zone, keyspace string
-	backups        []string
-	// said is what the restore printed.
-	said string
+	// flags name the backups, among other things.
+	flags []string
+	// said is what the last restore printed, and interrupted means that one before it was killed.
+	said        string
+	interrupted bool
 }
 
 // lostZone gives a zone up, for a keyspace of its own whose partitions are moving in and out. The zone
@@ -44,7 +46,7 @@ func (d *Director) lostZone() {
 	// The zone is well, so this must give nothing up. The histories will tell.
 	_ = r.restore(context.Background())
 	d.linger()
-	r.loseAndRecover(partitions)
+	r.loseAndRecover(func() { r.probe(record.Serves, r.others(r.Nodes...), partitions) })
 	d.probe(record.Serves, r.Nodes, partitions)
 	for _, p := range partitions {
 		loss := r.Loss
@@ -54,7 +56,7 @@ func (d *Director) lostZone() {
 }
 
 // loseAndRecover interrupts the first restore, and half the time lets the zone return before the next.
-func (r *recovery) loseAndRecover(partitions []*load.Partition) {
+func (r *recovery) loseAndRecover(recovered func()) {
 	frozen, early := r.RNG.IntN(2) == 0, r.RNG.IntN(2) == 0
 	r.say("nodes %v (frozen: %v, back early: %v)", r.Nodes, frozen, early)
 	if frozen {
@@ -78,7 +80,7 @@ func (r *recovery) loseAndRecover(partitions []*load.Partition) {
 	if finished || r.insist(check.LostZone, func() error { return r.resume(early) }) {
 		r.say("recovered")
 		r.Recovered = record.Now()
-		r.probe(record.Serves, r.others(r.Nodes...), partitions)
+		recovered()
 	}
 	if !early {
 		r.bringBack()
@@ -99,7 +101,7 @@ func (r *recovery) bringBack() {
 func (r *recovery) save(command ...string) error {
 	backup, err := r.Cluster.Backup(load.Patience, command...)
 	if backup != "" {
-		r.backups = append(r.backups, "--from", backup)
+		r.flags = append(r.flags, "--from", backup)
 	}
 	return err
 }
@@ -111,7 +113,7 @@ func (r *recovery) salvage() error {
 func (r *recovery) restore(ctx context.Context) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, load.Patience)
 	defer cancel()
-	r.said, err = r.Cluster.OperateUntil(ctx, slices.Concat([]string{"lost", "restore", r.zone, "--keyspace", r.keyspace, "--confirm", r.zone}, r.backups)...)
+	r.said, err = r.Cluster.OperateUntil(ctx, slices.Concat([]string{"lost", "restore", r.zone, "--keyspace", r.keyspace, "--confirm", r.zone}, r.flags)...)
 	return err
 }
 
@@ -127,6 +129,7 @@ func (r *recovery) interruptRestore() (finished bool, err error) {
 		time.AfterFunc(delay, cancel)
 	}()
 	if err = r.restore(ctx); err != nil && ctx.Err() != nil {
+		r.interrupted = true
 		return false, nil
 	}
 	return err == nil, err

@@ -117,6 +117,16 @@ func (d *Director) insist(promise check.Promise, try func() error) bool {
 	return err == nil
 }
 
+// insistFor grants Patience several times.
+func (d *Director) insistFor(times int, try func() error) (err error) {
+	for range times {
+		if err = load.Insist(try); err == nil {
+			break
+		}
+	}
+	return err
+}
+
 func (d *Director) add(zone int, sites ...int) (ids []int, added bool) {
 	guests := d.Cluster.Invite(zone, sites...)
 	for _, guest := range guests {

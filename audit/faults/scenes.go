@@ -62,6 +62,57 @@ var scenes = []scene{
 	{"far-site-link", badLink((*Director).farSites)},
 	{"cut-off-matches", (*Director).cutOffMatches},
 	{"stranded-match", (*Director).strandedMatch},
+	{"tumult", (*Director).tumult},
+	{"tumult-drain", (*Director).tumultDrain},
+	{"deposed", (*Director).deposed},
+	{"slow-reads", (*Director).slowReads},
+	{"slow-failover", (*Director).slowFailover},
+	{"checked-wipes", (*Director).checkedWipes},
+	{"many-disks", (*Director).manyDisks},
+	{"old-volume", (*Director).oldVolume},
+	{"hot-volume", (*Director).hotVolume},
+	{"zone-returns", (*Director).zoneReturns},
+	{"join", (*Director).join},
+	{"lost-matches", (*Director).lostMatches},
+	{"lost-and-removed", (*Director).lostAndRemoved},
+	{"minority-syncs", (*Director).minoritySyncs},
+	{"rot", (*Director).rot},
+	{"prune", (*Director).prune},
+	{"wrong-disks", (*Director).wrongDisks},
+	{"founded-twice", (*Director).foundedTwice},
+	{"certificates", (*Director).certificates},
+	{"onlookers", (*Director).onlookers},
+	{"slow-node", (*Director).slowNode},
+	{"idle-failover", (*Director).idleFailover},
+	{"hostile-clients", (*Director).hostileClients},
+}
+
+// These are played only when they are named, since each needs a run that is set up for it.
+var namedOnly = []scene{
+	// With -volumes.
+	{"power-cut", (*Director).powerCut},
+	{"no-space", (*Director).noSpace},
+	{"io-errors", (*Director).ioErrors},
+	{"slow-links", (*Director).slowLinks},
+	// With -regional.
+	{"zone-wiped", (*Director).zoneWiped},
+	// With -other-release.
+	{"other-release", (*Director).otherRelease},
+	// With a node to spare in the first zone.
+	{"old-candidacy", (*Director).oldCandidacy},
+	// Without the features that check expiry.
+	{"most-clocks", (*Director).mostClocks},
+	// With a light load.
+	{"starved-zone", (*Director).starvedZone},
+	{"starved-disks", (*Director).starvedDisks},
+	{"starved-wipes", (*Director).starvedWipes},
+}
+
+func chosenScenes(names []string) []scene {
+	if len(names) == 0 {
+		return scenes
+	}
+	return slices.DeleteFunc(slices.Concat(scenes, namedOnly), func(s scene) bool { return !slices.Contains(names, s.name) })
 }
 
 func lose(fault func(*Director, ...int)) func(*Director) {
@@ -191,10 +242,7 @@ func (d *Director) storm() {
 		case 5:
 			d.isolate(id)
 		default:
-			d.rules = cluster.Healthy()
-			d.Cluster.SetRules(d.rules)
-			d.thaw()
-			d.Cluster.StartStopped()
+			d.calm()
 		}
 		time.Sleep(time.Duration(d.RNG.IntN(500)) * time.Millisecond)
 	}

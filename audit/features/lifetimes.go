@@ -54,7 +54,8 @@ func (r *Run) judgeLives(lives []record.Lifetime, once bool) bool {
 	var overdue atomic.Bool
 	load.Each(lives, func(life record.Lifetime) {
 		time.Sleep(life.Set.End + life.TTL + time.Second - record.Now())
-		stays := life.Cancelled != 0 || !r.clocks.Agreed(life.Set.Start, life.Set.End)
+		life.Ahead = r.Ahead.Overlap(life.Set.Start, life.Set.End)
+		stays := life.Cancelled != 0 || life.Ahead
 		life.Last = r.read(life.Keyspace, life.Name, func(s *record.Snapshot) bool {
 			if stays || len(s.Items) == 0 {
 				return true
@@ -62,7 +63,7 @@ func (r *Run) judgeLives(lives []record.Lifetime, once bool) bool {
 			overdue.Store(true)
 			return once
 		})
-		r.keepUnless(check.Lifetime(r.verdict, life, r.clocks), &load.Partition{Partition: life.Partition})
+		r.keepUnless(check.Lifetime(r.verdict, life), &load.Partition{Partition: life.Partition})
 	})
 	return overdue.Load()
 }

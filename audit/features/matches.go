@@ -2,13 +2,11 @@ package features
 
 import (
 	"context"
-	"fmt"
 	"math/rand/v2"
 	"sync"
 	"time"
 
 	"edgeward.dev/audit/check"
-	"edgeward.dev/audit/client"
 	"edgeward.dev/audit/load"
 	"edgeward.dev/audit/pb"
 	"edgeward.dev/audit/record"
@@ -122,41 +120,13 @@ func (m *matches) list() {
 	for _, keyspace := range readyMade {
 		var names []string
 		check.Done(m.verdict, check.IssuedNames, load.Insist(func() (err error) {
-			names, err = issuedNames(m.Nodes[rand.IntN(len(m.Nodes))], keyspace, nil)
+			names, err = load.IssuedNames(m.Nodes[rand.IntN(len(m.Nodes))], keyspace, nil)
 			return err
 		}))
 		for _, match := range m.lasting {
 			if match.Keyspace == keyspace {
 				check.Registered(m.verdict, match.Partition.Partition, names)
 			}
-		}
-	}
-}
-
-// issuedNames lists one registry, or all of a keyspace's.
-func issuedNames(node *client.Node, keyspace string, registry []byte) (names []string, err error) {
-	seen := map[string]bool{}
-	for request := (&pb.ListPartitionsRequest{Keyspace: keyspace, Registry: registry}); ; {
-		page := &pb.ListPartitionsResponse{}
-		if err := node.Ask(client.Cluster+"ListPartitions", request, page); err != nil {
-			return nil, fmt.Errorf("listing %s %q: %w", keyspace, registry, err)
-		}
-		for _, entry := range page.Entries {
-			if registry != nil {
-				names = append(names, string(entry.Partition))
-			}
-		}
-		for _, entry := range page.Registries {
-			if registry == nil && !seen[string(entry.Partition)] {
-				seen[string(entry.Partition)] = true
-				more, err := issuedNames(node, keyspace, entry.Partition)
-				if names = append(names, more...); err != nil {
-					return nil, err
-				}
-			}
-		}
-		if request.PageToken = page.NextPageToken; request.PageToken == nil {
-			return names, nil
 		}
 	}
 }

@@ -71,6 +71,7 @@ func (l *Load) floods() {
 
 // flood ignores the stream's credit.
 func (w *worker) flood() {
+	defer w.Floods.Begin()()
 	node := Pick(w.rng, w.Nodes)
 	var group sync.WaitGroup
 	for _, call := range w.floodCalls() {
@@ -89,6 +90,7 @@ func (l *Load) FloodOnCredit(number int, rng *rand.Rand) record.Credit {
 	l.admit(w.p)
 	calls := w.floodCalls()
 	w.raceMoves()
+	defer l.Floods.Begin()()
 	credit, attempts := Pick(rng, l.Nodes).Credited(Pick(rng, []record.Transport{record.Stream, record.WebSocket}), calls)
 	w.p.Update(func() { w.p.Attempts = append(w.p.Attempts, attempts...) })
 	return credit

@@ -2,9 +2,11 @@ package load
 
 import (
 	"cmp"
+	"fmt"
 	"strconv"
 	"time"
 
+	"edgeward.dev/audit/client"
 	"edgeward.dev/audit/cluster"
 	"edgeward.dev/audit/pb"
 	"edgeward.dev/audit/record"
@@ -28,7 +30,7 @@ func (l *Load) NewMatch(keyspace *pb.Keyspace, zone int, lifetime time.Duration,
 	p := newPartition(keyspace, Issued, "match", int(l.serial.Add(1)))
 	p.Name += "."
 	p.Deleted, p.Zone = !lasts, zone
-	p.crowd.Store(int32(zone))
+	p.crowd.Store(int32(zone % len(l.Layout.Zones))) // No client knows a zone that was added.
 	w, id := &worker{Load: l, p: p, rng: l.newRNG()}, l.NewID()
 	issuedMs, err := strconv.ParseUint(string(id[:13]), 10, 64)
 	cluster.Must(err)
@@ -111,4 +113,32 @@ func (m *Match) Revisit() (finished bool) {
 	send(m.issue.call)
 	wrote := send(w.transaction(w.NewID(), false))
 	return send(&pb.Call{Request: &pb.Call_Get{Get: read}}) && wrote
+}
+
+// IssuedNames lists one registry, or all of a keyspace's.
+func IssuedNames(node *client.Node, keyspace string, registry []byte) (names []string, err error) {
+	seen := map[string]bool{}
+	for request := (&pb.ListPartitionsRequest{Keyspace: keyspace, Registry: registry}); ; {
+		page := &pb.ListPartitionsResponse{}
+		if err := node.Ask(client.Cluster+"ListPartitions", request, page); err != nil {
+			return nil, fmt.Errorf("listing %s %q: %w", keyspace, registry, err)
+		}
+		for _, entry := range page.Entries {
+			if registry != nil {
+				names = append(names, string(entry.Partition))
+			}
+		}
+		for _, entry := range page.Registries {
+			if registry == nil && !seen[string(entry.Partition)] {
+				seen[string(entry.Partition)] = true
+				more, err := IssuedNames(node, keyspace, entry.Partition)
+				if names = append(names, more...); err != nil {
+					return nil, err
+				}
+			}
+		}
+		if request.PageToken = page.NextPageToken; request.PageToken == nil {
+			return names, nil
+		}
+	}
 }

@@ -45,6 +45,8 @@ type Lifetime struct {
 	TTL time.Duration
 	// Cancelled is when the expiry had been called off, or zero if that was never tried.
 	Cancelled time.Duration
+	// Ahead means that some zone's clocks were ahead then, and that it had no agreed time.
+	Ahead bool
 }
 
 // Match is what was asked of a partition with an issued name.
@@ -65,4 +67,27 @@ type Credit struct {
 	Longest Span
 	// Widest is the most by which the limit was ahead of the calls that had been sent.
 	Widest int64
+}
+
+// Career is what happened to a match in a keyspace for which a zone was given up. Counts are of its writes.
+type Career struct {
+	Name string
+	// BornThere and EndedThere tell whether it was issued in that zone, and whether it was there at last.
+	BornThere, EndedThere bool
+	// Saved is its count in the backup, which is zero if it was not live then. Last is its count at the loss.
+	Saved, Last int64
+	// Finished means that it was deleted, and Early that this was before the backup.
+	Finished, Early bool
+}
+
+// Sighting is what could be learned of a match after that recovery.
+type Sighting struct {
+	// Answered means that it served or said that it had finished. Count is zero unless it served.
+	Answered, Finished bool
+	Count              int64
+	// Listed is how many times the registries list it, and Copied is its count in a new backup.
+	Listed int
+	Copied int64
+	// Named means that the recovery printed its name, or may have before it was killed.
+	Named bool
 }

@@ -1,0 +1,197 @@
+package faults
+
+import (
+	"bytes"
+	"fmt"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"edgeward.dev/audit/check"
+	"edgeward.dev/audit/cluster"
+	"edgeward.dev/audit/load"
+	"edgeward.dev/audit/pb"
+	"edgeward.dev/audit/record"
+)
+
+// This file has the scenes that harm a disk beneath the file system, or through the kernel.
+
+// oldVolume is amnesia after a rollback that the node cannot tell from a restart. The keeper is only paused.
+func (d *Director) oldVolume() {
+	zone := d.zone()
+	keeper := d.leader(zone)
+	reverted := load.Pick(d.RNG, without(d.Cluster.Zones[zone], keeper))
+	d.say("node %d keeps, and %d is put back", keeper, reverted)
+	// Any other node that heard from it after the snapshot, even by a detour, would give it away.
+	d.isolate(keeper, reverted)
+	time.Sleep(time.Second)
+	d.snapshot(reverted)
+	if len(d.Cluster.Zones[zone]) == 3 {
+		d.demand(record.Serves, []int{keeper}, pinnedAlone(zone))
+	} else {
+		d.linger() // The two need not be a majority of any group.
+	}
+	d.kill(reverted)
+	d.freeze(keeper)
+	d.revert(reverted)
+	d.setCuts(nil)
+	d.Cluster.Start(reverted)
+	time.Sleep(8 * time.Second)
+}
+
+// hotVolume is hotCopy beneath the file system: nobody has saved what it saw of the node's last votes.
+func (d *Director) hotVolume() {
+	zone := len(d.Cluster.Zones) - 1 - d.RNG.IntN(3)
+	keeper := d.leader(zone)
+	rest := without(d.Cluster.Zones[zone], keeper)
+	reverted, behind := rest[0], rest[1]
+	d.say("node %d keeps, %d is put back, %d is behind", keeper, reverted, behind)
+	d.isolate(behind)
+	d.snapshot(reverted)
+	time.Sleep(time.Duration(150+d.RNG.IntN(500)) * time.Millisecond)
+	d.kill(d.Cluster.All()...)
+	d.revert(reverted)
+	d.setCuts(nil)
+	for _, id := range d.others(keeper) {
+		d.Cluster.Start(id)
+	}
+	time.Sleep(8 * time.Second)
+}
+
+func (d *Director) snapshot(id int) {
+	if !d.Cluster.Volumes {
+		d.keepCopy(id)
+		return
+	}
+	d.freeze(id)
+	time.Sleep(50 * time.Millisecond)
+	d.Cluster.Snapshot(id)
+	d.thaw()
+}
+
+// revert goes by docs/storage.md if there are no volumes. It leaves the files by which a node knows a copy.
+func (d *Director) revert(id int) {
+	if d.disks.Revert(id); d.Cluster.Volumes {
+		d.Cluster.Revert(id)
+		return
+	}
+	contents := func(folder string) (paths []string) {
+		entries, err := os.ReadDir(folder)
+		cluster.Must(err)
+		for _, entry := range entries {
+			if name := entry.Name(); name != "label" && name != "origin" {
+				paths = append(paths, filepath.Join(folder, name))
+			}
+		}
+		return paths
+	}
+	disk := filepath.Join(d.Cluster.Data(id), "disk")
+	for _, path := range contents(disk) {
+		cluster.Must(os.RemoveAll(path))
+	}
+	// Old modification times would give the copy away.
+	cluster.Must(exec.Command("cp", slices.Concat([]string{"-r"}, contents(d.Cluster.Path("copy", "disk")), []string{disk})...).Run())
+}
+
+// powerCut is unsynced with real file systems, which lose all that was not synced.
+func (d *Director) powerCut() {
+	for range 4 {
+		zone := d.zone()
+		ids := load.Pick(d.RNG, [][]int{{d.leader(zone)}, d.Cluster.Zones[zone], d.Cluster.All(), d.Cluster.All()})
+		d.say("nodes %v", ids)
+		d.kill(ids...)
+		d.Cluster.CutPower(ids...)
+		d.Cluster.StartStopped()
+		time.Sleep(time.Second)
+		d.linger()
+	}
+	d.survive()
+}
+
+// noSpace fills the volumes of some leaders and then of a whole zone, of blocks and then of inodes. No node may
+// exit or set its disk aside, and all must come back unasked.
+func (d *Director) noSpace() {
+	for round := range 4 {
+		ids, inodes := d.Cluster.Zones[d.zone()], round%2 == 1
+		if round < 2 {
+			ids = d.victims()
+		}
+		left := d.RNG.IntN(7)
+		d.say("nodes %v have %d left (of inodes: %v)", ids, left, inodes)
+		var frees []func()
+		for _, id := range ids {
+			frees = append(frees, d.Cluster.Fill(id, inodes, left))
+		}
+		end := record.Now() + 8*time.Second // An idle node saves after 5 s.
+		if d.survive(ids...); !inodes {
+			d.requireUnready(ids...)
+		}
+		time.Sleep(end - record.Now())
+		for _, free := range frees {
+			free()
+		}
+		if !d.mend() {
+			return
+		}
+	}
+}
+
+// ioErrors fails a whole zone's reads, writes and syncs for a while. Its nodes may exit with 1, and are started
+// again, but their disks are sound.
+func (d *Director) ioErrors() {
+	for _, call := range []string{"pread64", "pwrite64", "fdatasync"} {
+		ids := d.Cluster.Zones[d.zone()]
+		d.say("nodes %v, in %s", ids, call)
+		stop := d.Cluster.FailCalls(call, ids...)
+		time.Sleep(5 * time.Second)
+		stop()
+		time.Sleep(2 * time.Second) // For those that are exiting.
+		if !d.mend() {
+			return
+		}
+	}
+}
+
+// slowLinks sends a zone whose links carry 20 Mbit/s three writes of 4 MB, once. Nothing has failed, so all must serve.
+func (d *Director) slowLinks() {
+	zone := d.zone()
+	home := d.Cluster.Nodes[d.leader(zone)]
+	d.say("nodes %v", d.Cluster.Zones[zone])
+	p := load.Named("local", fmt.Sprint("freight-", d.Played[d.scene]))
+	if err := d.create(p, home.ID, home.Site); err != nil {
+		check.Done(d.Verdict, check.LargeWrites, err)
+		return
+	}
+	defer d.Cluster.Narrow(20, d.Cluster.Zones[zone]...)()
+	flooded := d.Load.Floods.Begin()
+	load.Each([]int{0, 1, 2}, func(int) {
+		request := &pb.TransactRequest{Keyspace: p.Keyspace, Partition: []byte(p.Name), RequestId: d.Load.NewID()}
+		for n := range 4 {
+			put := &pb.Action_Put{Key: fmt.Append(nil, "freight-", n), Value: bytes.Repeat([]byte{'.'}, 1_000_000)}
+			request.Actions = append(request.Actions, &pb.Action{Kind: &pb.Action_Put_{Put: put}})
+		}
+		d.Load.Nodes[home.ID].Unary(&pb.Call{Request: &pb.Call_Transact{Transact: request}})
+	})
+	flooded()
+	time.Sleep(10 * time.Second)
+	served := d.Load.Probe(p, d.Cluster.Zones[zone], (*record.Attempt).Succeeded)
+	d.Verdict.Require(check.LargeWrites, served, "%v took no write after three large ones, on slow links", p)
+	d.survive()
+}
+
+// requireUnready is for nodes that cannot serve. /readyz must say so, and why, and `status --check` must fail.
+func (d *Director) requireUnready(ids ...int) {
+	load.Each(ids, func(id int) {
+		d.insist(check.Health, func() error {
+			if status, why := d.Load.Nodes[id].Page("/readyz"); status != http.StatusServiceUnavailable || why == "" {
+				return fmt.Errorf("n%d's /readyz gives %d %q, during %s", id, status, why, d.scene)
+			}
+			return nil
+		})
+	})
+	said, err := d.Cluster.Operate(load.Patience, "status", "--check")
+	d.Verdict.Require(check.Health, err != nil, "`status --check` passed while %v could not serve, during %s: %s", ids, d.scene, said)
+}
