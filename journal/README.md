@@ -161,6 +161,13 @@ Tokens that had ended, and clients that could stop a node.
 
 Backups, restores, imports and lost zones.
 
+- [A schedule deleted another cluster's backups](schedule-of-another-cluster.md): a name does not say which cluster it is.
+- [An import deleted a live partition](import-that-deleted.md): an old expiry was forced on it.
+- [A restore that was run again undid later writes](restore-run-again.md): its mark did not outlive a deletion.
+- [A backup dropped a provisional deadline](provisional-deadline-in-backup.md): the restored key never expired.
+- [Exports and imports failed on matches](matches-in-exports.md): one had ended, and the other could not be created.
+- [A drain drew a registry out of its zone](registry-drawn-away.md): which could then issue no name when cut off.
+
 ## Bugs: hangs
 
 Calls that did not end, and watches that stopped.

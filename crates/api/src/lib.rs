@@ -26,6 +26,19 @@ pub fn is_registry(partition: &[u8]) -> bool {
     partition.starts_with(b"~issued~")
 }
 
+/// For an issued name, which is `PREFIX~ZONE~LIFETIME~ID`, the name of the registry that lists it.
+pub fn registry_of(partition: &[u8]) -> Option<Vec<u8>> {
+    let mut parts = partition.rsplitn(4, |byte| *byte == b'~');
+    let (id, lifetime, zone, _prefix) =
+        (parts.next()?, parts.next()?, parts.next()?, parts.next()?);
+    let is_issued = id.len() == 32
+        && id.iter().all(|digit| matches!(digit, b'0'..=b'9' | b'a'..=b'f'))
+        && lifetime.iter().all(u8::is_ascii_digit)
+        && str::from_utf8(lifetime).is_ok_and(|it| it.parse::<u64>().is_ok())
+        && str::from_utf8(zone).is_ok();
+    is_issued.then(|| [b"~issued~", zone].concat())
+}
+
 /// The metadata key that names the client's site.
 pub const SITE_HEADER: &str = "edgeward-site";
 

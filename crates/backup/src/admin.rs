@@ -7,8 +7,8 @@ use anyhow::{Result, anyhow};
 use bytes::Bytes;
 use edgeward_client::api::list_partitions_response::Entry;
 use edgeward_client::api::{
-    ExportPartitionRequest, ExportPartitionResponse, Item, Keyspace, ListKeyspacesRequest,
-    ListPartitionsRequest,
+    ExportPartitionRequest, ExportPartitionResponse, IdentifyClusterRequest, Item, Keyspace,
+    ListKeyspacesRequest, ListPartitionsRequest,
 };
 use edgeward_client::{Client, ClusterClient, Error, Fate, Reason};
 use futures_util::future::join_all;
@@ -75,9 +75,10 @@ impl Admin {
         Self { client, pace, connection, next_turn, room, fetched, progress: Box::new(progress) }
     }
 
-    /// The cluster's name.
-    pub fn cluster(&self) -> String {
-        self.client.topology().cluster.clone()
+    /// What tells the cluster from any other of the same name. It needs admin access to `keyspace`.
+    pub async fn cluster_id(&self, keyspace: &str) -> Result<String, Error> {
+        let request = IdentifyClusterRequest { keyspace: keyspace.into() };
+        Ok(self.call(async |mut it| it.identify_cluster(request.clone()).await).await?.id)
     }
 
     pub(crate) fn count(&self, done: &Cell<u64>, total: u64) {

@@ -12,7 +12,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::Place;
 
-pub(crate) const FORMAT: u32 = 2;
+pub(crate) const FORMAT: u32 = 3;
+/// It has no cluster ID, and its images are [`OldImage`]s. It is read, but not written.
+const OLD_FORMAT: u32 = 2;
 const MANIFEST: &str = "manifest.json";
 /// A segment ends with the partition that takes it past this.
 const SEGMENT_BYTES: usize = 16 << 20;
@@ -25,6 +27,9 @@ pub struct Manifest {
     pub format: u32,
     pub name: String,
     pub cluster: String,
+    /// What tells that cluster from others of the same name, if it was known.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub cluster_id: Option<String>,
     pub keyspace: String,
     pub f_d: u32,
     pub f_z: u32,
@@ -60,8 +65,11 @@ pub(crate) struct Image {
     pub(crate) name: Bytes,
     /// It has every write that was acknowledged before this. Zero for one that was salvaged.
     pub(crate) read_at_ms: u64,
+    pub(crate) generation: u32,
     pub(crate) version: u64,
-    pub(crate) expires_at_ms: Option<u64>,
+    /// Only a salvaged backup has such images.
+    pub(crate) is_deleted: bool,
+    pub(crate) expiry: Option<Expiry>,
     pub(crate) issue_times: Vec<Range<u64>>,
     pub(crate) site: String,
     pub(crate) zone: String,
@@ -74,7 +82,30 @@ pub(crate) struct Image {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Held {
     pub(crate) value: Bytes,
-    pub(crate) expires_at_ms: Option<u64>,
+    pub(crate) expiry: Option<Expiry>,
+}
+
+/// When a key or a partition expires.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Expiry {
+    pub(crate) at_ms: u64,
+    /// If it was set without an agreed time, it must also live this long once there is one.
+    pub(crate) provisional_ttl_ms: Option<u64>,
+}
+
+/// An [`Image`] of [`OLD_FORMAT`].
+#[derive(Deserialize)]
+struct OldImage {
+    name: Bytes,
+    read_at_ms: u64,
+    version: u64,
+    expires_at_ms: Option<u64>,
+    issue_times: Vec<Range<u64>>,
+    site: String,
+    zone: String,
+    pinned: Option<String>,
+    /// Each with its value and its expiry.
+    keys: Vec<(Bytes, Bytes, Option<u64>)>,
 }
 
 /// A finished backup, whose manifest is sound.
@@ -144,7 +175,12 @@ impl Backup {
         while !rest.is_empty() {
             let unreadable = || format!("{place} is damaged: {file} cannot be decoded");
             let image;
-            (image, rest) = postcard::take_from_bytes(rest).with_context(unreadable)?;
+            (image, rest) = match self.manifest.format {
+                OLD_FORMAT => postcard::take_from_bytes::<OldImage>(rest)
+                    .map(|(old, rest)| (old.into(), rest)),
+                _ => postcard::take_from_bytes(rest),
+            }
+            .with_context(unreadable)?;
             images.push(image);
         }
         Ok(images)
@@ -183,20 +219,60 @@ impl Writer {
 }
 
 impl Image {
-    /// From a page that holds the whole partition.
-    pub(crate) fn of(name: Bytes, read_at_ms: u64, page: api::ExportPartitionResponse) -> Self {
-        let api::ExportPartitionResponse { summary, items, site, zone, pinned, .. } = page;
-        let api::PartitionSummary { version, expires_at_ms, issue_times } =
-            summary.unwrap_or_default();
-        let issue_times = issue_times.iter().map(|it| it.start_ms..it.end_ms).collect();
-        let keys = items.into_iter().map(Held::of).collect();
-        Self { name, read_at_ms, version, expires_at_ms, issue_times, site, zone, pinned, keys }
+    /// From one page of the partition, whose keys alone it has.
+    pub(crate) fn of(name: Bytes, read_at_ms: u64, mut page: api::ExportPartitionResponse) -> Self {
+        let api::PartitionSummary { version, expires_at_ms, provisional_ttl_ms, issue_times } =
+            page.summary.take().unwrap_or_default();
+        let key = |(at, item): (u32, api::Item)| {
+            let expiry =
+                Expiry::new(item.expires_at_ms, page.provisional_ttls_ms.get(&at).copied());
+            (item.key, Held { value: item.value, expiry })
+        };
+        Self {
+            name,
+            read_at_ms,
+            generation: page.generation,
+            version,
+            is_deleted: page.deleted,
+            expiry: Expiry::new(expires_at_ms, provisional_ttl_ms),
+            issue_times: issue_times.iter().map(|it| it.start_ms..it.end_ms).collect(),
+            site: page.site,
+            zone: page.zone,
+            pinned: page.pinned,
+            keys: (0..).zip(page.items).map(key).collect(),
+        }
     }
 }
 
-impl Held {
-    pub(crate) fn of(item: api::Item) -> (Bytes, Self) {
-        (item.key, Self { value: item.value, expires_at_ms: item.expires_at_ms })
+impl From<OldImage> for Image {
+    fn from(old: OldImage) -> Self {
+        let OldImage { name, read_at_ms, version, issue_times, site, zone, pinned, .. } = old;
+        let key = |(key, value, at_ms)| (key, Held { value, expiry: Expiry::new(at_ms, None) });
+        let (expiry, keys) =
+            (Expiry::new(old.expires_at_ms, None), old.keys.into_iter().map(key).collect());
+        Self {
+            name,
+            read_at_ms,
+            version,
+            expiry,
+            issue_times,
+            site,
+            zone,
+            pinned,
+            keys,
+            ..Self::default()
+        }
+    }
+}
+
+impl Expiry {
+    pub(crate) fn new(at_ms: Option<u64>, provisional_ttl_ms: Option<u64>) -> Option<Self> {
+        at_ms.map(|at_ms| Self { at_ms, provisional_ttl_ms })
+    }
+
+    /// How long it has left at `now_ms`.
+    pub(crate) fn left_ms(self, now_ms: u64) -> u64 {
+        self.at_ms.saturating_sub(now_ms).max(self.provisional_ttl_ms.unwrap_or(0))
     }
 }
 
@@ -204,7 +280,10 @@ fn unseal(bytes: &[u8]) -> Result<Manifest> {
     let sealed: Sealed<serde_json::Value> =
         serde_json::from_slice(bytes).context("it is damaged")?;
     let format = &sealed.manifest["format"];
-    ensure!(*format == FORMAT, "it has format {format}, and this program knows only {FORMAT}");
+    ensure!(
+        *format == FORMAT || *format == OLD_FORMAT,
+        "it has format {format}, and this program knows only {OLD_FORMAT} and {FORMAT}"
+    );
     let manifest: Manifest = serde_json::from_value(sealed.manifest).context("it is damaged")?;
     let is_sound = hash(&serde_json::to_vec(&manifest)?) == sealed.blake3;
     ensure!(is_sound, "it is damaged: it fails its checksum");
@@ -231,7 +310,8 @@ mod tests {
         let root = Place::open(&folder.path().to_string_lossy())?;
         let manifest = Manifest { format: FORMAT, name: "b".into(), ..Manifest::default() };
         let mut writer = Writer::new(&root, manifest);
-        let keys = vec![("gold".into(), Held { value: "12".into(), expires_at_ms: Some(5) })];
+        let keys =
+            vec![("gold".into(), Held { value: "12".into(), expiry: Expiry::new(Some(5), None) })];
         let image = Image { name: "ada".into(), keys, ..Image::default() };
         writer.add(&image).await?;
         assert!(Backup::find(root.child("b")).await?.is_none());

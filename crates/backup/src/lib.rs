@@ -3,11 +3,12 @@
 //! `take` reads a keyspace into a [`Place`], in the files that `format` describes. `restore` loads
 //! them again, and `lost` does so for the partitions that `survey` finds to have gone with a zone,
 //! once `salvage` has saved what is left of them elsewhere.
-//! `schedule` keeps a series of backups, and `lines` exports and imports JSON lines.
+//! `schedule` keeps a series of backups, `lines` exports JSON lines, and `import` loads them.
 //! Nodes keep no state for any of this, so every command can be stopped and run again.
 
 mod admin;
 mod format;
+mod import;
 mod lines;
 mod lost;
 mod place;
@@ -19,7 +20,8 @@ mod take;
 
 pub use admin::{Admin, Pace};
 pub use format::{Backup, Manifest};
-pub use lines::{Copied, check_lines, export, import};
+pub use import::import;
+pub use lines::{Copied, check_lines, export};
 pub use lost::{Recovery, Replacement, Saved, replace, saved};
 pub use place::Place;
 pub use restore::{Restored, Target, restore};

@@ -141,6 +141,13 @@ pub async fn saved(
             "{place} is a backup of keyspace {its_keyspace} in cluster {its_cluster}, and not of \
              {keyspace} in {cluster}"
         );
+        if let Some(its_id) = &manifest.cluster_id {
+            let id = admin.cluster_id(keyspace).await.context("cannot identify the cluster")?;
+            ensure!(
+                id == *its_id,
+                "{place} is a backup of another cluster that is named {cluster}"
+            );
+        }
     }
     let mut all = BTreeMap::<Bytes, Saved>::new();
     for (at, backup) in backups.iter().enumerate() {

@@ -18,7 +18,7 @@ use edgeward_client::{Error, Reason};
 use futures_util::{StreamExt, TryStreamExt, stream};
 
 use crate::admin::size;
-use crate::format::Image;
+use crate::format::{Held, Image};
 use crate::{Admin, Backup};
 
 /// A part ends with the key that takes it past this. Small parts keep other commits flowing.
@@ -166,7 +166,8 @@ impl<'a> Loader<'a> {
 
     /// With no keys yet.
     fn first_part(&self, image: &Image) -> RestorePartitionRequest {
-        let Image { version, expires_at_ms, .. } = *image;
+        let (version, expires_at_ms) = (image.version, image.expiry.map(|it| it.at_ms));
+        let provisional_ttl_ms = image.expiry.and_then(|it| it.provisional_ttl_ms);
         let issue_times = image.issue_times.iter();
         let issue_times =
             issue_times.map(|it| TimeRange { start_ms: it.start, end_ms: it.end }).collect();
@@ -176,33 +177,41 @@ impl<'a> Loader<'a> {
             site: self.site_for(image),
             mark: self.mark,
             replaces: self.replaces.into(),
-            source: Some(PartitionSummary { version, expires_at_ms, issue_times }),
+            source: Some(PartitionSummary {
+                version,
+                expires_at_ms,
+                provisional_ttl_ms,
+                issue_times,
+            }),
             ..RestorePartitionRequest::default()
         }
     }
 
-    async fn load(&self, image: &Image) -> Result<Outcome, Error> {
+    pub(crate) async fn load(&self, image: &Image) -> Result<Outcome, Error> {
         let mut part = self.first_part(image);
         let mut keys = image.keys.iter().cloned().peekable();
-        let outcome = loop {
+        loop {
             let mut bytes = 0;
-            while let Some((key, held)) = keys.next_if(|_| bytes < PART_BYTES) {
-                bytes += key.len() + held.value.len() + KEY_OVERHEAD_BYTES;
-                let (value, expires_at_ms) = (held.value, held.expires_at_ms);
+            while let Some((key, Held { value, expiry })) = keys.next_if(|_| bytes < PART_BYTES) {
+                bytes += key.len() + value.len() + KEY_OVERHEAD_BYTES;
+                let ttl_ms = expiry.and_then(|it| it.provisional_ttl_ms);
+                part.provisional_ttls_ms.extend(ttl_ms.map(|ms| (part.items.len() as u32, ms)));
+                let expires_at_ms = expiry.map(|it| it.at_ms);
                 part.items.push(Item { key, value, version: image.version, expires_at_ms });
             }
-            part.last = keys.peek().is_none();
+            // The pin is set before the last part, so that a later run cannot undo a later pin.
+            let pin = image.pinned.as_ref().filter(|_| part.number == 0);
+            part.last = keys.peek().is_none() && pin.is_none();
             let outcome = self.send(&part).await?;
             if part.last || outcome != Outcome::Loaded {
-                break outcome;
+                return Ok(outcome);
+            }
+            if pin == Some(&part.site) {
+                self.pin(&image.name, &part.site).await?;
             }
             (part.number, part.items) = (part.number + 1, Vec::new());
-        };
-        let is_ours = matches!(outcome, Outcome::Loaded | Outcome::Done);
-        if is_ours && image.pinned.as_ref() == Some(&part.site) {
-            self.pin(part).await?;
+            part.provisional_ttls_ms.clear();
         }
-        Ok(outcome)
     }
 
     async fn send(&self, part: &RestorePartitionRequest) -> Result<Outcome, Error> {
@@ -214,8 +223,8 @@ impl<'a> Loader<'a> {
         Ok(response.await?.outcome())
     }
 
-    async fn pin(&self, part: RestorePartitionRequest) -> Result<(), Error> {
-        match self.admin.client.partition(part.keyspace, part.partition).pin(part.site).await {
+    async fn pin(&self, name: &Bytes, site: &str) -> Result<(), Error> {
+        match self.admin.client.partition(self.keyspace, name.clone()).pin(site).await {
             // This keyspace may not be allowed where that one was.
             Err(error) if error.reason() != Reason::CannotPlace => Err(error),
             _ => Ok(()),

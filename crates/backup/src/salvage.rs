@@ -6,7 +6,7 @@
 
 use anyhow::{Result, anyhow, bail, ensure};
 use bytes::Bytes;
-use edgeward_client::api::{ExportPartitionRequest, ExportPartitionResponse};
+use edgeward_client::api::ExportPartitionRequest;
 
 use crate::admin::size;
 use crate::format::{Image, Writer};
@@ -26,20 +26,15 @@ pub async fn salvage(admin: &Admin, survey: &Survey, root: &Place) -> Result<Bac
         let whole = read(admin, &survey.keyspace, &loss.partition, remnant).await;
         let (name, node) = (loss.partition.escape_ascii(), remnant.node);
         let whole = whole.map_err(|error| anyhow!("cannot read {name} from n{node}: {error}"))?;
-        writer.add(&Image::of(loss.partition.clone(), 0, whole)).await?;
+        writer.add(&whole).await?;
     }
     writer.manifest.finished_ms = unix_ms();
     writer.finish().await
 }
 
-async fn read(
-    admin: &Admin,
-    keyspace: &str,
-    name: &Bytes,
-    remnant: Remnant,
-) -> Result<ExportPartitionResponse> {
+async fn read(admin: &Admin, keyspace: &str, name: &Bytes, remnant: Remnant) -> Result<Image> {
     let mut cluster = admin.client.cluster(Some(remnant.node)).await?;
-    let (mut items, mut start) = (Vec::new(), Bytes::new());
+    let (mut keys, mut start) = (Vec::new(), Bytes::new());
     loop {
         let (keyspace, partition) = (keyspace.into(), name.clone());
         let request = ExportPartitionRequest { keyspace, partition, start, own_copy: true };
@@ -48,10 +43,11 @@ async fn read(
         let version = page.summary.as_ref().map_or(0, |it| it.version);
         ensure!(version == remnant.version, "it is changing, so it may not be lost");
         admin.pay(size(&page.items)).await;
-        items.append(&mut page.items);
-        match page.next.take() {
+        let (next, mut image) = (page.next.take(), Image::of(name.clone(), 0, page));
+        keys.append(&mut image.keys);
+        match next {
             Some(next) => start = next,
-            None => return Ok(ExportPartitionResponse { items, ..page }),
+            None => return Ok(Image { keys, ..image }),
         }
     }
 }

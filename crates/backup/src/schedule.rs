@@ -1,23 +1,23 @@
 //! One keyspace's scheduled backups, and their retention.
 //!
 //! The folder of backups is the only state, so a schedule that is restarted carries on where it was.
-//! Retention deletes only backups that a schedule made, and only those that are older than the
-//! complete ones which it keeps.
+//! Retention deletes only backups that a schedule of this very cluster made, and only those that are
+//! older than the complete ones which it keeps. The cluster's ID is in each folder's name, because a
+//! backup that is unfinished, or half deleted, has no manifest.
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 
 use crate::take::{describe, take_as, unix_ms};
 use crate::{Admin, Backup, Place};
 
-/// Ends the name of every scheduled backup.
-const SUFFIX: &str = "-scheduled";
-/// What lies between that and the keyspace: a time and a random number.
+/// What follows the keyspace in a backup's name: a time and a random number.
 const STAMP_BYTES: usize = "-20270101T040500Z-9f2c41d7".len();
 
 /// The scheduled backups of one keyspace in one location.
 pub struct Series<'a> {
     root: &'a Place,
     keyspace: &'a str,
+    cluster_id: &'a str,
     /// Oldest first, each with its manifest unless it was never finished.
     members: Vec<(Place, Option<Backup>)>,
 }
@@ -25,22 +25,23 @@ pub struct Series<'a> {
 impl<'a> Series<'a> {
     /// Leaves out another cluster's backups, those whose manifests cannot be read, and those that a
     /// wrong clock dated in the future, which would pass for the newest until that time came.
-    pub async fn open(root: &'a Place, cluster: &str, keyspace: &'a str) -> Result<Self> {
+    pub async fn open(root: &'a Place, cluster_id: &'a str, keyspace: &'a str) -> Result<Self> {
+        let suffix = suffix(cluster_id);
         let is_member = |place: &Place| {
             let stamp =
-                place.file_name().strip_prefix(keyspace).and_then(|it| it.strip_suffix(SUFFIX));
+                place.file_name().strip_prefix(keyspace).and_then(|it| it.strip_suffix(&suffix));
             stamp.is_some_and(|stamp| stamp.len() == STAMP_BYTES)
         };
         let mut members = Vec::new();
         for place in root.children().await?.into_iter().filter(is_member) {
             match Backup::find(place.clone()).await {
-                Ok(Some(backup)) if backup.manifest.cluster != cluster => {}
+                Ok(Some(backup)) if backup.manifest.cluster_id.as_deref() != Some(cluster_id) => {}
                 Ok(Some(backup)) if backup.manifest.started_ms > unix_ms() => {}
                 Ok(found) => members.push((place, found)),
                 Err(_) => {}
             }
         }
-        Ok(Self { root, keyspace, members })
+        Ok(Self { root, keyspace, cluster_id, members })
     }
 
     /// When the newest backup began, in milliseconds since 1970, even if it is partial.
@@ -57,7 +58,9 @@ impl<'a> Series<'a> {
     /// takes the place of a sound one.
     pub async fn extend(&mut self, admin: &Admin, partial: bool) -> Result<&Backup> {
         let mut manifest = describe(admin, self.keyspace).await?;
-        manifest.name += SUFFIX;
+        let is_ours = manifest.cluster_id.as_deref() == Some(self.cluster_id);
+        ensure!(is_ours, "the cluster does not confirm its ID");
+        manifest.name += &suffix(self.cluster_id);
         let place = self.root.child(&manifest.name);
         let verified = async {
             let backup = take_as(admin, manifest, self.root, partial).await?;
@@ -88,11 +91,18 @@ impl<'a> Series<'a> {
     }
 }
 
+/// Ends the name of each of a cluster's scheduled backups.
+fn suffix(cluster_id: &str) -> String {
+    format!("-{cluster_id}-scheduled")
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
     use crate::Manifest;
     use crate::format::{FORMAT, Writer};
+
+    const SUFFIX: &str = "-ours-scheduled";
 
     #[tokio::test]
     async fn retention_keeps_the_newest_complete_backups_and_all_that_are_not_its_own() -> Result<()>
@@ -113,18 +123,22 @@ mod tests {
             (name("local", 8, SUFFIX), "ours", 0),
         ];
         for (started_ms, (name, cluster, missing)) in (0..8).chain([u64::MAX]).zip(made) {
-            let (cluster, missing) = (cluster.into(), vec![String::new(); missing]);
+            let (cluster_id, missing) = (Some(cluster.into()), vec![String::new(); missing]);
             let manifest = Manifest {
                 format: FORMAT,
                 name,
-                cluster,
+                cluster_id,
                 missing,
                 started_ms,
                 ..Manifest::default()
             };
             Writer::new(&root, manifest).finish().await?;
         }
-        root.child(&name("local", 2, SUFFIX)).write("segment-000000", "unfinished".into()).await?;
+        for suffix in [SUFFIX, "-theirs-scheduled", "-scheduled"] {
+            root.child(&name("local", 2, suffix))
+                .write("segment-000000", "unfinished".into())
+                .await?;
+        }
 
         let mut series = Series::open(&root, "ours", "local").await?;
         assert_eq!((series.newest_complete_ms(), series.newest_ms()), (Some(5), Some(7)));
@@ -133,7 +147,7 @@ mod tests {
         assert!(
             deleted.iter().map(Place::file_name).eq([2, 3].map(|it| name("local", it, SUFFIX)))
         );
-        assert_eq!(root.children().await?.len(), 8);
+        assert_eq!(root.children().await?.len(), 10);
         Ok(())
     }
 }

@@ -61,7 +61,13 @@ pub(crate) fn export(
 ) -> Option<Result<Answer, Rejection>> {
     let Note { pinned, .. } = note(core, env)?;
     let page = core.with_state(env, |state, pages| state.export(start, pages))?;
-    Some(page.map(|page| Answer::Exported(Box::new(Exported { page, pinned }))))
+    let (view, generation) = (env.view(), core.intents().floor().ballot.generation);
+    let guessed_ms = (!view.is_time_agreed()).then(|| view.agreed_ms());
+    Some(
+        page.map(|page| {
+            Answer::Exported(Box::new(Exported { page, pinned, guessed_ms, generation }))
+        }),
+    )
 }
 
 /// This node's own record of the partition, whoever leads it. `None` while its head is being read.

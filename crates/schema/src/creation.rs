@@ -193,9 +193,12 @@ impl Update {
     pub fn retire(floor: &Floor, state: &State) -> Option<Self> {
         (state.stage() == Stage::Retired).then(|| {
             let (version, retention) = (state.version(), state.retention().clone());
-            let next = Descriptor { version, retention, lost_with: None, ..Descriptor::of(floor) };
+            let (restore_mark, lost_with) = (state.restore_mark(), None);
+            let next =
+                Descriptor { version, retention, lost_with, restore_mark, ..Descriptor::of(floor) };
             let entry = Entry::tombstone(floor.ballot, &next);
-            let is_removal = is_issued_generation(floor);
+            // The mark must outlast the name, or its restore would bring it back if it were run again.
+            let is_removal = is_issued_generation(floor) && restore_mark.is_none();
             Self { test: Some(is_below(entry.floor.ballot)), entry, is_removal }
         })
     }

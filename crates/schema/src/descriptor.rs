@@ -20,6 +20,8 @@ pub struct Descriptor<'a> {
     pub retention: Retention,
     /// The zone with which the generation before was lost. This one then begins with a restore.
     pub lost_with: Option<&'a str>,
+    /// The mark of the last restore that an earlier generation took, which must not be loaded again.
+    pub restore_mark: Option<u64>,
     /// If the name was watched while it was absent, the generation keeps its changes from the start,
     /// until this time at least. Otherwise this is zero.
     pub keep_changes_until_ms: u64,
@@ -30,7 +32,15 @@ impl<'a> Descriptor<'a> {
     pub fn new(address: &'a Address) -> Self {
         let (keyspace, name) = (address.keyspace(), address.name());
         let (version, retention, keep_changes_until_ms) = (Version(0), Retention::default(), 0);
-        Self { keyspace, name, version, retention, lost_with: None, keep_changes_until_ms }
+        Self {
+            keyspace,
+            name,
+            version,
+            retention,
+            lost_with: None,
+            restore_mark: None,
+            keep_changes_until_ms,
+        }
     }
 
     /// Frames are checked for this when they are decoded, so a floor always has one.
@@ -60,7 +70,9 @@ impl<'a> Descriptor<'a> {
         // Only a restore gives an issued name a second generation.
         let state = match self.lost_with.is_some() || ends_ms.is_some() && version > Version(0) {
             true => State::awaiting_restore(version, retention),
-            false => State::new(version, retention).keeping_changes(self.keep_changes_until_ms),
+            false => State::new(version, retention)
+                .keeping_changes(self.keep_changes_until_ms)
+                .restored_by(self.restore_mark),
         };
         state.ending_at(ends_ms)
     }

@@ -16,7 +16,8 @@
 //!   same save adds the name to its [`Forgotten`] set. That set may take in live names too, so the node
 //!   asks the registry before it makes a record for any name in it.
 //! - **Restore.** Only a restore brings a name back. It begins a later generation by the rule in
-//!   [`crate::creation`], and the entry then stays for good.
+//!   [`crate::creation`], and the entry then stays for good. So does that of a name that was restored
+//!   while it was live, as a tombstone.
 //!
 //! Clocks choose only when these steps are tried. `tests/issued` checks every order of them.
 
@@ -94,6 +95,11 @@ impl<'a> IssuedName<'a> {
     pub fn has_finished_if_absent(&self, version: Version, now_ms: u64) -> bool {
         self.is_tracked_at(version) || self.ends_ms() <= now_ms
     }
+}
+
+/// The zone whose issued names a partition lists, if it is a registry.
+pub fn registry_zone(name: &[u8]) -> Option<&str> {
+    str::from_utf8(name.strip_prefix(REGISTRY)?).ok()
 }
 
 /// Whether this is the name of a registry, to which no client may write.

@@ -153,6 +153,10 @@ pub struct Exported {
     pub page: Export,
     /// The site that the partition is pinned to.
     pub pinned: Option<String>,
+    /// If the node has no agreed time, the time by which it would set a deadline.
+    pub guessed_ms: Option<u64>,
+    /// Which generation of its name the partition is.
+    pub generation: u32,
 }
 
 /// One node's record of a partition.

@@ -141,7 +141,15 @@ impl Cluster {
         let address = self.addresses[partition].clone();
         for (number, is_last) in [(0, false), (1, true)] {
             let (replaces, source, items) = (Replaces::Unfinished, Summary::default(), Vec::new());
-            let part = Restore { mark: 1, number, is_last, replaces, source, items };
+            let part = Restore {
+                mark: 1,
+                number,
+                is_last,
+                replaces,
+                source,
+                items,
+                provisional_ttls_ms: [].into(),
+            };
             let write = Write::Restore(Box::new(part));
             self.ask_system(&address, |cluster| cluster.identify(&write))?;
             self.wait(200)?;

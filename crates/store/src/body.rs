@@ -53,6 +53,11 @@ impl Body {
         is_restore(&self.0)
     }
 
+    /// The part of a restore that it holds, if it does.
+    pub fn restore(&self) -> Option<Restore> {
+        whole(self.0.strip_prefix(&[RESTORE])?).ok()
+    }
+
     /// The keys of its gets, in order.
     pub fn keys_read(&self) -> Vec<&[u8]> {
         let is_plain = self.0.starts_with(&PLAIN_PUT) || self.is_restore();

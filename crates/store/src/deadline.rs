@@ -44,17 +44,12 @@ impl Deadline {
 
     /// When expiry must look at it, which for a provisional deadline is as soon as it can.
     pub(crate) fn due_ms(self) -> u64 {
-        self.final_ms().unwrap_or(0)
+        if self.ttl_ms == NEVER { self.at_ms() } else { 0 }
     }
 
     /// What a provisional deadline becomes at the agreed time `now_ms`, or `None` if it was final.
     pub(crate) fn confirm(self, now_ms: u64) -> Option<Self> {
         Some(Self::new(now_ms.saturating_add(self.provisional_ttl_ms()?).max(self.at_ms()), None))
-    }
-
-    /// What a backup may keep. It has no room for a provisional deadline, and errs on the long side.
-    pub(crate) fn final_ms(self) -> Option<u64> {
-        (self.ttl_ms == NEVER).then_some(self.at_ms())
     }
 
     /// It takes one byte if there is no deadline.

@@ -1,5 +1,6 @@
 //! What can be asked of a partition.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -68,6 +69,8 @@ pub struct Restore {
     pub source: Summary,
     /// Their versions are ignored.
     pub items: Vec<Item>,
+    /// As in [`crate::Export`].
+    pub provisional_ttls_ms: BTreeMap<u32, u64>,
 }
 
 /// What a restore may take the place of. Each includes those before it.
@@ -88,6 +91,8 @@ pub struct Summary {
     pub version: Version,
     /// When the whole partition expires, in milliseconds since 1970.
     pub expires_at_ms: Option<u64>,
+    /// Its time to live, if that deadline is provisional.
+    pub provisional_ttl_ms: Option<u64>,
     /// The ID of every request that it has applied has a time in one of these few ranges.
     pub issue_times: Vec<Range<u64>>,
 }

@@ -252,7 +252,7 @@ func (x RestorePartitionRequest_Replaces) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RestorePartitionRequest_Replaces.Descriptor instead.
 func (RestorePartitionRequest_Replaces) EnumDescriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{30, 0}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{32, 0}
 }
 
 // One of these.
@@ -309,7 +309,7 @@ func (x RestorePartitionResponse_Outcome) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RestorePartitionResponse_Outcome.Descriptor instead.
 func (RestorePartitionResponse_Outcome) EnumDescriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{31, 0}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{33, 0}
 }
 
 // Asks for the topology.
@@ -2084,6 +2084,98 @@ func (x *ListPartitionsResponse) GetRegistries() []*ListPartitionsResponse_Entry
 	return nil
 }
 
+// Asks for the cluster's ID.
+type IdentifyClusterRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Any keyspace to which the caller has admin access.
+	Keyspace      string `protobuf:"bytes,1,opt,name=keyspace,proto3" json:"keyspace,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IdentifyClusterRequest) Reset() {
+	*x = IdentifyClusterRequest{}
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IdentifyClusterRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IdentifyClusterRequest) ProtoMessage() {}
+
+func (x *IdentifyClusterRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IdentifyClusterRequest.ProtoReflect.Descriptor instead.
+func (*IdentifyClusterRequest) Descriptor() ([]byte, []int) {
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *IdentifyClusterRequest) GetKeyspace() string {
+	if x != nil {
+		return x.Keyspace
+	}
+	return ""
+}
+
+// The cluster's ID, which never changes.
+type IdentifyClusterResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 16 hexadecimal digits.
+	Id            string `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IdentifyClusterResponse) Reset() {
+	*x = IdentifyClusterResponse{}
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IdentifyClusterResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IdentifyClusterResponse) ProtoMessage() {}
+
+func (x *IdentifyClusterResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IdentifyClusterResponse.ProtoReflect.Descriptor instead.
+func (*IdentifyClusterResponse) Descriptor() ([]byte, []int) {
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *IdentifyClusterResponse) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
 // What a backup keeps of a partition besides its keys.
 type PartitionSummary struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -2091,14 +2183,17 @@ type PartitionSummary struct {
 	// When the whole partition expires, in milliseconds since 1970.
 	ExpiresAtMs *uint64 `protobuf:"varint,2,opt,name=expires_at_ms,json=expiresAtMs,proto3,oneof" json:"expires_at_ms,omitempty"`
 	// The ID of every request that it has applied has a time in one of these. There are at most four.
-	IssueTimes    []*TimeRange `protobuf:"bytes,4,rep,name=issue_times,json=issueTimes,proto3" json:"issue_times,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IssueTimes []*TimeRange `protobuf:"bytes,4,rep,name=issue_times,json=issueTimes,proto3" json:"issue_times,omitempty"`
+	// If `expires_at_ms` was set without an agreed time: the time to live, which starts again once
+	// there is one.
+	ProvisionalTtlMs *uint64 `protobuf:"varint,5,opt,name=provisional_ttl_ms,json=provisionalTtlMs,proto3,oneof" json:"provisional_ttl_ms,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *PartitionSummary) Reset() {
 	*x = PartitionSummary{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[26]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2110,7 +2205,7 @@ func (x *PartitionSummary) String() string {
 func (*PartitionSummary) ProtoMessage() {}
 
 func (x *PartitionSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[26]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2123,7 +2218,7 @@ func (x *PartitionSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionSummary.ProtoReflect.Descriptor instead.
 func (*PartitionSummary) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{26}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *PartitionSummary) GetVersion() uint64 {
@@ -2147,6 +2242,13 @@ func (x *PartitionSummary) GetIssueTimes() []*TimeRange {
 	return nil
 }
 
+func (x *PartitionSummary) GetProvisionalTtlMs() uint64 {
+	if x != nil && x.ProvisionalTtlMs != nil {
+		return *x.ProvisionalTtlMs
+	}
+	return 0
+}
+
 // The times from the start up to but not including the end, in milliseconds since 1970.
 type TimeRange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2158,7 +2260,7 @@ type TimeRange struct {
 
 func (x *TimeRange) Reset() {
 	*x = TimeRange{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[27]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2170,7 +2272,7 @@ func (x *TimeRange) String() string {
 func (*TimeRange) ProtoMessage() {}
 
 func (x *TimeRange) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[27]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2183,7 +2285,7 @@ func (x *TimeRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimeRange.ProtoReflect.Descriptor instead.
 func (*TimeRange) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{27}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *TimeRange) GetStartMs() uint64 {
@@ -2215,7 +2317,7 @@ type ExportPartitionRequest struct {
 
 func (x *ExportPartitionRequest) Reset() {
 	*x = ExportPartitionRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[28]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2227,7 +2329,7 @@ func (x *ExportPartitionRequest) String() string {
 func (*ExportPartitionRequest) ProtoMessage() {}
 
 func (x *ExportPartitionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[28]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2240,7 +2342,7 @@ func (x *ExportPartitionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportPartitionRequest.ProtoReflect.Descriptor instead.
 func (*ExportPartitionRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{28}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ExportPartitionRequest) GetKeyspace() string {
@@ -2283,14 +2385,20 @@ type ExportPartitionResponse struct {
 	Site string `protobuf:"bytes,5,opt,name=site,proto3" json:"site,omitempty"`
 	Zone string `protobuf:"bytes,6,opt,name=zone,proto3" json:"zone,omitempty"`
 	// The site that it is pinned to.
-	Pinned        *string `protobuf:"bytes,7,opt,name=pinned,proto3,oneof" json:"pinned,omitempty"`
+	Pinned *string `protobuf:"bytes,7,opt,name=pinned,proto3,oneof" json:"pinned,omitempty"`
+	// The time to live of each item whose deadline is provisional, by its place in `items`.
+	ProvisionalTtlsMs map[uint32]uint64 `protobuf:"bytes,8,rep,name=provisional_ttls_ms,json=provisionalTtlsMs,proto3" json:"provisional_ttls_ms,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// If the leader has no agreed time: the time by which it sets deadlines.
+	GuessedMs *uint64 `protobuf:"varint,9,opt,name=guessed_ms,json=guessedMs,proto3,oneof" json:"guessed_ms,omitempty"`
+	// Which generation of its name the partition is.
+	Generation    uint32 `protobuf:"varint,10,opt,name=generation,proto3" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ExportPartitionResponse) Reset() {
 	*x = ExportPartitionResponse{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[29]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2302,7 +2410,7 @@ func (x *ExportPartitionResponse) String() string {
 func (*ExportPartitionResponse) ProtoMessage() {}
 
 func (x *ExportPartitionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[29]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2315,7 +2423,7 @@ func (x *ExportPartitionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportPartitionResponse.ProtoReflect.Descriptor instead.
 func (*ExportPartitionResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{29}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ExportPartitionResponse) GetSummary() *PartitionSummary {
@@ -2367,6 +2475,27 @@ func (x *ExportPartitionResponse) GetPinned() string {
 	return ""
 }
 
+func (x *ExportPartitionResponse) GetProvisionalTtlsMs() map[uint32]uint64 {
+	if x != nil {
+		return x.ProvisionalTtlsMs
+	}
+	return nil
+}
+
+func (x *ExportPartitionResponse) GetGuessedMs() uint64 {
+	if x != nil && x.GuessedMs != nil {
+		return *x.GuessedMs
+	}
+	return 0
+}
+
+func (x *ExportPartitionResponse) GetGeneration() uint32 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
 // One part of a restore. Repeating a part changes nothing.
 type RestorePartitionRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -2382,14 +2511,16 @@ type RestorePartitionRequest struct {
 	Replaces RestorePartitionRequest_Replaces `protobuf:"varint,7,opt,name=replaces,proto3,enum=edgeward.v1.RestorePartitionRequest_Replaces" json:"replaces,omitempty"`
 	Source   *PartitionSummary                `protobuf:"bytes,8,opt,name=source,proto3" json:"source,omitempty"`
 	// All get one new version, above the source's and the partition's own.
-	Items         []*Item `protobuf:"bytes,9,rep,name=items,proto3" json:"items,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Items []*Item `protobuf:"bytes,9,rep,name=items,proto3" json:"items,omitempty"`
+	// As in `ExportPartitionResponse`.
+	ProvisionalTtlsMs map[uint32]uint64 `protobuf:"bytes,10,rep,name=provisional_ttls_ms,json=provisionalTtlsMs,proto3" json:"provisional_ttls_ms,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *RestorePartitionRequest) Reset() {
 	*x = RestorePartitionRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[30]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2401,7 +2532,7 @@ func (x *RestorePartitionRequest) String() string {
 func (*RestorePartitionRequest) ProtoMessage() {}
 
 func (x *RestorePartitionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[30]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2414,7 +2545,7 @@ func (x *RestorePartitionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestorePartitionRequest.ProtoReflect.Descriptor instead.
 func (*RestorePartitionRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{30}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *RestorePartitionRequest) GetKeyspace() string {
@@ -2480,6 +2611,13 @@ func (x *RestorePartitionRequest) GetItems() []*Item {
 	return nil
 }
 
+func (x *RestorePartitionRequest) GetProvisionalTtlsMs() map[uint32]uint64 {
+	if x != nil {
+		return x.ProvisionalTtlsMs
+	}
+	return nil
+}
+
 // What came of one part.
 type RestorePartitionResponse struct {
 	state         protoimpl.MessageState           `protogen:"open.v1"`
@@ -2490,7 +2628,7 @@ type RestorePartitionResponse struct {
 
 func (x *RestorePartitionResponse) Reset() {
 	*x = RestorePartitionResponse{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[31]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2502,7 +2640,7 @@ func (x *RestorePartitionResponse) String() string {
 func (*RestorePartitionResponse) ProtoMessage() {}
 
 func (x *RestorePartitionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[31]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2515,7 +2653,7 @@ func (x *RestorePartitionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestorePartitionResponse.ProtoReflect.Descriptor instead.
 func (*RestorePartitionResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{31}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *RestorePartitionResponse) GetOutcome() RestorePartitionResponse_Outcome {
@@ -2537,7 +2675,7 @@ type InspectPartitionsRequest struct {
 
 func (x *InspectPartitionsRequest) Reset() {
 	*x = InspectPartitionsRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[32]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2549,7 +2687,7 @@ func (x *InspectPartitionsRequest) String() string {
 func (*InspectPartitionsRequest) ProtoMessage() {}
 
 func (x *InspectPartitionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[32]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2562,7 +2700,7 @@ func (x *InspectPartitionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectPartitionsRequest.ProtoReflect.Descriptor instead.
 func (*InspectPartitionsRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{32}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *InspectPartitionsRequest) GetKeyspace() string {
@@ -2594,7 +2732,7 @@ type InspectPartitionsResponse struct {
 
 func (x *InspectPartitionsResponse) Reset() {
 	*x = InspectPartitionsResponse{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[33]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2606,7 +2744,7 @@ func (x *InspectPartitionsResponse) String() string {
 func (*InspectPartitionsResponse) ProtoMessage() {}
 
 func (x *InspectPartitionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[33]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2619,7 +2757,7 @@ func (x *InspectPartitionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectPartitionsResponse.ProtoReflect.Descriptor instead.
 func (*InspectPartitionsResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{33}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *InspectPartitionsResponse) GetRecords() []*InspectPartitionsResponse_Record {
@@ -2657,7 +2795,7 @@ type FenceZoneRequest struct {
 
 func (x *FenceZoneRequest) Reset() {
 	*x = FenceZoneRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[34]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2669,7 +2807,7 @@ func (x *FenceZoneRequest) String() string {
 func (*FenceZoneRequest) ProtoMessage() {}
 
 func (x *FenceZoneRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[34]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2682,7 +2820,7 @@ func (x *FenceZoneRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FenceZoneRequest.ProtoReflect.Descriptor instead.
 func (*FenceZoneRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{34}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *FenceZoneRequest) GetKeyspace() string {
@@ -2717,7 +2855,7 @@ type FenceZoneResponse struct {
 
 func (x *FenceZoneResponse) Reset() {
 	*x = FenceZoneResponse{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[35]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2729,7 +2867,7 @@ func (x *FenceZoneResponse) String() string {
 func (*FenceZoneResponse) ProtoMessage() {}
 
 func (x *FenceZoneResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[35]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2742,7 +2880,7 @@ func (x *FenceZoneResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FenceZoneResponse.ProtoReflect.Descriptor instead.
 func (*FenceZoneResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{35}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *FenceZoneResponse) GetCatalogVersion() uint64 {
@@ -2767,7 +2905,7 @@ type WriteOffPartitionRequest struct {
 
 func (x *WriteOffPartitionRequest) Reset() {
 	*x = WriteOffPartitionRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[36]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2779,7 +2917,7 @@ func (x *WriteOffPartitionRequest) String() string {
 func (*WriteOffPartitionRequest) ProtoMessage() {}
 
 func (x *WriteOffPartitionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[36]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2792,7 +2930,7 @@ func (x *WriteOffPartitionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteOffPartitionRequest.ProtoReflect.Descriptor instead.
 func (*WriteOffPartitionRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{36}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *WriteOffPartitionRequest) GetKeyspace() string {
@@ -2834,7 +2972,7 @@ type WriteOffPartitionResponse struct {
 
 func (x *WriteOffPartitionResponse) Reset() {
 	*x = WriteOffPartitionResponse{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[37]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2846,7 +2984,7 @@ func (x *WriteOffPartitionResponse) String() string {
 func (*WriteOffPartitionResponse) ProtoMessage() {}
 
 func (x *WriteOffPartitionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[37]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2859,7 +2997,7 @@ func (x *WriteOffPartitionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteOffPartitionResponse.ProtoReflect.Descriptor instead.
 func (*WriteOffPartitionResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{37}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *WriteOffPartitionResponse) GetWrittenOff() bool {
@@ -2884,7 +3022,7 @@ type Topology_Zone struct {
 
 func (x *Topology_Zone) Reset() {
 	*x = Topology_Zone{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[38]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2896,7 +3034,7 @@ func (x *Topology_Zone) String() string {
 func (*Topology_Zone) ProtoMessage() {}
 
 func (x *Topology_Zone) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[38]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2952,7 +3090,7 @@ type Topology_Site struct {
 
 func (x *Topology_Site) Reset() {
 	*x = Topology_Site{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[39]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2964,7 +3102,7 @@ func (x *Topology_Site) String() string {
 func (*Topology_Site) ProtoMessage() {}
 
 func (x *Topology_Site) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[39]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3011,7 +3149,7 @@ type Topology_Node struct {
 
 func (x *Topology_Node) Reset() {
 	*x = Topology_Node{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[40]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3023,7 +3161,7 @@ func (x *Topology_Node) String() string {
 func (*Topology_Node) ProtoMessage() {}
 
 func (x *Topology_Node) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[40]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3078,7 +3216,7 @@ type NodeStatus_Peer struct {
 
 func (x *NodeStatus_Peer) Reset() {
 	*x = NodeStatus_Peer{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[41]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3090,7 +3228,7 @@ func (x *NodeStatus_Peer) String() string {
 func (*NodeStatus_Peer) ProtoMessage() {}
 
 func (x *NodeStatus_Peer) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[41]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3140,7 +3278,7 @@ type ListPartitionsResponse_Entry struct {
 
 func (x *ListPartitionsResponse_Entry) Reset() {
 	*x = ListPartitionsResponse_Entry{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[42]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3152,7 +3290,7 @@ func (x *ListPartitionsResponse_Entry) String() string {
 func (*ListPartitionsResponse_Entry) ProtoMessage() {}
 
 func (x *ListPartitionsResponse_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[42]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3226,7 +3364,7 @@ type InspectPartitionsResponse_Record struct {
 
 func (x *InspectPartitionsResponse_Record) Reset() {
 	*x = InspectPartitionsResponse_Record{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[43]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3238,7 +3376,7 @@ func (x *InspectPartitionsResponse_Record) String() string {
 func (*InspectPartitionsResponse_Record) ProtoMessage() {}
 
 func (x *InspectPartitionsResponse_Record) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[43]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3251,7 +3389,7 @@ func (x *InspectPartitionsResponse_Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectPartitionsResponse_Record.ProtoReflect.Descriptor instead.
 func (*InspectPartitionsResponse_Record) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{33, 0}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{35, 0}
 }
 
 func (x *InspectPartitionsResponse_Record) GetPartition() []byte {
@@ -3475,13 +3613,19 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"_lost_withB\r\n" +
 	"\v_ends_at_msB\x12\n" +
-	"\x10_next_page_token\"\xa6\x01\n" +
+	"\x10_next_page_token\"4\n" +
+	"\x16IdentifyClusterRequest\x12\x1a\n" +
+	"\bkeyspace\x18\x01 \x01(\tR\bkeyspace\")\n" +
+	"\x17IdentifyClusterResponse\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\"\xf0\x01\n" +
 	"\x10PartitionSummary\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12'\n" +
 	"\rexpires_at_ms\x18\x02 \x01(\x04H\x00R\vexpiresAtMs\x88\x01\x01\x127\n" +
 	"\vissue_times\x18\x04 \x03(\v2\x16.edgeward.v1.TimeRangeR\n" +
-	"issueTimesB\x10\n" +
-	"\x0e_expires_at_msJ\x04\b\x03\x10\x04\"=\n" +
+	"issueTimes\x121\n" +
+	"\x12provisional_ttl_ms\x18\x05 \x01(\x04H\x01R\x10provisionalTtlMs\x88\x01\x01B\x10\n" +
+	"\x0e_expires_at_msB\x15\n" +
+	"\x13_provisional_ttl_msJ\x04\b\x03\x10\x04\"=\n" +
 	"\tTimeRange\x12\x19\n" +
 	"\bstart_ms\x18\x01 \x01(\x04R\astartMs\x12\x15\n" +
 	"\x06end_ms\x18\x02 \x01(\x04R\x05endMs\"\x83\x01\n" +
@@ -3489,7 +3633,7 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\bkeyspace\x18\x01 \x01(\tR\bkeyspace\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\fR\tpartition\x12\x14\n" +
 	"\x05start\x18\x03 \x01(\fR\x05start\x12\x19\n" +
-	"\bown_copy\x18\x04 \x01(\bR\aownCopy\"\x87\x02\n" +
+	"\bown_copy\x18\x04 \x01(\bR\aownCopy\"\x8d\x04\n" +
 	"\x17ExportPartitionResponse\x127\n" +
 	"\asummary\x18\x01 \x01(\v2\x1d.edgeward.v1.PartitionSummaryR\asummary\x12\x18\n" +
 	"\adeleted\x18\x02 \x01(\bR\adeleted\x12'\n" +
@@ -3497,9 +3641,20 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\x04next\x18\x04 \x01(\fH\x00R\x04next\x88\x01\x01\x12\x12\n" +
 	"\x04site\x18\x05 \x01(\tR\x04site\x12\x12\n" +
 	"\x04zone\x18\x06 \x01(\tR\x04zone\x12\x1b\n" +
-	"\x06pinned\x18\a \x01(\tH\x01R\x06pinned\x88\x01\x01B\a\n" +
+	"\x06pinned\x18\a \x01(\tH\x01R\x06pinned\x88\x01\x01\x12k\n" +
+	"\x13provisional_ttls_ms\x18\b \x03(\v2;.edgeward.v1.ExportPartitionResponse.ProvisionalTtlsMsEntryR\x11provisionalTtlsMs\x12\"\n" +
+	"\n" +
+	"guessed_ms\x18\t \x01(\x04H\x02R\tguessedMs\x88\x01\x01\x12\x1e\n" +
+	"\n" +
+	"generation\x18\n" +
+	" \x01(\rR\n" +
+	"generation\x1aD\n" +
+	"\x16ProvisionalTtlsMsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B\a\n" +
 	"\x05_nextB\t\n" +
-	"\a_pinned\"\xa2\x03\n" +
+	"\a_pinnedB\r\n" +
+	"\v_guessed_ms\"\xd5\x04\n" +
 	"\x17RestorePartitionRequest\x12\x1a\n" +
 	"\bkeyspace\x18\x01 \x01(\tR\bkeyspace\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\fR\tpartition\x12\x12\n" +
@@ -3509,7 +3664,12 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\x04last\x18\x06 \x01(\bR\x04last\x12I\n" +
 	"\breplaces\x18\a \x01(\x0e2-.edgeward.v1.RestorePartitionRequest.ReplacesR\breplaces\x125\n" +
 	"\x06source\x18\b \x01(\v2\x1d.edgeward.v1.PartitionSummaryR\x06source\x12'\n" +
-	"\x05items\x18\t \x03(\v2\x11.edgeward.v1.ItemR\x05items\"N\n" +
+	"\x05items\x18\t \x03(\v2\x11.edgeward.v1.ItemR\x05items\x12k\n" +
+	"\x13provisional_ttls_ms\x18\n" +
+	" \x03(\v2;.edgeward.v1.RestorePartitionRequest.ProvisionalTtlsMsEntryR\x11provisionalTtlsMs\x1aD\n" +
+	"\x16ProvisionalTtlsMsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"N\n" +
 	"\bReplaces\x12\x17\n" +
 	"\x13REPLACES_UNFINISHED\x10\x00\x12\x12\n" +
 	"\x0eREPLACES_EMPTY\x10\x01\x12\x15\n" +
@@ -3558,7 +3718,7 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\vACCESS_READ\x10\x00\x12\x0f\n" +
 	"\vACCESS_EDIT\x10\x01\x12\x10\n" +
 	"\fACCESS_WRITE\x10\x02\x12\x10\n" +
-	"\fACCESS_ADMIN\x10\x032\xd3\v\n" +
+	"\fACCESS_ADMIN\x10\x032\xb1\f\n" +
 	"\aCluster\x12E\n" +
 	"\vGetTopology\x12\x1f.edgeward.v1.GetTopologyRequest\x1a\x15.edgeward.v1.Topology\x12C\n" +
 	"\tGetStatus\x12\x1d.edgeward.v1.GetStatusRequest\x1a\x17.edgeward.v1.NodeStatus\x12V\n" +
@@ -3573,6 +3733,7 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\x11ApplyTopologyFile\x12\x19.edgeward.v1.TopologyFile\x1a\x19.edgeward.v1.TopologyFile\x12K\n" +
 	"\fSetNodeState\x12 .edgeward.v1.SetNodeStateRequest\x1a\x19.edgeward.v1.TopologyFile\x12E\n" +
 	"\vGetReliance\x12\x1f.edgeward.v1.GetRelianceRequest\x1a\x15.edgeward.v1.Reliance\x12\\\n" +
+	"\x0fIdentifyCluster\x12#.edgeward.v1.IdentifyClusterRequest\x1a$.edgeward.v1.IdentifyClusterResponse\x12\\\n" +
 	"\x0fExportPartition\x12#.edgeward.v1.ExportPartitionRequest\x1a$.edgeward.v1.ExportPartitionResponse\x12_\n" +
 	"\x10RestorePartition\x12$.edgeward.v1.RestorePartitionRequest\x1a%.edgeward.v1.RestorePartitionResponse\x12b\n" +
 	"\x11InspectPartitions\x12%.edgeward.v1.InspectPartitionsRequest\x1a&.edgeward.v1.InspectPartitionsResponse\x12J\n" +
@@ -3592,7 +3753,7 @@ func file_edgeward_v1_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_edgeward_v1_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_edgeward_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
+var file_edgeward_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
 var file_edgeward_v1_cluster_proto_goTypes = []any{
 	(Access)(0),                              // 0: edgeward.v1.Access
 	(NodeStatus_Phase)(0),                    // 1: edgeward.v1.NodeStatus.Phase
@@ -3625,99 +3786,107 @@ var file_edgeward_v1_cluster_proto_goTypes = []any{
 	(*Reliance)(nil),                         // 28: edgeward.v1.Reliance
 	(*ListPartitionsRequest)(nil),            // 29: edgeward.v1.ListPartitionsRequest
 	(*ListPartitionsResponse)(nil),           // 30: edgeward.v1.ListPartitionsResponse
-	(*PartitionSummary)(nil),                 // 31: edgeward.v1.PartitionSummary
-	(*TimeRange)(nil),                        // 32: edgeward.v1.TimeRange
-	(*ExportPartitionRequest)(nil),           // 33: edgeward.v1.ExportPartitionRequest
-	(*ExportPartitionResponse)(nil),          // 34: edgeward.v1.ExportPartitionResponse
-	(*RestorePartitionRequest)(nil),          // 35: edgeward.v1.RestorePartitionRequest
-	(*RestorePartitionResponse)(nil),         // 36: edgeward.v1.RestorePartitionResponse
-	(*InspectPartitionsRequest)(nil),         // 37: edgeward.v1.InspectPartitionsRequest
-	(*InspectPartitionsResponse)(nil),        // 38: edgeward.v1.InspectPartitionsResponse
-	(*FenceZoneRequest)(nil),                 // 39: edgeward.v1.FenceZoneRequest
-	(*FenceZoneResponse)(nil),                // 40: edgeward.v1.FenceZoneResponse
-	(*WriteOffPartitionRequest)(nil),         // 41: edgeward.v1.WriteOffPartitionRequest
-	(*WriteOffPartitionResponse)(nil),        // 42: edgeward.v1.WriteOffPartitionResponse
-	(*Topology_Zone)(nil),                    // 43: edgeward.v1.Topology.Zone
-	(*Topology_Site)(nil),                    // 44: edgeward.v1.Topology.Site
-	(*Topology_Node)(nil),                    // 45: edgeward.v1.Topology.Node
-	(*NodeStatus_Peer)(nil),                  // 46: edgeward.v1.NodeStatus.Peer
-	(*ListPartitionsResponse_Entry)(nil),     // 47: edgeward.v1.ListPartitionsResponse.Entry
-	(*InspectPartitionsResponse_Record)(nil), // 48: edgeward.v1.InspectPartitionsResponse.Record
-	nil,                                      // 49: edgeward.v1.InspectPartitionsResponse.ZonesEntry
-	(*Item)(nil),                             // 50: edgeward.v1.Item
-	(*Ballot)(nil),                           // 51: edgeward.v1.Ballot
-	(*Intent)(nil),                           // 52: edgeward.v1.Intent
+	(*IdentifyClusterRequest)(nil),           // 31: edgeward.v1.IdentifyClusterRequest
+	(*IdentifyClusterResponse)(nil),          // 32: edgeward.v1.IdentifyClusterResponse
+	(*PartitionSummary)(nil),                 // 33: edgeward.v1.PartitionSummary
+	(*TimeRange)(nil),                        // 34: edgeward.v1.TimeRange
+	(*ExportPartitionRequest)(nil),           // 35: edgeward.v1.ExportPartitionRequest
+	(*ExportPartitionResponse)(nil),          // 36: edgeward.v1.ExportPartitionResponse
+	(*RestorePartitionRequest)(nil),          // 37: edgeward.v1.RestorePartitionRequest
+	(*RestorePartitionResponse)(nil),         // 38: edgeward.v1.RestorePartitionResponse
+	(*InspectPartitionsRequest)(nil),         // 39: edgeward.v1.InspectPartitionsRequest
+	(*InspectPartitionsResponse)(nil),        // 40: edgeward.v1.InspectPartitionsResponse
+	(*FenceZoneRequest)(nil),                 // 41: edgeward.v1.FenceZoneRequest
+	(*FenceZoneResponse)(nil),                // 42: edgeward.v1.FenceZoneResponse
+	(*WriteOffPartitionRequest)(nil),         // 43: edgeward.v1.WriteOffPartitionRequest
+	(*WriteOffPartitionResponse)(nil),        // 44: edgeward.v1.WriteOffPartitionResponse
+	(*Topology_Zone)(nil),                    // 45: edgeward.v1.Topology.Zone
+	(*Topology_Site)(nil),                    // 46: edgeward.v1.Topology.Site
+	(*Topology_Node)(nil),                    // 47: edgeward.v1.Topology.Node
+	(*NodeStatus_Peer)(nil),                  // 48: edgeward.v1.NodeStatus.Peer
+	(*ListPartitionsResponse_Entry)(nil),     // 49: edgeward.v1.ListPartitionsResponse.Entry
+	nil,                                      // 50: edgeward.v1.ExportPartitionResponse.ProvisionalTtlsMsEntry
+	nil,                                      // 51: edgeward.v1.RestorePartitionRequest.ProvisionalTtlsMsEntry
+	(*InspectPartitionsResponse_Record)(nil), // 52: edgeward.v1.InspectPartitionsResponse.Record
+	nil,                                      // 53: edgeward.v1.InspectPartitionsResponse.ZonesEntry
+	(*Item)(nil),                             // 54: edgeward.v1.Item
+	(*Ballot)(nil),                           // 55: edgeward.v1.Ballot
+	(*Intent)(nil),                           // 56: edgeward.v1.Intent
 }
 var file_edgeward_v1_cluster_proto_depIdxs = []int32{
-	43, // 0: edgeward.v1.Topology.zones:type_name -> edgeward.v1.Topology.Zone
+	45, // 0: edgeward.v1.Topology.zones:type_name -> edgeward.v1.Topology.Zone
 	9,  // 1: edgeward.v1.ListKeyspacesResponse.keyspaces:type_name -> edgeward.v1.Keyspace
 	0,  // 2: edgeward.v1.Rule.access:type_name -> edgeward.v1.Access
 	10, // 3: edgeward.v1.Grant.rules:type_name -> edgeward.v1.Rule
 	10, // 4: edgeward.v1.SigningKey.rules:type_name -> edgeward.v1.Rule
 	12, // 5: edgeward.v1.ListSigningKeysResponse.keys:type_name -> edgeward.v1.SigningKey
 	1,  // 6: edgeward.v1.NodeStatus.phase:type_name -> edgeward.v1.NodeStatus.Phase
-	46, // 7: edgeward.v1.NodeStatus.peers:type_name -> edgeward.v1.NodeStatus.Peer
+	48, // 7: edgeward.v1.NodeStatus.peers:type_name -> edgeward.v1.NodeStatus.Peer
 	20, // 8: edgeward.v1.NodeStatus.stats:type_name -> edgeward.v1.Stats
 	22, // 9: edgeward.v1.NodeStatus.totals:type_name -> edgeward.v1.Totals
 	23, // 10: edgeward.v1.NodeStatus.events:type_name -> edgeward.v1.EventCounts
 	21, // 11: edgeward.v1.Stats.stranded:type_name -> edgeward.v1.Stranded
 	2,  // 12: edgeward.v1.SetNodeStateRequest.state:type_name -> edgeward.v1.SetNodeStateRequest.State
-	47, // 13: edgeward.v1.ListPartitionsResponse.entries:type_name -> edgeward.v1.ListPartitionsResponse.Entry
-	47, // 14: edgeward.v1.ListPartitionsResponse.registries:type_name -> edgeward.v1.ListPartitionsResponse.Entry
-	32, // 15: edgeward.v1.PartitionSummary.issue_times:type_name -> edgeward.v1.TimeRange
-	31, // 16: edgeward.v1.ExportPartitionResponse.summary:type_name -> edgeward.v1.PartitionSummary
-	50, // 17: edgeward.v1.ExportPartitionResponse.items:type_name -> edgeward.v1.Item
-	3,  // 18: edgeward.v1.RestorePartitionRequest.replaces:type_name -> edgeward.v1.RestorePartitionRequest.Replaces
-	31, // 19: edgeward.v1.RestorePartitionRequest.source:type_name -> edgeward.v1.PartitionSummary
-	50, // 20: edgeward.v1.RestorePartitionRequest.items:type_name -> edgeward.v1.Item
-	4,  // 21: edgeward.v1.RestorePartitionResponse.outcome:type_name -> edgeward.v1.RestorePartitionResponse.Outcome
-	48, // 22: edgeward.v1.InspectPartitionsResponse.records:type_name -> edgeward.v1.InspectPartitionsResponse.Record
-	49, // 23: edgeward.v1.InspectPartitionsResponse.zones:type_name -> edgeward.v1.InspectPartitionsResponse.ZonesEntry
-	44, // 24: edgeward.v1.Topology.Zone.sites:type_name -> edgeward.v1.Topology.Site
-	45, // 25: edgeward.v1.Topology.Site.nodes:type_name -> edgeward.v1.Topology.Node
-	51, // 26: edgeward.v1.ListPartitionsResponse.Entry.floor:type_name -> edgeward.v1.Ballot
-	52, // 27: edgeward.v1.InspectPartitionsResponse.Record.live_intents:type_name -> edgeward.v1.Intent
-	5,  // 28: edgeward.v1.Cluster.GetTopology:input_type -> edgeward.v1.GetTopologyRequest
-	18, // 29: edgeward.v1.Cluster.GetStatus:input_type -> edgeward.v1.GetStatusRequest
-	7,  // 30: edgeward.v1.Cluster.ListKeyspaces:input_type -> edgeward.v1.ListKeyspacesRequest
-	9,  // 31: edgeward.v1.Cluster.CreateKeyspace:input_type -> edgeward.v1.Keyspace
-	29, // 32: edgeward.v1.Cluster.ListPartitions:input_type -> edgeward.v1.ListPartitionsRequest
-	13, // 33: edgeward.v1.Cluster.ListSigningKeys:input_type -> edgeward.v1.ListSigningKeysRequest
-	12, // 34: edgeward.v1.Cluster.AddSigningKey:input_type -> edgeward.v1.SigningKey
-	15, // 35: edgeward.v1.Cluster.RetireSigningKey:input_type -> edgeward.v1.RetireSigningKeyRequest
-	16, // 36: edgeward.v1.Cluster.RevokeToken:input_type -> edgeward.v1.RevokeTokenRequest
-	24, // 37: edgeward.v1.Cluster.GetTopologyFile:input_type -> edgeward.v1.GetTopologyFileRequest
-	25, // 38: edgeward.v1.Cluster.ApplyTopologyFile:input_type -> edgeward.v1.TopologyFile
-	26, // 39: edgeward.v1.Cluster.SetNodeState:input_type -> edgeward.v1.SetNodeStateRequest
-	27, // 40: edgeward.v1.Cluster.GetReliance:input_type -> edgeward.v1.GetRelianceRequest
-	33, // 41: edgeward.v1.Cluster.ExportPartition:input_type -> edgeward.v1.ExportPartitionRequest
-	35, // 42: edgeward.v1.Cluster.RestorePartition:input_type -> edgeward.v1.RestorePartitionRequest
-	37, // 43: edgeward.v1.Cluster.InspectPartitions:input_type -> edgeward.v1.InspectPartitionsRequest
-	39, // 44: edgeward.v1.Cluster.FenceZone:input_type -> edgeward.v1.FenceZoneRequest
-	41, // 45: edgeward.v1.Cluster.WriteOffPartition:input_type -> edgeward.v1.WriteOffPartitionRequest
-	6,  // 46: edgeward.v1.Cluster.GetTopology:output_type -> edgeward.v1.Topology
-	19, // 47: edgeward.v1.Cluster.GetStatus:output_type -> edgeward.v1.NodeStatus
-	8,  // 48: edgeward.v1.Cluster.ListKeyspaces:output_type -> edgeward.v1.ListKeyspacesResponse
-	9,  // 49: edgeward.v1.Cluster.CreateKeyspace:output_type -> edgeward.v1.Keyspace
-	30, // 50: edgeward.v1.Cluster.ListPartitions:output_type -> edgeward.v1.ListPartitionsResponse
-	14, // 51: edgeward.v1.Cluster.ListSigningKeys:output_type -> edgeward.v1.ListSigningKeysResponse
-	12, // 52: edgeward.v1.Cluster.AddSigningKey:output_type -> edgeward.v1.SigningKey
-	12, // 53: edgeward.v1.Cluster.RetireSigningKey:output_type -> edgeward.v1.SigningKey
-	17, // 54: edgeward.v1.Cluster.RevokeToken:output_type -> edgeward.v1.RevokeTokenResponse
-	25, // 55: edgeward.v1.Cluster.GetTopologyFile:output_type -> edgeward.v1.TopologyFile
-	25, // 56: edgeward.v1.Cluster.ApplyTopologyFile:output_type -> edgeward.v1.TopologyFile
-	25, // 57: edgeward.v1.Cluster.SetNodeState:output_type -> edgeward.v1.TopologyFile
-	28, // 58: edgeward.v1.Cluster.GetReliance:output_type -> edgeward.v1.Reliance
-	34, // 59: edgeward.v1.Cluster.ExportPartition:output_type -> edgeward.v1.ExportPartitionResponse
-	36, // 60: edgeward.v1.Cluster.RestorePartition:output_type -> edgeward.v1.RestorePartitionResponse
-	38, // 61: edgeward.v1.Cluster.InspectPartitions:output_type -> edgeward.v1.InspectPartitionsResponse
-	40, // 62: edgeward.v1.Cluster.FenceZone:output_type -> edgeward.v1.FenceZoneResponse
-	42, // 63: edgeward.v1.Cluster.WriteOffPartition:output_type -> edgeward.v1.WriteOffPartitionResponse
-	46, // [46:64] is the sub-list for method output_type
-	28, // [28:46] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	49, // 13: edgeward.v1.ListPartitionsResponse.entries:type_name -> edgeward.v1.ListPartitionsResponse.Entry
+	49, // 14: edgeward.v1.ListPartitionsResponse.registries:type_name -> edgeward.v1.ListPartitionsResponse.Entry
+	34, // 15: edgeward.v1.PartitionSummary.issue_times:type_name -> edgeward.v1.TimeRange
+	33, // 16: edgeward.v1.ExportPartitionResponse.summary:type_name -> edgeward.v1.PartitionSummary
+	54, // 17: edgeward.v1.ExportPartitionResponse.items:type_name -> edgeward.v1.Item
+	50, // 18: edgeward.v1.ExportPartitionResponse.provisional_ttls_ms:type_name -> edgeward.v1.ExportPartitionResponse.ProvisionalTtlsMsEntry
+	3,  // 19: edgeward.v1.RestorePartitionRequest.replaces:type_name -> edgeward.v1.RestorePartitionRequest.Replaces
+	33, // 20: edgeward.v1.RestorePartitionRequest.source:type_name -> edgeward.v1.PartitionSummary
+	54, // 21: edgeward.v1.RestorePartitionRequest.items:type_name -> edgeward.v1.Item
+	51, // 22: edgeward.v1.RestorePartitionRequest.provisional_ttls_ms:type_name -> edgeward.v1.RestorePartitionRequest.ProvisionalTtlsMsEntry
+	4,  // 23: edgeward.v1.RestorePartitionResponse.outcome:type_name -> edgeward.v1.RestorePartitionResponse.Outcome
+	52, // 24: edgeward.v1.InspectPartitionsResponse.records:type_name -> edgeward.v1.InspectPartitionsResponse.Record
+	53, // 25: edgeward.v1.InspectPartitionsResponse.zones:type_name -> edgeward.v1.InspectPartitionsResponse.ZonesEntry
+	46, // 26: edgeward.v1.Topology.Zone.sites:type_name -> edgeward.v1.Topology.Site
+	47, // 27: edgeward.v1.Topology.Site.nodes:type_name -> edgeward.v1.Topology.Node
+	55, // 28: edgeward.v1.ListPartitionsResponse.Entry.floor:type_name -> edgeward.v1.Ballot
+	56, // 29: edgeward.v1.InspectPartitionsResponse.Record.live_intents:type_name -> edgeward.v1.Intent
+	5,  // 30: edgeward.v1.Cluster.GetTopology:input_type -> edgeward.v1.GetTopologyRequest
+	18, // 31: edgeward.v1.Cluster.GetStatus:input_type -> edgeward.v1.GetStatusRequest
+	7,  // 32: edgeward.v1.Cluster.ListKeyspaces:input_type -> edgeward.v1.ListKeyspacesRequest
+	9,  // 33: edgeward.v1.Cluster.CreateKeyspace:input_type -> edgeward.v1.Keyspace
+	29, // 34: edgeward.v1.Cluster.ListPartitions:input_type -> edgeward.v1.ListPartitionsRequest
+	13, // 35: edgeward.v1.Cluster.ListSigningKeys:input_type -> edgeward.v1.ListSigningKeysRequest
+	12, // 36: edgeward.v1.Cluster.AddSigningKey:input_type -> edgeward.v1.SigningKey
+	15, // 37: edgeward.v1.Cluster.RetireSigningKey:input_type -> edgeward.v1.RetireSigningKeyRequest
+	16, // 38: edgeward.v1.Cluster.RevokeToken:input_type -> edgeward.v1.RevokeTokenRequest
+	24, // 39: edgeward.v1.Cluster.GetTopologyFile:input_type -> edgeward.v1.GetTopologyFileRequest
+	25, // 40: edgeward.v1.Cluster.ApplyTopologyFile:input_type -> edgeward.v1.TopologyFile
+	26, // 41: edgeward.v1.Cluster.SetNodeState:input_type -> edgeward.v1.SetNodeStateRequest
+	27, // 42: edgeward.v1.Cluster.GetReliance:input_type -> edgeward.v1.GetRelianceRequest
+	31, // 43: edgeward.v1.Cluster.IdentifyCluster:input_type -> edgeward.v1.IdentifyClusterRequest
+	35, // 44: edgeward.v1.Cluster.ExportPartition:input_type -> edgeward.v1.ExportPartitionRequest
+	37, // 45: edgeward.v1.Cluster.RestorePartition:input_type -> edgeward.v1.RestorePartitionRequest
+	39, // 46: edgeward.v1.Cluster.InspectPartitions:input_type -> edgeward.v1.InspectPartitionsRequest
+	41, // 47: edgeward.v1.Cluster.FenceZone:input_type -> edgeward.v1.FenceZoneRequest
+	43, // 48: edgeward.v1.Cluster.WriteOffPartition:input_type -> edgeward.v1.WriteOffPartitionRequest
+	6,  // 49: edgeward.v1.Cluster.GetTopology:output_type -> edgeward.v1.Topology
+	19, // 50: edgeward.v1.Cluster.GetStatus:output_type -> edgeward.v1.NodeStatus
+	8,  // 51: edgeward.v1.Cluster.ListKeyspaces:output_type -> edgeward.v1.ListKeyspacesResponse
+	9,  // 52: edgeward.v1.Cluster.CreateKeyspace:output_type -> edgeward.v1.Keyspace
+	30, // 53: edgeward.v1.Cluster.ListPartitions:output_type -> edgeward.v1.ListPartitionsResponse
+	14, // 54: edgeward.v1.Cluster.ListSigningKeys:output_type -> edgeward.v1.ListSigningKeysResponse
+	12, // 55: edgeward.v1.Cluster.AddSigningKey:output_type -> edgeward.v1.SigningKey
+	12, // 56: edgeward.v1.Cluster.RetireSigningKey:output_type -> edgeward.v1.SigningKey
+	17, // 57: edgeward.v1.Cluster.RevokeToken:output_type -> edgeward.v1.RevokeTokenResponse
+	25, // 58: edgeward.v1.Cluster.GetTopologyFile:output_type -> edgeward.v1.TopologyFile
+	25, // 59: edgeward.v1.Cluster.ApplyTopologyFile:output_type -> edgeward.v1.TopologyFile
+	25, // 60: edgeward.v1.Cluster.SetNodeState:output_type -> edgeward.v1.TopologyFile
+	28, // 61: edgeward.v1.Cluster.GetReliance:output_type -> edgeward.v1.Reliance
+	32, // 62: edgeward.v1.Cluster.IdentifyCluster:output_type -> edgeward.v1.IdentifyClusterResponse
+	36, // 63: edgeward.v1.Cluster.ExportPartition:output_type -> edgeward.v1.ExportPartitionResponse
+	38, // 64: edgeward.v1.Cluster.RestorePartition:output_type -> edgeward.v1.RestorePartitionResponse
+	40, // 65: edgeward.v1.Cluster.InspectPartitions:output_type -> edgeward.v1.InspectPartitionsResponse
+	42, // 66: edgeward.v1.Cluster.FenceZone:output_type -> edgeward.v1.FenceZoneResponse
+	44, // 67: edgeward.v1.Cluster.WriteOffPartition:output_type -> edgeward.v1.WriteOffPartitionResponse
+	49, // [49:68] is the sub-list for method output_type
+	30, // [30:49] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_edgeward_v1_cluster_proto_init() }
@@ -3729,17 +3898,17 @@ func file_edgeward_v1_cluster_proto_init() {
 	file_edgeward_v1_cluster_proto_msgTypes[7].OneofWrappers = []any{}
 	file_edgeward_v1_cluster_proto_msgTypes[23].OneofWrappers = []any{}
 	file_edgeward_v1_cluster_proto_msgTypes[25].OneofWrappers = []any{}
-	file_edgeward_v1_cluster_proto_msgTypes[26].OneofWrappers = []any{}
-	file_edgeward_v1_cluster_proto_msgTypes[29].OneofWrappers = []any{}
-	file_edgeward_v1_cluster_proto_msgTypes[42].OneofWrappers = []any{}
-	file_edgeward_v1_cluster_proto_msgTypes[43].OneofWrappers = []any{}
+	file_edgeward_v1_cluster_proto_msgTypes[28].OneofWrappers = []any{}
+	file_edgeward_v1_cluster_proto_msgTypes[31].OneofWrappers = []any{}
+	file_edgeward_v1_cluster_proto_msgTypes[44].OneofWrappers = []any{}
+	file_edgeward_v1_cluster_proto_msgTypes[47].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_edgeward_v1_cluster_proto_rawDesc), len(file_edgeward_v1_cluster_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   45,
+			NumMessages:   49,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

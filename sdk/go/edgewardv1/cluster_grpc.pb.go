@@ -36,6 +36,7 @@ const (
 	Cluster_ApplyTopologyFile_FullMethodName = "/edgeward.v1.Cluster/ApplyTopologyFile"
 	Cluster_SetNodeState_FullMethodName      = "/edgeward.v1.Cluster/SetNodeState"
 	Cluster_GetReliance_FullMethodName       = "/edgeward.v1.Cluster/GetReliance"
+	Cluster_IdentifyCluster_FullMethodName   = "/edgeward.v1.Cluster/IdentifyCluster"
 	Cluster_ExportPartition_FullMethodName   = "/edgeward.v1.Cluster/ExportPartition"
 	Cluster_RestorePartition_FullMethodName  = "/edgeward.v1.Cluster/RestorePartition"
 	Cluster_InspectPartitions_FullMethodName = "/edgeward.v1.Cluster/InspectPartitions"
@@ -77,6 +78,8 @@ type ClusterClient interface {
 	SetNodeState(ctx context.Context, in *SetNodeStateRequest, opts ...grpc.CallOption) (*TopologyFile, error)
 	// What still relies on some draining nodes, or on disks that nodes have set aside.
 	GetReliance(ctx context.Context, in *GetRelianceRequest, opts ...grpc.CallOption) (*Reliance, error)
+	// The random ID that tells this cluster from any other of the same name. The first call draws it.
+	IdentifyCluster(ctx context.Context, in *IdentifyClusterRequest, opts ...grpc.CallOption) (*IdentifyClusterResponse, error)
 	// One page of a partition. Unlike a scan, it does not draw the partition towards the caller.
 	ExportPartition(ctx context.Context, in *ExportPartitionRequest, opts ...grpc.CallOption) (*ExportPartitionResponse, error)
 	// Loads one part of a partition, which serves nobody from the first part to the last.
@@ -228,6 +231,16 @@ func (c *clusterClient) GetReliance(ctx context.Context, in *GetRelianceRequest,
 	return out, nil
 }
 
+func (c *clusterClient) IdentifyCluster(ctx context.Context, in *IdentifyClusterRequest, opts ...grpc.CallOption) (*IdentifyClusterResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(IdentifyClusterResponse)
+	err := c.cc.Invoke(ctx, Cluster_IdentifyCluster_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *clusterClient) ExportPartition(ctx context.Context, in *ExportPartitionRequest, opts ...grpc.CallOption) (*ExportPartitionResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ExportPartitionResponse)
@@ -312,6 +325,8 @@ type ClusterServer interface {
 	SetNodeState(context.Context, *SetNodeStateRequest) (*TopologyFile, error)
 	// What still relies on some draining nodes, or on disks that nodes have set aside.
 	GetReliance(context.Context, *GetRelianceRequest) (*Reliance, error)
+	// The random ID that tells this cluster from any other of the same name. The first call draws it.
+	IdentifyCluster(context.Context, *IdentifyClusterRequest) (*IdentifyClusterResponse, error)
 	// One page of a partition. Unlike a scan, it does not draw the partition towards the caller.
 	ExportPartition(context.Context, *ExportPartitionRequest) (*ExportPartitionResponse, error)
 	// Loads one part of a partition, which serves nobody from the first part to the last.
@@ -371,6 +386,9 @@ func (UnimplementedClusterServer) SetNodeState(context.Context, *SetNodeStateReq
 }
 func (UnimplementedClusterServer) GetReliance(context.Context, *GetRelianceRequest) (*Reliance, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetReliance not implemented")
+}
+func (UnimplementedClusterServer) IdentifyCluster(context.Context, *IdentifyClusterRequest) (*IdentifyClusterResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method IdentifyCluster not implemented")
 }
 func (UnimplementedClusterServer) ExportPartition(context.Context, *ExportPartitionRequest) (*ExportPartitionResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ExportPartition not implemented")
@@ -642,6 +660,24 @@ func _Cluster_GetReliance_Handler(srv interface{}, ctx context.Context, dec func
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Cluster_IdentifyCluster_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(IdentifyClusterRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClusterServer).IdentifyCluster(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Cluster_IdentifyCluster_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClusterServer).IdentifyCluster(ctx, req.(*IdentifyClusterRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Cluster_ExportPartition_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ExportPartitionRequest)
 	if err := dec(in); err != nil {
@@ -790,6 +826,10 @@ var Cluster_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetReliance",
 			Handler:    _Cluster_GetReliance_Handler,
+		},
+		{
+			MethodName: "IdentifyCluster",
+			Handler:    _Cluster_IdentifyCluster_Handler,
 		},
 		{
 			MethodName: "ExportPartition",

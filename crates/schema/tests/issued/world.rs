@@ -423,9 +423,22 @@ fn assert_restores_only() {
     static IS_CHECKED: LazyLock<()> = LazyLock::new(|| {
         let mut state = Descriptor::of(Place::Restored.floor()).first_state();
         assert_eq!(write(&mut state, NAME.id, put_of_gold()), Err(Rejection::Closed));
-        let source = Summary { version: Version(1), expires_at_ms: None, issue_times: Vec::new() };
+        let source = Summary {
+            version: Version(1),
+            expires_at_ms: None,
+            provisional_ttl_ms: None,
+            issue_times: Vec::new(),
+        };
         let (replaces, items) = (Replaces::Empty, Vec::new());
-        let part = Restore { mark: 1, number: 0, is_last: true, replaces, source, items };
+        let part = Restore {
+            mark: 1,
+            number: 0,
+            is_last: true,
+            replaces,
+            source,
+            items,
+            provisional_ttls_ms: [].into(),
+        };
         let body = Body::encode(&Write::Restore(Box::new(part))).unwrap();
         let restored = write(&mut state, RequestId::new(NOW_MS, 4), body).unwrap();
         assert!(restored.version > frozen_state().version());

@@ -10,7 +10,10 @@ use edgeward_paxos::{Ballot, Floor, Member, PartitionId};
 use edgeward_schema::creation::{Entry, Update, version_after_loss};
 use edgeward_schema::issued::IssuedName;
 use edgeward_schema::{Address, Answer, Descriptor, Failure, Operation, Request};
-use edgeward_store::{Body, Changes, Finding, Found, Item, Read, Rejection, Retention, Version};
+use edgeward_store::{
+    Body, Changes, Finding, Found, Item, Obstacle, Read, Rejection, Replaces, Restore, Retention,
+    Version,
+};
 use edgeward_topology::{NodeId, Topology};
 
 use super::directory;
@@ -92,7 +95,10 @@ pub(super) fn answer(
         {
             return Some(Err(Failure::Rejected(Rejection::RequestIdExpired)));
         }
-        Operation::Write { body, .. } if body.is_restore() => return None,
+        Operation::Write { body, .. } if let Some(part) = body.restore() => {
+            let obstacle = obstacle(&part, descriptor?.restore_mark?)?;
+            return Some(Err(Failure::Rejected(Rejection::NotRestored(obstacle))));
+        }
         _ if let Some(zone) = descriptor.and_then(|descriptor| descriptor.lost_with) => {
             let why = format!("it was lost with zone {zone}, and has yet to be restored");
             return Some(Err(Failure::Unavailable(why)));
@@ -125,4 +131,13 @@ pub(super) fn answer(
         Operation::Read(Read::Outcome(_) | Read::OutcomeFor(..)) => Finding::Outcome(None),
     };
     Some(Ok(Answer::Found(Found { version, finding })))
+}
+
+/// What keeps a restore from a name that has been restored before, under `mark`, and then deleted.
+fn obstacle(part: &Restore, mark: u64) -> Option<Obstacle> {
+    match part.replaces {
+        _ if part.mark == mark => Some(Obstacle::Done),
+        Replaces::Unfinished => Some(Obstacle::Occupied),
+        Replaces::Empty | Replaces::Anything => None,
+    }
 }

@@ -1,5 +1,7 @@
 //! The two stages in which a partition takes no requests: while it is restored, and once retired.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -36,6 +38,8 @@ pub struct Export {
     pub deleted: bool,
     /// In order.
     pub items: Vec<Item>,
+    /// The time to live of each item whose deadline is provisional, by its place in `items`.
+    pub provisional_ttls_ms: BTreeMap<u32, u64>,
     /// Where the next page begins, if there is more.
     pub next: Option<Bytes>,
 }
@@ -55,6 +59,18 @@ impl State {
         let mut state = Self::new(version, retention);
         state.contents.stage = Stage::Restoring;
         state
+    }
+
+    /// The same state, as if the restore with this mark had been the last to finish.
+    pub fn restored_by(mut self, mark: Option<u64>) -> Self {
+        self.contents.progress = mark.map(|mark| Progress { mark, parts: 1 }).unwrap_or_default();
+        self
+    }
+
+    /// The mark of the last restore, if there has been one.
+    pub fn restore_mark(&self) -> Option<u64> {
+        let Progress { mark, parts } = self.contents.progress;
+        (parts > 0).then_some(mark)
     }
 
     /// Whether it takes requests.
@@ -82,17 +98,20 @@ impl State {
         }
         let rest = KeyRange { start, end: None };
         let page = contents.keys.scan(rest, Direction::Ascending, MAX_SCAN_ITEMS, &mut pager)?;
-        let Finding::Items { mut items, next } = page else { unreachable!("a scan gives items") };
-        for item in items.iter_mut().filter(|item| item.expires_at_ms.is_some()) {
+        let Finding::Items { items, next } = page else { unreachable!("a scan gives items") };
+        let mut provisional_ttls_ms = BTreeMap::new();
+        for (at, item) in (0..).zip(&items).filter(|(_, item)| item.expires_at_ms.is_some()) {
             let deadline = contents.keys.record(&item.key, &mut pager)?.and_then(|it| it.deadline);
-            item.expires_at_ms = deadline.and_then(Deadline::final_ms);
+            let ttl_ms = deadline.and_then(Deadline::provisional_ttl_ms);
+            provisional_ttls_ms.extend(ttl_ms.map(|ttl_ms| (at, ttl_ms)));
         }
         let summary = Summary {
             version: contents.version,
-            expires_at_ms: contents.deadline.and_then(Deadline::final_ms),
+            expires_at_ms: contents.deadline.map(Deadline::at_ms),
+            provisional_ttl_ms: contents.deadline.and_then(Deadline::provisional_ttl_ms),
             issue_times: contents.retention.issue_times(),
         };
-        Ok(Ok(Export { summary, deleted: contents.deleted, items, next }))
+        Ok(Ok(Export { summary, deleted: contents.deleted, items, provisional_ttls_ms, next }))
     }
 }
 
@@ -158,14 +177,16 @@ impl Contents {
         if let Some(history) = self.history.take() {
             history.discard(pager.ledger);
         }
-        for Item { key, value, expires_at_ms, .. } in &part.items {
-            let deadline = expires_at_ms.map(|at_ms| Deadline::new(at_ms, None));
+        for (at, Item { key, value, expires_at_ms, .. }) in (0..).zip(&part.items) {
+            let ttl_ms = part.provisional_ttls_ms.get(&at).copied();
+            let deadline = expires_at_ms.map(|at_ms| Deadline::new(at_ms, ttl_ms));
             self.keys.put(key, Entry { value, version: self.version, deadline }, pager)?;
         }
         self.progress.parts += 1;
         if part.is_last {
             self.stage = Stage::Open;
-            self.deadline = part.source.expires_at_ms.map(|at_ms| Deadline::new(at_ms, None));
+            let Summary { expires_at_ms, provisional_ttl_ms, .. } = part.source;
+            self.deadline = expires_at_ms.map(|at_ms| Deadline::new(at_ms, provisional_ttl_ms));
             // The keys may show writes whose IDs are from clocks that were ahead, by any amount.
             for times in &part.source.issue_times {
                 self.retention.refuse(times.clone(), self.now_ms);

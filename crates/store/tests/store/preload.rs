@@ -128,11 +128,17 @@ fn the_parts_of_a_restore_find_their_leaves() {
             expires_at_ms: None,
         };
         let part = Restore {
+            provisional_ttls_ms: [].into(),
             mark: 1,
             number: number as u32,
             is_last: number == 3,
             replaces: Replaces::Anything,
-            source: Summary { version: Version(1), expires_at_ms: None, issue_times: vec![] },
+            source: Summary {
+                version: Version(1),
+                expires_at_ms: None,
+                provisional_ttl_ms: None,
+                issue_times: vec![],
+            },
             items: (0..50).map(item).collect(),
         };
         write_cold(&mut state, &mut pages, &Write::Restore(Box::new(part)));

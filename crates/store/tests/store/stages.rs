@@ -4,15 +4,27 @@ use edgeward_store::*;
 
 use crate::replica::*;
 
-const SOURCE: Summary =
-    Summary { version: Version(70), expires_at_ms: None, issue_times: Vec::new() };
+const SOURCE: Summary = Summary {
+    version: Version(70),
+    expires_at_ms: None,
+    provisional_ttl_ms: None,
+    issue_times: Vec::new(),
+};
 
 fn part(mark: u64, number: u32, is_last: bool, replaces: Replaces) -> Write {
     let key = text(&format!("{mark}/{number}"));
     let item =
         Item { key, value: vec![7; 40_000].into(), version: Version(1), expires_at_ms: None };
     let items = vec![item];
-    Write::Restore(Box::new(Restore { mark, number, is_last, replaces, source: SOURCE, items }))
+    Write::Restore(Box::new(Restore {
+        mark,
+        number,
+        is_last,
+        replaces,
+        source: SOURCE,
+        items,
+        provisional_ttls_ms: [].into(),
+    }))
 }
 
 fn obstacle(obstacle: Obstacle) -> Outcome {
@@ -23,7 +35,9 @@ fn restore_backup(original: &mut Replica, copy: &mut Replica) {
     let export = original.state.export(b"", &mut original.pages).expect("no page is damaged");
     let export = export.expect("it is open");
     let (source, items, replaces) = (export.summary, export.items, Replaces::Empty);
-    let part = Restore { mark: 1, number: 0, is_last: true, replaces, source, items };
+    let provisional_ttls_ms = export.provisional_ttls_ms;
+    let part =
+        Restore { mark: 1, number: 0, is_last: true, replaces, source, items, provisional_ttls_ms };
     copy.write(&Write::Restore(Box::new(part))).expect("the copy is empty");
 }
 
@@ -133,4 +147,23 @@ fn a_backup_takes_no_deadline_from_a_guessed_time() {
     restore_backup(&mut original, &mut copy);
     copy.tick(1);
     assert!(copy.value("a").is_some());
+}
+
+#[test]
+fn a_provisional_deadline_is_backed_up_and_runs_from_the_restore() {
+    let expiries = [actions_only([put_for("a", 1000)]), Write::ExpirePartition(Some(1000))];
+    for expiry in expiries {
+        let (mut original, mut copy) = (Replica::new(), Replica::new());
+        original.now_ms -= 600_000;
+        for write in [actions_only([put("a", "1")]), expiry] {
+            let id = original.next_id();
+            original.write_without_agreed_time(id, &write).unwrap();
+        }
+        restore_backup(&mut original, &mut copy);
+        copy.tick(1);
+        copy.tick(999);
+        assert!(copy.value("a").is_some());
+        copy.tick(1);
+        assert_eq!(copy.value("a"), None);
+    }
 }

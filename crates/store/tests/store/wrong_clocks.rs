@@ -35,7 +35,15 @@ impl Pair {
         let export = state.export(b"", pages).expect("no page is damaged").expect("it is open");
         let Export { summary: source, items, .. } = export;
         let (mark, replaces) = (id.0 as u64, Replaces::Anything);
-        let part = Restore { mark, number: 0, is_last: true, replaces, source, items };
+        let part = Restore {
+            mark,
+            number: 0,
+            is_last: true,
+            replaces,
+            source,
+            items,
+            provisional_ttls_ms: [].into(),
+        };
         _ = self.write(id, &Write::Restore(Box::new(part)), clock);
     }
 

@@ -77,7 +77,7 @@ impl Run for Export {
         drop(admin);
         file.as_file().sync_all().with_context(cannot_write)?;
         file.persist(&path).with_context(cannot_write)?;
-        report("Exported", copied, output)
+        report("Exported", &copied, output)
     }
 }
 
@@ -96,7 +96,7 @@ impl Run for Import {
         let copied = edgeward_backup::import(&admin, &self.keyspace, input).await;
         report(
             "Imported",
-            copied.context("the import is unfinished, and can be run again")?,
+            &copied.context("the import is unfinished, and can be run again")?,
             output,
         )
     }
@@ -113,13 +113,19 @@ fn open_checked(path: &Path) -> Result<(File, Option<u64>)> {
     Ok((file, size))
 }
 
-fn report(verb: &str, copied: Copied, output: &mut Output) -> Result<bool> {
+fn report(verb: &str, copied: &Copied, output: &mut Output) -> Result<bool> {
     match copied {
         _ if output.is_json => output.line(json!(copied))?,
-        Copied { keys, expired: 0 } => output.line(format!("{verb} {keys} keys."))?,
-        Copied { keys, expired } => {
+        Copied { keys, expired: 0, .. } => output.line(format!("{verb} {keys} keys."))?,
+        Copied { keys, expired, .. } => {
             output.line(format!("{verb} {keys} keys, and left out {expired} that had expired."))?;
         }
     }
-    Ok(true)
+    for name in &copied.left_out {
+        eprintln!(
+            "warning: {name} is left out. It has finished here, or else it is an issued name that only \
+             an admin can copy, from an export of another keyspace"
+        );
+    }
+    Ok(copied.left_out.is_empty())
 }

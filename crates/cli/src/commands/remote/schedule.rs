@@ -90,7 +90,8 @@ impl Schedule {
         options: &Options,
     ) -> Result<Duration> {
         let admin = self.pacing.connect_quietly(options).await?;
-        let mut series = Series::open(root, &admin.cluster(), keyspace).await?;
+        let cluster_id = admin.cluster_id(keyspace).await?;
+        let mut series = Series::open(root, &cluster_id, keyspace).await?;
         metrics.note(&series);
         if self.time_to_next(&series).is_zero() {
             let backup = series.extend(&admin, self.partial).await?;

@@ -9,6 +9,7 @@ use edgeward_client::{Client, Fate, Partition, Reason, RequestId, Transaction};
 use edgeward_topology::NodeId;
 use serde_json::json;
 
+use super::issued::{issue, refusal};
 use super::recorders::Recorders;
 use super::{printed, text};
 use crate::load::Load;
@@ -138,6 +139,58 @@ async fn a_restore_spares_live_data_shows_no_half_and_resumes() {
     assert_eq!(cluster.run(&format!("{overwrite} --label again"))["loaded"], 2);
     assert_eq!(text(&small, "gold").await.unwrap(), "1");
     recorders.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_restore_that_is_run_again_undoes_no_deletion_and_no_pin() {
+    let cluster = TestCluster::running(1, &[]);
+    cluster.run("keyspace create game --result-ttl 5s");
+    let client = cluster.client().await;
+    let [reborn, gone, unpinned] =
+        ["reborn", "gone", "unpinned"].map(|it| client.partition("game", it));
+    for partition in [&reborn, &gone, &unpinned] {
+        partition.put("gold", "100").await.unwrap();
+        partition.pin("z0-s1").await.unwrap();
+    }
+    let game = issue(&client, "game", HOUR).await;
+    let restore = format!("restore {} --overwrite", cluster.back_up("game", ""));
+    assert_eq!(cluster.run(&restore)["loaded"], 4);
+
+    unpinned.unpin().await.unwrap();
+    for partition in [&reborn, &gone, &game] {
+        // For a moment it refuses the IDs of a clock that is behind its own.
+        while partition
+            .delete_partition()
+            .await
+            .is_err_and(|it| it.reason() == Reason::RequestIdExpired)
+        {}
+    }
+    until("they retire", || cluster.run("ls game")["entries"].as_array().unwrap().len() == 1);
+    reborn.put("gold", "7").await.unwrap();
+    assert_eq!(cluster.run(&restore)["done_before"], 4);
+    assert_eq!([text(&reborn, "gold").await, text(&gone, "gold").await], [Some("7".into()), None]);
+    assert_eq!(refusal(&game).await, Reason::Finished);
+    assert_eq!(unpinned.locate().await.unwrap().pinned, None);
+    assert_eq!(cluster.run(&format!("{restore} --label again"))["loaded"], 4);
+    assert_eq!(text(&game, "gold").await.unwrap(), "1");
+}
+
+/// The backup was made by d9b77cb, the last commit to write format 2.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_backup_of_the_format_before_is_restored() {
+    let cluster = TestCluster::running(1, &[]);
+    let backup = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/processes/recovery/format-2");
+    assert_eq!(cluster.run(&format!("restore {backup}"))["loaded"], 3);
+    cluster.run("export local --to lines");
+    let lines = |path: &std::path::Path| {
+        let line = |text| {
+            let mut line: serde_json::Map<_, _> = serde_json::from_str(text).unwrap();
+            line.retain(|field, _| field != "exported_from" && field != "site");
+            line
+        };
+        fs::read_to_string(path).unwrap().lines().map(line).collect::<Vec<_>>()
+    };
+    assert_eq!(lines(&cluster.folder().join("lines")), lines(format!("{backup}.jsonl").as_ref()));
 }
 
 /// An S3 server that checks signatures, and keeps each object as a file.

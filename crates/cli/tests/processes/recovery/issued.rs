@@ -3,25 +3,25 @@
 use std::time::Duration;
 
 use edgeward_client::api::restore_partition_request::Replaces;
-use edgeward_client::api::{ListPartitionsRequest, RestorePartitionRequest};
+use edgeward_client::api::{GetRelianceRequest, ListPartitionsRequest, RestorePartitionRequest};
 use edgeward_client::{Client, Partition, Reason, RequestId, Transaction, TransferError};
 use serde_json::json;
 
 use super::text;
 use crate::support::{PATIENCE, TestCluster, until};
 
-const HOUR: Duration = Duration::from_secs(3600);
+pub(super) const HOUR: Duration = Duration::from_secs(3600);
 
-async fn issue(client: &Client, keyspace: &str, lifetime: Duration) -> Partition {
+pub(super) async fn issue(client: &Client, keyspace: &str, lifetime: Duration) -> Partition {
     let first = Transaction::new().put("gold", "1");
     client.issue(keyspace, lifetime, first).prefix("match").await.unwrap().partition
 }
 
-fn seen_by(client: &Client, partition: &Partition) -> Partition {
+pub(super) fn seen_by(client: &Client, partition: &Partition) -> Partition {
     client.partition(partition.keyspace(), partition.name().clone())
 }
 
-async fn refusal(partition: &Partition) -> Reason {
+pub(super) async fn refusal(partition: &Partition) -> Reason {
     partition.put("gold", "9").await.unwrap_err().reason()
 }
 
@@ -78,6 +78,21 @@ async fn no_reader_draws_a_registry_out_of_its_zone_and_no_restore_overwrites_it
     };
     api.restore_partition(empty).await.unwrap_err();
     assert_eq!(text(&seen_by(&away, &game), "gold").await.unwrap(), "1");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_drain_elsewhere_does_not_draw_a_registry_out_of_its_zone() {
+    let cluster = TestCluster::running(3, &[]);
+    let (home, away) = (cluster.client().await, cluster.client_at("z2-s0").await);
+    issue(&away, "local", HOUR).await;
+    let mut api = home.cluster(Some(0)).await.unwrap();
+    // This is the survey that a drain repeats, and it reads every registry.
+    let survey = GetRelianceRequest { nodes: vec![1], past_disks: true };
+    for _ in 0..40 {
+        api.get_reliance(survey.clone()).await.ok();
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+    assert_eq!(home.partition("local", "~issued~z2").locate().await.unwrap().zone, "z2");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -3,12 +3,14 @@
 use std::fs;
 use std::time::Duration;
 
+use edgeward_client::Reason;
 use edgeward_local::loopback_addresses;
 use edgeward_topology::TopologyFile;
 use serde_json::{Value as Json, json};
 
-use super::text;
-use crate::support::TestCluster;
+use super::issued::{HOUR, issue, refusal};
+use super::{printed, text};
+use crate::support::{TestCluster, until};
 
 fn read_lines(cluster: &TestCluster, file: &str) -> Vec<Json> {
     let text = fs::read_to_string(cluster.folder().join(file)).unwrap();
@@ -94,4 +96,68 @@ async fn a_listing_of_several_pages_has_every_name_once_and_in_order() {
     let listed = cluster.run("ls local");
     let listed = listed["entries"].as_array().unwrap().iter().map(|it| &it["partition"]);
     assert_eq!(json!(listed.collect::<Vec<_>>()), json!(names));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_import_forces_no_expiry_or_pin_on_a_partition_that_has_keys() {
+    let cluster = TestCluster::running(1, &[]);
+    let client = cluster.client().await;
+    let mut lines = String::new();
+    for (name, at_ms) in [("past", 1_u64), ("future", 1 << 45)] {
+        client.partition("local", name).put("sword", "sharp").await.unwrap();
+        let own = json!({ "partition": name, "pinned": "z0-s2", "expires_at_ms": at_ms });
+        lines += &format!("{own}\n{}\n", json!({ "partition": name, "key": "gold", "value": "1" }));
+    }
+    fs::write(cluster.folder().join("old"), lines).unwrap();
+    assert_eq!(cluster.run("import local old"), json!({ "keys": 1, "expired": 1 }));
+    cluster.run("export local --to now");
+    let now = read_lines(&cluster, "now");
+    assert!(
+        now.iter().all(|it| it["pinned"].is_null() && it["expires_at_ms"].is_null()),
+        "{now:?}"
+    );
+    assert!(now.iter().filter_map(|it| it["key"].as_str()).eq(["gold", "sword", "sword"]));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn matches_are_copied_to_another_keyspace_and_no_import_revives_one() {
+    let cluster = TestCluster::running(1, &[]);
+    let client = cluster.client().await;
+    for keyspace in ["game", "copy"] {
+        cluster.run(&format!("keyspace create {keyspace} --result-ttl 5s"));
+    }
+    let game = issue(&client, "game", HOUR).await;
+    client.partition("game", "zed").put("gold", "2").await.unwrap();
+    cluster.run("export game --to lines");
+    assert_eq!(cluster.run("import copy lines")["keys"], 2);
+    let copy = client.partition("copy", game.name().clone());
+    assert_eq!(text(&copy, "gold").await.unwrap(), "1");
+
+    tokio::try_join!(game.delete_partition(), copy.delete_partition()).unwrap();
+    let name = str::from_utf8(game.name()).unwrap();
+    for (keyspace, partition) in [("game", &game), ("copy", &copy)] {
+        for has_retired in [false, true] {
+            until("it retires", || {
+                !has_retired
+                    || cluster.run(&format!("ls {keyspace}"))["entries"].as_array().unwrap().len()
+                        == 1
+            });
+            let import = cluster.operator(&format!("import {keyspace} lines")).output().unwrap();
+            assert_eq!(printed(&import, 3), json!({ "keys": 1, "expired": 0, "left_out": [name] }));
+            assert_eq!(refusal(partition).await, Reason::Finished);
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_export_passes_over_a_match_that_has_ended_since_it_was_listed() {
+    let cluster = TestCluster::running(1, &[]);
+    cluster.run("keyspace create game --result-ttl 5s");
+    let game = issue(&cluster.client().await, "game", HOUR).await;
+    game.delete_partition().await.unwrap();
+    until("it retires", || cluster.run("ls game")["entries"] == json!([]));
+    cluster.run("put game/zed gold 1");
+    let name = str::from_utf8(game.name()).unwrap();
+    let export = format!("export game --partition {name} --partition zed --to lines");
+    assert_eq!(cluster.run(&export)["keys"], 1);
 }

@@ -2,6 +2,7 @@
 
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::TcpStream;
+use std::path::Path;
 use std::process::Stdio;
 
 use crate::deploy::words_starting;
@@ -45,4 +46,33 @@ fn a_schedule_prunes_its_own_backups_and_reports_the_keyspace_that_has_none() {
         listed["backups"].as_array().unwrap().iter().filter(|it| it["state"] == "complete");
     assert!(complete.count() >= 3, "{listed}");
     cluster.run(&format!("backup verify {by_hand}"));
+}
+
+/// Runs a schedule until it has taken `count` backups.
+fn take_scheduled(cluster: &TestCluster, vault: &Path, count: usize) {
+    let words = "backup schedule local --every 1s --keep 1 --metrics 127.0.0.1:0";
+    let child =
+        cluster.operator(words).arg("--to").arg(vault).stderr(Stdio::piped()).spawn().unwrap();
+    let mut schedule = scopeguard::guard(child, |mut it| drop((it.kill(), it.wait())));
+    let log = BufReader::new(schedule.stderr.take().unwrap()).lines().map(Result::unwrap);
+    assert!(log.take(100).filter(|line| line.starts_with("Took")).nth(count - 1).is_some());
+}
+
+#[test]
+fn a_schedule_spares_the_backups_of_another_cluster_of_the_same_name() {
+    let [lost, new] = [(); 2].map(|()| TestCluster::running(1, &[]));
+    lost.run("put local/ada gold 1");
+    let vault = lost.folder().join("vault");
+    take_scheduled(&lost, &vault, 1);
+    let complete = || {
+        let listed = lost.run("backup list vault");
+        let all = listed["backups"].as_array().unwrap().iter();
+        let complete = all.filter(|it| it["state"] == "complete");
+        complete.map(|it| it["backup"].as_str().unwrap().to_owned()).collect::<Vec<_>>()
+    };
+    let theirs = complete();
+    take_scheduled(&new, &vault, 3);
+    assert!(theirs.iter().all(|it| complete().contains(it)), "{theirs:?}: {:?}", complete());
+    let restore = format!("lost list z0 --from {}", lost.folder().join(&theirs[0]).display());
+    new.refused(&restore, "a backup of another cluster");
 }

@@ -156,6 +156,13 @@ impl Cluster for Service {
         Ok(Response::new(Recovery::of(&request)?.list(request.into_inner()).await?))
     }
 
+    async fn identify_cluster(
+        &self,
+        request: Request<api::IdentifyClusterRequest>,
+    ) -> Answer<api::IdentifyClusterResponse> {
+        Ok(Response::new(Recovery::of(&request)?.identify(request.into_inner()).await?))
+    }
+
     async fn export_partition(
         &self,
         request: Request<api::ExportPartitionRequest>,

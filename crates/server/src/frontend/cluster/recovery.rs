@@ -30,6 +30,8 @@ use crate::frontend::caller::Caller;
 use crate::frontend::{answers, data, requests};
 
 const MAX_INSPECTED: usize = 1000;
+/// Among the catalog's extras. The topology's own ID is the same for all clusters of one file.
+const CLUSTER_ID: &str = "cluster-id";
 
 pub(super) struct Recovery {
     caller: Arc<Caller>,
@@ -102,6 +104,25 @@ impl Recovery {
         Ok(api::ListPartitionsResponse { entries, next_page_token, open_fences, registries })
     }
 
+    pub(super) async fn identify(
+        self,
+        request: api::IdentifyClusterRequest,
+    ) -> Result<api::IdentifyClusterResponse, Error> {
+        self.admit(&request.keyspace, None).await?;
+        let id = match self.catalog.extras.get(CLUSTER_ID) {
+            Some(id) => id.clone(),
+            None => {
+                let draw = |catalog: &mut Catalog| {
+                    let id = || format!("{:016x}", rand::random::<u64>()).into();
+                    catalog.extras.entry(CLUSTER_ID.into()).or_insert_with(id);
+                    Ok(())
+                };
+                change_catalog(&self.caller, self.timeout, draw).await?.extras[CLUSTER_ID].clone()
+            }
+        };
+        Ok(api::IdentifyClusterResponse { id: String::from_utf8_lossy(&id).into() })
+    }
+
     pub(super) async fn export(
         self,
         request: api::ExportPartitionRequest,
@@ -113,17 +134,25 @@ impl Recovery {
         let leader = response.leader.unwrap_or(self.caller.handle.me());
         let Answer::Exported(exported) = answer(response)? else { unreachable!("it exported") };
         let (page, (site, zone)) = (exported.page, answers::place(leader, self.topology()));
-        let Summary { version, expires_at_ms, issue_times } = page.summary;
+        let Summary { version, expires_at_ms, provisional_ttl_ms, issue_times } = page.summary;
         let range = |it: Range<u64>| api::TimeRange { start_ms: it.start, end_ms: it.end };
         let issue_times = issue_times.into_iter().map(range).collect();
         Ok(api::ExportPartitionResponse {
-            summary: Some(api::PartitionSummary { version: version.0, expires_at_ms, issue_times }),
+            summary: Some(api::PartitionSummary {
+                version: version.0,
+                expires_at_ms,
+                provisional_ttl_ms,
+                issue_times,
+            }),
             deleted: page.deleted,
             items: page.items.into_iter().map(answers::item).collect(),
             next: page.next,
             site,
             zone,
             pinned: exported.pinned,
+            provisional_ttls_ms: page.provisional_ttls_ms.into_iter().collect(),
+            guessed_ms: exported.guessed_ms,
+            generation: exported.generation,
         })
     }
 
@@ -337,9 +366,11 @@ fn part(request: api::RestorePartitionRequest) -> Restore {
         Allowed::Anything => Replaces::Anything,
     };
     let api::RestorePartitionRequest { mark, number, last, source, items, .. } = request;
-    let api::PartitionSummary { version, expires_at_ms, issue_times } = source.unwrap_or_default();
+    let api::PartitionSummary { version, expires_at_ms, provisional_ttl_ms, issue_times } =
+        source.unwrap_or_default();
     let issue_times = issue_times.iter().map(|it| it.start_ms..it.end_ms).collect();
-    let source = Summary { version: Version(version), expires_at_ms, issue_times };
+    let source =
+        Summary { version: Version(version), expires_at_ms, provisional_ttl_ms, issue_times };
     let item = |api::Item { key, value, version, expires_at_ms }| Item {
         key,
         value,
@@ -347,5 +378,6 @@ fn part(request: api::RestorePartitionRequest) -> Restore {
         expires_at_ms,
     };
     let items = items.into_iter().map(item).collect();
-    Restore { mark, number, is_last: last, replaces, source, items }
+    let provisional_ttls_ms = request.provisional_ttls_ms.into_iter().collect();
+    Restore { mark, number, is_last: last, replaces, source, items, provisional_ttls_ms }
 }
