@@ -143,6 +143,10 @@ How each bug showed, what caused it, the fix, its test and its cost.
 
 Partitions that stopped serving although their disks were there.
 
+- [An intent that never led](unused-intents.md) blocked every election.
+- [Replication hung after one lost frame](replication-hangs.md), in three ways.
+- [A retried birth](retried-births.md) was acknowledged on a group that named a dead disk.
+
 ## Bugs: answers
 
 Writes that applied twice, and answers that were false.

@@ -81,8 +81,8 @@ pub(crate) fn inspect(core: &mut Core, env: &mut Env) -> Option<Box<Inspection>>
 }
 
 fn live_intents(core: &Core) -> Vec<IntentView> {
-    let (floor, above) = (core.intents().floor(), core.intents().above());
-    let above = above.iter().map(|intent| intent_view(intent.highest, &intent.configuration));
+    let (floor, above) = (core.intents().floor(), core.intents().standing());
+    let above = above.map(|intent| intent_view(intent.highest, &intent.configuration));
     let mut all: Vec<_> = above.chain([intent_view(floor.ballot, &floor.configuration)]).collect();
     all.sort_by_key(|intent| intent.ballot);
     all

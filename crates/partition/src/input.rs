@@ -32,6 +32,9 @@ pub enum Input<'a> {
     /// Messages to or from these peers were lost. The partition repeats what they have not answered,
     /// and appends [`crate::Effect::AwaitsAnswers`] again if it still waits for any peer.
     Lost(&'a [NodeId]),
+    /// It was waiting for answers, and about a second has passed. It repeats whatever has made no
+    /// progress, and appends [`crate::Effect::AwaitsAnswers`] again if it still waits.
+    Reminder,
     /// Pages that it asked for have been read.
     PagesRead,
     /// The outbox has released the head of a snapshot for this member.

@@ -34,6 +34,13 @@ pub enum Mistake {
     JoiningSentRound,
     /// An acceptor answers a cohort in bulk, although it knows an intent that the candidate may not.
     CohortHidingIntents,
+    /// An intent is withdrawn because its leader has voted, although that has accepted in it.
+    WithdrawingOnLeadersVote,
+    /// A candidacy is withdrawn although the voters had promised it.
+    WithdrawingDespitePromises,
+    /// A candidacy is withdrawn on the word of the floor's members, although it may have been elected
+    /// on a later floor.
+    WithdrawingOnFloorAlone,
     /// A router tells a request that its partition is absent, although the request arrived after the
     /// directory was asked. The `shard` crate makes this one.
     JoiningSentLookup,
@@ -45,7 +52,7 @@ pub enum Mistake {
 }
 
 impl Mistake {
-    /// Those that a replica makes, which this crate's tests must catch.
+    /// Those that this crate's walks must catch. The wrong withdrawals each have a model instead.
     pub const OF_REPLICAS: [Self; 15] = [
         Self::NotExpanding,
         Self::CollectingAtFirstAccept,

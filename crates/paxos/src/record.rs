@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Ballot, Chosen, Intents, Slot, Values};
+use crate::{Ballot, Chosen, Intents, Member, Slot, Values};
 
 /// One change to an acceptor. Replaying a partition's records in order rebuilds it.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -20,4 +20,6 @@ pub enum Record {
     Installed { ballot: Ballot, chosen: Chosen, image: Bytes },
     /// All slots were dropped.
     Dropped,
+    /// This member, the acceptor itself, forgot the candidacies in which it never came to lead.
+    GaveUp(Member),
 }

@@ -10,11 +10,13 @@
 //!    leader that finds the state frozen writes that tombstone, and all of them write the same one.
 //! 3. **Its zone is fenced.** A partition that was written off with its zone got no warning. So each
 //!    leader there has the directory vouch for its generation before it serves again.
+//!
+//! A new partition also waits until it has replaced the disks that its first floor has lost.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use edgeward_cluster::{Instant, Placer, View, ms, registrars};
+use edgeward_cluster::{Instant, Placer, View, is_lost, ms, registrars};
 use edgeward_paxos::{Ballot, Configuration, Member, Slot};
 use edgeward_schema::creation::Confirmation;
 use edgeward_schema::{Answer, Failure, Fence, SYSTEM_KEYSPACE};
@@ -39,6 +41,8 @@ pub(super) struct Generation {
     confirmation: Confirmation,
     /// Whether a majority of every data group elected this leader, and so knows of the partition.
     has_data_voters: bool,
+    /// Whether it is an issued name that has yet to serve, and has lost disks to replace first.
+    is_born_short: bool,
     /// As of the last slot that was applied.
     stage: Stage,
     /// The catalog version of the last fence after which the directory still named this generation.
@@ -54,11 +58,14 @@ pub(super) struct Generation {
 
 impl Generation {
     pub(super) fn new(core: &Core) -> Self {
+        let confirmation = Confirmation::new(core.intents().floor());
+        let is_system = core.descriptor().keyspace == SYSTEM_KEYSPACE;
         Self {
             number: core.leader().ballot().generation,
             members: core.leader().configuration().clone(),
-            is_system: core.descriptor().keyspace == SYSTEM_KEYSPACE,
-            confirmation: Confirmation::new(core.intents().floor()),
+            is_system,
+            confirmation,
+            is_born_short: confirmation.is_known() && !is_system,
             has_data_voters: false,
             stage: Stage::default(),
             vouched: 0,
@@ -83,6 +90,7 @@ impl Generation {
         let leader = core.leader();
         (self.number, self.members) = (leader.ballot().generation, leader.configuration().clone());
         self.confirmation.on_inherited(leader.inherited());
+        self.is_born_short &= leader.inherited() == Slot(0) && is_short(core, view);
         self.has_data_voters = voters
             .is_some_and(|voters| self.members.is_replication_quorum(|it| voters.contains(&it)));
         if let Some(voters) = voters {
@@ -105,6 +113,12 @@ impl Generation {
         self.confirmation.is_known()
     }
 
+    /// Whether it has yet to serve, and a commit or a floor may be all that it waits for.
+    #[inline]
+    pub(super) fn is_unborn(&self) -> bool {
+        !self.is_confirmed() || self.is_born_short
+    }
+
     pub(super) fn stage(&self) -> Stage {
         self.stage
     }
@@ -116,7 +130,7 @@ impl Generation {
     /// Whether the leader must not serve until the directory has answered.
     #[inline]
     pub(super) fn is_in_doubt(&self, core: &Core, view: View) -> bool {
-        self.stage == Stage::Retired || !self.is_confirmed() || self.fence(core, view).is_some()
+        self.stage == Stage::Retired || self.is_unborn() || self.fence(core, view).is_some()
     }
 
     /// Whether `transferee` would serve a generation that may have been replaced.
@@ -205,6 +219,7 @@ impl Generation {
     pub(super) fn resolve_doubt(&mut self, core: &mut Core, env: &mut Env) {
         let (view, now) = (env.view(), env.now());
         let fence = self.fence(core, view);
+        self.is_born_short = self.is_born_short && is_short(core, view);
         if fence.is_none() && self.wants_floor(view) && core.leader().has_stopped_collecting() {
             core.replica_mut().resume_collecting(env.outbox());
             core.take_output(false, env);
@@ -216,7 +231,7 @@ impl Generation {
             _ if self.stage == Stage::Retired => DirectoryTask::PutTombstone,
             Some(fence) if fence.is_settled => DirectoryTask::Vouch(fence.catalog_version),
             None if self.may_confirm(core, view) => DirectoryTask::Publish,
-            None if !self.is_confirmed() => return,
+            None if self.is_unborn() => return,
             // Behind a fence that is not settled, entries are still being written off, so the
             // directory's answer would prove nothing. The requests are refused when they come back.
             Some(_) | None => return env.reroute(std::mem::take(&mut self.held)),
@@ -249,20 +264,15 @@ impl Generation {
 
     /// Even with collection switched off, it takes a floor to confirm a repaired creation.
     fn wants_floor(&self, view: View) -> bool {
-        view.settings().collect || !self.is_confirmed()
+        view.settings().collect || self.is_unborn()
     }
 
-    /// No node counts an abandoned creation as short of replicas, so it may have lost any number of
-    /// disks unnoticed. It replaces them first, or its writes would survive less than was promised.
+    /// Only data members campaign, so each data group must know of the partition before it can no
+    /// longer be cancelled.
     fn may_confirm(&self, core: &Core, view: View) -> bool {
-        let (keyspace, present) = (|| core.descriptor().keyspace, core.leader().configuration());
-        // Only data members campaign, so each data group must know of the partition before it can no
-        // longer be cancelled. Until a repair has been collected, an election still needs the lost disks.
         !self.is_confirmed()
             && (self.has_data_voters || core.leader().has_collected())
-            && *present == core.intents().floor().configuration
-            && !Placer::new(view, core.id(), keyspace(), Some(present))
-                .is_ok_and(|it| it.mend().is_some())
+            && !is_short(core, view)
     }
 
     /// The latest fence that concerns the partition, unless it has been vouched for since.
@@ -277,6 +287,19 @@ impl Generation {
         let fences = view.catalog().fences.iter().filter(concerns);
         fences.max_by_key(|fence| (!fence.is_settled, fence.catalog_version))
     }
+}
+
+/// No node counts an abandoned creation as short of replicas, so it may have lost any number of disks
+/// unnoticed. It replaces them first, or its writes would survive less than was promised. Until that
+/// repair has been collected, an election still needs the lost disks.
+fn is_short(core: &Core, view: View) -> bool {
+    let present = core.leader().configuration();
+    let can_replace = || {
+        Placer::new(view, core.id(), core.descriptor().keyspace, Some(present))
+            .is_ok_and(|placer| placer.can_replace_lost_member())
+    };
+    *present != core.intents().floor().configuration
+        || present.members().iter().any(|member| is_lost(*member, view)) && can_replace()
 }
 
 pub(super) fn being_restored() -> Failure {

@@ -67,7 +67,10 @@ impl Leader {
         }
         let intents = acceptor.intents();
         let mut leftovers = intents.floor().leftovers.clone();
-        for member in members_of(intents.below(self.ballot)) {
+        // The members of a withdrawn intent may have been caught up for it.
+        let passed = intents.above().iter().filter(|it| it.lowest < self.ballot);
+        let passed = passed.map(|it| &it.configuration).chain([&intents.floor().configuration]);
+        for member in members_of(passed) {
             if !leftovers.contains(&member) {
                 leftovers.push(member);
             }

@@ -4,12 +4,14 @@ mod collection;
 mod handoff;
 mod reads;
 mod replication;
+mod stall;
 
 use std::collections::VecDeque;
 
 use edgeward_prefetch::{self as prefetch, Step};
 
 pub(crate) use handoff::inherit;
+use stall::Stall;
 
 use crate::outbox::Port;
 use crate::{Acceptor, Ballot, Chosen, Configuration, Member, ReadRound, Slot, Value, Values};
@@ -59,8 +61,8 @@ pub struct Leader {
     /// Proposed since the last flush.
     unsent: Values,
     window_bytes: usize,
-    /// The last slot that had been sent when a follower last had to be sent its slots again.
-    overdue: Slot,
+    /// For its declaration and its floor.
+    stall: Stall,
     reads: reads::Reads,
     collection: collection::Collection,
     /// The last hop declared, or that of the leader's own ballot.
@@ -77,22 +79,33 @@ struct Follower {
     /// Whether its introduction may leave the intents out.
     knows_intents: bool,
     matched: Slot,
-    /// Just after the slots last sent to fill its hole.
-    retransmitted_until: Slot,
+    /// Whatever it lacks up to here was lost, and must be sent again.
+    lost_through: Slot,
+    /// The end of the piece that was last sent again. The next piece follows once it holds this one.
+    resent_through: Slot,
     confirmed: ReadRound,
+    /// For its slots.
+    stall: Stall,
 }
 
 impl Follower {
     fn new(member: Member) -> Self {
-        let (matched, retransmitted_until, confirmed) = Default::default();
+        let (matched, lost_through, resent_through, confirmed, stall) = Default::default();
+        let (joined, knows_intents) = (false, false);
         Self {
             member,
-            joined: false,
-            knows_intents: false,
+            joined,
+            knows_intents,
             matched,
-            retransmitted_until,
+            lost_through,
+            resent_through,
             confirmed,
+            stall,
         }
+    }
+
+    fn lags(&self, last_sent: Slot) -> bool {
+        !self.joined || self.matched < last_sent
     }
 }
 
@@ -134,11 +147,15 @@ impl Leader {
 
     /// Whether any node still owes it an answer, so that `resend` has a purpose.
     pub fn is_waiting(&self, acceptor: &Acceptor) -> bool {
-        let lags = |follower: &Follower| !follower.joined || follower.matched < self.last_sent();
-        self.followers.iter().any(lags)
+        self.followers.iter().any(|follower| follower.lags(self.last_sent()))
             || self.reads.is_waiting()
-            || self.declaration.is_some()
-            || self.untold(acceptor).next().is_some()
+            || self.is_reconfiguring(acceptor)
+    }
+
+    /// The nodes that owe it a vote for slots, or have yet to be told of its floor.
+    pub fn awaited<'a>(&'a self, acceptor: &'a Acceptor) -> impl Iterator<Item = Member> + 'a {
+        let lagging = self.followers.iter().filter(|follower| follower.lags(self.last_sent()));
+        lagging.map(|follower| follower.member).chain(self.untold(acceptor))
     }
 
     pub(crate) fn start(from: Inheritance, acceptor: &mut Acceptor, port: &mut Port<'_>) -> Self {
@@ -157,7 +174,7 @@ impl Leader {
             votes: VecDeque::new(),
             window_bytes: values.iter().map(|value| value.len()).sum(),
             unsent: values.into(),
-            overdue: Slot(0),
+            stall: Stall::default(),
             reads: reads::Reads::default(),
             collection: collection::Collection::Replicating,
             hop: ballot.hop,
@@ -189,10 +206,34 @@ impl Leader {
         reach: &impl Fn(Member) -> Reach,
         port: &mut Port<'_>,
     ) {
-        self.resend_slots(acceptor, reach, port);
+        for at in 0..self.followers.len() {
+            self.resend_slots(at, acceptor, reach, port);
+        }
         self.resend_reads(reach, port);
-        self.send_declaration(acceptor, |member| reach(member) == Reach::Up, port);
-        self.resend_floor(acceptor, reach, port);
+        self.resend_reconfiguration(acceptor, reach, port);
+    }
+
+    /// Resends what has made no progress for long enough, counted in these calls.
+    pub(crate) fn resend_stalled(
+        &mut self,
+        acceptor: &mut Acceptor,
+        reach: &impl Fn(Member) -> Reach,
+        port: &mut Port<'_>,
+    ) {
+        let last_sent = self.last_sent();
+        for at in 0..self.followers.len() {
+            let follower = &mut self.followers[at];
+            let is_awaited = follower.lags(last_sent) && reach(follower.member) == Reach::Up;
+            if follower.stall.check(is_awaited) {
+                self.resend_slots(at, acceptor, reach, port);
+            }
+        }
+        if self.reads.check_stall() {
+            self.resend_reads(reach, port);
+        }
+        if self.stall.check(self.is_reconfiguring(acceptor)) {
+            self.resend_reconfiguration(acceptor, reach, port);
+        }
     }
 
     #[inline]
@@ -218,6 +259,20 @@ impl Leader {
         if let collection::Collection::Raised(untold) = &mut self.collection {
             untold.shrink_to_fit();
         }
+    }
+
+    fn is_reconfiguring(&self, acceptor: &Acceptor) -> bool {
+        self.declaration.is_some() || self.untold(acceptor).next().is_some()
+    }
+
+    fn resend_reconfiguration(
+        &mut self,
+        acceptor: &mut Acceptor,
+        reach: &impl Fn(Member) -> Reach,
+        port: &mut Port<'_>,
+    ) {
+        self.send_declaration(acceptor, |member| reach(member) == Reach::Up, port);
+        self.resend_floor(acceptor, reach, port);
     }
 
     fn last_hop(&self) -> Ballot {

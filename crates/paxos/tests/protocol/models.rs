@@ -8,7 +8,7 @@
 
 use std::num::NonZero;
 
-use edgeward_paxos::{Leader, Member, Message};
+use edgeward_paxos::{Leader, Member, Message, Mistake};
 use stateright::{Checker, Model, Property};
 
 use crate::harness::{Action, Event, Node, Packet, World, member};
@@ -267,6 +267,70 @@ fn a_creator_leads_in_two_runs_and_races_an_election() {
     .explore();
 }
 
+/// n4 has been sent a handoff. It can commit on n5 and n6 and lose power before its own sync, or never
+/// lead at all. Its vote is the only one of that group that n1 gets.
+fn a_transferee_votes_alone() -> Scenario {
+    Scenario {
+        opening: "found 6 n1,n2,n3 \n campaign n1 n1,n2,n3 \n run \n catch-up n1 n4,n5,n6 \n run \n \
+                  declare n1 n4 n4,n5,n6 \n run -handoff \n slow-disk n4",
+        moves: "propose n4 y; crash n4; campaign n1 n1,n2,n3",
+        repeats: false,
+        lost: &["n1>n3,n5,n6", "n1>* accept", "collect", "refused"],
+        outcomes: vec![
+            ("the hop is withdrawn", |it| it.has_led("2.n1.0") && it.has_withdrawn(1)),
+            ("the transferee commits", |it| it.committed("y")),
+        ],
+    }
+}
+
+#[test]
+fn a_hop_is_withdrawn_only_if_its_transferee_never_led() {
+    a_transferee_votes_alone().explore();
+    a_transferee_votes_alone().catch(Mistake::WithdrawingOnLeadersVote);
+}
+
+/// n2 campaigns for a group of its own, and may forget that in a restart. n3 may hear of it at second
+/// hand, and campaigns twice with no answer from n2.
+fn a_candidacy_spreads() -> Scenario {
+    Scenario {
+        opening: "found 3 n1 \n campaign n1 n1 \n run \n slow-disk n3",
+        moves: "campaign n2 n2; propose n2 y; crash n2; ask n3 n2; campaign n3 n3; campaign n3 n3; \
+                propose n3 z",
+        repeats: false,
+        lost: &["n2>n3"],
+        outcomes: vec![
+            ("the candidacy is withdrawn", |it| it.has_withdrawn(3)),
+            ("it commits", |it| it.committed("y")),
+        ],
+    }
+}
+
+#[test]
+fn a_candidacy_is_withdrawn_only_if_it_was_never_elected() {
+    a_candidacy_spreads().explore();
+    a_candidacy_spreads().catch(Mistake::WithdrawingDespitePromises);
+}
+
+/// n3 campaigns on the floor of n1, which never hears of it, and is elected on the later floor of n2.
+/// n4 has heard of the candidacy, but not of that floor.
+fn a_candidacy_is_elected_on_a_later_floor() -> Scenario {
+    Scenario {
+        opening: "found 4 n1 \n campaign n1 n1 \n run \n catch-up n1 n2 \n run \n \
+                  declare n1 n2 n2 \n run -collect \n lose",
+        moves: "campaign n3 n3; ask n4 n3; ask n3 n2; resend n3; propose n3 y; campaign n4 n4; \
+                propose n4 z",
+        repeats: false,
+        lost: &["n3>n1", "collect"],
+        outcomes: vec![("both commit", |it| it.committed("y") && it.committed("z"))],
+    }
+}
+
+#[test]
+fn a_candidacy_is_not_withdrawn_on_the_word_of_an_old_floor() {
+    a_candidacy_is_elected_on_a_later_floor().explore();
+    a_candidacy_is_elected_on_a_later_floor().catch(Mistake::WithdrawingOnFloorAlone);
+}
+
 type Outcome = (&'static str, fn(&State) -> bool);
 
 struct Scenario {
@@ -306,19 +370,8 @@ impl Scenario {
         self.lost.iter().any(|filter| is_match(filter, packet))
     }
 
-    fn explore(mut self) {
-        if std::env::var("EDGEWARD_MODELS").is_ok_and(|size| size == "whole") {
-            self.lost = &[];
-        }
-        let story = Story::new(self.opening);
-        let moves = self.moves.split(';').map(|line| story.parse(line)).collect();
-        let mut network = story.network;
-        network.retain(|packet| !self.loses(packet));
-        network.sort_by_key(|packet| packet.digest);
-        let start = State { world: story.world, network, moves_made: 0 };
-        let threads = std::thread::available_parallelism().map_or(1, NonZero::get).min(8);
-        let model = Exploration { start, moves, scenario: self };
-        let checker = model.checker().threads(threads).spawn_bfs().join();
+    fn explore(self) {
+        let checker = self.check(None);
         let name = std::thread::current().name().unwrap_or_default().to_owned();
         println!("{name}: {} states, depth {}", checker.unique_state_count(), checker.max_depth());
         if let Some(path) = checker.discovery("safe") {
@@ -326,6 +379,26 @@ impl Scenario {
             panic!("{violation:?} after {:?}", path.into_actions());
         }
         checker.assert_properties();
+    }
+
+    fn catch(self, mistake: Mistake) {
+        let checker = Self { outcomes: Vec::new(), ..self }.check(Some(mistake));
+        assert!(checker.discovery("safe").is_some(), "{mistake:?} broke no property");
+    }
+
+    fn check(mut self, mistake: Option<Mistake>) -> impl Checker<Exploration> {
+        if std::env::var("EDGEWARD_MODELS").is_ok_and(|size| size == "whole") {
+            self.lost = &[];
+        }
+        let story = Story::new(self.opening, mistake);
+        let moves = self.moves.split(';').map(|line| story.parse(line)).collect();
+        let mut network = story.network;
+        network.retain(|packet| !self.loses(packet));
+        network.sort_by_key(|packet| packet.digest);
+        let start = State { world: story.world, network, moves_made: 0 };
+        let threads = std::thread::available_parallelism().map_or(1, NonZero::get).min(8);
+        let model = Exploration { start, moves, scenario: self };
+        model.checker().threads(threads).spawn_bfs().join()
     }
 }
 
@@ -346,7 +419,7 @@ impl Model for Exploration {
             let has_twin = (0..index).any(|it| self.moves[it] == self.moves[index] && !is_made(it));
             let is_possible = state.world.node(*at).leader().is_some()
                 || matches!(action, Action::Campaign(..) | Action::Crash | Action::Resend)
-                || *action == Action::LeadFirst;
+                || matches!(action, Action::LeadFirst | Action::Ask(_));
             if !is_made(index) && !has_twin && is_possible {
                 steps.push(Step::Move(index));
             }
@@ -433,6 +506,11 @@ impl State {
     fn has_floor(&self, node: u16, ballot: &str) -> bool {
         let acceptor = self.world.node(member(node)).acceptor();
         acceptor.is_some_and(|acceptor| acceptor.intents().floor().ballot.to_string() == ballot)
+    }
+
+    fn has_withdrawn(&self, node: u16) -> bool {
+        let acceptor = self.world.node(member(node)).acceptor();
+        acceptor.is_some_and(|it| it.intents().above().iter().any(|intent| intent.is_withdrawn))
     }
 
     fn is_tombstone(&self, node: u16) -> bool {

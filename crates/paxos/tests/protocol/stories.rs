@@ -5,8 +5,9 @@
 //! | `found 6 n1,n2,n3` | six nodes, and a partition with that first configuration |
 //! | `campaign n1 n1/n2/n3 [n4]` | n1 campaigns with that intent (`/` parts groups), above n4's promise |
 //! | `propose n1 x [MIB]`, `catch-up n1 n4,n5`, `declare n1 TRANSFEREE CONFIGURATION` | a leader's calls |
-//! | `read`, `resend`, `discard`, `checkpoint`, `crash`, `slow-disk`, `sync` | each with a node |
+//! | `read`, `resend`, `remind`, `discard`, `checkpoint`, `crash`, `slow-disk`, `sync` | each with a node |
 //! | `issue n1`, `lead-first n1` | the first floor gets a ballot of n1's; n1 leads it if it has no record |
+//! | `ask n1 n3` | n1 learns n3's intents, as from a pre-vote |
 //! | `resend n1 n3` | n1 resends while n3 seems to be gone |
 //! | `run [FILTER]` | delivers matching packets, and the matching packets they cause |
 //! | `deliver FILTER` | delivers and prints the matching packets that are in flight now |
@@ -19,7 +20,7 @@
 
 use std::fmt::Write;
 
-use edgeward_paxos::{Ballot, Form, Member, Notice, Origin};
+use edgeward_paxos::{Ballot, Form, Member, Mistake, Notice, Origin};
 
 use crate::harness::{Action, Event, Packet, World, configuration, members};
 
@@ -29,7 +30,7 @@ fn stories() {
         let mut story: Option<Story> = None;
         file.run(|case| match &mut story {
             Some(story) if !case.input.starts_with("found") => story.play(&case.input),
-            _ => std::mem::take(&mut story.insert(Story::new(&case.input)).output),
+            _ => std::mem::take(&mut story.insert(Story::new(&case.input, None)).output),
         });
     });
 }
@@ -44,12 +45,12 @@ pub(crate) struct Story {
 
 impl Story {
     /// Plays a script that starts with `found`.
-    pub(crate) fn new(script: &str) -> Self {
+    pub(crate) fn new(script: &str, mistake: Option<Mistake>) -> Self {
         let (first, rest) = script.trim_start().split_once('\n').unwrap();
         let ["found", count, place] = first.split_whitespace().collect::<Vec<_>>()[..] else {
             panic!("a story starts with `found`")
         };
-        let world = World::new(count.parse().unwrap(), configuration(place), None);
+        let world = World::new(count.parse().unwrap(), configuration(place), mistake);
         let (network, held, delivered, output) = Default::default();
         let mut story = Self { world, network, held, delivered, output };
         story.output = story.play(rest);
@@ -84,6 +85,8 @@ impl Story {
             ("read", []) => Action::Read,
             ("resend", []) => Action::Resend,
             ("resend", [gone]) => Action::ResendWithout(members(gone)[0]),
+            ("remind", []) => Action::Remind,
+            ("ask", [other]) => Action::Ask(members(other)[0]),
             ("discard", []) => Action::Discard,
             ("checkpoint", []) => Action::Checkpoint,
             ("crash", []) => Action::Crash,

@@ -102,6 +102,7 @@ impl Background {
         if now >= self.second_at {
             self.second_at = now + ms(1000);
             partitions.repeat_deletion_notices(traffic, view);
+            partitions.remind();
             router.on_second(view);
             self.placements.on_second(traffic.totals(), partitions, view);
             self.idleness.observe(partitions.disk(), traffic.totals(), now);

@@ -1,4 +1,4 @@
-//! Finds the partitions that must resend when a link has lost messages.
+//! Finds the partitions that must resend when a link has lost messages, or when nothing answers.
 
 use edgeward_topology::NodeId;
 
@@ -6,8 +6,8 @@ use super::index::Index;
 
 /// The partitions that may be waiting for a peer, each at most once.
 ///
-/// A partition does not say when it has been answered. It leaves the list at the next loss, and joins
-/// again if it still waits. So a link that loses nothing costs a partition nothing.
+/// A partition does not say when it has been answered. It leaves the list at the next loss or reminder,
+/// and joins again if it still waits. So an idle partition costs nothing.
 #[derive(Default)]
 pub(super) struct Awaiting {
     listed: Vec<Index>,
@@ -16,6 +16,16 @@ pub(super) struct Awaiting {
     telling: Vec<NodeId>,
     /// The peers whose losses wait until those have been told.
     lost: Vec<NodeId>,
+    /// Whether the untold partitions are to be reminded as well.
+    is_reminding: bool,
+    is_reminder_due: bool,
+}
+
+/// Some partitions, which have left the list, and what they must be told.
+pub(super) struct Telling {
+    pub(super) indexes: Vec<Index>,
+    pub(super) lost: Vec<NodeId>,
+    pub(super) is_reminder: bool,
 }
 
 impl Awaiting {
@@ -29,13 +39,19 @@ impl Awaiting {
         }
     }
 
-    /// Up to `most` partitions, which leave the list, and the peers that they must be told of.
-    pub(super) fn take(&mut self, most: usize) -> Option<(Vec<Index>, Vec<NodeId>)> {
-        if self.untold.is_empty() && !self.lost.is_empty() {
+    pub(super) fn remind(&mut self) {
+        self.is_reminder_due = true;
+    }
+
+    /// Up to `most` partitions.
+    pub(super) fn take(&mut self, most: usize) -> Option<Telling> {
+        if self.untold.is_empty() && (self.is_reminder_due || !self.lost.is_empty()) {
             self.untold = std::mem::take(&mut self.listed);
             self.telling = std::mem::take(&mut self.lost);
+            self.is_reminding = std::mem::take(&mut self.is_reminder_due);
         }
-        let batch = self.untold.split_off(self.untold.len().saturating_sub(most));
-        (!batch.is_empty()).then(|| (batch, self.telling.clone()))
+        let indexes = self.untold.split_off(self.untold.len().saturating_sub(most));
+        let is_reminder = self.is_reminding;
+        (!indexes.is_empty()).then(|| Telling { indexes, lost: self.telling.clone(), is_reminder })
     }
 }

@@ -278,12 +278,22 @@ impl Partitions {
         self.queues.awaiting().on_lost(peer);
     }
 
-    /// Tells one step's worth of partitions of the losses, and says whether there were any to tell.
+    /// Has every partition that waits for a peer check that it makes progress.
+    pub(crate) fn remind(&mut self) {
+        self.queues.awaiting().remind();
+    }
+
+    /// Tells one step's worth of partitions of the losses or reminds them, and says whether there were any to tell.
     pub(crate) fn resend(&mut self, traffic: &mut Traffic, view: View) -> bool {
-        let Some((indexes, peers)) = self.queues.awaiting().take(STEP) else { return false };
-        for index in indexes {
+        let Some(telling) = self.queues.awaiting().take(STEP) else { return false };
+        for index in telling.indexes {
             self.table.entry_mut(index).1.leave_awaiting();
-            self.handle(index, Input::Lost(&peers), traffic, view);
+            if !telling.lost.is_empty() {
+                self.handle(index, Input::Lost(&telling.lost), traffic, view);
+            }
+            if telling.is_reminder {
+                self.handle(index, Input::Reminder, traffic, view);
+            }
         }
         true
     }

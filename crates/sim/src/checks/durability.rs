@@ -127,7 +127,7 @@ impl Durability {
             Record::Learned(intents) => {
                 self.logs.entry((partition, intents.floor().ballot.generation)).or_default();
             }
-            Record::Promised(_) => {}
+            Record::Promised(_) | Record::GaveUp(_) => {}
             Record::Dropped => {
                 // Only the latest generation is owed anything.
                 let mut logs = self.logs.range_mut((partition, 0)..=(partition, u32::MAX));

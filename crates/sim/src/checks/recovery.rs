@@ -73,6 +73,11 @@ impl Cluster {
                 return Err(format!("is not whole: {member} lags behind {by}"));
             }
         }
+        let is_there =
+            |it: &Member| well.contains(it.node) && self.machines[it.node.index()].member == *it;
+        if let Some(member) = leader.awaited(acceptor).find(is_there) {
+            return Err(format!("is not whole: {by} still awaits {member}"));
+        }
         let is_left_behind = |(member, replica): &(Member, &Replica)| {
             !configuration.holds_data(*member) && !replica.acceptor().log().is_empty()
         };

@@ -35,6 +35,8 @@ pub(crate) enum Action {
     Resend,
     /// Resends while this member seems to be gone.
     ResendWithout(Member),
+    /// Resends what has made no progress since the last time.
+    Remind,
     Resign,
     StopCollecting,
     Discard,

@@ -155,6 +155,7 @@ impl Node {
                 replica.flush(outbox);
                 replica.resend(&|it| if it == gone { Reach::Gone } else { Reach::Up }, outbox);
             }
+            (Action::Remind, _) => replica.resend_stalled(&|_| Reach::Up, outbox),
             (Action::Resign, _) => replica.resign(),
             (Action::Discard, _) => replica.discard(outbox),
             (Action::Queue(value), Some(_)) => {
