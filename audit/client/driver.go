@@ -47,6 +47,9 @@ type answer struct {
 
 type order map[string]any
 
+// A driver may end a watch at its timeout, so that outlasts any run.
+const dayMs = 86_400_000
+
 // Drive starts a driver, whose one client is at a site.
 func Drive(sdk, site string, command *exec.Cmd) (*Driver, error) {
 	orders, inErr := command.StdinPipe()
@@ -152,7 +155,7 @@ func (d *Driver) ask(p *record.Partition, call *pb.Call, task order) (*record.At
 
 // Watch passes on each step of one watch of all keys. An SDK carries on by itself, so it should never have to end.
 func (d *Driver) Watch(p *record.Partition, receive func(*pb.WatchResponse), end func(why string)) {
-	d.send(p, 30_000, order{"do": "watch"}, func(said *answer) {
+	d.send(p, dayMs, order{"do": "watch"}, func(said *answer) {
 		if said.Failure != nil {
 			end(said.Failure.Message)
 			return

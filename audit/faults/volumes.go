@@ -2,6 +2,7 @@ package faults
 
 import (
 	"bytes"
+	cryptorand "crypto/rand"
 	"fmt"
 	"net/http"
 	"os"
@@ -145,17 +146,27 @@ func (d *Director) ioErrors() {
 	for _, call := range []string{"pread64", "pwrite64", "fdatasync"} {
 		ids := d.Cluster.Zones[d.zone()]
 		d.say("nodes %v, in %s", ids, call)
+		// These are more than any log that the audit asks for, so that the first must be read from the disk.
+		name, value := fmt.Append(nil, d.scene, "-", d.Played[d.scene], "-", call), make([]byte, 1_000_000)
+		for n := range 24 {
+			cryptorand.Read(value)
+			d.call(ids, "Put", &pb.PutRequest{Keyspace: "local", Partition: name, Key: []byte{byte(n)}, Value: value}, &pb.WriteResponse{})
+		}
 		stop := d.Cluster.FailCalls(call, ids...)
-		time.Sleep(5 * time.Second)
+		for end := record.Now() + 5*time.Second; record.Now() < end; time.Sleep(100 * time.Millisecond) {
+			read := &pb.GetRequest{Keyspace: "local", Partition: name, Key: []byte{byte(d.RNG.IntN(24))}}
+			d.Load.Nodes[load.Pick(d.RNG, ids)].Streamed(&pb.Call{TimeoutMs: 200, Request: &pb.Call_Get{Get: read}})
+		}
 		stop()
-		time.Sleep(2 * time.Second) // For those that are exiting.
-		if !d.mend() {
+		// A node may learn only later of an error in the background, so those that are left are restarted too.
+		d.linger()
+		if d.kill(ids...); !d.mend() {
 			return
 		}
 	}
 }
 
-// slowLinks sends a zone whose links carry 20 Mbit/s three writes of 4 MB, once. Nothing has failed, so all must serve.
+// slowLinks sends a zone whose links carry 10 Mbit/s three writes of 4 MB, once. Nothing has failed, so all must serve.
 func (d *Director) slowLinks() {
 	zone := d.zone()
 	home := d.Cluster.Nodes[d.leader(zone)]
@@ -165,7 +176,7 @@ func (d *Director) slowLinks() {
 		check.Done(d.Verdict, check.LargeWrites, err)
 		return
 	}
-	defer d.Cluster.Narrow(20, d.Cluster.Zones[zone]...)()
+	defer d.Cluster.Narrow(10, d.Cluster.Zones[zone]...)()
 	flooded := d.Load.Floods.Begin()
 	load.Each([]int{0, 1, 2}, func(int) {
 		request := &pb.TransactRequest{Keyspace: p.Keyspace, Partition: []byte(p.Name), RequestId: d.Load.NewID()}
