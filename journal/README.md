@@ -154,6 +154,14 @@ Writes that applied twice, and answers that were false.
 - [A request ID and a token that changes](request-ids-and-tokens.md): one add paid twice, and a player who used up a server's ID.
 - [A retry after the match](retry-after-the-match.md): a write that had applied was told `finished`.
 - [Exit codes that lied](exit-codes.md): "changed nothing" after 93,208 keys.
+- [The fate of a pin](fates-of-pins.md): told `retry`, and then applied.
+- [An erased pin](erased-pin.md): a dead leader's note, committed a minute later.
+- [A deposed leader's answers](deposed-leaders-answers.md): a move that was done, a pin that was lifted, and a watch that began too early.
+- [A pin and a move to the same site](pin-and-move.md): the move failed the pin.
+- [A watcher that was 160 s behind](watcher-behind.md): told `changes_gone`, where 5 minutes are promised.
+- [One call, two matches](issued-twice.md): a repeat guessed its zone anew.
+- [The fate of a repeat](fate-of-a-repeat.md): "never applies", said of a write that had.
+- [Calls that destroyed data by surprise](surprising-calls.md): a limit of 0, a `null`, an open range and a reused array.
 
 ## Bugs: access
 

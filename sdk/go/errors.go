@@ -18,6 +18,8 @@ type Error struct {
 	Message string
 	// RequestID names a write whose outcome is unknown, to repeat it or to ask about it.
 	RequestID RequestID
+	// BirthZone is what a repeat of a call to [Client.Issue] needs besides that ID.
+	BirthZone string
 
 	cause error
 }
@@ -67,6 +69,7 @@ const (
 	ErrCannotPlace         = Reason(pb.Reason_REASON_CANNOT_PLACE)
 	ErrOvertaken           = Reason(pb.Reason_REASON_OVERTAKEN)
 	ErrPinned              = Reason(pb.Reason_REASON_PINNED)
+	ErrUnsafeChange        = Reason(pb.Reason_REASON_UNSAFE_CHANGE)
 	ErrMalformed           = Reason(pb.Reason_REASON_MALFORMED)
 	ErrBadName             = Reason(pb.Reason_REASON_BAD_NAME)
 	ErrEmptyKey            = Reason(pb.Reason_REASON_EMPTY_KEY)

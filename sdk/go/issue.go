@@ -26,6 +26,9 @@ func (c *Client) Issue(ctx context.Context, keyspace, prefix string, lifetime ti
 	}
 	id, zone := requestID(options), settingsOf(options).zone
 	if zone == "" {
+		if settingsOf(options).id != "" {
+			return Issued{}, newError(ErrMalformed, ErrRefused, "with a request ID, give the birth zone of its first attempt")
+		}
 		zone = c.Zone()
 	}
 	request := &pb.IssuePartitionRequest{
@@ -39,7 +42,10 @@ func (c *Client) Issue(ctx context.Context, keyspace, prefix string, lifetime ti
 	// It has no name yet, so its ID chooses among the nearest nodes.
 	unnamed := c.Partition(keyspace, string(id))
 	reply, err := unnamed.call(ctx, kindWrite, id, &pb.Call{Request: &pb.Call_IssuePartition{IssuePartition: request}})
-	if err != nil {
+	if err = ofRepeat(err, options); err != nil {
+		if failure, ok := err.(*Error); ok && failure.Fate == ErrUnknownOutcome {
+			failure.BirthZone = zone
+		}
 		return Issued{}, err
 	}
 	issued := reply.GetIssued()
@@ -51,8 +57,8 @@ func (c *Client) Issue(ctx context.Context, keyspace, prefix string, lifetime ti
 	return Issued{partition, writtenFrom(issued.GetWrite()), time.UnixMilli(int64(issued.GetEndsAtMs()))}, nil
 }
 
-// WithBirthZone repeats a call to [Client.Issue] that a client in another zone began. Give that
-// call's request ID too.
+// WithBirthZone gives the [Client.Zone] in which a call to [Client.Issue] is first made. A call with
+// [WithRequestID] needs it, since the same ID makes another partition in another zone.
 func WithBirthZone(zone string) WriteOption {
 	return func(s *writeSettings) { s.zone = zone }
 }

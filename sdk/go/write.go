@@ -44,7 +44,7 @@ type writeSettings struct {
 }
 
 // WithRequestID uses id instead of a fresh one, such as to repeat a write whose outcome is unknown.
-// If that fails too, its fate speaks only of its own attempts.
+// If that fails, its fate is unknown too, unless the write itself was rejected.
 func WithRequestID(id RequestID) WriteOption {
 	return func(s *writeSettings) { s.id = id }
 }
@@ -68,29 +68,30 @@ func (p Partition) Delete(ctx context.Context, key string, options ...WriteOptio
 func (p Partition) Transact(ctx context.Context, t Transaction, options ...WriteOption) (Written, error) {
 	id := requestID(options)
 	reply, err := p.callWith(ctx, kindWrite, id, func(buffer []byte) ([]byte, error) { return encodeTransact(buffer, p, id, t) })
-	return writtenFrom(reply.GetWrite()), err
+	return writtenFrom(reply.GetWrite()), ofRepeat(err, options)
 }
 
 // DeletePartition removes every key.
 func (p Partition) DeletePartition(ctx context.Context, options ...WriteOption) (Written, error) {
 	id := requestID(options)
 	request := &pb.DeletePartitionRequest{Keyspace: p.keyspace, Partition: []byte(p.name), RequestId: []byte(id)}
-	return p.write(ctx, id, &pb.Call{Request: &pb.Call_DeletePartition{DeletePartition: request}})
+	return p.write(ctx, id, &pb.Call{Request: &pb.Call_DeletePartition{DeletePartition: request}}, options)
 }
 
 // Expire deletes the partition after ttl.
 func (p Partition) Expire(ctx context.Context, ttl time.Duration, options ...WriteOption) (Written, error) {
-	return p.expire(ctx, millis(ttl), requestID(options))
+	return p.expire(ctx, millis(ttl), options)
 }
 
 // CancelExpiry undoes [Partition.Expire].
 func (p Partition) CancelExpiry(ctx context.Context, options ...WriteOption) (Written, error) {
-	return p.expire(ctx, nil, requestID(options))
+	return p.expire(ctx, nil, options)
 }
 
-func (p Partition) expire(ctx context.Context, ttl *uint64, id RequestID) (Written, error) {
+func (p Partition) expire(ctx context.Context, ttl *uint64, options []WriteOption) (Written, error) {
+	id := requestID(options)
 	request := &pb.ExpirePartitionRequest{Keyspace: p.keyspace, Partition: []byte(p.name), RequestId: []byte(id), TtlMs: ttl}
-	return p.write(ctx, id, &pb.Call{Request: &pb.Call_ExpirePartition{ExpirePartition: request}})
+	return p.write(ctx, id, &pb.Call{Request: &pb.Call_ExpirePartition{ExpirePartition: request}}, options)
 }
 
 // Outcome says what became of a write. If the partition has decided it, decided is true, and the
@@ -110,9 +111,25 @@ func (p Partition) Outcome(ctx context.Context, id RequestID) (written Written, 
 	}
 }
 
-func (p Partition) write(ctx context.Context, id RequestID, request *pb.Call) (Written, error) {
+func (p Partition) write(ctx context.Context, id RequestID, request *pb.Call, options []WriteOption) (Written, error) {
 	reply, err := p.call(ctx, kindWrite, id, request)
-	return writtenFrom(reply.GetWrite()), err
+	return writtenFrom(reply.GetWrite()), ofRepeat(err, options)
+}
+
+// ofRepeat allows for an earlier call that may have applied, if the request ID is the caller's own.
+func ofRepeat(err error, options []WriteOption) error {
+	failure, ok := err.(*Error)
+	if !ok || failure.Fate == ErrUnknownOutcome {
+		return err
+	}
+	// These are the ID's remembered result, or faults of the request itself.
+	reason := failure.Reason
+	holdsForAll := reason == ErrNoSuchKeyspace || ErrUnsafeChange <= reason && reason <= ErrRequestIDReused
+	if id := settingsOf(options).id; id != "" && !holdsForAll {
+		failure.Message += "; an earlier call with this request ID may have applied"
+		failure.Fate, failure.RequestID = ErrUnknownOutcome, id
+	}
+	return failure
 }
 
 func settingsOf(options []WriteOption) writeSettings {

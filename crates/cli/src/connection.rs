@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::path::PathBuf;
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
@@ -45,6 +46,9 @@ pub(crate) struct Options {
     /// What the command has changed so far, through any of its connections.
     #[arg(skip)]
     pub(crate) footprint: Footprint,
+    /// What a repeat of the command must be given besides its request ID.
+    #[arg(skip)]
+    pub(crate) repeat_flags: OnceLock<String>,
 }
 
 impl Options {
@@ -109,13 +113,14 @@ fn explain(Trace { node, spans }: &Trace) -> String {
 }
 
 /// What to do about an error, beyond what its message says.
-pub(crate) fn advice(error: &Error) -> Option<String> {
+pub(crate) fn advice(error: &Error, options: &Options) -> Option<String> {
     let advice = match error.reason() {
         Reason::RequestIdExpired => "read the keys to see whether it was applied",
         _ if !error.request_id.is_empty() => {
-            let id = &error.request_id;
+            let (id, rest) =
+                (&error.request_id, options.repeat_flags.get().map_or("", String::as_str));
             return Some(format!(
-                "it may have been applied; to be sure, repeat it with --request-id {id}"
+                "it may have been applied; to be sure, repeat it with --request-id {id}{rest}"
             ));
         }
         Reason::Unreachable => {

@@ -57,7 +57,8 @@ impl Client {
 
     /// Starts any request, with the same IDs and retries as [`Partition`]'s methods but without a
     /// future. `done` is called exactly once, on one of the client's tasks or before this returns,
-    /// and must not block. Its `Ok` is never [`reply::Response::Error`].
+    /// and must not block. Its `Ok` is never [`reply::Response::Error`]. An error's fate covers the
+    /// attempts of this call alone, even if the request has an ID already.
     pub fn start(
         &self,
         request: call::Request,

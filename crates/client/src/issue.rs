@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use edgeward_api::call::Request;
 use edgeward_api::{
-    Error, IssuePartitionRequest, IssuePartitionResponse, Reason, RequestId, WriteResponse,
+    Error, Fate, IssuePartitionRequest, IssuePartitionResponse, Reason, RequestId, WriteResponse,
 };
 use futures_util::future::BoxFuture;
 
@@ -17,6 +17,7 @@ use crate::{Client, Operation, Partition, Transaction};
 pub struct Issue {
     client: Client,
     request: IssuePartitionRequest,
+    given_id: Option<RequestId>,
     has_conditions: bool,
     timeout: Duration,
 }
@@ -46,13 +47,18 @@ impl Client {
     ) -> Issue {
         let request = IssuePartitionRequest {
             keyspace: keyspace.into(),
-            zone: self.zone(),
             lifetime_ms: millis(lifetime),
             actions: first.actions,
             ..IssuePartitionRequest::default()
         };
         let has_conditions = !first.conditions.is_empty();
-        Issue { client: self.clone(), request, has_conditions, timeout: self.timeout() }
+        Issue {
+            client: self.clone(),
+            request,
+            given_id: None,
+            has_conditions,
+            timeout: self.timeout(),
+        }
     }
 }
 
@@ -63,13 +69,13 @@ impl Issue {
         self
     }
 
-    /// Uses this ID instead of a fresh one, such as to repeat a call whose outcome is unknown.
-    pub fn request_id(mut self, id: RequestId) -> Self {
-        self.request.request_id = id.to_bytes();
-        self
+    /// Uses this ID instead of a fresh one, such as to repeat a call whose outcome is unknown. It
+    /// needs [`Self::birth_zone`] too, since the same ID makes another partition in another zone.
+    pub fn request_id(self, id: RequestId) -> Self {
+        Self { given_id: Some(id), ..self }
     }
 
-    /// For repeating a call that a client in another zone began: that client's [`Client::zone`].
+    /// The [`Client::zone`] of the client that first made the call. Record it with the request ID.
     pub fn birth_zone(mut self, zone: impl Into<String>) -> Self {
         self.request.zone = zone.into();
         self
@@ -86,15 +92,29 @@ impl IntoFuture for Issue {
     type IntoFuture = BoxFuture<'static, Self::Output>;
 
     fn into_future(self) -> Self::IntoFuture {
-        let Self { client, request, has_conditions, timeout } = self;
+        let Self { client, mut request, given_id, has_conditions, timeout } = self;
         Box::pin(async move {
             if has_conditions {
                 return Err(Error::new(Reason::Malformed, "a new partition has no keys to test"));
             }
-            let keyspace = request.keyspace.clone();
+            if request.zone.is_empty() {
+                if given_id.is_some() {
+                    let message = "with a request ID, give the birth zone of its first attempt";
+                    return Err(Error::new(Reason::Malformed, message));
+                }
+                request.zone = client.zone();
+            }
+            let (keyspace, zone) = (request.keyspace.clone(), request.zone.clone());
             let call = Operation::new(&client, Request::IssuePartition(request));
+            let call = given_id.into_iter().fold(call, Operation::with_id);
+            let name_zone = |mut error: Error| {
+                if error.fate() == Fate::Unknown {
+                    error.message += &format!("; its birth zone is {zone}");
+                }
+                error
+            };
             let IssuePartitionResponse { partition, ends_at_ms, write } =
-                call.timeout(timeout).await?;
+                call.timeout(timeout).await.map_err(name_zone)?;
             let partition = client.partition(keyspace, partition);
             Ok(Issued { partition, ends_at_ms, written: write.unwrap_or_default() })
         })

@@ -12,7 +12,7 @@ use edgeward_api::{self as api, Error, Location, Reason, RequestId, WriteRespons
 use tokio::sync::oneshot;
 
 use crate::transaction::millis;
-use crate::{Client, Transaction};
+use crate::{Client, Transaction, repeat};
 
 /// One partition: an ordered map of keys to versioned values.
 #[derive(Clone)]
@@ -29,6 +29,8 @@ pub struct Operation<T> {
     request: Request,
     timeout: Duration,
     is_patient: bool,
+    /// The request ID, if the caller gave it.
+    given_id: Option<RequestId>,
     response: PhantomData<fn() -> T>,
 }
 
@@ -181,8 +183,15 @@ impl<T> Operation<T> {
             request,
             timeout: client.timeout(),
             is_patient: false,
+            given_id: None,
             response: PhantomData,
         }
+    }
+
+    /// Only for a write.
+    pub(crate) fn with_id(mut self, id: RequestId) -> Self {
+        *self.request.request_id_mut().expect("it is a write") = id.to_bytes();
+        Self { given_id: Some(id), ..self }
     }
 
     /// How long it may take, retries included.
@@ -198,10 +207,9 @@ impl<T> Operation<T> {
 
 impl Operation<WriteResponse> {
     /// Uses this ID instead of a fresh one, such as to repeat a write whose outcome is unknown. If
-    /// this operation fails too, its fate speaks only of its own attempts.
-    pub fn request_id(mut self, id: RequestId) -> Self {
-        *self.request.request_id_mut().expect("only writes give a WriteResponse") = id.to_bytes();
-        self
+    /// this operation fails, its fate is unknown too, unless the write itself was rejected.
+    pub fn request_id(self, id: RequestId) -> Self {
+        self.with_id(id)
     }
 }
 
@@ -257,7 +265,8 @@ impl<T: TryFrom<reply::Response, Error = Error>> IntoFuture for Operation<T> {
 
     fn into_future(self) -> Pending<T> {
         let (sender, result) = oneshot::channel();
-        let done = |result| drop(sender.send(result));
+        let qualify = move |error| self.given_id.into_iter().fold(error, repeat::qualify);
+        let done = move |result: Result<_, _>| drop(sender.send(result.map_err(qualify)));
         self.client.start_call(self.request, self.timeout, self.is_patient, done);
         Pending { result, _keep_running: self.client, response: PhantomData }
     }

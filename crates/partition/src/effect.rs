@@ -22,8 +22,11 @@ pub enum Effect {
     Answer(RequestKey, Result<Answer, Failure>),
     /// Fail the request without naming a leader.
     Fail(RequestKey, Failure),
-    /// The write has a slot in the log, so it may apply whatever happens to this leader.
+    /// The request has a slot in the log, or has joined a handoff, so it may apply whatever happens to
+    /// this leader.
     Proposed(RequestKey),
+    /// The handoff that the request had joined will not go where it asked.
+    Withdrawn(RequestKey),
     /// The partition gives the request back, to be routed again.
     Reroute(RequestKey),
     /// Like `Reroute`, for a request that has waited here for a leader and must not wait again.

@@ -118,6 +118,16 @@ impl Operation {
     /// As the `after` of `Changes`: answers with no changes and a recent version, as soon as the
     /// changes after that version are being kept.
     pub const FROM_NOW: Version = Version(u64::MAX);
+
+    /// Whether it creates, moves or pins a partition.
+    pub fn is_placement(&self) -> bool {
+        matches!(self, Self::Create { .. } | Self::Move { .. } | Self::Pin { .. })
+    }
+
+    /// Whether it changes anything, so that its failure must say if it may have.
+    pub fn is_change(&self) -> bool {
+        matches!(self, Self::Write { .. }) || self.is_placement()
+    }
 }
 
 /// The one answer to a request.
@@ -277,6 +287,9 @@ pub enum Failure {
     Pinned(String),
     #[error(transparent)]
     Rejected(Rejection),
+    /// Why a creation, move or pin was given up, after it had been set going.
+    #[error("{0}; but it had begun, and may have taken effect or may yet")]
+    InDoubt(Box<Failure>),
 }
 
 impl Failure {
@@ -288,7 +301,9 @@ impl Failure {
             | Self::Unavailable(_)
             | Self::NotPlaced(_)
             | Self::RequestIdFromFuture => Fate::Retry,
-            Self::TimedOut | Self::Rejected(Rejection::RequestIdExpired) => Fate::Unknown,
+            Self::TimedOut | Self::InDoubt(_) | Self::Rejected(Rejection::RequestIdExpired) => {
+                Fate::Unknown
+            }
             Self::NoSuchKeyspace(_)
             | Self::NoSuchPartition
             | Self::Finished

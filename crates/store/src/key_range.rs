@@ -15,6 +15,11 @@ impl<'a> KeyRange<'a> {
         Self { start, end: end.as_deref() }
     }
 
+    pub(crate) fn is_within(self, outer: KeyRange) -> bool {
+        outer.start <= self.start
+            && outer.end.is_none_or(|it| self.end.is_some_and(|end| end <= it))
+    }
+
     pub(crate) fn contains(self, key: &[u8]) -> bool {
         self.start <= key && self.end.is_none_or(|end| key < end)
     }

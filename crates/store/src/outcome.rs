@@ -152,6 +152,11 @@ pub enum Rejection {
     TooManyRangeDeletes { limit: u64 },
     #[error("the partition has finished: it was deleted, or its lifetime is over")]
     Finished,
+    #[error(
+        "the range of action {action} holds the record of a transfer, whose item would be lost: \
+         end the range before ~transfer/, or finish the transfers and sweep the tickets first"
+    )]
+    TransferInRange { action: u32 },
 }
 
 /// Why a part of a restore changed nothing.

@@ -17,6 +17,9 @@ use crate::limits::{
 use crate::paged::Pager;
 use crate::{ActionResult, Clock, Damage, Item, Rejection, Version};
 
+/// The keys in which SDKs keep transfers. Removing one destroys the item, and no error would say so.
+const TRANSFERS: KeyRange = KeyRange { start: b"~transfer/", end: Some(b"~transfer0") };
+
 /// The longest text that counts as an integer: that of `i64::MIN`.
 const MAX_INTEGER_BYTES: usize = 20;
 
@@ -99,12 +102,13 @@ impl<'a> Plan<'a> {
                 ActionView::Add { key, delta } => plan.add(index, key, delta, keys, pager)?,
                 ActionView::Get { key } => plan.get(key, version, keys, pager)?,
                 ActionView::Max { key, value } => plan.max(index, key, value, keys, pager)?,
-                ActionView::DeleteRange { range, limit } => Ok(plan.delete_range(
+                ActionView::DeleteRange { range, limit } => plan.delete_range(
+                    index,
                     range,
                     at_most(limit, MAX_RANGE_DELETE_KEYS),
                     keys,
                     pager,
-                )?),
+                )?,
             };
             match result {
                 Ok(result) => plan.results.push(result),
@@ -195,11 +199,12 @@ impl<'a> Plan<'a> {
 
     fn delete_range(
         &mut self,
+        action: u32,
         range: KeyRange,
         limit: usize,
         keys: &mut Keys,
         pager: &mut Pager,
-    ) -> Result<ActionResult, Damage> {
+    ) -> Result<Result<ActionResult, Rejection>, Damage> {
         // Each earlier effect hides at most one stored key, and one key more shows if any remain.
         let mut lowest = keys.lowest(range, limit + self.effects.len() + 1, pager)?;
         for effect in self.effects.iter().filter(|effect| range.contains(&effect.key)) {
@@ -208,12 +213,16 @@ impl<'a> Plan<'a> {
                 None => lowest.remove(&*effect.key),
             };
         }
+        let is_record = |key: &Vec<u8>| key.starts_with(TRANSFERS.start);
+        if !range.is_within(TRANSFERS) && lowest.keys().take(limit).any(is_record) {
+            return Ok(Err(Rejection::TransferInRange { action }));
+        }
         let (count, more) = (lowest.len().min(limit) as u32, lowest.len() > limit);
         for (key, size) in lowest.into_iter().take(limit) {
             self.growth -= weight(&key, size) as i64;
             self.effects.push(Effect { key: key.into(), value: None, deadline: None });
         }
-        Ok(ActionResult::DeletedRange { count, more })
+        Ok(Ok(ActionResult::DeletedRange { count, more }))
     }
 
     fn get(

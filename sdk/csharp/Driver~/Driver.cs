@@ -55,7 +55,9 @@ namespace Edgeward.Conformance
             {
                 var known = exception as EdgewardException;
                 string fate = (known?.Fate ?? Fate.Unknown).ToString().ToLowerInvariant();
-                fields = $@",""failure"":{{""fate"":""{fate}"",""message"":{Quote(exception.Message)},""request_id"":{Quote(known?.RequestId ?? "")}}}";
+                var canceled = exception as WriteCanceledException;
+                string id = Quote(known?.RequestId ?? canceled?.RequestId ?? ""), zone = Quote(known?.BirthZone ?? canceled?.BirthZone);
+                fields = $@",""failure"":{{""fate"":""{fate}"",""message"":{Quote(exception.Message)},""request_id"":{id},""birth_zone"":{zone}}}";
             }
             Tell(order, fields);
         }
@@ -79,6 +81,11 @@ namespace Edgeward.Conformance
                     return Version(lookup.Version) + ",\"results\":[" + DescribeGet(lookup.Item) + "]";
                 case "write":
                     return Describe(await timed.TransactAsync(TransactionOf(order), order["id"].Text));
+                case "issue":
+                    IssuedPartition issued = await client.IssuePartitionAsync(
+                        partition.Keyspace, partition.Name, TimeSpan.FromHours(1), TransactionOf(order), order["id"].Text, order["zone"].Text,
+                        new CancellationTokenSource(timeout).Token);
+                    return Version(issued.Result.Version) + ",\"next\":" + Quote(issued.Partition.Name.ToString());
                 case "scan":
                     Page page = await timed.ScanPageAsync(KeyRange.All.From(order["key"].Text), (int)order["page_length"].Integer);
                     return Version(page.Version) + ",\"items\":" + List(page.Items, Describe) + ",\"next\":" + Quote(page.Rest?.Start.ToString());

@@ -37,6 +37,9 @@ namespace Edgeward
         /// <summary>Returns a copy.</summary>
         public byte[] ToArray() => (byte[])Array.Clone();
 
+        /// <summary>For a call that needs the bytes after it has returned, when its caller may have changed the array.</summary>
+        internal Bytes Copy() => ToArray();
+
         /// <summary>Decodes the bytes as UTF-8.</summary>
         public override string ToString() => Encoding.UTF8.GetString(Array);
 

@@ -100,19 +100,27 @@ namespace Edgeward
         /// <param name="lifetime">At most 30 days. Nothing extends it.</param>
         /// <param name="firstActions">Its first transaction, which may not have conditions.</param>
         /// <param name="requestId">Repeats a call whose fate was unknown.</param>
-        /// <param name="zone">To repeat a call that was begun in another zone, that <see cref="Zone"/>.</param>
+        /// <param name="zone">
+        /// The <see cref="Zone"/> in which the call is first made, which its exception also gives. A call with a request ID needs it,
+        /// since the same ID makes another partition in another zone.
+        /// </param>
         /// <param name="cancellationToken">Ends the wait.</param>
         public Task<IssuedPartition> IssuePartitionAsync(
             string keyspace, Bytes prefix, TimeSpan lifetime, Transaction firstActions,
             string requestId = null, string zone = null, CancellationToken cancellationToken = default)
         {
             if (firstActions == null) throw new ArgumentNullException(nameof(firstActions));
-            requestId = OrNewRequestId(requestId);
+            if (!string.IsNullOrEmpty(requestId) && string.IsNullOrEmpty(zone))
+            {
+                var refusal = new Failure(ErrorReason.Malformed, Fate.Refused, "with a request ID, give the zone of its first attempt");
+                return Task.FromException<IssuedPartition>(refusal.ToException());
+            }
+            WriteId id = Identify(requestId, string.IsNullOrEmpty(zone) ? Zone : zone);
             ProtoWriter request = Session.BeginRequest(keyspace, prefix)
-                .Text(3, requestId).Text(4, zone ?? Zone).Integer(5, Durations.ToMilliseconds(lifetime, nameof(lifetime)));
+                .Text(3, id.Text).Text(4, id.BirthZone).Integer(5, Durations.ToMilliseconds(lifetime, nameof(lifetime)));
             firstActions.WriteActionsTo(request, 6);
-            var route = new Route(keyspace, requestId);
-            return Session.CallAsync(RequestType.IssuePartition, route, request, requestId, _timeout, body => ReadIssued(keyspace, body), cancellationToken);
+            var route = new Route(keyspace, id.Text);
+            return Session.CallAsync(RequestType.IssuePartition, route, request, id, _timeout, body => ReadIssued(keyspace, body), cancellationToken);
         }
 
         /// <summary>For a caller that records a write's ID before making it, so that it can repeat it after a crash.</summary>
@@ -144,7 +152,8 @@ namespace Edgeward
         }
 
         /// <summary>With an empty ID, each attempt would get one of its own from its node, and all of them could apply.</summary>
-        internal string OrNewRequestId(string requestId) => string.IsNullOrEmpty(requestId) ? NewRequestId() : requestId;
+        internal WriteId Identify(string requestId, string birthZone = null) =>
+            string.IsNullOrEmpty(requestId) ? new WriteId(NewRequestId(), false, birthZone) : new WriteId(requestId, true, birthZone);
 
         private static void CheckToken(string token, string parameter)
         {

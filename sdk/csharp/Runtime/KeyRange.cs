@@ -34,6 +34,9 @@ namespace Edgeward
         /// <summary>This range, with another <see cref="End"/>.</summary>
         public KeyRange Before(Bytes end) => new KeyRange(_prefix, _start, end);
 
+        /// <summary>The same range, in arrays that the caller cannot change.</summary>
+        internal KeyRange Copy() => new KeyRange(_prefix.Copy(), _start.Copy(), _end?.Copy());
+
         /// <summary>Every message that has a range has these three fields in a row.</summary>
         internal ProtoWriter WriteTo(ProtoWriter writer, int firstField) =>
             writer.Blob(firstField, _start).Blob(firstField + 1, _end).Blob(firstField + 2, _prefix);

@@ -10,7 +10,7 @@ namespace Edgeward
     /// <summary>An ordered map of keys to versioned values. It is linearizable, wherever it is led.</summary>
     /// <remarks>
     /// A call that fails throws <see cref="EdgewardException"/>. Every write takes an optional request ID, with which it repeats
-    /// a write whose fate was unknown. If the repeat fails too, the fate is still unknown, whatever its exception says.
+    /// a write whose fate was unknown. If a write with a request ID fails, its fate is unknown, unless the write itself was rejected.
     /// </remarks>
     public sealed class Partition
     {
@@ -49,7 +49,7 @@ namespace Edgeward
         public Task<Page> ScanPageAsync(KeyRange range, int limit = 100, bool reverse = false, CancellationToken cancellationToken = default)
         {
             if (limit <= 0) throw new ArgumentOutOfRangeException(nameof(limit));
-            return PageAsync(range, limit, reverse, isPatient: false, cancellationToken);
+            return PageAsync(range.Copy(), limit, reverse, isPatient: false, cancellationToken);
         }
 
         /// <summary>Reads a range up to a limit, in as many pages as that takes. Writes may come between the pages.</summary>
@@ -74,31 +74,31 @@ namespace Edgeward
         /// <summary>Sets one key, and returns the partition's new version. With a time to live, the key is removed that much later.</summary>
         public Task<long> PutAsync(Bytes key, Bytes value, TimeSpan? timeToLive = null, string requestId = null, CancellationToken cancellationToken = default)
         {
-            ProtoWriter request = WriteRequest(ref requestId).Blob(4, key).Blob(5, value);
+            ProtoWriter request = WriteRequest(requestId, out WriteId id).Blob(4, key).Blob(5, value);
             request.Integer(6, Durations.ToMilliseconds(timeToLive, nameof(timeToLive)));
-            return CallAsync(RequestType.Put, request, requestId, Responses.Version, cancellationToken);
+            return CallAsync(RequestType.Put, request, id, Responses.Version, cancellationToken);
         }
 
         /// <summary>Removes one key, and returns whether it was there.</summary>
         public Task<bool> DeleteAsync(Bytes key, string requestId = null, CancellationToken cancellationToken = default)
         {
-            ProtoWriter request = WriteRequest(ref requestId).Blob(4, key);
-            return CallAsync(RequestType.Delete, request, requestId, Responses.Existed, cancellationToken);
+            ProtoWriter request = WriteRequest(requestId, out WriteId id).Blob(4, key);
+            return CallAsync(RequestType.Delete, request, id, Responses.Existed, cancellationToken);
         }
 
         /// <summary>Adds to an integer that is kept as decimal text, and returns the sum. An absent key counts as zero.</summary>
         public Task<long> AddAsync(Bytes key, long delta, string requestId = null, CancellationToken cancellationToken = default)
         {
-            ProtoWriter request = new Transaction().Add(key, delta).WriteTo(WriteRequest(ref requestId));
-            return CallAsync(RequestType.Transact, request, requestId, Responses.Sum, cancellationToken);
+            ProtoWriter request = new Transaction().Add(key, delta).WriteTo(WriteRequest(requestId, out WriteId id));
+            return CallAsync(RequestType.Transact, request, id, Responses.Sum, cancellationToken);
         }
 
         /// <summary>Runs a transaction. A condition that does not hold is not an error, so look at <see cref="WriteResult.Applied"/>.</summary>
         public Task<WriteResult> TransactAsync(Transaction transaction, string requestId = null, CancellationToken cancellationToken = default)
         {
             if (transaction == null) throw new ArgumentNullException(nameof(transaction));
-            ProtoWriter request = transaction.WriteTo(WriteRequest(ref requestId));
-            return CallAsync(RequestType.Transact, request, requestId, Responses.Write, cancellationToken);
+            ProtoWriter request = transaction.WriteTo(WriteRequest(requestId, out WriteId id));
+            return CallAsync(RequestType.Transact, request, id, Responses.Write, cancellationToken);
         }
 
         /// <summary>
@@ -114,15 +114,15 @@ namespace Edgeward
         /// <summary>Removes every key, and returns the new version. A partition with an issued name has then finished.</summary>
         public Task<long> DeletePartitionAsync(string requestId = null, CancellationToken cancellationToken = default)
         {
-            ProtoWriter request = WriteRequest(ref requestId);
-            return CallAsync(RequestType.DeletePartition, request, requestId, Responses.Version, cancellationToken);
+            ProtoWriter request = WriteRequest(requestId, out WriteId id);
+            return CallAsync(RequestType.DeletePartition, request, id, Responses.Version, cancellationToken);
         }
 
         /// <summary>Has the partition deleted after this time. Null calls that off.</summary>
         public Task ExpirePartitionAsync(TimeSpan? timeToLive, string requestId = null, CancellationToken cancellationToken = default)
         {
-            ProtoWriter request = WriteRequest(ref requestId).Integer(4, Durations.ToMilliseconds(timeToLive, nameof(timeToLive)));
-            return CallAsync(RequestType.ExpirePartition, request, requestId, Responses.Version, cancellationToken);
+            ProtoWriter request = WriteRequest(requestId, out WriteId id).Integer(4, Durations.ToMilliseconds(timeToLive, nameof(timeToLive)));
+            return CallAsync(RequestType.ExpirePartition, request, id, Responses.Version, cancellationToken);
         }
 
         /// <summary>Follows the keys with a prefix, from just after a version. Without one, it begins when it is first asked.</summary>
@@ -131,6 +131,7 @@ namespace Edgeward
         /// <summary>Reads all keys with a prefix as of one version, however many pages that takes. A watch can follow on from it.</summary>
         public async Task<Snapshot> SnapshotAsync(Bytes prefix = default, CancellationToken cancellationToken = default)
         {
+            prefix = prefix.Copy();
             var items = new Dictionary<Bytes, Item>();
             long? version = null;
             for (KeyRange? rest = KeyRange.Prefix(prefix); rest.HasValue;)
@@ -188,10 +189,10 @@ namespace Edgeward
 
         private ProtoWriter Request() => Session.BeginRequest(Keyspace, Name);
 
-        private ProtoWriter WriteRequest(ref string requestId)
+        private ProtoWriter WriteRequest(string requestId, out WriteId id)
         {
-            requestId = Client.OrNewRequestId(requestId);
-            return Request().Text(3, requestId);
+            id = Client.Identify(requestId);
+            return Request().Text(3, id.Text);
         }
 
         private Task<Location> PlaceAsync(RequestType type, string site, CancellationToken cancellationToken)
@@ -202,7 +203,7 @@ namespace Edgeward
         }
 
         private Task<T> CallAsync<T>(
-            RequestType type, ProtoWriter request, string requestId, Func<ProtoReader, T> decode, CancellationToken cancellationToken, bool isPatient = false) =>
-            Client.Session.CallAsync(type, _route, request, requestId, _timeout, decode, cancellationToken, isPatient);
+            RequestType type, ProtoWriter request, WriteId id, Func<ProtoReader, T> decode, CancellationToken cancellationToken, bool isPatient = false) =>
+            Client.Session.CallAsync(type, _route, request, id, _timeout, decode, cancellationToken, isPatient);
     }
 }

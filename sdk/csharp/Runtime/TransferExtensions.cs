@@ -21,6 +21,7 @@ namespace Edgeward
         public static async Task TransferAsync(
             this Partition source, Bytes key, Partition destination, Bytes? newKey = null, CancellationToken cancellationToken = default)
         {
+            newKey = newKey?.Copy();
             Item item = await BeforeLeaving(source.GetAsync(key, cancellationToken)).ConfigureAwait(false);
             if (item == null) throw new TransferException(TransferFailure.Missing);
             Transfer transfer = await source.BeginTransferAsync(item, destination, newKey, cancellationToken).ConfigureAwait(false);
@@ -35,7 +36,7 @@ namespace Edgeward
             if (item == null) throw new ArgumentNullException(nameof(item));
             if (destination == null) throw new ArgumentNullException(nameof(destination));
             string id = source.Client.NewRequestId();
-            Bytes key = newKey ?? item.Key;
+            Bytes key = newKey?.Copy() ?? item.Key;
 
             byte[] ticket = Record.Begin(source, item.Key).Integer(5, item.Version).ToArray();
             Transaction expect = new Transaction().IfAbsent(key).Put(Transfer.Tickets + id, ticket);

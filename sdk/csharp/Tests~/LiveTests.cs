@@ -24,6 +24,7 @@ namespace Edgeward.Tests
             suite.TestAsync("live: a partition can be created, pinned and unpinned", () => PlacementAsync(fresh()));
             suite.TestAsync("live: an issued name is given once, and finishes", () => IssueAsync(client.Value, fresh()));
             suite.TestAsync("live: a transfer says why it did not finish", () => TransfersAsync(fresh(), fresh()));
+            suite.TestAsync("live: a call has copied its arrays by the time that it returns", () => ArraysAsync(fresh(), fresh()));
             suite.TestAsync("live: connecting checks the certificate, the token and the site", ConnectingAsync);
         }
 
@@ -50,6 +51,24 @@ namespace Edgeward.Tests
             Assert.True(await partition.DeleteAsync("n") && !await partition.DeleteAsync("n"));
             Lookup lookup = await partition.LookUpAsync(binary);
             Assert.Equal("3 1", $"{lookup.Version} {lookup.Item.Version}");
+        }
+
+        private static T Reusing<T>(Func<Bytes, T> call)
+        {
+            byte[] buffer = ((Bytes)"a/").ToArray();
+            T task = call(buffer);
+            buffer[0] = (byte)'b';
+            return task;
+        }
+
+        private static async Task ArraysAsync(Partition ada, Partition bob)
+        {
+            await ada.TransactAsync(new Transaction().Put("a/shield", "").Put("a/sword", "+2").Put("b/secret", "x"));
+            Assert.Equal(2, (await Reusing(prefix => ada.SnapshotAsync(prefix))).Items.Count);
+            Page page = await Reusing(prefix => ada.ScanPageAsync(KeyRange.Prefix(prefix), 1));
+            Assert.Sequence("a/sword", (await ada.ScanAsync(page.Rest.Value)).Select(item => item.Key));
+            await Reusing(key => ada.TransferAsync("a/sword", bob, key));
+            Assert.Sequence("a/", (await bob.ScanAsync(KeyRange.All)).Select(item => item.Key));
         }
 
         private static async Task ConditionsAsync(Partition partition)
@@ -157,8 +176,8 @@ namespace Edgeward.Tests
         {
             string id = client.NewRequestId();
             Transaction first = new Transaction().Add("n", 3);
-            IssuedPartition issued = await client.IssuePartitionAsync("local", "duel/", Hour, first, id);
-            Assert.Equal(issued.Partition.Name, (await client.IssuePartitionAsync("local", "duel/", Hour, first, id)).Partition.Name);
+            IssuedPartition issued = await client.IssuePartitionAsync("local", "duel/", Hour, first, id, client.Zone);
+            Assert.Equal(issued.Partition.Name, (await client.IssuePartitionAsync("local", "duel/", Hour, first, id, client.Zone)).Partition.Name);
             Assert.True(issued.Partition.Name.ToString().StartsWith("duel/") && issued.EndsAt > DateTimeOffset.UtcNow);
             Assert.Equal(3, issued.Result.Results[0].Integer);
             Assert.Throws<ArgumentException>(() => client.IssuePartitionAsync("local", "", Hour, new Transaction().IfAbsent("k")));

@@ -30,6 +30,13 @@ namespace Edgeward.Tests
                 Assert.Equal(1000, Enumerable.Range(0, 1000).Select(i => RequestIds.Create(DateTimeOffset.MaxValue)).Distinct().Count());
             });
 
+            suite.Test("wire: a refusal stays one if an unknown field follows it", () =>
+            {
+                Bytes refusal = new ProtoWriter().Integer(1, (int)ErrorReason.PartitionFull).Integer(2, (int)Fate.Refused).ToArray();
+                ProtoWriter reply = new ProtoWriter().Integer(1, 257).Blob(2, refusal).Integer(16, 1).Text(10, "later");
+                Assert.True(new Reply(new ProtoReader(reply.Buffer, 0, reply.Length)).Error?.Reason == ErrorReason.PartitionFull);
+            });
+
             suite.Test("wire: JSON may have escapes, and must be whole", () =>
             {
                 Assert.Equal("é\n\"", Json.Parse("{\"a\": [1.5e3, {}, \"\\u00e9\\n\\\"\"]}")["a"].Items[2].Text);

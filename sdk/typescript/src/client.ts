@@ -5,6 +5,7 @@
 import { type Bytes, toText } from "./bytes.js";
 import { routeOf } from "./dispatch/call.js";
 import type { Stats } from "./dispatch/dispatcher.js";
+import { EdgewardError, failWrite, refused } from "./errors.js";
 import { Partition } from "./partition.js";
 import type { Session } from "./session.js";
 import type { Topology } from "./topology.js";
@@ -17,7 +18,10 @@ export interface IssueOptions extends WriteOptions {
   lifetimeMs: number;
   /** The name begins with this, such as for tokens that cover a prefix. */
   prefix?: Bytes;
-  /** To repeat a call that was begun in another zone: that {@link Client.zone}. */
+  /**
+   * The {@link Client.zone} in which the call is first made, which its error also gives. A call with a
+   * `requestId` needs it, since the same ID makes another partition in another zone.
+   */
   birthZone?: string;
 }
 
@@ -69,18 +73,19 @@ export class Client {
     actions: Actions,
     options: IssueOptions,
   ): Promise<Issued<ResultsOf<Actions>>> {
-    const { lifetimeMs, prefix = "", birthZone = this.zone } = options;
-    const id = options.requestId || this.newRequestId();
+    const { lifetimeMs, prefix = "", requestId } = options;
+    if (requestId && !options.birthZone) {
+      const message = "with a requestId, give the birthZone of its first attempt";
+      throw new EdgewardError(refused("malformed", message));
+    }
+    const birthZone = options.birthZone || this.zone;
+    const id = requestId || this.newRequestId();
     const at = { keyspace, name: toText(prefix) };
     const request = requests.issue(at, id, birthZone, lifetimeMs, actions);
     const route = routeOf(keyspace, id);
-    const { name, ...issued } = await this.#session.call<"issued">(
-      "write",
-      route,
-      request,
-      options,
-      id,
-    );
+    const { name, ...issued } = await this.#session
+      .call<"issued">("write", route, request, options, id)
+      .catch((error) => failWrite(error, requestId, birthZone));
     if (issued.leader !== undefined) {
       this.#session.dispatcher.noteLeader(routeOf(keyspace, name), issued.leader);
     }

@@ -66,6 +66,7 @@ export interface Failure {
   readonly fate: Fate;
   readonly message: string;
   readonly requestId?: string;
+  readonly birthZone?: string;
   readonly retryAfterMs?: number;
   readonly leader?: number;
   readonly cause?: unknown;
@@ -78,14 +79,17 @@ export class EdgewardError extends Error {
   readonly fate: Fate;
   /** For a write whose fate is `"unknown"`: the ID to repeat it with, or to ask `outcome` about. */
   readonly requestId: string | undefined;
+  /** For such a call to `issue`: the zone to repeat it with. */
+  readonly birthZone: string | undefined;
   /** If the node said so: another attempt is of no use until this much time has passed. */
   readonly retryAfterMs: number | undefined;
 
-  constructor({ reason, fate, message, requestId, retryAfterMs, cause }: Failure) {
+  constructor({ reason, fate, message, requestId, birthZone, retryAfterMs, cause }: Failure) {
     super(message, cause === undefined ? undefined : { cause });
     this.reason = reason;
     this.fate = fate;
     this.requestId = requestId;
+    this.birthZone = birthZone;
     this.retryAfterMs = retryAfterMs;
   }
 }
@@ -109,6 +113,30 @@ export const aborted = (signal: AbortSignal): Failure => ({
   ...retryable("aborted", "the call was aborted"),
   cause: signal.reason,
 });
+
+/**
+ * @internal Rethrows a write's error. If its request ID was `given` by the caller, an earlier call may
+ * have applied.
+ */
+export function failWrite(error: unknown, given: string | undefined, birthZone?: string): never {
+  if (!(error instanceof EdgewardError)) throw error;
+  const { reason, fate, retryAfterMs, cause } = error;
+  let { message, requestId } = error;
+  if (fate !== "unknown") {
+    if (!given || holdsForEveryAttempt(reason)) throw error;
+    message += "; an earlier call with this request ID may have applied";
+    requestId = given;
+  }
+  const failure = { reason, message, requestId, birthZone, retryAfterMs, cause };
+  throw new EdgewardError({ ...failure, fate: "unknown" });
+}
+
+/** These are the ID's remembered result, or faults of the request itself. */
+function holdsForEveryAttempt(reason: Reason): boolean {
+  const number = REASONS[reason as keyof typeof REASONS];
+  const isOfRequest = number >= REASONS.unsafe_change && number <= REASONS.request_id_reused;
+  return isOfRequest || reason === "no_such_keyspace";
+}
 
 /** @internal */
 export const hasReason = (error: unknown, reason: Reason): boolean =>

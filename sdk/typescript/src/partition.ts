@@ -1,12 +1,21 @@
 // Everything that can be done to one partition.
 
-import type { Bytes } from "./bytes.js";
+import { type Bytes, toText } from "./bytes.js";
 import { type Kind, type Route, routeOf } from "./dispatch/call.js";
-import { EdgewardError } from "./errors.js";
+import { EdgewardError, failWrite } from "./errors.js";
 import type { Options, Session } from "./session.js";
 import { type Action, type Condition, type Integer, type ResultsOf, add } from "./transaction.js";
 import * as transfers from "./transfer.js";
-import type { Applied, CallOptions, Change, Item, Location, Lookup, Page } from "./types.js";
+import type {
+  Applied,
+  CallOptions,
+  Change,
+  Item,
+  Location,
+  Lookup,
+  Page,
+  Rejected,
+} from "./types.js";
 import type { Range, Update, Versioned, WriteOptions, Written } from "./types.js";
 import * as watches from "./watch.js";
 import type { Responses } from "./wire/replies.js";
@@ -52,7 +61,11 @@ export class Partition {
   }
 
   /** Reads a range, a page at a time. Writes may come between pages: {@link snapshot} allows none. */
-  async *scan(options: ScanOptions = {}): AsyncGenerator<Item, void> {
+  scan(options: ScanOptions = {}): AsyncGenerator<Item, void> {
+    return this.#scan(copied(options));
+  }
+
+  async *#scan(options: ScanOptions): AsyncGenerator<Item, void> {
     let { limit: left = Infinity, start, end } = options;
     while (left > 0) {
       const limit = Math.min(left, PAGE_KEYS);
@@ -116,14 +129,14 @@ export class Partition {
   }
 
   /**
-   * Says what a write did, and throws its error if it was rejected. It gives `undefined` if the write
-   * has not been applied so far. It still may be: to be sure, repeat it with its ID.
+   * Says what a write did, or why it was rejected. It gives `undefined` if the write has not been
+   * applied so far. It still may be: to be sure, repeat it with its ID. An error that is thrown is the
+   * lookup's own, and says nothing of the write.
    */
-  async outcome(requestId: string, options?: CallOptions): Promise<Written | undefined> {
+  async outcome(requestId: string, options?: CallOptions): Promise<Written | Rejected | undefined> {
     const request = requests.outcome(this, requestId);
     const { written, rejected } = await this.#call<"outcome">("read", request, options);
-    if (rejected) throw new EdgewardError(rejected);
-    return written;
+    return rejected ? { applied: false, rejection: new EdgewardError(rejected) } : written;
   }
 
   /** Removes every key. A partition with an issued name has then finished. */
@@ -141,23 +154,23 @@ export class Partition {
    * and failures. It asks for more only while it is awaited, and fails as `"changes_gone"` if its
    * caller falls too far behind. To begin with what is there already, use {@link mirror}.
    */
-  async *watch(options?: watches.WatchOptions): AsyncGenerator<Change, void> {
-    for await (const { changes } of this.updates(options)) yield* changes;
+  watch(options?: watches.WatchOptions): AsyncGenerator<Change, void> {
+    return changesOf(this.updates(options));
   }
 
   /** Like {@link watch}, in stretches and with progress marks. Without `after`, a mark comes first. */
   updates(options: watches.WatchOptions = {}): AsyncGenerator<Update, void> {
-    return watches.updates(this.#source, options);
+    return watches.updates(this.#source, copied(options));
   }
 
   /** Reads all keys with a prefix as of one version, however many pages that takes. */
   snapshot(options: watches.SnapshotOptions = {}): Promise<watches.Snapshot> {
-    return watches.snapshot(this.#source, options);
+    return watches.snapshot(this.#source, copied(options));
   }
 
   /** Gives a snapshot at once, and a new one whenever its keys change. Only a refusal ends it. */
   mirror(options: watches.SnapshotOptions = {}): AsyncGenerator<watches.Snapshot, void> {
-    return watches.mirror(this.#source, options);
+    return watches.mirror(this.#source, copied(options));
   }
 
   /** Creates the partition, led at a site, unless it exists. That spares its first write the wait. */
@@ -192,7 +205,7 @@ export class Partition {
    * @throws {@link TransferError}, whose `reason` says where the item is.
    */
   transfer(key: Bytes, to: Partition, options: transfers.TransferOptions = {}): Promise<void> {
-    return transfers.transfer(this, key, to, options);
+    return transfers.transfer(this, key, to, copied(options));
   }
 
   /** The first half of {@link transfer}, for an item that leaves only if it is as it was read. */
@@ -240,7 +253,22 @@ export class Partition {
 
   #write(options: WriteOptions | undefined, encode: (id: string) => requests.Request) {
     // With an empty ID, each attempt would get one of its own from its node, and all could apply.
-    const id = options?.requestId || this.#session.newRequestId();
-    return this.#session.call<"write">("write", this.#route, encode(id), options, id);
+    const given = options?.requestId;
+    const id = given || this.#session.newRequestId();
+    const call = this.#session.call<"write">("write", this.#route, encode(id), options, id);
+    return given ? call.catch((error) => failWrite(error, given)) : call;
   }
+}
+
+/** For a call of several steps, whose caller may change the object or its arrays meanwhile. */
+function copied<Options extends object>(options: Options): Options {
+  const copy = ([name, value]: [string, unknown]) => [
+    name,
+    value instanceof Uint8Array ? toText(value) : value,
+  ];
+  return Object.fromEntries(Object.entries(options).map(copy));
+}
+
+async function* changesOf(updates: AsyncGenerator<Update, void>): AsyncGenerator<Change, void> {
+  for await (const { changes } of updates) yield* changes;
 }

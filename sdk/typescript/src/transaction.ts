@@ -79,7 +79,10 @@ export const get = (key: Bytes): Action<"get"> => ({ kind: "get", key });
 /** Raises an integer to `value`, unless it is as high already. An absent key is set. */
 export const max = (key: Bytes, value: Integer): Action<"max"> => ({ kind: "max", key, value });
 
-/** Removes the lowest keys of a range, at most `limit` or 1,000, and gives whether more remain. */
+/**
+ * Removes the lowest keys of a range, at most `limit` or 1,000, and gives whether more remain. A
+ * transaction with a limit below 1 throws a `RangeError`.
+ */
 export function removeRange(range: Range & { limit?: number }): Action<"removeRange"> {
   return { ...range, kind: "removeRange" };
 }

@@ -118,13 +118,14 @@ export async function begin(
   given: TransferOptions,
 ) {
   const [id, key, options] = [source.newRequestId(), toText(given.as ?? item.key), forSteps(given)];
+  const value = Uint8Array.from(item.value);
   const ticket = writeRecord({ ...source, key: item.key, version: item.version });
   const expected = await destination
     .transact([put(TICKETS + id, ticket)], { ...options, when: [absent(key)] })
     .catch(failAs("not_begun"));
   if (!expected.applied) throw new TransferError("occupied");
 
-  const parcel = writeRecord({ ...destination, key, value: item.value });
+  const parcel = writeRecord({ ...destination, key, value });
   const when = [exists(item.key), versionIs(item.key, "==", item.version)];
   let failure = new TransferError("missing");
   try {
@@ -132,7 +133,7 @@ export async function begin(
       ...options,
       when,
     });
-    if (departed.applied) return new Transfer(id, source, destination, key, item.value);
+    if (departed.applied) return new Transfer(id, source, destination, key, value);
   } catch (error) {
     if (!(error instanceof EdgewardError)) throw error;
     // The item may yet leave, so its ticket must stay.

@@ -1,6 +1,7 @@
 // What calls take and give. edgeward.proto describes the same things in more detail.
 
 import { type Bytes, toText } from "./bytes.js";
+import type { EdgewardError } from "./errors.js";
 import type { ActionResult } from "./transaction.js";
 
 /** A key as it is stored. */
@@ -51,8 +52,8 @@ export interface CallOptions {
 
 export interface WriteOptions extends CallOptions {
   /**
-   * Repeats a write whose fate was unknown. If the repeat fails too, the fate is still unknown,
-   * because an error speaks only of its own call.
+   * Repeats a write whose fate was unknown. If the repeat fails, its fate is unknown too, unless the
+   * write itself was rejected.
    */
   requestId?: string;
 }
@@ -90,6 +91,13 @@ export interface NotApplied extends Versioned {
 }
 
 export type Written<Results = readonly ActionResult[]> = Applied<Results> | NotApplied;
+
+/** A write that was rejected, so that nothing was changed. */
+export interface Rejected {
+  readonly applied: false;
+  /** What the write itself threw. */
+  readonly rejection: EdgewardError;
+}
 
 export type Edit =
   | { readonly kind: "put"; readonly key: string; readonly item: Item }

@@ -19,6 +19,7 @@ type Order = { n: number; site: string; at: Place; timeout_ms: number } & (
   | { do: "get"; key: string }
   | { do: "scan"; key: string; page_length: number }
   | { do: "write"; id: string | null; at_least: Step | null; steps: Step[] }
+  | { do: "issue"; id: string | null; zone: string | null; steps: Step[] }
   | { do: "outcome"; id: string }
   | { do: "move"; new_site: string }
   | { do: "transfer" | "begin"; key: string; to: Place }
@@ -65,9 +66,20 @@ async function obey(client: edgeward.Client, order: Order): Promise<object> {
       const options = { when, timeoutMs, requestId: order.id ?? undefined };
       return describeWrite(await partition.transact(order.steps.map(actionOf), options));
     }
+    case "issue": {
+      const { partition, version } = await client.issue(order.at[0], order.steps.map(actionOf), {
+        prefix: order.at[1],
+        lifetimeMs: 3_600_000,
+        requestId: order.id ?? undefined,
+        birthZone: order.zone ?? undefined,
+        timeoutMs,
+      });
+      return { version: Number(version), next: partition.name };
+    }
     case "outcome": {
       const written = await partition.outcome(order.id, { timeoutMs });
       if (!written) throw new Error("it is not decided");
+      if ("rejection" in written) throw written.rejection;
       return describeWrite(written);
     }
     case "watch":
@@ -155,6 +167,7 @@ function describeFailure(error: unknown) {
     fate: known?.fate ?? "unknown",
     message: String(error),
     request_id: known?.requestId,
+    birth_zone: known?.birthZone,
   };
   return { failure };
 }

@@ -207,7 +207,37 @@ test("a write that is repeated with its ID applies once, and can be asked about"
   ]);
   const rejected = { requestId: client.newRequestId() };
   await assert.rejects(partition.add("text", 1, rejected));
-  await assert.rejects(partition.outcome(rejected.requestId), { reason: "not_an_integer" });
+  const outcome = await partition.outcome(rejected.requestId);
+  assert.equal(outcome && "rejection" in outcome && outcome.rejection.reason, "not_an_integer");
+});
+
+test("a limit of zero, or a time to live of null, is refused and removes nothing", async () => {
+  const [partition, nothing] = [local("board"), JSON.parse("null")];
+  await partition.put("rank/1", "ada");
+  for (const limit of [0, nothing]) {
+    await assert.rejects(partition.transact([removeRange({ prefix: "rank/", limit })]), RangeError);
+  }
+  for (const ttlMs of [nothing, -0.5]) {
+    await assert.rejects(partition.put("rank/1", "bob", { ttlMs }), RangeError);
+    await assert.rejects(partition.transact([put("rank/1", "bob", { ttlMs })]), RangeError);
+  }
+  assert.equal((await partition.get("rank/1"))?.text, "ada");
+});
+
+test("a call of several steps has copied its arrays by the time that it returns", async () => {
+  const [ada, bob] = [local("careless"), local("careful")];
+  await ada.transact([put("a/sword", "+2"), put("b/secret", "x")]);
+  const reusing = <Result>(call: (buffer: Uint8Array) => Result) => {
+    const buffer = edgeward.toBytes("a/");
+    const result = call(buffer);
+    buffer.set(edgeward.toBytes("b"));
+    return result;
+  };
+  const { items } = await reusing((prefix) => ada.snapshot({ prefix }));
+  assert.deepEqual([...items.keys()], ["a/sword"]);
+  assert.deepEqual(await keysOf(reusing((prefix) => ada.scan({ prefix }))), ["a/sword"]);
+  await reusing((as) => ada.transfer("a/sword", bob, { as }));
+  assert.deepEqual(await keysOf(bob.scan()), ["a/"]);
 });
 
 test("a clock that is ahead fails a write, and `now` mends that", async (t) => {
@@ -266,12 +296,17 @@ test("a partition is created, moved and pinned, and a trace shows the way to it"
 });
 
 test("an issued name is the same for a repeat from another zone, until it finishes", async (t) => {
-  const again = { lifetimeMs: 600_000, prefix: "duel/", requestId: client.newRequestId() };
+  const again = {
+    lifetimeMs: 600_000,
+    prefix: "duel/",
+    requestId: client.newRequestId(),
+    birthZone: client.zone,
+  };
   const { partition, results, endsAt } = await client.issue("local", [add("turn", 1)], again);
   assert(partition.name.startsWith("duel/") && results[0] === 1n && endsAt > new Date());
   const far = await connect({ ...options, site: "boston" });
   t.after(() => far.close());
-  const repeated = await far.issue("local", [add("turn", 1)], { ...again, birthZone: client.zone });
+  const repeated = await far.issue("local", [add("turn", 1)], again);
   assert.deepEqual([repeated.partition.name, repeated.results], [partition.name, [1n]]);
 
   const ada = local("duellist");

@@ -107,3 +107,44 @@ fn an_exit_code_says_whether_anything_was_changed() {
     run(&cluster, 1, &import("echo oops"));
     run(&cluster, 4, &import(&format!("{good}; echo oops")));
 }
+
+#[test]
+fn a_repeat_on_the_command_line_names_its_zone_and_stays_in_doubt() {
+    let cluster = TestCluster::running(1, &[]);
+    let id = RequestId::generate();
+    let issue = format!("edgeward issue local --lifetime 1h --request-id {id}");
+    assert!(run(&cluster, 2, &issue).contains("--birth-zone"));
+    run(&cluster, 0, &format!("{issue} --birth-zone z0"));
+    let nowhere = "--address 127.0.0.1:1 --timeout 100ms";
+    let said = run(&cluster, 4, &format!("{issue} --birth-zone z0 {nowhere}"));
+    assert!(said.contains(&format!("--request-id {id} --birth-zone z0")), "{said}");
+    run(&cluster, 4, &format!("edgeward put local/a k v --request-id {id} {nowhere}"));
+    run(&cluster, 1, &format!("edgeward put local/a k v {nowhere}"));
+
+    // A rejection is the ID's own result.
+    run(&cluster, 0, "edgeward put local/a hat red");
+    let id = RequestId::generate();
+    run(&cluster, 1, &format!("edgeward txn local/a 'add hat 1' --request-id {id}"));
+}
+
+#[tokio::test]
+async fn a_range_delete_removes_no_record_of_a_transfer_unless_it_names_them() {
+    let cluster = TestCluster::running(1, &[]);
+    let client = cluster.client().await;
+    let (ada, bob) = (client.partition("local", "ada"), client.partition("local", "bob"));
+    ada.put("sword", "+2").await.unwrap();
+    bob.put("slot/7", "hat").await.unwrap();
+    let sword = ada.get("sword").await.unwrap().item.unwrap();
+    let transfer = ada.begin_transfer(sword, &bob, "sword").await.unwrap();
+    for range in ["bob --start slot/5", "ada --prefix '~'"] {
+        assert!(run(&cluster, 1, &format!("edgeward del local/{range}")).contains("~transfer/"));
+    }
+    assert_eq!(bob.count("").await.unwrap().count, 2);
+    transfer.finish().await.unwrap();
+    assert!(bob.get("sword").await.unwrap().item.is_some());
+
+    bob.put("~transfer/in/stray", "").await.unwrap();
+    run(&cluster, 0, "edgeward del local/bob --prefix '~transfer/in/'");
+    run(&cluster, 0, "edgeward del local/bob --start slot/5");
+    assert_eq!(bob.count("").await.unwrap().count, 0);
+}

@@ -8,6 +8,7 @@ mod faults;
 mod history;
 mod market;
 mod relay;
+mod repeats;
 mod rolling;
 mod slow;
 

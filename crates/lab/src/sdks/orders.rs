@@ -53,6 +53,12 @@ pub enum Task {
         at_least: Option<Step>,
         steps: Vec<Step>,
     },
+    /// Asks for a name that begins with the partition's, for an hour. Gives it as `next`.
+    Issue {
+        id: Option<String>,
+        zone: Option<String>,
+        steps: Vec<Step>,
+    },
     /// Answers as the write did. Fails unless the write is known to have been applied.
     Outcome {
         id: String,
@@ -141,6 +147,9 @@ pub struct Failure {
     /// For a write whose outcome is unknown.
     #[serde(default)]
     pub request_id: String,
+    /// For such a write that asked for a name.
+    #[serde(default)]
+    pub birth_zone: Option<String>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

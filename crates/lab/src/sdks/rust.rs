@@ -85,6 +85,7 @@ async fn obey(client: &Client, order: Order, tell: impl Fn(Answer)) -> Result<An
             }
             answer = written(write.await?);
         }
+        Task::Issue { id, zone, steps } => answer = issue(&at, id, zone, steps, limit).await?,
         Task::Outcome { id } => match at.outcome(id.parse()?).timeout(limit).await?.outcome {
             Some(outcome_response::Outcome::Written(response)) => answer = written(response),
             Some(outcome_response::Outcome::Rejected(error)) => bail!("{error:?}"),
@@ -125,6 +126,32 @@ async fn obey(client: &Client, order: Order, tell: impl Fn(Answer)) -> Result<An
         }
     }
     Ok(answer)
+}
+
+async fn issue(
+    at: &Partition,
+    id: Option<String>,
+    zone: Option<String>,
+    steps: Vec<Step>,
+    limit: Duration,
+) -> Result<Answer> {
+    let (client, hour) = (at.client(), Duration::from_secs(3600));
+    let issue = client.issue(at.keyspace(), hour, transaction(None, steps)).timeout(limit);
+    let mut issue = issue.prefix(at.name().clone()).birth_zone(zone.clone().unwrap_or_default());
+    if let Some(id) = id {
+        issue = issue.request_id(id.parse()?);
+    }
+    Ok(match issue.await {
+        Ok(issued) => {
+            let next = Some(text(issued.partition.name()));
+            Answer { version: issued.written.version, next, ..Answer::default() }
+        }
+        Err(error) => {
+            let (mut answer, birth_zone) = (failed(&error.into()), zone.or(Some(client.zone())));
+            answer.failure = answer.failure.map(|it| Failure { birth_zone, ..it });
+            answer
+        }
+    })
 }
 
 async fn flood(partition: Partition, width: usize, limit: Duration, end: Instant) -> u64 {
@@ -183,7 +210,7 @@ fn failed(error: &anyhow::Error) -> Answer {
     };
     let request_id = failure.map(|it| it.request_id.clone()).unwrap_or_default();
     Answer {
-        failure: Some(Failure { fate, message: error.to_string(), request_id }),
+        failure: Some(Failure { fate, message: error.to_string(), request_id, birth_zone: None }),
         ..Answer::default()
     }
 }

@@ -2,22 +2,27 @@
 //!
 //! These requests take turns, in the order in which they reach the leader, so of two racing moves the
 //! later wins. A move is answered by the transferee, once it has committed the record of its arrival.
+//!
+//! A leader may have been deposed without knowing it. So it gives no answer that rests on its own state
+//! until a quorum has confirmed, since the request came, that it still leads.
 
 use edgeward_cluster::View;
+use edgeward_paxos::ReadRound;
 use edgeward_schema::{MoveRecord, Note, Reason};
-use edgeward_store::Command;
+use edgeward_store::{Command, NoteHash};
 use edgeward_topology::NodeId;
 use thin_vec::ThinVec;
 
 use crate::core::Core;
-use crate::effect::RequestKey;
+use crate::effect::{Effect, RequestKey};
 use crate::env::Env;
 
 const MOVES_KEPT: usize = 8;
 
 #[derive(Default)]
 pub(super) struct Controls {
-    waiting: ThinVec<RequestKey>,
+    /// Each with the round that confirms the lead for it, if one has begun in this ballot.
+    waiting: ThinVec<(RequestKey, Option<ReadRound>)>,
     /// From whom and why this node took over, until that is written in the note.
     arrival: Option<(NodeId, Reason)>,
     /// Whether the leader has read the note since it became current.
@@ -29,17 +34,36 @@ impl Controls {
         self.waiting.len()
     }
 
-    pub(super) fn push(&mut self, key: RequestKey) {
-        self.waiting.push(key);
+    /// The round begins at once, so that it overlaps any commit that the request waits for.
+    pub(super) fn push(&mut self, key: RequestKey, core: &mut Core, env: &mut Env) {
+        self.waiting.push((key, Some(core.replica_mut().begin_read(env.outbox()))));
     }
 
     /// Puts requests back, ahead of any that came later.
     pub(super) fn put_back(&mut self, keys: impl IntoIterator<Item = RequestKey>) {
-        self.waiting.splice(..0, keys);
+        self.waiting.splice(..0, keys.into_iter().map(|key| (key, None)));
     }
 
-    pub(super) fn pop(&mut self) -> Option<RequestKey> {
-        (!self.waiting.is_empty()).then(|| self.waiting.remove(0))
+    pub(super) fn first(&self) -> Option<RequestKey> {
+        self.waiting.first().map(|(key, _)| *key)
+    }
+
+    pub(super) fn remove_first(&mut self) {
+        self.waiting.remove(0);
+    }
+
+    /// Whether the lead has been confirmed since the first request came. If not, it sees to that.
+    pub(super) fn confirm_lead(&mut self, core: &mut Core, env: &mut Env) -> bool {
+        let round = self.waiting[0].1.get_or_insert_with(|| {
+            env.push(Effect::Flush);
+            core.replica_mut().begin_read(env.outbox())
+        });
+        core.leader().may_read(*round)
+    }
+
+    /// Rounds are numbered afresh in each ballot.
+    pub(super) fn on_new_ballot(&mut self) {
+        self.waiting.iter_mut().for_each(|(_, round)| *round = None);
     }
 
     pub(super) fn has_read_note(&self) -> bool {
@@ -62,12 +86,12 @@ impl Controls {
 
     /// Whether the arrival may be proposed right behind the inherited slots, before they commit. That
     /// saves a move one round trip. It may be if each is a client's write, which leaves the note alone,
-    /// or a whole note, which [`inherited_note`] then gives.
+    /// or a note, which [`coming_note`] allows for.
     pub(super) fn may_record_arrival_early(&self, core: &Core) -> bool {
         self.is_arrival_due(core)
             && !core.leader().is_current()
             && inherited(core)
-                .all(|command| Command::is_write(command) || Command::as_note(command).is_some())
+                .all(|command| Command::is_write(command) || Command::is_note(command))
     }
 
     /// Adds the arrival to `note` if it is time to, and says whether it did.
@@ -80,7 +104,7 @@ impl Controls {
     }
 
     pub(super) fn end(self, env: &mut Env) {
-        env.reroute(self.waiting);
+        env.reroute(self.waiting.into_iter().map(|(key, _)| key));
     }
 
     pub(super) fn shrink(&mut self) {
@@ -101,9 +125,11 @@ impl Controls {
     }
 }
 
-/// The note that the inherited slots will leave once they are applied, if they change it.
-pub(super) fn inherited_note(core: &Core) -> Option<Note> {
-    inherited(core).filter_map(Command::as_note).last().map(Note::decode)
+/// The note as it will be once the inherited slots are applied, and what a new one must name.
+pub(super) fn coming_note(core: &mut Core, env: &mut Env) -> Option<(Note, NoteHash)> {
+    let applied = core.with_state(env, |state, _| Ok(state.note().clone()))?;
+    let note = inherited(core).fold(&applied[..], Command::note_after);
+    Some((Note::decode(note), NoteHash::of(note)))
 }
 
 /// The commands in the inherited slots that have not been applied yet.

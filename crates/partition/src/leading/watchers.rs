@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use edgeward_cluster::{Instant, ms};
 use edgeward_schema::{Answer, Failure, Operation};
+use edgeward_store::limits::MAX_HISTORY_AGE_MS;
 use edgeward_store::{Changes, Command, Stage};
 use thin_vec::ThinVec;
 
@@ -19,8 +20,12 @@ use crate::residency;
 
 /// How long a watcher waits for a change before it is answered with none.
 pub const WATCH_WAIT: Duration = ms(5000);
-/// Changes are kept this long after a watcher was last seen, and at least half of it.
-pub const KEEP_CHANGES_MS: u64 = 120_000;
+/// How often the keeping of changes is renewed while a partition is watched.
+pub const RENEW_CHANGES_MS: u64 = 60_000;
+/// How long a renewal lasts. A watcher that is cut off just before the next one, in the middle of a
+/// step, may still fall as far behind as the history goes.
+pub const KEEP_CHANGES_MS: u64 =
+    RENEW_CHANGES_MS + MAX_HISTORY_AGE_MS + 2 * WATCH_WAIT.as_millis() as u64;
 /// Watchers are counted apart from other requests. They wait by design, and must not keep writes out.
 const MAX_WATCHERS: usize = 16_384;
 
@@ -148,7 +153,7 @@ fn keep_changes(generation: &mut Generation, core: &mut Core, env: &mut Env) {
         Ok((state.now_ms().max(agreed_ms), state.changes_kept_until_ms(), state.is_finished()))
     });
     if let Some((now_ms, kept_until_ms, false)) = times
-        && kept_until_ms < now_ms + KEEP_CHANGES_MS / 2
+        && kept_until_ms < now_ms + KEEP_CHANGES_MS - RENEW_CHANGES_MS
         && generation.may_propose(core)
     {
         generation.propose(&Command::KeepChanges { until_ms: now_ms + KEEP_CHANGES_MS }, core, env);

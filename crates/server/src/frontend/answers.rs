@@ -77,7 +77,17 @@ pub(super) fn error(asked: Asked, it: &Failure) -> Error {
 }
 
 pub(super) fn failure(failure: &Failure) -> Error {
-    let reason = match failure {
+    let mut error = Error::new(reason(failure), failure);
+    error.set_fate(match failure.fate() {
+        node::Fate::Retry => Fate::Retry,
+        node::Fate::Refused => Fate::Refused,
+        node::Fate::Unknown => Fate::Unknown,
+    });
+    error
+}
+
+fn reason(failure: &Failure) -> Reason {
+    match failure {
         Failure::Overloaded => Reason::Overloaded,
         Failure::NotServing => Reason::NotServing,
         Failure::Unavailable(_) => Reason::Unavailable,
@@ -92,14 +102,8 @@ pub(super) fn failure(failure: &Failure) -> Error {
         Failure::Overtaken => Reason::Overtaken,
         Failure::Pinned(_) => Reason::Pinned,
         Failure::Rejected(it) => rejection(it).reason(),
-    };
-    let mut error = Error::new(reason, failure);
-    error.set_fate(match failure.fate() {
-        node::Fate::Retry => Fate::Retry,
-        node::Fate::Refused => Fate::Refused,
-        node::Fate::Unknown => Fate::Unknown,
-    });
-    error
+        Failure::InDoubt(it) => reason(it),
+    }
 }
 
 pub(super) fn rejection(rejection: &Rejection) -> Error {
@@ -120,6 +124,7 @@ pub(super) fn rejection(rejection: &Rejection) -> Error {
         Rejection::RequestIdExpired => Reason::RequestIdExpired,
         Rejection::ChangesGone { .. } => Reason::ChangesGone,
         Rejection::Finished => Reason::Finished,
+        Rejection::TransferInRange { .. } => Reason::UnsafeChange,
         Rejection::Closed => Reason::Unavailable,
         Rejection::NotRestored(_) => Reason::Overtaken,
     };

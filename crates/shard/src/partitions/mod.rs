@@ -459,6 +459,7 @@ fn apply_to_traffic(effect: Effect, traffic: &mut Traffic, view: View) -> Option
         }
         Effect::Fail(key, failure) => traffic.fail(key, failure, view),
         Effect::Proposed(key) => requests.update(key, |it| it.doubts_mut().on_proposed()),
+        Effect::Withdrawn(key) => requests.update(key, |it| it.doubts_mut().on_withdrawn()),
         Effect::Reroute(key) => requests.reroute(key),
         Effect::Unparked(key) => {
             requests.update(key, PendingRequest::note_waited);

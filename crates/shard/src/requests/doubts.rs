@@ -1,12 +1,13 @@
-//! Whether a write that failed may have been applied.
+//! Whether a write, creation, move or pin that failed may have been applied.
 //!
-//! **The rule: a client is told that its write was not applied only if every attempt at it is known to
+//! **The rule: a client is told that its change was not applied only if every attempt at it is known to
 //! have come to nothing.** Otherwise it is told that the outcome is unknown.
 //!
-//! An attempt is a proposal on this node, or a forward to another. Each one adds a doubt, and only a
+//! An attempt is a proposal or a handoff on this node, or a forward to another.
+//! Each one adds a doubt, and only a
 //! reply that rules that attempt out takes its doubt away. A timeout, a lost peer or a change of leader
 //! never does. Two other rules make one reply speak for one attempt: a frame that may have been seen
-//! before is not served again (see `links/ledger`), and a write that was meant for an
+//! before is not served again (see `links/ledger`), and a change that was meant for an
 //! earlier run of a process is not served by a later one.
 
 use edgeward_schema::{Failure, Fate, Operation, Outcome, Response};
@@ -26,6 +27,11 @@ impl Doubts {
         self.0 += 1;
     }
 
+    /// The handoff that it had joined was called off before it was declared.
+    pub(crate) fn on_withdrawn(&mut self) {
+        self.0 = self.0.saturating_sub(1);
+    }
+
     /// If the forward names no run of its receiver, any number of runs would serve it. So the refusal
     /// of one run settles nothing.
     pub(crate) fn on_forwarded(&mut self, names_run: bool) {
@@ -34,30 +40,38 @@ impl Doubts {
 
     pub(crate) fn on_reply(&mut self, outcome: &Outcome) {
         let is_settled = match outcome {
-            Outcome::Done(Response { result, .. }) => !matches!(result, Err(Failure::TimedOut)),
+            Outcome::Done(Response { result, .. }) => {
+                !matches!(result, Err(Failure::TimedOut | Failure::InDoubt(_)))
+            }
             Outcome::Redirect { proposed, .. } => !proposed,
         };
         self.0 = self.0.saturating_sub(u32::from(is_settled));
     }
 
-    /// What the client may be told of a write that ended in `failure`.
-    pub(crate) fn qualify(self, failure: Failure) -> Failure {
+    /// What the client may be told of an operation that ended in `failure`.
+    pub(crate) fn qualify(self, operation: &Operation, failure: Failure) -> Failure {
         // Only the partition's own rejection holds for every attempt. Any other failure says nothing
         // about an attempt that is still on its way.
         let holds_for_all =
             matches!(failure, Failure::Rejected(_)) || failure.fate() == Fate::Unknown;
-        if self.may_have_applied() && !holds_for_all { Failure::TimedOut } else { failure }
+        match failure {
+            _ if !self.may_have_applied() || holds_for_all || !operation.is_change() => failure,
+            Failure::NotServing => Failure::TimedOut,
+            // Its caller still needs to hear that it was overtaken, or that the partition is pinned.
+            _ if operation.is_placement() => Failure::InDoubt(Box::new(failure)),
+            _ => Failure::TimedOut,
+        }
     }
 }
 
-/// The reply to a forwarded write that names another run than `this_run`. That run may have had this
-/// very frame, and refused the write or proposed it. So this one neither serves it nor rules it out.
+/// The reply to a forwarded change that names another run than `this_run`. That run may have had this
+/// very frame, and refused the change or proposed it. So this one neither serves it nor rules it out.
 pub(crate) fn meant_for_other_run(
     operation: &Operation,
     named_run: Option<u32>,
     this_run: u32,
 ) -> Option<Outcome> {
-    (matches!(operation, Operation::Write { .. }) && named_run.is_some_and(|it| it != this_run))
+    (operation.is_change() && named_run.is_some_and(|it| it != this_run))
         .then_some(Outcome::Redirect { hint: None, proposed: true })
 }
 
@@ -70,7 +84,8 @@ mod tests {
     }
 
     fn is_certain(doubts: Doubts) -> bool {
-        doubts.qualify(Failure::Overloaded) == Failure::Overloaded
+        doubts.qualify(&Operation::Pin { site: None, id: None }, Failure::Overloaded)
+            == Failure::Overloaded
     }
 
     #[test]

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use edgeward_cluster::{Instant, View, ms};
-use edgeward_partition::{KEEP_CHANGES_MS, RequestKey, WATCH_WAIT};
+use edgeward_partition::{KEEP_CHANGES_MS, RENEW_CHANGES_MS, RequestKey, WATCH_WAIT};
 use edgeward_paxos::PartitionId;
 use edgeward_schema::{Answer, Failure, Operation, Response};
 use edgeward_store::{Action, Body, Condition, Test, Transaction, Write};
@@ -24,8 +24,8 @@ use crate::traffic::Traffic;
 
 /// How long the first change of a new partition may wait for a watcher to notice the partition.
 const LOOK_AGAIN_AFTER: Duration = ms(500);
-/// A marker lasts as long as a partition keeps changes for a watcher, and is renewed halfway.
-const RENEW_AFTER: Duration = ms(KEEP_CHANGES_MS / 2);
+/// A marker lasts as long as a partition keeps changes for a watcher, and is renewed as often.
+const RENEW_AFTER: Duration = ms(RENEW_CHANGES_MS);
 /// With more markers, fewer partitions would keep changes in vain, but nodes would renew more.
 const MARKERS_PER_DIRECTORY_PARTITION: u64 = 16;
 

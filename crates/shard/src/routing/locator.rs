@@ -506,6 +506,11 @@ impl Locator {
                 };
                 directory::send(DirectoryRequest::Put, &search.address, write, traffic, view);
                 search.stage = Stage::Putting(Box::new(update.into_entry()));
+                // The put is all that a request to create the partition asks for.
+                let asker = &mut traffic.requests_mut()[key];
+                if asker.operation().is_placement() {
+                    asker.doubts_mut().on_proposed();
+                }
             }
             Ok(Creation::Later) => {}
             Ok(Creation::At(node)) => {

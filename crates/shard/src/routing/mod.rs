@@ -451,6 +451,9 @@ fn stage_at_leader(operation: &Operation) -> Stage {
 
 /// Whether asking again at once could not change the answer.
 fn is_final(failure: &Failure) -> bool {
-    matches!(failure, Failure::Rejected(_) | Failure::RequestIdFromFuture)
-        || failure.fate() == Fate::Refused
+    match failure {
+        Failure::Rejected(_) | Failure::RequestIdFromFuture => true,
+        Failure::InDoubt(failure) => is_final(failure),
+        _ => failure.fate() == Fate::Refused,
+    }
 }

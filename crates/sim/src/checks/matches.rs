@@ -73,7 +73,7 @@ impl Matches {
                 (clock, body.decode() == Ok(Write::DeletePartition))
             }
             Command::Tick(clock) | Command::Retire(clock) => (clock, false),
-            Command::Annotate(_) | Command::KeepChanges { .. } => return,
+            Command::Annotate { .. } | Command::KeepChanges { .. } => return,
         };
         if is_deletion || clock.is_agreed && clock.now_ms >= it.ends_ms {
             it.ended_at.get_or_insert(now);

@@ -61,7 +61,7 @@ fn watching_absent_names_leaves_nothing_behind() -> Result<(), Violation> {
     assert_eq!(step(&mut cluster, 0, Version(0))?.changes, []);
     assert_eq!(records(&cluster), before);
     assert!(directory_bytes(&mut cluster)? > 0);
-    cluster.wait(125_000)?;
+    cluster.wait(375_000)?;
     assert_eq!(directory_bytes(&mut cluster)?, 0);
     cluster.finish()
 }

@@ -230,7 +230,7 @@ fn a_node_that_has_forgotten_only_other_names_can_still_become_a_member() -> Res
     assert!(others.iter().all(|it| cluster.recorders(*it).is_empty()));
     cluster.start_move(it, HOME);
     cluster.await_leader(it, cluster.zone(ZoneId(0)))?;
-    cluster.wait(80_000)?;
+    cluster.wait(330_000)?;
     cluster.finish()
 }
 

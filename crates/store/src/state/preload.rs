@@ -46,7 +46,7 @@ impl State {
             Some(CommandView::Tick(clock) | CommandView::Retire(clock)) => {
                 contents.preload_for_clock(clock, &mut pager)
             }
-            Some(CommandView::Annotate(_) | CommandView::KeepChanges { .. }) | None => Ok(()),
+            Some(CommandView::Annotate { .. } | CommandView::KeepChanges { .. }) | None => Ok(()),
         }
     }
 

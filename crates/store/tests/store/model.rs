@@ -39,7 +39,10 @@ impl Model {
                 return Some(self.write_once(*id, body));
             }
             Command::Tick(clock) => self.tick(*clock),
-            Command::Annotate(note) => self.note = note.clone(),
+            Command::Annotate { replaces, note } if *replaces == NoteHash::of(&self.note) => {
+                self.note = note.clone();
+            }
+            Command::Annotate { .. } => {}
             Command::KeepChanges { until_ms } if *until_ms > self.clock.now_ms => {
                 let (from, before_ms) = self.watched.unwrap_or((self.version, 0));
                 self.watched = Some((from, before_ms.max(*until_ms)));

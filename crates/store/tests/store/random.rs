@@ -17,6 +17,7 @@ pub(crate) struct Workload {
     pub(crate) random: SmallRng,
     now_ms: u64,
     sent: Vec<(RequestId, Body)>,
+    note: Bytes,
     key_count: u32,
     key_padding: usize,
     value_bytes: usize,
@@ -33,6 +34,7 @@ impl Workload {
         Self {
             now_ms: START_MS,
             sent: Vec::new(),
+            note: Bytes::new(),
             key_count: pick(&[3, 60, 400, 2000]) as u32,
             key_padding: pick(&[0, 0, 900]) as usize,
             value_bytes: pick(&[4, 400, 4000, 12_000]) as usize,
@@ -56,7 +58,16 @@ impl Workload {
             Clock { is_agreed: !now_ms.is_multiple_of(20), ..Clock::agreed(now_ms, RETENTION_MS) };
         let (id, body) = match self.random.random_range(0..100) {
             0..3 => return Command::Tick(clock),
-            3 => return Command::Annotate(self.value()),
+            3 => {
+                // Every third is made from a note that has been replaced since.
+                let note = self.value();
+                let replaces =
+                    NoteHash::of(if note.len().is_multiple_of(3) { b"" } else { &self.note });
+                if replaces == NoteHash::of(&self.note) {
+                    self.note = note.clone();
+                }
+                return Command::Annotate { replaces, note };
+            }
             4 => return Command::KeepChanges { until_ms: now_ms + self.duration_ms() },
             5..12 if !self.sent.is_empty() => self.earlier(),
             12 if !self.sent.is_empty() => (self.earlier().0, self.body()),
@@ -231,7 +242,10 @@ fn check_history(seed: u64) {
 fn check_nothing_is_left(replica: &mut Replica, now_ms: u64) {
     replica.now_ms = now_ms + 1_000_000;
     replica.write(&Write::DeletePartition).expect("it can be deleted");
-    replica.apply(&Command::Annotate(Bytes::new()));
+    replica.apply(&Command::Annotate {
+        replaces: NoteHash::of(replica.state.note()),
+        note: Bytes::new(),
+    });
     replica.tick(2 * RETENTION_MS);
     replica.seal();
     assert_eq!(replica.state.page_ids(), []);

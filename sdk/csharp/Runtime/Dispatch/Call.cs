@@ -41,17 +41,17 @@ namespace Edgeward.Dispatch
 
         private readonly RequestType _type;
         private readonly byte[] _request;
-        private readonly string _requestId;
+        private readonly WriteId _id;
         private readonly double _timeoutMs;
         private int _attempts;
         private int _attemptsInDoubt;
         private Failure _lastError;
 
-        protected Call(RequestType type, Route route, byte[] request, string requestId, double now, double timeoutMs)
+        protected Call(RequestType type, Route route, byte[] request, WriteId id, double now, double timeoutMs)
         {
             _type = type;
             _request = request;
-            _requestId = requestId;
+            _id = id;
             _timeoutMs = timeoutMs;
             Route = route;
             Deadline = now + timeoutMs;
@@ -110,7 +110,9 @@ namespace Edgeward.Dispatch
 
         private bool IsPlacement => _type == RequestType.CreatePartition || _type == RequestType.Move || _type == RequestType.Pin;
 
-        private bool MayYetApply => _attemptsInDoubt > 0 && (_requestId != null || IsPlacement);
+        private bool MayYetApply => _attemptsInDoubt > 0 && (_id != null || IsPlacement);
+
+        private bool IsRepeat => _id?.IsGiven == true;
 
         private long Tag => (Serial << AttemptBits) + _attempts % (1 << AttemptBits);
 
@@ -175,27 +177,32 @@ namespace Edgeward.Dispatch
         {
             Fate fate = failure.Fate;
             string message = failure.Message;
-            if (MayYetApply)
+            bool isInDoubt = MayYetApply || IsRepeat && !HoldsForEveryAttempt(failure.Reason);
+            if (isInDoubt)
             {
-                if (fate != Fate.Unknown) message += "; an attempt may yet apply";
+                if (fate != Fate.Unknown) message += MayYetApply ? "; an attempt may yet apply" : "; an earlier call with this request ID may have applied";
                 fate = Fate.Unknown;
             }
             else if (fate == Fate.Unknown && failure.Reason != ErrorReason.RequestIdExpired)
             {
                 fate = Fate.Retry;
             }
-            SetException(new EdgewardException(failure.Reason, fate, message, MayYetApply ? _requestId : null, failure.RetryAfterMs));
+            SetException(new EdgewardException(failure.Reason, fate, message, isInDoubt ? _id : null, failure.RetryAfterMs));
         }
 
         public void Cancel(CancellationToken token)
         {
-            if (MayYetApply && _requestId != null) SetException(new WriteCanceledException(_requestId, token));
+            if (MayYetApply && _id != null || IsRepeat) SetException(new WriteCanceledException(_id, token));
             else SetCanceled(token);
         }
 
         protected abstract void SetException(Exception exception);
 
         protected abstract void SetCanceled(CancellationToken token);
+
+        /// <summary>These are the ID's remembered result, or faults of the request itself.</summary>
+        private static bool HoldsForEveryAttempt(ErrorReason reason) =>
+            reason == ErrorReason.NoSuchKeyspace || reason >= ErrorReason.UnsafeChange && reason <= ErrorReason.RequestIdReused;
     }
 
     /// <summary>A call that decodes its response straight into its task's result.</summary>
@@ -206,8 +213,8 @@ namespace Edgeward.Dispatch
         private readonly Func<ProtoReader, T> _decode;
         private T _result;
 
-        public Call(RequestType type, Route route, byte[] request, string requestId, double now, double timeoutMs, Func<ProtoReader, T> decode)
-            : base(type, route, request, requestId, now, timeoutMs)
+        public Call(RequestType type, Route route, byte[] request, WriteId id, double now, double timeoutMs, Func<ProtoReader, T> decode)
+            : base(type, route, request, id, now, timeoutMs)
         {
             _decode = decode;
         }

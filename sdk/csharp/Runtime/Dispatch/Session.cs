@@ -66,13 +66,16 @@ namespace Edgeward.Dispatch
 
         /// <summary>Makes a call. Only a write has a request ID, which must be in its request too.</summary>
         public Task<T> CallAsync<T>(
-            RequestType type, Route route, ProtoWriter request, string requestId, TimeSpan timeout,
+            RequestType type, Route route, ProtoWriter request, WriteId id, TimeSpan timeout,
             Func<ProtoReader, T> decode, CancellationToken cancellationToken, bool isPatient = false)
         {
-            if (cancellationToken.IsCancellationRequested) return Task.FromCanceled<T>(cancellationToken);
-            var call = new Call<T>(type, route, request.ToArray(), requestId, _loop.Now, timeout.TotalMilliseconds, decode) { IsPatient = isPatient };
+            var call = new Call<T>(type, route, request.ToArray(), id, _loop.Now, timeout.TotalMilliseconds, decode) { IsPatient = isPatient };
             request.Clear();
-            if (call.Size > MaxRequestBytes)
+            if (cancellationToken.IsCancellationRequested)
+            {
+                call.Cancel(cancellationToken);
+            }
+            else if (call.Size > MaxRequestBytes)
             {
                 call.Abandon(new Failure(ErrorReason.RequestTooLarge, Fate.Refused, $"{call.Size} bytes are too many for one request"));
             }

@@ -6,7 +6,7 @@ namespace Edgeward.Wire
         private const int ErrorField = 2;
         private const int LocationField = 8;
         private const int IssuedField = 9;
-        private const int TraceField = 15;
+        private const int CountField = 12;
 
         public Reply(ProtoReader reply) : this()
         {
@@ -17,7 +17,7 @@ namespace Edgeward.Wire
                 {
                     Tag = reply.Integer;
                 }
-                else if (reply.Field != TraceField)
+                else if (IsResponse(reply.Field))
                 {
                     type = reply.Field;
                     Body = reply.Message();
@@ -52,5 +52,8 @@ namespace Edgeward.Wire
         public Failure Error { get; }
 
         public int? Leader { get; }
+
+        /// <summary>Any other field is the trace, or is from a later version, and is skipped.</summary>
+        private static bool IsResponse(int field) => field >= ErrorField && field <= IssuedField || field == CountField;
     }
 }

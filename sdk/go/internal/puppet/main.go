@@ -27,6 +27,7 @@ type order struct {
 	Do         string
 	Key        string
 	ID         edgeward.RequestID
+	Zone       string
 	AtLeast    *step `json:"at_least"`
 	Steps      []step
 	NewSite    string `json:"new_site"`
@@ -59,6 +60,7 @@ type failure struct {
 	Fate      string             `json:"fate"`
 	Message   string             `json:"message"`
 	RequestID edgeward.RequestID `json:"request_id"`
+	BirthZone string             `json:"birth_zone"`
 }
 
 type result struct {
@@ -134,6 +136,10 @@ func obey(client *edgeward.Client, o order, tell func(answer, error)) {
 	case "write":
 		written, err := at.Transact(ctx, transaction(o), edgeward.WithRequestID(o.ID))
 		tell(writtenAnswer(written), err)
+	case "issue":
+		issued, err := client.Issue(ctx, o.At[0], o.At[1], time.Hour, transaction(o).Actions,
+			edgeward.WithRequestID(o.ID), edgeward.WithBirthZone(o.Zone))
+		tell(answer{Next: issued.Name(), Version: issued.Written.Version}, err)
 	case "outcome":
 		written, decided, err := at.Outcome(ctx, o.ID)
 		if err == nil && !decided {
@@ -259,7 +265,7 @@ func failureFrom(err error) *failure {
 		f.Fate = "retry"
 	}
 	if failed := new(edgeward.Error); errors.As(err, &failed) {
-		f.RequestID = failed.RequestID
+		f.RequestID, f.BirthZone = failed.RequestID, failed.BirthZone
 	}
 	return f
 }

@@ -166,7 +166,7 @@ function writeAction(to: Writer, action: Action): Writer {
     case "max":
       return to.message(5, () => to.bytes(1, action.key).sint64(2, action.value));
     case "removeRange":
-      return to.message(6, () => writeRange(to, 1, action).uint(4, uint32(action.limit)));
+      return to.message(6, () => writeRange(to, 1, action).uint(4, keyLimit(action.limit)));
   }
 }
 
@@ -182,7 +182,18 @@ function checkSteps(steps: number): void {
   throw new EdgewardError(refused("too_many_steps", `${steps} steps are too many`));
 }
 
-const millis = (ms?: number) => (ms === undefined ? undefined : Math.ceil(ms));
+/** Arithmetic would turn `null` into zero, and a time to live of zero removes its key at once. */
+function millis(ms: number | undefined): number | undefined {
+  if (ms === undefined) return undefined;
+  if (typeof ms !== "number" || ms < 0) throw new RangeError(`${ms} is not a time in milliseconds`);
+  return Math.ceil(ms);
+}
+
+/** A node would take zero for no limit at all. */
+function keyLimit(limit: number | undefined): number | undefined {
+  if (limit === undefined || (typeof limit === "number" && limit >= 1)) return uint32(limit);
+  throw new RangeError(`${limit} is not a limit: it must be at least 1`);
+}
 
 /** A node would keep only the low bits of a larger number. */
 const uint32 = (value?: number) => (value === undefined ? undefined : Math.min(value, 0xffff_ffff));

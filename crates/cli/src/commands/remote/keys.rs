@@ -10,7 +10,7 @@ use bytes::Bytes;
 use edgeward_client::api::action::DeleteRange;
 use edgeward_client::api::action_result::Kind;
 use edgeward_client::api::{Change, Edit, ScanResponse, WriteResponse, edit};
-use edgeward_client::{Operation, Partition, RequestId, Transaction};
+use edgeward_client::{Error, Fate, Operation, Partition, RequestId, Transaction};
 
 use super::output::{Output, printable, relative_time};
 use super::{Run, Target, bytes};
@@ -26,12 +26,23 @@ pub(super) struct Once {
 }
 
 impl Once {
-    pub(super) async fn write(&self, write: Operation<WriteResponse>) -> Result<WriteResponse> {
-        Ok(write.request_id(self.id()).await?)
+    /// If no node can be reached, the write that this one repeats may still have applied.
+    pub(super) async fn connect<T>(&self, connect: impl Future<Output = Result<T>>) -> Result<T> {
+        let Some(id) = self.request_id else { return connect.await };
+        connect.await.map_err(|error| match error.downcast::<Error>() {
+            Ok(error) => {
+                Error { fate: Fate::Unknown.into(), request_id: id.to_string(), ..error }.into()
+            }
+            Err(other) => other,
+        })
     }
 
-    pub(super) fn id(&self) -> RequestId {
-        self.request_id.unwrap_or_else(RequestId::generate)
+    pub(super) async fn write(&self, write: Operation<WriteResponse>) -> Result<WriteResponse> {
+        Ok(self.request_id.into_iter().fold(write, Operation::request_id).await?)
+    }
+
+    pub(super) fn id(&self) -> Option<RequestId> {
+        self.request_id
     }
 }
 
@@ -83,7 +94,7 @@ impl Run for Put {
             std::io::stdin().read_to_end(&mut input)?;
             value = input.into();
         }
-        let partition = self.target.open(options).await?;
+        let partition = self.once.connect(self.target.open(options)).await?;
         let put = match self.ttl {
             Some(ttl) => partition.put_for(key, value, ttl),
             None => partition.put(key, value),
@@ -114,7 +125,7 @@ pub(crate) struct Del {
 
 impl Run for Del {
     async fn run(self, options: &Options, output: &mut Output) -> Result<bool> {
-        let partition = self.target.open(options).await?;
+        let partition = self.once.connect(self.target.open(options)).await?;
         let delete = match self.key {
             Some(key) => partition.delete(bytes(key)),
             None if self.all => partition.delete_partition(),
@@ -178,7 +189,8 @@ pub(crate) struct Expire {
 
 impl Run for Expire {
     async fn run(self, options: &Options, output: &mut Output) -> Result<bool> {
-        let written = self.once.write(self.target.open(options).await?.expire(self.after)).await?;
+        let partition = self.once.connect(self.target.open(options)).await?;
+        let written = self.once.write(partition.expire(self.after)).await?;
         let when = |after| format!("It will be deleted in {}.", humantime::format_duration(after));
         output.show(&written, &self.after.map_or("It will not expire.".into(), when))?;
         Ok(true)

@@ -150,7 +150,7 @@ fn execute(Remote { args, options }: Remote<impl Run>) -> Result<ExitCode> {
         output.line(json!({ "error": edgeward_client::api::json::to_json(refusal) })).ok();
     }
     eprintln!("error: {error:#}");
-    refusal.and_then(advice).inspect(|advice| eprintln!("hint: {advice}"));
+    refusal.and_then(|it| advice(it, &options)).inspect(|advice| eprintln!("hint: {advice}"));
     if refusal.is_none_or(|it| it.fate() != Fate::Unknown) {
         if options.footprint.is_empty() {
             return Ok(ExitCode::FAILURE);

@@ -35,7 +35,8 @@ pub(crate) struct Txn {
 
 #[derive(clap::Args)]
 #[command(
-    after_help = "Example:\n  match=$(edgeward issue local --prefix match --lifetime 1h 'put round 1')\n  edgeward get $match round"
+    after_help = "Example:\n  match=$(edgeward issue local --prefix match --lifetime 1h 'put round 1')\n  edgeward get $match round",
+    mut_arg("request_id", |it| it.requires("birth_zone"))
 )]
 pub(crate) struct Issue {
     keyspace: String,
@@ -47,7 +48,7 @@ pub(crate) struct Issue {
     /// Begin the name with this
     #[arg(long, default_value = "")]
     prefix: String,
-    /// When repeating a call from another zone: the zone in which it was first made
+    /// With --request-id: the zone in which the call is first made. A repeat must name the same
     #[arg(long, value_name = "ZONE", requires = "request_id")]
     birth_zone: Option<String>,
     #[command(flatten)]
@@ -64,8 +65,8 @@ impl Run for Txn {
             conditions: self.conditions.iter().flat_map(|step| step.1.conditions.clone()).collect(),
             actions: self.actions.iter().flat_map(|step| step.1.actions.clone()).collect(),
         };
-        let written =
-            self.once.write(self.target.open(options).await?.transact(transaction)).await?;
+        let partition = self.once.connect(self.target.open(options)).await?;
+        let written = self.once.write(partition.transact(transaction)).await?;
         let failed = written.failed_condition.and_then(|index| self.conditions.get(index as usize));
         let mut text = match failed {
             Some(Step(condition, _)) => {
@@ -99,15 +100,19 @@ impl Run for Txn {
 
 impl Run for Issue {
     async fn run(self, options: &Options, output: &mut Output) -> Result<bool> {
-        let client = options.connect().await?;
+        let hint = |zone: &str| _ = options.repeat_flags.set(format!(" --birth-zone {zone}"));
+        self.birth_zone.as_deref().inspect(|zone| hint(zone));
+        let client = self.once.connect(options.connect()).await?;
+        let zone = self.birth_zone.unwrap_or_else(|| client.zone());
+        hint(&zone);
         let actions = self.actions.into_iter().flat_map(|step| step.1.actions).collect();
         let issue = client.issue(
             self.keyspace,
             self.lifetime,
             Transaction { conditions: Vec::new(), actions },
         );
-        let issue = issue.prefix(self.prefix).request_id(self.once.id());
-        let issued = issue.birth_zone(self.birth_zone.unwrap_or_else(|| client.zone())).await?;
+        let issue = issue.prefix(self.prefix).birth_zone(zone);
+        let issued = self.once.id().into_iter().fold(issue, |it, id| it.request_id(id)).await?;
         let (keyspace, partition) = (issued.partition.keyspace(), issued.partition.name().clone());
         let text = format!("{keyspace}/{}", printable(&partition));
         let (ends_at_ms, write) = (issued.ends_at_ms, Some(issued.written));

@@ -31,7 +31,8 @@ async fn a_retry_from_another_zone_gets_the_same_name_and_nobody_can_forge_one()
     let (home, away) = (cluster.client().await, cluster.client_at("z2-s0").await);
     let (id, earn) = (RequestId::generate(), || Transaction::new().add("gold", 1));
     for keyspace in ["local", "regional"] {
-        let first = home.issue(keyspace, HOUR, earn()).request_id(id).await.unwrap();
+        let first =
+            home.issue(keyspace, HOUR, earn()).request_id(id).birth_zone("z0").await.unwrap();
         let again =
             away.issue(keyspace, HOUR, earn()).request_id(id).birth_zone("z0").await.unwrap();
         assert_eq!((again.partition.name(), again.written.version), (first.partition.name(), 1));

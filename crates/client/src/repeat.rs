@@ -1,0 +1,19 @@
+//! A write whose request ID came from the caller may be a repeat, whose first attempt has applied.
+
+use edgeward_api::{Error, Fate, Reason, RequestId};
+
+/// What may be said of such a write, given the error of this call's own attempts.
+pub(crate) fn qualify(mut error: Error, id: RequestId) -> Error {
+    if error.fate() != Fate::Unknown && !holds_for_every_attempt(error.reason()) {
+        error.message += "; an earlier call with this request ID may have applied";
+        error.request_id = id.to_string();
+        error.set_fate(Fate::Unknown);
+    }
+    error
+}
+
+/// These are the ID's remembered result, or faults of the request itself.
+fn holds_for_every_attempt(reason: Reason) -> bool {
+    matches!(reason, Reason::NoSuchKeyspace)
+        || (Reason::UnsafeChange as i32..=Reason::RequestIdReused as i32).contains(&(reason as i32))
+}
