@@ -162,6 +162,7 @@ Writes that applied twice, and answers that were false.
 - [One call, two matches](issued-twice.md): a repeat guessed its zone anew.
 - [The fate of a repeat](fate-of-a-repeat.md): "never applies", said of a write that had.
 - [Calls that destroyed data by surprise](surprising-calls.md): a limit of 0, a `null`, an open range and a reused array.
+- [Transfers in a copy](copied-transfers.md): a parcel that still named the old keyspace.
 
 ## Bugs: access
 

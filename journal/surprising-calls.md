@@ -10,6 +10,6 @@
 **Fix.** TypeScript throws for both values. The store rejects a range delete that would remove a key under `~transfer/`, unless the whole range lies there. It looks at the keys and not at the bounds, so that an open range still works
 in a partition that has no transfer under way. Calls of several steps copy their arguments on entry. C# lists the fields that it knows.
 
-**Tests.** `a_range_delete_removes_no_record_of_a_transfer_unless_it_names_them`, and those of each SDK: "a limit of zero", "has copied its arrays" and "a refusal stays one".
+**Tests.** `a_transfer_outlives_an_open_range_delete_and_a_copy_of_it_is_warned_of`, and those of each SDK: "a limit of zero", "has copied its arrays" and "a refusal stays one".
 
 **Cost.** A leftover ticket blocks an open range delete until it is swept.

@@ -21,7 +21,7 @@ use crate::format::{Expiry, Held, Image};
 use crate::lines::{Line, origin, parse};
 use crate::restore::{Loader, PART_BYTES, hash, usable_sites};
 use crate::take::unix_ms;
-use crate::{Admin, Copied};
+use crate::{Admin, Copied, transfers};
 
 /// An import reads this much, and writes it all before it reads on.
 const WINDOW_BYTES: usize = 1 << 20;
@@ -58,6 +58,7 @@ pub async fn import(admin: &Admin, keyspace: &str, input: impl BufRead) -> Resul
             }
             let (all, is_kept) = (keys.len(), is_live(expiries.get(name).copied()));
             keys.retain(|_, held| is_kept && is_live(held.expiry));
+            keys.iter().for_each(|it| transfers::note(&mut copied.stray_transfers, keyspace, it));
             copied.expired += (all - keys.len()) as u64;
             is_kept
         });

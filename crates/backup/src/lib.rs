@@ -17,6 +17,7 @@ mod salvage;
 mod schedule;
 mod survey;
 mod take;
+mod transfers;
 
 pub use admin::{Admin, Pace};
 pub use format::{Backup, Manifest};
@@ -29,3 +30,4 @@ pub use salvage::salvage;
 pub use schedule::Series;
 pub use survey::{Loss, Remnant, Survey, survey};
 pub use take::take;
+pub use transfers::StrayTransfers;

@@ -19,7 +19,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 
 use crate::admin::size;
 use crate::format::{Held, Image};
-use crate::{Admin, Backup};
+use crate::{Admin, Backup, StrayTransfers, transfers};
 
 /// A part ends with the key that takes it past this. Small parts keep other commits flowing.
 pub(crate) const PART_BYTES: usize = 256 << 10;
@@ -52,6 +52,8 @@ pub struct Restored {
     pub finished: u64,
     /// Those that are in use, and were left alone.
     pub occupied: Vec<Bytes>,
+    /// After a restore into another keyspace than the backup's: the transfers that do not name it.
+    pub stray_transfers: StrayTransfers,
 }
 
 /// Verifies the whole backup, and only then restores it.
@@ -62,7 +64,13 @@ pub async fn restore(admin: &Admin, backup: &Backup, target: &Target) -> Result<
         !is_registry(name) && (target.partitions.is_empty() || target.partitions.contains(name))
     };
     let (mut total, mut absent) = (0, target.partitions.clone());
+    let mut stray_transfers = StrayTransfers::new();
     let visit = |image: &Image| {
+        if is_wanted(&image.name) && target.keyspace != backup.manifest.keyspace {
+            for (key, held) in &image.keys {
+                transfers::note(&mut stray_transfers, &target.keyspace, (key, held));
+            }
+        }
         total += u64::from(is_wanted(&image.name));
         absent.remove(&image.name);
     };
@@ -86,7 +94,7 @@ pub async fn restore(admin: &Admin, backup: &Backup, target: &Target) -> Result<
         let images = backup.segment(number).await?;
         loader.load_all(images.into_iter().filter(|image| is_wanted(&image.name))).await?;
     }
-    Ok(loader.finish())
+    Ok(Restored { stray_transfers, ..loader.finish() })
 }
 
 /// Sends images to one keyspace.

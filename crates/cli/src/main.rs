@@ -11,6 +11,13 @@ macro_rules! eprintln {
     ($($text:tt)*) => { eprint!("{}\n", format_args!($($text)*)) };
 }
 
+/// Prints what a command has done. That stays done, and its exit code 0, if this fails.
+macro_rules! announce {
+    ($($text:tt)*) => {
+        drop(std::io::Write::write_fmt(&mut std::io::stdout(), format_args!("{}\n", format_args!($($text)*))))
+    };
+}
+
 mod commands;
 mod connection;
 mod identity;

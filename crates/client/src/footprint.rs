@@ -18,7 +18,8 @@ impl Footprint {
         self.0.load(SeqCst) == 0
     }
 
-    pub(crate) fn add(&self) {
+    /// Counts a change that no call made, such as one to a file.
+    pub fn add(&self) {
         self.0.fetch_add(1, SeqCst);
     }
 

@@ -189,6 +189,12 @@ fn unless_finished<T>(result: Result<T, Error>) -> Result<Option<T>, Error> {
     }
 }
 
+/// If this key is a ticket or a parcel, the keyspace of the transfer's other end.
+pub fn other_end_of_transfer(key: &[u8], value: &[u8]) -> Option<String> {
+    let is_record = [TICKETS, PARCELS].iter().any(|prefix| key.starts_with(prefix.as_bytes()));
+    is_record.then(|| TransferRecord::decode(value).ok())?.map(|record| record.keyspace)
+}
+
 fn record(partition: &Partition, key: &Bytes) -> TransferRecord {
     let (keyspace, name) = (partition.keyspace().to_owned(), partition.name().clone());
     TransferRecord { keyspace, partition: name, key: key.clone(), ..TransferRecord::default() }

@@ -56,8 +56,8 @@ pub(crate) fn run(args: Args) -> anyhow::Result<()> {
     for node in &nodes {
         secrets.issue(&topology, *node, common.days)?;
     }
-    println!("Issued {} certificate(s) in {}.", nodes.len(), common.secrets.display());
-    println!("Give each node its own .pem, and its .key if there is one here.");
-    println!("Keep ca.key and signing.key off the nodes.");
+    announce!("Issued {} certificate(s) in {}.", nodes.len(), common.secrets.display());
+    announce!("Give each node its own .pem, and its .key if there is one here.");
+    announce!("Keep ca.key and signing.key off the nodes.");
     Ok(())
 }

@@ -83,7 +83,7 @@ fn inspect(data: &Path, json: bool) -> anyhow::Result<()> {
 
 fn adopt(data: &Path) -> anyhow::Result<()> {
     folder::adopt(data)?;
-    println!("The files in {} now count as the originals. Start the node.", data.display());
+    announce!("The files in {} now count as the originals. Start the node.", data.display());
     Ok(())
 }
 
@@ -118,6 +118,6 @@ fn prune(args: &Prune) -> anyhow::Result<()> {
     }
     ensure!(folder::remains(data)? == remains, "another disk has just been set aside: try again");
     folder::delete_remains(data)?;
-    println!("Deleted.");
+    announce!("Deleted.");
     Ok(())
 }

@@ -104,6 +104,8 @@ fn an_exit_code_says_whether_anything_was_changed() {
 
     let import = |lines: &str| format!("{{ {lines}; }} | edgeward import local");
     let good = r#"seq -f '{"partition":"b","key":"k%06g","value":"v"}' 100000"#;
+    run(&cluster, 4, "edgeward backup create local --to $OUT/saved > /dev/full");
+    run(&cluster, 4, "edgeward signing-key generate $OUT/new.key > /dev/full");
     run(&cluster, 1, &import("echo oops"));
     run(&cluster, 4, &import(&format!("{good}; echo oops")));
 }
@@ -128,7 +130,7 @@ fn a_repeat_on_the_command_line_names_its_zone_and_stays_in_doubt() {
 }
 
 #[tokio::test]
-async fn a_range_delete_removes_no_record_of_a_transfer_unless_it_names_them() {
+async fn a_transfer_outlives_an_open_range_delete_and_a_copy_of_it_is_warned_of() {
     let cluster = TestCluster::running(1, &[]);
     let client = cluster.client().await;
     let (ada, bob) = (client.partition("local", "ada"), client.partition("local", "bob"));
@@ -136,6 +138,13 @@ async fn a_range_delete_removes_no_record_of_a_transfer_unless_it_names_them() {
     bob.put("slot/7", "hat").await.unwrap();
     let sword = ada.get("sword").await.unwrap().item.unwrap();
     let transfer = ada.begin_transfer(sword, &bob, "sword").await.unwrap();
+    let copies = [
+        "edgeward keyspace create copy; edgeward export local | edgeward import copy",
+        "edgeward backup create local --to $OUT/saved; edgeward restore $OUT/saved/* --into restored",
+    ];
+    for copy in copies {
+        assert!(run(&cluster, 0, copy).contains("2 tickets and parcels"), "{copy}");
+    }
     for range in ["bob --start slot/5", "ada --prefix '~'"] {
         assert!(run(&cluster, 1, &format!("edgeward del local/{range}")).contains("~transfer/"));
     }

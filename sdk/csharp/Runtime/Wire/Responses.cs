@@ -67,7 +67,10 @@ namespace Edgeward.Wire
 
         private static ActionResult ReadActionResult(ProtoReader result)
         {
-            result.MoveNext();
+            while (result.MoveNext() && result.Field > 5)
+            {
+                // A field from a later version is skipped.
+            }
             ProtoReader inner = result.Message();
             switch (result.Field)
             {

@@ -6,6 +6,7 @@ use anyhow::Result;
 use edgeward_backup::{Backup, Place, Target};
 use serde_json::json;
 
+use super::lines::warn_of_transfers;
 use super::output::{Output, printable, relative_time};
 use super::pacing::Pacing;
 use super::schedule::Schedule;
@@ -71,6 +72,7 @@ impl Run for Args {
             Action::Create { keyspace, to, partial, pacing } => {
                 let (root, admin) = (Place::open(&to)?, pacing.connect(options).await?);
                 let backup = edgeward_backup::take(&admin, &keyspace, &root, partial).await?;
+                options.footprint.add();
                 show(&backup, "complete", output)?;
                 for name in &backup.manifest.missing {
                     eprintln!("warning: {keyspace}/{name} could not be read, and is left out");
@@ -96,6 +98,7 @@ impl Run for Restore {
         let partitions = partition.into_iter().map(bytes).collect();
         let target = Target { keyspace, overwrite, label, sites, partitions };
         let restored = edgeward_backup::restore(&admin, &backup, &target).await?;
+        warn_of_transfers(&restored.stray_transfers);
         let (loaded, done_before, finished) =
             (restored.loaded, restored.done_before, restored.finished);
         let occupied: Vec<_> = restored.occupied.iter().map(|name| printable(name)).collect();

@@ -71,7 +71,10 @@ impl Run for Args {
         let topology = Topology::parse(&file.toml)?;
         let (nodes, state, news) = match &self.action {
             Action::Invite(invite) => {
-                return invite.run(&client, &topology, output).await.map(|()| true);
+                return invite
+                    .run(&client, &topology, &options.footprint, output)
+                    .await
+                    .map(|()| true);
             }
             Action::Topology if output.is_json => return output.show(&file, "").map(|()| true),
             Action::Topology => return output.raw(file.toml.as_bytes()).map(|()| true),

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail, ensure};
 use edgeward_client::api::TopologyFile;
-use edgeward_client::{Client, Error, Fate};
+use edgeward_client::{Client, Error, Fate, Footprint};
 use edgeward_join::{Grant, Request};
 use edgeward_server::{Authority, Secrets};
 use edgeward_topology::{NodeEntry, NodeId, NodeState, SiteEntry, Topology, ZoneEntry};
@@ -41,6 +41,7 @@ impl Invite {
         &self,
         client: &Client,
         topology: &Topology,
+        footprint: &Footprint,
         output: &mut Output,
     ) -> Result<()> {
         let authority = Secrets::new(&self.secrets).authority()?;
@@ -63,6 +64,7 @@ impl Invite {
         };
         drop(listener);
         authority.record(&grant)?;
+        footprint.add();
         let (node, site) = (grant.node, applicant.request().site.clone());
         applicant.admit(grant).await.with_context(|| unconfirmed(node))?;
         match output.is_json {

@@ -6,7 +6,7 @@ use std::io::{self, BufReader, BufWriter, Read, Seek};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
-use edgeward_backup::Copied;
+use edgeward_backup::{Copied, StrayTransfers};
 use serde_json::json;
 use tempfile::NamedTempFile;
 
@@ -77,6 +77,7 @@ impl Run for Export {
         drop(admin);
         file.as_file().sync_all().with_context(cannot_write)?;
         file.persist(&path).with_context(cannot_write)?;
+        options.footprint.add();
         report("Exported", &copied, output)
     }
 }
@@ -121,6 +122,7 @@ fn report(verb: &str, copied: &Copied, output: &mut Output) -> Result<bool> {
             output.line(format!("{verb} {keys} keys, and left out {expired} that had expired."))?;
         }
     }
+    warn_of_transfers(&copied.stray_transfers);
     for name in &copied.left_out {
         eprintln!(
             "warning: {name} is left out. It has finished here, or else it is an issued name that only \
@@ -128,4 +130,14 @@ fn report(verb: &str, copied: &Copied, output: &mut Output) -> Result<bool> {
         );
     }
     Ok(copied.left_out.is_empty())
+}
+
+pub(super) fn warn_of_transfers(strays: &StrayTransfers) {
+    for (keyspace, count) in strays {
+        eprintln!(
+            "warning: {count} tickets and parcels under ~transfer/ name the keyspace {keyspace:?}, so \
+             finishing them delivers their items there, and not in this copy. If that is not meant, \
+             finish the transfers in the original, and copy it again"
+        );
+    }
 }

@@ -81,6 +81,7 @@ impl Run for Args {
             Action::List(_) => list(&admin, &survey, backups, output).await?,
             Action::Salvage { to, .. } => {
                 let backup = edgeward_backup::salvage(&admin, &survey, &Place::open(to)?).await?;
+                options.footprint.add();
                 show(&backup, "complete", output)?;
             }
             Action::Restore { empty_if_missing, at, .. } => {

@@ -72,6 +72,7 @@ impl Run for Args {
         match self.action {
             Action::Generate { file } => {
                 let fingerprint = Secrets::create_signer(&file)?.public_key().fingerprint();
+                options.footprint.add();
                 eprintln!("Wrote {} and {}.", file.display(), file.with_extension("pub").display());
                 match output.is_json {
                     true => output.line(json!({ "fingerprint": fingerprint }))?,
