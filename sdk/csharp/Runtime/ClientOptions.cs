@@ -8,7 +8,10 @@ namespace Edgeward
     /// <summary>How to reach a cluster. The client reads these once, when it connects.</summary>
     public sealed class ClientOptions
     {
-        /// <summary>Any nodes of the cluster, each as a URL or as <c>host:port</c>, which stands for HTTPS.</summary>
+        /// <summary>
+        /// Any nodes of the cluster, each as <c>https://host:port</c> or as <c>host:port</c>. With <c>http://</c> there is no TLS,
+        /// which a client that has an <see cref="AuthorityPem"/> allows only on loopback. Any other scheme is refused.
+        /// </summary>
         public IList<string> Addresses { get; set; } = new List<string>();
 
         /// <summary>The token that says what the client may do.</summary>

@@ -73,6 +73,7 @@ namespace Edgeward
             ClusterAuthority authority = options.AuthorityPem == null ? null : new ClusterAuthority(options.AuthorityPem);
             var dialer = new Dialer(authority, options.Redirect);
             Uri[] seeds = options.Addresses.Select(address => new Uri(address.Contains("://") ? address : "https://" + address)).ToArray();
+            Array.ForEach(seeds, dialer.Check);
             var source = new TopologySource(dialer, seeds, authority == null, timeout);
             Topology topology = await source.FetchAsync(seeds, options.Token, cancellationToken).ConfigureAwait(false);
             string site = options.Site ?? topology.AnsweringSite;

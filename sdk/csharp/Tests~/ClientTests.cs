@@ -25,6 +25,15 @@ namespace Edgeward.Tests
                 Assert.True(world.Take("sent").Single().Request.ToString().Contains(Assert.Throws<WriteCanceledException>(sent).RequestId));
             });
 
+            suite.Test("client: an address of another scheme is refused, and not dialled in plain text", () =>
+            {
+                foreach (string address in new[] { "wss://127.0.0.1:1", "ws://127.0.0.1:1", "grpcs://127.0.0.1:1" })
+                {
+                    var options = new ClientOptions { Addresses = new[] { address }, Token = "secret", Timeout = TimeSpan.FromSeconds(1) };
+                    Assert.Throws<ArgumentException>(EdgewardClient.ConnectAsync(options));
+                }
+            });
+
             suite.Test("client: disposing fails each call with its own fate, and closes the streams", () =>
             {
                 var world = new World();

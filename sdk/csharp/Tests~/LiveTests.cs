@@ -231,6 +231,7 @@ namespace Edgeward.Tests
                 Assert.Fails(ErrorReason.Unreachable, Fate.Retry, EdgewardClient.ConnectAsync(Options(mistake + (it => it.Timeout = TimeSpan.FromSeconds(1)))));
             }
 
+            Assert.Throws<ArgumentException>(EdgewardClient.ConnectAsync(Options(it => it.Addresses = new[] { "http://node.invalid:1" })));
             EdgewardClient plain = await EdgewardClient.ConnectAsync(Options(it => it.Addresses = new[] { "http://" + node.Authority }));
             Partition partition = plain.GetPartition("local", "plain");
             await partition.PutAsync("k", "v");

@@ -25,6 +25,8 @@ export interface ConnectOptions extends CommonOptions {
 /** Learns the cluster's topology from any of the given nodes, and opens streams to the near ones. */
 export async function connect(options: ConnectOptions): Promise<Client> {
   const { addresses, ca } = options;
+  const exposed = ca && addresses.find(isPlainAndRemote);
+  if (exposed) throw new TypeError(`${exposed} has no TLS, so \`ca\` could not vouch for it`);
   const scheme = addresses.every((it) => it.startsWith("http://")) ? "http" : "https";
   const urlOf = (address: string, publicUrl?: string) =>
     (!ca && publicUrl) || `${scheme}://${address}`;
@@ -44,6 +46,11 @@ export async function connectFromEnv(options: Partial<ConnectOptions> = {}): Pro
     ca,
     site: options.site ?? (EDGEWARD_SITE || undefined),
   });
+}
+
+function isPlainAndRemote(address: string): boolean {
+  const loopback = /^(localhost|127(\.\d+){3}|\[::1\])$/;
+  return /^http:/i.test(address) && !loopback.test(new URL(address).hostname);
 }
 
 function platform({ ca, agent }: ConnectOptions): Platform {

@@ -354,6 +354,7 @@ test("connecting passes over a dead address, and says why it fails", async (t) =
   player.setToken(options.token);
   assert.equal(await player.partition("local", "other").get("k"), undefined);
 
+  await assert.rejects(connect({ ...options, addresses: ["http://node.invalid:1"] }), TypeError);
   await assert.rejects(connect({ ...options, token: "forged" }), {
     reason: "bad_token",
     fate: "refused",

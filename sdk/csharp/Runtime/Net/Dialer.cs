@@ -22,12 +22,21 @@ namespace Edgeward.Net
             _redirect = redirect;
         }
 
+        /// <summary>Throws unless the token would go over TLS, or plain text was plainly meant.</summary>
+        public void Check(Uri node)
+        {
+            if (node.Scheme == Uri.UriSchemeHttps) return;
+            if (node.Scheme != Uri.UriSchemeHttp) throw new ArgumentException($"{node} is not a node's address: give host:port, or a URL that begins with https://.");
+            if (_authority != null && !node.IsLoopback) throw new ArgumentException($"{node} has no TLS, so the authority could not vouch for it: use https://.");
+        }
+
         /// <summary>
         /// Connects, and runs the first exchange. Until that has ended, a failure or a cancellation closes the socket,
         /// which is the only way to end a handshake on .NET Standard 2.0.
         /// </summary>
         public async Task<T> DialAsync<T>(Uri node, Func<HttpConnection, Task<T>> exchange, CancellationToken cancellationToken)
         {
+            Check(node);
             Socket socket = await ConnectAsync(new DnsEndPoint(node.DnsSafeHost, node.Port), cancellationToken).ConfigureAwait(false);
             SslStream tls = null;
             try
