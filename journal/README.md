@@ -169,6 +169,9 @@ Writes that applied twice, and answers that were false.
 Tokens that had ended, and clients that could stop a node.
 
 - [Tokens that had ended were served](ended-tokens.md): late bodies, a node that was starting, and slow clocks.
+- [A stranger ran a node out of memory](hostile-connections.md): what connections held that no budget counted.
+- [A refused message held the thread for seconds](messages-that-held-the-thread.md): fields that were not list entries were not counted.
+- [The C# SDK sent its token in the clear](token-in-the-clear.md): every scheme but `https` meant plain text.
 
 ## Bugs: recovery
 

@@ -15,6 +15,7 @@ mod generated {
     include!(concat!(env!("OUT_DIR"), "/servers/edgeward.v1.rs"));
 }
 
+pub use codec::decode_request;
 pub use generated::*;
 pub use request_id::RequestId;
 

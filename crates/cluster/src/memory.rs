@@ -1,7 +1,7 @@
 //! A node's one memory budget, and the share of it that each use gets.
 //!
-//! The shares add up to 40 of 64 parts. The rest is for the table of partitions, the state engine,
-//! the copies that are made on the way to the disk, and what the allocator has yet to give back.
+//! The shares add up to 48 of 64 parts. The rest is for the table of partitions, the state engine,
+//! each connection's buffers, the copies that are made on the way to the disk, and what the allocator has yet to give back.
 
 /// How much memory a node may use. Every limit on bytes in memory is derived from it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -50,10 +50,35 @@ impl MemoryBudget {
         self.parts(2)
     }
 
-    /// For the requests that have not arrived whole. Large unread replies have a pool of the same
+    /// For the bodies of unary and HTTP requests. Large unread replies have a pool of the same
     /// size, which is part of [`Self::unread_replies`].
     pub fn uploads(self) -> usize {
         self.parts(3)
+    }
+
+    /// For what every gRPC and HTTP request holds besides its body.
+    pub fn request_heads(self) -> usize {
+        self.parts(3)
+    }
+
+    /// For input that no handler has read, and for streams' messages that have not arrived whole.
+    pub fn unread_input(self) -> usize {
+        self.parts(3)
+    }
+
+    /// For the requests that have shown no valid token, and their responses.
+    pub fn tokenless(self) -> usize {
+        self.parts(2)
+    }
+
+    /// How many connections may have shown a token. Each has buffers of up to about 100 KB.
+    pub fn connections(self) -> u32 {
+        (self.total / (400 << 10)).try_into().unwrap_or(u32::MAX)
+    }
+
+    /// How many connections each port may have that have not authenticated.
+    pub fn unauthenticated_connections(self) -> usize {
+        self.total.min(Self::USUAL.total) >> 21
     }
 
     /// For all the replies that clients have not read.

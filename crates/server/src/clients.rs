@@ -37,8 +37,7 @@ pub(crate) struct Clients {
 
 impl Clients {
     /// Runs until the node is stopping. Connections then finish by themselves.
-    pub(crate) async fn listen(self, listener: TcpListener) {
-        let pool = Pool::new(&self.handle);
+    pub(crate) async fn listen(self, listener: TcpListener, pool: Pool) {
         loop {
             let (stream, remote) = tokio::select! {
                 accepted = accept(&listener) => accepted,

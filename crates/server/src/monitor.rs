@@ -15,14 +15,19 @@ use crate::NodeHandle;
 use crate::listener::accept;
 use crate::unauthenticated::Pool;
 
+pub(crate) const METRICS_PATH: &str = "/metrics";
+const MAX_HEAD_BYTES: usize = 16 << 10;
+
 /// Serves the routes in plain HTTP for ever. No connection here authenticates, so each carries one
 /// request, and a scraper never reuses one that is about to be closed.
-pub(crate) async fn listen(handle: NodeHandle, listener: TcpListener) {
-    let (pool, routes) = (Pool::new(&handle), routes(handle));
+pub(crate) async fn listen(handle: NodeHandle, listener: TcpListener, pool: Pool) {
+    let routes = routes(handle);
+    let mut settings = http1::Builder::new();
+    settings.keep_alive(false).max_buf_size(MAX_HEAD_BYTES);
     loop {
         let (stream, remote) = accept(&listener).await;
         let (stream, service) = (TokioIo::new(stream), TowerToHyperService::new(routes.clone()));
-        let serving = http1::Builder::new().keep_alive(false).serve_connection(stream, service);
+        let serving = settings.serve_connection(stream, service);
         pool.spawn(remote, async move |_| {
             serving
                 .await
@@ -34,7 +39,7 @@ pub(crate) async fn listen(handle: NodeHandle, listener: TcpListener) {
 /// `/metrics`, `/livez` and `/readyz`.
 pub fn routes(handle: NodeHandle) -> Router {
     Router::new()
-        .route("/metrics", get(metrics))
+        .route(METRICS_PATH, get(metrics))
         .route("/livez", get(async || "alive\n"))
         .route("/readyz", get(readiness))
         .with_state(handle)

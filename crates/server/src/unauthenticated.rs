@@ -10,6 +10,7 @@ use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
+use edgeward_node::MemoryBudget;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::gauge::Gauge;
 use rustix::process::{Resource, getrlimit};
@@ -19,8 +20,6 @@ use tokio::time::{Instant, sleep, sleep_until};
 use crate::NodeHandle;
 use crate::listener::{Counted, Throttle};
 
-/// Enough for both lanes of a thousand peers to dial at once.
-const CAPACITY: u64 = 2048;
 /// How long an overdue connection has to finish a response, such as a scrape, before it is cut.
 const CLOSING_TIME: Duration = Duration::from_secs(1);
 
@@ -35,14 +34,22 @@ pub(crate) struct Limits {
     pub(crate) deadline: Duration,
 }
 
-impl Default for Limits {
+impl Limits {
     /// The pools of all three ports together leave most file descriptors to the rest of the node.
-    fn default() -> Self {
+    /// The usual budget is enough for both lanes of a thousand peers to dial at once.
+    pub(crate) fn of(memory: MemoryBudget) -> Self {
         let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-        let capacity = (descriptors / 8).clamp(8, CAPACITY) as usize;
+        let capacity = (descriptors / 8).min(memory.unauthenticated_connections() as u64);
+        let capacity = capacity.max(8) as usize;
         // The SDKs give a dial 5 s, so a burst of them is never cut short.
         let (burst_time, deadline) = (Duration::from_secs(5), Duration::from_secs(10));
         Self { capacity, per_address: capacity / 8, burst_time, deadline }
+    }
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self::of(MemoryBudget::USUAL)
     }
 }
 

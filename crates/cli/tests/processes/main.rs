@@ -12,6 +12,7 @@ mod dev;
 mod faults;
 mod health;
 mod history;
+mod hostile;
 mod idle_connections;
 mod joining;
 mod load;

@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::sync::{Arc, Mutex};
 
-use edgeward_api::{Error, Reason};
+use edgeward_api::{Error, MAX_REQUEST_BYTES, Reason};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 /// A player who has been idle may spend this much of its rate at once.
@@ -27,7 +27,7 @@ pub(super) enum Resource {
     Connection,
     /// Any gRPC or HTTP request, a watch or a batched stream included.
     Request,
-    /// Fewer, since each may hold a message of the largest size that has not arrived whole.
+    /// Fewer, since each has queues of its own.
     Stream,
 }
 
@@ -134,6 +134,12 @@ impl Allowance {
         self.account.intake.wait_us(now_us)
     }
 
+    /// Likewise within a message. One of the largest size passes without a wait, but not several.
+    pub(super) fn overdraft_wait_us(&self, now_us: u64) -> u64 {
+        let overdraft_us = cost_us(MAX_REQUEST_BYTES, INTAKE_FACTOR * self.rate);
+        self.intake_wait_us(now_us).saturating_sub(overdraft_us)
+    }
+
     pub(super) fn hold(&self, resource: Resource) -> Result<Held, Error> {
         let permit = self.account.open[resource as usize].clone().try_acquire_owned();
         permit.map(|_permit| Held { _permit, _account: self.account.clone() }).map_err(|_| {
@@ -171,9 +177,8 @@ impl Drop for Buffered {
 
 impl Bucket {
     fn charge(&self, bytes: usize, units_per_s: u64, now_us: u64) {
-        let cost_us = bytes as u64 * 1_000_000 / (UNIT_BYTES as u64 * units_per_s);
         self.0.fetch_max(now_us, Relaxed);
-        self.0.fetch_add(cost_us, Relaxed);
+        self.0.fetch_add(cost_us(bytes, units_per_s), Relaxed);
     }
 
     fn wait_us(&self, now_us: u64) -> u64 {
@@ -183,6 +188,10 @@ impl Bucket {
     fn owes(&self, now_us: u64) -> bool {
         self.0.load(Relaxed) > now_us
     }
+}
+
+fn cost_us(bytes: usize, units_per_s: u64) -> u64 {
+    bytes as u64 * 1_000_000 / (UNIT_BYTES as u64 * units_per_s)
 }
 
 #[cfg(test)]

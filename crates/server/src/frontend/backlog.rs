@@ -1,4 +1,4 @@
-//! Bounds the memory in replies that are ready, but that clients have not read.
+//! Bounds memory that exists before it could be refused, such as replies that clients have not read.
 //!
 //! A pool that refuses would not do here. The reply exists already, a refusal would take its place
 //! in the queue, and clients that never read would keep the pool full for everybody else. So a
@@ -9,35 +9,55 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 
+use edgeward_link::now_us;
 use slab::Slab;
 use tokio::sync::Notify;
 
-/// The backlogs of all of a node's connections.
+/// One kind of backlog, of all of a node's connections.
 pub(super) struct Backlogs {
-    /// More than large replies can take of their pool.
     capacity_bytes: usize,
+    /// Up to this age, older bytes weigh more in choosing whom to close.
+    oldest_ms: u64,
+    /// Of the connections that are open, evicted or not.
     bytes: AtomicUsize,
+    /// Of those that are not evicted.
+    staying_bytes: AtomicUsize,
     each: Mutex<Slab<Weak<Backlog>>>,
 }
 
-/// What one connection's client has yet to read.
+/// What one connection holds.
 pub(super) struct Backlog {
     all: Arc<Backlogs>,
     place: usize,
-    bytes: AtomicUsize,
+    held: Mutex<Held>,
+    /// It changes only while `held` is locked.
     is_evicted: AtomicBool,
     eviction: Notify,
+}
+
+#[derive(Default)]
+struct Held {
+    bytes: usize,
+    /// The sum over all bytes of when their charge began.
+    since_ms: u128,
+    is_closed: bool,
 }
 
 /// Part of a backlog, until it is dropped. A change touches shared counters, so make one a batch.
 pub(super) struct Charge {
     backlog: Arc<Backlog>,
     bytes: usize,
+    since_ms: u64,
 }
 
 impl Backlogs {
     pub(super) fn new(capacity_bytes: usize) -> Self {
-        Self { capacity_bytes, bytes: AtomicUsize::new(0), each: Mutex::default() }
+        Self::weighing_age(capacity_bytes, 0)
+    }
+
+    pub(super) fn weighing_age(capacity_bytes: usize, oldest_ms: u64) -> Self {
+        let (bytes, staying_bytes, each) = Default::default();
+        Self { capacity_bytes, oldest_ms, bytes, staying_bytes, each }
     }
 
     fn each(&self) -> MutexGuard<'_, Slab<Weak<Backlog>>> {
@@ -48,15 +68,21 @@ impl Backlogs {
     fn make_room(&self) {
         // Collected first, because a backlog takes the lock as it is dropped.
         let all: Vec<_> = self.each().iter().filter_map(|(_, it)| it.upgrade()).collect();
+        let now_ms = now_us() / 1000;
+        let weigh = |backlog: &Backlog| {
+            let Held { bytes, since_ms, .. } = *backlog.held();
+            let age_ms = now_ms.saturating_sub(since_ms.checked_div(bytes as u128)? as u64);
+            Some((bytes as u64 * (1 + age_ms.min(self.oldest_ms)), bytes))
+        };
         // What the evicted hold is about to be freed, and nobody else must pay for it.
         let staying = all.iter().filter(|it| !it.is_evicted());
-        let mut staying: Vec<_> = staying.map(|it| (it.bytes.load(Relaxed), it)).collect();
-        staying.sort_unstable_by_key(|(bytes, _)| *bytes);
+        let mut staying: Vec<_> = staying.filter_map(|it| Some((weigh(it)?, it))).collect();
+        staying.sort_unstable_by_key(|(weight, _)| *weight);
         let mut kept_bytes = 0;
-        for (bytes, backlog) in staying {
+        for ((_, bytes), backlog) in staying {
             kept_bytes += bytes;
             if kept_bytes > self.capacity_bytes {
-                backlog.is_evicted.store(true, Relaxed);
+                backlog.evict(&backlog.held());
                 backlog.eviction.notify_one();
             }
         }
@@ -67,13 +93,14 @@ impl Backlog {
     pub(super) fn new(all: &Arc<Backlogs>) -> Arc<Self> {
         Arc::new_cyclic(|this| {
             let place = all.each().insert(this.clone());
-            let (bytes, is_evicted, eviction) = Default::default();
-            Self { all: all.clone(), place, bytes, is_evicted, eviction }
+            let (held, is_evicted, eviction) = Default::default();
+            Self { all: all.clone(), place, held, is_evicted, eviction }
         })
     }
 
     pub(super) fn charge(self: &Arc<Self>, bytes: usize) -> Charge {
-        let mut charge = Charge { backlog: self.clone(), bytes: 0 };
+        let since_ms = if self.all.oldest_ms == 0 { 0 } else { now_us() / 1000 };
+        let mut charge = Charge { backlog: self.clone(), bytes: 0, since_ms };
         charge.add(bytes);
         charge
     }
@@ -85,6 +112,36 @@ impl Backlog {
     /// Resolves when the connection must be closed.
     pub(super) async fn evicted(&self) {
         self.eviction.notified().await;
+    }
+
+    /// Whether so much waits for evicted connections to close that no more should be taken in.
+    pub(super) fn is_pool_overfull(&self) -> bool {
+        self.all.bytes.load(Relaxed) / 5 > self.all.capacity_bytes / 4
+    }
+
+    /// Stops counting a connection that has closed, so that nobody ever waits for its tasks.
+    pub(super) fn close(&self) {
+        let mut held = self.held();
+        self.evict(&held);
+        if !std::mem::replace(&mut held.is_closed, true) {
+            self.all.bytes.fetch_sub(held.bytes, Relaxed);
+        }
+    }
+
+    fn evict(&self, held: &Held) {
+        if !self.is_evicted.swap(true, Relaxed) {
+            self.all.staying_bytes.fetch_sub(held.bytes, Relaxed);
+        }
+    }
+
+    /// The node's totals of which this backlog is a part.
+    fn totals(&self, held: &Held) -> impl Iterator<Item = &AtomicUsize> {
+        let open = (!held.is_closed).then_some(&self.all.bytes);
+        open.into_iter().chain((!self.is_evicted()).then_some(&self.all.staying_bytes))
+    }
+
+    fn held(&self) -> MutexGuard<'_, Held> {
+        self.held.lock().expect("nothing panics while it is held")
     }
 }
 
@@ -99,25 +156,36 @@ impl Charge {
         if bytes == 0 {
             return;
         }
-        let Backlog { all, bytes: own, .. } = &*self.backlog;
+        let (all, mut held) = (&self.backlog.all, self.backlog.held());
         self.bytes += bytes;
-        own.fetch_add(bytes, Relaxed);
-        if all.bytes.fetch_add(bytes, Relaxed) + bytes > all.capacity_bytes {
+        held.bytes += bytes;
+        held.since_ms += bytes as u128 * u128::from(self.since_ms);
+        self.backlog.totals(&held).for_each(|total| _ = total.fetch_add(bytes, Relaxed));
+        drop(held);
+        if all.staying_bytes.load(Relaxed) > all.capacity_bytes {
             all.make_room();
         }
+    }
+
+    /// Gives back this many bytes, or all.
+    pub(super) fn subtract(&mut self, bytes: usize) {
+        let (bytes, mut held) = (bytes.min(self.bytes), self.backlog.held());
+        self.bytes -= bytes;
+        held.bytes -= bytes;
+        held.since_ms -= bytes as u128 * u128::from(self.since_ms);
+        self.backlog.totals(&held).for_each(|total| _ = total.fetch_sub(bytes, Relaxed));
     }
 
     /// Moves some of it to a charge of its own.
     pub(super) fn split_off(&mut self, bytes: usize) -> Self {
         self.bytes = self.bytes.checked_sub(bytes).expect("they were added");
-        Self { backlog: self.backlog.clone(), bytes }
+        Self { backlog: self.backlog.clone(), bytes, since_ms: self.since_ms }
     }
 }
 
 impl Drop for Charge {
     fn drop(&mut self) {
-        self.backlog.bytes.fetch_sub(self.bytes, Relaxed);
-        self.backlog.all.bytes.fetch_sub(self.bytes, Relaxed);
+        self.subtract(self.bytes);
     }
 }
 

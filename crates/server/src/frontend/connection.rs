@@ -12,6 +12,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use super::allowance::{Allowance, Held, Resource};
 use super::backlog::Backlog;
 use super::inflow::Inflow;
+use super::intake::Intake;
 use super::quota::Quota;
 use super::token::Token;
 use crate::NodeHandle;
@@ -30,12 +31,15 @@ pub(super) struct Connection {
     pub(super) quota: Quota,
     pub(super) backlog: Arc<Backlog>,
     pub(super) inflow: Arc<Inflow>,
+    pub(super) intake: Arc<Intake>,
     state: Mutex<State>,
     node_proof: Option<NodeProof>,
     /// The last token that was verified here, with the hash of its text.
     verified: Mutex<Option<(blake3::Hash, Arc<Token>)>>,
     leases: Mutex<Vec<Weak<Lease>>>,
     turns: Semaphore,
+    /// One request at a time waits for the turns that all connections share.
+    place_in_line: Semaphore,
 }
 
 /// Why a connection is taken for a node's.
@@ -81,6 +85,15 @@ pub(super) struct ConnectionLimit {
     places: Arc<Semaphore>,
 }
 
+/// See [`Connection::in_turn`].
+pub(super) struct SharedTurns(Semaphore);
+
+impl Default for SharedTurns {
+    fn default() -> Self {
+        Self(Semaphore::new(REQUESTS_PER_TURN))
+    }
+}
+
 struct Place {
     _permit: OwnedSemaphorePermit,
     _counted: Counted,
@@ -93,6 +106,7 @@ impl Connection {
         quota: Quota,
         backlog: Arc<Backlog>,
         inflow: Arc<Inflow>,
+        intake: Arc<Intake>,
     ) -> Self {
         let (remote, state) = (permit.remote(), Mutex::new(State::Unauthenticated(permit)));
         Self {
@@ -100,11 +114,13 @@ impl Connection {
             quota,
             backlog,
             inflow,
+            intake,
             state,
             node_proof,
             verified: Mutex::default(),
             leases: Mutex::default(),
             turns: Semaphore::new(REQUESTS_PER_TURN),
+            place_in_line: Semaphore::new(1),
         }
     }
 
@@ -148,6 +164,11 @@ impl Connection {
                 };
                 let _place = limit.take(self.remote)?;
                 permit.release();
+                let is_player = matches!(holder, Holder::Player(_));
+                self.intake.authenticate(!is_player);
+                if is_player {
+                    self.quota.mark_as_players();
+                }
                 *state = State::Authenticated { _place, holder };
             }
             // The connection passes to the newest token, and so outlives one that was renewed.
@@ -175,15 +196,26 @@ impl Connection {
     /// a signature check or a page of metrics, and the node's own work would wait for all of them.
     /// So unless the connection is a server's or a node's, only a few start in each round of the
     /// scheduler. A request that comes alone does not wait.
-    pub(super) async fn in_turn<T>(&self, handler: impl Future<Output = T>) -> T {
-        let is_trusted = matches!(
-            *self.state.lock().expect("no holder panics"),
-            State::Authenticated { holder: Holder::Node | Holder::Server(_), .. }
-        );
-        if is_trusted {
-            return handler.await;
-        }
-        let turn = self.turns.acquire().await;
+    ///
+    /// Many connections could add up to as much. So those of strangers, and all scrapes, share one
+    /// connection's worth of turns.
+    pub(super) async fn in_turn<T>(
+        &self,
+        handler: impl Future<Output = T>,
+        shared: &SharedTurns,
+        is_scrape: bool,
+    ) -> T {
+        let must_share = || {
+            let state = self.state.lock().expect("no holder panics");
+            is_scrape || !matches!(*state, State::Authenticated { .. })
+        };
+        let place = if must_share() { Some(self.place_in_line.acquire().await) } else { None };
+        // The request before this one may have shown a token.
+        let turn = match place.filter(|_| must_share()) {
+            Some(place) => (Some(place), shared.0.acquire().await),
+            None if self.intake.is_trusted() => return handler.await,
+            None => (None, self.turns.acquire().await),
+        };
         let end_turn = async move {
             tokio::task::yield_now().await;
             drop(turn);
@@ -243,6 +275,7 @@ impl Connection {
     /// Gives the place up when the socket closes, although unanswered requests outlive it.
     pub(super) fn close(&self) {
         *self.state.lock().expect("no holder panics") = State::Closed;
+        self.intake.close();
     }
 }
 

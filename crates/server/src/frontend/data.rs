@@ -12,6 +12,7 @@ use futures_util::stream::BoxStream;
 use tonic::{Request, Response, Status, Streaming};
 
 use super::caller::{Caller, DEFAULT_TIMEOUT, MAX_TIMEOUT};
+use super::upload::StreamInput;
 use super::{answers, requests, stream};
 
 const MAX_CREATIONS: usize = 1000;
@@ -126,7 +127,8 @@ impl Data for Service {
     type StreamStream = stream::Replies;
 
     async fn stream(&self, request: Request<Streaming<api::CallBatch>>) -> Answer<stream::Replies> {
-        Ok(Response::new(stream::open(Caller::provisional(&request)?, request.into_inner())))
+        let (caller, input) = (Caller::provisional(&request)?, StreamInput::take_from(&request));
+        Ok(Response::new(stream::open(caller, input)))
     }
 }
 

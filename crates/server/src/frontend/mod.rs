@@ -5,6 +5,9 @@
 //! `stream`, `cluster` and `overview` are the gRPC services. `http` only translates JSON into calls to those,
 //! so a method that is added to the `.proto` gets its HTTP route, and its checks, by itself.
 //! `websocket` likewise turns a socket into a call of the stream. `cors` comes before all of them.
+//!
+//! `intake` and `head` count what a connection holds below all routes, `upload` its messages as they
+//! arrive, and `body_quota` its replies. `quota` refuses what is too much, and `backlog` closes.
 
 mod allowance;
 mod answers;
@@ -16,10 +19,12 @@ mod connection;
 mod cors;
 mod data;
 mod gate;
+mod head;
 mod health;
 mod http;
 mod http_headers;
 mod inflow;
+mod intake;
 mod issuing;
 mod keyring;
 mod openapi;
@@ -32,13 +37,17 @@ mod request_ids;
 mod requests;
 mod stream;
 mod token;
+mod upload;
 mod websocket;
 
+use std::convert::Infallible;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
+use axum::extract::Request;
+use axum::response::Response;
 use edgeward_api::cluster_server::ClusterServer;
 use edgeward_api::console_server::ConsoleServer;
 use edgeward_api::data_server::DataServer;
@@ -53,29 +62,37 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::mpsc;
 use tonic::service::Routes;
 use tonic_health::pb::health_server::HealthServer;
-use tower::{Layer, ServiceExt};
+use tower::{Layer, Service, ServiceExt};
 
 use self::backlog::{Backlog, Backlogs};
 pub(crate) use self::cluster::drop_replication;
-use self::connection::{Connection, ConnectionLimit, NodeProof};
+use self::connection::{Connection, ConnectionLimit, NodeProof, SharedTurns};
 use self::gate::Gate;
+use self::head::Head;
 pub(crate) use self::inflow::Inflow;
+use self::intake::{Intake, Intakes, Socket};
 use self::keyring::Keyring;
 use self::other_nodes::OtherNodes;
 use self::quota::{Pools, Quota};
+use crate::listener::Throttle;
 use crate::tls::Tls;
 use crate::unauthenticated::Permit;
 use crate::{AllowedOrigin, NodeHandle, console, monitor};
 
 /// How long a connection has to finish what it owes, once the node is stopping.
 const CLOSING_TIME: Duration = Duration::from_secs(5);
-/// A health check holds only a service's name, and anybody may send one.
-const MAX_HEALTH_CHECK_BYTES: usize = 1024;
+/// A health check, which anybody may send, or a question to reflection holds only a name.
+const MAX_NAME_MESSAGE_BYTES: usize = 1024;
 const MAX_STREAMS: u32 = 1024;
 /// What a client may send that the node has not looked at. Nothing can overtake it, so it is small.
 const STREAM_WINDOW_BYTES: u32 = 1 << 20;
 const CONNECTION_WINDOW_BYTES: u32 = 8 << 20;
-const MAX_FRAME_BYTES: u32 = 1 << 20;
+/// HTTP/2 sets a frame's room aside as soon as it is announced.
+const MAX_FRAME_BYTES: u32 = 16 << 10;
+/// It bounds the head of a request in HTTP/1.1.
+const MAX_HTTP1_BUFFER_BYTES: usize = 32 << 10;
+
+static WARNINGS: Throttle = Throttle::new();
 
 /// Serves clients' connections to one node.
 #[derive(Clone)]
@@ -85,6 +102,8 @@ pub struct Frontend {
     origins: Arc<[AllowedOrigin]>,
     pools: Arc<Pools>,
     backlogs: Arc<Backlogs>,
+    intakes: Arc<Intakes>,
+    turns: Arc<SharedTurns>,
     /// Why the connections that it serves may ask what nodes ask each other, if they may.
     node_proof: Option<NodeProof>,
 }
@@ -112,23 +131,26 @@ impl Frontend {
                 .register_encoded_file_descriptor_set(DESCRIPTORS)
                 .register_encoded_file_descriptor_set(tonic_health::pb::FILE_DESCRIPTOR_SET)
         };
+        let built = "the build checked the descriptors";
+        let (v1, v1alpha) =
+            (reflection().build_v1().expect(built), reflection().build_v1alpha().expect(built));
         let data = DataServer::new(data::Service).max_decoding_message_size(MAX_REQUEST_BYTES);
         let grpc = Routes::new(data)
             .add_service(ClusterServer::new(cluster::Service { keys: keys.clone(), others }))
             .add_service(ConsoleServer::new(overview))
-            .add_service(reflection().build_v1().expect("the build checked the descriptors"))
-            .add_service(reflection().build_v1alpha().expect("the build checked the descriptors"))
+            .add_service(v1.max_decoding_message_size(MAX_NAME_MESSAGE_BYTES))
+            .add_service(v1alpha.max_decoding_message_size(MAX_NAME_MESSAGE_BYTES))
             .into_axum_router()
             .layer(axum::middleware::from_fn(gate::judge_again))
             .layer(axum::middleware::from_fn(gate::restrict_methods))
             .layer(axum::middleware::map_response(refusal::explain_status));
         let guarded = http::routes(grpc.clone()).merge(grpc).fallback(refusal::no_such_route);
-        let limit = ConnectionLimit::new(handle.clone(), max_connections);
+        let limit = ConnectionLimit::new(handle.clone(), max_connections.min(memory.connections()));
         let gate = Gate::new(handle.clone(), keys, limit, is_plaintext);
         let guarded = guarded.layer(axum::middleware::from_fn_with_state(gate, gate::admit));
         // Load balancers and monitoring have no token, and these tell them nothing about the data.
         let health = HealthServer::new(health::Service(handle.clone()))
-            .max_decoding_message_size(MAX_HEALTH_CHECK_BYTES);
+            .max_decoding_message_size(MAX_NAME_MESSAGE_BYTES);
         let open = monitor::routes(handle.clone()).route_service(health::PATHS, health);
         let open = open.route(websocket::PATH, axum::routing::any(websocket::answer));
         let router = open.merge(console::pages()).merge(openapi::routes()).merge(guarded);
@@ -138,6 +160,8 @@ impl Frontend {
             origins: Arc::default(),
             pools: Arc::new(Pools::new(memory)),
             backlogs: Arc::new(Backlogs::new(memory.unread_replies())),
+            intakes: Arc::new(Intakes::new(memory)),
+            turns: Arc::default(),
             node_proof: is_plaintext.then_some(NodeProof::TrustedNetwork),
         }
     }
@@ -170,32 +194,29 @@ impl Frontend {
         inflow: Arc<Inflow>,
         permit: Permit,
     ) {
+        let intake = Intake::new(&self.intakes);
+        let stream = Socket::new(stream, intake.clone());
         let (quota, backlog) = (Quota::new(self.pools), Backlog::new(&self.backlogs));
-        let connection =
-            Arc::new(Connection::new(permit.clone(), self.node_proof, quota, backlog, inflow));
+        let connection = Arc::new(Connection::new(
+            permit.clone(),
+            self.node_proof,
+            quota,
+            backlog,
+            inflow,
+            intake,
+        ));
         let (connection, remote) =
             (scopeguard::guard(connection, |it| it.close()), permit.remote());
         let check_origin = axum::middleware::from_fn_with_state(self.origins, cors::check_origin);
         let routes = check_origin.layer(self.router.clone());
         let (upgrades, mut upgraded) = mpsc::channel::<websocket::Upgrade>(1);
         let service = hyper::service::service_fn(|mut request: hyper::Request<Incoming>| {
-            request.extensions_mut().insert(Arc::clone(&connection));
             if request.uri().path() == websocket::PATH {
                 request.extensions_mut().insert(upgrades.clone());
             }
-            let handler = routes.clone().oneshot(request.map(axum::body::Body::new));
-            let connection = Arc::clone(&connection);
-            async move { connection.in_turn(handler).await }
+            handle(request, routes.clone(), Arc::clone(&connection), self.turns.clone())
         });
-        let mut builder = auto::Builder::new(TokioExecutor::new());
-        builder.http1().timer(TokioTimer::new());
-        builder
-            .http2()
-            .timer(TokioTimer::new())
-            .max_concurrent_streams(MAX_STREAMS)
-            .initial_stream_window_size(STREAM_WINDOW_BYTES)
-            .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
-            .max_frame_size(MAX_FRAME_BYTES);
+        let builder = http_settings();
         let http = async {
             let mut serving =
                 pin!(builder.serve_connection_with_upgrades(TokioIo::new(stream), service));
@@ -227,9 +248,49 @@ impl Frontend {
             () = connection.backlog.evicted() => {
                 tracing::warn!(%remote, "closed the connection with the most unread replies");
             }
+            () = connection.intake.evicted() => {
+                if WARNINGS.allows() {
+                    tracing::warn!(%remote, "closed the connection with the most unfinished requests");
+                }
+            }
             () = serving => {}
             () = stopped => {}
             () = connection.outlived_token(&self.handle) => {}
         }
+    }
+}
+
+fn http_settings() -> auto::Builder<TokioExecutor> {
+    let mut builder = auto::Builder::new(TokioExecutor::new());
+    builder.http1().timer(TokioTimer::new()).max_buf_size(MAX_HTTP1_BUFFER_BYTES);
+    builder
+        .http2()
+        .timer(TokioTimer::new())
+        .max_concurrent_streams(MAX_STREAMS)
+        .initial_stream_window_size(STREAM_WINDOW_BYTES)
+        .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
+        .max_frame_size(MAX_FRAME_BYTES);
+    builder
+}
+
+/// Charges for a request at once, since HTTP/2 hands over all that it has before any is served.
+fn handle(
+    request: hyper::Request<Incoming>,
+    routes: impl Service<Request, Response = Response, Error = Infallible>,
+    connection: Arc<Connection>,
+    turns: Arc<SharedTurns>,
+) -> impl Future<Output = Result<Response, &'static str>> {
+    let head = Head::new(&request, connection.clone());
+    let request = (!connection.intake.is_evicted()).then(|| {
+        let mut request = request.map(|body| connection.intake.watch(body));
+        request.extensions_mut().insert(connection.clone());
+        request.extensions_mut().insert(head.clone());
+        request
+    });
+    async move {
+        let request = request.ok_or("the connection holds too much")?;
+        let is_scrape = request.uri().path() == monitor::METRICS_PATH;
+        let Ok(response) = connection.in_turn(routes.oneshot(request), &turns, is_scrape).await;
+        Ok(head.tie_to(response))
     }
 }

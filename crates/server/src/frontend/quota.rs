@@ -3,11 +3,12 @@
 //! A connection may hold twice what is left free, as ports do in a switch's shared buffer. One
 //! alone gets two thirds of a pool. Greedy ones squeeze each other, and leave room for a modest one,
 //! with nobody counting them. That relies on room being given back. A client can keep uploads and
-//! replies for ever, so in those pools each connection also has a little room of its own.
+//! replies for ever, so in those pools each connection also has a little room of its own,
+//! and players together may take only three quarters.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 
 use edgeward_api::{Error, Reason};
 use edgeward_node::MemoryBudget;
@@ -26,17 +27,21 @@ pub(super) enum Pool {
     Watches,
     /// Large replies that a client has not read.
     Replies,
-    /// Requests that have not arrived whole.
+    /// The bodies of unary and HTTP requests, from their first part until they are answered.
     Uploads,
+    /// What every gRPC or HTTP request holds besides its body.
+    Heads,
 }
 
 impl Pool {
     /// In units.
-    fn capacity(self, memory: MemoryBudget) -> usize {
-        match self {
-            Self::Calls | Self::Watches => 48 << 10,
-            Self::Replies | Self::Uploads => memory.uploads() / UNIT_BYTES,
-        }
+    fn capacity(self, memory: MemoryBudget, is_player: bool) -> usize {
+        let bytes = match self {
+            Self::Calls | Self::Watches => return 48 << 10,
+            Self::Replies | Self::Uploads => memory.uploads(),
+            Self::Heads => memory.request_heads(),
+        };
+        bytes / UNIT_BYTES / 4 * if is_player { 3 } else { 4 }
     }
 
     /// What a connection may hold even if the pool is full.
@@ -44,12 +49,13 @@ impl Pool {
         match self {
             Self::Calls | Self::Watches => 0,
             Self::Replies | Self::Uploads => 8,
+            Self::Heads => 56,
         }
     }
 
     pub(super) fn refusal(self) -> Error {
         match self {
-            Self::Calls | Self::Uploads => {
+            Self::Calls | Self::Uploads | Self::Heads => {
                 Error::new(Reason::Overloaded, "too many requests are under way: slow down")
             }
             Self::Watches => Error::new(Reason::TooManyWatches, "too many watches are open"),
@@ -62,7 +68,7 @@ impl Pool {
 
 /// What all connections use of each [`Pool`].
 pub(super) struct Pools {
-    used: [AtomicUsize; 4],
+    used: [AtomicUsize; 5],
     memory: MemoryBudget,
 }
 
@@ -75,7 +81,8 @@ impl Pools {
 /// One connection's use of the pools. Whatever it still holds is freed when it is dropped.
 pub(super) struct Quota {
     all: Arc<Pools>,
-    own: [AtomicUsize; 4],
+    own: [AtomicUsize; 5],
+    is_player: AtomicBool,
 }
 
 /// Room that has been taken. It is a plain value, since a stream holds thousands.
@@ -88,15 +95,17 @@ pub(super) struct Room {
 
 impl Quota {
     pub(super) fn new(all: Arc<Pools>) -> Self {
-        Self { all, own: Default::default() }
+        Self { all, own: Default::default(), is_player: false.into() }
+    }
+
+    pub(super) fn mark_as_players(&self) {
+        self.is_player.store(true, Relaxed);
     }
 
     pub(super) fn take(&self, pool: Pool, bytes: usize) -> Result<Room, Error> {
         let (all, own) = (&self.all.used[pool as usize], &self.own[pool as usize]);
-        let (free, units) = (
-            pool.capacity(self.all.memory).saturating_sub(all.load(Relaxed)),
-            1 + bytes / UNIT_BYTES,
-        );
+        let capacity = pool.capacity(self.all.memory, self.is_player.load(Relaxed));
+        let (free, units) = (capacity.saturating_sub(all.load(Relaxed)), 1 + bytes / UNIT_BYTES);
         if own.load(Relaxed) + units > pool.reserve().max(SHARE * free) {
             return Err(pool.refusal());
         }

@@ -3,8 +3,9 @@
 //! A socket becomes one gRPC call of `Data/Stream` inside the process, as an HTTP request becomes a
 //! unary call. It therefore passes the same gate and reaches the same code, and nothing here knows
 //! about tokens, calls or their limits. `handshake` answers the HTTP request, `socket` reads and
-//! writes frames, `meter` counts the bytes that come in, and `grpc` makes the call.
+//! writes messages, `frames` joins those that come in, `meter` counts their bytes, and `grpc` makes the call.
 
+mod frames;
 mod grpc;
 mod handshake;
 mod meter;
@@ -37,7 +38,7 @@ pub(super) async fn serve(
     handle: &NodeHandle,
 ) {
     let Ok((io, encoding)) = upgrade.finish().await else { return };
-    let (mut reader, mut writer) = socket::split(TokioIo::new(io), encoding);
+    let (mut reader, mut writer) = socket::split(TokioIo::new(io), encoding, &connection.intake);
     let converse = async {
         let hello = tokio::select! {
             biased;
@@ -47,7 +48,7 @@ pub(super) async fn serve(
         };
         let (calls, replies) = grpc::open(router, connection.clone(), &hello).await?;
         writer.set_in_parts(hello.in_parts);
-        reader.authenticate(replies.allowance().cloned());
+        reader.authenticate(&connection.intake, replies.allowance().cloned());
         Ok(relay(&mut reader, &mut writer, calls, replies, connection).await)
     };
     let (Ok(ending) | Err(ending)) = converse.await;

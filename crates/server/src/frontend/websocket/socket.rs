@@ -1,30 +1,28 @@
 //! The two halves of a WebSocket, and the encodings of its messages.
 //!
-//! Each half has a protocol state of its own, and what the reading one writes is discarded. Left
-//! to itself, the library would queue a pong for every ping without bound, and after a bad frame
-//! it would close the socket before the replies and the error had been sent.
+//! The library only writes. Left to itself, it would queue a pong for every ping without bound, and
+//! after a bad frame it would close the socket before the replies and the error had been sent.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use edgeward_api::{Error, MAX_REQUEST_BYTES, Reason, ReplyBatch, StreamHello, json};
-use futures_util::{SinkExt, StreamExt};
+use futures_util::SinkExt;
 use hyper::upgrade::Upgraded;
 use hyper_util::rt::TokioIo;
 use prost::{Message as _, Name};
 use prost_reflect::DynamicMessage;
-use tokio::io::{self, AsyncReadExt, AsyncWriteExt, Empty, Join, ReadHalf, Sink, WriteHalf};
-use tokio_websockets::{CloseCode, Limits, Message, ServerBuilder, WebSocketStream};
+use tokio::io::{self, AsyncReadExt, AsyncWriteExt, Empty, Join, ReadHalf, WriteHalf};
+use tokio_websockets::{CloseCode, Message, ServerBuilder, WebSocketStream};
 
-use super::meter::{MAX_BYTES_BEFORE_HELLO, Meter};
+use super::frames::{Frames, Received};
 use crate::frontend::allowance::Allowance;
 use crate::frontend::backlog::Backlog;
+use crate::frontend::head::holding;
 use crate::frontend::http::parse;
-use crate::frontend::refusal::too_large;
+use crate::frontend::intake::Intake;
 
-/// All that a client without a token can make the node hold. It has room for the longest token.
-const MAX_HELLO_BYTES: usize = 16 << 10;
 /// A browser hears the node once for each part, which a link of 0.8 Mbit/s carries in 40 ms.
 const PART_BYTES: usize = 4000;
 /// How long the last messages have to reach the client.
@@ -64,7 +62,7 @@ impl From<Error> for Ending {
 }
 
 pub(super) struct Reader {
-    frames: WebSocketStream<Join<Meter<ReadHalf<Io>>, Sink>>,
+    frames: Frames<ReadHalf<Io>>,
     encoding: Encoding,
 }
 
@@ -74,12 +72,10 @@ pub(super) struct Writer {
     in_parts: bool,
 }
 
-pub(super) fn split(socket: Io, encoding: Encoding) -> (Reader, Writer) {
+pub(super) fn split(socket: Io, encoding: Encoding, intake: &Intake) -> (Reader, Writer) {
     let (input, output) = io::split(socket);
-    let limits = Limits::default().max_payload_len(Some(MAX_HELLO_BYTES));
-    let builder = ServerBuilder::new().limits(limits);
-    let reader =
-        Reader { frames: builder.serve(io::join(Meter::new(input), io::sink())), encoding };
+    let builder = ServerBuilder::new();
+    let reader = Reader { frames: Frames::new(input, intake.tokenless.clone()), encoding };
     (
         reader,
         Writer { frames: builder.serve(io::join(io::empty(), output)), encoding, in_parts: false },
@@ -89,9 +85,9 @@ pub(super) fn split(socket: Io, encoding: Encoding) -> (Reader, Writer) {
 /// Tells the client why, and then discards its input until it hangs up. Closing a socket with
 /// unread input would reset the connection, and the client could lose the explanation.
 pub(super) async fn close(reader: Reader, mut writer: Writer, ending: Ending) {
-    let (meter, _) = reader.frames.into_inner().into_inner();
+    let input = reader.frames.into_inner();
     let discard = async {
-        let mut input = meter.into_inner().take(MAX_DISCARDED_BYTES);
+        let mut input = input.take(MAX_DISCARDED_BYTES);
         io::copy(&mut input, &mut io::sink()).await.ok();
         if input.limit() == 0 {
             std::future::pending::<()>().await;
@@ -103,27 +99,25 @@ pub(super) async fn close(reader: Reader, mut writer: Writer, ending: Ending) {
 
 impl Reader {
     /// Lifts the limits on a client that has no token. A player's input is charged from now on.
-    pub(super) fn authenticate(&mut self, player: Option<Allowance>) {
-        self.frames.get_mut().reader_mut().authenticate(player);
-        self.frames.limits_mut().set_max_payload_len(Some(MAX_REQUEST_BYTES));
+    pub(super) fn authenticate(&mut self, intake: &Intake, player: Option<Allowance>) {
+        self.frames.authenticate(intake.arriving.clone(), player);
     }
 
     pub(super) async fn next(&mut self) -> Result<Input, Ending> {
-        // The library reads ahead, and a buffer full of small frames must not keep the thread.
-        tokio::task::coop::consume_budget().await;
-        let message = self.frames.next().await.ok_or(Ending::ClientLeft)?.map_err(explain)?;
+        let received = self.frames.next().await;
+        let received =
+            received.map_err(|error| error.map_or(Ending::ClientLeft, Ending::Failed))?;
         let malformed = |problem| Err(Error::new(Reason::Malformed, problem).into());
-        match self.encoding {
-            _ if message.is_close() => Err(Ending::ClientLeft),
-            _ if message.is_ping() => Ok(Input::Ping(message.into_payload().into())),
-            _ if message.is_pong() => Ok(Input::Pong),
-            Encoding::Protobuf if message.is_text() => {
+        match (received, self.encoding) {
+            (Received::Ping(payload), _) => Ok(Input::Ping(payload)),
+            (Received::Pong, _) => Ok(Input::Pong),
+            (Received::Text(_), Encoding::Protobuf) => {
                 malformed("edgeward.v1 takes binary messages: JSON needs edgeward.v1.json")
             }
-            Encoding::Json if message.is_binary() => {
+            (Received::Binary(_), Encoding::Json) => {
                 malformed("edgeward.v1.json takes text messages: protobuf needs edgeward.v1")
             }
-            _ => Ok(Input::Message(message.into_payload().into())),
+            (Received::Text(message) | Received::Binary(message), _) => Ok(Input::Message(message)),
         }
     }
 
@@ -133,7 +127,10 @@ impl Reader {
             return Ok(message);
         }
         let fields = parse(&message)?.into();
-        Ok(json::read_message(&json::descriptor::<M>(), &fields)?.encode_to_vec().into())
+        drop(message);
+        let encoded = json::read_message(&json::descriptor::<M>(), &fields)?.encode_to_vec();
+        let charge = self.frames.backlog().charge(encoded.len());
+        Ok(holding(encoded.into(), charge))
     }
 
     pub(super) fn decode_hello(&self, message: Bytes) -> Result<StreamHello, Error> {
@@ -145,24 +142,6 @@ impl Reader {
             ..error
         })
     }
-}
-
-fn explain(error: tokio_websockets::Error) -> Ending {
-    use tokio_websockets::Error::{Io, PayloadTooLong, Protocol};
-    Ending::Failed(match error {
-        PayloadTooLong { max_len: MAX_HELLO_BYTES, .. } => {
-            let message = format!("a StreamHello may have at most {MAX_HELLO_BYTES} bytes");
-            Error::new(Reason::RequestTooLarge, message)
-        }
-        Io(error) if error.kind() == io::ErrorKind::QuotaExceeded => {
-            let message =
-                format!("{MAX_BYTES_BEFORE_HELLO} bytes came without a whole StreamHello");
-            Error::new(Reason::RequestTooLarge, message)
-        }
-        PayloadTooLong { .. } => too_large(),
-        Protocol(error) => Error::new(Reason::Malformed, format!("bad WebSocket frame: {error}")),
-        _ => return Ending::ClientLeft,
-    })
 }
 
 impl Writer {

@@ -1,0 +1,321 @@
+//! Counts what a connection makes the node hold below all routes: the heads of its requests, input
+//! that no handler has read, and the responses to requests without a token.
+//!
+//! HTTP/2 has read and decoded these before anything could refuse them. So they go into backlogs,
+//! and when too much is held, the connection that has held the most for the longest is closed.
+//! Whatever comes without a valid token has a pool apart, and cannot cost a client its connection.
+
+use std::io;
+use std::pin::Pin;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, AtomicUsize};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
+use std::task::{Context, Poll, Wake, Waker, ready};
+use std::time::Duration;
+
+use axum::body::Body;
+use bytes::Bytes;
+use edgeward_link::now_us;
+use edgeward_node::MemoryBudget;
+use futures_util::task::AtomicWaker;
+use hyper::body::{Frame, Incoming, SizeHint};
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::time::{Sleep, sleep};
+
+use super::backlog::{Backlog, Backlogs, Charge};
+
+/// Input that has waited this long counts in full, and newer input for less. A client that sends
+/// much and quickly is then not closed for those that have stalled.
+const STALE_AFTER_MS: u64 = 1000;
+/// After this much input a connection lets others run. Compressed headers grow a hundredfold, and
+/// are counted only then.
+const BYTES_PER_TURN: usize = 64 << 10;
+const PLAYERS_BYTES_PER_TURN: usize = 16 << 10;
+const STRANGERS_BYTES_PER_TURN: usize = 4 << 10;
+/// A connection whose turn brought more headers than this waits in line before it reads on.
+const HEADERS_PER_TURN: usize = 1024;
+/// How long the line takes for each header, which is more than decoding it does.
+const LINE_US_PER_HEADER: u64 = 2;
+/// How long a connection leaves its socket alone while closed ones have yet to free their memory.
+const PAUSE: Duration = Duration::from_millis(2);
+
+/// What all of a node's connections hold.
+pub(super) struct Intakes {
+    tokenless: Arc<Backlogs>,
+    arriving: Arc<Backlogs>,
+    /// When the last of the connections that wait in line may read on.
+    line_ends_us: Arc<AtomicU64>,
+}
+
+/// What one connection holds.
+pub(super) struct Intake {
+    /// For requests that have not shown a valid token, and for their responses.
+    pub(super) tokenless: Arc<Backlog>,
+    /// For the input of those that have.
+    pub(super) arriving: Arc<Backlog>,
+    /// Once the connection has authenticated, whether it is a server's or a node's.
+    is_trusted: OnceLock<bool>,
+    /// Of the requests that have begun since the socket was last read.
+    new_headers: AtomicUsize,
+    line_ends_us: Arc<AtomicU64>,
+    unread: Mutex<Unread>,
+}
+
+/// HTTP/2 does not say how much it has buffered. It is at most what the socket has given, and the
+/// handlers have not taken, since the last moment at which every body was empty.
+#[derive(Default)]
+struct Unread {
+    bodies_with_input: usize,
+    charge: Option<Charge>,
+}
+
+impl Intakes {
+    pub(super) fn new(memory: MemoryBudget) -> Self {
+        let backlogs = |bytes| Arc::new(Backlogs::weighing_age(bytes, STALE_AFTER_MS));
+        let (tokenless, arriving) = (backlogs(memory.tokenless()), backlogs(memory.unread_input()));
+        Self { tokenless, arriving, line_ends_us: Arc::default() }
+    }
+}
+
+impl Intake {
+    pub(super) fn new(all: &Intakes) -> Arc<Self> {
+        let (tokenless, arriving) = (Backlog::new(&all.tokenless), Backlog::new(&all.arriving));
+        let ((is_trusted, new_headers, unread), line_ends_us) =
+            (Default::default(), all.line_ends_us.clone());
+        Arc::new(Self { tokenless, arriving, is_trusted, new_headers, line_ends_us, unread })
+    }
+
+    pub(super) fn authenticate(&self, is_trusted: bool) {
+        self.is_trusted.get_or_init(|| is_trusted);
+    }
+
+    pub(super) fn is_trusted(&self) -> bool {
+        self.is_trusted.get() == Some(&true)
+    }
+
+    pub(super) fn on_request(&self, headers: usize) {
+        self.new_headers.fetch_add(headers, Relaxed);
+    }
+
+    /// The backlog for a request whose token has not been looked at.
+    pub(super) fn unjudged(&self) -> &Arc<Backlog> {
+        if self.is_trusted() { &self.arriving } else { &self.tokenless }
+    }
+
+    pub(super) fn is_evicted(&self) -> bool {
+        self.tokenless.is_evicted() || self.arriving.is_evicted()
+    }
+
+    /// Resolves when the connection must be closed.
+    pub(super) async fn evicted(&self) {
+        tokio::select! {
+            () = self.tokenless.evicted() => {}
+            () = self.arriving.evicted() => {}
+        }
+    }
+
+    /// The socket has closed, and the tasks of its requests are about to end.
+    pub(super) fn close(&self) {
+        self.tokenless.close();
+        self.arriving.close();
+    }
+
+    /// Follows whether HTTP/2 has input for the body.
+    pub(super) fn watch(self: &Arc<Self>, body: Incoming) -> Body {
+        if hyper::body::Body::is_end_stream(&body) {
+            return Body::empty();
+        }
+        let (has_input, reader) = (Mutex::new(Some(false)), AtomicWaker::new());
+        let state = Arc::new(BodyState { intake: self.clone(), has_input, reader });
+        state.set_has_input(Some(true));
+        Body::new(Watched { body, waker: state.clone().into(), state })
+    }
+
+    fn unread(&self) -> MutexGuard<'_, Unread> {
+        self.unread.lock().expect("no holder panics")
+    }
+
+    /// How long to leave the socket alone, if at all.
+    fn take_pause(&self) -> Option<Duration> {
+        let headers = self.new_headers.swap(0, Relaxed);
+        if headers <= HEADERS_PER_TURN {
+            return (self.is_evicted() || self.unjudged().is_pool_overfull()).then_some(PAUSE);
+        }
+        let (now_us, own_us) = (now_us(), headers as u64 * LINE_US_PER_HEADER);
+        self.line_ends_us.fetch_max(now_us, Relaxed);
+        Some(Duration::from_micros(self.line_ends_us.fetch_add(own_us, Relaxed) + own_us - now_us))
+    }
+
+    fn on_read(&self, bytes: usize) {
+        let mut unread = self.unread();
+        if unread.bodies_with_input > 0 {
+            unread.charge.get_or_insert_with(|| self.unjudged().charge(0)).add(bytes);
+        }
+    }
+}
+
+/// A connection's plain text. It is read in turns, and only while there is room for it.
+pub(super) struct Socket<S> {
+    stream: S,
+    intake: Arc<Intake>,
+    bytes_this_turn: usize,
+    pause: Option<Pin<Box<Sleep>>>,
+}
+
+impl<S> Socket<S> {
+    pub(super) fn new(stream: S, intake: Arc<Intake>) -> Self {
+        Self { stream, intake, bytes_this_turn: 0, pause: None }
+    }
+
+    fn poll_may_read(&mut self, cx: &mut Context<'_>) -> Poll<()> {
+        loop {
+            if let Some(pause) = &mut self.pause {
+                ready!(pause.as_mut().poll(cx));
+                self.pause = None;
+            }
+            let Some(pause) = self.intake.take_pause() else { break };
+            self.pause = Some(Box::pin(sleep(pause)));
+        }
+        let most = match self.intake.is_trusted.get() {
+            Some(true) => BYTES_PER_TURN,
+            Some(false) => PLAYERS_BYTES_PER_TURN,
+            None => STRANGERS_BYTES_PER_TURN,
+        };
+        if self.bytes_this_turn >= most {
+            self.bytes_this_turn = 0;
+            cx.waker().wake_by_ref();
+            return Poll::Pending;
+        }
+        Poll::Ready(())
+    }
+}
+
+impl<S: AsyncRead + Unpin> AsyncRead for Socket<S> {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        ready!(self.poll_may_read(cx));
+        let before = buffer.filled().len();
+        let read = if self.intake.is_trusted.get().is_some() {
+            Pin::new(&mut self.stream).poll_read(cx, buffer)
+        } else {
+            let most = buffer.remaining().min(STRANGERS_BYTES_PER_TURN);
+            let mut part = ReadBuf::new(buffer.initialize_unfilled_to(most));
+            let read = Pin::new(&mut self.stream).poll_read(cx, &mut part);
+            let bytes = part.filled().len();
+            buffer.advance(bytes);
+            read
+        };
+        let bytes = buffer.filled().len() - before;
+        self.bytes_this_turn = if read.is_ready() { self.bytes_this_turn + bytes } else { 0 };
+        if bytes > 0 {
+            self.intake.on_read(bytes);
+        }
+        read
+    }
+}
+
+impl<S: AsyncWrite + Unpin> AsyncWrite for Socket<S> {
+    fn poll_write(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.stream).poll_write(cx, bytes)
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        slices: &[io::IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.stream).poll_write_vectored(cx, slices)
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        self.stream.is_write_vectored()
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_flush(cx)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_shutdown(cx)
+    }
+}
+
+/// A request's body. It has input from when HTTP/2 wakes its reader until that finds no more.
+struct Watched {
+    body: Incoming,
+    state: Arc<BodyState>,
+    waker: Waker,
+}
+
+struct BodyState {
+    intake: Arc<Intake>,
+    /// `None` once the body has been dropped.
+    has_input: Mutex<Option<bool>>,
+    reader: AtomicWaker,
+}
+
+impl BodyState {
+    fn set_has_input(&self, new: Option<bool>) {
+        let mut has_input = self.has_input.lock().expect("no holder panics");
+        let Some(had) = *has_input else { return };
+        *has_input = new;
+        let mut unread = self.intake.unread();
+        unread.bodies_with_input += usize::from(new == Some(true));
+        unread.bodies_with_input -= usize::from(had);
+        if unread.bodies_with_input == 0 {
+            unread.charge = None;
+        }
+    }
+}
+
+impl Wake for BodyState {
+    fn wake(self: Arc<Self>) {
+        self.set_has_input(Some(true));
+        self.reader.wake();
+    }
+}
+
+impl hyper::body::Body for Watched {
+    type Data = Bytes;
+    type Error = hyper::Error;
+
+    fn poll_frame(
+        self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+    ) -> Poll<Option<hyper::Result<Frame<Bytes>>>> {
+        let Self { body, state, waker } = self.get_mut();
+        state.reader.register(cx.waker());
+        let polled = Pin::new(body).poll_frame(&mut Context::from_waker(waker));
+        match &polled {
+            Poll::Ready(Some(Ok(frame))) => {
+                state.set_has_input(Some(true));
+                if let Some(charge) = &mut state.intake.unread().charge {
+                    charge.subtract(frame.data_ref().map_or(0, Bytes::len));
+                }
+            }
+            _ => state.set_has_input(Some(false)),
+        }
+        polled
+    }
+
+    fn is_end_stream(&self) -> bool {
+        self.body.is_end_stream()
+    }
+
+    fn size_hint(&self) -> SizeHint {
+        self.body.size_hint()
+    }
+}
+
+impl Drop for Watched {
+    fn drop(&mut self) {
+        self.state.set_has_input(None);
+    }
+}
