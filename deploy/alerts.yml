@@ -49,8 +49,8 @@ groups:
         for: 1m
         labels: { severity: critical }
         annotations:
-          summary: "{{ $labels.instance }} has stepped aside for want of disk space"
-          description: "Free some space (`edgeward disk prune` may help). The node comes back by itself."
+          summary: "{{ $labels.instance }} is low on disk space"
+          description: "Free some space (`edgeward disk prune` may help), or delete data. Until then it may refuse writes, or step aside."
       - alert: EdgewardDiskStalled
         expr: edgeward_disk_stalled == 1
         for: 1m
@@ -93,6 +93,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} found its disk old or damaged"
           description: "It is being refilled. Its log says what was wrong. Check the device, prune, and restart the node to clear this."
+      - alert: EdgewardReplicaDamaged
+        expr: increase(edgeward_damaged_replicas_total[1d]) > 0
+        for: 0m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} found a replica's stored state damaged"
+          description: "Its log names the partition, whose leader sends the state again. Check the device."
       - alert: EdgewardReplicasDiffer
         expr: increase(edgeward_divergences_total[1d]) > 0
         for: 0m

@@ -139,6 +139,11 @@ Older entries use older words. [The usual names](usual-names.md) lists what each
 
 How each bug showed, what caused it, the fix, its test and its cost.
 
+- [Errors that were taken for damage](errors-taken-for-damage.md): a full disk or a failed read cost a whole zone its disks.
+- [One bad byte](one-bad-byte.md): damage now costs one replica, and a disk is kept while a group needs it.
+- [A full zone could not free its room](a-full-zone.md): deletes were refused, and compaction filled what was left.
+- [Restarts piled up unapplied writes](restarts-pile-up.md), until the node could not start.
+
 ## Bugs: quorums
 
 Partitions that stopped serving although their disks were there.

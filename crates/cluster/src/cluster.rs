@@ -13,7 +13,9 @@ use edgeward_storage::Lsn;
 use edgeward_topology::{NodeId, Topology};
 
 use crate::catalog_sync::CatalogSync;
+use crate::failing_disk::FailingDisk;
 use crate::founding::Founding;
+use crate::lifecycle::Room;
 use crate::output::{Output, Outputs};
 use crate::past::Past;
 use crate::peers::{PeerChange, Probe, Relay, Route, Signal};
@@ -41,6 +43,7 @@ pub struct Cluster {
     rollback: RollbackCheck,
     catalog_sync: CatalogSync,
     founding: Founding,
+    failing_disk: FailingDisk,
     log_watermarks_at: Instant,
     outputs: Outputs,
     #[cfg(feature = "mistakes")]
@@ -72,6 +75,7 @@ impl Cluster {
             rollback: RollbackCheck::new(found, stopped_cleanly, now.instant),
             catalog_sync: CatalogSync::new(me != Member::founding(me.node), now.instant),
             founding: Founding::Unproven,
+            failing_disk: FailingDisk::default(),
             log_watermarks_at: now.instant,
             outputs: Outputs::default(),
             #[cfg(feature = "mistakes")]
@@ -316,7 +320,9 @@ impl Cluster {
     /// The fields of a frame's header that are the same for all peers. `load` is the shard's.
     pub fn header(&mut self, load: Load) -> Header {
         let (view, me) = (self.view(), self.view().me().node);
-        let load = Load { busy_us: view.load(me).busy_us, is_slow: view.is_slow(me), ..load };
+        let (busy_us, is_slow) = (view.load(me).busy_us, view.is_slow(me));
+        let is_low_on_room = self.known.lifecycle().room() != Room::Ample;
+        let load = Load { busy_us, is_slow, is_low_on_room, ..load };
         *self.known.load_mut() = load;
         if load.partitions > 0 {
             self.founding = Founding::Proven;
@@ -351,6 +357,9 @@ impl Cluster {
         let is_shared = disk_wait > STALL / 2
             && neighbours_have_waited(STALL / 2, view)
             && !self.makes(Mistake::SteppingAsideTogether);
+        let is_spared =
+            self.known.lifecycle().room() == Room::Scarce && !is_any_neighbour_low(view);
+        self.known.lifecycle_mut().set_spared(is_spared);
         let disk_wait = self.known.lifecycle_mut().own_share_of(disk_wait, is_shared, now);
         let has_changed = self.known.lifecycle_mut().check_health(disk_wait, margin);
         if has_changed {
@@ -375,9 +384,17 @@ impl Cluster {
         false
     }
 
-    /// While its disk is nearly full, the node steps aside as if it were dead.
-    pub fn set_disk_low(&mut self, is_low: bool) {
-        self.known.lifecycle_mut().set_disk_low(is_low);
+    /// Says how much room the disk has.
+    pub fn set_room(&mut self, room: Room) {
+        self.known.lifecycle_mut().set_room(room);
+    }
+
+    /// Gives up a disk that is condemned for this reason, if none of its `replicas`' groups needs it.
+    pub fn review_disk<'a>(&mut self, why: &str, replicas: impl Iterator<Item = &'a Replica>) {
+        let view = self.known.view(self.clock.instant);
+        if self.failing_disk.review(why, replicas, view, &mut self.outputs) {
+            self.distrust(format!("{why}. The others do not need it"));
+        }
     }
 
     /// Stops the node for good: nothing that it holds may be served or voted with any more.
@@ -405,7 +422,7 @@ impl Cluster {
     /// Returns whether it was still voting.
     pub fn stop(&mut self) -> bool {
         let is_news = self.known.lifecycle_mut().stop();
-        if is_news && !self.known.lifecycle().disk_is_low() {
+        if is_news && !self.known.lifecycle().is_out_of_room() {
             self.log_watermarks();
             let unbroken_since = self.known.watermarks_mut().unbroken_since();
             self.outputs.log(LogRecord::Stopped { boot: self.rollback.boot(), unbroken_since });
@@ -416,7 +433,7 @@ impl Cluster {
     /// Lets a node that has stopped exit, once its last record `is_synced` or never will be.
     pub fn finish_leaving(&mut self, is_synced: bool) {
         let lifecycle = self.known.lifecycle_mut();
-        if is_synced || lifecycle.disk_is_stalled() || lifecycle.disk_is_low() {
+        if is_synced || lifecycle.disk_is_stalled() || lifecycle.is_out_of_room() {
             lifecycle.finish();
         }
     }
@@ -525,6 +542,11 @@ fn peers_to_ask<'a>(replicas: impl Iterator<Item = &'a Replica>, view: View) -> 
     }
     nodes.remove(&view.me().node);
     nodes
+}
+
+fn is_any_neighbour_low(view: View) -> bool {
+    let mut neighbours = view.topology().zone(view.zone()).nodes.iter();
+    neighbours.any(|node| *node != view.me().node && view.load(*node).is_low_on_room)
 }
 
 /// Whether more closely monitored neighbours have waited this long for their disks than have finished

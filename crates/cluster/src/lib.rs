@@ -7,6 +7,7 @@
 //!
 //! - `cluster` takes the input, and says what must be sent and logged;
 //! - `rollback` checks at each start that the disk is not an old one;
+//! - `failing_disk` says when a damaged disk that still works may be given up;
 //! - `founding` notices a cluster that was never founded, and `catalog_sync` keeps the catalog new;
 //! - `placement` says, as pure functions of the view, where a partition should be;
 //! - `view` is what is published;
@@ -19,6 +20,7 @@
 mod agreed_time;
 mod catalog_sync;
 mod cluster;
+mod failing_disk;
 mod founding;
 mod lifecycle;
 mod memory;
@@ -35,6 +37,7 @@ mod view;
 mod watermarks;
 
 pub use cluster::Cluster;
+pub use lifecycle::Room;
 pub use memory::MemoryBudget;
 pub use output::Output;
 pub use past::Past;

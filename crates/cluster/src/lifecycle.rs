@@ -11,11 +11,27 @@ use crate::timeouts::STALL;
 /// A leaving node stays this long after its last handoff, to redirect those who come late.
 const LINGER: Duration = ms(300);
 
+/// How much of its reserve a node's disk has left, from the most to the least.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Room {
+    /// All of it.
+    Ample,
+    /// The node goes on, but writes that grow the state must find their quorum without it.
+    Low,
+    /// The same, if a neighbour is low too. Otherwise the node steps aside, and so keeps the rest of
+    /// its reserve for when the zone needs it to delete.
+    Scarce,
+    /// The node steps aside as if it were dead.
+    Exhausted,
+}
+
 /// Invariant: an untrusted node stays untrusted, and a node that has stopped never votes again.
 pub(crate) struct Lifecycle {
     phase: Phase,
     health: Health,
-    disk_is_low: bool,
+    room: Room,
+    /// Whether its room is scarce, and the zone can do without it.
+    is_spared: bool,
     disk_is_stalled: bool,
     /// When the disks of its neighbours were last seen to stall together with its own.
     shared_stall_at: Option<Instant>,
@@ -30,7 +46,8 @@ impl Lifecycle {
         Self {
             phase: Phase::Checking,
             health: Health::Unwell,
-            disk_is_low: false,
+            room: Room::Ample,
+            is_spared: false,
             disk_is_stalled: false,
             shared_stall_at: None,
             led_at: Instant::default(),
@@ -58,8 +75,12 @@ impl Lifecycle {
         self.is_stopped
     }
 
-    pub(crate) fn disk_is_low(&self) -> bool {
-        self.disk_is_low
+    pub(crate) fn room(&self) -> Room {
+        self.room
+    }
+
+    pub(crate) fn is_out_of_room(&self) -> bool {
+        self.room == Room::Exhausted
     }
 
     pub(crate) fn disk_is_stalled(&self) -> bool {
@@ -74,8 +95,12 @@ impl Lifecycle {
         }
     }
 
-    pub(crate) fn set_disk_low(&mut self, is_low: bool) {
-        self.disk_is_low = is_low;
+    pub(crate) fn set_room(&mut self, room: Room) {
+        self.room = room;
+    }
+
+    pub(crate) fn set_spared(&mut self, is_spared: bool) {
+        self.is_spared = is_spared;
     }
 
     pub(crate) fn begin_serving(&mut self) {
@@ -139,7 +164,8 @@ impl Lifecycle {
         self.disk_is_stalled = margin.is_some_and(|margin| disk_wait > STALL + margin)
             || self.disk_is_stalled && disk_wait > STALL;
         let health = match self.phase {
-            _ if self.disk_is_stalled || self.disk_is_low || self.is_stopped => Health::Unwell,
+            _ if self.disk_is_stalled || self.is_stopped => Health::Unwell,
+            _ if self.is_out_of_room() || self.is_spared => Health::Unwell,
             Phase::Serving => Health::Well,
             Phase::Leaving => Health::Leaving,
             Phase::Checking | Phase::Left | Phase::Untrusted(_) => Health::Unwell,

@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use edgeward_schema::{Catalog, Facts, IncarnationRecord, LogRecord};
+use edgeward_storage::Error;
 
 use crate::watermarks::Watermarks;
 
@@ -43,6 +44,12 @@ impl Past {
             }
         }
         None
+    }
+
+    /// Fails if the catalog cannot be decoded. The node must not take that for having none.
+    pub fn check_catalog(&self) -> Result<(), Error> {
+        let is_readable = self.catalog.is_empty() || Catalog::decode(&self.catalog).is_some();
+        is_readable.then_some(()).ok_or_else(|| Error::Undecodable("the catalog".into()))
     }
 
     /// How often the node has passed its rollback check.

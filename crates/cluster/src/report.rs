@@ -36,8 +36,12 @@ pub enum Event {
     /// While this node served, its peers took another disk for its own.
     Contested,
     /// Replicas of a partition that this node leads differ at one slot. Those that a majority
-    /// contradicts are told to distrust their disks; with no majority, there are none.
+    /// contradicts are told to give up their states and their disks; with no majority, there are none.
     Diverged { partition: PartitionId, outvoted: Vec<NodeId> },
+    /// This node's replica has given up a damaged state, and waits for a snapshot.
+    Damaged { partition: PartitionId, why: String },
+    /// This node will give up its disk as soon as no group needs it.
+    DiskCondemned { why: String },
     /// The catalog has a new version.
     CatalogChanged,
 }
@@ -143,9 +147,12 @@ pub struct AtRisk {
     pub leaderless: u64,
     /// Partitions that it leads with a member down, or not yet filled. After a move or a creation
     /// that lost no member, the new members have a few seconds to fill before the partition counts.
+    /// A damaged replica counts too, on its own node.
     pub short_of_replicas: u64,
     /// Replicas that have a member which is down or gone.
     pub exposed: u64,
+    /// Replicas whose own state is damaged.
+    pub damaged: u64,
 }
 
 impl Stats {

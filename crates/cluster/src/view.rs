@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use edgeward_paxos::{Member, Reach};
+use edgeward_paxos::{Configuration, Member, Reach};
 use edgeward_schema::{Catalog, Facts, Health, Load, Position};
 use edgeward_topology::{NodeId, SiteId, Topology, ZoneId};
 
@@ -161,6 +161,14 @@ impl<'a> View<'a> {
     /// What a node, which may be this one, last said of its load.
     pub fn load(self, node: NodeId) -> Load {
         if node == self.me().node { self.known.load } else { self.peers().load(node) }
+    }
+
+    /// Whether the data members that are not low on room could commit without those that are.
+    #[inline]
+    pub fn has_room_to_grow(self, configuration: &Configuration) -> bool {
+        let is_low = |member: Member| self.load(member.node).is_low_on_room;
+        !configuration.data_members().iter().copied().any(is_low)
+            || configuration.is_replication_quorum(|it| self.is_up(it) && !is_low(it))
     }
 
     /// See [`Detector::reach`].

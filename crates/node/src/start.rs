@@ -40,6 +40,7 @@ pub(crate) fn recover(
             replay.push(lsn, record, bytes.len(), blank.view())?;
         }
     }
+    past.check_catalog()?;
     let found = Position { boot: past.boot(), synced: last };
     let mut cluster = Cluster::new(settings, me, topology, (past, last), run_id, now);
     let shard = replay.finish(found, replayed_bytes, run_id, cluster.view())?;

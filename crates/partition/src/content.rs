@@ -25,6 +25,10 @@ enum Head {
     /// The head of a state that was dropped while it was evicted. Only this head names that state's
     /// pages, so it stays until it has been read, and no new state is begun before then.
     Orphaned,
+    /// The state is damaged. Its head is yet to be read for the pages that it names.
+    Damaged,
+    /// The same, once that has been tried. Only a snapshot, or dropping all slots, ends this.
+    Lost,
 }
 
 /// The state after the applied slots.
@@ -60,6 +64,7 @@ pub(crate) struct Content {
 impl Content {
     pub(crate) fn saved(row: &Row) -> Self {
         let head = match row.acceptor.log().applied() {
+            _ if row.is_damaged => Head::Damaged,
             _ if row.has_orphaned_head => Head::Orphaned,
             Slot(0) => Head::Absent,
             _ => Head::Saved,
@@ -90,6 +95,19 @@ impl Content {
 
     pub(crate) fn has_orphaned_head(&self) -> bool {
         self.head == Head::Orphaned
+    }
+
+    #[inline]
+    pub(crate) fn is_damaged(&self) -> bool {
+        matches!(self.head, Head::Damaged | Head::Lost)
+    }
+
+    /// Gives the state up. What the engine has of it stays there until a snapshot replaces it.
+    pub(crate) fn mark_damaged(&mut self, env: &mut Env) {
+        self.evict();
+        (self.head, self.is_changed, self.is_stalled) = (Head::Damaged, false, false);
+        self.unsealed_bytes = 0;
+        self.mark_unsaved(env);
     }
 
     #[inline]
@@ -146,7 +164,7 @@ impl Content {
     }
 
     /// Runs `action` on the state, which may read only pages that have been preloaded. `None` means
-    /// that the head is being read, or that the disk is damaged and the node is stopping.
+    /// that the head is being read, or that the state is damaged.
     pub(crate) fn with_state<T>(
         &mut self,
         replica: &Replica,
@@ -173,11 +191,16 @@ impl Content {
             || self.with_state(replica, env, ask).is_some() && env.disk().misses() == misses
     }
 
-    /// Like [`Self::preload`], for something that needs no page.
+    /// Like [`Self::preload`], for something that needs no page. A lost state has no head to wait for.
     #[inline]
     pub(crate) fn load_head(&mut self, replica: &Replica, env: &mut Env) -> bool {
-        !self.has_orphaned_head()
-            && (self.state.is_some() || self.preload(replica, env, |_, _, _| Ok(())))
+        match self.head {
+            Head::Orphaned | Head::Damaged => false,
+            Head::Lost => true,
+            Head::Absent | Head::Saved => {
+                self.state.is_some() || self.preload(replica, env, |_, _, _| Ok(()))
+            }
+        }
     }
 
     /// Returns whether a committed slot can be applied now. If one must wait for the disk, the pages
@@ -185,7 +208,7 @@ impl Content {
     #[inline]
     pub(crate) fn load_next_slot(&mut self, replica: &Replica, env: &mut Env) -> bool {
         let log = replica.acceptor().log();
-        let has_next = log.applied() < log.commit();
+        let has_next = log.applied() < log.commit() && !self.is_damaged();
         self.is_stalled = has_next && !self.load_for_next(log, env);
         if self.is_stalled {
             self.read_ahead(replica, env);
@@ -193,9 +216,9 @@ impl Content {
         has_next && !self.is_stalled
     }
 
-    /// Keeps the committed slots waiting, for a reason that ends with [`crate::Input::PagesRead`].
-    pub(crate) fn stall(&mut self) {
-        self.is_stalled = true;
+    /// Keeps slots and messages waiting, for a reason that ends with [`crate::Input::PagesRead`].
+    pub(crate) fn set_stalled(&mut self, is_stalled: bool) {
+        self.is_stalled = is_stalled;
     }
 
     /// Starts on the pages that the unapplied slots need, whether those are committed or not.
@@ -271,6 +294,9 @@ impl Content {
         // A changed state that is not in memory was dropped before, and its pages are known.
         if old.is_none() && self.has_head() && !self.is_changed {
             self.head = Head::Orphaned;
+        } else if self.is_damaged() {
+            let is_unread = self.head == Head::Damaged && head.is_none();
+            self.head = if is_unread { Head::Orphaned } else { Head::Saved };
         }
         assert!(
             head.is_none() || !self.has_orphaned_head(),
@@ -282,12 +308,17 @@ impl Content {
         old.map(|old| old.page_ids()).unwrap_or_default()
     }
 
-    /// Reads an orphaned head, and returns the pages that it names. The next save deletes it.
+    /// Reads the head of a dropped or damaged state, and returns the pages that it names. The next
+    /// save deletes a dropped one. If the head is itself damaged, its pages are never deleted.
     pub(crate) fn take_orphaned_pages(&mut self, env: &mut Env) -> Option<Vec<PageId>> {
-        let old = self.has_orphaned_head().then(|| load(env))??;
-        (self.head, self.is_changed) = (Head::Saved, true);
+        if !matches!(self.head, Head::Orphaned | Head::Damaged) || !env.disk().ask(Item::Head) {
+            return None;
+        }
+        let old = env.disk().get(Item::Head).and_then(|head| State::open(&head));
+        (self.head, self.is_changed) =
+            if self.is_damaged() { (Head::Lost, false) } else { (Head::Saved, true) };
         self.mark_unsaved(env);
-        Some(old.page_ids())
+        Some(old.map(|old| old.page_ids()).unwrap_or_default())
     }
 
     /// Writes the changed pages and the head to the engine. Returns the pages that the new head no
@@ -347,6 +378,9 @@ impl Content {
 
     #[inline]
     fn load_for_next(&mut self, log: &Log, env: &mut Env) -> bool {
+        if env.has_met_damage() {
+            return false;
+        }
         if log.applied() == Slot(0) {
             return !self.has_orphaned_head();
         }
@@ -361,7 +395,7 @@ impl Content {
     }
 
     fn use_state(&mut self, replica: &Replica, is_new: bool, env: &mut Env) -> Option<&mut State> {
-        if env.disk().is_untrusted() {
+        if env.has_met_damage() || self.is_damaged() {
             return None;
         }
         if is_new {

@@ -213,6 +213,7 @@ impl Core {
                 env.push(Effect::StatsChanged);
             }
             match notice {
+                Notice::SnapshotWanted { .. } if self.content.is_damaged() => {}
                 Notice::SnapshotWanted { to, ballot } => {
                     self.snapshots.want(&self.replica, to, ballot, is_awaited, env);
                 }
@@ -299,7 +300,7 @@ impl Core {
 
     /// Hands the partition to the engine: its changed pages, its head and its row.
     pub(crate) fn save(&mut self, env: &mut Env) {
-        if !self.content.take_unsaved() || env.disk().is_untrusted() {
+        if env.has_met_damage() || !self.content.take_unsaved() {
             return;
         }
         let removed = self.content.seal(&self.replica, env);
@@ -314,6 +315,7 @@ impl Core {
             leader: self.known_leader,
             spare: self.snapshots.spare_pages(),
             has_orphaned_head: self.content.has_orphaned_head(),
+            is_damaged: self.content.is_damaged(),
         };
         env.disk().set(Item::Row, Some(encode(&row)));
     }
@@ -384,6 +386,10 @@ impl Core {
     }
 
     fn replace_state(&mut self, head: Option<&Bytes>, env: &mut Env) {
+        if self.log().offloaded_bytes() > 0 && self.log().is_empty() {
+            self.replica.reload(Vec::new());
+            env.disk().set(Item::Values, None);
+        }
         let old_pages = self.content.replace(head, env);
         self.snapshots.add_spare_pages(old_pages);
         self.release_orphaned_pages(env);

@@ -74,7 +74,7 @@ pub(crate) fn export(
 pub(crate) fn inspect(core: &mut Core, env: &mut Env) -> Option<Box<Inspection>> {
     let is_deleted = is_directory_tombstone(&core.intents().floor().configuration);
     let live_intents = if is_deleted { Vec::new() } else { live_intents(core) };
-    let has_applied = core.log().applied() > Slot(0);
+    let has_applied = core.log().applied() > Slot(0) && !core.content().is_damaged();
     let version = |state: &State| (state.stage() == Stage::Open).then(|| state.version());
     let copy = if has_applied { core.with_state(env, |it, _| Ok(version(it)))? } else { None };
     Some(Box::new(Inspection { live_intents, is_leading: core.replica().leader().is_some(), copy }))

@@ -35,6 +35,9 @@ pub trait ShardView {
     /// Whether the shard has the memory to read another partition into its cache.
     fn has_room_to_load(&self) -> bool;
 
+    /// Whether it has the memory to read back the values that a replica has offloaded.
+    fn has_room_to_reload(&self) -> bool;
+
     /// What the shard's leaders may still reserve for the results of writes that are not yet applied.
     fn free_result_bytes(&self) -> usize;
 
@@ -67,10 +70,13 @@ pub trait Disk: Pages {
     /// How many background reads are queued or under way, for all partitions.
     fn read_backlog(&self) -> usize;
 
-    /// Stops the node for good: nothing on this disk may be served or voted with any more.
-    fn distrust(&mut self, damage: Damage);
+    /// Stops the node, and leaves its disk as it is, because this release cannot decode `what`.
+    fn stop_at_undecodable(&mut self, what: String);
 
-    /// Whether the disk has been found to be damaged or old.
+    /// Has the disk given up as soon as no group needs it.
+    fn condemn(&mut self, why: String);
+
+    /// Whether the node is stopping, because its disk is old or cannot be read.
     fn is_untrusted(&self) -> bool;
 }
 
@@ -83,6 +89,8 @@ pub enum Item {
     Head,
     /// One page of its state.
     Page(PageId),
+    /// The values of its unapplied slots, while they are offloaded.
+    Values,
 }
 
 /// What a partition keeps in the write-ahead log.
@@ -115,6 +123,8 @@ pub struct Env<'a> {
     rng: &'a mut SmallRng,
     /// What this call has spent on large answers, which the shard has yet to hear of.
     answer_time: Duration,
+    /// The first damage that this call has met. It leaves the state alone from then on.
+    damage: Option<String>,
 }
 
 impl<'a> Env<'a> {
@@ -129,7 +139,21 @@ impl<'a> Env<'a> {
         effects: &'a mut Effects,
         rng: &'a mut SmallRng,
     ) -> Self {
-        Self { partition, view, shard, disk, outbox, effects, rng, answer_time: Duration::ZERO }
+        let (answer_time, damage) = Default::default();
+        Self { partition, view, shard, disk, outbox, effects, rng, answer_time, damage }
+    }
+
+    /// The damage that the call has met, for which the partition must be given
+    /// [`crate::Input::Damaged`] before anything else.
+    #[inline]
+    pub fn take_damage(&mut self) -> Option<String> {
+        self.damage.take()
+    }
+
+    /// Whether the state must be neither used nor saved.
+    #[inline]
+    pub(crate) fn has_met_damage(&self) -> bool {
+        self.damage.is_some() || self.disk.is_untrusted()
     }
 
     pub(crate) fn view(&self) -> View<'a> {
@@ -205,13 +229,17 @@ impl<'a> Env<'a> {
         }
     }
 
-    /// Passes on what was read from the disk. If it was damaged, the node stops instead.
+    /// Passes on what was read from the disk. If it was damaged, it notes that instead.
     pub(crate) fn intact<T>(&mut self, read: Result<T, Damage>) -> Option<T> {
-        read.map_err(|damage| self.disk.distrust(damage)).ok()
+        let note = |damage| match damage {
+            Damage::Bytes(why) => _ = self.damage.get_or_insert(why),
+            Damage::Undecodable(what) => self.disk.stop_at_undecodable(what),
+        };
+        read.map_err(note).ok()
     }
 
     /// Gives something that must exist. `None` means that it is being read, and that
-    /// [`crate::Input::PagesRead`] follows, or else that the disk is damaged and the node is stopping.
+    /// [`crate::Input::PagesRead`] follows, or else that it is damaged.
     pub(crate) fn read(&mut self, item: Item) -> Option<Bytes> {
         let read = self.disk.ask(item).then(|| self.disk.get(item))?;
         self.intact(read)

@@ -37,6 +37,12 @@ pub enum Input<'a> {
     Reminder,
     /// Pages that it asked for have been read.
     PagesRead,
+    /// Its state is damaged or wrong, for this reason.
+    Damaged(String),
+    /// It must put the values of its unapplied slots on disk, if it can do without them.
+    Offload,
+    /// It must read those values back, and is stalled meanwhile.
+    Reload,
     /// The outbox has released the head of a snapshot for this member.
     SnapshotReleased(Member, Box<Snapshot>),
 

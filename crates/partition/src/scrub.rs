@@ -54,12 +54,15 @@ impl<'a> Scrubbed<'a> {
     /// Checks one page against its hash. Returns the bytes that it read, or `None` while the disk is
     /// still reading.
     pub fn read_page(self, page: PageId, env: &mut Env) -> Option<u64> {
+        if self.core.content().is_damaged() {
+            return Some(0);
+        }
         if !env.disk().ask(Item::Page(page)) {
             return None;
         }
         let damage = match env.disk().get(Item::Page(page)) {
             Ok(bytes) if PageId::of(&bytes) == page => return Some(bytes.len() as u64),
-            Ok(_) => Damage(format!("a page of {} does not match its hash", self.core.id())),
+            Ok(_) => Damage::Bytes(format!("a page of {} does not match its hash", self.core.id())),
             Err(damage) => damage,
         };
         // A page may be missing because the state no longer needs it.
@@ -67,7 +70,7 @@ impl<'a> Scrubbed<'a> {
         if replica.acceptor().log().applied() > Slot(0)
             && content.peek(replica, env, |it, _| Ok(it.page_ids().contains(&page)))?
         {
-            env.disk().distrust(damage);
+            return env.intact(Err(damage)).or(Some(0));
         }
         Some(0)
     }
@@ -106,6 +109,9 @@ impl<'a> Scrubbed<'a> {
 
 /// Keeps a leader's question until its slot is applied. It replaces that node's earlier question.
 pub(crate) fn on_question(core: &mut Core, from: NodeId, stretch: Stretch) {
+    if core.content().is_damaged() {
+        return;
+    }
     borrow_if_evicted(core);
     let wanted = core.checksums_wanted();
     wanted.retain(|(asker, _)| *asker != from);

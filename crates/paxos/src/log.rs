@@ -47,7 +47,9 @@ pub struct Log {
     stamp: Ballot,
     /// Every slot up to here is committed, or accepted in `stamp`.
     matched: Slot,
-    bytes: usize,
+    bytes: u32,
+    /// The size of the values that the owner has taken away. Their entries are empty meanwhile.
+    offloaded_bytes: u32,
 }
 
 impl Log {
@@ -88,7 +90,12 @@ impl Log {
 
     /// The size of the values held.
     pub fn bytes(&self) -> usize {
-        self.bytes
+        self.bytes as usize
+    }
+
+    /// The size of the values that [`crate::Replica::offload`] has taken away.
+    pub fn offloaded_bytes(&self) -> usize {
+        self.offloaded_bytes as usize
     }
 
     /// The entry for `slot`, unless it was never accepted or has been applied and forgotten.
@@ -125,9 +132,11 @@ impl Log {
                 continue;
             }
             let entry = Entry { slot, ballot, value: value.clone() };
-            self.bytes += value.len();
+            self.bytes += size(value);
             match self.position(slot) {
-                Ok(at) => self.bytes -= std::mem::replace(&mut self.entries[at], entry).value.len(),
+                Ok(at) => {
+                    self.bytes -= size(&std::mem::replace(&mut self.entries[at], entry).value);
+                }
                 Err(at) => self.entries.insert(at, entry),
             }
         }
@@ -138,7 +147,7 @@ impl Log {
     pub(crate) fn install(&mut self, ballot: Ballot, chosen: Chosen) {
         self.restamp(ballot);
         self.forget_through(chosen.through);
-        self.chosen = chosen;
+        self.set_chosen(chosen);
         self.applied = chosen.through;
         self.extend_matched();
     }
@@ -177,7 +186,7 @@ impl Log {
             && front <= self.applied
             && (front <= held_by_all
                 || self.applied.since(front) >= RETAINED_SLOTS
-                || self.bytes > RETAINED_BYTES)
+                || self.bytes() > RETAINED_BYTES)
         {
             self.forget_through(front);
         }
@@ -190,12 +199,32 @@ impl Log {
     }
 
     pub(crate) fn clear(&mut self) {
-        *self = Self { stamp: self.stamp, ..Self::default() };
+        *self =
+            Self { stamp: self.stamp, offloaded_bytes: self.offloaded_bytes, ..Self::default() };
+    }
+
+    pub(crate) fn offload(&mut self) -> Vec<Entry> {
+        assert_eq!(self.offloaded_bytes, 0, "the values that were taken before would be lost");
+        self.offloaded_bytes = std::mem::take(&mut self.bytes);
+        let take = |it: &mut Entry| Entry { value: std::mem::take(&mut it.value), ..*it };
+        self.entries.iter_mut().map(take).collect()
+    }
+
+    /// A ballot proposes one value for a slot, so an entry that still has its ballot has that value.
+    pub(crate) fn reload(&mut self, entries: Vec<Entry>) {
+        self.offloaded_bytes = 0;
+        for entry in entries {
+            let at = self.position(entry.slot).ok();
+            if let Some(at) = at.filter(|at| self.entries[*at].ballot == entry.ballot) {
+                self.bytes = self.bytes + size(&entry.value) - size(&self.entries[at].value);
+                self.entries[at] = entry;
+            }
+        }
     }
 
     fn forget_through(&mut self, slot: Slot) {
         while let Some(entry) = self.entries.pop_front_if(|entry| entry.slot <= slot) {
-            self.bytes -= entry.value.len();
+            self.bytes -= size(&entry.value);
         }
     }
 
@@ -223,4 +252,8 @@ impl Log {
             _ => self.entries.binary_search_by_key(&slot, |entry| entry.slot),
         }
     }
+}
+
+fn size(value: &Value) -> u32 {
+    value.len().try_into().expect("a value fits in a frame")
 }

@@ -290,6 +290,8 @@ pub enum Failure {
     /// Why a creation, move or pin was given up, after it had been set going.
     #[error("{0}; but it had begun, and may have taken effect or may yet")]
     InDoubt(Box<Failure>),
+    #[error("the partition's nodes are low on disk space, and take only reads and deletes")]
+    NoRoom,
 }
 
 impl Failure {
@@ -300,6 +302,7 @@ impl Failure {
             | Self::NotServing
             | Self::Unavailable(_)
             | Self::NotPlaced(_)
+            | Self::NoRoom
             | Self::RequestIdFromFuture => Fate::Retry,
             Self::TimedOut | Self::InDoubt(_) | Self::Rejected(Rejection::RequestIdExpired) => {
                 Fate::Unknown

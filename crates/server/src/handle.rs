@@ -70,7 +70,10 @@ pub(crate) struct Shared {
     pub(crate) catalog: watch::Sender<Arc<Catalog>>,
     pub(crate) status: watch::Sender<Option<Arc<Status>>>,
     pub(crate) stopping: watch::Sender<bool>,
+    /// Whether the node is serving, whatever room its disk has.
     pub(crate) ready: AtomicBool,
+    /// Whether it turns requests away all the same, as it does once its reserve has run out.
+    pub(crate) has_stepped_aside: AtomicBool,
     pub(crate) slow: AtomicBool,
     /// The error that fault injection adds to the wall clock.
     pub(crate) clock_offset_ms: AtomicI64,
@@ -96,6 +99,7 @@ impl NodeHandle {
             status: watch::Sender::new(None),
             stopping: watch::Sender::new(false),
             ready: AtomicBool::new(false),
+            has_stepped_aside: AtomicBool::new(false),
             slow: AtomicBool::new(false),
             clock_offset_ms: AtomicI64::new(0),
             agreed_offset_ms: AtomicI64::new(NOT_AGREED),
@@ -173,9 +177,14 @@ impl NodeHandle {
         self.shared.slow.load(Relaxed)
     }
 
-    /// Whether the node is serving, on a disk that works.
+    /// Whether the node is serving, on a disk that works and has room.
     pub fn is_ready(&self) -> bool {
-        self.shared.ready.load(Relaxed)
+        self.shared.ready.load(Relaxed) && self.shared.metrics.disk_low.get() == 0
+    }
+
+    /// Whether it is worth a client's while. A node that is low on room still reads and deletes.
+    pub(crate) fn takes_requests(&self) -> bool {
+        self.shared.ready.load(Relaxed) && !self.shared.has_stepped_aside.load(Relaxed)
     }
 
     /// How much unanswered work each stream may have at present.
@@ -244,8 +253,7 @@ impl NodePort {
             _ => NO_VERSION,
         };
         self.shared.caught_up_at.store(version, Release);
-        let has_room = self.shared.metrics.disk_low.get() == 0;
-        self.shared.ready.store(has_room && status.as_ref().is_some_and(ready), Relaxed);
+        self.shared.ready.store(status.as_ref().is_some_and(ready), Relaxed);
         self.shared.slow.store(status.as_ref().is_some_and(|it| it.is_slow), Relaxed);
         if let Some(status) = &status {
             self.shared.activity.note_totals(&status.totals, edgeward_link::now_us());

@@ -131,6 +131,7 @@ pub(crate) struct Metrics {
     collections: Counter,
     peers_lost: Counter,
     divergences: Counter,
+    damaged_replicas: Counter,
 }
 
 impl Metrics {
@@ -158,9 +159,11 @@ impl Metrics {
                 self.collect.observe_us(after.as_micros() as u64);
             }
             Event::PeerChanged { up, .. } => _ = self.peers_lost.inc_by(u64::from(!up)),
+            Event::Damaged { .. } => _ = self.damaged_replicas.inc(),
             Event::Diverged { .. } => _ = self.divergences.inc(),
             Event::Arrived { .. }
             | Event::CreationCancelled { .. }
+            | Event::DiskCondemned { .. }
             | Event::CatalogChanged
             | Event::Slow { .. }
             | Event::Contested => {}
@@ -230,6 +233,7 @@ impl Metrics {
             ("first_elections", "New partitions first led here", &self.first_elections),
             ("election_messages", "Messages sent for elections", &self.election_messages),
             ("peers_lost", "Times that a peer went silent", &self.peers_lost),
+            ("damaged_replicas", "Replicas whose state was found damaged", &self.damaged_replicas),
             ("divergences", "Comparisons in which replicas differed", &self.divergences),
             ("log_bytes", "Bytes written to the log", &self.log_bytes),
             (

@@ -2,11 +2,12 @@
 //!
 //! A node that ran out of memory has a long log, which touches more state than fits. So the log is
 //! taken a window at a time, and a state that does not fit is saved and evicted as soon as its share
-//! of the window is applied. Those saves cut nothing from the log and only restate what it holds. So
+//! of the window is applied. Unapplied slots that do not fit are offloaded.
+//! Those saves cut nothing from the log and only restate what it holds. So
 //! they need not wait for the rollback check, and a start that is interrupted keeps most of its work.
 
 use edgeward_cluster::{View, founding_floors};
-use edgeward_partition::{Partition, StoredRecord};
+use edgeward_partition::{Env, Input, Partition, StoredRecord};
 use edgeward_paxos::{Member, PartitionId, Replica};
 use edgeward_schema::{Facts, LogRecord, Position, decode};
 use edgeward_storage::{Error, Lsn, Reader, Save};
@@ -21,6 +22,8 @@ use crate::traffic::Traffic;
 pub struct Replay<'a, S> {
     partitions: Partitions,
     traffic: Traffic,
+    /// Partitions whose rows are large, and are yet to be loaded.
+    left_out: Vec<PartitionId>,
     /// Records that are read and not yet replayed, and their size in memory.
     window: Vec<(Index, Lsn, StoredRecord)>,
     window_bytes: usize,
@@ -39,10 +42,18 @@ impl<'a, S: FnMut(Save) -> Result<(), Error>> Replay<'a, S> {
     ) -> Result<(Self, Facts), Error> {
         let (table, key) = Key::Facts.encode();
         let facts = reader.get(table, &key)?.map(|bytes| decode(&bytes)).transpose()?;
-        let partitions = Partitions::load(me, reader)?;
+        let (partitions, left_out) = Partitions::load(me, reader)?;
         let traffic = Traffic::new(rng);
         Ok((
-            Self { partitions, traffic, window: Vec::new(), window_bytes: 0, reader, save },
+            Self {
+                partitions,
+                traffic,
+                left_out,
+                window: Vec::new(),
+                window_bytes: 0,
+                reader,
+                save,
+            },
             facts.unwrap_or_default(),
         ))
     }
@@ -61,6 +72,7 @@ impl<'a, S: FnMut(Save) -> Result<(), Error>> Replay<'a, S> {
             LogRecord::Following(id, leader) => (id, StoredRecord::Following(leader)),
             other => unreachable!("{other:?} is about the node itself"),
         };
+        self.load_large_rows(view)?;
         let index = self.owner(id, &record)?;
         if !self.partitions.table()[index].includes(lsn) {
             self.window_bytes += size + size_of::<(Index, Lsn, LogRecord)>();
@@ -85,6 +97,7 @@ impl<'a, S: FnMut(Save) -> Result<(), Error>> Replay<'a, S> {
         run_id: u32,
         view: View,
     ) -> Result<Shard, Error> {
+        self.load_large_rows(view)?;
         self.replay_window(view)?;
         let Self { mut partitions, mut traffic, reader, .. } = self;
         partitions.disk_mut().continue_log(found, replayed_bytes);
@@ -101,41 +114,72 @@ impl<'a, S: FnMut(Save) -> Result<(), Error>> Replay<'a, S> {
         Ok(Shard::new(partitions, traffic, run_id, view.now()))
     }
 
+    /// Loads the rows that were left out one at a time, so that each can leave memory again.
+    fn load_large_rows(&mut self, view: View) -> Result<(), Error> {
+        for id in std::mem::take(&mut self.left_out) {
+            let (table, key) = Key::Row(id).encode();
+            let row = self.reader.get(table, &key)?.ok_or_else(|| row_is_missing(id))?;
+            let index = self.partitions.insert(Partition::from_row(id, decode(&row)?));
+            let log = self.partitions.table()[index].replica().acceptor().log();
+            if log.applied() < log.commit() {
+                self.run(index, view, Partition::resume_replay)?;
+            }
+            self.pause(index, view)?;
+        }
+        Ok(())
+    }
+
     /// Goes partition by partition, so that none is loaded or saved twice for one window.
     fn replay_window(&mut self, view: View) -> Result<(), Error> {
-        let Self { partitions, traffic, window, reader, .. } = self;
+        let mut window = std::mem::take(&mut self.window);
         self.window_bytes = 0;
         window.sort_unstable_by_key(|(index, lsn, _)| (*index, *lsn));
-        let mut records = window.drain(..).peekable();
+        let mut records = window.into_iter().peekable();
         while let Some((index, lsn, record)) = records.next() {
             // A snapshot replaces the state, whose head names the pages that must be deleted.
             if record.installs_snapshot() {
-                partitions.run(index, traffic, view, Partition::load_head);
-                read_pages(*reader, partitions, traffic, view);
-                partitions.disk().error().map_or(Ok(()), Err)?;
+                self.run(index, view, |partition, env| _ = partition.load_head(env))?;
             }
-            partitions
-                .run(index, traffic, view, |partition, env| partition.replay(lsn, record, env));
-            read_pages(*reader, partitions, traffic, view);
-            partitions.disk().error().map_or(Ok(()), Err)?;
-            if records.peek().is_some_and(|(next, ..)| *next == index) {
-                continue;
+            self.run(index, view, |partition, env| partition.replay(lsn, record, env))?;
+            if records.peek().is_none_or(|(next, ..)| *next != index) {
+                self.pause(index, view)?;
             }
-            partitions.run(index, traffic, view, |partition, _| partition.pause_replay());
-            // The state that was used last is the one to go. The next window takes the partitions in
-            // the same order, so evicting the oldest would have every one of them miss.
-            if partitions.usage().cache_excess(view) > 0 {
-                partitions.run(index, traffic, view, Partition::evict);
-            }
-            partitions.disk().error().map_or(Ok(()), Err)?;
-            // Whatever the log held at the start is synced.
-            let engine = partitions.disk_mut().engine_mut();
-            engine.close(lsn, None);
-            if let Some(changes) = engine.poll_save(lsn) {
-                let id = changes.id;
-                (self.save)(changes)?;
-                engine.handle_saved(id);
-            }
+        }
+        Ok(())
+    }
+
+    /// Makes one call to a partition, and the page reads that it asks for.
+    fn run(
+        &mut self,
+        index: Index,
+        view: View,
+        call: impl FnOnce(&mut Partition, &mut Env),
+    ) -> Result<(), Error> {
+        self.partitions.run(index, &mut self.traffic, view, call);
+        read_pages(self.reader, &mut self.partitions, &mut self.traffic, view);
+        self.partitions.disk().error().map_or(Ok(()), Err)
+    }
+
+    /// Takes what does not fit of a partition out of memory, and makes the saves that are due.
+    fn pause(&mut self, index: Index, view: View) -> Result<(), Error> {
+        self.run(index, view, |partition, _| partition.pause_replay())?;
+        // The state that was used last is the one to go. The next window takes the partitions in
+        // the same order, so evicting the oldest would have every one of them miss.
+        if self.partitions.usage().cache_excess(view) > 0 {
+            self.run(index, view, Partition::evict)?;
+        }
+        // Half of the share is left for the followers that find holes once the node serves.
+        if self.partitions.usage().unapplied_bytes() > view.settings().memory.unapplied_slots() / 2
+        {
+            self.run(index, view, |partition, env| partition.handle(Input::Offload, env))?;
+        }
+        // Whatever the log held at the start is synced.
+        let engine = self.partitions.disk_mut().engine_mut();
+        engine.close(Lsn(0), None);
+        if let Some(changes) = engine.poll_save(Lsn(0)) {
+            let id = changes.id;
+            (self.save)(changes)?;
+            engine.handle_saved(id);
         }
         Ok(())
     }
@@ -149,9 +193,13 @@ impl<'a, S: FnMut(Save) -> Result<(), Error>> Replay<'a, S> {
             {
                 Ok(self.partitions.insert(Partition::new(replica)))
             }
-            (None, _) => Err(Error::Damaged(format!("the saved row of {id} is missing"))),
+            (None, _) => Err(row_is_missing(id)),
         }
     }
+}
+
+fn row_is_missing(id: PartitionId) -> Error {
+    Error::Damaged(format!("the saved row of {id} is missing"))
 }
 
 /// Makes the page reads that partitions have asked for, until they have all that they need.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use edgeward_node::{
-    Frame, Incarnation, Instant, Member, Node, Now, PageRead, PageReadResult, Phase, Request,
+    Frame, Incarnation, Instant, Member, Node, Now, PageRead, PageReadResult, Phase, Request, Room,
     SATURATED_US, Settings, Ticket, Trace,
 };
 use edgeward_paxos::Record;
@@ -316,11 +316,17 @@ impl Cluster {
     fn flush(&mut self, id: NodeId) -> Result<(), Violation> {
         let now = self.take_inbox(id);
         self.report_busy(id);
-        let is_low = self.faults.any(id, |harm| matches!(harm, Harm::LowDisk | Harm::FullDisk));
+        let has = |harm| self.faults.has(id, harm);
+        let room = match () {
+            () if has(Harm::LowDisk) || has(Harm::FullDisk) => Room::Exhausted,
+            () if has(Harm::HalfReserve) => Room::Scarce,
+            () if has(Harm::InReserve) => Room::Low,
+            () => Room::Ample,
+        };
         let is_leaving = self.faults.has(id, Harm::Leave);
         let step_time = self.plan.step_time;
         let node = &mut self.running(id).node;
-        node.set_disk_low(is_low);
+        node.set_room(room);
         if is_leaving {
             node.leave(now);
         }
@@ -365,6 +371,9 @@ impl Cluster {
             self.tally.note_event(&event);
             if let edgeward_node::Event::Arrived { address, .. } = &event {
                 self.meter_move(address, id);
+            }
+            if matches!(event, edgeward_node::Event::Damaged { .. }) {
+                self.tally.note(Rare::DamageWhileServing);
             }
             if let edgeward_node::Event::Diverged { partition, .. } = event {
                 return Err(Violation::Diverged(format!("{id} says so of {partition}")));

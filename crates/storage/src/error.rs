@@ -7,7 +7,7 @@ use std::io;
 /// returns it ever after, because nobody knows what reached the disk until it is opened again.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
-    /// Stored bytes are missing or wrong. The disk must be set aside.
+    /// Bytes were read and are wrong, or a file is missing. No other failure is damage.
     #[error("the disk is damaged: {0}")]
     Damaged(String),
     /// There is no space left. Nothing confirmed is lost.
@@ -26,6 +26,12 @@ pub enum Error {
         /// This program's format.
         supported: u32,
     },
+    /// Stored bytes pass their checksum, and this program cannot make sense of them. That is a bug
+    /// or the wrong release, which would strike every replica alike.
+    #[error(
+        "the disk is sound, but this release cannot decode {0}; run the release that wrote it, or report a bug"
+    )]
+    Undecodable(String),
     /// The disk is another node's or another cluster's.
     #[error("the disk belongs to {0}; check the data folder's path")]
     Foreign(String),
@@ -52,23 +58,19 @@ impl Error {
     }
 
     /// Classifies the failure to read something that was stored.
-    ///
-    /// A lack of permissions, memory or descriptors says nothing about the bytes, and must not
-    /// cost a node its disk.
     pub(crate) fn unreadable(what: impl Display, error: &io::Error) -> Self {
-        use rustix::io::Errno;
-        const LOST: [Errno; 7] = [
-            Errno::IO,
-            Errno::NOENT,
-            Errno::BADMSG,
-            Errno::UCLEAN,
-            Errno::INVAL,
-            Errno::ISDIR,
-            Errno::NOTDIR,
-        ];
-        match Errno::from_io_error(error) {
-            Some(errno) if !LOST.contains(&errno) => Self::io(format_args!("read {what}"), error),
-            _ => Self::Damaged(format!("cannot read {what}: {error}")),
+        match shows_damage(error) {
+            true => Self::Damaged(format!("cannot read {what}: {error}")),
+            false => Self::io(format_args!("read {what}"), error),
         }
     }
+}
+
+/// Whether a file is missing, or was read and is too short or malformed. A read that fails says
+/// nothing about the bytes: the storage may be back in a moment, and a whole zone may share it.
+///
+/// It goes by the kind, because libraries wrap the kernel's errors and drop their numbers.
+pub(crate) fn shows_damage(error: &io::Error) -> bool {
+    use io::ErrorKind::{InvalidData, IsADirectory, NotADirectory, NotFound, UnexpectedEof};
+    matches!(error.kind(), NotFound | IsADirectory | NotADirectory | UnexpectedEof | InvalidData)
 }

@@ -58,6 +58,18 @@ impl Body {
         whole(self.0.strip_prefix(&[RESTORE])?).ok()
     }
 
+    /// Whether it can leave a partition holding more than a small result. What a get returns is kept too.
+    pub fn may_grow_state(&self) -> bool {
+        let deletes = |it: &ActionView| {
+            matches!(it, ActionView::Delete { .. } | ActionView::DeleteRange { .. })
+        };
+        match WriteView::parse(&self.0) {
+            Ok(WriteView::Transaction { actions, .. }) => !actions.iter().all(deletes),
+            Ok(WriteView::Put(_) | WriteView::Restore(_)) => true,
+            Ok(WriteView::DeletePartition | WriteView::ExpirePartition(_)) | Err(_) => false,
+        }
+    }
+
     /// The keys of its gets, in order.
     pub fn keys_read(&self) -> Vec<&[u8]> {
         let is_plain = self.0.starts_with(&PLAIN_PUT) || self.is_restore();

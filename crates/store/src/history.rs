@@ -184,7 +184,7 @@ impl History {
         prefix: &[u8],
         pager: &mut Pager,
     ) -> Result<Changes, Damage> {
-        let damage = || Damage("a change cannot be decoded".into());
+        let damage = || Damage::Undecodable("a change".into());
         let mut answer = Changes { changes: Vec::new(), through: after };
         // What the prefix leaves out counts too, so that the work is bounded as well as the answer.
         let mut examined = 0;

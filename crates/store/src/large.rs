@@ -34,7 +34,7 @@ impl LargeValues {
         match self.pages.get(&id) {
             Some(Some(page)) => Ok(page.slice(1 + SERIAL_BYTES..)),
             Some(None) => Ok(pager.read(id, Kind::Large)?.slice(SERIAL_BYTES..)),
-            None => Err(Damage(format!("the head does not name page {id:?}"))),
+            None => Err(Damage::Bytes(format!("the head does not name page {id:?}"))),
         }
     }
 

@@ -29,10 +29,16 @@ impl fmt::Debug for PageId {
     }
 }
 
-/// Stored bytes are missing or wrong.
+/// Why a stored state cannot be used.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("a partition's stored state is damaged: {0}")]
-pub struct Damage(pub String);
+pub enum Damage {
+    /// Stored bytes are missing or wrong.
+    #[error("a partition's stored state is damaged: {0}")]
+    Bytes(String),
+    /// They pass their checksum, and make no sense to this release. Another replica's would not either.
+    #[error("{0} cannot be decoded")]
+    Undecodable(String),
+}
 
 /// Where one partition's sealed pages are kept.
 pub trait Pages {
@@ -73,6 +79,6 @@ impl MemoryPages {
 
 impl Pages for MemoryPages {
     fn read(&mut self, id: PageId) -> Result<Bytes, Damage> {
-        self.0.get(&id).cloned().ok_or_else(|| Damage(format!("page {id:?} is missing")))
+        self.0.get(&id).cloned().ok_or_else(|| Damage::Bytes(format!("page {id:?} is missing")))
     }
 }

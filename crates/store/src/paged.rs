@@ -50,7 +50,9 @@ impl Pager<'_> {
     pub(crate) fn read(&mut self, id: PageId, kind: Kind) -> Result<Bytes, Damage> {
         let bytes = self.pages.read(id)?;
         if PageId::of(&bytes) != id || bytes.first() != Some(&(kind as u8)) {
-            return Err(Damage(format!("page {id:?} does not hold the bytes that it should")));
+            return Err(Damage::Bytes(format!(
+                "page {id:?} does not hold the bytes that it should"
+            )));
         }
         Ok(bytes.slice(1..))
     }
@@ -139,8 +141,8 @@ impl<T: Content> Paged<T> {
     #[cold]
     fn fetch(&mut self, pager: &mut Pager) -> Result<(), Damage> {
         let bytes = pager.read(self.id, T::KIND)?;
-        self.content = T::decode(&bytes)
-            .ok_or_else(|| Damage(format!("page {:?} cannot be decoded", self.id)))?;
+        self.content =
+            T::decode(&bytes).ok_or_else(|| Damage::Undecodable(format!("page {:?}", self.id)))?;
         self.place = Place::Cached;
         pager.ledger.memory += self.content.memory();
         pager.ledger.stored_leaves -= Self::LEAVES;

@@ -72,7 +72,7 @@ impl Run {
         let outcome = match self.detail(receipt) {
             None => Ok(Written::put(Version(receipt.outcome))),
             Some(detail) => postcard::from_bytes(detail)
-                .map_err(|_| Damage(format!("the result of {id:?} cannot be decoded")))?,
+                .map_err(|_| Damage::Undecodable(format!("the result of {id:?}")))?,
         };
         Ok(Some((receipt.marks, outcome)))
     }

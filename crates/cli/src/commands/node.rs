@@ -98,7 +98,7 @@ struct Tuning {
     /// Move partitions only when asked, and never to follow their requests
     #[arg(long, env = "EDGEWARD_NO_FOLLOW")]
     no_follow: bool,
-    /// Step aside while the disk has less room than this
+    /// Keep this much of the disk for deletes, and refuse the writes that would need it
     #[arg(long, env = "EDGEWARD_MIN_FREE_MB", value_name = "MIB", default_value_t = 256)]
     min_free_mb: u32,
     /// The most connections of clients that have shown a token

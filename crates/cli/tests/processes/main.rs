@@ -10,6 +10,7 @@ mod demo;
 mod deploy;
 mod dev;
 mod faults;
+mod full_disk;
 mod health;
 mod history;
 mod hostile;

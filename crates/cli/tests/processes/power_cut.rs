@@ -82,7 +82,7 @@ fn mount_node_folders(images: &Path, folder: &Path) -> Result<Vec<LoopDisk>> {
 /// Only this thread and what it starts see the mounts that follow. When the last of those ends, even
 /// by SIGKILL, the kernel unmounts them and frees their loop devices.
 #[allow(unsafe_code, reason = "there is no safe wrapper")]
-fn enter_private_mount_namespace() -> Result<()> {
+pub(crate) fn enter_private_mount_namespace() -> Result<()> {
     // SAFETY: the thread goes on sharing its file descriptors with the others.
     unsafe { unshare_unsafe(UnshareFlags::NEWNS) }.context("cannot make a mount namespace")?;
     run(Command::new("mount").args(["--make-rprivate", "/"]))
@@ -130,7 +130,7 @@ impl LoopDisk {
     }
 }
 
-fn run(command: &mut Command) -> Result<()> {
+pub(crate) fn run(command: &mut Command) -> Result<()> {
     let output = command.output().with_context(|| format!("cannot run {command:?}"))?;
     ensure!(output.status.success(), "{command:?}: {}", String::from_utf8_lossy(&output.stderr));
     Ok(())

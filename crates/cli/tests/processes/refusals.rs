@@ -89,6 +89,23 @@ fn a_folder_serves_one_process_one_node_and_one_founding() {
 }
 
 #[test]
+fn a_disk_of_another_format_is_refused_and_left_as_it_is() {
+    let cluster = TestCluster::running(1, &[]);
+    cluster.kill(FIRST).unwrap();
+    let data = cluster.data_folder(FIRST);
+    let mut label = fs::read(data.join("disk/label")).unwrap();
+    let (fields, checksum) = label.split_last_chunk_mut().unwrap();
+    fields[8] -= 1;
+    *checksum = xxhash_rust::xxh3::xxh3_64(fields).to_le_bytes();
+    fs::write(data.join("disk/label"), label).unwrap();
+    let mut list = Command::new("find");
+    list.arg(&data).args(["!", "-name", "lock", "-printf", "%p %s %C@\n"]);
+    let before = list.output().unwrap().stdout;
+    check_fails(&mut cluster.node_command(FIRST), "run the release that wrote it");
+    assert_eq!(String::from_utf8(list.output().unwrap().stdout), String::from_utf8(before));
+}
+
+#[test]
 fn a_node_with_too_little_room_does_not_say_that_it_is_ready() {
     let cluster = TestCluster::create(grid(1), &["--min-free-mb", "4000000000"]);
     cluster.start_all().unwrap();

@@ -1,4 +1,4 @@
-//! Damage that no request touches is found, the disk is refilled, and only then may it be deleted.
+//! Damage that no request touches is found and repaired. A disk that is set aside may be deleted only then.
 
 use bytes::Bytes;
 use edgeward_storage::{Lsn, Save, Table, folder};
@@ -32,12 +32,12 @@ fn plant(cluster: &TestCluster, spoil: impl Fn(&mut Vec<u8>)) -> bool {
     !changes.is_empty() && disk.saver.save(Save { id: 1, changes, covers }).is_ok()
 }
 
-/// Returns the cluster once the victim has set its disk aside, and has been refilled.
+/// Returns the cluster once the victim serves the right value. It must have set so many disks aside.
 async fn check_is_found(
     [for_all, for_victim]: [&[&str]; 2],
     value: Vec<u8>,
     spoil: impl Fn(&mut Vec<u8>),
-    saying: &str,
+    (saying, set_aside): (&str, f64),
 ) -> TestCluster {
     let cluster = TestCluster::running(1, &[for_all, &["--checkpoint-mb", "1"]].concat());
     let client = cluster.client().await;
@@ -61,7 +61,8 @@ async fn check_is_found(
         cluster.wait_ready(PATIENCE).unwrap();
     }
     cluster.until_logged(VICTIM, saying);
-    cluster.until_metric(VICTIM, "disks_set_aside_total", |disks| disks == 1.0);
+    cluster.until_metric(VICTIM, "damaged_replicas_total", |replicas| replicas == 1.0);
+    cluster.until_metric(VICTIM, "disks_set_aside_total", |disks| disks == set_aside);
 
     let prune = "edgeward disk prune --id 1 --data $OUT/n1/data --yes";
     until("the refill", || shell(&cluster, prune).status.success());
@@ -72,18 +73,21 @@ async fn check_is_found(
     precious.move_to("z0-s1").await.unwrap();
     assert_eq!(precious.get("key").await.unwrap().item.unwrap().value, value);
     players.stop().await.check(&client).await;
+    // Had it led with the damage still there, it would have found that again.
+    assert_eq!(cluster.metric(VICTIM, "edgeward_damaged_replicas_total").unwrap(), 1.0);
+    assert_eq!(cluster.metric(VICTIM, "edgeward_disks_set_aside_total").unwrap(), set_aside);
     cluster
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn a_rotten_page_is_found_unasked() {
     // Only the victim scrubs, or a comparison could come upon the page before its own reading does.
-    check_is_found([&[], EAGER], MARK.repeat(5000), |_| {}, "does not match its hash").await;
+    check_is_found([&[], EAGER], MARK.repeat(5000), |_| {}, ("does not match its hash", 0.0)).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn a_rotten_page_is_found_one_way_or_another_while_all_scrub() {
-    check_is_found([EAGER, &[]], MARK.repeat(5000), |_| {}, "cannot be trusted").await;
+    check_is_found([EAGER, &[]], MARK.repeat(5000), |_| {}, ("a replica is damaged", 0.0)).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
@@ -94,7 +98,7 @@ async fn a_replica_that_differs_is_outvoted() {
         *checksum = xxh3_64(fields).to_le_bytes();
     };
     let cluster =
-        check_is_found([EAGER, &[]], MARK.to_vec(), mend, "differs from the majority").await;
+        check_is_found([EAGER, &[]], MARK.to_vec(), mend, ("differs from the majority", 1.0)).await;
     let found = |node: &NodeId| cluster.metric(*node, "edgeward_divergences_total").unwrap() > 0.0;
     let log = |node: &NodeId| std::fs::read_to_string(cluster.log_path(*node)).unwrap();
     assert!(cluster.nodes().iter().any(|it| found(it) && log(it).contains("partition differ")));

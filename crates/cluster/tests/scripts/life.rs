@@ -59,7 +59,7 @@ fn a_node_serves_as_soon_as_the_time_is_agreed_in_this_run() {
 #[test]
 fn peers_are_told_of_a_change_of_health_at_once() {
     let mut script = Script::serving();
-    script.cluster.set_disk_low(true);
+    script.cluster.set_room(edgeward_cluster::Room::Exhausted);
     script.turn();
     assert!(NEIGHBOURS.iter().all(|node| script.heartbeats.contains(node)));
     assert_eq!(script.cluster.header(Default::default()).health, Health::Unwell);

@@ -98,7 +98,9 @@ impl Snapshots {
         let size = |pages: &[Bytes]| pages.iter().map(Bytes::len).sum::<usize>();
         match step {
             // Paxos refuses or acknowledges this one without looking at its pages.
-            SnapshotStep::Offer { snapshot, .. } if !is_needed(&snapshot, replica) => {
+            SnapshotStep::Offer { snapshot, .. }
+                if !is_needed(&snapshot, replica) && !repairs(&snapshot, content, replica) =>
+            {
                 return Some((from, snapshot));
             }
             SnapshotStep::Offer { snapshot, pages } => {
@@ -163,7 +165,7 @@ impl Snapshots {
             env.wake(env.now() + CHECK_EVERY);
         } else if active.spare.is_empty() {
             self.0.take_if(|active| active.sender.is_empty());
-        } else {
+        } else if !content.is_damaged() {
             env.push(Effect::SparePages);
             content.mark_unsaved(env);
         }
@@ -199,7 +201,12 @@ impl Snapshots {
         let is_replaying = !self.is_empty() && *env.view().phase() == Phase::Checking;
         self.0.iter_mut().for_each(|active| active.is_discard_due = false);
         // An orphaned head's pages are about to become spare, and every spare page must exist.
-        if self.is_under_way() || is_replaying || content.has_orphaned_head() {
+        // Those of a damaged state are what is left of it, and spare its repair a transfer.
+        if self.is_under_way()
+            || is_replaying
+            || content.has_orphaned_head()
+            || content.is_damaged()
+        {
             return self.add_spare_pages(removed);
         }
         removed.into_iter().for_each(|page| env.disk().set(Item::Page(page), None));
@@ -275,7 +282,7 @@ impl Snapshots {
     }
 
     /// A snapshot that only waits for its first turn needs no pages, and no timer.
-    fn is_under_way(&self) -> bool {
+    pub(crate) fn is_under_way(&self) -> bool {
         self.0.as_ref().is_some_and(|it| it.sender.has_offers() || it.incoming.is_some())
     }
 
@@ -286,6 +293,14 @@ impl Snapshots {
     fn active(&mut self) -> &mut Active {
         self.0.get_or_insert_default()
     }
+}
+
+/// Whether a snapshot that Paxos has no use for can stand in for the replica's damaged state.
+pub(crate) fn repairs(snapshot: &Snapshot, content: &Content, replica: &Replica) -> bool {
+    let (log, promised) = (replica.acceptor().log(), replica.acceptor().promised());
+    content.is_damaged()
+        && (snapshot.ballot >= promised && snapshot.ballot.generation == log.stamp().generation)
+        && (log.applied()..=log.commit()).contains(&snapshot.chosen.through)
 }
 
 /// Whether the replica would install this snapshot.

@@ -115,8 +115,12 @@ impl Incoming {
     /// after a crash the old state might be sealed into different pages.
     pub(super) fn reuse_pages(&mut self, content: &mut Content, env: &mut Env) -> Vec<PageId> {
         let first = self.on_disk.len().saturating_sub(self.batch_pages);
-        let Some(pages) = env.read_pages(&self.on_disk[first..]) else { return Vec::new() };
-        // A page that has rotted does not match its name, so it stays missing and is asked for.
+        let batch = || self.on_disk[first..].iter().map(|page| Item::Page(*page));
+        if batch().filter(|page| !env.disk().ask(*page)).count() > 0 {
+            return Vec::new();
+        }
+        // A page that has rotted is unreadable or does not match its name, so it is asked for.
+        let pages: Vec<_> = batch().filter_map(|page| env.disk().get(page).ok()).collect();
         self.missing.extend(self.on_disk.drain(first..));
         let taken =
             pages.into_iter().filter_map(|page| self.take_page(page, content, env)).collect();

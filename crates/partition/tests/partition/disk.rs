@@ -65,7 +65,7 @@ impl Disk for ScriptedDisk {
 
     fn get(&mut self, item: Item) -> Result<Bytes, Damage> {
         assert!(self.at_hand.contains(&item), "{item:?} was not asked for");
-        self.items.get(&item).cloned().ok_or_else(|| Damage(format!("{item:?} is missing")))
+        self.items.get(&item).cloned().ok_or_else(|| Damage::Bytes(format!("{item:?} is missing")))
     }
 
     fn set(&mut self, item: Item, value: Option<Bytes>) {
@@ -87,8 +87,12 @@ impl Disk for ScriptedDisk {
         self.asked.len()
     }
 
-    fn distrust(&mut self, damage: Damage) {
-        panic!("{damage}");
+    fn stop_at_undecodable(&mut self, what: String) {
+        panic!("{what} cannot be decoded");
+    }
+
+    fn condemn(&mut self, why: String) {
+        panic!("{why}");
     }
 
     fn is_untrusted(&self) -> bool {

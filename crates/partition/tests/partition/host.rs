@@ -58,8 +58,9 @@ impl Host {
     pub(crate) fn call<T>(&mut self, call: impl FnOnce(&mut Partition, &mut Env) -> T) -> T {
         let Self { partition, disk, cluster, requests, outbox, rng, .. } = self;
         let (id, view, mut effects) = (address().id(), cluster.view(), Effects::default());
-        let result =
-            call(partition, &mut Env::new(id, view, requests, disk, outbox, &mut effects, rng));
+        let mut env = Env::new(id, view, requests, disk, outbox, &mut effects, rng);
+        let result = call(partition, &mut env);
+        assert_eq!(env.take_damage(), None);
         partition.check_invariants();
         let me = view.me();
         self.effects.extend(effects.drain());
@@ -201,6 +202,10 @@ impl ShardView for Requests {
     }
 
     fn has_room_to_load(&self) -> bool {
+        true
+    }
+
+    fn has_room_to_reload(&self) -> bool {
         true
     }
 

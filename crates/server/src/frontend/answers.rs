@@ -90,7 +90,7 @@ fn reason(failure: &Failure) -> Reason {
     match failure {
         Failure::Overloaded => Reason::Overloaded,
         Failure::NotServing => Reason::NotServing,
-        Failure::Unavailable(_) => Reason::Unavailable,
+        Failure::Unavailable(_) | Failure::NoRoom => Reason::Unavailable,
         Failure::NotPlaced(_) => Reason::NotPlaced,
         Failure::TimedOut => Reason::TimedOut,
         Failure::RequestIdFromFuture => Reason::RequestIdFromFuture,

@@ -1,8 +1,9 @@
 //! Keeps the cache to its size, with the clock algorithm: each visit takes a partition's mark of
-//! recent use, or its state if it has no mark.
+//! recent use, or its state if it has no mark. It also keeps unapplied slots to their share, by
+//! having them offloaded.
 
 use edgeward_cluster::View;
-use edgeward_partition::Partition;
+use edgeward_partition::{Input, Partition};
 
 use crate::partitions::{Index, Partitions, Work};
 use crate::scheduler::STEP;
@@ -26,7 +27,10 @@ impl Evictor {
     ) -> bool {
         let count = partitions.table().len();
         for _ in 0..STEP {
-            if partitions.usage().cache_excess(view) == 0
+            let usage = partitions.usage();
+            let (must_evict, must_offload) =
+                (usage.cache_excess(view) > 0, usage.must_offload(view));
+            if !(must_evict || must_offload)
                 || !partitions.has_room_for(Work::Save, view)
                 || self.visited >= count
             {
@@ -34,7 +38,11 @@ impl Evictor {
                 return false;
             }
             (self.hand, self.visited) = ((self.hand + 1) % count as u32, self.visited + 1);
-            if partitions.run(Index(self.hand), traffic, view, Partition::evict_if_unused) {
+            let index = Index(self.hand);
+            if must_offload && partitions.table()[index].unapplied_bytes() > 0 {
+                partitions.handle(index, Input::Offload, traffic, view);
+            }
+            if must_evict && partitions.run(index, traffic, view, Partition::evict_if_unused) {
                 break;
             }
         }

@@ -85,9 +85,10 @@ impl Background {
         id: PartitionId,
         answer: &Scrub,
         partitions: &mut Partitions,
+        traffic: &mut Traffic,
         view: View,
     ) {
-        self.scrubber.on_answer(from, id, answer, partitions.disk_mut(), view);
+        self.scrubber.on_answer(from, id, answer, partitions, traffic, view);
     }
 
     pub(crate) fn on_tick(

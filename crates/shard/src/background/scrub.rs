@@ -2,18 +2,19 @@
 //!
 //! The scrubber visits each replica in turn and reads its stored pages. If the node leads the
 //! partition, it then has the data members compare checksums of their keys, one stretch after
-//! another, each at one slot. A replica that the majority contradicts distrusts its disk.
+//! another, each at one slot. A replica that the majority contradicts gives up its state at once, and
+//! its disk as soon as no group needs that.
 
 use std::time::Duration;
 
 use bytes::Bytes;
 use edgeward_cluster::{Event, Instant, Stats, View, timeouts};
+use edgeward_partition::Input;
 use edgeward_paxos::{Member, PartitionId, Slot};
 use edgeward_schema::{PeerMessage, Scrub, Stretch};
 use edgeward_store::PageId;
 use rand::Rng;
 
-use crate::disk::Disk;
 use crate::partitions::{Index, Partitions};
 use crate::traffic::Traffic;
 
@@ -67,10 +68,10 @@ impl Scrubber {
         let now = view.now();
         let is_over = |it: &mut Comparison| it.answers.len() == it.members.len() || now >= it.until;
         if let Some(comparison) = self.comparison.take_if(is_over) {
-            comparison.conclude(partitions.disk_mut(), traffic, view);
+            comparison.conclude(partitions, traffic, view);
         }
-        // What it finds costs this node its whole disk. While a partition here is a member short,
-        // that would be a second failure, and one whose time this node had chosen.
+        // A replica that is found to be damaged stops serving. While a partition here is a member
+        // short, that would be a second failure, and one whose time this node had chosen.
         let rate = view.settings().scrub_bytes_per_second;
         if rate == 0 || stats.at_risk.exposed > 0 || now < self.step_at || self.comparison.is_some()
         {
@@ -103,7 +104,8 @@ impl Scrubber {
         from: Member,
         id: PartitionId,
         answer: &Scrub,
-        disk: &mut Disk,
+        partitions: &mut Partitions,
+        traffic: &mut Traffic,
         view: View,
     ) {
         match *answer {
@@ -115,7 +117,9 @@ impl Scrubber {
                     it.answers.push((from, checksum));
                 }
             }
-            Scrub::Outvoted { member, slot } if member == view.me() => give_in(id, slot, disk),
+            Scrub::Outvoted { member, slot } if member == view.me() => {
+                give_in(id, slot, partitions, traffic, view);
+            }
             Scrub::Outvoted { .. } | Scrub::Question(_) => {}
         }
     }
@@ -202,7 +206,7 @@ impl Scrubber {
 }
 
 impl Comparison {
-    fn conclude(self, disk: &mut Disk, traffic: &mut Traffic, view: View) {
+    fn conclude(self, partitions: &mut Partitions, traffic: &mut Traffic, view: View) {
         let Self { partition, stretch: Stretch { slot, .. }, members, answers, .. } = self;
         traffic.totals_mut().scrub.comparisons += u64::from(answers.len() == members.len());
         if answers.iter().all(|(_, checksum)| *checksum == answers[0].1) {
@@ -213,7 +217,7 @@ impl Comparison {
         traffic.report(Event::Diverged { partition, outvoted: nodes });
         for member in outvoted {
             if member == view.me() {
-                give_in(partition, slot, disk);
+                give_in(partition, slot, partitions, traffic, view);
             } else {
                 let scrub = Box::new(Scrub::Outvoted { member, slot });
                 traffic.send(member.node, PeerMessage::Scrub(partition, scrub), view);
@@ -232,11 +236,19 @@ fn outvoted<M: Copy>(answers: &[(M, u64)], members: usize) -> Vec<M> {
     answers.iter().filter(|(_, checksum)| checksum != right).map(|(member, _)| *member).collect()
 }
 
-fn give_in(partition: PartitionId, slot: Slot, disk: &mut Disk) {
-    disk.distrust(format!(
-        "its copy of {partition} differs from the majority's at slot {}",
-        slot.0
-    ));
+/// Whatever changed this state left its checksums right, and so may have changed others unseen.
+fn give_in(
+    id: PartitionId,
+    slot: Slot,
+    partitions: &mut Partitions,
+    traffic: &mut Traffic,
+    view: View,
+) {
+    let why = format!("its copy of {id} differs from the majority's at slot {}", slot.0);
+    if let Some(index) = partitions.table().find(id) {
+        partitions.handle(index, Input::Damaged(why.clone()), traffic, view);
+    }
+    partitions.disk_mut().condemn(why);
 }
 
 #[cfg(test)]

@@ -1,13 +1,11 @@
 //! The state engine as the node sees it: writes take effect at once, and reach the disk later.
 //! Reads are made by the driver. Nothing here can wait for the disk.
 
-use std::cell::OnceCell;
 use std::collections::VecDeque;
 
 use bytes::Bytes;
 use edgeward_cluster::Instant;
 use edgeward_storage::{Error, Lsn, Save};
-use edgeward_store::Damage;
 use rustc_hash::FxHashMap;
 
 use super::key::Key;
@@ -19,8 +17,6 @@ pub(crate) struct Engine {
     lacked: u64,
     /// How many page reads the driver has been given.
     reads: u64,
-    /// The first read that failed.
-    error: OnceCell<Error>,
     /// Changes that the engine does not show yet, with the save that has each.
     unsaved: FxHashMap<Key, (u64, Option<Bytes>)>,
     /// Oldest first. The last is being filled.
@@ -49,7 +45,6 @@ impl Engine {
             page_reads: PageReads::default(),
             lacked: 0,
             reads: 0,
-            error: OnceCell::new(),
             unsaved,
             saves,
             taken: 0,
@@ -64,11 +59,6 @@ impl Engine {
 
     pub(crate) fn page_reads_mut(&mut self) -> &mut PageReads {
         &mut self.page_reads
-    }
-
-    /// What to make of a disk that is untrusted for the reason given.
-    pub(crate) fn verdict(&self, why: &str) -> Error {
-        self.error.get().cloned().unwrap_or_else(|| Error::Damaged(why.into()))
     }
 
     /// Whether `get` may be called. If not, the key is read in the background, and its partition
@@ -94,16 +84,15 @@ impl Engine {
     }
 
     /// Something that must exist. Panics unless [`Self::ask`] would say that it is at hand.
-    pub(crate) fn get(&self, key: Key) -> Result<Bytes, Damage> {
+    pub(crate) fn get(&self, key: Key) -> Result<Bytes, Error> {
         let value = match self.unsaved.get(&key) {
             Some((_, value)) => value.clone(),
             None => {
                 let found = self.page_reads.get(key);
-                let found = found.unwrap_or_else(|| panic!("{key:?} was not asked for")).clone();
-                found.map_err(|error| Damage(self.error.get_or_init(|| error).to_string()))?
+                found.unwrap_or_else(|| panic!("{key:?} was not asked for")).clone()?
             }
         };
-        value.ok_or_else(|| Damage(format!("{key:?} is missing from the state engine")))
+        value.ok_or_else(|| Error::Damaged(format!("{key:?} is missing from the state engine")))
     }
 
     /// Puts, or deletes with `None`. Changes between two calls of `close` are saved atomically.

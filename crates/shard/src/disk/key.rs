@@ -11,6 +11,7 @@ pub(crate) enum Key {
     Row(PartitionId),
     Head(PartitionId),
     Page(PartitionId, PageId),
+    Values(PartitionId),
     Facts,
     /// The issued names whose rows may have been deleted.
     Forgotten,
@@ -22,12 +23,13 @@ impl Key {
             Item::Row => Self::Row(id),
             Item::Head => Self::Head(id),
             Item::Page(page) => Self::Page(id, page),
+            Item::Values => Self::Values(id),
         }
     }
 
     pub(super) fn partition(self) -> Option<PartitionId> {
         match self {
-            Self::Row(id) | Self::Head(id) | Self::Page(id, _) => Some(id),
+            Self::Row(id) | Self::Head(id) | Self::Page(id, _) | Self::Values(id) => Some(id),
             Self::Facts | Self::Forgotten => None,
         }
     }
@@ -38,6 +40,7 @@ impl Key {
             Self::Row(id) => (Table::Rows, bytes(id)),
             Self::Head(id) => (Table::Pages, bytes(id)),
             Self::Page(id, page) => (Table::Pages, [id.to_bytes(), page.0.to_be_bytes()].concat()),
+            Self::Values(id) => (Table::Pages, [&id.to_bytes()[..], b"values"].concat()),
             Self::Facts => (Table::Meta, b"facts".to_vec()),
             Self::Forgotten => (Table::Meta, b"forgotten".to_vec()),
         }

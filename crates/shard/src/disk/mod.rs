@@ -33,6 +33,10 @@ pub struct Disk {
     dead_rows: VecDeque<(Lsn, PartitionId)>,
     /// Why nothing on the disk may be served or voted with any more.
     distrust: Option<String>,
+    /// What caused that, if it was a failure that says nothing against the disk.
+    failure: Option<Error>,
+    /// Why the disk is to be given up, as soon as no group needs it.
+    condemnation: Option<String>,
 }
 
 /// One partition's part of the disk.
@@ -99,14 +103,25 @@ impl Disk {
     }
 
     /// The same as an error. Only [`Error::Damaged`] calls for setting the disk aside: a read that
-    /// failed for lack of descriptors or memory says nothing about the bytes.
+    /// failed says nothing about the bytes.
     pub fn error(&self) -> Option<Error> {
-        self.distrust.as_ref().map(|why| self.engine.verdict(why))
+        self.failure.clone().or_else(|| self.distrust.clone().map(Error::Damaged))
+    }
+
+    /// Has the disk given up as soon as no group needs it. Only the first reason is kept.
+    pub fn condemn(&mut self, why: String) {
+        self.condemnation.get_or_insert(why);
+    }
+
+    /// Why the disk is condemned, if it is.
+    pub fn condemned_for(&self) -> Option<&str> {
+        self.condemnation.as_deref()
     }
 
     pub(crate) fn new() -> Self {
         let wal = WalBuffer::new(Position::default(), 0);
-        Self { wal, engine: Engine::new(), dead_rows: VecDeque::new(), distrust: None }
+        let (dead_rows, distrust, failure, condemnation) = Default::default();
+        Self { wal, engine: Engine::new(), dead_rows, distrust, failure, condemnation }
     }
 
     /// The log has been replayed, and is continued from `found`.
@@ -166,6 +181,23 @@ impl Disk {
     pub(crate) fn of(&mut self, id: PartitionId) -> PartitionDisk<'_> {
         PartitionDisk { disk: self, id }
     }
+
+    /// Damage is the partition's own affair. Any other failure stops the shard.
+    fn get(&mut self, key: Key) -> Result<Bytes, Damage> {
+        self.engine.get(key).map_err(|error| match error {
+            Error::Damaged(why) => Damage::Bytes(why),
+            error => {
+                self.fail(&error);
+                Damage::Bytes(error.to_string())
+            }
+        })
+    }
+
+    fn fail(&mut self, error: &Error) {
+        if !self.is_untrusted() {
+            (self.distrust, self.failure) = (Some(error.to_string()), Some(error.clone()));
+        }
+    }
 }
 
 impl partition::Disk for PartitionDisk<'_> {
@@ -182,7 +214,7 @@ impl partition::Disk for PartitionDisk<'_> {
     }
 
     fn get(&mut self, item: Item) -> Result<Bytes, Damage> {
-        self.disk.engine.get(Key::of(self.id, item))
+        self.disk.get(Key::of(self.id, item))
     }
 
     fn set(&mut self, item: Item, value: Option<Bytes>) {
@@ -201,8 +233,12 @@ impl partition::Disk for PartitionDisk<'_> {
         self.disk.engine.page_reads().len()
     }
 
-    fn distrust(&mut self, damage: Damage) {
-        self.disk.distrust(damage.to_string());
+    fn stop_at_undecodable(&mut self, what: String) {
+        self.disk.fail(&Error::Undecodable(format!("{what} of {}", self.id)));
+    }
+
+    fn condemn(&mut self, why: String) {
+        self.disk.condemn(why);
     }
 
     fn is_untrusted(&self) -> bool {
@@ -212,7 +248,7 @@ impl partition::Disk for PartitionDisk<'_> {
 
 impl Pages for PartitionDisk<'_> {
     fn read(&mut self, page: PageId) -> Result<Bytes, Damage> {
-        self.disk.engine.get(Key::Page(self.id, page))
+        self.disk.get(Key::Page(self.id, page))
     }
 
     fn is_at_hand(&mut self, page: PageId) -> bool {

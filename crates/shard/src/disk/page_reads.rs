@@ -36,11 +36,12 @@ impl PageRead {
     /// Waits for the disk. A running shard has no reader, so only its driver can call this.
     pub fn run(self, reader: &dyn Reader) -> PageReadResult {
         let (table, bytes) = self.key.encode();
-        PageReadResult {
-            partition: self.partition,
-            key: self.key,
-            found: reader.get(table, &bytes),
-        }
+        let found = match reader.get(table, &bytes) {
+            // The bytes may have gone wrong on their way from the disk.
+            Err(Error::Damaged(_)) => reader.get(table, &bytes),
+            found => found,
+        };
+        PageReadResult { partition: self.partition, key: self.key, found }
     }
 }
 

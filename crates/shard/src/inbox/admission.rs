@@ -1,11 +1,13 @@
 //! Decides whether a shard has room for a request, or for a peer's message.
 
 use edgeward_cluster::View;
+use edgeward_partition::{Input, Partition};
 use edgeward_schema::{Failure, Health};
 
 use crate::disk::Disk;
-use crate::partitions::{Partitions, Work};
+use crate::partitions::{Index, Partitions, Work};
 use crate::requests::Requests;
+use crate::traffic::Traffic;
 
 /// Requests wait in the admission queue while this much waits for the log's next sync.
 const LOG_BATCH_BYTES: usize = 2 << 20;
@@ -31,4 +33,29 @@ pub(super) fn refusal(disk: &Disk, requests: &Requests, view: View) -> Option<Fa
 #[inline]
 pub(crate) fn takes_messages(disk: &Disk, view: View) -> bool {
     view.health() != Health::Unwell && !disk.is_untrusted()
+}
+
+/// Has a replica's offloaded values read back, ahead of a message for Paxos. Returns false if the
+/// message must be dropped. Otherwise the values are there, or the partition is stalled until they are.
+#[inline]
+pub(super) fn reload(
+    index: Index,
+    is_own_vote: bool,
+    partitions: &mut Partitions,
+    traffic: &mut Traffic,
+    view: View,
+) -> bool {
+    let is_missing = |partitions: &Partitions| {
+        let partition = &partitions.table()[index];
+        is_offloaded(partition) && !partition.is_stalled()
+    };
+    if is_missing(partitions) && (is_own_vote || partitions.usage().has_room_to_reload(view)) {
+        partitions.handle(index, Input::Reload, traffic, view);
+    }
+    !is_missing(partitions)
+}
+
+#[inline]
+pub(super) fn is_offloaded(partition: &Partition) -> bool {
+    partition.replica().acceptor().log().offloaded_bytes() > 0
 }

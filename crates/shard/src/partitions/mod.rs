@@ -38,6 +38,8 @@ use crate::scheduler::STEP;
 use crate::traffic::Traffic;
 
 const MAX_SHARED_CONFIGURATIONS: usize = 4096;
+/// A damaged replica stops taking values at this size, since each checkpoint saves them all again.
+const MOST_BYTES_WHILE_DAMAGED: usize = 8 << 20;
 /// How many deletion notices each node is sent again in each round.
 const NOTICES_AT_ONCE: usize = 4096;
 
@@ -55,21 +57,15 @@ pub(crate) struct Partitions {
 }
 
 impl Partitions {
-    /// Starts with the partitions that have a saved row.
-    pub(crate) fn load(me: Member, reader: &dyn Reader) -> Result<Self, Error> {
+    /// Starts with the partitions that have a saved row, except for those that it also returns.
+    pub(crate) fn load(me: Member, reader: &dyn Reader) -> Result<(Self, Vec<PartitionId>), Error> {
         let (effects, queues, elections, configurations) = Default::default();
-        let (table, outbox) = (Table::load(reader)?, Outbox::new(me));
+        let ((table, left_out), outbox) = (Table::load(reader)?, Outbox::new(me));
         let usage = Usage::new(table.iter().map(Partition::unapplied_bytes).sum());
-        Ok(Self {
-            table,
-            disk: Disk::new(),
-            outbox,
-            effects,
-            queues,
-            elections,
-            usage,
-            configurations,
-        })
+        let disk = Disk::new();
+        let loaded =
+            Self { table, disk, outbox, effects, queues, elections, usage, configurations };
+        Ok((loaded, left_out))
     }
 
     pub(crate) fn check_invariants(&self) {
@@ -139,13 +135,15 @@ impl Partitions {
     }
 
     /// Whether a follower has the memory for the values in `accept`. Those above a hole stay in
-    /// memory until the hole is filled, which no disk can do, so they have a share of their own.
+    /// memory until the hole is filled, or a damaged state replaced, so they have a share of their own.
     #[inline]
     pub(crate) fn has_room_to_accept(&self, index: Index, accept: &Accept, view: View) -> bool {
         let acceptor = self.table[index].replica().acceptor();
+        let is_damaged = self.table[index].is_damaged();
         let has_room = self.has_room_for(Work::Accept, view)
+            && !(is_damaged && acceptor.log().bytes() > MOST_BYTES_WHILE_DAMAGED)
             && (self.usage.unapplied_bytes() <= view.settings().memory.unapplied_slots()
-                || accept.first <= acceptor.log().matched().next());
+                || accept.first <= acceptor.log().matched().next() && !is_damaged);
         // The directory is small, and nodes that have memory to spare wait for it too.
         has_room
             || accept.values.is_empty()
@@ -169,8 +167,11 @@ impl Partitions {
         let (requests, rng) = traffic.lend();
         let shard = Surroundings::new(requests, &self.usage, has_room_to_load, view);
         let (disk, outbox) = (&mut self.disk.of(id), &mut self.outbox);
-        let result =
-            call(partition, &mut Env::new(id, view, &shard, disk, outbox, &mut self.effects, rng));
+        let mut env = Env::new(id, view, &shard, disk, outbox, &mut self.effects, rng);
+        let result = call(partition, &mut env);
+        if let Some(why) = env.take_damage() {
+            partition.handle(Input::Damaged(why), &mut env);
+        }
         self.usage.on_resized(memory_before, memory(partition));
         if !self.effects.is_empty() {
             self.apply_effects(index, traffic, view);
@@ -185,6 +186,7 @@ impl Partitions {
 
     /// Adds a partition that a replay has found.
     pub(crate) fn insert(&mut self, partition: Partition) -> Index {
+        self.usage.on_resized([0; 2], [0, partition.unapplied_bytes()]);
         self.table.insert(partition)
     }
 

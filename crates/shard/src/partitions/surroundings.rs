@@ -56,6 +56,10 @@ impl ShardView for Surroundings<'_> {
         self.has_room_to_load
     }
 
+    fn has_room_to_reload(&self) -> bool {
+        self.usage.has_room_to_reload(self.view)
+    }
+
     fn free_result_bytes(&self) -> usize {
         let share = self.view.settings().memory.pending_results();
         share.saturating_sub(self.usage.reserved_result_bytes())

@@ -19,6 +19,10 @@ use crate::disk::Key;
 /// the allocator's sizes, so that nothing is lost to rounding.
 const CHUNK: usize = (1 << 20) / size_of::<(Partition, Places)>();
 
+/// A larger row holds the values of unapplied slots. Only so many of those are loaded in one go.
+const LARGE_ROW_BYTES: usize = 512;
+const MOST_LARGE_ROW_BYTES: usize = 1 << 20;
+
 /// Each partition, with its places in the shard's queues.
 ///
 /// A new partition takes over the index of a forgotten one, and its places. So a queue may give a
@@ -36,23 +40,28 @@ pub(crate) struct Table {
 }
 
 impl Table {
-    pub(super) fn load(reader: &dyn Reader) -> Result<Self, Error> {
+    /// Also returns the partitions that it has left out, since their rows might not all fit in memory.
+    pub(super) fn load(reader: &dyn Reader) -> Result<(Self, Vec<PartitionId>), Error> {
         let (mut table, mut result) = (Self::default(), Ok(()));
+        let (mut left_out, mut large_bytes) = (Vec::new(), 0);
         let (meta, key) = Key::Forgotten.encode();
         if let Some(bytes) = reader.get(meta, &key)? {
             table.forgotten = decode(&bytes)?;
         }
-        reader.scan(storage::Table::Rows, &[], &mut |key, bytes| match (
-            key.try_into(),
-            decode(&bytes),
-        ) {
-            (Ok(key), Ok(row)) => {
-                _ = table.insert(Partition::from_row(PartitionId::from_bytes(key), row));
+        let mut load = |key: &[u8], bytes: &[u8]| {
+            let key = key.try_into().map_err(|_| Error::Undecodable("the key of a row".into()))?;
+            let (id, is_large) = (PartitionId::from_bytes(key), bytes.len() > LARGE_ROW_BYTES);
+            large_bytes += if is_large { bytes.len() } else { 0 };
+            match is_large && large_bytes > MOST_LARGE_ROW_BYTES {
+                true => left_out.push(id),
+                false => _ = table.insert(Partition::from_row(id, decode(bytes)?)),
             }
-            (_, Err(error)) => result = Err(error),
-            (Err(_), _) => result = Err(Error::Damaged("a row has a malformed key".into())),
+            Ok(())
+        };
+        reader.scan(storage::Table::Rows, &[], &mut |key, bytes| {
+            result = load(key, &bytes).and(result.clone());
         })?;
-        result.map(|()| table)
+        result.map(|()| (table, left_out))
     }
 
     /// Every index is below this.

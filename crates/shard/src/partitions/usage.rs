@@ -104,6 +104,17 @@ impl Usage {
         self.unapplied_bytes
     }
 
+    /// Whether followers should put their unapplied slots on disk. Those above a hole stop growing at
+    /// the share itself, so they seldom cause this.
+    pub(crate) fn must_offload(&self, view: View) -> bool {
+        self.unapplied_bytes > view.settings().memory.unapplied_slots() / 4 * 5
+    }
+
+    /// Offloading ends below this, so there is always room again before long.
+    pub(crate) fn has_room_to_reload(&self, view: View) -> bool {
+        self.unapplied_bytes <= view.settings().memory.unapplied_slots() / 2 * 3
+    }
+
     /// A partition's cached and unapplied bytes have gone from `before` to `after`.
     #[inline]
     pub(super) fn on_resized(&mut self, before: [usize; 2], after: [usize; 2]) {

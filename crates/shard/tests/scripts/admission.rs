@@ -11,7 +11,7 @@ fn a_node_that_becomes_unwell_gives_up_its_requests_and_takes_no_more() {
     let mut script = Script::with_hint();
     script.ask(1, read());
     script.ask(2, write());
-    script.cluster.set_disk_low(true);
+    script.cluster.set_room(edgeward_cluster::Room::Exhausted);
     script.check_health();
     script.ask(3, write());
     let (refused, unknown) = (|| Err(Failure::NotServing), Err(Failure::TimedOut));

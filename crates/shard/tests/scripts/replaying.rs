@@ -3,11 +3,12 @@
 use bytes::Bytes;
 use edgeward_cluster::Now;
 use edgeward_paxos::{Chosen, Intents, Record, Replica, Slot};
-use edgeward_schema::{Descriptor, LogRecord, Position, Row, encode};
+use edgeward_schema::{Descriptor, LogRecord, Position, Row, decode, encode};
 use edgeward_shard::Replay;
 use edgeward_storage::{Error, Lsn, Reader, Table};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::script::{ME, RUN_ID, address, ballot, floor, member, starting_cluster};
 
@@ -39,25 +40,42 @@ fn snapshot(through: u64) -> Record {
 }
 
 /// Starts on a saved state with this head, and a log in which a snapshot replaces that state.
-fn replay_snapshot_over(head: fn() -> Result<Option<Bytes>, Error>) -> Result<(), Error> {
+/// Returns the last slot that is then applied.
+fn replay_snapshot_over(head: fn() -> Result<Option<Bytes>, Error>) -> Result<Slot, Error> {
     let (id, cluster) = (address().id(), starting_cluster(Now::default()));
     let first = Record::Learned(Box::new(Intents::new(floor([1, 2, ME]))));
     let mut saved = Replica::from_first_record(id, &first).expect("it has a floor");
     saved.replay(&snapshot(1));
     let (through, acceptor) = (Lsn(1), saved.to_save());
-    let row = Row { through, acceptor, leader: None, spare: Vec::new(), has_orphaned_head: false };
+    let (leader, spare, has_orphaned_head, is_damaged) = Default::default();
+    let row = Row { through, acceptor, leader, spare, has_orphaned_head, is_damaged };
     let reader = OneRow(row, head);
     let (mut replay, _) = Replay::new(member(ME), &reader, |_| Ok(()), SmallRng::seed_from_u64(0))?;
     replay.push(Lsn(2), LogRecord::Paxos(id, snapshot(2)), 0, cluster.view())?;
-    replay.finish(Position { boot: 1, synced: Lsn(2) }, 0, RUN_ID, cluster.view()).map(drop)
+    let shard = replay.finish(Position { boot: 1, synced: Lsn(2) }, 0, RUN_ID, cluster.view())?;
+    Ok(shard.replica(id).expect("it has a row").acceptor().log().applied())
 }
 
 #[test]
-fn a_damaged_head_under_a_logged_snapshot_is_reported_as_damage() {
-    replay_snapshot_over(|| Ok(Some(sound_head()))).expect("nothing is damaged");
+fn a_logged_snapshot_replaces_a_damaged_head() {
     let unreadable = || Err(Error::Damaged("a block fails its checksum".into()));
-    for head in [unreadable, || Ok(None), || Ok(Some("garbage".into()))] {
-        let result = replay_snapshot_over(head);
-        assert!(matches!(result, Err(Error::Damaged(_))), "{result:?}");
+    for head in [|| Ok(Some(sound_head())), unreadable, || Ok(None), || Ok(Some("garbage".into()))]
+    {
+        assert_eq!(replay_snapshot_over(head), Ok(Slot(2)));
     }
+}
+
+#[test]
+fn a_head_that_cannot_be_read_or_decoded_stops_the_start_and_is_not_damage() {
+    let failed = replay_snapshot_over(|| Err(Error::Io("input/output error".into())));
+    assert!(matches!(failed, Err(Error::Io(_))), "{failed:?}");
+    // The format 255, and its checksum.
+    let newer = || Ok(Some([&[255][..], &xxh3_64(&[255]).to_le_bytes()].concat().into()));
+    let refused = replay_snapshot_over(newer);
+    assert!(matches!(refused, Err(Error::Undecodable(_))), "{refused:?}");
+}
+
+#[test]
+fn a_record_that_passes_its_checksum_and_cannot_be_decoded_is_not_damage() {
+    assert!(matches!(decode::<LogRecord>(&[255; 9]), Err(Error::Undecodable(_))));
 }

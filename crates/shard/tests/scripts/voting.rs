@@ -24,7 +24,7 @@ fn a_promise_leaves_only_once_it_is_synced() {
 #[test]
 fn an_unwell_node_does_not_vote() {
     let mut script = Script::new();
-    script.cluster.set_disk_low(true);
+    script.cluster.set_room(edgeward_cluster::Room::Exhausted);
     script.check_health();
     script.hear(1, prepare());
     assert!(script.shard.replica(address().id()).is_none());

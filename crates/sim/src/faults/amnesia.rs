@@ -48,6 +48,21 @@ impl Cluster {
         }
     }
 
+    /// Damages the saved pages of one replica, or else its head. That is no reason to give up a disk.
+    pub fn rot(&mut self, node: NodeId, partition: usize, is_head: bool) {
+        say!(self, "FAULT rotten replica on {node}");
+        let id = self.addresses[partition].id().to_bytes();
+        let is_chosen = |key: &[u8]| key.starts_with(&id) && is_head == (key == id);
+        assert!(self.machines[node.index()].drive.corrupt_pages(is_chosen) > 0, "nothing is saved");
+    }
+
+    /// Tells a running node that its engine has damage which no snapshot repairs.
+    pub fn condemn(&mut self, node: NodeId) {
+        say!(self, "FAULT failing disk on {node}");
+        self.checks.disks.damaged(self.machines[node.index()].member);
+        self.process(node).expect("it runs").node.condemn_disk("a table is damaged".into());
+    }
+
     /// Moves the folder of a node that is down. It has lost nothing, but its files are not the originals.
     pub fn move_folder(&mut self, node: NodeId) {
         assert!(self.node(node).is_none(), "{node} is running");

@@ -51,6 +51,10 @@ pub enum Harm {
     StalledLog,
     /// Page reads reach the engine at once, but their results do not reach the node.
     StalledPageReads,
+    /// The disk has less room than the node keeps in reserve.
+    InReserve,
+    /// It has less than half of that.
+    HalfReserve,
     /// The disk is nearly full, and the node is told.
     LowDisk,
     /// The disk is full.

@@ -46,9 +46,10 @@ impl Origin<'_> {
     pub(super) fn record(&self) -> Result<(), Error> {
         for path in self.segments()? {
             // A segment may be renamed meanwhile, and is then marked by that.
-            if fs::metadata(&path).is_ok_and(|metadata| !is_marked(&metadata)) {
-                mark_as_ours(&path)
-                    .or_else(|error| if path.exists() { Err(error) } else { Ok(()) })?;
+            let marked = metadata(&path)
+                .and_then(|file| if is_marked(&file) { Ok(()) } else { mark_as_ours(&path) });
+            if !matches!(fs::exists(&path), Ok(false)) {
+                marked?;
             }
         }
         if self.is_recorded()? {
@@ -59,7 +60,7 @@ impl Origin<'_> {
     }
 
     pub(super) fn revoke(&self) -> Result<(), Error> {
-        if self.path.join(FILE).exists() {
+        if fs::exists(self.path.join(FILE)).map_err(super::failed("look into", self.path))? {
             self.files.remove(FILE)?;
         }
         self.files.sync_names()

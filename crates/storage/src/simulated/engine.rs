@@ -78,6 +78,11 @@ impl Engine for Process {
         Ok(())
     }
 
+    /// It does nothing in the background.
+    fn check(&self) -> Result<Option<String>, Error> {
+        Ok(None)
+    }
+
     /// It has no files.
     fn written_bytes(&self) -> u64 {
         0

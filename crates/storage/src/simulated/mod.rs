@@ -195,6 +195,20 @@ impl Drive {
         }
     }
 
+    /// Changes a byte of every head and page whose key `is_chosen`, and returns how many those are.
+    pub fn corrupt_pages(&self, is_chosen: impl Fn(&[u8]) -> bool) -> usize {
+        let State { contents, random, .. } = &mut *self.state();
+        let entries = contents.engine.entries.iter_mut();
+        let chosen =
+            entries.filter(|(key, _)| key[0] == Table::Pages as u8 && is_chosen(&key[1..]));
+        chosen.fold(0, |count, (_, value)| {
+            let mut bytes = value.to_vec();
+            flip(&mut bytes, random);
+            *value = bytes.into();
+            count + 1
+        })
+    }
+
     /// Kills the process, and makes the engine silently lose one entry that is not a page.
     pub fn mutilate_engine(&self) {
         self.kill();

@@ -56,6 +56,9 @@ pub(crate) trait Engine: Send + Sync {
     /// includes the last `durable` one.
     fn write(&self, changes: Vec<(Vec<u8>, Option<Bytes>)>, durable: bool) -> Result<(), Error>;
 
+    /// See [`Saver::check`].
+    fn check(&self) -> Result<Option<String>, Error>;
+
     /// How much it has written to its files since it was opened, compactions included.
     fn written_bytes(&self) -> u64;
 }

@@ -17,6 +17,7 @@ pub(crate) const SMALL: Options = Options {
     max_segment_bytes: 32 << 10,
     engine_cache_bytes: 1 << 20,
     engine_buffer_bytes: 32 << 10,
+    reserve_bytes: 0,
 };
 
 pub(crate) fn open(path: &Path) -> Result<Disk, Error> {

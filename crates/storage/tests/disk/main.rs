@@ -4,5 +4,7 @@
 
 mod folder;
 mod folder_faults;
+mod io_errors;
 mod model;
+mod room;
 mod simulated;

@@ -41,17 +41,15 @@ impl State {
             .split_last_chunk()
             .filter(|(fields, checksum)| xxh3_64(fields) == u64::from_le_bytes(**checksum));
         let Some(([format, fields @ ..], _)) = checked else {
-            return Err(Damage("the head fails its checksum".into()));
+            return Err(Damage::Bytes("the head fails its checksum".into()));
         };
         if *format != FORMAT {
-            return Err(Damage(format!(
-                "the head has format {format}, and only {FORMAT} is known"
-            )));
+            return Err(Damage::Undecodable(format!("a head of format {format}")));
         }
         let (mut cursor, mut ledger) = (Cursor(fields), Ledger::default());
         let contents = Contents::open(&mut cursor, &mut ledger)
             .filter(|_| cursor.is_empty())
-            .ok_or_else(|| Damage("the head cannot be decoded".into()))?;
+            .ok_or_else(|| Damage::Undecodable("a head".into()))?;
         Ok(Self { contents, ledger, torn: false })
     }
 }

@@ -1,0 +1,60 @@
+//! When a node gives up a disk that still works, but has damage that no snapshot repairs.
+//!
+//! **The rule: it keeps the disk, and goes on serving with it, for as long as any of its groups would
+//! have no majority without it.** It first says in every frame that it means to give the disk up. Of
+//! several nodes that do, only the lowest counts on the others, so they never go together.
+
+use std::time::Duration;
+
+use edgeward_paxos::{Configuration, Member, Replica, is_majority};
+
+use crate::output::{Output, Outputs};
+use crate::report::{Event, Phase};
+use crate::time::{Instant, ms};
+use crate::view::View;
+
+/// By then every neighbour has either heard of it, or is known to be down.
+const NOTICE: Duration = ms(5000);
+const REVIEW_EVERY: Duration = ms(1000);
+
+#[derive(Default)]
+pub(crate) struct FailingDisk {
+    /// `None` until the disk is condemned.
+    review_at: Option<Instant>,
+}
+
+impl FailingDisk {
+    /// Whether the disk, which is condemned for this reason, may be given up now.
+    pub(crate) fn review<'a>(
+        &mut self,
+        why: &str,
+        mut replicas: impl Iterator<Item = &'a Replica>,
+        view: View,
+        outputs: &mut Outputs,
+    ) -> bool {
+        let (now, is_serving) = (view.now(), *view.phase() == Phase::Serving);
+        let review_at = self.review_at.get_or_insert_with(|| {
+            outputs.push(Output::Event(Event::DiskCondemned { why: why.to_owned() }));
+            now + NOTICE
+        });
+        // What a node knows of its peers is old after it has stood still.
+        if !is_serving || !view.peers().own_pauses().may_judge(now) {
+            *review_at = now + NOTICE;
+        }
+        if now < *review_at {
+            return false;
+        }
+        *review_at = now + REVIEW_EVERY;
+        !replicas.any(|it| it.acceptor().intents().live().any(|live| needs_me(live, view)))
+    }
+}
+
+fn needs_me(configuration: &Configuration, view: View) -> bool {
+    let me = view.me();
+    let stays = |member: Member| {
+        let load = view.load(member.node);
+        (member != me && view.peers().is_confirmed(member))
+            && !(load.has_damaged_replicas || load.has_failing_disk && member.node < me.node)
+    };
+    configuration.groups().any(|group| group.contains(&me) && !is_majority(group, stays))
+}

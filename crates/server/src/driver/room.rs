@@ -1,0 +1,35 @@
+//! What the free bytes on a node's disk mean, given the reserve of `--min-free-mb`.
+
+use edgeward_node::Room;
+
+/// About what one flush of the engine takes. With less, the next write may well fail.
+const WORKING_BYTES: u64 = 16 << 20;
+
+/// Going up a level takes a quarter more than going down, so that a node at a line does not flap.
+pub(super) fn judge(free_bytes: u64, reserve_bytes: u64, before: Room) -> Room {
+    let lines = [
+        (Room::Exhausted, WORKING_BYTES.min(reserve_bytes / 4).max(1)),
+        (Room::Scarce, reserve_bytes / 2),
+        (Room::Low, reserve_bytes),
+    ];
+    let is_below =
+        |(room, line): &(Room, u64)| free_bytes < line + if before >= *room { line / 4 } else { 0 };
+    lines.into_iter().find(is_below).map_or(Room::Ample, |(room, _)| room)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_level_is_left_a_quarter_above_its_line() {
+        use Room::{Ample, Exhausted, Low, Scarce};
+        let mut room = Ample;
+        let steps = [(256, Ample), (255, Low), (127, Scarce), (15, Exhausted), (19, Exhausted)];
+        let back = [(20, Scarce), (159, Scarce), (160, Low), (319, Low), (320, Ample)];
+        for (free_mb, expected) in steps.into_iter().chain(back) {
+            room = judge(free_mb << 20, 256 << 20, room);
+            assert_eq!(room, expected, "at {free_mb} MiB");
+        }
+    }
+}

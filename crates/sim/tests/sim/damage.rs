@@ -1,0 +1,141 @@
+//! Damage costs the replica that has it, and a disk is kept while a group needs it.
+
+use edgeward_node::{Member, Operation, Status};
+use edgeward_sim::{Cluster, Harm, Plan, Violation};
+use edgeward_store::Read;
+use edgeward_topology::{NodeId, Tolerance};
+
+const PARTITIONS: usize = 4;
+const NODES: [NodeId; 3] = [NodeId(0), NodeId(1), NodeId(2)];
+
+/// Partitions of many pages, which node 0 leads and no node has in memory.
+fn saved() -> Result<Cluster, Violation> {
+    let mut plan = Plan::calm([1, 3, 1], &[Tolerance::LOCAL; PARTITIONS]);
+    (plan.settings.cache_bytes, plan.settings.placement.follow) = (0, false);
+    plan.partitions.iter_mut().for_each(|partition| partition.is_large = true);
+    let mut cluster = Cluster::start(plan)?;
+    (0..PARTITIONS).try_for_each(|it| cluster.fill(it, cluster.site_of(NODES[0])))?;
+    cluster.settle()?;
+    cluster.wait(8000)?;
+    Ok(cluster)
+}
+
+fn status(cluster: &Cluster, node: NodeId) -> Option<Status> {
+    cluster.node(node).map(|node| node.status())
+}
+
+fn is_founding(cluster: &Cluster, node: NodeId) -> bool {
+    status(cluster, node).is_some_and(|it| it.member == Member::founding(node))
+}
+
+fn damaged(cluster: &Cluster, node: NodeId) -> u64 {
+    status(cluster, node).map_or(0, |it| it.stats.at_risk.damaged)
+}
+
+fn scan(cluster: &mut Cluster, node: NodeId, partition: usize) -> Result<bool, Violation> {
+    let scan = Operation::Read(Read::Scan { start: "k00".into(), end: None, limit: 0 });
+    Ok(cluster.ask(node, partition, scan)?.is_ok())
+}
+
+/// Has `node` lead the partition and read it, and then serve it from its own disk once it is repaired.
+fn check_is_repaired(
+    cluster: &mut Cluster,
+    node: NodeId,
+    partition: usize,
+) -> Result<(), Violation> {
+    for _ in 0..2 {
+        cluster.start_move(partition, node);
+        cluster.wait(1000)?;
+        scan(cluster, node, partition)?;
+        cluster.wait(8000)?;
+    }
+    assert!(scan(cluster, node, partition)?);
+    assert_eq!((cluster.leader(partition), damaged(cluster, node)), (Some(node), 0));
+    Ok(())
+}
+
+#[test]
+fn a_leader_with_a_damaged_state_gives_way_and_is_sent_another() -> Result<(), Violation> {
+    for is_head in [false, true] {
+        let mut cluster = saved()?;
+        cluster.rot(NODES[0], 0, is_head);
+        assert!(scan(&mut cluster, NODES[0], 0)?, "the read goes on to the next leader");
+        assert_eq!(cluster.leader(1), Some(NODES[0]));
+        check_is_repaired(&mut cluster, NODES[0], 0)?;
+        cluster.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn every_node_may_have_a_damaged_replica_of_another_partition() -> Result<(), Violation> {
+    let mut cluster = saved()?;
+    NODES.into_iter().for_each(|node| cluster.rot(node, node.index(), false));
+    cluster.start_load();
+    cluster.wait(3000)?;
+    cluster.stop_load();
+    NODES.into_iter().try_for_each(|node| check_is_repaired(&mut cluster, node, node.index()))?;
+    cluster.finish()
+}
+
+#[test]
+fn damage_that_the_repair_of_a_lost_disk_finds_costs_no_partition() -> Result<(), Violation> {
+    let mut cluster = saved()?;
+    cluster.rot(NODES[0], 0, false);
+    cluster.wipe(NODES[1]);
+    cluster.wait(5000)?;
+    cluster.settle()?;
+    assert!(is_founding(&cluster, NODES[0]));
+    cluster.finish()
+}
+
+#[test]
+fn a_damaged_replica_does_not_vote_as_if_it_were_empty() -> Result<(), Violation> {
+    let ([damaged_node, sound, behind], mut cluster) = (NODES, saved()?);
+    cluster.isolate(behind);
+    cluster.enlarge(0, 5000)?;
+    cluster.wait(8000)?;
+    cluster.rot(damaged_node, 0, true);
+    cluster.isolate(sound);
+    scan(&mut cluster, damaged_node, 0)?;
+    cluster.heal();
+    cluster.isolate(sound);
+    for _ in 0..10 {
+        assert!(!scan(&mut cluster, behind, 0)?, "nobody who answers has the last writes");
+        cluster.wait(1000)?;
+    }
+    assert_eq!(damaged(&cluster, damaged_node), 1);
+    cluster.put(1)?;
+    cluster.heal();
+    cluster.inflict_for(Harm::PowerCut.on(damaged_node), 100);
+    cluster.wait(3000)?;
+    cluster.put(0)?;
+    check_is_repaired(&mut cluster, damaged_node, 0)?;
+    cluster.finish()
+}
+
+#[test]
+fn a_failing_disk_is_kept_while_a_group_needs_it() -> Result<(), Violation> {
+    let mut cluster = saved()?;
+    cluster.inflict(Harm::Pause.on(NODES[2]));
+    cluster.condemn(NODES[0]);
+    cluster.wait(30_000)?;
+    cluster.put(0)?;
+    assert!(is_founding(&cluster, NODES[0]));
+    cluster.heal();
+    cluster.wait_until(|cluster| !is_founding(cluster, NODES[0]))?;
+    cluster.wait(1000)?;
+    cluster.finish()
+}
+
+#[test]
+fn failing_disks_are_given_up_one_at_a_time() -> Result<(), Violation> {
+    let mut cluster = saved()?;
+    NODES[..2].iter().for_each(|node| cluster.condemn(*node));
+    cluster.start_load();
+    for node in &NODES[..2] {
+        cluster.wait_until(|cluster| !is_founding(cluster, *node))?;
+    }
+    cluster.wait(1000)?;
+    cluster.finish()
+}

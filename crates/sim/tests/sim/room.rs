@@ -1,0 +1,67 @@
+//! Nodes that are low on room refuse only the writes that grow the state.
+
+use edgeward_node::{Failure, Operation};
+use edgeward_sim::{Cluster, Harm, Plan, Violation};
+use edgeward_store::{Action, Read, Transaction, Write};
+use edgeward_topology::{NodeId, Tolerance, ZoneId};
+
+fn written(shape: [usize; 3], tolerance: Tolerance) -> Result<(Cluster, NodeId), Violation> {
+    let mut cluster = Cluster::start(Plan::calm(shape, &[tolerance]))?;
+    cluster.fill(0, cluster.site_of(NodeId(0)))?;
+    cluster.settle()?;
+    Ok((cluster, NodeId(0)))
+}
+
+fn check_takes_only_reads_and_deletes(cluster: &mut Cluster) -> Result<(), Violation> {
+    cluster.wait(5000)?;
+    let node = NodeId(1);
+    assert_eq!(cluster.try_put(node, 0)?, Err(Failure::NoRoom));
+    let actions = vec![Action::Delete { key: "k01".into() }];
+    let delete =
+        cluster.identify(&Write::Transaction(Transaction { conditions: Vec::new(), actions }));
+    for operation in [delete, Operation::Read(Read::Get { key: "k02".into() })] {
+        assert!(cluster.ask(node, 0, operation)?.is_ok());
+    }
+    Ok(())
+}
+
+#[test]
+fn a_zone_that_is_low_on_room_goes_on_with_reads_and_deletes() -> Result<(), Violation> {
+    for harm in [Harm::InReserve, Harm::HalfReserve] {
+        let (mut cluster, _) = written([1, 3, 1], Tolerance::LOCAL)?;
+        cluster.inflict(harm.on(cluster.all()));
+        check_takes_only_reads_and_deletes(&mut cluster)?;
+        cluster.heal();
+        cluster.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn one_node_that_is_low_on_room_stops_no_write() -> Result<(), Violation> {
+    let (mut cluster, leader) = written([1, 3, 1], Tolerance::LOCAL)?;
+    cluster.inflict(Harm::InReserve.on(leader));
+    cluster.wait(3000)?;
+    assert!(cluster.try_put(leader, 0)?.is_ok());
+    cluster.inflict(Harm::HalfReserve.on(leader));
+    cluster.await_leader(0, cluster.all() - leader)?;
+    cluster.put(0)?;
+    // It has kept half of its reserve, and comes back now that the zone needs it.
+    cluster.inflict(Harm::FullDisk.on(NodeId(2)));
+    check_takes_only_reads_and_deletes(&mut cluster)?;
+    cluster.heal();
+    cluster.finish()
+}
+
+#[test]
+fn a_partition_that_survives_a_zone_takes_writes_while_one_is_low() -> Result<(), Violation> {
+    for zone in (0..3).map(ZoneId) {
+        let (mut cluster, _) = written([3, 3, 1], Tolerance::REGIONAL)?;
+        cluster.inflict(Harm::InReserve.on(cluster.zone(zone)));
+        cluster.wait(3000)?;
+        cluster.put(0)?;
+        cluster.heal();
+        cluster.finish()?;
+    }
+    Ok(())
+}

@@ -1,0 +1,86 @@
+//! The writes that a crash leaves unapplied do not pile up in memory.
+
+use edgeward_node::MemoryBudget;
+use edgeward_sim::{Cluster, Harm, Plan, Violation};
+use edgeward_topology::{NodeId, Tolerance};
+
+const PARTITIONS: usize = 24;
+const BUDGET: MemoryBudget = MemoryBudget::new(96 << 20);
+/// A partition is filled by one write of about this size.
+const WRITE_BYTES: usize = 1 << 20;
+const LEADER: NodeId = NodeId(0);
+const FOLLOWER: NodeId = NodeId(2);
+
+fn unapplied(cluster: &Cluster, node: NodeId) -> usize {
+    cluster.node(node).map_or(0, |node| node.status().stats.memory.unapplied_bytes as usize)
+}
+
+fn uncommitted(cluster: &Cluster, node: NodeId) -> usize {
+    let logs =
+        (0..PARTITIONS).filter_map(|it| cluster.replica(node, it).map(|it| it.acceptor().log()));
+    logs.filter(|log| log.last() > log.commit()).count()
+}
+
+/// Gives each partition one large write, which is in the followers' logs and not in their engines.
+fn written() -> Result<Cluster, Violation> {
+    let mut plan = Plan::calm([1, 3, 1], &[Tolerance::LOCAL; PARTITIONS]);
+    plan.partitions.iter_mut().for_each(|partition| partition.is_large = true);
+    (plan.settings.memory, plan.settings.placement.follow) = (BUDGET, false);
+    (plan.settings.cache_bytes, plan.settings.checkpoint_bytes) = (64 << 20, 128 << 20);
+    let mut cluster = Cluster::start(plan)?;
+    for partition in 0..PARTITIONS {
+        cluster.put(partition)?;
+        cluster.move_to(partition, LEADER)?;
+    }
+    cluster.settle()?;
+    cluster.wait(40_000)?;
+    (0..PARTITIONS).try_for_each(|it| cluster.fill(it, cluster.site_of(LEADER)))?;
+    cluster.wait(200)?;
+    Ok(cluster)
+}
+
+/// Lets time pass, and checks all the while what the nodes hold.
+fn watch(cluster: &mut Cluster, milliseconds: u64) -> Result<(), Violation> {
+    for _ in 0..milliseconds / 10 {
+        cluster.wait(10)?;
+        for node in cluster.all().iter() {
+            let held = unapplied(cluster, node);
+            assert!(
+                held <= BUDGET.unapplied_slots() * 3 / 2 + 2 * WRITE_BYTES,
+                "{node} holds {held}"
+            );
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn a_follower_that_restarts_asks_what_became_of_its_last_writes() -> Result<(), Violation> {
+    let mut cluster = written()?;
+    cluster.inflict_for(Harm::PowerCut.on(FOLLOWER), 10);
+    watch(&mut cluster, 20_000)?;
+    assert_eq!(uncommitted(&cluster, FOLLOWER), 0);
+    cluster.finish()
+}
+
+#[test]
+fn a_start_fits_the_budget_though_nobody_can_say_what_was_committed() -> Result<(), Violation> {
+    let mut cluster = written()?;
+    cluster.isolate(FOLLOWER);
+    for _ in 0..3 {
+        cluster.inflict_for(Harm::PowerCut.on(FOLLOWER), 10);
+        watch(&mut cluster, 2000)?;
+        assert!(uncommitted(&cluster, FOLLOWER) * WRITE_BYTES > 4 * BUDGET.unapplied_slots());
+    }
+    cluster.heal();
+    cluster.finish()
+}
+
+#[test]
+fn elections_find_the_writes_that_every_replica_has_offloaded() -> Result<(), Violation> {
+    let mut cluster = written()?;
+    cluster.inflict_for(Harm::PowerCut.on(cluster.all()), 10);
+    watch(&mut cluster, 30_000)?;
+    assert!((0..PARTITIONS).all(|partition| cluster.leader(partition).is_some()));
+    cluster.finish()
+}

@@ -1,0 +1,98 @@
+//! The engine gives back the room of its garbage, also after a restart and in spite of damage.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use edgeward_storage::folder::{self, Options};
+use edgeward_storage::{Disk, Error, Lsn, Save, Table};
+use tempfile::TempDir;
+
+use crate::folder::{SMALL, files, open};
+use crate::model::{CLUSTER, FRESH, NODE};
+
+const MARK: &[u8] = b"the bytes that rot";
+
+fn save(disk: &mut Disk, keys: impl Iterator<Item = u32>, value: Option<&[u8]>) {
+    let value = value.map(Bytes::copy_from_slice);
+    let change = |key: u32| (Table::Pages, key.to_be_bytes().to_vec(), value.clone());
+    let changes = keys.map(change).collect();
+    disk.saver.save(Save { id: 0, changes, covers: Some(Lsn(0)) }).unwrap();
+}
+
+fn until(what: &str, condition: impl Fn() -> bool) {
+    let started = Instant::now();
+    while !condition() {
+        assert!(started.elapsed() < Duration::from_secs(120), "gave up waiting for: {what}");
+        std::thread::sleep(Duration::from_millis(10));
+    }
+}
+
+fn value_bytes(home: &Path) -> u64 {
+    let size = |file: &PathBuf| fs::metadata(file).map_or(0, |file| file.len());
+    files(&home.join("disk/engine/blobs")).iter().map(size).sum()
+}
+
+fn rot_mark(home: &Path, folder: &str) {
+    for file in files(&home.join("disk/engine").join(folder)) {
+        let mut bytes = fs::read(&file).unwrap();
+        if let Some(at) = bytes.windows(MARK.len()).position(|window| window == MARK) {
+            bytes[at] ^= 1;
+            return fs::write(file, bytes).unwrap();
+        }
+    }
+    panic!("the mark is in none of the {folder}");
+}
+
+#[test]
+fn a_disk_that_is_short_of_room_collects_the_garbage_of_an_earlier_run() {
+    let home = TempDir::new().unwrap();
+    let mut disk = folder::open(home.path(), CLUSTER, NODE, FRESH, Options::default()).unwrap();
+    save(&mut disk, 0..300, Some(&[7; 10_000]));
+    save(&mut disk, (0..300).step_by(3), None);
+    drop(disk);
+    let short = Options { reserve_bytes: u64::MAX, ..Options::default() };
+    let disk = folder::open(home.path(), CLUSTER, NODE, FRESH, short).unwrap();
+    until("the room", || value_bytes(home.path()) < 2_100_000);
+    drop(disk);
+    assert_eq!(folder::inspect(home.path()).unwrap().pages.entries, 200);
+}
+
+#[test]
+fn a_rotten_value_stops_no_collection_of_the_values_beside_it() {
+    let home = TempDir::new().unwrap();
+    let mut disk = open(home.path()).unwrap();
+    save(&mut disk, 0..300, Some(&MARK.repeat(500)));
+    drop(disk);
+    rot_mark(home.path(), "blobs");
+    let mut disk = open(home.path()).unwrap();
+    let read = |disk: &Disk, key: u32| disk.recovered.reader.get(Table::Pages, &key.to_be_bytes());
+    assert!(matches!(read(&disk, 0), Err(Error::Damaged(_))));
+    save(&mut disk, (0..300).filter(|key| key % 10 != 1), None);
+    until("the room", || value_bytes(home.path()) < 400_000);
+    assert_eq!(disk.saver.check(), Ok(None));
+    assert_eq!(read(&disk, 1), Ok(Some(MARK.repeat(500).into())));
+}
+
+#[test]
+fn an_engine_that_cannot_compact_says_so_and_goes_on_saving() {
+    let home = TempDir::new().unwrap();
+    let roomy = Options { engine_buffer_bytes: 1 << 20, ..SMALL };
+    let mut disk = folder::open(home.path(), CLUSTER, NODE, FRESH, roomy).unwrap();
+    let change = |key: u32| {
+        let value = if key == 500 { MARK.to_vec() } else { vec![7; 100] };
+        (Table::Pages, key.to_be_bytes().to_vec(), Some(value.into()))
+    };
+    let changes = (0..1000).map(change).collect();
+    disk.saver.save(Save { id: 0, changes, covers: Some(Lsn(0)) }).unwrap();
+    drop(disk);
+    rot_mark(home.path(), "tables");
+    let mut disk = open(home.path()).unwrap();
+    for _ in 0..40 {
+        save(&mut disk, 500..501, Some(&[8; 2000]));
+    }
+    until("the damage", || disk.saver.check().unwrap().is_some());
+    let read = disk.recovered.reader.get(Table::Pages, &500u32.to_be_bytes());
+    assert_eq!(read, Ok(Some(vec![8; 2000].into())));
+}
