@@ -3,8 +3,9 @@
 use std::fs;
 
 use edgeward_client::Client;
+use edgeward_link::{Cut, Rules};
 use edgeward_local::loopback_addresses;
-use edgeward_topology::{NodeId, TopologyFile};
+use edgeward_topology::{NodeId, TopologyFile, ZoneId};
 use futures_util::future::join_all;
 
 use crate::clients::{check, run};
@@ -184,6 +185,45 @@ async fn nodes_that_hold_the_only_copies_of_a_match_are_not_removed() {
     check(&cluster, &[("cluster drain z0", 0, "Drained."), ("cluster remove z0", 0, "Removed")]);
     destroy(&cluster, 0..3);
     check(&cluster, &[(&format!("get '{name}' round"), 0, "1")]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn nodes_of_a_cut_off_zone_are_not_removed_since_a_partition_may_have_moved_there() {
+    let far_zone = 12..18;
+    let cluster = founded([3, 6, 1], |node| node < 3 || (6..9).contains(&node) || node >= 12);
+    let partition = client_of(&cluster, 12).await.partition("local", "ada");
+    partition.put("gold", "100").await.unwrap();
+    let members = async || {
+        let intents = partition.locate().await.unwrap().live_intents;
+        let groups = intents.into_iter().flat_map(|intent| intent.data_groups);
+        Vec::from_iter(groups.flat_map(|group| group.nodes).map(|node| node as u16))
+    };
+    let listed = members().await;
+    let spare = Vec::from_iter(far_zone.clone().filter(|node| !listed.contains(node)));
+
+    // The directory cannot hear of these moves.
+    let cuts = Cut::around_zone(ZoneId(2), cluster.topology()).into();
+    cluster.set_rules(&Rules { cuts, ..Rules::default() }).unwrap();
+    for node in &spare {
+        partition.move_to(format!("z2-s{}", node - 12)).await.unwrap();
+    }
+    partition.put("gold", "200").await.unwrap();
+    far_zone.clone().for_each(|node| cluster.pause(NodeId(node)).unwrap());
+
+    let names = spare.iter().map(|node| format!(" n{node}")).collect::<String>();
+    check(&cluster, &[(&format!("cluster drain {names} --no-wait"), 0, "Draining")]);
+    until("the refusal to name the partition", || {
+        run(&cluster, 1, &format!("edgeward cluster remove {names}")).contains("local/ada")
+    });
+    cluster.set_rules(&Rules::default()).unwrap();
+    far_zone.for_each(|node| cluster.resume(NodeId(node)).unwrap());
+    check(&cluster, &[(&format!("cluster drain {names}"), 0, "Drained.")]);
+
+    // Silent nodes are no obstacle once every partition is seen to be elsewhere.
+    destroy(&cluster, spare);
+    check(&cluster, &[(&format!("cluster drain {names}"), 0, "Drained.")]);
+    check(&cluster, &[(&format!("cluster remove {names}"), 0, "Removed")]);
+    check(&cluster, &[("get local/ada gold", 0, "200")]);
 }
 
 #[test]
