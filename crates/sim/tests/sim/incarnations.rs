@@ -96,3 +96,31 @@ fn witnesses_in_a_dark_zone_are_members_when_it_returns() -> Result<(), Violatio
     cluster.heal();
     cluster.finish()
 }
+
+/// One node is started on an empty folder again and again while its group has no quorum. The group
+/// then has half a minute in which to take in its last disk, before another is lost.
+#[test]
+fn a_group_renews_a_member_however_many_disks_its_node_has_had_since() -> Result<(), Violation> {
+    let [a, b, c] = [0, 1, 2].map(NodeId);
+    for newer_disks in [3, 4, 70] {
+        let mut cluster = Cluster::start(Plan::calm([1, 3, 1], &[Tolerance::LOCAL]))?;
+        cluster.put(0)?;
+        cluster.move_to(0, a)?;
+        cluster.settle()?;
+        cluster.wipe(c);
+        cluster.wait(10_000)?;
+        cluster.inflict(Harm::Kill.on(b));
+        for _ in 0..newer_disks {
+            cluster.wipe(c);
+            cluster.wait(3000)?;
+        }
+        cluster.heal();
+        cluster.inflict(Harm::Kill.on(c));
+        cluster.wait(30_000)?;
+        cluster.put(0)?;
+        cluster.wipe(a);
+        cluster.heal();
+        cluster.finish()?;
+    }
+    Ok(())
+}
