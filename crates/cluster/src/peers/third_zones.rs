@@ -17,15 +17,35 @@ pub(super) fn detour_round_trip(topology: &Topology, home: ZoneId, to: ZoneId) -
     by_a_zone.filter(|_| home != to).unwrap_or_default().max(by_a_neighbour)
 }
 
-/// The zones in which every node of `home` has a gateway, by the round trip to `to` through each.
+/// The other zones, by the round trip to `to` through each. Those in which every node of `home` has
+/// a gateway come first. The rest are of use if those are dark.
 pub(super) fn third_zones(
     topology: &Topology,
     home: ZoneId,
     to: ZoneId,
 ) -> Vec<(Duration, ZoneId)> {
     let through = |zone| (topology.round_trip(home, zone) + topology.round_trip(zone, to), zone);
-    let near = topology.zone(home).neighbours.iter().take(NEAR_ZONES).copied();
-    let mut zones = Vec::from_iter(near.filter(|zone| *zone != to).map(through));
+    let ranked = topology.zone(home).neighbours.iter().enumerate().filter(|(_, zone)| **zone != to);
+    let mut zones = Vec::from_iter(ranked.map(|(rank, zone)| (rank >= NEAR_ZONES, through(*zone))));
     zones.sort_unstable();
-    zones
+    zones.into_iter().map(|(_, way)| way).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use edgeward_topology::{NodeState, TopologyFile};
+
+    use super::*;
+
+    #[test]
+    fn a_removed_zone_takes_no_place_for_a_detour() {
+        let addresses = |node| (format!("{node}:1"), format!("{node}:2"));
+        let round_trip_ms = |a: usize, b: usize| if a.max(b) > 2 { 30 } else { 80 };
+        let mut file = TopologyFile::grid([6, 1, 1], round_trip_ms, addresses);
+        for zone in &mut file.zones[3..] {
+            zone.sites[0].nodes[0].state = NodeState::Removed;
+        }
+        let zones = third_zones(&Topology::new(file).unwrap(), ZoneId(1), ZoneId(2));
+        assert_eq!(zones, [(Duration::from_millis(160), ZoneId(0))]);
+    }
 }

@@ -106,3 +106,26 @@ fn a_false_alarm_does_not_make_a_move_fail() -> Result<(), Violation> {
     assert!(moved.is_ok(), "{moved:?}");
     cluster.finish()
 }
+
+#[test]
+fn a_detour_goes_by_a_far_zone_if_the_near_ones_are_dark() -> Result<(), Violation> {
+    let mut plan = Plan::calm([6, 3, 1], &[Tolerance::LOCAL]);
+    plan.settings.placement.follow = false;
+    let mut cluster = Cluster::start(plan)?;
+    cluster.put(0)?;
+    cluster.move_to(0, NodeId(3))?;
+    assert!(cluster.try_put(NodeId(0), 0)?.is_ok());
+    for zone in 2..5 {
+        cluster.inflict(Harm::Kill.on(cluster.zone(ZoneId(zone))));
+    }
+    cluster.wait(5000)?;
+    let (home, far) = zones(&cluster);
+    cluster.inflict(Harm::Cut(far, Way::Both).on(home));
+    for _ in 0..10 {
+        let answer = cluster.try_put(NodeId(0), 0)?;
+        assert!(answer.is_ok(), "{answer:?}");
+        cluster.wait(1000)?;
+    }
+    cluster.heal();
+    cluster.finish()
+}
