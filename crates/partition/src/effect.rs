@@ -65,8 +65,8 @@ pub enum Effect {
     SparePages,
     /// Queue it for [`crate::Input::PlacementTurn`].
     WantsPlacementTurn(Priority),
-    /// Queue it for [`crate::Input::SnapshotTurn`].
-    WantsSnapshotTurn(Receiver, Rank),
+    /// Queue it for [`crate::Input::SnapshotTurn`]. It has been wanted since that time.
+    WantsSnapshotTurn(Receiver, Rank, Instant),
     /// Queue it for [`crate::Input::ElectionTurn`].
     WantsElectionTurn {
         /// The partitions with which it shares a pre-vote, which must come first.

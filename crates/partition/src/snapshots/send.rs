@@ -35,6 +35,10 @@ struct Outgoing {
     ballot: Ballot,
     /// Whether a client or an election waits for it, so that it skips the queue if it is small.
     is_awaited: bool,
+    /// When it was first wanted, which gives its place among those of its rank.
+    since: Instant,
+    /// How many snapshots in a row have arrived too late, since the log had moved on meanwhile.
+    outrun: u8,
     /// `None` until it has been offered.
     offer: Option<Offer>,
     /// Whether it was given a turn that it has not used yet, because it waits for the disk.
@@ -163,13 +167,18 @@ impl Sender {
         is_awaited: bool,
         env: &mut Env,
     ) {
-        if self.outgoing_to(to).is_some_and(|it| it.ballot == ballot && !it.has_arrived(replica)) {
-            return;
-        }
+        let (since, outrun) = match self.outgoing_to(to) {
+            None => (env.now(), 0),
+            Some(last) if last.has_arrived(replica) => (env.now(), last.outrun.saturating_add(1)),
+            Some(last) if last.ballot == ballot => return,
+            Some(last) => (last.since, last.outrun),
+        };
         let mut new = Outgoing {
             to,
             ballot,
             is_awaited,
+            since,
+            outrun,
             offer: None,
             has_turn: false,
             prepaid: 0,
@@ -286,9 +295,15 @@ impl Outgoing {
 
     fn place_now(&self, replica: &Replica, view: View) -> (Receiver, Rank) {
         let is_member = replica.leader().is_some_and(|it| it.configuration().holds_data(self.to));
-        let priority = Priority::of(replica.acceptor().intents(), view);
+        // A partition that takes writes faster than any snapshot travels must not hold up the others.
+        let priority = match self.outrun {
+            0 | 1 => Priority::of(replica.acceptor().intents(), view),
+            _ => Priority::Routine,
+        };
         let mut members = replica.acceptor().intents().live().flat_map(|live| live.members());
-        let is_paced = !self.is_awaited && !members.any(|it| is_repair_urgent(*it, view));
+        // At the pace that was too slow for the last snapshot, this one would be too late as well.
+        let is_paced =
+            !self.is_awaited && self.outrun == 0 && !members.any(|it| is_repair_urgent(*it, view));
         let rank = match self.is_fetch(replica.acceptor().promised()) {
             true => Rank::Candidate,
             false => Rank::Follower { priority, is_member },
@@ -302,7 +317,7 @@ impl Outgoing {
     fn ask_for_turn(&mut self, replica: &Replica, env: &mut Env) {
         if self.wants_turn() {
             let (receiver, rank) = *self.place.insert(self.place_now(replica, env.view()));
-            env.push(Effect::WantsSnapshotTurn(receiver, rank));
+            env.push(Effect::WantsSnapshotTurn(receiver, rank, self.since));
         }
     }
 

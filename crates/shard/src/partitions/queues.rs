@@ -117,7 +117,9 @@ impl Queues {
             Effect::WantsPlacementTurn(line) => {
                 self.placements.join(line, index, &mut places.in_placements);
             }
-            Effect::WantsSnapshotTurn(to, rank) => self.snapshots.join(to, rank, index),
+            Effect::WantsSnapshotTurn(to, rank, since) => {
+                self.snapshots.join(to, rank, since, index);
+            }
             Effect::SnapshotCharge(to, bytes) => self.snapshots.charge(to, bytes, view),
             Effect::Directory(task) => self.directory_tasks.push_back((task, index)),
             // The partition is in that queue already.

@@ -1,14 +1,15 @@
 //! Decides which snapshot is sent its next piece, and when.
 //!
 //! Each receiver says how fast it wants snapshots (see [`crate::intake`]). That pace does not hold
-//! back a snapshot that a client or an election waits for, or that an urgent repair needs.
+//! back a snapshot that a client or an election waits for, that an urgent repair needs, or that follows
+//! one which arrived too late.
 //! All snapshots together keep to the bandwidth that the operator allows, which no receiver can see.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use edgeward_cluster::{TICK, View, ms};
+use edgeward_cluster::{Instant, TICK, View, ms};
 use edgeward_partition::{Rank, Receiver};
 use edgeward_topology::NodeId;
 
@@ -19,10 +20,12 @@ use crate::pacer::Pacer;
 /// One turn may use the budget that gathered since the last, up to this much.
 const LONGEST_BURST: Duration = ms(250);
 
+/// Within a rank, snapshots go in the order in which they were wanted. So one is finished before the
+/// next is begun, and a partition that needs another goes to the back.
+type Place = (Rank, Reverse<(Instant, Index)>);
+
 pub(crate) struct SnapshotQueue {
-    /// Within a rank the order is always the same. So one snapshot is finished before the next is
-    /// begun, and a partition's receivers are offered its state at about the same time.
-    lines: BTreeMap<Receiver, BTreeSet<(Rank, Reverse<Index>)>>,
+    lines: BTreeMap<Receiver, BTreeSet<Place>>,
     receivers: BTreeMap<NodeId, Pacer>,
     bandwidth: Pacer,
 }
@@ -41,8 +44,8 @@ impl SnapshotQueue {
         self.receivers.values_mut().for_each(|pacer| pacer.set_burst(burst));
     }
 
-    pub(super) fn join(&mut self, to: Receiver, rank: Rank, index: Index) {
-        self.lines.entry(to).or_default().insert((rank, Reverse(index)));
+    pub(super) fn join(&mut self, to: Receiver, rank: Rank, since: Instant, index: Index) {
+        self.lines.entry(to).or_default().insert((rank, Reverse((since, index))));
     }
 
     pub(super) fn charge(&mut self, to: Receiver, bytes: usize, view: View) {
@@ -68,6 +71,6 @@ impl SnapshotQueue {
         };
         let ready = self.lines.iter_mut().filter(|(to, _)| may_send(to));
         let (to, line) = ready.max_by_key(|(_, line)| line.last().copied())?;
-        line.pop_last().map(|(_, Reverse(index))| (to.node(), index))
+        line.pop_last().map(|(_, Reverse((_, index)))| (to.node(), index))
     }
 }

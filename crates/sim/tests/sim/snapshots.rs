@@ -295,3 +295,34 @@ fn a_slow_receiver_paces_the_repair_of_a_silent_member_only_for_a_while() -> Res
     cluster.heal();
     cluster.finish()
 }
+
+/// While a paced snapshot of the busy partition is on its way, it takes more writes than a member can
+/// hold above a hole. So one such snapshot after another would never do.
+#[test]
+fn a_busy_partition_catches_up_and_keeps_no_other_from_it() -> Result<(), Violation> {
+    const PARTITIONS: usize = 4;
+    let mut cluster = three_nodes(PARTITIONS, 24 << 20)?;
+    for partition in 0..PARTITIONS {
+        fill(&mut cluster, partition, NODES[0])?;
+    }
+    cluster.settle()?;
+    cluster.isolate(NODES[2]);
+    (1..PARTITIONS).try_for_each(|partition| cluster.enlarge(partition, 20_000))?;
+    cluster.enlarge(0, 200_000)?;
+    cluster.wait(1000)?;
+    cluster.heal();
+    cluster.inflict(Harm::SlowDisk.on(NODES[2]));
+    let commit = |cluster: &Cluster, node, partition| {
+        cluster.replica(node, partition).map_or(0, |it| it.acceptor().log().commit().0)
+    };
+    let (began, mut behind) = (cluster.now_ms(), Vec::from_iter(0..PARTITIONS));
+    while !behind.is_empty() {
+        assert!(cluster.now_ms() - began < 30_000, "partitions {behind:?} never caught up");
+        let before = Vec::from_iter((0..PARTITIONS).map(|it| commit(&cluster, NODES[0], it)));
+        cluster.enlarge(0, 200_000)?;
+        behind.retain(|it| commit(&cluster, NODES[2], *it) < before[*it]);
+        cluster.wait(400)?;
+    }
+    cluster.heal();
+    cluster.finish()
+}
