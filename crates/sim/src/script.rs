@@ -1,6 +1,6 @@
 //! The steps of which stories are made, whether a seed tells them or a test.
 
-use edgeward_node::{Answer, Catalog, Failure, Fate, Keyspace, Operation};
+use edgeward_node::{Answer, Catalog, Failure, Fate, Keyspace, Operation, Settings};
 use edgeward_paxos::Replica;
 use edgeward_storage::Summary;
 use edgeward_store::{Finding, Found, Read, Write};
@@ -188,9 +188,10 @@ impl Cluster {
     /// and has left no replica behind.
     pub fn settle(&mut self) -> Result<(), Violation> {
         let repair_after = self.plan.settings.placement.repair_after.as_micros() as Micros;
-        let limit = self.agenda.now() + repair_after + SETTLE_WITHIN;
+        let (limit, mut extra) = (self.agenda.now() + repair_after + SETTLE_WITHIN, None);
         while let Some(amiss) = self.unsettled() {
-            if self.agenda.now() > limit {
+            let late = self.agenda.now().saturating_sub(limit);
+            if late > 0 && late > *extra.get_or_insert_with(|| self.time_lost_to_bandwidth()) {
                 return Err(Violation::Stuck(amiss));
             }
             self.wait(100)?;
@@ -207,6 +208,18 @@ impl Cluster {
         self.read_back()?;
         self.await_forgetting()?;
         self.judge(true).map(drop)
+    }
+
+    /// How much longer than at the usual bandwidth the fullest node takes to send what it holds, once,
+    /// to each other member. No snapshot may be sent faster than the plan allows.
+    fn time_lost_to_bandwidth(&self) -> Micros {
+        let disks = self.machines.iter().filter_map(|machine| machine.drive.inspect().ok());
+        let held = disks.map(|disk| disk.pages.bytes).max().unwrap_or(0);
+        let tolerance = self.plan.tolerance();
+        let copies = (tolerance.data_groups() * tolerance.group_size() - 1) as u64;
+        let time =
+            |settings: &Settings| held * copies * SECOND / settings.snapshot_bytes_per_second;
+        time(&self.plan.settings).saturating_sub(time(&Settings::new(NodeId(0))))
     }
 
     pub(crate) fn create_keyspaces(&mut self) -> Result<(), Violation> {

@@ -104,16 +104,17 @@ async fn a_flood_is_refused_retryably_and_nothing_refused_is_applied() {
     };
     let thousand = || [PATIENCE, SHORT].repeat(500).into_iter().chain([PROBE]);
     let mut flood: FuturesUnordered<_> = (0..60).flat_map(|_| thousand()).map(put).collect();
-    let (mut results, mut is_paused, mut met_bound) = (Vec::new(), true, false);
+    let (mut results, mut met_bound, mut short_puts_left) = (Vec::new(), false, 60 * 500);
     let began = Instant::now();
     while let Some((timeout, result)) = flood.next().await {
         // A node may shed a put as excess, but none may be left waiting until its time runs out.
         assert!(result.is_ok() || began.elapsed() < PATIENCE - SHORT, "{result:?}");
         let result = result.map_err(|error| (error.reason(), error.fate()));
+        let is_paused = short_puts_left > 0;
         met_bound |= is_paused && matches!(result, Err((Reason::Overloaded, Fate::Retry)));
-        // The first puts may succeed, since a process does not stop the moment that it is signalled.
-        if is_paused && result.is_err() && timeout != PROBE {
-            is_paused = false;
+        // Those that were let in time out, and the rest are refused, in whatever order.
+        short_puts_left -= usize::from(timeout == SHORT);
+        if is_paused && short_puts_left == 0 {
             followers().for_each(|node| cluster.resume(node).unwrap());
         }
         results.push(result.map_err(|(_, fate)| fate));

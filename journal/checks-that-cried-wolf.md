@@ -1,0 +1,14 @@
+# Three checks that failed when nothing was wrong
+
+**The flood.** `sdk::a_flood_is_refused_retryably_and_nothing_refused_is_applied` pauses both followers, sends 60,000 puts, and demands a refusal as `overloaded` while there is no quorum.
+It resumed the followers at the first failure of any kind. On a loaded machine a put that had been let in could time out before one that was held back was refused, and the test then failed
+with "nothing was refused as overload". No promise puts those two in order. The followers now stay paused until all 30,000 puts with the short timeout have ended. The load, the timeouts
+and every assertion are as they were.
+
+**Seed 3001306** failed as "still listed". The check waits until no node has a record of a match and then reads its registry, but it took a node that an ambush had just brought down for one that had
+forgotten. It now waits for that node too, within the same limit.
+
+**Seed 7002524** failed as "not whole". Its plan allows snapshots 1 MiB/s, and they were still arriving when the 90 s for settling ended. A plan with a lower bandwidth than the default now gets
+the extra time that one copy of the fullest disk to each other member takes at that rate. Other plans keep the old limit, and snapshots that go round in circles still fail.
+
+The story `a_crowded_nodes_leaders_spread_over_its_site`, whose set-up failed on some seeds, has not existed since `00ee072`.
