@@ -143,6 +143,8 @@ How each bug showed, what caused it, the fix, its test and its cost.
 - [One bad byte](one-bad-byte.md): damage now costs one replica, and a disk is kept while a group needs it.
 - [A full zone could not free its room](a-full-zone.md): deletes were refused, and compaction filled what was left.
 - [Restarts piled up unapplied writes](restarts-pile-up.md), until the node could not start.
+- [A member was never renewed once its node had had four newer disks](many-newer-disks.md)
+- [One busy partition kept a new disk from being filled](busy-snapshots.md)
 
 ## Bugs: quorums
 
@@ -151,6 +153,10 @@ Partitions that stopped serving although their disks were there.
 - [An intent that never led](unused-intents.md) blocked every election.
 - [Replication hung after one lost frame](replication-hangs.md), in three ways.
 - [A retried birth](retried-births.md) was acknowledged on a group that named a dead disk.
+- [A removal took silence for death](removal-of-silent-nodes.md)
+- [Results were forgotten, and restores dated, by one zone's clocks](forgetting-without-a-time.md)
+- [The directory refused its own writes after clocks had been ahead](directory-after-wrong-clocks.md)
+- [Removed zones took the places for a detour](removed-neighbours.md)
 
 ## Bugs: answers
 
@@ -201,3 +207,5 @@ Calls that did not end, and watches that stopped.
 ## Bugs: tests and checks
 
 Checks that were wrong, too kind, or dependent on timing.
+
+- [Three checks that failed when nothing was wrong](checks-that-cried-wolf.md)

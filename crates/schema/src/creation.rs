@@ -210,10 +210,11 @@ impl Update {
         Self::put(Entry::tombstone(ballot, next), Some(test))
     }
 
-    /// The ID under which it must be sent, unless any fresh one will do.
-    pub fn request_id(&self) -> Option<RequestId> {
+    /// The ID under which it must be sent. Only a birth needs one that is remembered.
+    pub fn request_id(&self) -> RequestId {
         let is_birth = self.test == Some(Test::Absent) && is_birth(&self.entry.floor);
-        Descriptor::of(&self.entry.floor).issued_name().filter(|_| is_birth).map(|name| name.id)
+        let name = Descriptor::of(&self.entry.floor).issued_name().filter(|_| is_birth);
+        name.map_or(RequestId::REPEATABLE, |name| name.id)
     }
 
     pub fn rank(&self) -> Ballot {

@@ -295,6 +295,13 @@ pub enum Failure {
 }
 
 impl Failure {
+    /// For a step that cannot be undone, and so must not rest on one zone's clocks.
+    pub fn no_agreed_time() -> Self {
+        Self::Unavailable(
+            "this needs a time that most zones agree on, and there is none yet".into(),
+        )
+    }
+
     /// What the caller may conclude.
     pub fn fate(&self) -> Fate {
         match self {

@@ -14,6 +14,10 @@ use crate::{Item, Rejection, Version, limits};
 pub struct RequestId(#[serde(with = "postcard::fixint::le")] pub u128);
 
 impl RequestId {
+    /// For a write of the system's own that may safely apply twice. Its result is not remembered, so
+    /// nothing that a partition has forgotten refuses it. Servers take it from no client.
+    pub const REPEATABLE: Self = Self((1 << 80) - 1);
+
     /// An ID issued at `unix_ms`, made unique by the low 80 bits of `random`.
     pub fn new(unix_ms: u64, random: u128) -> Self {
         Self(u128::from(unix_ms) << 80 | random & ((1 << 80) - 1))

@@ -12,7 +12,7 @@ use crate::RequestId;
 use crate::codec::{Cursor, Encode};
 
 /// A further range makes two neighbours merge.
-pub(crate) const MAX_RANGES: usize = 4;
+pub(crate) const MAX_RANGES: usize = 8;
 /// An ID that is issued this soon after the end of a range extends that range.
 const MAX_PAUSE_MS: u64 = 10_000;
 
@@ -45,6 +45,7 @@ impl Retention {
     #[inline]
     pub fn has_forgotten(&self, id: RequestId) -> bool {
         self.ranges.iter().any(|range| (range.start_ms..range.kept_ms).contains(&id.issued_ms()))
+            && id != RequestId::REPEATABLE
     }
 
     /// Notes that a result is now kept for `id`, which must not be forgotten.
@@ -143,14 +144,16 @@ impl Retention {
             return;
         }
         // The gap to close is the one that new IDs are least likely to fall in. Closing it should
-        // forget no time that the horizon has yet to reach. Among such gaps, the narrowest for its
-        // distance from the newest ID goes, which spares one that a recent jump of the clocks left.
+        // forget no time that the horizon has yet to reach. A gap that a jump of the clocks left holds
+        // the true time until as much time again has passed, so gaps that young are spared next. Of
+        // the rest the narrowest goes, since it would refuse IDs for the shortest time.
         let newest_ms = self.ranges[MAX_RANGES].end_ms;
         let cost = |at: &usize| {
             let (lower, upper) = (self.ranges[*at], self.ranges[*at + 1]);
-            let width = u128::from(upper.start_ms - lower.end_ms) << 32;
+            let width = u128::from(upper.start_ms - lower.end_ms);
+            let share = (width << 32) / u128::from(newest_ms - lower.end_ms);
             let is_premature = upper.has_forgotten_any() && upper.kept_ms > horizon_ms;
-            (is_premature, width / u128::from(newest_ms - lower.end_ms))
+            (is_premature, Some(share).filter(|share| *share > 1 << 31), width)
         };
         let at = (0..MAX_RANGES).min_by_key(cost).expect("there are gaps");
         let (mut lower, upper) = (self.ranges[at], self.ranges[at + 1]);
@@ -213,6 +216,16 @@ mod tests {
             assert!(write(&mut retention, now_ms), "{now_ms} in {retention:?}");
         }
         assert!(retention.has_forgotten(id(NOW_MS + WEEK_MS)));
+    }
+
+    #[test]
+    fn a_second_spell_of_wrong_clocks_leaves_room_for_the_present() {
+        let mut retention = Retention::default();
+        let spells = [(0, 1), (WEEK_MS / 7, 1), (0, 1), (WEEK_MS, 50), (0, 50)];
+        let leads = spells.into_iter().flat_map(|(lead_ms, count)| vec![lead_ms; count]);
+        for (step, lead_ms) in (0..).zip(leads) {
+            assert!(write(&mut retention, NOW_MS + step * 15_000 + lead_ms), "{retention:?}");
+        }
     }
 
     #[test]

@@ -3,7 +3,7 @@
 use std::time::{Duration, SystemTime};
 
 use edgeward_client::Client;
-use edgeward_client::api::{Access, Grant, Reason};
+use edgeward_client::api::{self, Access, Fate, Grant, Reason};
 use edgeward_link::{Cut, NodeFaults, Rules};
 use edgeward_server::Secrets;
 use edgeward_token::{ALL_KEYSPACES, whole_keyspaces};
@@ -81,6 +81,47 @@ async fn writes_go_on_after_all_clocks_were_a_week_ahead() {
         client.partition("local", format!("new {error_ms}")).put("k", "v").await.unwrap();
     }
     load.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn a_zone_with_no_agreed_time_restores_nothing() {
+    let cluster = TestCluster::running(3, &[]);
+    let partition = cluster.client_of(&ZONE, "z0-s0").await.partition("local", "ada");
+    partition.put("gold", "100").await.unwrap();
+    let mut rules = wrong_by(24 * HOUR_MS, &ZONE);
+    rules.cuts.extend(Cut::around_nodes(&ZONE, cluster.topology()));
+    ZONE.iter().for_each(|node| cluster.kill(*node).unwrap());
+    cluster.set_rules(&rules).unwrap();
+    cluster.start_and_wait();
+    partition.put("gold", "200").await.unwrap();
+
+    let client = cluster.client_of(&ZONE, "z0-s0").await;
+    let request = api::RestorePartitionRequest {
+        keyspace: "local".into(),
+        partition: "ada".into(),
+        site: "z0-s0".into(),
+        last: true,
+        replaces: api::restore_partition_request::Replaces::Anything.into(),
+        ..Default::default()
+    };
+    let restored = client.cluster(Some(0)).await.unwrap().restore_partition(request).await;
+    assert_eq!(api::Error::from(restored.unwrap_err()).fate(), Fate::Retry);
+    cluster.set_rules(&Rules::harmless()).unwrap();
+    until_agreed(&cluster, 0);
+    partition.put("gold", "300").await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn the_catalog_can_be_changed_at_a_time_that_wrong_clocks_have_passed_through() {
+    let cluster = TestCluster::running(1, &[]);
+    let client = cluster.client().await;
+    // With so many spells the root runs the first few together, and refuses every ID in between.
+    for half_hours in (1..=12).map(|hours| 2 * hours).chain([3]) {
+        cluster.set_rules(&wrong_by(half_hours * HOUR_MS / 2, &ZONE)).unwrap();
+        until_agreed(&cluster, half_hours * HOUR_MS / 2);
+        let name = format!("k{half_hours}");
+        client.create_keyspace(api::Keyspace { name, f_d: 1, ..Default::default() }).await.unwrap();
+    }
 }
 
 #[tokio::test]

@@ -481,7 +481,8 @@ fn send(registry: &mut State, put: Put, number: usize, mistake: Option<Mistake>)
     {
         body = transaction(actions);
     }
-    let id = update(put).request_id().filter(|_| mistake != Some(Mistake::IssuingUnderFreshId));
+    let id = Some(update(put).request_id()).filter(|id| *id != RequestId::REPEATABLE);
+    let id = id.filter(|_| mistake != Some(Mistake::IssuingUnderFreshId));
     let id = id.unwrap_or(RequestId::new(NOW_MS + 10 * RESULT_TTL_MS, number as u128));
     write(registry, id, body).is_ok_and(|it| took_effect(&Answer::Written(it)))
 }

@@ -97,7 +97,9 @@ pub(super) fn operation(
 }
 
 fn request_id(bytes: &[u8]) -> Result<RequestId, Error> {
-    Ok(RequestId(api::RequestId::parse(bytes)?.0))
+    let id = Some(RequestId(api::RequestId::parse(bytes)?.0));
+    let reserved = || Error::new(Reason::Malformed, "this request ID is reserved");
+    id.filter(|id| *id != RequestId::REPEATABLE).ok_or_else(reserved)
 }
 
 fn read(read: Read) -> Result<Operation, Error> {

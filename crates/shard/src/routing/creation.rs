@@ -27,6 +27,12 @@ pub(super) fn plan_creation(
 ) -> Result<Creation, Failure> {
     let pending = traffic.requests().get(key).expect("the caller has just seen it");
     let (address, topology) = (&pending.request().address.clone(), view.topology());
+    // The version at which a restored name begins may come from the time.
+    if !view.is_time_agreed()
+        && matches!(pending.operation(), Operation::Write { body, .. } if body.is_restore())
+    {
+        return Err(Failure::no_agreed_time());
+    }
     let placer = Placer::new(view, address.id(), address.keyspace(), None)?;
     let leader = match pending.operation() {
         Operation::Create { site } => {

@@ -12,7 +12,6 @@ use edgeward_schema::issued::IssuedName;
 use edgeward_schema::{Address, Operation, Request, SYSTEM_KEYSPACE};
 use edgeward_store::{Body, Read, RequestId};
 use edgeward_topology::{Topology, Zone};
-use rand::Rng;
 
 use crate::requests::{DirectoryRequest, ReplyTo};
 use crate::traffic::Traffic;
@@ -60,6 +59,7 @@ pub(super) fn home_number(id: PartitionId, topology: &Topology) -> u16 {
     (id.1 % u64::from(topology.file().directory_partitions)) as u16
 }
 
+/// Sends a write that changes nothing, or nothing that matters, if it applies twice.
 pub(super) fn write(
     kind: DirectoryRequest,
     about: &Address,
@@ -67,11 +67,7 @@ pub(super) fn write(
     traffic: &mut Traffic,
     view: View,
 ) {
-    send(kind, about, Operation::Write { id: fresh_id(traffic, view), body }, traffic, view);
-}
-
-pub(super) fn fresh_id(traffic: &mut Traffic, view: View) -> RequestId {
-    RequestId::new(view.agreed_ms(), traffic.rng().random())
+    send(kind, about, Operation::Write { id: RequestId::REPEATABLE, body }, traffic, view);
 }
 
 pub(super) fn send(

@@ -495,15 +495,14 @@ impl Locator {
         match plan_creation(key, search.tombstone.as_ref(), search.is_watched, traffic, view) {
             Ok(Creation::Here(update)) => {
                 let unwatched = (!search.is_watched).then(|| absent_watches::is_unwatched(id));
-                let mut body = update.body(id, unwatched);
-                let write = match (update.request_id(), traffic.requests()[key].operation()) {
-                    // The registry must know a retry for one, whatever token it comes with.
-                    (Some(id), Operation::Write { body: first, .. }) => {
-                        body.set_sender(first.sender());
-                        Operation::Write { id, body }
-                    }
-                    _ => Operation::Write { id: directory::fresh_id(traffic, view), body },
-                };
+                let (request_id, mut body) = (update.request_id(), update.body(id, unwatched));
+                // The registry must know a retry for one, whatever token it comes with.
+                if let Operation::Write { id, body: first } = traffic.requests()[key].operation()
+                    && *id == request_id
+                {
+                    body.set_sender(first.sender());
+                }
+                let write = Operation::Write { id: request_id, body };
                 directory::send(DirectoryRequest::Put, &search.address, write, traffic, view);
                 search.stage = Stage::Putting(Box::new(update.into_entry()));
                 // The put is all that a request to create the partition asks for.

@@ -242,3 +242,43 @@ fn writes_resume_after_all_clocks_were_wrong() -> Result<(), Violation> {
     }
     Ok(())
 }
+
+#[test]
+fn a_zone_with_no_agreed_time_forgets_no_result() -> Result<(), Violation> {
+    let (mut cluster, zone) = start(plan(3))?;
+    let paid = cluster.draw_put(LOCAL);
+    let first = cluster.ask(HOME, LOCAL, paid.clone())?;
+    cluster.inflict(Harm::ClockJump(WEEK_MS).on(zone));
+    cluster.isolate(zone);
+    restart(&mut cluster, zone)?;
+    // A write that comes without an ID gets one from the zone's own clocks.
+    let Operation::Write { id, body } = cluster.draw_put(LOCAL) else { unreachable!() };
+    let id = RequestId::new(id.issued_ms() + WEEK_MS as u64, id.0);
+    assert!(cluster.ask(HOME, LOCAL, Operation::Write { id, body })?.is_ok());
+    assert_eq!(cluster.ask(HOME, LOCAL, paid)?, first, "a retry gets the first result");
+    cluster.heal();
+    cluster.finish()
+}
+
+/// An hour stands for any lead, so that the story need not last a week.
+#[test]
+fn names_can_be_created_when_the_true_time_reaches_that_of_clocks_that_were_ahead()
+-> Result<(), Violation> {
+    const AHEAD_MS: u64 = 3_600_000;
+    const NAMES: usize = 60;
+    let mut cluster = Cluster::start(Plan::calm([3, 3, 1], &[Tolerance::LOCAL; 2 * NAMES]))?;
+    let began = cluster.now_ms();
+    cluster.inflict(Harm::ClockJump(AHEAD_MS as i64).on(cluster.all()));
+    for name in 0..NAMES {
+        cluster.wait(10_000)?;
+        assert!(cluster.try_put(HOME, name)?.is_ok());
+    }
+    cluster.heal();
+    cluster.wait(began + AHEAD_MS + 60_000 - cluster.now_ms())?;
+    for name in NAMES..2 * NAMES {
+        let answer = cluster.try_put(HOME, name)?;
+        assert!(answer.is_ok(), "{answer:?}");
+        cluster.wait(2000)?;
+    }
+    Ok(())
+}

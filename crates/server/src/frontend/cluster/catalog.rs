@@ -105,10 +105,33 @@ async fn try_change(
     });
     let body = Body::encode(&write).map_err(|it| answers::rejection(&it))?;
     let id = RequestId::new(handle.unix_ms(), rand::random());
-    match ask_root(handle, deadline, Operation::Write { id, body }).await? {
-        Answer::Written(written) if written.failed_condition.is_none() => Ok(new),
-        _ => Err(answers::failure(&Failure::Overloaded)),
+    save(handle, deadline, id, body).await.map(|()| new)
+}
+
+/// The ID serves only to tell a rival's change from a repeat of this one. Clocks that were wrong may
+/// have made the root refuse it, and the catalog must not wait for that to pass.
+async fn save(
+    handle: &NodeHandle,
+    deadline: Instant,
+    id: RequestId,
+    body: Body,
+) -> Result<(), Error> {
+    let write = |id| ask_root(handle, deadline, Operation::Write { id, body: body.clone() });
+    let (answer, is_remembered) = match write(id).await {
+        Err(error) if error.reason() == Reason::RequestIdExpired => {
+            (write(RequestId::REPEATABLE).await, false)
+        }
+        answer => (answer, true),
+    };
+    let mut error = match answer {
+        Ok(Answer::Written(written)) if written.failed_condition.is_none() => return Ok(()),
+        Ok(_) => answers::failure(&Failure::Overloaded),
+        Err(error) => error,
+    };
+    if !is_remembered {
+        error.set_fate(Fate::Unknown);
     }
+    Err(error)
 }
 
 async fn ask_root(

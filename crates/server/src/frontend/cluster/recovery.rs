@@ -254,7 +254,8 @@ impl Recovery {
         }
         let place = Listing::place(&address(&keyspace, &partition)?, self.topology());
         let (home, key) = place.expect("only the root has no entry");
-        let Finding::Item(Some(item)) = self.read(home.clone(), Read::Get { key }).await? else {
+        let get = Read::Get { key: key.clone() };
+        let Finding::Item(Some(item)) = self.read(home.clone(), get).await? else {
             return Err(answers::failure(&Failure::NoSuchPartition));
         };
         let listing = decode(&item)?;
@@ -262,9 +263,18 @@ impl Recovery {
             listing.lost_with.is_some()
         } else if listing.entry_version.0 == entry_version {
             self.caller.check_token(&self.caller.handle.catalog())?;
-            let write = self.write(listing.write_off(&zone, self.caller.handle.unix_ms()));
-            let answer = answer(self.call(home, write, None).await)?;
+            // Its next generation refuses every ID from before this time.
+            if !self.caller.handle.has_agreed_time() {
+                return Err(answers::failure(&Failure::no_agreed_time()));
+            }
+            let now_ms = self.caller.handle.unix_ms();
+            let (id, body) = (RequestId::REPEATABLE, listing.write_off(&zone, now_ms));
+            let answer =
+                answer(self.call(home.clone(), Operation::Write { id, body }, None).await)?;
+            // It may have arrived twice, and failed only the second time.
             matches!(answer, Answer::Written(put) if put.failed_condition.is_none())
+                || matches!(self.read(home, Read::Get { key }).await?, Finding::Item(Some(item))
+                    if decode(&item)?.lost_with == Some(zone))
         } else {
             false
         };
