@@ -55,6 +55,8 @@ func (d *Director) join() {
 	defer node.Conn.Close()
 	status := &pb.NodeStatus{}
 	if !d.insist(check.Membership, func() error {
+		// It is refused while the cluster has no quorum, and its token must be good for another try.
+		d.Cluster.Start(guest.ID)
 		if err := node.Ask(client.Cluster+"GetStatus", &pb.GetStatusRequest{}, status); err != nil || status.Phase != pb.NodeStatus_PHASE_SERVING {
 			return fmt.Errorf("n%d is %v: %v", guest.ID, status.Phase, err)
 		}
@@ -62,6 +64,7 @@ func (d *Director) join() {
 	}) {
 		return
 	}
+	d.Cluster.Joined(guest.ID)
 	d.Verdict.Require(check.Membership, status.Incarnation != 0 && int(status.Node) == guest.ID, "the new node has %v", status)
 	d.linger()
 	if d.mend() {

@@ -176,6 +176,7 @@ func (d *Director) slowLinks() {
 		check.Done(d.Verdict, check.LargeWrites, err)
 		return
 	}
+	d.call([]int{home.ID}, "Pin", &pb.PinRequest{Keyspace: p.Keyspace, Partition: []byte(p.Name), Site: &home.Site}, &pb.Location{})
 	defer d.Cluster.Narrow(10, d.Cluster.Zones[zone]...)()
 	flooded := d.Load.Floods.Begin()
 	load.Each([]int{0, 1, 2}, func(int) {
