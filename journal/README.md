@@ -194,6 +194,8 @@ Backups, restores, imports and lost zones.
 - [A backup dropped a provisional deadline](provisional-deadline-in-backup.md): the restored key never expired.
 - [Exports and imports failed on matches](matches-in-exports.md): one had ended, and the other could not be created.
 - [A drain drew a registry out of its zone](registry-drawn-away.md): which could then issue no name when cut off.
+- [A lost zone's registry came back wrong both ways](registry-after-a-lost-zone.md): it is now rebuilt from the survivors.
+- [Nothing restored a partition that had lost two disks](two-disks-of-three.md): `lost` now does, on an operator's word.
 
 ## Bugs: hangs
 

@@ -29,15 +29,28 @@ pub fn is_registry(partition: &[u8]) -> bool {
 
 /// For an issued name, which is `PREFIX~ZONE~LIFETIME~ID`, the name of the registry that lists it.
 pub fn registry_of(partition: &[u8]) -> Option<Vec<u8>> {
+    Some([b"~issued~", parse_issued(partition)?.0.as_bytes()].concat())
+}
+
+/// For an issued name, when its lifetime is over, in milliseconds since 1970.
+pub fn ends_at_ms(partition: &[u8]) -> Option<u64> {
+    Some(parse_issued(partition)?.1)
+}
+
+/// Its birth zone and its end.
+fn parse_issued(partition: &[u8]) -> Option<(&str, u64)> {
     let mut parts = partition.rsplitn(4, |byte| *byte == b'~');
     let (id, lifetime, zone, _prefix) =
         (parts.next()?, parts.next()?, parts.next()?, parts.next()?);
-    let is_issued = id.len() == 32
-        && id.iter().all(|digit| matches!(digit, b'0'..=b'9' | b'a'..=b'f'))
-        && lifetime.iter().all(u8::is_ascii_digit)
-        && str::from_utf8(lifetime).is_ok_and(|it| it.parse::<u64>().is_ok())
-        && str::from_utf8(zone).is_ok();
-    is_issued.then(|| [b"~issued~", zone].concat())
+    let number = |digits: &[u8], radix| {
+        let is_plain = digits.iter().all(|digit| matches!(digit, b'0'..=b'9' | b'a'..=b'f'));
+        u128::from_str_radix(str::from_utf8(digits).ok().filter(|_| is_plain)?, radix).ok()
+    };
+    let issued_ms = (number(id, 16).filter(|_| id.len() == 32)? >> 80) as u64;
+    Some((
+        str::from_utf8(zone).ok()?,
+        issued_ms.saturating_add(number(lifetime, 10)?.try_into().ok()?),
+    ))
 }
 
 /// The metadata key that names the client's site.

@@ -61,7 +61,9 @@ pub struct Admin {
 pub(crate) struct Listing {
     pub(crate) entries: Vec<Entry>,
     pub(crate) open_fences: Vec<String>,
-    registries: Vec<Entry>,
+    pub(crate) fenced_zones: Vec<String>,
+    pub(crate) agreed_ms: Option<u64>,
+    pub(crate) registries: Vec<Entry>,
     /// The registries that could not be read.
     pub(crate) unread: Vec<Bytes>,
 }
@@ -217,7 +219,10 @@ impl Admin {
         Ok(listing)
     }
 
-    async fn list_pages(&self, mut request: ListPartitionsRequest) -> Result<Listing, Error> {
+    pub(crate) async fn list_pages(
+        &self,
+        mut request: ListPartitionsRequest,
+    ) -> Result<Listing, Error> {
         let (mut listing, mut next) = (Listing::default(), Some(Bytes::new()));
         while let Some(page_token) = next {
             request.page_token = page_token;
@@ -225,6 +230,7 @@ impl Admin {
             listing.entries.extend(page.entries);
             listing.registries.extend(page.registries);
             (listing.open_fences, next) = (page.open_fences, page.next_page_token);
+            (listing.fenced_zones, listing.agreed_ms) = (page.fenced_zones, page.agreed_ms);
         }
         Ok(listing)
     }

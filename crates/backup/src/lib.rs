@@ -1,33 +1,39 @@
 //! Backups, restores, and the recovery from a lost zone. It knows only the public API.
 //!
 //! `take` reads a keyspace into a [`Place`], in the files that `format` describes. `restore` loads
-//! them again, and `lost` does so for the partitions that `survey` finds to have gone with a zone,
-//! once `salvage` has saved what is left of them elsewhere.
+//! them again, and `lost` does so for the partitions that `survey` finds to have gone with a zone
+//! or its disks, by the `evidence` of the nodes, once `salvage` has saved what is left of them. `saved`
+//! says what the backups have of each, and `registry` how a lost registry is rebuilt.
 //! `schedule` keeps a series of backups, `lines` exports JSON lines, and `import` loads them.
 //! Nodes keep no state for any of this, so every command can be stopped and run again.
 
 mod admin;
+mod evidence;
 mod format;
 mod import;
 mod lines;
 mod lost;
 mod place;
+mod registry;
 mod restore;
 mod salvage;
+mod saved;
 mod schedule;
 mod survey;
 mod take;
 mod transfers;
 
 pub use admin::{Admin, Pace};
+pub use evidence::{Cause, Remnant};
 pub use format::{Backup, Manifest};
 pub use import::import;
 pub use lines::{Copied, check_lines, export};
-pub use lost::{Recovery, Replacement, Saved, replace, saved};
+pub use lost::{Recovery, Replacement, replace};
 pub use place::Place;
 pub use restore::{Restored, Target, restore};
 pub use salvage::salvage;
+pub use saved::{Holdings, Saved};
 pub use schedule::Series;
-pub use survey::{Loss, Remnant, Survey, survey};
+pub use survey::{Loss, Survey, survey};
 pub use take::take;
 pub use transfers::StrayTransfers;

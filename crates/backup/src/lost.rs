@@ -1,193 +1,114 @@
-//! Replaces the partitions that went with a zone: fence the zone, write them off, restore them.
+//! Replaces lost partitions: write them off, rebuild the registries among them, restore the rest.
 //!
-//! The fence comes first and is settled last, so that a zone which returns in the middle cannot
-//! find a partition still in the directory, and go on serving it after it has been written off.
+//! If their zone is gone, a fence comes first and is settled after the last write-off, so that a zone
+//! which returns in the middle cannot find a partition still in the directory, and go on serving it.
+//! If only their disks are gone there is no fence. In either case, every node that answers drops what
+//! it has of them before anything is restored, so that the old members can elect nobody later.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
+use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use bytes::Bytes;
+use edgeward_client::api::list_partitions_response::Entry;
 use edgeward_client::api::restore_partition_request::Replaces;
-use edgeward_client::api::{FenceZoneRequest, WriteOffPartitionRequest, is_registry};
+use edgeward_client::api::{FenceZoneRequest, WriteOffPartitionRequest, is_registry, registry_of};
 use futures_util::{StreamExt, TryStreamExt, stream};
+use tokio::time::{Instant, sleep};
 
-use crate::format::Image;
+use crate::evidence::Inquiry;
+use crate::format::{Expiry, Image};
 use crate::restore::{Loader, hash, usable_sites};
-use crate::survey::{judge, tolerance};
-use crate::{Admin, Backup, Loss, Manifest, Remnant, Survey};
+use crate::survey::{judge, list};
+use crate::{Admin, Cause, Holdings, Remnant, Saved, Survey, registry};
 
-/// What is to be replaced, and with what.
+const RESUME: &str = "Run the same command again to resume";
+
+/// What lost partitions are to be replaced with.
 pub struct Recovery<'a> {
-    /// It must not survive the loss of a zone by itself.
-    pub keyspace: &'a str,
-    /// The zone that is gone.
-    pub zone: &'a str,
-    /// Of the keyspace. Each partition comes from the one that has its highest version.
-    pub backups: &'a [Backup],
-    /// Whether a partition that they all lack starts again empty. Otherwise nothing is done.
+    /// Each partition comes from the backup that has its highest version.
+    pub holdings: &'a Holdings<'a>,
+    /// Whether a chosen name that the backups lack starts again empty. Otherwise nothing is done.
     pub empty_if_missing: bool,
-    /// Where the partitions go. If empty, to the nearest zone that the keyspace allows.
+    /// Where the partitions go. If empty, where they were if their zone answers, and otherwise to the
+    /// nearest zone that the keyspace allows.
     pub sites: Vec<String>,
 }
 
-/// One partition that was replaced.
+/// One partition that was given up.
 #[derive(Debug)]
 pub struct Replacement {
     /// Its name.
     pub partition: Bytes,
-    /// What it was restored to. `None` if it starts again empty.
+    /// What it was restored to. With `None` it starts again empty, or has finished if its name was issued.
     pub saved: Option<Saved>,
 }
 
-/// The best that some backups have of one partition.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Saved {
-    /// Later versions are lost.
-    pub version: u64,
-    /// It has every write that was acknowledged before this, if any such time is known.
-    pub complete_ms: Option<u64>,
-    backup: usize,
-}
-
-/// Verifies the backup, and only then gives up what `survey` found lost and restores it.
+/// Gives up what `survey` found lost, and restores it. It changes nothing if the backups will not do.
 pub async fn replace(
     admin: &Admin,
     recovery: &Recovery<'_>,
-    survey: Survey,
+    mut survey: Survey,
 ) -> Result<Vec<Replacement>> {
-    let mut replaced = replace_listed(admin, recovery, survey).await?;
-    // The names that the zone issued can be listed only now that its registry is back.
-    if replaced.iter().any(|it| is_registry(&it.partition)) {
-        let rest = crate::survey(admin, recovery.keyspace, recovery.zone).await?;
-        if !rest.lost.is_empty() {
-            replaced.extend(replace_listed(admin, recovery, rest).await?);
-        }
-    }
-    Ok(replaced)
-}
-
-async fn replace_listed(
-    admin: &Admin,
-    recovery: &Recovery<'_>,
-    survey: Survey,
-) -> Result<Vec<Replacement>> {
-    let Survey { answering, lost, awaiting, replaced, issued, is_fence_open, .. } = survey;
+    let has_work =
+        !(survey.lost.is_empty() && survey.over.is_empty() && survey.awaiting.is_empty());
     // A zone that answers is not given up. But a run that was begun before it came back is
     // finished, and one that had finished is repeated, since it may never have said what it did.
-    let alive = answering.first().filter(|_| !is_fence_open);
-    if let Some(node) = alive.filter(|_| awaiting.is_empty() && replaced.is_empty()) {
-        return Err(not_gone(*node, recovery.zone, &replaced));
+    let is_repeat =
+        survey.cause() == Cause::Disks && survey.lost.is_empty() && survey.over.is_empty();
+    if is_repeat && !has_work && survey.replaced.is_empty() && survey.abandoned.is_empty() {
+        return Err(not_gone(&survey));
     }
-    let names = lost.iter().map(|loss| &loss.partition).chain(&awaiting);
-    let saved = recovery.check(admin, &names.cloned().collect(), &issued).await?;
-    check_salvaged(&lost, &saved)?;
-    let (sites, total) = (recovery.sites(admin).await?, (lost.len() + awaiting.len()) as u64);
-    let mut loader = Loader::new(admin, recovery.keyspace, Replaces::Unfinished, sites, total)?;
-    let sources = recovery.backups.iter().map(|backup| backup.manifest.name.as_str());
+    recovery.check(&survey)?;
+    let (keyspace, sites) = (survey.keyspace().to_owned(), recovery.sites(admin, &survey).await?);
+    let total = (survey.lost.len() + survey.awaiting.len()) as u64;
+    let mut loader = Loader::new(admin, &keyspace, Replaces::Unfinished, sites, total)?;
+    let sources = recovery.holdings.backups.iter().map(|backup| backup.manifest.name.as_str());
     loader.mark = hash(sources.collect::<String>().as_bytes());
 
-    let mut names: BTreeSet<_> = awaiting.into_iter().collect();
-    if !lost.is_empty() {
-        names.extend(recovery.write_off(admin, lost, &saved).await?);
-    } else if is_fence_open {
-        recovery.fence(admin, true).await?;
-    }
-    for (at, backup) in recovery.backups.iter().enumerate().filter(|_| !names.is_empty()) {
-        let is_best =
-            |image: &Image| names.contains(&image.name) && saved[&image.name].backup == at;
-        for number in 0..backup.manifest.segments.len() {
-            loader.load_all(backup.segment(number).await?.into_iter().filter(is_best)).await?;
-        }
-    }
-    // An issued name never starts again empty. It refuses until its lifetime is over.
-    names.retain(|name| saved.contains_key(name) || !issued.contains(name));
-    let lacking = names.iter().filter(|name| !saved.contains_key(*name));
-    loader.load_all(lacking.map(|name| Image { name: name.clone(), ..Image::default() })).await?;
-    if let Some(node) = alive.filter(|_| !loader.has_found_its_own())
-        && !loader.has_loaded_any(&replaced).await?
+    let is_fenced = survey.is_fence_open || survey.cause() == Cause::Zone && has_work;
+    let mut names = recovery.give_up(admin, &mut survey, &loader, is_fenced).await?;
+    let has_rebuilt = names.iter().any(|name| is_registry(name));
+    recovery.load(&loader, &survey, &names).await?;
+    let marked: Vec<_> =
+        survey.replaced.iter().filter(|name| !is_registry(name)).cloned().collect();
+    if is_repeat
+        && !has_rebuilt
+        && !marked.is_empty()
+        && !loader.has_found_its_own()
+        && !loader.has_loaded_any(&marked).await?
     {
-        return Err(not_gone(*node, recovery.zone, &replaced));
+        return Err(not_gone(&survey));
     }
     loader.finish().occupied.iter().for_each(|name| _ = names.remove(name));
-    let replacement = |partition| Replacement { saved: saved.get(&partition).copied(), partition };
+    let replacement = |partition: Bytes| {
+        let saved =
+            recovery.holdings.get(&partition).filter(|_| !recovery.holdings.abandons(&partition));
+        Replacement { partition, saved }
+    };
     Ok(names.into_iter().map(replacement).collect())
 }
 
 /// It names what was given up before, lest it read as if nothing ever had been.
-fn not_gone(node: u32, zone: &str, replaced: &[Bytes]) -> anyhow::Error {
-    let earlier = replaced.first().map(|first| {
-        let (count, first) = (replaced.len(), first.escape_ascii());
+fn not_gone(survey: &Survey) -> anyhow::Error {
+    let earlier = survey.replaced.first().map(|first| {
+        let (count, first) = (survey.replaced.len(), first.escape_ascii());
         format!(
             ". An earlier recovery gave up {count} partitions, such as {first}, but they were last \
              restored from other backups than these, so this is no repeat of it"
         )
     });
-    let earlier = earlier.unwrap_or_default();
-    anyhow!("n{node} of zone {zone} answers, so the zone is not gone. Nothing was changed{earlier}")
-}
-
-/// Verifies the backups, and says what they have of these partitions of the keyspace.
-pub async fn saved(
-    admin: &Admin,
-    keyspace: &str,
-    backups: &[Backup],
-    names: &BTreeSet<Bytes>,
-) -> Result<BTreeMap<Bytes, Saved>> {
-    let cluster = &admin.client.topology().cluster;
-    for Backup { manifest, place } in backups {
-        let Manifest { cluster: its_cluster, keyspace: its_keyspace, .. } = manifest;
-        ensure!(
-            its_cluster == cluster && its_keyspace == keyspace,
-            "{place} is a backup of keyspace {its_keyspace} in cluster {its_cluster}, and not of \
-             {keyspace} in {cluster}"
-        );
-        if let Some(its_id) = &manifest.cluster_id {
-            let id = admin.cluster_id(keyspace).await.context("cannot identify the cluster")?;
-            ensure!(
-                id == *its_id,
-                "{place} is a backup of another cluster that is named {cluster}"
-            );
-        }
-    }
-    let mut all = BTreeMap::<Bytes, Saved>::new();
-    for (at, backup) in backups.iter().enumerate() {
-        let note = |image: &Image| {
-            let Some(name) = names.get(&image.name) else { return };
-            let read_ms = Some(image.read_at_ms).filter(|ms| *ms > 0);
-            let this = Saved { version: image.version, complete_ms: read_ms, backup: at };
-            let best = all.entry(name.clone()).or_insert(this);
-            // A later version has all that an earlier one had, so it is complete for as long.
-            *best = Saved { complete_ms: best.complete_ms.max(read_ms), ..this.max(*best) };
-        };
-        backup.verify_each(note).await?;
-    }
-    Ok(all)
-}
-
-/// Writing a partition off deletes its remnants, so none may be the best there is.
-fn check_salvaged(lost: &[Loss], saved: &BTreeMap<Bytes, Saved>) -> Result<()> {
-    for Loss { partition, remnant, .. } in lost {
-        let version = saved.get(partition).map_or(0, |saved| saved.version);
-        if let Some(Remnant { node, .. }) = remnant.filter(|it| it.version > version) {
-            bail!(
-                "n{node} has a newer copy of {} than any backup. Save it with `edgeward lost \
-                 salvage`, and give that backup too, with another --from",
-                partition.escape_ascii()
-            );
-        }
-    }
-    Ok(())
+    anyhow!("{}. Nothing was changed{}", survey.why_nothing_is_lost(), earlier.unwrap_or_default())
 }
 
 impl Recovery<'_> {
-    async fn check(
-        &self,
-        admin: &Admin,
-        names: &BTreeSet<Bytes>,
-        issued: &BTreeSet<Bytes>,
-    ) -> Result<BTreeMap<Bytes, Saved>> {
-        let saved = saved(admin, self.keyspace, self.backups, names).await?;
-        let mut lacking = names.difference(issued).filter(|name| !saved.contains_key(*name));
+    fn check(&self, survey: &Survey) -> Result<()> {
+        self.check_salvaged(survey.lost.iter().map(|loss| (&loss.partition, loss.remnant)))?;
+        // A lost match that no backup has can only finish. But one that awaits a restore was in some backup.
+        let lost =
+            survey.lost.iter().map(|it| &it.partition).filter(|it| registry_of(it).is_none());
+        let mut lacking =
+            lost.chain(&survey.awaiting).filter(|name| self.holdings.get(name).is_none());
         if let Some(first) = lacking.next().filter(|_| !self.empty_if_missing) {
             let (first, count) = (first.escape_ascii(), lacking.count() + 1);
             bail!(
@@ -195,80 +116,219 @@ impl Recovery<'_> {
                  use a newer backup, or --empty-if-missing to start them again with no keys"
             );
         }
-        Ok(saved)
+        Ok(())
     }
 
-    async fn sites(&self, admin: &Admin) -> Result<Vec<String>> {
-        let topology = admin.client.topology();
-        let gone = topology.zones.iter().find(|zone| zone.name == self.zone);
+    /// Writing a partition off deletes its remnants, so none may be the best there is.
+    fn check_salvaged<'b>(
+        &self,
+        lost: impl Iterator<Item = (&'b Bytes, Option<Remnant>)>,
+    ) -> Result<()> {
+        for (partition, remnant) in lost.filter(|(name, _)| !is_registry(name)) {
+            let version = self.holdings.get(partition).map_or(0, |saved| saved.version);
+            if let Some(Remnant { node, .. }) = remnant.filter(|it| it.version > version) {
+                bail!(
+                    "n{node} has a newer copy of {} than any backup. Save it with `edgeward lost \
+                     salvage`, and give that backup too, with another --from",
+                    partition.escape_ascii()
+                );
+            }
+        }
+        Ok(())
+    }
+
+    async fn sites(&self, admin: &Admin, survey: &Survey) -> Result<Vec<String>> {
+        let (topology, zone) = (admin.client.topology(), survey.zone());
+        let was_given_up =
+            survey.lost.is_empty() && survey.inquiry.fenced_zones.iter().any(|it| it == zone);
+        if survey.cause() == Cause::Disks && !was_given_up {
+            return Ok(self.sites.clone());
+        }
+        let gone = topology.zones.iter().find(|it| it.name == zone);
         let gone = gone.context("the zone has left the topology")?;
         if !self.sites.is_empty() {
             let is_gone = gone.sites.iter().any(|site| self.sites.contains(&site.name));
             ensure!(!is_gone, "the partitions cannot be restored in the zone that is gone");
             return Ok(self.sites.clone());
         }
-        let allowed = admin.keyspace(self.keyspace).await?.unwrap_or_default().zones;
+        let allowed = admin.keyspace(survey.keyspace()).await?.unwrap_or_default().zones;
         let mut zones: Vec<_> = topology.zones.iter().zip(&gone.round_trips_ms).collect();
-        zones.retain(|(it, _)| it.name != self.zone);
+        zones.retain(|(it, _)| it.name != zone);
         zones.retain(|(it, _)| allowed.is_empty() || allowed.contains(&it.name));
         zones.sort_by_key(|(_, round_trip_ms)| **round_trip_ms);
         let mut sites = zones.into_iter().map(|(zone, _)| usable_sites([zone]));
         sites.find(|sites| !sites.is_empty()).context("no other zone can hold the keyspace")
     }
 
-    /// Returns the names of those that were written off.
+    /// Ends every lost generation. Returns their names, with those that earlier runs left unrestored.
+    async fn give_up(
+        &self,
+        admin: &Admin,
+        survey: &mut Survey,
+        loader: &Loader<'_>,
+        is_fenced: bool,
+    ) -> Result<BTreeSet<Bytes>> {
+        let needs_fence = !(survey.lost.is_empty() && survey.over.is_empty())
+            || survey.awaiting.iter().any(|name| is_registry(name));
+        if is_fenced && needs_fence {
+            survey.inquiry.catalog_version = fence(admin, &survey.inquiry, false).await?;
+        }
+        let inquiry = &survey.inquiry;
+        let lost = survey.lost.iter().filter_map(|loss| loss.entry.clone());
+        let ended =
+            self.write_off(admin, survey, lost.chain(survey.over.clone()).collect()).await?;
+        announce_end(admin, inquiry, [&ended[..], &survey.ended].concat()).await?;
+        let mut names: Vec<_> = ended.into_iter().map(|(name, _)| name).collect();
+        names.retain(|name| !registry::is_over(name, survey.agreed_ms));
+        names.extend_from_slice(&survey.awaiting);
+        let registries: Vec<_> = names.iter().filter(|name| is_registry(name)).cloned().collect();
+        for name in registries {
+            // Planned again, now that nothing more can move out of the zone, or be born.
+            let plan =
+                registry::plan(admin, inquiry, &name, self.holdings, survey.agreed_ms).await?;
+            self.check_salvaged(plan.lost.iter().map(|(name, remnant)| (name, *remnant)))?;
+            let registry = Image { name, zone: inquiry.zone.clone(), ..Image::default() };
+            let rebuilt = loader.rebuild(&registry, &plan.entries).await;
+            rebuilt.map_err(|error| {
+                anyhow!("cannot rebuild {}: {error}. {RESUME}", registry.name.escape_ascii())
+            })?;
+            let lost = plan.entries.into_iter().filter(|entry| entry.encoded_floor.is_empty());
+            announce_end(admin, inquiry, lost.map(|it| (it.partition, it.generation)).collect())
+                .await?;
+            names.extend(plan.lost.into_iter().map(|(name, _)| name));
+        }
+        if survey.is_fence_open || is_fenced && needs_fence {
+            fence(admin, inquiry, true).await?;
+        }
+        Ok(names.into_iter().collect())
+    }
+
+    /// Returns those that were written off, each with its generation.
     async fn write_off(
         &self,
         admin: &Admin,
-        lost: Vec<Loss>,
-        saved: &BTreeMap<Bytes, Saved>,
-    ) -> Result<Vec<Bytes>> {
-        let catalog_version = self.fence(admin, false).await?;
-        let f_d = tolerance(admin, self.keyspace).await?;
-        let mut entries: Vec<_> = lost.into_iter().map(|loss| loss.entry).collect();
-        let mut written_off = Vec::new();
-        // Only an entry that changes keeps this going, and a zone that is gone sends few more.
+        survey: &Survey,
+        mut entries: Vec<Entry>,
+    ) -> Result<Vec<(Bytes, u32)>> {
+        let (inquiry, mut written_off) = (&survey.inquiry, Vec::new());
+        let is_over = |name: &Bytes| registry::is_over(name, survey.agreed_ms);
+        // Only an entry that changes keeps this going, and a partition that is lost sends few more.
         while !entries.is_empty() {
             // Judged again, now that nothing more can move out of the zone.
-            let lost =
-                judge(admin, self.keyspace, self.zone, entries, (f_d, catalog_version)).await?;
-            check_salvaged(&lost, saved)?;
-            let calls = stream::iter(lost).map(|loss| self.write_off_one(admin, loss));
-            let results: Vec<_> = calls.buffered(admin.pace.parallel).try_collect().await?;
+            let lost = judge(admin, inquiry, entries).await?;
+            let remnants = lost.iter().map(|loss| (&loss.partition, loss.remnant));
+            self.check_salvaged(remnants.filter(|(name, _)| !is_over(name)))?;
+            let calls = lost.into_iter().filter_map(|loss| loss.entry).map(|entry| {
+                let abandoned =
+                    is_over(&entry.partition) || self.holdings.abandons(&entry.partition);
+                write_off_one(admin, inquiry, entry, abandoned)
+            });
+            let results: Vec<_> =
+                stream::iter(calls).buffered(admin.pace.parallel).try_collect().await?;
             let mut changed = BTreeSet::new();
-            for (name, is_done) in results {
-                if is_done { written_off.push(name) } else { changed.extend([name]) }
+            for (name, ended) in results {
+                match ended {
+                    Some(generation) => written_off.push((name, generation)),
+                    None => changed.extend([name]),
+                }
             }
             entries = Vec::new();
-            if !changed.is_empty() {
-                entries = admin.list(self.keyspace).await?.entries;
-                entries.retain(|entry| changed.contains(&entry.partition));
+            for home in
+                BTreeSet::from_iter(changed.iter().map(|it| registry_of(it).unwrap_or_default()))
+            {
+                let listing = list(admin, &inquiry.keyspace, home.into()).await?;
+                entries.extend(listing.entries.into_iter().chain(listing.registries));
             }
+            entries.retain(|entry| changed.contains(&entry.partition));
         }
-        self.fence(admin, true).await?;
         Ok(written_off)
     }
 
-    /// It is not done if the directory's entry has changed since the partition was judged.
-    async fn write_off_one(&self, admin: &Admin, loss: Loss) -> Result<(Bytes, bool)> {
-        let (keyspace, zone) = (self.keyspace.into(), self.zone.into());
-        let (partition, entry_version) = (loss.partition, loss.entry.entry_version);
-        let request = WriteOffPartitionRequest { keyspace, partition, zone, entry_version };
-        let call = admin.change_if(
-            async |mut it| it.write_off_partition(request.clone()).await,
-            |it| it.written_off,
-        );
-        let response = call.await.map_err(|error| {
-            let name = request.partition.escape_ascii();
-            anyhow!("cannot write off {name}: {error}. Run the same command again to resume")
-        })?;
-        Ok((request.partition, response.written_off))
+    /// Restores all of `names` but the registries, and the issued names that have just finished.
+    async fn load(
+        &self,
+        loader: &Loader<'_>,
+        survey: &Survey,
+        names: &BTreeSet<Bytes>,
+    ) -> Result<()> {
+        let holdings = self.holdings;
+        let names = names.iter().filter(|name| !is_registry(name));
+        let (lacking, held): (BTreeSet<_>, BTreeSet<_>) =
+            names.partition(|name| holdings.get(name).is_none() || holdings.abandons(name));
+        for (at, backup) in holdings.backups.iter().enumerate().filter(|_| !held.is_empty()) {
+            let is_best = |image: &Image| {
+                held.contains(&image.name) && holdings.partitions[&image.name].backup == at
+            };
+            for number in 0..backup.manifest.segments.len() {
+                loader.load_all(backup.segment(number).await?.into_iter().filter(is_best)).await?;
+            }
+        }
+        let blank = |name: &Bytes| {
+            // An earlier run left this match to a backup that is not given now, so it ends at once.
+            let expiry = Expiry::new(holdings.abandons(name).then_some(1), None);
+            Image { name: name.clone(), zone: survey.zone().into(), expiry, ..Image::default() }
+        };
+        let is_wanted =
+            |name: &&Bytes| !holdings.abandons(name) || survey.awaiting.binary_search(name).is_ok();
+        loader.load_all(lacking.into_iter().filter(is_wanted).map(blank)).await
     }
+}
 
-    async fn fence(&self, admin: &Admin, settled: bool) -> Result<u64> {
-        let (keyspace, zone) = (self.keyspace.into(), self.zone.into());
-        let request = FenceZoneRequest { keyspace, zone, settled };
-        let fenced = admin.change(async |mut it| it.fence_zone(request.clone()).await).await;
-        Ok(fenced.map_err(|error| anyhow!("cannot fence the zone: {error}"))?.catalog_version)
+/// Returns the generation that it ended: none if the directory's entry has changed since the partition was judged.
+async fn write_off_one(
+    admin: &Admin,
+    inquiry: &Inquiry,
+    entry: Entry,
+    abandoned: bool,
+) -> Result<(Bytes, Option<u32>)> {
+    let request = WriteOffPartitionRequest {
+        keyspace: inquiry.keyspace.clone(),
+        partition: entry.partition,
+        zone: inquiry.zone.clone(),
+        entry_version: entry.entry_version,
+        disks_gone: inquiry.cause == Cause::Disks,
+        abandoned,
+    };
+    let call = admin.change_if(
+        async |mut it| it.write_off_partition(request.clone()).await,
+        |it| it.written_off,
+    );
+    let name = request.partition.escape_ascii();
+    let response =
+        call.await.map_err(|error| anyhow!("cannot write off {name}: {error}. {RESUME}"))?;
+    Ok((
+        request.partition,
+        response.written_off.then(|| entry.floor.unwrap_or_default().generation),
+    ))
+}
+
+/// Waits until no node that answers takes part in these generations, which have been written off.
+async fn announce_end(
+    admin: &Admin,
+    inquiry: &Inquiry,
+    mut ended: Vec<(Bytes, u32)>,
+) -> Result<()> {
+    let mut deadline = None;
+    while !ended.is_empty() {
+        let names: Vec<_> = ended.iter().map(|(name, _)| name.clone()).collect();
+        let findings = inquiry.inspect(admin, &names, true).await;
+        ended.retain(|(name, last)| {
+            findings.partitions.get(name).is_some_and(|it| it.held.range(..=last).next().is_some())
+        });
+        if let Some((name, _)) = ended.first() {
+            let name = name.escape_ascii();
+            // It runs from the first answers, for which a silent node may have made it wait.
+            let deadline = *deadline.get_or_insert(Instant::now() + admin.client.timeout());
+            ensure!(Instant::now() < deadline, "a node has yet to drop the old {name}. {RESUME}");
+            sleep(Duration::from_millis(200)).await;
+        }
     }
+    Ok(())
+}
+
+async fn fence(admin: &Admin, inquiry: &Inquiry, settled: bool) -> Result<u64> {
+    let (keyspace, zone) = (inquiry.keyspace.clone(), inquiry.zone.clone());
+    let request = FenceZoneRequest { keyspace, zone, settled };
+    let fenced = admin.change(async |mut it| it.fence_zone(request.clone()).await).await;
+    Ok(fenced.map_err(|error| anyhow!("cannot fence the zone: {error}"))?.catalog_version)
 }

@@ -12,7 +12,7 @@ use edgeward_client::api::restore_partition_request::Replaces;
 use edgeward_client::api::restore_partition_response::Outcome;
 use edgeward_client::api::topology::{Site, Zone};
 use edgeward_client::api::{
-    Item, Keyspace, PartitionSummary, RestorePartitionRequest, TimeRange, is_registry,
+    Item, Keyspace, PartitionSummary, RebuiltEntry, RestorePartitionRequest, TimeRange, is_registry,
 };
 use edgeward_client::{Error, Reason};
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -25,6 +25,9 @@ use crate::{Admin, Backup, StrayTransfers, transfers};
 pub(crate) const PART_BYTES: usize = 256 << 10;
 /// What a key counts toward that, besides its bytes and its value's.
 const KEY_OVERHEAD_BYTES: usize = 32;
+
+/// An entry takes a few hundred bytes.
+const ENTRIES_PER_PART: usize = 500;
 
 /// Where and how a backup is restored.
 pub struct Target {
@@ -71,7 +74,7 @@ pub async fn restore(admin: &Admin, backup: &Backup, target: &Target) -> Result<
                 transfers::note(&mut stray_transfers, &target.keyspace, (key, held));
             }
         }
-        total += u64::from(is_wanted(&image.name));
+        total += u64::from(is_wanted(&image.name) && !image.is_deleted);
         absent.remove(&image.name);
     };
     backup.verify_each(visit).await?;
@@ -92,7 +95,11 @@ pub async fn restore(admin: &Admin, backup: &Backup, target: &Target) -> Result<
     }
     for number in 0..backup.manifest.segments.len() {
         let images = backup.segment(number).await?;
-        loader.load_all(images.into_iter().filter(|image| is_wanted(&image.name))).await?;
+        loader
+            .load_all(
+                images.into_iter().filter(|image| is_wanted(&image.name) && !image.is_deleted),
+            )
+            .await?;
     }
     Ok(Restored { stray_transfers, ..loader.finish() })
 }
@@ -146,6 +153,20 @@ impl<'a> Loader<'a> {
         };
         let images = stream::iter(images).map(Ok);
         images.try_for_each_concurrent(self.admin.pace.parallel, &load).await
+    }
+
+    /// Loads a registry that has been written off. Two runs may find different entries, so each has a
+    /// mark of its own, and begins afresh.
+    pub(crate) async fn rebuild(&self, registry: &Image, entries: &[RebuiltEntry]) -> Result<()> {
+        let first = RestorePartitionRequest { mark: rand::random(), ..self.first_part(registry) };
+        for (number, entries) in (0..).zip(entries.chunks(ENTRIES_PER_PART).chain([&[][..]])) {
+            let (last, entries) = (entries.is_empty(), entries.to_vec());
+            let part = RestorePartitionRequest { number, last, entries, ..first.clone() };
+            let is_ours = matches!(self.send(&part).await?, Outcome::Loaded | Outcome::Done);
+            ensure!(is_ours, "another run has done so, or is doing so");
+        }
+        self.admin.count(&self.done, self.total);
+        Ok(())
     }
 
     /// Whether any image so far has been loaded, by this run or by an earlier one with its mark.

@@ -1,6 +1,6 @@
-//! Saves what surviving nodes have of partitions that were moving when their zone went.
+//! Saves what surviving nodes have of lost partitions: their last disks, or the other ends of their moves.
 //!
-//! Such a copy cannot be elected on, since the lost zone may have committed more. It is often far
+//! Such a copy cannot be elected on, since the lost members may have committed more. It is often far
 //! newer than the last backup, though. It goes into a backup of its own before the partition is
 //! written off, so that it outlives an interrupted recovery.
 
@@ -16,14 +16,14 @@ use crate::{Admin, Backup, Place, Remnant, Survey};
 /// Writes every remnant that `survey` found into a new folder of `root`. Changes nothing else.
 pub async fn salvage(admin: &Admin, survey: &Survey, root: &Place) -> Result<Backup> {
     // An empty backup would read as if there were nothing to save.
-    if let Some(node) = survey.answering.first() {
-        bail!("n{node} of zone {} answers, so the zone is not gone", survey.zone);
+    if !survey.answering.is_empty() && survey.lost.is_empty() {
+        bail!(survey.why_nothing_is_lost());
     }
-    let mut writer = Writer::new(root, describe(admin, &survey.keyspace).await?);
-    writer.manifest.salvaged = Some(survey.zone.clone());
+    let mut writer = Writer::new(root, describe(admin, survey.keyspace()).await?);
+    writer.manifest.salvaged = Some(survey.zone().into());
     for loss in &survey.lost {
         let Some(remnant) = loss.remnant else { continue };
-        let whole = read(admin, &survey.keyspace, &loss.partition, remnant).await;
+        let whole = read(admin, survey.keyspace(), &loss.partition, remnant).await;
         let (name, node) = (loss.partition.escape_ascii(), remnant.node);
         let whole = whole.map_err(|error| anyhow!("cannot read {name} from n{node}: {error}"))?;
         writer.add(&whole).await?;

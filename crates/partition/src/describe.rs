@@ -77,14 +77,26 @@ pub(crate) fn inspect(core: &mut Core, env: &mut Env) -> Option<Box<Inspection>>
     let has_applied = core.log().applied() > Slot(0) && !core.content().is_damaged();
     let version = |state: &State| (state.stage() == Stage::Open).then(|| state.version());
     let copy = if has_applied { core.with_state(env, |it, _| Ok(version(it)))? } else { None };
-    Some(Box::new(Inspection { live_intents, is_leading: core.replica().leader().is_some(), copy }))
+    let members = if is_deleted { Vec::new() } else { oldest_first(core) };
+    Some(Box::new(Inspection {
+        live_intents,
+        is_leading: core.replica().leader().is_some(),
+        copy,
+        members: members.into_iter().map(|(_, it)| it.members().to_vec()).collect(),
+        floor: core.intents().floor().clone(),
+    }))
 }
 
 fn live_intents(core: &Core) -> Vec<IntentView> {
+    oldest_first(core).into_iter().map(|(ballot, it)| intent_view(ballot, it)).collect()
+}
+
+/// The live intents.
+fn oldest_first(core: &Core) -> Vec<(Ballot, &Configuration)> {
     let (floor, above) = (core.intents().floor(), core.intents().standing());
-    let above = above.map(|intent| intent_view(intent.highest, &intent.configuration));
-    let mut all: Vec<_> = above.chain([intent_view(floor.ballot, &floor.configuration)]).collect();
-    all.sort_by_key(|intent| intent.ballot);
+    let above = above.map(|intent| (intent.highest, &intent.configuration));
+    let mut all: Vec<_> = above.chain([(floor.ballot, &floor.configuration)]).collect();
+    all.sort_by_key(|(ballot, _)| *ballot);
     all
 }
 

@@ -16,7 +16,8 @@
 //! nothing. Of several creators of one generation, one succeeds. The first entry that a leader publishes
 //! *confirms* the creation. The directory's log puts that and a cancellation in order, and the later one fails. So
 //! a cancelled generation has no past, whatever has become of its disks. A confirmed generation ends
-//! only after its state is frozen, or when an operator writes it off behind a fence.
+//! only after its state is frozen, or when an operator writes it off: behind a fence, or once the disks
+//! that any leader would need are gone.
 //!
 //! The first generation of a name that the cluster issues has a shorter rule, in [`crate::issued`].
 //!
@@ -99,13 +100,21 @@ impl Entry {
         Self::tombstone(Ballot::origin(0), &Descriptor::new(address))
     }
 
+    /// The entry that a node's record shows to be true, for a directory that has lost its own.
+    pub fn of_record(floor: Floor) -> Self {
+        let first = floor.configuration.members()[0];
+        let has_led = floor.configuration.holds_data(floor.ballot.candidate);
+        let leader = if has_led { floor.ballot.candidate } else { first }.node;
+        Self { floor, leader, created_ms: None }
+    }
+
     pub fn hint(&self) -> Hint {
         let (ballot, configuration) = (self.floor.ballot, self.floor.configuration.clone());
         Hint { ballot, leader: Some(self.leader), configuration, fresh: true }
     }
 
     /// The directory tombstone that follows the generation of `ballot`.
-    fn tombstone(ballot: Ballot, next: &Descriptor<'_>) -> Self {
+    pub fn tombstone(ballot: Ballot, next: &Descriptor<'_>) -> Self {
         let floor = Floor {
             ballot: Ballot::origin(ballot.generation + 1),
             configuration: Configuration::new(vec![vec![Member::founding(NodeId::NOBODY)]]),
@@ -115,7 +124,8 @@ impl Entry {
         Self { floor, leader: NodeId::NOBODY, created_ms: None }
     }
 
-    fn encode(&self) -> Bytes {
+    /// The value that the directory holds.
+    pub fn encode(&self) -> Bytes {
         let bytes = sortable(self.rank());
         postcard::to_extend(self, bytes).expect("writing to memory cannot fail").into()
     }
@@ -146,11 +156,13 @@ impl Update {
             None if IssuedName::parse(address.name()).is_none() => (0, Descriptor::new(address)),
             // A restore of an issued name, which may have had a generation that left no entry.
             None => {
-                (2, Descriptor { version: version_after_loss(now_ms), ..Descriptor::new(address) })
+                let version = version_after_loss(now_ms);
+                (generation_after_loss(now_ms), Descriptor { version, ..Descriptor::new(address) })
             }
         };
         let ballot = Ballot::origin(generation);
-        let descriptor = Descriptor { keep_changes_until_ms, ..before }.encode();
+        let descriptor =
+            Descriptor { keep_changes_until_ms, is_abandoned: false, ..before }.encode();
         let floor = Floor { ballot, configuration, leftovers: [].into(), descriptor };
         let test = if tombstone.is_some() { is_below(ballot) } else { Test::Absent };
         Self::put(Entry { floor, leader, created_ms: Some(now_ms) }, Some(test))
@@ -204,7 +216,7 @@ impl Update {
     }
 
     /// Ends the generation of `ballot` without its consent, unless the entry has changed since it had
-    /// `entry_version`. This is safe only behind a fence, which stops that generation's leaders.
+    /// `entry_version`. This is safe only if a fence stops that generation's leaders, or it can have none.
     pub fn write_off(ballot: Ballot, entry_version: Version, next: &Descriptor<'_>) -> Self {
         let test = Test::Version(Compare::Equal, entry_version);
         Self::put(Entry::tombstone(ballot, next), Some(test))
@@ -246,6 +258,12 @@ impl Update {
 /// versions a second, so none has outrun the count of microseconds, even if it began there.
 pub fn version_after_loss(unix_ms: u64) -> Version {
     Version(unix_ms.saturating_mul(1000))
+}
+
+/// Where generations begin when nobody knows the last that a name had. They are counted in seconds
+/// from then on, and no name has one a second.
+pub fn generation_after_loss(unix_ms: u64) -> u32 {
+    (unix_ms / 1000).clamp(2, 0xf000_0000) as u32
 }
 
 /// Whether the directory's answer to an [`Update`] shows that it has held the update's entry.
@@ -293,6 +311,14 @@ impl Confirmation {
 /// needs no election.
 pub fn is_birth(floor: &Floor) -> bool {
     (floor.ballot.round, floor.ballot.hop) == (1, 0) && is_issued_generation(floor)
+}
+
+/// Whether this floor says no more than a registry that lacks the name: that it has finished.
+pub fn is_spent(floor: &Floor) -> bool {
+    let descriptor = Descriptor::of(floor);
+    is_directory_tombstone(&floor.configuration)
+        && (descriptor.restore_mark, descriptor.lost_with) == (None, None)
+        && descriptor.issued_name().is_some()
 }
 
 /// No leader has the ballot that follows a first floor's, so it is free for use as a rank.

@@ -20,6 +20,8 @@ pub struct Descriptor<'a> {
     pub retention: Retention,
     /// The zone with which the generation before was lost. This one then begins with a restore.
     pub lost_with: Option<&'a str>,
+    /// Whether that was an issued name with nothing to restore, which has therefore finished.
+    pub is_abandoned: bool,
     /// The mark of the last restore that an earlier generation took, which must not be loaded again.
     pub restore_mark: Option<u64>,
     /// If the name was watched while it was absent, the generation keeps its changes from the start,
@@ -38,6 +40,7 @@ impl<'a> Descriptor<'a> {
             version,
             retention,
             lost_with: None,
+            is_abandoned: false,
             restore_mark: None,
             keep_changes_until_ms,
         }

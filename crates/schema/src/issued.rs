@@ -18,6 +18,8 @@
 //! - **Restore.** Only a restore brings a name back. It begins a later generation by the rule in
 //!   [`crate::creation`], and the entry then stays for good. So does that of a name that was restored
 //!   while it was live, as a tombstone.
+//! - **Rebuilding.** A registry that is lost answers nothing until it has been given an entry for every
+//!   name that the other nodes hold or a backup has. The rest were lost with it, and have finished.
 //!
 //! Clocks choose only when these steps are tried. `tests/issued` checks every order of them.
 
@@ -82,18 +84,12 @@ impl<'a> IssuedName<'a> {
         Address::new(address.keyspace().clone(), [REGISTRY, self.zone.as_bytes()].concat().into())
     }
 
-    /// Whether a registry at `version` has been kept up to date with this name.
+    /// Whether a registry at `version` has been kept up to date with this name. If it was rebuilt since
+    /// the name was issued, it may list one that has finished, on the word of a node that missed the end.
     ///
-    /// It has, unless it was lost with its zone after the name was issued. A write-off sets the version
-    /// to the time in microseconds, so the version says how late that can have been.
+    /// A write-off sets the version to the time in microseconds, so the version says how late that was.
     pub fn is_tracked_at(&self, version: Version) -> bool {
         self.id.issued_ms() > version.0 / 1000 + MAX_ID_LEAD_MS
-    }
-
-    /// Whether a registry that lacks the name at `version` shows that it has finished. A name that it
-    /// has lost track of may live on in another zone, and is given up only when its lifetime is over.
-    pub fn has_finished_if_absent(&self, version: Version, now_ms: u64) -> bool {
-        self.is_tracked_at(version) || self.ends_ms() <= now_ms
     }
 }
 
@@ -193,13 +189,11 @@ mod tests {
     }
 
     #[test]
-    fn a_registry_that_was_written_off_cannot_speak_for_older_names() {
+    fn a_registry_that_was_rebuilt_has_not_tracked_older_names() {
         let (lost_ms, now_ms) = (1000 * HOUR, 1001 * HOUR);
-        let (young, replaced) = (Version(5_000_000), Version(lost_ms * 1000 + 5));
+        let (young, rebuilt) = (Version(5_000_000), Version(lost_ms * 1000 + 5));
         let old = name(lost_ms - 1, 2 * HOUR);
-        assert!(old.has_finished_if_absent(young, now_ms));
-        assert!(!old.has_finished_if_absent(replaced, now_ms));
-        assert!(old.has_finished_if_absent(replaced, now_ms + HOUR));
-        assert!(name(now_ms, HOUR).has_finished_if_absent(replaced, now_ms));
+        assert!(old.is_tracked_at(young) && !old.is_tracked_at(rebuilt));
+        assert!(name(now_ms, HOUR).is_tracked_at(rebuilt));
     }
 }

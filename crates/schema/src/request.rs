@@ -4,7 +4,7 @@ use std::num::NonZeroU64;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use edgeward_paxos::{Ballot, PartitionId};
+use edgeward_paxos::{Ballot, Floor, Member, PartitionId};
 use edgeward_prefetch::Step;
 use edgeward_store::{Body, Changes, Export, Found, Read, Rejection, RequestId, Version, Written};
 use edgeward_topology::NodeId;
@@ -112,6 +112,11 @@ pub enum Operation {
     Export { start: Bytes, own_copy: bool },
     /// What the node that is asked knows of the partition. It is never passed on.
     Inspect,
+    /// Like `Inspect`, and the node then asks the directory whether its record is out of date.
+    Inquire,
+    /// The names in the keyspace that the node has records of, from this place in its table on. If the
+    /// address is a registry's, only those that it should list. It is never passed on.
+    Records { start: u32 },
 }
 
 impl Operation {
@@ -154,6 +159,8 @@ pub enum Answer {
     Exported(Box<Exported>),
     /// To `Inspect`. `None` if the node has no record.
     Inspected(Option<Box<Inspection>>),
+    /// To `Records`, with the next `start` if there may be more.
+    Records(Vec<Bytes>, Option<u32>),
 }
 
 /// One page for a backup.
@@ -179,6 +186,10 @@ pub struct Inspection {
     pub is_leading: bool,
     /// The version of the node's copy, if it has one that could be exported.
     pub copy: Option<Version>,
+    /// The members of each of `live_intents`.
+    pub members: Vec<Vec<Member>>,
+    /// Its floor, even if that is a directory tombstone.
+    pub floor: Floor,
 }
 
 /// Where a partition is, as its leader sees it.

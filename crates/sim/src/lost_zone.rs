@@ -4,7 +4,7 @@
 
 use std::collections::BTreeSet;
 
-use edgeward_node::{Address, Answer, Catalog, Failure, Fate, Listing, Operation};
+use edgeward_node::{Address, Answer, Catalog, Failure, Fate, Listing, Operation, WriteOff};
 use edgeward_store::{
     Finding, Obstacle, Read, Rejection, Replaces, Restore, Summary, Version, Write,
 };
@@ -126,7 +126,10 @@ impl Cluster {
     fn write_off(&mut self, partition: usize, listing: &Listing) -> Result<(), Violation> {
         let (home, _) = Listing::place(&listing.address, &self.topology).expect("it has an entry");
         let (zone, now_ms) = (&self.topology.zone(GONE).name, self.unix_ms());
-        let write = listing.write_off(zone, now_ms).decode().expect("it was just encoded");
+        let write = listing
+            .write_off(WriteOff::new(zone, false, now_ms))
+            .decode()
+            .expect("it was just encoded");
         self.ask_system(&home, |cluster| cluster.identify(&write))?;
         if self.listing(partition)?.members.is_empty() {
             self.checks.replaced.versions.insert(partition, Version(now_ms * 1000));

@@ -252,7 +252,7 @@ func (x RestorePartitionRequest_Replaces) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RestorePartitionRequest_Replaces.Descriptor instead.
 func (RestorePartitionRequest_Replaces) EnumDescriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{32, 0}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{33, 0}
 }
 
 // One of these.
@@ -309,7 +309,7 @@ func (x RestorePartitionResponse_Outcome) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RestorePartitionResponse_Outcome.Descriptor instead.
 func (RestorePartitionResponse_Outcome) EnumDescriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{33, 0}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{35, 0}
 }
 
 // Asks for the topology.
@@ -1947,7 +1947,10 @@ type ListPartitionsRequest struct {
 	// Keeps only the partitions whose names begin with this.
 	Prefix []byte `protobuf:"bytes,3,opt,name=prefix,proto3" json:"prefix,omitempty"`
 	// Empty for the names that callers chose. For issued names, one of the response's `registries`.
-	Registry      []byte `protobuf:"bytes,4,opt,name=registry,proto3" json:"registry,omitempty"`
+	Registry []byte `protobuf:"bytes,4,opt,name=registry,proto3" json:"registry,omitempty"`
+	// Also lists the issued names that only a recovery cares about: those whose lifetime is over but
+	// which still have members, and those that were written off with nothing to restore.
+	WithEnded     bool `protobuf:"varint,5,opt,name=with_ended,json=withEnded,proto3" json:"with_ended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2010,6 +2013,13 @@ func (x *ListPartitionsRequest) GetRegistry() []byte {
 	return nil
 }
 
+func (x *ListPartitionsRequest) GetWithEnded() bool {
+	if x != nil {
+		return x.WithEnded
+	}
+	return false
+}
+
 // Some partitions, in order of name. One page usually covers a cluster of up to 12,000 partitions.
 // The directory is split by hash, so the names of several pages interleave and the caller must
 // merge them. A page may be empty and still not be the last.
@@ -2021,7 +2031,11 @@ type ListPartitionsResponse struct {
 	// The zones whose fence for this keyspace is not yet settled.
 	OpenFences []string `protobuf:"bytes,3,rep,name=open_fences,json=openFences,proto3" json:"open_fences,omitempty"`
 	// The partitions that hold the entries of issued names, one for each zone that has issued any.
-	Registries    []*ListPartitionsResponse_Entry `protobuf:"bytes,4,rep,name=registries,proto3" json:"registries,omitempty"`
+	Registries []*ListPartitionsResponse_Entry `protobuf:"bytes,4,rep,name=registries,proto3" json:"registries,omitempty"`
+	// The zones that have ever been fenced, for any keyspace.
+	FencedZones []string `protobuf:"bytes,5,rep,name=fenced_zones,json=fencedZones,proto3" json:"fenced_zones,omitempty"`
+	// The agreed time, if the node has one.
+	AgreedMs      *uint64 `protobuf:"varint,6,opt,name=agreed_ms,json=agreedMs,proto3,oneof" json:"agreed_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2084,6 +2098,81 @@ func (x *ListPartitionsResponse) GetRegistries() []*ListPartitionsResponse_Entry
 	return nil
 }
 
+func (x *ListPartitionsResponse) GetFencedZones() []string {
+	if x != nil {
+		return x.FencedZones
+	}
+	return nil
+}
+
+func (x *ListPartitionsResponse) GetAgreedMs() uint64 {
+	if x != nil && x.AgreedMs != nil {
+		return *x.AgreedMs
+	}
+	return 0
+}
+
+// One disk of one node.
+type Member struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Node          uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
+	Incarnation   uint32                 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Zone          string                 `protobuf:"bytes,3,opt,name=zone,proto3" json:"zone,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Member) Reset() {
+	*x = Member{}
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Member) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Member) ProtoMessage() {}
+
+func (x *Member) ProtoReflect() protoreflect.Message {
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Member.ProtoReflect.Descriptor instead.
+func (*Member) Descriptor() ([]byte, []int) {
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *Member) GetNode() uint32 {
+	if x != nil {
+		return x.Node
+	}
+	return 0
+}
+
+func (x *Member) GetIncarnation() uint32 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *Member) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
+}
+
 // Asks for the cluster's ID.
 type IdentifyClusterRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2095,7 +2184,7 @@ type IdentifyClusterRequest struct {
 
 func (x *IdentifyClusterRequest) Reset() {
 	*x = IdentifyClusterRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[26]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2107,7 +2196,7 @@ func (x *IdentifyClusterRequest) String() string {
 func (*IdentifyClusterRequest) ProtoMessage() {}
 
 func (x *IdentifyClusterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[26]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2120,7 +2209,7 @@ func (x *IdentifyClusterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IdentifyClusterRequest.ProtoReflect.Descriptor instead.
 func (*IdentifyClusterRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{26}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *IdentifyClusterRequest) GetKeyspace() string {
@@ -2141,7 +2230,7 @@ type IdentifyClusterResponse struct {
 
 func (x *IdentifyClusterResponse) Reset() {
 	*x = IdentifyClusterResponse{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[27]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2153,7 +2242,7 @@ func (x *IdentifyClusterResponse) String() string {
 func (*IdentifyClusterResponse) ProtoMessage() {}
 
 func (x *IdentifyClusterResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[27]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2166,7 +2255,7 @@ func (x *IdentifyClusterResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IdentifyClusterResponse.ProtoReflect.Descriptor instead.
 func (*IdentifyClusterResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{27}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *IdentifyClusterResponse) GetId() string {
@@ -2193,7 +2282,7 @@ type PartitionSummary struct {
 
 func (x *PartitionSummary) Reset() {
 	*x = PartitionSummary{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[28]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2205,7 +2294,7 @@ func (x *PartitionSummary) String() string {
 func (*PartitionSummary) ProtoMessage() {}
 
 func (x *PartitionSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[28]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2218,7 +2307,7 @@ func (x *PartitionSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionSummary.ProtoReflect.Descriptor instead.
 func (*PartitionSummary) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{28}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *PartitionSummary) GetVersion() uint64 {
@@ -2260,7 +2349,7 @@ type TimeRange struct {
 
 func (x *TimeRange) Reset() {
 	*x = TimeRange{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[29]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2272,7 +2361,7 @@ func (x *TimeRange) String() string {
 func (*TimeRange) ProtoMessage() {}
 
 func (x *TimeRange) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[29]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2285,7 +2374,7 @@ func (x *TimeRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimeRange.ProtoReflect.Descriptor instead.
 func (*TimeRange) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{29}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *TimeRange) GetStartMs() uint64 {
@@ -2317,7 +2406,7 @@ type ExportPartitionRequest struct {
 
 func (x *ExportPartitionRequest) Reset() {
 	*x = ExportPartitionRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[30]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2329,7 +2418,7 @@ func (x *ExportPartitionRequest) String() string {
 func (*ExportPartitionRequest) ProtoMessage() {}
 
 func (x *ExportPartitionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[30]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2342,7 +2431,7 @@ func (x *ExportPartitionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportPartitionRequest.ProtoReflect.Descriptor instead.
 func (*ExportPartitionRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{30}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ExportPartitionRequest) GetKeyspace() string {
@@ -2398,7 +2487,7 @@ type ExportPartitionResponse struct {
 
 func (x *ExportPartitionResponse) Reset() {
 	*x = ExportPartitionResponse{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[31]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2410,7 +2499,7 @@ func (x *ExportPartitionResponse) String() string {
 func (*ExportPartitionResponse) ProtoMessage() {}
 
 func (x *ExportPartitionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[31]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2423,7 +2512,7 @@ func (x *ExportPartitionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportPartitionResponse.ProtoReflect.Descriptor instead.
 func (*ExportPartitionResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{31}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ExportPartitionResponse) GetSummary() *PartitionSummary {
@@ -2514,13 +2603,15 @@ type RestorePartitionRequest struct {
 	Items []*Item `protobuf:"bytes,9,rep,name=items,proto3" json:"items,omitempty"`
 	// As in `ExportPartitionResponse`.
 	ProvisionalTtlsMs map[uint32]uint64 `protobuf:"bytes,10,rep,name=provisional_ttls_ms,json=provisionalTtlsMs,proto3" json:"provisional_ttls_ms,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// A registry is given these in place of items. Every name that it then lacks has finished.
+	Entries       []*RebuiltEntry `protobuf:"bytes,11,rep,name=entries,proto3" json:"entries,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RestorePartitionRequest) Reset() {
 	*x = RestorePartitionRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[32]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2532,7 +2623,7 @@ func (x *RestorePartitionRequest) String() string {
 func (*RestorePartitionRequest) ProtoMessage() {}
 
 func (x *RestorePartitionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[32]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2545,7 +2636,7 @@ func (x *RestorePartitionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestorePartitionRequest.ProtoReflect.Descriptor instead.
 func (*RestorePartitionRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{32}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *RestorePartitionRequest) GetKeyspace() string {
@@ -2618,6 +2709,93 @@ func (x *RestorePartitionRequest) GetProvisionalTtlsMs() map[uint32]uint64 {
 	return nil
 }
 
+func (x *RestorePartitionRequest) GetEntries() []*RebuiltEntry {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+// What a registry that is being rebuilt is to hold for one name.
+type RebuiltEntry struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Partition []byte                 `protobuf:"bytes,1,opt,name=partition,proto3" json:"partition,omitempty"`
+	// From the record with the highest floor that any node has. If empty, the name is written off.
+	EncodedFloor []byte `protobuf:"bytes,2,opt,name=encoded_floor,json=encodedFloor,proto3" json:"encoded_floor,omitempty"`
+	// For one that is written off: the zone with which it was lost, its highest known generation, and
+	// whether there is nothing to restore.
+	LostWith      string `protobuf:"bytes,3,opt,name=lost_with,json=lostWith,proto3" json:"lost_with,omitempty"`
+	Generation    uint32 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
+	Abandoned     bool   `protobuf:"varint,5,opt,name=abandoned,proto3" json:"abandoned,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RebuiltEntry) Reset() {
+	*x = RebuiltEntry{}
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RebuiltEntry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RebuiltEntry) ProtoMessage() {}
+
+func (x *RebuiltEntry) ProtoReflect() protoreflect.Message {
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RebuiltEntry.ProtoReflect.Descriptor instead.
+func (*RebuiltEntry) Descriptor() ([]byte, []int) {
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *RebuiltEntry) GetPartition() []byte {
+	if x != nil {
+		return x.Partition
+	}
+	return nil
+}
+
+func (x *RebuiltEntry) GetEncodedFloor() []byte {
+	if x != nil {
+		return x.EncodedFloor
+	}
+	return nil
+}
+
+func (x *RebuiltEntry) GetLostWith() string {
+	if x != nil {
+		return x.LostWith
+	}
+	return ""
+}
+
+func (x *RebuiltEntry) GetGeneration() uint32 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *RebuiltEntry) GetAbandoned() bool {
+	if x != nil {
+		return x.Abandoned
+	}
+	return false
+}
+
 // What came of one part.
 type RestorePartitionResponse struct {
 	state         protoimpl.MessageState           `protogen:"open.v1"`
@@ -2628,7 +2806,7 @@ type RestorePartitionResponse struct {
 
 func (x *RestorePartitionResponse) Reset() {
 	*x = RestorePartitionResponse{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[33]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2640,7 +2818,7 @@ func (x *RestorePartitionResponse) String() string {
 func (*RestorePartitionResponse) ProtoMessage() {}
 
 func (x *RestorePartitionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[33]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2653,7 +2831,7 @@ func (x *RestorePartitionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestorePartitionResponse.ProtoReflect.Descriptor instead.
 func (*RestorePartitionResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{33}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *RestorePartitionResponse) GetOutcome() RestorePartitionResponse_Outcome {
@@ -2663,19 +2841,148 @@ func (x *RestorePartitionResponse) GetOutcome() RestorePartitionResponse_Outcome
 	return RestorePartitionResponse_OUTCOME_LOADED
 }
 
+// Asks one node which partitions it knows.
+type ListRecordsRequest struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Keyspace string                 `protobuf:"bytes,1,opt,name=keyspace,proto3" json:"keyspace,omitempty"`
+	// If it is given, only the issued names of this registry are listed.
+	Registry []byte `protobuf:"bytes,2,opt,name=registry,proto3" json:"registry,omitempty"`
+	// Zero for the first page.
+	Start         uint32 `protobuf:"varint,3,opt,name=start,proto3" json:"start,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListRecordsRequest) Reset() {
+	*x = ListRecordsRequest{}
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[36]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListRecordsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListRecordsRequest) ProtoMessage() {}
+
+func (x *ListRecordsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[36]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListRecordsRequest.ProtoReflect.Descriptor instead.
+func (*ListRecordsRequest) Descriptor() ([]byte, []int) {
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{36}
+}
+
+func (x *ListRecordsRequest) GetKeyspace() string {
+	if x != nil {
+		return x.Keyspace
+	}
+	return ""
+}
+
+func (x *ListRecordsRequest) GetRegistry() []byte {
+	if x != nil {
+		return x.Registry
+	}
+	return nil
+}
+
+func (x *ListRecordsRequest) GetStart() uint32 {
+	if x != nil {
+		return x.Start
+	}
+	return 0
+}
+
+// Some names, in no order. A record that is there from the first page to the last is in one of them,
+// except that of an issued name which has finished and was never restored.
+type ListRecordsResponse struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Partitions [][]byte               `protobuf:"bytes,1,rep,name=partitions,proto3" json:"partitions,omitempty"`
+	// The `start` of the next page. Absent after the last.
+	Next *uint32 `protobuf:"varint,2,opt,name=next,proto3,oneof" json:"next,omitempty"`
+	// Of its copy of the topology and keyspaces, before it looked.
+	CatalogVersion uint64 `protobuf:"varint,3,opt,name=catalog_version,json=catalogVersion,proto3" json:"catalog_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *ListRecordsResponse) Reset() {
+	*x = ListRecordsResponse{}
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[37]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListRecordsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListRecordsResponse) ProtoMessage() {}
+
+func (x *ListRecordsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[37]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListRecordsResponse.ProtoReflect.Descriptor instead.
+func (*ListRecordsResponse) Descriptor() ([]byte, []int) {
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{37}
+}
+
+func (x *ListRecordsResponse) GetPartitions() [][]byte {
+	if x != nil {
+		return x.Partitions
+	}
+	return nil
+}
+
+func (x *ListRecordsResponse) GetNext() uint32 {
+	if x != nil && x.Next != nil {
+		return *x.Next
+	}
+	return 0
+}
+
+func (x *ListRecordsResponse) GetCatalogVersion() uint64 {
+	if x != nil {
+		return x.CatalogVersion
+	}
+	return 0
+}
+
 // Asks one node about some partitions.
 type InspectPartitionsRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Keyspace string                 `protobuf:"bytes,1,opt,name=keyspace,proto3" json:"keyspace,omitempty"`
 	// At most 1,000.
-	Partitions    [][]byte `protobuf:"bytes,2,rep,name=partitions,proto3" json:"partitions,omitempty"`
+	Partitions [][]byte `protobuf:"bytes,2,rep,name=partitions,proto3" json:"partitions,omitempty"`
+	// Has the node also ask the directory about each. A later call shows what it learned.
+	Inquire       bool `protobuf:"varint,3,opt,name=inquire,proto3" json:"inquire,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *InspectPartitionsRequest) Reset() {
 	*x = InspectPartitionsRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[34]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2687,7 +2994,7 @@ func (x *InspectPartitionsRequest) String() string {
 func (*InspectPartitionsRequest) ProtoMessage() {}
 
 func (x *InspectPartitionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[34]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2700,7 +3007,7 @@ func (x *InspectPartitionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectPartitionsRequest.ProtoReflect.Descriptor instead.
 func (*InspectPartitionsRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{34}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *InspectPartitionsRequest) GetKeyspace() string {
@@ -2717,6 +3024,13 @@ func (x *InspectPartitionsRequest) GetPartitions() [][]byte {
 	return nil
 }
 
+func (x *InspectPartitionsRequest) GetInquire() bool {
+	if x != nil {
+		return x.Inquire
+	}
+	return false
+}
+
 // One node's records.
 type InspectPartitionsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2725,14 +3039,16 @@ type InspectPartitionsResponse struct {
 	// Of its copy of the topology and keyspaces, before it looked.
 	CatalogVersion uint64 `protobuf:"varint,2,opt,name=catalog_version,json=catalogVersion,proto3" json:"catalog_version,omitempty"`
 	// The zone of each node that the records name, removed nodes included.
-	Zones         map[uint32]string `protobuf:"bytes,3,rep,name=zones,proto3" json:"zones,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Zones map[uint32]string `protobuf:"bytes,3,rep,name=zones,proto3" json:"zones,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// Of the disk that it runs on.
+	Incarnation   uint32 `protobuf:"varint,4,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *InspectPartitionsResponse) Reset() {
 	*x = InspectPartitionsResponse{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[35]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2744,7 +3060,7 @@ func (x *InspectPartitionsResponse) String() string {
 func (*InspectPartitionsResponse) ProtoMessage() {}
 
 func (x *InspectPartitionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[35]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2757,7 +3073,7 @@ func (x *InspectPartitionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectPartitionsResponse.ProtoReflect.Descriptor instead.
 func (*InspectPartitionsResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{35}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *InspectPartitionsResponse) GetRecords() []*InspectPartitionsResponse_Record {
@@ -2781,6 +3097,13 @@ func (x *InspectPartitionsResponse) GetZones() map[uint32]string {
 	return nil
 }
 
+func (x *InspectPartitionsResponse) GetIncarnation() uint32 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
 // Fences a zone, or says that its lost partitions have all been written off.
 type FenceZoneRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2795,7 +3118,7 @@ type FenceZoneRequest struct {
 
 func (x *FenceZoneRequest) Reset() {
 	*x = FenceZoneRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[36]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2807,7 +3130,7 @@ func (x *FenceZoneRequest) String() string {
 func (*FenceZoneRequest) ProtoMessage() {}
 
 func (x *FenceZoneRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[36]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2820,7 +3143,7 @@ func (x *FenceZoneRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FenceZoneRequest.ProtoReflect.Descriptor instead.
 func (*FenceZoneRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{36}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *FenceZoneRequest) GetKeyspace() string {
@@ -2855,7 +3178,7 @@ type FenceZoneResponse struct {
 
 func (x *FenceZoneResponse) Reset() {
 	*x = FenceZoneResponse{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[37]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2867,7 +3190,7 @@ func (x *FenceZoneResponse) String() string {
 func (*FenceZoneResponse) ProtoMessage() {}
 
 func (x *FenceZoneResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[37]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2880,7 +3203,7 @@ func (x *FenceZoneResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FenceZoneResponse.ProtoReflect.Descriptor instead.
 func (*FenceZoneResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{37}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *FenceZoneResponse) GetCatalogVersion() uint64 {
@@ -2895,17 +3218,21 @@ type WriteOffPartitionRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Keyspace  string                 `protobuf:"bytes,1,opt,name=keyspace,proto3" json:"keyspace,omitempty"`
 	Partition []byte                 `protobuf:"bytes,2,opt,name=partition,proto3" json:"partition,omitempty"`
-	// It must be fenced, and the fence not yet settled.
+	// It must be fenced, and the fence not yet settled, unless `disks_gone` is set.
 	Zone string `protobuf:"bytes,3,opt,name=zone,proto3" json:"zone,omitempty"`
 	// From the listing by which it was judged lost.
-	EntryVersion  uint64 `protobuf:"varint,4,opt,name=entry_version,json=entryVersion,proto3" json:"entry_version,omitempty"`
+	EntryVersion uint64 `protobuf:"varint,4,opt,name=entry_version,json=entryVersion,proto3" json:"entry_version,omitempty"`
+	// The caller has seen that so many of its disks are gone for good that it can have no leader.
+	DisksGone bool `protobuf:"varint,5,opt,name=disks_gone,json=disksGone,proto3" json:"disks_gone,omitempty"`
+	// For an issued name: there is nothing to restore, so it finishes.
+	Abandoned     bool `protobuf:"varint,6,opt,name=abandoned,proto3" json:"abandoned,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WriteOffPartitionRequest) Reset() {
 	*x = WriteOffPartitionRequest{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[38]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2917,7 +3244,7 @@ func (x *WriteOffPartitionRequest) String() string {
 func (*WriteOffPartitionRequest) ProtoMessage() {}
 
 func (x *WriteOffPartitionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[38]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2930,7 +3257,7 @@ func (x *WriteOffPartitionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteOffPartitionRequest.ProtoReflect.Descriptor instead.
 func (*WriteOffPartitionRequest) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{38}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *WriteOffPartitionRequest) GetKeyspace() string {
@@ -2961,6 +3288,20 @@ func (x *WriteOffPartitionRequest) GetEntryVersion() uint64 {
 	return 0
 }
 
+func (x *WriteOffPartitionRequest) GetDisksGone() bool {
+	if x != nil {
+		return x.DisksGone
+	}
+	return false
+}
+
+func (x *WriteOffPartitionRequest) GetAbandoned() bool {
+	if x != nil {
+		return x.Abandoned
+	}
+	return false
+}
+
 // What came of it.
 type WriteOffPartitionResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2972,7 +3313,7 @@ type WriteOffPartitionResponse struct {
 
 func (x *WriteOffPartitionResponse) Reset() {
 	*x = WriteOffPartitionResponse{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[39]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2984,7 +3325,7 @@ func (x *WriteOffPartitionResponse) String() string {
 func (*WriteOffPartitionResponse) ProtoMessage() {}
 
 func (x *WriteOffPartitionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[39]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2997,7 +3338,7 @@ func (x *WriteOffPartitionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteOffPartitionResponse.ProtoReflect.Descriptor instead.
 func (*WriteOffPartitionResponse) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{39}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *WriteOffPartitionResponse) GetWrittenOff() bool {
@@ -3022,7 +3363,7 @@ type Topology_Zone struct {
 
 func (x *Topology_Zone) Reset() {
 	*x = Topology_Zone{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[40]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3034,7 +3375,7 @@ func (x *Topology_Zone) String() string {
 func (*Topology_Zone) ProtoMessage() {}
 
 func (x *Topology_Zone) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[40]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3090,7 +3431,7 @@ type Topology_Site struct {
 
 func (x *Topology_Site) Reset() {
 	*x = Topology_Site{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[41]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3102,7 +3443,7 @@ func (x *Topology_Site) String() string {
 func (*Topology_Site) ProtoMessage() {}
 
 func (x *Topology_Site) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[41]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3149,7 +3490,7 @@ type Topology_Node struct {
 
 func (x *Topology_Node) Reset() {
 	*x = Topology_Node{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[42]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3161,7 +3502,7 @@ func (x *Topology_Node) String() string {
 func (*Topology_Node) ProtoMessage() {}
 
 func (x *Topology_Node) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[42]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3216,7 +3557,7 @@ type NodeStatus_Peer struct {
 
 func (x *NodeStatus_Peer) Reset() {
 	*x = NodeStatus_Peer{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[43]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3228,7 +3569,7 @@ func (x *NodeStatus_Peer) String() string {
 func (*NodeStatus_Peer) ProtoMessage() {}
 
 func (x *NodeStatus_Peer) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[43]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3271,14 +3612,18 @@ type ListPartitionsResponse_Entry struct {
 	// The ballot that had those members.
 	Floor *Ballot `protobuf:"bytes,5,opt,name=floor,proto3" json:"floor,omitempty"`
 	// For an issued name: when its lifetime is over. It is not listed after that.
-	EndsAtMs      *uint64 `protobuf:"varint,6,opt,name=ends_at_ms,json=endsAtMs,proto3,oneof" json:"ends_at_ms,omitempty"`
+	EndsAtMs *uint64 `protobuf:"varint,6,opt,name=ends_at_ms,json=endsAtMs,proto3,oneof" json:"ends_at_ms,omitempty"`
+	// Those members, zone by zone.
+	Members []*Member `protobuf:"bytes,7,rep,name=members,proto3" json:"members,omitempty"`
+	// Whether it is an issued name that was written off with nothing to restore, and so has finished.
+	Abandoned     bool `protobuf:"varint,8,opt,name=abandoned,proto3" json:"abandoned,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListPartitionsResponse_Entry) Reset() {
 	*x = ListPartitionsResponse_Entry{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[44]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3290,7 +3635,7 @@ func (x *ListPartitionsResponse_Entry) String() string {
 func (*ListPartitionsResponse_Entry) ProtoMessage() {}
 
 func (x *ListPartitionsResponse_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[44]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3348,6 +3693,20 @@ func (x *ListPartitionsResponse_Entry) GetEndsAtMs() uint64 {
 	return 0
 }
 
+func (x *ListPartitionsResponse_Entry) GetMembers() []*Member {
+	if x != nil {
+		return x.Members
+	}
+	return nil
+}
+
+func (x *ListPartitionsResponse_Entry) GetAbandoned() bool {
+	if x != nil {
+		return x.Abandoned
+	}
+	return false
+}
+
 // Its record of one partition.
 type InspectPartitionsResponse_Record struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -3357,14 +3716,22 @@ type InspectPartitionsResponse_Record struct {
 	LiveIntents []*Intent `protobuf:"bytes,2,rep,name=live_intents,json=liveIntents,proto3" json:"live_intents,omitempty"`
 	Leading     bool      `protobuf:"varint,3,opt,name=leading,proto3" json:"leading,omitempty"`
 	// The version of its copy, if it has one.
-	Copy          *uint64 `protobuf:"varint,4,opt,name=copy,proto3,oneof" json:"copy,omitempty"`
+	Copy *uint64 `protobuf:"varint,4,opt,name=copy,proto3,oneof" json:"copy,omitempty"`
+	// The members of each of `live_intents`.
+	Members []*InspectPartitionsResponse_Members `protobuf:"bytes,5,rep,name=members,proto3" json:"members,omitempty"`
+	// Its floor, even if that is a directory tombstone.
+	Floor *Ballot `protobuf:"bytes,6,opt,name=floor,proto3" json:"floor,omitempty"`
+	// The same, whole, in a form that only nodes read. Empty if the name needs no entry.
+	EncodedFloor []byte `protobuf:"bytes,7,opt,name=encoded_floor,json=encodedFloor,proto3" json:"encoded_floor,omitempty"`
+	// Whether that is a directory tombstone which awaits a restore.
+	WrittenOff    bool `protobuf:"varint,8,opt,name=written_off,json=writtenOff,proto3" json:"written_off,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *InspectPartitionsResponse_Record) Reset() {
 	*x = InspectPartitionsResponse_Record{}
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[47]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3376,7 +3743,7 @@ func (x *InspectPartitionsResponse_Record) String() string {
 func (*InspectPartitionsResponse_Record) ProtoMessage() {}
 
 func (x *InspectPartitionsResponse_Record) ProtoReflect() protoreflect.Message {
-	mi := &file_edgeward_v1_cluster_proto_msgTypes[47]
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3389,7 +3756,7 @@ func (x *InspectPartitionsResponse_Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectPartitionsResponse_Record.ProtoReflect.Descriptor instead.
 func (*InspectPartitionsResponse_Record) Descriptor() ([]byte, []int) {
-	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{35, 0}
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{39, 0}
 }
 
 func (x *InspectPartitionsResponse_Record) GetPartition() []byte {
@@ -3418,6 +3785,79 @@ func (x *InspectPartitionsResponse_Record) GetCopy() uint64 {
 		return *x.Copy
 	}
 	return 0
+}
+
+func (x *InspectPartitionsResponse_Record) GetMembers() []*InspectPartitionsResponse_Members {
+	if x != nil {
+		return x.Members
+	}
+	return nil
+}
+
+func (x *InspectPartitionsResponse_Record) GetFloor() *Ballot {
+	if x != nil {
+		return x.Floor
+	}
+	return nil
+}
+
+func (x *InspectPartitionsResponse_Record) GetEncodedFloor() []byte {
+	if x != nil {
+		return x.EncodedFloor
+	}
+	return nil
+}
+
+func (x *InspectPartitionsResponse_Record) GetWrittenOff() bool {
+	if x != nil {
+		return x.WrittenOff
+	}
+	return false
+}
+
+// Zone by zone.
+type InspectPartitionsResponse_Members struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Members       []*Member              `protobuf:"bytes,1,rep,name=members,proto3" json:"members,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *InspectPartitionsResponse_Members) Reset() {
+	*x = InspectPartitionsResponse_Members{}
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[52]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InspectPartitionsResponse_Members) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InspectPartitionsResponse_Members) ProtoMessage() {}
+
+func (x *InspectPartitionsResponse_Members) ProtoReflect() protoreflect.Message {
+	mi := &file_edgeward_v1_cluster_proto_msgTypes[52]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InspectPartitionsResponse_Members.ProtoReflect.Descriptor instead.
+func (*InspectPartitionsResponse_Members) Descriptor() ([]byte, []int) {
+	return file_edgeward_v1_cluster_proto_rawDescGZIP(), []int{39, 1}
+}
+
+func (x *InspectPartitionsResponse_Members) GetMembers() []*Member {
+	if x != nil {
+		return x.Members
+	}
+	return nil
 }
 
 var File_edgeward_v1_cluster_proto protoreflect.FileDescriptor
@@ -3587,13 +4027,15 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\aleading\x18\x01 \x01(\x04R\aleading\x12 \n" +
 	"\vmemberships\x18\x02 \x01(\x04R\vmemberships\x12\x1f\n" +
 	"\bobstacle\x18\x03 \x01(\tH\x00R\bobstacle\x88\x01\x01B\v\n" +
-	"\t_obstacle\"\x86\x01\n" +
+	"\t_obstacle\"\xa5\x01\n" +
 	"\x15ListPartitionsRequest\x12\x1a\n" +
 	"\bkeyspace\x18\x01 \x01(\tR\bkeyspace\x12\x1d\n" +
 	"\n" +
 	"page_token\x18\x02 \x01(\fR\tpageToken\x12\x16\n" +
 	"\x06prefix\x18\x03 \x01(\fR\x06prefix\x12\x1a\n" +
-	"\bregistry\x18\x04 \x01(\fR\bregistry\"\xfa\x03\n" +
+	"\bregistry\x18\x04 \x01(\fR\bregistry\x12\x1d\n" +
+	"\n" +
+	"with_ended\x18\x05 \x01(\bR\twithEnded\"\x9a\x05\n" +
 	"\x16ListPartitionsResponse\x12C\n" +
 	"\aentries\x18\x01 \x03(\v2).edgeward.v1.ListPartitionsResponse.EntryR\aentries\x12+\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\fH\x00R\rnextPageToken\x88\x01\x01\x12\x1f\n" +
@@ -3601,7 +4043,9 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"openFences\x12I\n" +
 	"\n" +
 	"registries\x18\x04 \x03(\v2).edgeward.v1.ListPartitionsResponse.EntryR\n" +
-	"registries\x1a\xed\x01\n" +
+	"registries\x12!\n" +
+	"\ffenced_zones\x18\x05 \x03(\tR\vfencedZones\x12 \n" +
+	"\tagreed_ms\x18\x06 \x01(\x04H\x01R\bagreedMs\x88\x01\x01\x1a\xba\x02\n" +
 	"\x05Entry\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\fR\tpartition\x12#\n" +
 	"\rentry_version\x18\x02 \x01(\x04R\fentryVersion\x12\x14\n" +
@@ -3609,11 +4053,19 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\tlost_with\x18\x04 \x01(\tH\x00R\blostWith\x88\x01\x01\x12)\n" +
 	"\x05floor\x18\x05 \x01(\v2\x13.edgeward.v1.BallotR\x05floor\x12!\n" +
 	"\n" +
-	"ends_at_ms\x18\x06 \x01(\x04H\x01R\bendsAtMs\x88\x01\x01B\f\n" +
+	"ends_at_ms\x18\x06 \x01(\x04H\x01R\bendsAtMs\x88\x01\x01\x12-\n" +
+	"\amembers\x18\a \x03(\v2\x13.edgeward.v1.MemberR\amembers\x12\x1c\n" +
+	"\tabandoned\x18\b \x01(\bR\tabandonedB\f\n" +
 	"\n" +
 	"_lost_withB\r\n" +
 	"\v_ends_at_msB\x12\n" +
-	"\x10_next_page_token\"4\n" +
+	"\x10_next_page_tokenB\f\n" +
+	"\n" +
+	"_agreed_ms\"R\n" +
+	"\x06Member\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\rR\x04node\x12 \n" +
+	"\vincarnation\x18\x02 \x01(\rR\vincarnation\x12\x12\n" +
+	"\x04zone\x18\x03 \x01(\tR\x04zone\"4\n" +
 	"\x16IdentifyClusterRequest\x12\x1a\n" +
 	"\bkeyspace\x18\x01 \x01(\tR\bkeyspace\")\n" +
 	"\x17IdentifyClusterResponse\x12\x0e\n" +
@@ -3654,7 +4106,7 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B\a\n" +
 	"\x05_nextB\t\n" +
 	"\a_pinnedB\r\n" +
-	"\v_guessed_ms\"\xd5\x04\n" +
+	"\v_guessed_ms\"\x8a\x05\n" +
 	"\x17RestorePartitionRequest\x12\x1a\n" +
 	"\bkeyspace\x18\x01 \x01(\tR\bkeyspace\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\fR\tpartition\x12\x12\n" +
@@ -3666,36 +4118,65 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\x06source\x18\b \x01(\v2\x1d.edgeward.v1.PartitionSummaryR\x06source\x12'\n" +
 	"\x05items\x18\t \x03(\v2\x11.edgeward.v1.ItemR\x05items\x12k\n" +
 	"\x13provisional_ttls_ms\x18\n" +
-	" \x03(\v2;.edgeward.v1.RestorePartitionRequest.ProvisionalTtlsMsEntryR\x11provisionalTtlsMs\x1aD\n" +
+	" \x03(\v2;.edgeward.v1.RestorePartitionRequest.ProvisionalTtlsMsEntryR\x11provisionalTtlsMs\x123\n" +
+	"\aentries\x18\v \x03(\v2\x19.edgeward.v1.RebuiltEntryR\aentries\x1aD\n" +
 	"\x16ProvisionalTtlsMsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"N\n" +
 	"\bReplaces\x12\x17\n" +
 	"\x13REPLACES_UNFINISHED\x10\x00\x12\x12\n" +
 	"\x0eREPLACES_EMPTY\x10\x01\x12\x15\n" +
-	"\x11REPLACES_ANYTHING\x10\x02\"\xc1\x01\n" +
+	"\x11REPLACES_ANYTHING\x10\x02\"\xac\x01\n" +
+	"\fRebuiltEntry\x12\x1c\n" +
+	"\tpartition\x18\x01 \x01(\fR\tpartition\x12#\n" +
+	"\rencoded_floor\x18\x02 \x01(\fR\fencodedFloor\x12\x1b\n" +
+	"\tlost_with\x18\x03 \x01(\tR\blostWith\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x04 \x01(\rR\n" +
+	"generation\x12\x1c\n" +
+	"\tabandoned\x18\x05 \x01(\bR\tabandoned\"\xc1\x01\n" +
 	"\x18RestorePartitionResponse\x12G\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2-.edgeward.v1.RestorePartitionResponse.OutcomeR\aoutcome\"\\\n" +
 	"\aOutcome\x12\x12\n" +
 	"\x0eOUTCOME_LOADED\x10\x00\x12\x10\n" +
 	"\fOUTCOME_DONE\x10\x01\x12\x14\n" +
 	"\x10OUTCOME_OCCUPIED\x10\x02\x12\x15\n" +
-	"\x11OUTCOME_OVERTAKEN\x10\x03\"V\n" +
+	"\x11OUTCOME_OVERTAKEN\x10\x03\"b\n" +
+	"\x12ListRecordsRequest\x12\x1a\n" +
+	"\bkeyspace\x18\x01 \x01(\tR\bkeyspace\x12\x1a\n" +
+	"\bregistry\x18\x02 \x01(\fR\bregistry\x12\x14\n" +
+	"\x05start\x18\x03 \x01(\rR\x05start\"\x80\x01\n" +
+	"\x13ListRecordsResponse\x12\x1e\n" +
+	"\n" +
+	"partitions\x18\x01 \x03(\fR\n" +
+	"partitions\x12\x17\n" +
+	"\x04next\x18\x02 \x01(\rH\x00R\x04next\x88\x01\x01\x12'\n" +
+	"\x0fcatalog_version\x18\x03 \x01(\x04R\x0ecatalogVersionB\a\n" +
+	"\x05_next\"p\n" +
 	"\x18InspectPartitionsRequest\x12\x1a\n" +
 	"\bkeyspace\x18\x01 \x01(\tR\bkeyspace\x12\x1e\n" +
 	"\n" +
 	"partitions\x18\x02 \x03(\fR\n" +
-	"partitions\"\xad\x03\n" +
+	"partitions\x12\x18\n" +
+	"\ainquire\x18\x03 \x01(\bR\ainquire\"\xc4\x05\n" +
 	"\x19InspectPartitionsResponse\x12G\n" +
 	"\arecords\x18\x01 \x03(\v2-.edgeward.v1.InspectPartitionsResponse.RecordR\arecords\x12'\n" +
 	"\x0fcatalog_version\x18\x02 \x01(\x04R\x0ecatalogVersion\x12G\n" +
-	"\x05zones\x18\x03 \x03(\v21.edgeward.v1.InspectPartitionsResponse.ZonesEntryR\x05zones\x1a\x9a\x01\n" +
+	"\x05zones\x18\x03 \x03(\v21.edgeward.v1.InspectPartitionsResponse.ZonesEntryR\x05zones\x12 \n" +
+	"\vincarnation\x18\x04 \x01(\rR\vincarnation\x1a\xd5\x02\n" +
 	"\x06Record\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\fR\tpartition\x126\n" +
 	"\flive_intents\x18\x02 \x03(\v2\x13.edgeward.v1.IntentR\vliveIntents\x12\x18\n" +
 	"\aleading\x18\x03 \x01(\bR\aleading\x12\x17\n" +
-	"\x04copy\x18\x04 \x01(\x04H\x00R\x04copy\x88\x01\x01B\a\n" +
+	"\x04copy\x18\x04 \x01(\x04H\x00R\x04copy\x88\x01\x01\x12H\n" +
+	"\amembers\x18\x05 \x03(\v2..edgeward.v1.InspectPartitionsResponse.MembersR\amembers\x12)\n" +
+	"\x05floor\x18\x06 \x01(\v2\x13.edgeward.v1.BallotR\x05floor\x12#\n" +
+	"\rencoded_floor\x18\a \x01(\fR\fencodedFloor\x12\x1f\n" +
+	"\vwritten_off\x18\b \x01(\bR\n" +
+	"writtenOffB\a\n" +
 	"\x05_copy\x1a8\n" +
+	"\aMembers\x12-\n" +
+	"\amembers\x18\x01 \x03(\v2\x13.edgeward.v1.MemberR\amembers\x1a8\n" +
 	"\n" +
 	"ZonesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
@@ -3705,12 +4186,15 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\x04zone\x18\x02 \x01(\tR\x04zone\x12\x18\n" +
 	"\asettled\x18\x03 \x01(\bR\asettled\"<\n" +
 	"\x11FenceZoneResponse\x12'\n" +
-	"\x0fcatalog_version\x18\x01 \x01(\x04R\x0ecatalogVersion\"\x8d\x01\n" +
+	"\x0fcatalog_version\x18\x01 \x01(\x04R\x0ecatalogVersion\"\xca\x01\n" +
 	"\x18WriteOffPartitionRequest\x12\x1a\n" +
 	"\bkeyspace\x18\x01 \x01(\tR\bkeyspace\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\fR\tpartition\x12\x12\n" +
 	"\x04zone\x18\x03 \x01(\tR\x04zone\x12#\n" +
-	"\rentry_version\x18\x04 \x01(\x04R\fentryVersion\"<\n" +
+	"\rentry_version\x18\x04 \x01(\x04R\fentryVersion\x12\x1d\n" +
+	"\n" +
+	"disks_gone\x18\x05 \x01(\bR\tdisksGone\x12\x1c\n" +
+	"\tabandoned\x18\x06 \x01(\bR\tabandoned\"<\n" +
 	"\x19WriteOffPartitionResponse\x12\x1f\n" +
 	"\vwritten_off\x18\x01 \x01(\bR\n" +
 	"writtenOff*N\n" +
@@ -3718,7 +4202,7 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\vACCESS_READ\x10\x00\x12\x0f\n" +
 	"\vACCESS_EDIT\x10\x01\x12\x10\n" +
 	"\fACCESS_WRITE\x10\x02\x12\x10\n" +
-	"\fACCESS_ADMIN\x10\x032\xb1\f\n" +
+	"\fACCESS_ADMIN\x10\x032\x83\r\n" +
 	"\aCluster\x12E\n" +
 	"\vGetTopology\x12\x1f.edgeward.v1.GetTopologyRequest\x1a\x15.edgeward.v1.Topology\x12C\n" +
 	"\tGetStatus\x12\x1d.edgeward.v1.GetStatusRequest\x1a\x17.edgeward.v1.NodeStatus\x12V\n" +
@@ -3735,7 +4219,8 @@ const file_edgeward_v1_cluster_proto_rawDesc = "" +
 	"\vGetReliance\x12\x1f.edgeward.v1.GetRelianceRequest\x1a\x15.edgeward.v1.Reliance\x12\\\n" +
 	"\x0fIdentifyCluster\x12#.edgeward.v1.IdentifyClusterRequest\x1a$.edgeward.v1.IdentifyClusterResponse\x12\\\n" +
 	"\x0fExportPartition\x12#.edgeward.v1.ExportPartitionRequest\x1a$.edgeward.v1.ExportPartitionResponse\x12_\n" +
-	"\x10RestorePartition\x12$.edgeward.v1.RestorePartitionRequest\x1a%.edgeward.v1.RestorePartitionResponse\x12b\n" +
+	"\x10RestorePartition\x12$.edgeward.v1.RestorePartitionRequest\x1a%.edgeward.v1.RestorePartitionResponse\x12P\n" +
+	"\vListRecords\x12\x1f.edgeward.v1.ListRecordsRequest\x1a .edgeward.v1.ListRecordsResponse\x12b\n" +
 	"\x11InspectPartitions\x12%.edgeward.v1.InspectPartitionsRequest\x1a&.edgeward.v1.InspectPartitionsResponse\x12J\n" +
 	"\tFenceZone\x12\x1d.edgeward.v1.FenceZoneRequest\x1a\x1e.edgeward.v1.FenceZoneResponse\x12b\n" +
 	"\x11WriteOffPartition\x12%.edgeward.v1.WriteOffPartitionRequest\x1a&.edgeward.v1.WriteOffPartitionResponseB\"Z edgeward.dev/edgeward/edgewardv1b\x06proto3"
@@ -3753,140 +4238,152 @@ func file_edgeward_v1_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_edgeward_v1_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_edgeward_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
+var file_edgeward_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 54)
 var file_edgeward_v1_cluster_proto_goTypes = []any{
-	(Access)(0),                              // 0: edgeward.v1.Access
-	(NodeStatus_Phase)(0),                    // 1: edgeward.v1.NodeStatus.Phase
-	(SetNodeStateRequest_State)(0),           // 2: edgeward.v1.SetNodeStateRequest.State
-	(RestorePartitionRequest_Replaces)(0),    // 3: edgeward.v1.RestorePartitionRequest.Replaces
-	(RestorePartitionResponse_Outcome)(0),    // 4: edgeward.v1.RestorePartitionResponse.Outcome
-	(*GetTopologyRequest)(nil),               // 5: edgeward.v1.GetTopologyRequest
-	(*Topology)(nil),                         // 6: edgeward.v1.Topology
-	(*ListKeyspacesRequest)(nil),             // 7: edgeward.v1.ListKeyspacesRequest
-	(*ListKeyspacesResponse)(nil),            // 8: edgeward.v1.ListKeyspacesResponse
-	(*Keyspace)(nil),                         // 9: edgeward.v1.Keyspace
-	(*Rule)(nil),                             // 10: edgeward.v1.Rule
-	(*Grant)(nil),                            // 11: edgeward.v1.Grant
-	(*SigningKey)(nil),                       // 12: edgeward.v1.SigningKey
-	(*ListSigningKeysRequest)(nil),           // 13: edgeward.v1.ListSigningKeysRequest
-	(*ListSigningKeysResponse)(nil),          // 14: edgeward.v1.ListSigningKeysResponse
-	(*RetireSigningKeyRequest)(nil),          // 15: edgeward.v1.RetireSigningKeyRequest
-	(*RevokeTokenRequest)(nil),               // 16: edgeward.v1.RevokeTokenRequest
-	(*RevokeTokenResponse)(nil),              // 17: edgeward.v1.RevokeTokenResponse
-	(*GetStatusRequest)(nil),                 // 18: edgeward.v1.GetStatusRequest
-	(*NodeStatus)(nil),                       // 19: edgeward.v1.NodeStatus
-	(*Stats)(nil),                            // 20: edgeward.v1.Stats
-	(*Stranded)(nil),                         // 21: edgeward.v1.Stranded
-	(*Totals)(nil),                           // 22: edgeward.v1.Totals
-	(*EventCounts)(nil),                      // 23: edgeward.v1.EventCounts
-	(*GetTopologyFileRequest)(nil),           // 24: edgeward.v1.GetTopologyFileRequest
-	(*TopologyFile)(nil),                     // 25: edgeward.v1.TopologyFile
-	(*SetNodeStateRequest)(nil),              // 26: edgeward.v1.SetNodeStateRequest
-	(*GetRelianceRequest)(nil),               // 27: edgeward.v1.GetRelianceRequest
-	(*Reliance)(nil),                         // 28: edgeward.v1.Reliance
-	(*ListPartitionsRequest)(nil),            // 29: edgeward.v1.ListPartitionsRequest
-	(*ListPartitionsResponse)(nil),           // 30: edgeward.v1.ListPartitionsResponse
-	(*IdentifyClusterRequest)(nil),           // 31: edgeward.v1.IdentifyClusterRequest
-	(*IdentifyClusterResponse)(nil),          // 32: edgeward.v1.IdentifyClusterResponse
-	(*PartitionSummary)(nil),                 // 33: edgeward.v1.PartitionSummary
-	(*TimeRange)(nil),                        // 34: edgeward.v1.TimeRange
-	(*ExportPartitionRequest)(nil),           // 35: edgeward.v1.ExportPartitionRequest
-	(*ExportPartitionResponse)(nil),          // 36: edgeward.v1.ExportPartitionResponse
-	(*RestorePartitionRequest)(nil),          // 37: edgeward.v1.RestorePartitionRequest
-	(*RestorePartitionResponse)(nil),         // 38: edgeward.v1.RestorePartitionResponse
-	(*InspectPartitionsRequest)(nil),         // 39: edgeward.v1.InspectPartitionsRequest
-	(*InspectPartitionsResponse)(nil),        // 40: edgeward.v1.InspectPartitionsResponse
-	(*FenceZoneRequest)(nil),                 // 41: edgeward.v1.FenceZoneRequest
-	(*FenceZoneResponse)(nil),                // 42: edgeward.v1.FenceZoneResponse
-	(*WriteOffPartitionRequest)(nil),         // 43: edgeward.v1.WriteOffPartitionRequest
-	(*WriteOffPartitionResponse)(nil),        // 44: edgeward.v1.WriteOffPartitionResponse
-	(*Topology_Zone)(nil),                    // 45: edgeward.v1.Topology.Zone
-	(*Topology_Site)(nil),                    // 46: edgeward.v1.Topology.Site
-	(*Topology_Node)(nil),                    // 47: edgeward.v1.Topology.Node
-	(*NodeStatus_Peer)(nil),                  // 48: edgeward.v1.NodeStatus.Peer
-	(*ListPartitionsResponse_Entry)(nil),     // 49: edgeward.v1.ListPartitionsResponse.Entry
-	nil,                                      // 50: edgeward.v1.ExportPartitionResponse.ProvisionalTtlsMsEntry
-	nil,                                      // 51: edgeward.v1.RestorePartitionRequest.ProvisionalTtlsMsEntry
-	(*InspectPartitionsResponse_Record)(nil), // 52: edgeward.v1.InspectPartitionsResponse.Record
-	nil,                                      // 53: edgeward.v1.InspectPartitionsResponse.ZonesEntry
-	(*Item)(nil),                             // 54: edgeward.v1.Item
-	(*Ballot)(nil),                           // 55: edgeward.v1.Ballot
-	(*Intent)(nil),                           // 56: edgeward.v1.Intent
+	(Access)(0),                               // 0: edgeward.v1.Access
+	(NodeStatus_Phase)(0),                     // 1: edgeward.v1.NodeStatus.Phase
+	(SetNodeStateRequest_State)(0),            // 2: edgeward.v1.SetNodeStateRequest.State
+	(RestorePartitionRequest_Replaces)(0),     // 3: edgeward.v1.RestorePartitionRequest.Replaces
+	(RestorePartitionResponse_Outcome)(0),     // 4: edgeward.v1.RestorePartitionResponse.Outcome
+	(*GetTopologyRequest)(nil),                // 5: edgeward.v1.GetTopologyRequest
+	(*Topology)(nil),                          // 6: edgeward.v1.Topology
+	(*ListKeyspacesRequest)(nil),              // 7: edgeward.v1.ListKeyspacesRequest
+	(*ListKeyspacesResponse)(nil),             // 8: edgeward.v1.ListKeyspacesResponse
+	(*Keyspace)(nil),                          // 9: edgeward.v1.Keyspace
+	(*Rule)(nil),                              // 10: edgeward.v1.Rule
+	(*Grant)(nil),                             // 11: edgeward.v1.Grant
+	(*SigningKey)(nil),                        // 12: edgeward.v1.SigningKey
+	(*ListSigningKeysRequest)(nil),            // 13: edgeward.v1.ListSigningKeysRequest
+	(*ListSigningKeysResponse)(nil),           // 14: edgeward.v1.ListSigningKeysResponse
+	(*RetireSigningKeyRequest)(nil),           // 15: edgeward.v1.RetireSigningKeyRequest
+	(*RevokeTokenRequest)(nil),                // 16: edgeward.v1.RevokeTokenRequest
+	(*RevokeTokenResponse)(nil),               // 17: edgeward.v1.RevokeTokenResponse
+	(*GetStatusRequest)(nil),                  // 18: edgeward.v1.GetStatusRequest
+	(*NodeStatus)(nil),                        // 19: edgeward.v1.NodeStatus
+	(*Stats)(nil),                             // 20: edgeward.v1.Stats
+	(*Stranded)(nil),                          // 21: edgeward.v1.Stranded
+	(*Totals)(nil),                            // 22: edgeward.v1.Totals
+	(*EventCounts)(nil),                       // 23: edgeward.v1.EventCounts
+	(*GetTopologyFileRequest)(nil),            // 24: edgeward.v1.GetTopologyFileRequest
+	(*TopologyFile)(nil),                      // 25: edgeward.v1.TopologyFile
+	(*SetNodeStateRequest)(nil),               // 26: edgeward.v1.SetNodeStateRequest
+	(*GetRelianceRequest)(nil),                // 27: edgeward.v1.GetRelianceRequest
+	(*Reliance)(nil),                          // 28: edgeward.v1.Reliance
+	(*ListPartitionsRequest)(nil),             // 29: edgeward.v1.ListPartitionsRequest
+	(*ListPartitionsResponse)(nil),            // 30: edgeward.v1.ListPartitionsResponse
+	(*Member)(nil),                            // 31: edgeward.v1.Member
+	(*IdentifyClusterRequest)(nil),            // 32: edgeward.v1.IdentifyClusterRequest
+	(*IdentifyClusterResponse)(nil),           // 33: edgeward.v1.IdentifyClusterResponse
+	(*PartitionSummary)(nil),                  // 34: edgeward.v1.PartitionSummary
+	(*TimeRange)(nil),                         // 35: edgeward.v1.TimeRange
+	(*ExportPartitionRequest)(nil),            // 36: edgeward.v1.ExportPartitionRequest
+	(*ExportPartitionResponse)(nil),           // 37: edgeward.v1.ExportPartitionResponse
+	(*RestorePartitionRequest)(nil),           // 38: edgeward.v1.RestorePartitionRequest
+	(*RebuiltEntry)(nil),                      // 39: edgeward.v1.RebuiltEntry
+	(*RestorePartitionResponse)(nil),          // 40: edgeward.v1.RestorePartitionResponse
+	(*ListRecordsRequest)(nil),                // 41: edgeward.v1.ListRecordsRequest
+	(*ListRecordsResponse)(nil),               // 42: edgeward.v1.ListRecordsResponse
+	(*InspectPartitionsRequest)(nil),          // 43: edgeward.v1.InspectPartitionsRequest
+	(*InspectPartitionsResponse)(nil),         // 44: edgeward.v1.InspectPartitionsResponse
+	(*FenceZoneRequest)(nil),                  // 45: edgeward.v1.FenceZoneRequest
+	(*FenceZoneResponse)(nil),                 // 46: edgeward.v1.FenceZoneResponse
+	(*WriteOffPartitionRequest)(nil),          // 47: edgeward.v1.WriteOffPartitionRequest
+	(*WriteOffPartitionResponse)(nil),         // 48: edgeward.v1.WriteOffPartitionResponse
+	(*Topology_Zone)(nil),                     // 49: edgeward.v1.Topology.Zone
+	(*Topology_Site)(nil),                     // 50: edgeward.v1.Topology.Site
+	(*Topology_Node)(nil),                     // 51: edgeward.v1.Topology.Node
+	(*NodeStatus_Peer)(nil),                   // 52: edgeward.v1.NodeStatus.Peer
+	(*ListPartitionsResponse_Entry)(nil),      // 53: edgeward.v1.ListPartitionsResponse.Entry
+	nil,                                       // 54: edgeward.v1.ExportPartitionResponse.ProvisionalTtlsMsEntry
+	nil,                                       // 55: edgeward.v1.RestorePartitionRequest.ProvisionalTtlsMsEntry
+	(*InspectPartitionsResponse_Record)(nil),  // 56: edgeward.v1.InspectPartitionsResponse.Record
+	(*InspectPartitionsResponse_Members)(nil), // 57: edgeward.v1.InspectPartitionsResponse.Members
+	nil,            // 58: edgeward.v1.InspectPartitionsResponse.ZonesEntry
+	(*Item)(nil),   // 59: edgeward.v1.Item
+	(*Ballot)(nil), // 60: edgeward.v1.Ballot
+	(*Intent)(nil), // 61: edgeward.v1.Intent
 }
 var file_edgeward_v1_cluster_proto_depIdxs = []int32{
-	45, // 0: edgeward.v1.Topology.zones:type_name -> edgeward.v1.Topology.Zone
+	49, // 0: edgeward.v1.Topology.zones:type_name -> edgeward.v1.Topology.Zone
 	9,  // 1: edgeward.v1.ListKeyspacesResponse.keyspaces:type_name -> edgeward.v1.Keyspace
 	0,  // 2: edgeward.v1.Rule.access:type_name -> edgeward.v1.Access
 	10, // 3: edgeward.v1.Grant.rules:type_name -> edgeward.v1.Rule
 	10, // 4: edgeward.v1.SigningKey.rules:type_name -> edgeward.v1.Rule
 	12, // 5: edgeward.v1.ListSigningKeysResponse.keys:type_name -> edgeward.v1.SigningKey
 	1,  // 6: edgeward.v1.NodeStatus.phase:type_name -> edgeward.v1.NodeStatus.Phase
-	48, // 7: edgeward.v1.NodeStatus.peers:type_name -> edgeward.v1.NodeStatus.Peer
+	52, // 7: edgeward.v1.NodeStatus.peers:type_name -> edgeward.v1.NodeStatus.Peer
 	20, // 8: edgeward.v1.NodeStatus.stats:type_name -> edgeward.v1.Stats
 	22, // 9: edgeward.v1.NodeStatus.totals:type_name -> edgeward.v1.Totals
 	23, // 10: edgeward.v1.NodeStatus.events:type_name -> edgeward.v1.EventCounts
 	21, // 11: edgeward.v1.Stats.stranded:type_name -> edgeward.v1.Stranded
 	2,  // 12: edgeward.v1.SetNodeStateRequest.state:type_name -> edgeward.v1.SetNodeStateRequest.State
-	49, // 13: edgeward.v1.ListPartitionsResponse.entries:type_name -> edgeward.v1.ListPartitionsResponse.Entry
-	49, // 14: edgeward.v1.ListPartitionsResponse.registries:type_name -> edgeward.v1.ListPartitionsResponse.Entry
-	34, // 15: edgeward.v1.PartitionSummary.issue_times:type_name -> edgeward.v1.TimeRange
-	33, // 16: edgeward.v1.ExportPartitionResponse.summary:type_name -> edgeward.v1.PartitionSummary
-	54, // 17: edgeward.v1.ExportPartitionResponse.items:type_name -> edgeward.v1.Item
-	50, // 18: edgeward.v1.ExportPartitionResponse.provisional_ttls_ms:type_name -> edgeward.v1.ExportPartitionResponse.ProvisionalTtlsMsEntry
+	53, // 13: edgeward.v1.ListPartitionsResponse.entries:type_name -> edgeward.v1.ListPartitionsResponse.Entry
+	53, // 14: edgeward.v1.ListPartitionsResponse.registries:type_name -> edgeward.v1.ListPartitionsResponse.Entry
+	35, // 15: edgeward.v1.PartitionSummary.issue_times:type_name -> edgeward.v1.TimeRange
+	34, // 16: edgeward.v1.ExportPartitionResponse.summary:type_name -> edgeward.v1.PartitionSummary
+	59, // 17: edgeward.v1.ExportPartitionResponse.items:type_name -> edgeward.v1.Item
+	54, // 18: edgeward.v1.ExportPartitionResponse.provisional_ttls_ms:type_name -> edgeward.v1.ExportPartitionResponse.ProvisionalTtlsMsEntry
 	3,  // 19: edgeward.v1.RestorePartitionRequest.replaces:type_name -> edgeward.v1.RestorePartitionRequest.Replaces
-	33, // 20: edgeward.v1.RestorePartitionRequest.source:type_name -> edgeward.v1.PartitionSummary
-	54, // 21: edgeward.v1.RestorePartitionRequest.items:type_name -> edgeward.v1.Item
-	51, // 22: edgeward.v1.RestorePartitionRequest.provisional_ttls_ms:type_name -> edgeward.v1.RestorePartitionRequest.ProvisionalTtlsMsEntry
-	4,  // 23: edgeward.v1.RestorePartitionResponse.outcome:type_name -> edgeward.v1.RestorePartitionResponse.Outcome
-	52, // 24: edgeward.v1.InspectPartitionsResponse.records:type_name -> edgeward.v1.InspectPartitionsResponse.Record
-	53, // 25: edgeward.v1.InspectPartitionsResponse.zones:type_name -> edgeward.v1.InspectPartitionsResponse.ZonesEntry
-	46, // 26: edgeward.v1.Topology.Zone.sites:type_name -> edgeward.v1.Topology.Site
-	47, // 27: edgeward.v1.Topology.Site.nodes:type_name -> edgeward.v1.Topology.Node
-	55, // 28: edgeward.v1.ListPartitionsResponse.Entry.floor:type_name -> edgeward.v1.Ballot
-	56, // 29: edgeward.v1.InspectPartitionsResponse.Record.live_intents:type_name -> edgeward.v1.Intent
-	5,  // 30: edgeward.v1.Cluster.GetTopology:input_type -> edgeward.v1.GetTopologyRequest
-	18, // 31: edgeward.v1.Cluster.GetStatus:input_type -> edgeward.v1.GetStatusRequest
-	7,  // 32: edgeward.v1.Cluster.ListKeyspaces:input_type -> edgeward.v1.ListKeyspacesRequest
-	9,  // 33: edgeward.v1.Cluster.CreateKeyspace:input_type -> edgeward.v1.Keyspace
-	29, // 34: edgeward.v1.Cluster.ListPartitions:input_type -> edgeward.v1.ListPartitionsRequest
-	13, // 35: edgeward.v1.Cluster.ListSigningKeys:input_type -> edgeward.v1.ListSigningKeysRequest
-	12, // 36: edgeward.v1.Cluster.AddSigningKey:input_type -> edgeward.v1.SigningKey
-	15, // 37: edgeward.v1.Cluster.RetireSigningKey:input_type -> edgeward.v1.RetireSigningKeyRequest
-	16, // 38: edgeward.v1.Cluster.RevokeToken:input_type -> edgeward.v1.RevokeTokenRequest
-	24, // 39: edgeward.v1.Cluster.GetTopologyFile:input_type -> edgeward.v1.GetTopologyFileRequest
-	25, // 40: edgeward.v1.Cluster.ApplyTopologyFile:input_type -> edgeward.v1.TopologyFile
-	26, // 41: edgeward.v1.Cluster.SetNodeState:input_type -> edgeward.v1.SetNodeStateRequest
-	27, // 42: edgeward.v1.Cluster.GetReliance:input_type -> edgeward.v1.GetRelianceRequest
-	31, // 43: edgeward.v1.Cluster.IdentifyCluster:input_type -> edgeward.v1.IdentifyClusterRequest
-	35, // 44: edgeward.v1.Cluster.ExportPartition:input_type -> edgeward.v1.ExportPartitionRequest
-	37, // 45: edgeward.v1.Cluster.RestorePartition:input_type -> edgeward.v1.RestorePartitionRequest
-	39, // 46: edgeward.v1.Cluster.InspectPartitions:input_type -> edgeward.v1.InspectPartitionsRequest
-	41, // 47: edgeward.v1.Cluster.FenceZone:input_type -> edgeward.v1.FenceZoneRequest
-	43, // 48: edgeward.v1.Cluster.WriteOffPartition:input_type -> edgeward.v1.WriteOffPartitionRequest
-	6,  // 49: edgeward.v1.Cluster.GetTopology:output_type -> edgeward.v1.Topology
-	19, // 50: edgeward.v1.Cluster.GetStatus:output_type -> edgeward.v1.NodeStatus
-	8,  // 51: edgeward.v1.Cluster.ListKeyspaces:output_type -> edgeward.v1.ListKeyspacesResponse
-	9,  // 52: edgeward.v1.Cluster.CreateKeyspace:output_type -> edgeward.v1.Keyspace
-	30, // 53: edgeward.v1.Cluster.ListPartitions:output_type -> edgeward.v1.ListPartitionsResponse
-	14, // 54: edgeward.v1.Cluster.ListSigningKeys:output_type -> edgeward.v1.ListSigningKeysResponse
-	12, // 55: edgeward.v1.Cluster.AddSigningKey:output_type -> edgeward.v1.SigningKey
-	12, // 56: edgeward.v1.Cluster.RetireSigningKey:output_type -> edgeward.v1.SigningKey
-	17, // 57: edgeward.v1.Cluster.RevokeToken:output_type -> edgeward.v1.RevokeTokenResponse
-	25, // 58: edgeward.v1.Cluster.GetTopologyFile:output_type -> edgeward.v1.TopologyFile
-	25, // 59: edgeward.v1.Cluster.ApplyTopologyFile:output_type -> edgeward.v1.TopologyFile
-	25, // 60: edgeward.v1.Cluster.SetNodeState:output_type -> edgeward.v1.TopologyFile
-	28, // 61: edgeward.v1.Cluster.GetReliance:output_type -> edgeward.v1.Reliance
-	32, // 62: edgeward.v1.Cluster.IdentifyCluster:output_type -> edgeward.v1.IdentifyClusterResponse
-	36, // 63: edgeward.v1.Cluster.ExportPartition:output_type -> edgeward.v1.ExportPartitionResponse
-	38, // 64: edgeward.v1.Cluster.RestorePartition:output_type -> edgeward.v1.RestorePartitionResponse
-	40, // 65: edgeward.v1.Cluster.InspectPartitions:output_type -> edgeward.v1.InspectPartitionsResponse
-	42, // 66: edgeward.v1.Cluster.FenceZone:output_type -> edgeward.v1.FenceZoneResponse
-	44, // 67: edgeward.v1.Cluster.WriteOffPartition:output_type -> edgeward.v1.WriteOffPartitionResponse
-	49, // [49:68] is the sub-list for method output_type
-	30, // [30:49] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	34, // 20: edgeward.v1.RestorePartitionRequest.source:type_name -> edgeward.v1.PartitionSummary
+	59, // 21: edgeward.v1.RestorePartitionRequest.items:type_name -> edgeward.v1.Item
+	55, // 22: edgeward.v1.RestorePartitionRequest.provisional_ttls_ms:type_name -> edgeward.v1.RestorePartitionRequest.ProvisionalTtlsMsEntry
+	39, // 23: edgeward.v1.RestorePartitionRequest.entries:type_name -> edgeward.v1.RebuiltEntry
+	4,  // 24: edgeward.v1.RestorePartitionResponse.outcome:type_name -> edgeward.v1.RestorePartitionResponse.Outcome
+	56, // 25: edgeward.v1.InspectPartitionsResponse.records:type_name -> edgeward.v1.InspectPartitionsResponse.Record
+	58, // 26: edgeward.v1.InspectPartitionsResponse.zones:type_name -> edgeward.v1.InspectPartitionsResponse.ZonesEntry
+	50, // 27: edgeward.v1.Topology.Zone.sites:type_name -> edgeward.v1.Topology.Site
+	51, // 28: edgeward.v1.Topology.Site.nodes:type_name -> edgeward.v1.Topology.Node
+	60, // 29: edgeward.v1.ListPartitionsResponse.Entry.floor:type_name -> edgeward.v1.Ballot
+	31, // 30: edgeward.v1.ListPartitionsResponse.Entry.members:type_name -> edgeward.v1.Member
+	61, // 31: edgeward.v1.InspectPartitionsResponse.Record.live_intents:type_name -> edgeward.v1.Intent
+	57, // 32: edgeward.v1.InspectPartitionsResponse.Record.members:type_name -> edgeward.v1.InspectPartitionsResponse.Members
+	60, // 33: edgeward.v1.InspectPartitionsResponse.Record.floor:type_name -> edgeward.v1.Ballot
+	31, // 34: edgeward.v1.InspectPartitionsResponse.Members.members:type_name -> edgeward.v1.Member
+	5,  // 35: edgeward.v1.Cluster.GetTopology:input_type -> edgeward.v1.GetTopologyRequest
+	18, // 36: edgeward.v1.Cluster.GetStatus:input_type -> edgeward.v1.GetStatusRequest
+	7,  // 37: edgeward.v1.Cluster.ListKeyspaces:input_type -> edgeward.v1.ListKeyspacesRequest
+	9,  // 38: edgeward.v1.Cluster.CreateKeyspace:input_type -> edgeward.v1.Keyspace
+	29, // 39: edgeward.v1.Cluster.ListPartitions:input_type -> edgeward.v1.ListPartitionsRequest
+	13, // 40: edgeward.v1.Cluster.ListSigningKeys:input_type -> edgeward.v1.ListSigningKeysRequest
+	12, // 41: edgeward.v1.Cluster.AddSigningKey:input_type -> edgeward.v1.SigningKey
+	15, // 42: edgeward.v1.Cluster.RetireSigningKey:input_type -> edgeward.v1.RetireSigningKeyRequest
+	16, // 43: edgeward.v1.Cluster.RevokeToken:input_type -> edgeward.v1.RevokeTokenRequest
+	24, // 44: edgeward.v1.Cluster.GetTopologyFile:input_type -> edgeward.v1.GetTopologyFileRequest
+	25, // 45: edgeward.v1.Cluster.ApplyTopologyFile:input_type -> edgeward.v1.TopologyFile
+	26, // 46: edgeward.v1.Cluster.SetNodeState:input_type -> edgeward.v1.SetNodeStateRequest
+	27, // 47: edgeward.v1.Cluster.GetReliance:input_type -> edgeward.v1.GetRelianceRequest
+	32, // 48: edgeward.v1.Cluster.IdentifyCluster:input_type -> edgeward.v1.IdentifyClusterRequest
+	36, // 49: edgeward.v1.Cluster.ExportPartition:input_type -> edgeward.v1.ExportPartitionRequest
+	38, // 50: edgeward.v1.Cluster.RestorePartition:input_type -> edgeward.v1.RestorePartitionRequest
+	41, // 51: edgeward.v1.Cluster.ListRecords:input_type -> edgeward.v1.ListRecordsRequest
+	43, // 52: edgeward.v1.Cluster.InspectPartitions:input_type -> edgeward.v1.InspectPartitionsRequest
+	45, // 53: edgeward.v1.Cluster.FenceZone:input_type -> edgeward.v1.FenceZoneRequest
+	47, // 54: edgeward.v1.Cluster.WriteOffPartition:input_type -> edgeward.v1.WriteOffPartitionRequest
+	6,  // 55: edgeward.v1.Cluster.GetTopology:output_type -> edgeward.v1.Topology
+	19, // 56: edgeward.v1.Cluster.GetStatus:output_type -> edgeward.v1.NodeStatus
+	8,  // 57: edgeward.v1.Cluster.ListKeyspaces:output_type -> edgeward.v1.ListKeyspacesResponse
+	9,  // 58: edgeward.v1.Cluster.CreateKeyspace:output_type -> edgeward.v1.Keyspace
+	30, // 59: edgeward.v1.Cluster.ListPartitions:output_type -> edgeward.v1.ListPartitionsResponse
+	14, // 60: edgeward.v1.Cluster.ListSigningKeys:output_type -> edgeward.v1.ListSigningKeysResponse
+	12, // 61: edgeward.v1.Cluster.AddSigningKey:output_type -> edgeward.v1.SigningKey
+	12, // 62: edgeward.v1.Cluster.RetireSigningKey:output_type -> edgeward.v1.SigningKey
+	17, // 63: edgeward.v1.Cluster.RevokeToken:output_type -> edgeward.v1.RevokeTokenResponse
+	25, // 64: edgeward.v1.Cluster.GetTopologyFile:output_type -> edgeward.v1.TopologyFile
+	25, // 65: edgeward.v1.Cluster.ApplyTopologyFile:output_type -> edgeward.v1.TopologyFile
+	25, // 66: edgeward.v1.Cluster.SetNodeState:output_type -> edgeward.v1.TopologyFile
+	28, // 67: edgeward.v1.Cluster.GetReliance:output_type -> edgeward.v1.Reliance
+	33, // 68: edgeward.v1.Cluster.IdentifyCluster:output_type -> edgeward.v1.IdentifyClusterResponse
+	37, // 69: edgeward.v1.Cluster.ExportPartition:output_type -> edgeward.v1.ExportPartitionResponse
+	40, // 70: edgeward.v1.Cluster.RestorePartition:output_type -> edgeward.v1.RestorePartitionResponse
+	42, // 71: edgeward.v1.Cluster.ListRecords:output_type -> edgeward.v1.ListRecordsResponse
+	44, // 72: edgeward.v1.Cluster.InspectPartitions:output_type -> edgeward.v1.InspectPartitionsResponse
+	46, // 73: edgeward.v1.Cluster.FenceZone:output_type -> edgeward.v1.FenceZoneResponse
+	48, // 74: edgeward.v1.Cluster.WriteOffPartition:output_type -> edgeward.v1.WriteOffPartitionResponse
+	55, // [55:75] is the sub-list for method output_type
+	35, // [35:55] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_edgeward_v1_cluster_proto_init() }
@@ -3898,17 +4395,18 @@ func file_edgeward_v1_cluster_proto_init() {
 	file_edgeward_v1_cluster_proto_msgTypes[7].OneofWrappers = []any{}
 	file_edgeward_v1_cluster_proto_msgTypes[23].OneofWrappers = []any{}
 	file_edgeward_v1_cluster_proto_msgTypes[25].OneofWrappers = []any{}
-	file_edgeward_v1_cluster_proto_msgTypes[28].OneofWrappers = []any{}
-	file_edgeward_v1_cluster_proto_msgTypes[31].OneofWrappers = []any{}
-	file_edgeward_v1_cluster_proto_msgTypes[44].OneofWrappers = []any{}
-	file_edgeward_v1_cluster_proto_msgTypes[47].OneofWrappers = []any{}
+	file_edgeward_v1_cluster_proto_msgTypes[29].OneofWrappers = []any{}
+	file_edgeward_v1_cluster_proto_msgTypes[32].OneofWrappers = []any{}
+	file_edgeward_v1_cluster_proto_msgTypes[37].OneofWrappers = []any{}
+	file_edgeward_v1_cluster_proto_msgTypes[48].OneofWrappers = []any{}
+	file_edgeward_v1_cluster_proto_msgTypes[51].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_edgeward_v1_cluster_proto_rawDesc), len(file_edgeward_v1_cluster_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   49,
+			NumMessages:   54,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

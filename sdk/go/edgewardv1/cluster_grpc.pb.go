@@ -39,6 +39,7 @@ const (
 	Cluster_IdentifyCluster_FullMethodName   = "/edgeward.v1.Cluster/IdentifyCluster"
 	Cluster_ExportPartition_FullMethodName   = "/edgeward.v1.Cluster/ExportPartition"
 	Cluster_RestorePartition_FullMethodName  = "/edgeward.v1.Cluster/RestorePartition"
+	Cluster_ListRecords_FullMethodName       = "/edgeward.v1.Cluster/ListRecords"
 	Cluster_InspectPartitions_FullMethodName = "/edgeward.v1.Cluster/InspectPartitions"
 	Cluster_FenceZone_FullMethodName         = "/edgeward.v1.Cluster/FenceZone"
 	Cluster_WriteOffPartition_FullMethodName = "/edgeward.v1.Cluster/WriteOffPartition"
@@ -84,12 +85,14 @@ type ClusterClient interface {
 	ExportPartition(ctx context.Context, in *ExportPartitionRequest, opts ...grpc.CallOption) (*ExportPartitionResponse, error)
 	// Loads one part of a partition, which serves nobody from the first part to the last.
 	RestorePartition(ctx context.Context, in *RestorePartitionRequest, opts ...grpc.CallOption) (*RestorePartitionResponse, error)
+	// One page of the names of the partitions that this very node has a record of.
+	ListRecords(ctx context.Context, in *ListRecordsRequest, opts ...grpc.CallOption) (*ListRecordsResponse, error)
 	// What this very node knows of some partitions.
 	InspectPartitions(ctx context.Context, in *InspectPartitionsRequest, opts ...grpc.CallOption) (*InspectPartitionsResponse, error)
 	// Makes a zone stop serving a keyspace, as soon as it hears of this.
 	FenceZone(ctx context.Context, in *FenceZoneRequest, opts ...grpc.CallOption) (*FenceZoneResponse, error)
-	// Gives up a partition that was lost with a fenced zone, and all that it held. Its name then
-	// takes nothing but a restore.
+	// Gives up a partition that was lost with a fenced zone or with its disks, and all that it held.
+	// Its name then takes nothing but a restore.
 	WriteOffPartition(ctx context.Context, in *WriteOffPartitionRequest, opts ...grpc.CallOption) (*WriteOffPartitionResponse, error)
 }
 
@@ -261,6 +264,16 @@ func (c *clusterClient) RestorePartition(ctx context.Context, in *RestorePartiti
 	return out, nil
 }
 
+func (c *clusterClient) ListRecords(ctx context.Context, in *ListRecordsRequest, opts ...grpc.CallOption) (*ListRecordsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListRecordsResponse)
+	err := c.cc.Invoke(ctx, Cluster_ListRecords_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *clusterClient) InspectPartitions(ctx context.Context, in *InspectPartitionsRequest, opts ...grpc.CallOption) (*InspectPartitionsResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(InspectPartitionsResponse)
@@ -331,12 +344,14 @@ type ClusterServer interface {
 	ExportPartition(context.Context, *ExportPartitionRequest) (*ExportPartitionResponse, error)
 	// Loads one part of a partition, which serves nobody from the first part to the last.
 	RestorePartition(context.Context, *RestorePartitionRequest) (*RestorePartitionResponse, error)
+	// One page of the names of the partitions that this very node has a record of.
+	ListRecords(context.Context, *ListRecordsRequest) (*ListRecordsResponse, error)
 	// What this very node knows of some partitions.
 	InspectPartitions(context.Context, *InspectPartitionsRequest) (*InspectPartitionsResponse, error)
 	// Makes a zone stop serving a keyspace, as soon as it hears of this.
 	FenceZone(context.Context, *FenceZoneRequest) (*FenceZoneResponse, error)
-	// Gives up a partition that was lost with a fenced zone, and all that it held. Its name then
-	// takes nothing but a restore.
+	// Gives up a partition that was lost with a fenced zone or with its disks, and all that it held.
+	// Its name then takes nothing but a restore.
 	WriteOffPartition(context.Context, *WriteOffPartitionRequest) (*WriteOffPartitionResponse, error)
 	mustEmbedUnimplementedClusterServer()
 }
@@ -395,6 +410,9 @@ func (UnimplementedClusterServer) ExportPartition(context.Context, *ExportPartit
 }
 func (UnimplementedClusterServer) RestorePartition(context.Context, *RestorePartitionRequest) (*RestorePartitionResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method RestorePartition not implemented")
+}
+func (UnimplementedClusterServer) ListRecords(context.Context, *ListRecordsRequest) (*ListRecordsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListRecords not implemented")
 }
 func (UnimplementedClusterServer) InspectPartitions(context.Context, *InspectPartitionsRequest) (*InspectPartitionsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method InspectPartitions not implemented")
@@ -714,6 +732,24 @@ func _Cluster_RestorePartition_Handler(srv interface{}, ctx context.Context, dec
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Cluster_ListRecords_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListRecordsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClusterServer).ListRecords(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Cluster_ListRecords_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClusterServer).ListRecords(ctx, req.(*ListRecordsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Cluster_InspectPartitions_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(InspectPartitionsRequest)
 	if err := dec(in); err != nil {
@@ -838,6 +874,10 @@ var Cluster_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "RestorePartition",
 			Handler:    _Cluster_RestorePartition_Handler,
+		},
+		{
+			MethodName: "ListRecords",
+			Handler:    _Cluster_ListRecords_Handler,
 		},
 		{
 			MethodName: "InspectPartitions",

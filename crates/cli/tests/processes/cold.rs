@@ -45,8 +45,11 @@ async fn a_node_that_waits_for_a_page_refuses_its_clients_and_steps_aside() {
 async fn streams_are_served_while_an_inspection_waits_for_the_disk() {
     let (cluster, client) = stalled().await;
     // Each node ends up with a page read that never finishes.
-    let request =
-        InspectPartitionsRequest { keyspace: "local".into(), partitions: vec!["cold".into()] };
+    let request = InspectPartitionsRequest {
+        keyspace: "local".into(),
+        partitions: vec!["cold".into()],
+        inquire: false,
+    };
     for node in cluster.nodes() {
         let mut admin = client.cluster(Some(node.0.into())).await.unwrap();
         let held_up = async { while admin.inspect_partitions(request.clone()).await.is_ok() {} };

@@ -163,9 +163,12 @@ impl Place {
             }
             Self::Finished => Entry::of_finished(&ADDRESS).into_floor(),
             Self::Restored => update(Put::Restore).into_entry().into_floor(),
-            Self::RestoreEnded => {
-                Floor { ballot: Ballot::origin(3), ..Self::Finished.make_floor() }
-            }
+            Self::RestoreEnded => Floor {
+                ballot: Ballot::origin(
+                    update(Put::Restore).into_entry().floor().ballot.generation + 1,
+                ),
+                ..Self::Finished.make_floor()
+            },
         }
     }
 

@@ -34,7 +34,9 @@ pub(super) fn reply(asked: Asked, response: Response, topology: &Topology) -> Re
             Reply::Watch(api::WatchResponse { through: it.through.0, leader, changes })
         }
         Ok(Answer::Located(it)) => Reply::Location(Box::new(location(*it, topology))),
-        Ok(Answer::Exported(_) | Answer::Inspected(_)) => unreachable!("no call asks for these"),
+        Ok(Answer::Exported(_) | Answer::Inspected(_) | Answer::Records(..)) => {
+            unreachable!("no call asks for these")
+        }
         Err(it) => Reply::Error(Error { leader, ..error(asked, &it) }),
     }
 }

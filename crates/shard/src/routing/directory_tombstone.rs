@@ -7,9 +7,13 @@
 
 use bytes::Bytes;
 use edgeward_paxos::{Ballot, Floor, Member, PartitionId};
-use edgeward_schema::creation::{Entry, Update, version_after_loss};
+use edgeward_schema::creation::{
+    Entry, Update, generation_after_loss, is_spent, version_after_loss,
+};
 use edgeward_schema::issued::IssuedName;
-use edgeward_schema::{Address, Answer, Descriptor, Failure, Operation, Request};
+use edgeward_schema::{
+    Address, Answer, Descriptor, Failure, Operation, Request, is_directory_tombstone,
+};
 use edgeward_store::{
     Body, Changes, Finding, Found, Item, Obstacle, Read, Rejection, Replaces, Restore, Retention,
     Version,
@@ -31,7 +35,46 @@ pub struct Listing {
     pub members: Vec<Member>,
     /// The zone with which the generation before was lost, if it was.
     pub lost_with: Option<String>,
+    /// Whether that was an issued name with nothing to restore, which has therefore finished.
+    pub is_abandoned: bool,
     first_version: Version,
+}
+
+/// How a partition is given up.
+#[derive(Clone, Copy)]
+pub struct WriteOff<'a> {
+    zone: &'a str,
+    is_abandoned: bool,
+    unix_ms: u64,
+}
+
+impl<'a> WriteOff<'a> {
+    /// As lost with or in `zone`, at an agreed time. An issued name that `is_abandoned` has nothing to
+    /// restore, and finishes.
+    pub fn new(zone: &'a str, is_abandoned: bool, unix_ms: u64) -> Self {
+        Self { zone, is_abandoned, unix_ms }
+    }
+
+    /// The entry for a directory that is being rebuilt. The partition may have had later generations
+    /// than `known`, of which only the lost nodes knew.
+    pub fn entry(self, address: &Address, known: u32) -> (Bytes, Bytes) {
+        let ballot =
+            Ballot::origin(known.min(u32::MAX - 1).max(generation_after_loss(self.unix_ms)));
+        let entry = Entry::tombstone(ballot, &self.next(address, Version(0)));
+        (Entry::key(address.id()), entry.encode())
+    }
+
+    fn next(self, address: &'a Address, first_version: Version) -> Descriptor<'a> {
+        let Self { zone, is_abandoned, unix_ms } = self;
+        let blank = Descriptor::new(address);
+        Descriptor {
+            version: version_after_loss(unix_ms).max(Version(first_version.0 + 1)),
+            retention: Retention::refusing_before(unix_ms),
+            lost_with: Some(zone),
+            is_abandoned: is_abandoned && blank.issued_name().is_some(),
+            ..blank
+        }
+    }
 }
 
 impl Listing {
@@ -56,19 +99,33 @@ impl Listing {
             floor: floor.ballot,
             members: members.filter(|member| member.node != NodeId::NOBODY).collect(),
             lost_with: descriptor.lost_with.map(str::to_owned),
+            is_abandoned: descriptor.is_abandoned,
             first_version: descriptor.version,
         })
     }
 
-    /// The write to the directory that gives the partition up as lost with `zone`, unless its entry
-    /// has changed. Its name then takes nothing but a restore.
-    pub fn write_off(&self, zone: &str, unix_ms: u64) -> Body {
-        let version = version_after_loss(unix_ms).max(Version(self.first_version.0 + 1));
-        let lost_with = Some(zone);
-        let retention = Retention::refusing_before(unix_ms);
-        let descriptor =
-            Descriptor { version, retention, lost_with, ..Descriptor::new(&self.address) };
-        Update::write_off(self.floor, self.entry_version, &descriptor).body(self.address.id(), None)
+    /// The write to the directory that gives the partition up, unless its entry has changed. Its name
+    /// then takes nothing but a restore.
+    pub fn write_off(&self, how: WriteOff) -> Body {
+        let next = how.next(&self.address, self.first_version);
+        Update::write_off(self.floor, self.entry_version, &next).body(self.address.id(), None)
+    }
+
+    /// A node's own floor, as it travels to [`Self::rebuilt`], and whether it awaits a restore.
+    /// It is empty if the name needs no entry.
+    pub fn encode_record(floor: &Floor) -> (Bytes, bool) {
+        let Descriptor { lost_with, is_abandoned, .. } = Descriptor::of(floor);
+        let is_written_off =
+            is_directory_tombstone(&floor.configuration) && lost_with.is_some() && !is_abandoned;
+        let entry = (!is_spent(floor)).then(|| Entry::of_record(floor.clone()).encode());
+        (entry.unwrap_or_default(), is_written_off)
+    }
+
+    /// The key and the value for a directory that is being rebuilt, if `record` is of that partition.
+    pub fn rebuilt(address: &Address, record: &[u8]) -> Option<(Bytes, Bytes)> {
+        let entry = Entry::decode(record)?;
+        (Descriptor::of(entry.floor()).address() == *address)
+            .then(|| (Entry::key(address.id()), entry.encode()))
     }
 }
 
@@ -99,7 +156,9 @@ pub(super) fn answer(
             let obstacle = obstacle(&part, descriptor?.restore_mark?)?;
             return Some(Err(Failure::Rejected(Rejection::NotRestored(obstacle))));
         }
-        _ if let Some(zone) = descriptor.and_then(|descriptor| descriptor.lost_with) => {
+        _ if let Some(zone) =
+            descriptor.filter(|it| !it.is_abandoned).and_then(|it| it.lost_with) =>
+        {
             let why = format!("it was lost with zone {zone}, and has yet to be restored");
             return Some(Err(Failure::Unavailable(why)));
         }
@@ -122,7 +181,9 @@ pub(super) fn answer(
         | Operation::Move { .. }
         | Operation::Pin { .. }
         | Operation::Export { .. }
-        | Operation::Inspect => return Some(Err(Failure::NoSuchPartition)),
+        | Operation::Inspect
+        | Operation::Inquire
+        | Operation::Records { .. } => return Some(Err(Failure::NoSuchPartition)),
         Operation::Read(Read::Get { .. }) => Finding::Item(None),
         Operation::Read(Read::Scan { .. } | Read::ReverseScan { .. }) => {
             Finding::Items { items: Vec::new(), next: None }

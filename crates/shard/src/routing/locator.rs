@@ -226,17 +226,13 @@ impl Locator {
         view: View,
     ) {
         let Some(Answer::Found(found)) = answer else { return self.give_up(id, traffic, view) };
-        let name = self.searches.get(&id).and_then(|it| IssuedName::parse(it.address.name()));
-        let is_conclusive =
-            name.is_none_or(|it| it.has_finished_if_absent(found.version, view.surely_past_ms()));
         match Entry::from_found(found) {
             Some(entry) if abandoned::is_overdue(&entry, view) => {
                 let tombstone = abandoned::cancel(DirectoryRequest::Put, &entry, traffic, view);
                 self.set_stage(id, Stage::Putting(Box::new(tombstone)));
             }
             Some(entry) => self.on_entry(id, entry, partitions, traffic, view),
-            None if is_conclusive => self.on_absent(id, None, partitions, traffic, view),
-            None => self.give_up(id, traffic, view),
+            None => self.on_absent(id, None, partitions, traffic, view),
         }
     }
 

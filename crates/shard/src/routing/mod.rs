@@ -13,10 +13,11 @@ mod directory_tombstone;
 mod forward;
 mod hints;
 mod locator;
+mod own_records;
 mod recheck;
 
 use edgeward_cluster::{Instant, TICK, View, first_successor, successors, timeouts, unavailable};
-use edgeward_partition::{Input, Partition, RequestKey};
+use edgeward_partition::{Input, RequestKey};
 use edgeward_paxos::PartitionId;
 use edgeward_schema::issued::IssuedName;
 use edgeward_schema::{Answer, Failure, Fate, Hint, Operation, Outcome, Reply, Response, Stage};
@@ -24,7 +25,7 @@ use edgeward_topology::NodeId;
 use rustc_hash::FxHashMap;
 use slotmap::KeyData;
 
-pub use directory_tombstone::Listing;
+pub use directory_tombstone::{Listing, WriteOff};
 use forward::forward;
 use hints::is_defunct;
 use locator::Locator;
@@ -78,9 +79,9 @@ impl Router {
         pending.set_place(Place::Held);
         pending.stage_timer().on_routed(view.now());
         let index = partitions.table().find(pending.partition());
-        if let Operation::Inspect | Operation::Export { own_copy: true, .. } = pending.operation() {
-            let (id, operation) = (pending.partition(), pending.operation().clone());
-            if let Some(result) = answer_alone(&operation, index, partitions, traffic, view) {
+        if own_records::suffice_for(pending.operation()) {
+            let (id, request) = (pending.partition(), pending.request().clone());
+            if let Some(result) = own_records::answer(&request, index, partitions, traffic, view) {
                 return traffic.finish(key, Response { leader: None, result }, view);
             }
             return self.reading.entry(id).or_default().push(key);
@@ -417,27 +418,6 @@ fn targets(id: PartitionId, hint: &Hint, view: View) -> Vec<NodeId> {
     };
     targets.sort_by_cached_key(|node| is_doubtful(*node));
     targets
-}
-
-/// Answers from this node's own record, whoever leads. `None` while its pages are being read.
-fn answer_alone(
-    operation: &Operation,
-    index: Option<Index>,
-    partitions: &mut Partitions,
-    traffic: &mut Traffic,
-    view: View,
-) -> Option<Result<Answer, Failure>> {
-    match (operation, index) {
-        (Operation::Export { start, .. }, Some(index)) => {
-            partitions.run(index, traffic, view, |it, env| it.export_own_copy(start, env))
-        }
-        (Operation::Export { .. }, None) => Some(Err(Failure::NoSuchPartition)),
-        (_, Some(index)) => {
-            let inspection = partitions.run(index, traffic, view, Partition::inspect)?;
-            Some(Ok(Answer::Inspected(Some(inspection))))
-        }
-        (_, None) => Some(Ok(Answer::Inspected(None))),
-    }
 }
 
 /// What a request waits for once its partition's leader has it.

@@ -1,9 +1,11 @@
-//! `edgeward lost`: what to do when a zone is gone for good.
+//! `edgeward lost`: what to do when a zone, or too many of its disks, are gone for good.
 
 use std::time::{Duration, UNIX_EPOCH};
 
-use anyhow::{Result, ensure};
-use edgeward_backup::{Admin, Backup, Place, Recovery, Replacement, Saved, Survey};
+use anyhow::{Result, bail};
+use bytes::Bytes;
+use edgeward_backup::{Cause, Holdings, Place, Recovery, Replacement, Saved, Survey};
+use edgeward_client::api::{is_registry, registry_of};
 use futures_util::future::try_join_all;
 use serde_json::{Value as Json, json};
 
@@ -21,9 +23,9 @@ pub(crate) struct Args {
 
 #[derive(clap::Subcommand)]
 enum Action {
-    /// List the partitions that went with a zone. It changes nothing
+    /// List the partitions that went with a zone, or with its disks. It changes nothing
     List(Subject),
-    /// Back up the copies that other zones have of those that were moving. It changes nothing
+    /// Back up the copies that are left of them. It changes nothing
     Salvage {
         #[command(flatten)]
         subject: Subject,
@@ -31,17 +33,17 @@ enum Action {
         #[arg(long, value_name = "LOCATION")]
         to: String,
     },
-    /// Give the partitions up, and restore them elsewhere from a backup
+    /// Give the partitions up, and restore them from a backup
     Restore {
         #[command(flatten)]
         subject: Subject,
-        /// The zone's name again, to confirm that all it held since the backup is given up
+        /// The zone's name again, to confirm that what the backups lack is given up
         #[arg(long, value_name = "ZONE")]
         confirm: Option<String>,
         /// Start again with no keys those partitions that the backup lacks
         #[arg(long)]
         empty_if_missing: bool,
-        /// Where to restore them [default: the nearest zone]
+        /// Where to restore them [default: where they were, or the nearest zone if that one is gone]
         #[arg(long, value_name = "SITE", value_delimiter = ',')]
         at: Vec<String>,
     },
@@ -50,7 +52,7 @@ enum Action {
 #[derive(clap::Args)]
 struct Subject {
     zone: String,
-    /// One whose partitions live in a single zone
+    /// If the whole zone is gone, one whose partitions live in a single zone
     #[arg(long, default_value = "local")]
     keyspace: String,
     /// A backup of the keyspace, as `edgeward backup list` shows it. Of several, each partition
@@ -67,58 +69,72 @@ impl Run for Args {
         | Action::Salvage { subject, .. }
         | Action::Restore { subject, .. }) = &self.action;
         let Subject { zone, keyspace, from, pacing } = subject;
-        if let Action::Restore { confirm, .. } = &self.action {
-            ensure!(
-                confirm.as_ref() == Some(zone),
-                "this gives up, for good, every write that zone {zone} took after the backup. \
-                 `edgeward lost list {zone}` shows what is affected. To go on, add --confirm {zone}"
-            );
-        }
         let backups = &try_join_all(from.iter().map(|location| open(location))).await?;
         let admin = pacing.connect(options).await?;
-        let survey = edgeward_backup::survey(&admin, keyspace, zone).await?;
+        let holdings = &Holdings::read(&admin, keyspace, backups).await?;
+        let survey = edgeward_backup::survey(&admin, keyspace, zone, holdings).await?;
+        let is_whole = survey.unread.is_empty();
         match &self.action {
-            Action::List(_) => list(&admin, &survey, backups, output).await?,
+            Action::List(_) => list(&survey, holdings, output)?,
             Action::Salvage { to, .. } => {
                 let backup = edgeward_backup::salvage(&admin, &survey, &Place::open(to)?).await?;
                 options.footprint.add();
                 show(&backup, "complete", output)?;
+                warn_of_unread(keyspace, &names(&survey.unread));
+            }
+            Action::Restore { confirm, .. } if confirm.as_ref() != Some(zone) => {
+                list(&survey, holdings, output)?;
+                bail!(
+                    "this gives up, for good, every write to the lost partitions that the backups \
+                     lack. To go on, add --confirm {zone}"
+                );
             }
             Action::Restore { empty_if_missing, at, .. } => {
                 let (empty_if_missing, sites) = (*empty_if_missing, at.clone());
-                let recovery = Recovery { keyspace, zone, backups, empty_if_missing, sites };
-                let earlier = survey.replaced.iter().map(|name| printable(name)).collect();
-                let answering = survey.answering.first().copied();
-                let replaced = edgeward_backup::replace(&admin, &recovery, survey).await?;
-                report(subject, &replaced, earlier, output)?;
-                if let Some(node) = answering {
-                    eprintln!(
-                        "note: n{node} of zone {zone} answers again, so this only completed an \
-                         earlier run, and gave nothing more up."
-                    );
-                }
+                let recovery = Recovery { holdings, empty_if_missing, sites };
+                let before = Before::of(&survey);
+                report(
+                    subject,
+                    &edgeward_backup::replace(&admin, &recovery, survey).await?,
+                    before,
+                    output,
+                )?;
             }
         }
-        Ok(true)
+        Ok(is_whole)
     }
 }
 
-async fn list(
-    admin: &Admin,
-    survey: &Survey,
-    backups: &[Backup],
-    output: &mut Output,
-) -> Result<()> {
-    let Survey { keyspace, zone, .. } = survey;
+/// What a report needs of the survey that came before the recovery.
+struct Before {
+    cause: Cause,
+    /// A node of the zone that answers, if nothing more is given up.
+    returned: Option<u32>,
+    replaced: Vec<String>,
+    abandoned: Vec<String>,
+    unread: Vec<String>,
+}
+
+impl Before {
+    fn of(survey: &Survey) -> Self {
+        Self {
+            cause: survey.cause(),
+            returned: survey.answering.first().copied().filter(|_| survey.lost.is_empty()),
+            replaced: names(&survey.replaced),
+            abandoned: names(&survey.abandoned),
+            unread: names(&survey.unread),
+        }
+    }
+}
+
+fn list(survey: &Survey, holdings: &Holdings, output: &mut Output) -> Result<()> {
+    let (keyspace, zone) = (survey.keyspace(), survey.zone());
     let lost = survey.lost.iter().map(|loss| (&loss.partition, "lost", loss.remnant));
     let awaiting = survey.awaiting.iter().map(|name| (name, "written off", None));
-    let all: Vec<_> = lost.chain(awaiting).collect();
-    let names = all.iter().map(|(name, ..)| (*name).clone()).collect();
-    let saved = edgeward_backup::saved(admin, keyspace, backups, &names).await?;
     let mut table = "PARTITION\tSTATE\tIN THE BACKUPS\tON OTHER NODES\n".to_owned();
     let mut objects = Vec::new();
-    for (name, state, remnant) in all {
-        let (saved, name) = (saved.get(name).copied(), printable(name));
+    for (name, state, remnant) in lost.chain(awaiting) {
+        let (saved, name) = (holdings.get(name), printable(name));
         let copy = remnant.map(|it| json!({ "node": it.node, "version": it.version }));
         objects.push(
             json!({ "partition": name, "state": state, "saved": object(saved), "copy": copy }),
@@ -128,7 +144,8 @@ async fn list(
             remnant.map_or("-".into(), |it| format!("version {} on n{}", it.version, it.node));
         table += &format!("{keyspace}/{name}\t{state}\t{saved}\t{copy}\n");
     }
-    let escaped: Vec<_> = survey.escaped.iter().map(|name| printable(name)).collect();
+    let escaped = names(&survey.escaped);
+    warn_of_unread(keyspace, &names(&survey.unread));
     if output.is_json {
         let answering = &survey.answering;
         return output.line(json!({ "lost": objects, "escaped": escaped, "answering": answering }));
@@ -136,46 +153,74 @@ async fn list(
     if !objects.is_empty() {
         output.table(&table)?;
     }
-    for name in survey.unread.iter().map(|name| printable(name)) {
-        output.line(format!(
-            "The issued names in {keyspace}/{name} are not known until it is restored."
-        ))?;
+    if survey.lost.iter().any(|loss| is_registry(&loss.partition)) {
+        output.line("A match that a lost registry listed is not shown if neither a backup nor a node has it.")?;
     }
     for name in escaped {
         output.line(format!("{keyspace}/{name} was last listed there, but is alive."))?;
     }
-    output.line(match survey.answering.first() {
-        Some(node) => format!("n{node} of zone {zone} answers, so the zone is not gone."),
-        None => format!("{} partitions of {keyspace} went with zone {zone}.", objects.len()),
+    let count = objects.len();
+    output.line(match survey.cause() {
+        Cause::Zone => format!("{count} partitions of {keyspace} went with zone {zone}."),
+        Cause::Disks if !survey.lost.is_empty() => {
+            format!("{count} partitions of {keyspace} have lost too many disks in zone {zone}.")
+        }
+        Cause::Disks | Cause::Returned => format!("{}.", survey.why_nothing_is_lost()),
     })
 }
 
 fn report(
     subject: &Subject,
     replaced: &[Replacement],
-    earlier: Vec<String>,
+    before: Before,
     output: &mut Output,
 ) -> Result<()> {
     let Subject { zone, keyspace, .. } = subject;
     let (mut table, mut objects) = ("PARTITION\tWHAT MAY BE LOST\n".to_owned(), Vec::new());
+    let mut restored = 0;
     for Replacement { partition, saved } in replaced {
-        let (name, empty) = (printable(partition), "everything: it starts again empty".into());
-        let loss = saved.map_or(empty, |saved| format!("writes after {}", describe(saved)));
+        let (name, has_finished) =
+            (printable(partition), saved.is_none() && registry_of(partition).is_some());
+        let loss = match saved {
+            _ if is_registry(partition) => {
+                "its matches that neither a backup nor a node has: they have finished".into()
+            }
+            Some(saved) => format!("writes after {}", describe(*saved)),
+            None if has_finished => "everything: it has finished".into(),
+            None => "everything: it starts again empty".into(),
+        };
+        restored += usize::from(!has_finished);
         table += &format!("{keyspace}/{name}\t{loss}\n");
-        objects.push(json!({ "partition": name, "saved": object(*saved) }));
+        objects
+            .push(json!({ "partition": name, "saved": object(*saved), "finished": has_finished }));
     }
     if output.is_json {
-        output.line(json!({ "restored": objects, "restored_earlier": earlier }))?;
+        let mut all = json!({ "restored": objects, "restored_earlier": before.replaced });
+        if !before.abandoned.is_empty() {
+            all["finished_earlier"] = json!(before.abandoned);
+        }
+        output.line(all)?;
     } else {
         output.table(if replaced.is_empty() { "" } else { &table })?;
-        output
-            .line(format!("Restored {} partitions that went with zone {zone}.", replaced.len()))?;
-        for name in earlier {
+        let how = if before.cause == Cause::Disks { "were lost in" } else { "went with" };
+        output.line(format!("Restored {restored} partitions that {how} zone {zone}."))?;
+        for name in before.replaced {
             output
                 .line(format!("{keyspace}/{name} was given up and restored by an earlier run."))?;
         }
+        for name in before.abandoned {
+            output.line(format!(
+                "{keyspace}/{name} was given up by an earlier run, and has finished."
+            ))?;
+        }
     }
-    if !replaced.is_empty() {
+    warn_of_unread(keyspace, &before.unread);
+    if let Some(node) = before.returned {
+        eprintln!(
+            "note: n{node} of zone {zone} answers, so this only completed an earlier run, and gave \
+             nothing more up."
+        );
+    } else if before.cause == Cause::Zone && !replaced.is_empty() {
         eprintln!(
             "warning: if zone {zone} comes back, it stops serving the old partitions as soon as it \
              reaches another zone. Until then it may serve them to clients that can reach it, and \
@@ -183,6 +228,19 @@ fn report(
         );
     }
     Ok(())
+}
+
+fn warn_of_unread(keyspace: &str, registries: &[String]) {
+    for name in registries {
+        eprintln!(
+            "warning: {keyspace}/{name} cannot be read, so the names that it lists were not judged. \
+             Run this again once it can."
+        );
+    }
+}
+
+fn names(partitions: &[Bytes]) -> Vec<String> {
+    partitions.iter().map(|name| printable(name)).collect()
 }
 
 fn object(saved: Option<Saved>) -> Option<Json> {

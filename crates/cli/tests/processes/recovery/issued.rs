@@ -5,10 +5,9 @@ use std::time::Duration;
 use edgeward_client::api::restore_partition_request::Replaces;
 use edgeward_client::api::{GetRelianceRequest, ListPartitionsRequest, RestorePartitionRequest};
 use edgeward_client::{Client, Partition, Reason, RequestId, Transaction, TransferError};
-use serde_json::json;
 
 use super::text;
-use crate::support::{PATIENCE, TestCluster, until};
+use crate::support::{TestCluster, until};
 
 pub(super) const HOUR: Duration = Duration::from_secs(3600);
 
@@ -141,37 +140,4 @@ async fn a_backup_brings_back_a_match_that_has_finished_unless_its_lifetime_is_o
 
     assert_eq!(cluster.run(&format!("restore {backup} --into copy"))["loaded"], 2);
     assert_eq!(text(&client.partition("copy", live.name().clone()), "gold").await.unwrap(), "1");
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_lost_zones_matches_are_restored_and_those_that_had_left_it_go_on() {
-    let cluster = TestCluster::running(3, &[]);
-    let (outside, inside) = (cluster.client().await, cluster.client_at("z2-s0").await);
-    let [kept, fled] = [issue(&inside, "local", HOUR).await, issue(&inside, "local", HOUR).await];
-    let backup = cluster.back_up("local", "");
-    let [young, young_fled] =
-        [issue(&inside, "local", HOUR).await, issue(&inside, "local", HOUR).await];
-    for partition in [&fled, &young_fled] {
-        seen_by(&outside, partition).move_to("z1-s0").await.unwrap();
-        seen_by(&outside, partition).put("gold", "2").await.unwrap();
-    }
-    until("the moves are collected", || {
-        cluster
-            .zone("z2")
-            .iter()
-            .all(|it| cluster.metric(*it, "edgeward_tombstones").is_ok_and(|it| it >= 2.0))
-    });
-    cluster.zone("z2").into_iter().for_each(|node| cluster.kill(node).unwrap());
-
-    let restored = cluster.run(&format!("lost restore z2 --from {backup} --confirm z2"));
-    let names: Vec<_> =
-        restored["restored"].as_array().unwrap().iter().map(|it| &it["partition"]).collect();
-    assert_eq!(json!(names), json!(["~issued~z2", str::from_utf8(kept.name()).unwrap()]));
-    assert_eq!(text(&seen_by(&outside, &kept), "gold").await.unwrap(), "1");
-    for partition in [&fled, &young_fled] {
-        assert_eq!(text(&seen_by(&outside, partition), "gold").await.unwrap(), "2");
-    }
-    // Nobody can tell this one from one that has moved, so it is not called finished before its time.
-    let lost = seen_by(&outside, &young).get("gold").timeout(PATIENCE / 30).await;
-    assert_ne!(lost.unwrap_err().reason(), Reason::Finished);
 }

@@ -9,15 +9,11 @@ use edgeward_client::{Fate, Partition, Reason, RequestId, Transaction};
 use edgeward_link::{Cut, Rules};
 use edgeward_topology::ZoneId;
 use futures_util::future::try_join_all;
-use serde_json::{Value as Json, json};
+use serde_json::json;
 
 use super::recorders::Recorders;
-use super::text;
+use super::{names, text};
 use crate::support::{PATIENCE, TestCluster, grid, until};
-
-fn names(list: &Json) -> Vec<&str> {
-    list.as_array().unwrap().iter().map(|it| it["partition"].as_str().unwrap()).collect()
-}
 
 async fn until_gold(partition: &Partition, wanted: &str) {
     let deadline = Instant::now() + PATIENCE;

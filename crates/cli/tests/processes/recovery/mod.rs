@@ -4,6 +4,8 @@ mod backup;
 mod issued;
 mod lines;
 mod lost;
+mod lost_disks;
+mod lost_matches;
 mod recorders;
 mod retire;
 mod schedule;
@@ -15,7 +17,7 @@ use edgeward_client::{BoxFuture, Client, Connector, Io, Partition, Tcp};
 use edgeward_topology::NodeId;
 use serde_json::Value as Json;
 
-use crate::support::{BINARY, PATIENCE, TestCluster};
+use crate::support::{BINARY, PATIENCE, TestCluster, until};
 
 impl TestCluster {
     /// The command with these words, as an operator in zone z0 would run it.
@@ -50,6 +52,18 @@ impl TestCluster {
         let to = self.folder().join("backups");
         let printed = self.run(&format!("backup create {keyspace} --to {} {flags}", to.display()));
         printed["backup"].as_str().unwrap().to_owned()
+    }
+
+    /// Waits until the directory or a registry places a partition in `zone`.
+    fn until_listed_in(&self, partition: &Partition, zone: &str) {
+        until("the move is published", || {
+            let listed = self.run(&format!(
+                "ls {} --prefix {}",
+                partition.keyspace(),
+                sorted([partition])[0]
+            ));
+            listed["entries"][0]["zones"][0] == zone
+        });
     }
 
     fn zone(&self, name: &str) -> Vec<NodeId> {
@@ -90,6 +104,19 @@ impl Connector for Within {
 fn printed(output: &Output, code: i32) -> Json {
     assert_eq!(output.status.code(), Some(code), "{output:?}");
     serde_json::from_slice(&output.stdout).unwrap()
+}
+
+/// The names in a list that a command printed.
+fn names(list: &Json) -> Vec<&str> {
+    list.as_array().unwrap().iter().map(|it| it["partition"].as_str().unwrap()).collect()
+}
+
+/// Their names, in order.
+fn sorted<'a>(partitions: impl IntoIterator<Item = &'a Partition>) -> Vec<&'a str> {
+    let mut names: Vec<_> =
+        partitions.into_iter().map(|it| str::from_utf8(it.name()).unwrap()).collect();
+    names.sort_unstable();
+    names
 }
 
 async fn text(partition: &Partition, key: &'static str) -> Option<String> {

@@ -177,6 +177,13 @@ impl Cluster for Service {
         Ok(Response::new(Recovery::of(&request)?.restore(request.into_inner()).await?))
     }
 
+    async fn list_records(
+        &self,
+        request: Request<api::ListRecordsRequest>,
+    ) -> Answer<api::ListRecordsResponse> {
+        Ok(Response::new(Recovery::of(&request)?.records(request.into_inner()).await?))
+    }
+
     async fn inspect_partitions(
         &self,
         request: Request<api::InspectPartitionsRequest>,

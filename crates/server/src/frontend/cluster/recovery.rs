@@ -13,8 +13,8 @@ use edgeward_api::restore_partition_request::Replaces as Allowed;
 use edgeward_api::restore_partition_response::Outcome;
 use edgeward_api::{self as api, Access, Error, Reason};
 use edgeward_node::{
-    Address, Answer, Catalog, Failure, IssuedName, Listing, Operation, Request, Response,
-    is_registry,
+    Address, Answer, Catalog, Failure, IssuedName, Listing, Member, Operation, Request, Response,
+    WriteOff, is_registry,
 };
 use edgeward_store::{
     Body, Finding, Item, Obstacle, Read, Rejection, Replaces, RequestId, Restore, Summary, Version,
@@ -50,7 +50,8 @@ impl Recovery {
         self,
         request: api::ListPartitionsRequest,
     ) -> Result<api::ListPartitionsResponse, Error> {
-        let api::ListPartitionsRequest { keyspace, page_token, prefix, registry } = request;
+        let api::ListPartitionsRequest { keyspace, page_token, prefix, registry, with_ended } =
+            request;
         self.caller.check_keyspace(Access::Read, Some(&keyspace))?;
         self.check_exists(&keyspace).await?;
         if !registry.is_empty() && !is_registry(&registry) {
@@ -75,8 +76,8 @@ impl Recovery {
         {
             return Err(error.clone());
         }
-        let (mut entries, mut registries, now_ms) =
-            (Vec::new(), Vec::new(), self.caller.handle.unix_ms());
+        let (mut entries, mut registries) = (Vec::new(), Vec::new());
+        let agreed_ms = self.caller.handle.has_agreed_time().then(|| self.caller.handle.unix_ms());
         for (index, start, page) in pages {
             let Ok(Finding::Items { items, next }) = page else {
                 cursor.resume(index, start);
@@ -85,12 +86,10 @@ impl Recovery {
             next.into_iter().for_each(|next| cursor.resume(index, next));
             for item in items.iter().filter(|item| Listing::is_entry(item)) {
                 let listing = decode(item)?;
-                let is_retired = listing.members.is_empty() && listing.lost_with.is_none();
                 let (its_keyspace, name) = (listing.address.keyspace(), listing.address.name());
-                let is_over = self.caller.handle.has_agreed_time()
-                    && IssuedName::parse(name).is_some_and(|name| name.ends_ms() <= now_ms);
                 match name {
-                    _ if **its_keyspace != *keyspace || is_retired || is_over => {}
+                    _ if **its_keyspace != *keyspace
+                        || !is_listed(&listing, with_ended, agreed_ms) => {}
                     name if is_registry(name) => registries.push(self.entry(listing)),
                     name if name.starts_with(&prefix) => entries.push(self.entry(listing)),
                     _ => {}
@@ -101,7 +100,15 @@ impl Recovery {
         }
         entries.sort_unstable_by(|a, b| a.partition.cmp(&b.partition));
         let (next_page_token, open_fences) = (cursor.encode(), self.open_fences(&keyspace));
-        Ok(api::ListPartitionsResponse { entries, next_page_token, open_fences, registries })
+        let fenced_zones = self.catalog.fences.iter().map(|fence| fence.zone.clone()).collect();
+        Ok(api::ListPartitionsResponse {
+            entries,
+            next_page_token,
+            open_fences,
+            registries,
+            fenced_zones,
+            agreed_ms,
+        })
     }
 
     pub(super) async fn identify(
@@ -165,14 +172,20 @@ impl Recovery {
         self.admit(&request.keyspace, (request.number == 0).then_some(&action)).await?;
         let address = address(&request.keyspace, &request.partition)?;
         // The live names that it lacked afterwards would count as finished, and lose their replicas.
-        if is_registry(address.name()) && replaces != Allowed::Unfinished {
-            let message = "a registry can be restored only after it was lost with its zone";
+        if is_registry(address.name())
+            && (replaces != Allowed::Unfinished || !request.items.is_empty())
+        {
+            let message = "a registry is not restored, but rebuilt, and only after it was lost";
             return Err(Error::new(Reason::BadName, message));
         }
         let Some(site) = self.topology().site_named(&request.site) else {
             return Err(self.deny(answers::failure(&Failure::NoSuchSite(request.site))).await);
         };
-        let body = Body::encode(&Write::Restore(Box::new(part(request))));
+        let entries = request.entries.iter().map(|entry| self.rebuild(&address, entry));
+        let entries = entries.collect::<Result<Vec<_>, _>>()?;
+        let mut part = part(request);
+        part.items.extend(entries);
+        let body = Body::encode(&Write::Restore(Box::new(part)));
         let write = self.write(body.map_err(|rejection| answers::rejection(&rejection))?);
         let outcome = match self.call(address, write, site.nodes.first().copied()).await.result {
             Ok(_) => Outcome::Loaded,
@@ -186,6 +199,18 @@ impl Recovery {
         Ok(api::RestorePartitionResponse { outcome: outcome.into() })
     }
 
+    pub(super) async fn records(
+        self,
+        request: api::ListRecordsRequest,
+    ) -> Result<api::ListRecordsResponse, Error> {
+        let api::ListRecordsRequest { keyspace, registry, start } = request;
+        self.admit(&keyspace, None).await?;
+        let like = Address::new(keyspace.into(), registry);
+        let records = answer(self.call(like, Operation::Records { start }, None).await)?;
+        let Answer::Records(partitions, next) = records else { unreachable!("it listed records") };
+        Ok(api::ListRecordsResponse { partitions, next, catalog_version: self.catalog.version })
+    }
+
     pub(super) async fn inspect(
         self,
         request: api::InspectPartitionsRequest,
@@ -196,10 +221,15 @@ impl Recovery {
             return Err(Error::new(Reason::RequestTooLarge, message));
         }
         let inspect = async |name: &Bytes| {
-            answer(self.call(address(&request.keyspace, name)?, Operation::Inspect, None).await)
+            let operation = if request.inquire { Operation::Inquire } else { Operation::Inspect };
+            answer(self.call(address(&request.keyspace, name)?, operation, None).await)
         };
         let answers = try_join_all(request.partitions.iter().map(inspect)).await?;
+        let Some(status) = self.caller.handle.status() else {
+            return Err(answers::failure(&Failure::NotServing));
+        };
         let mut response = api::InspectPartitionsResponse {
+            incarnation: status.member.incarnation.0,
             catalog_version: self.catalog.version,
             ..Default::default()
         };
@@ -208,7 +238,15 @@ impl Recovery {
             for node in seen.live_intents.iter().flat_map(|it| it.data_groups.iter().flatten()) {
                 response.zones.insert(answers::number(*node), self.zone_of(*node));
             }
+            let members = |it: &Vec<_>| api::inspect_partitions_response::Members {
+                members: self.members(it),
+            };
+            let (encoded_floor, written_off) = Listing::encode_record(&seen.floor);
             response.records.push(api::inspect_partitions_response::Record {
+                members: seen.members.iter().map(members).collect(),
+                floor: Some(answers::ballot(seen.floor.ballot)),
+                encoded_floor,
+                written_off,
                 partition,
                 live_intents: seen.live_intents.into_iter().map(answers::intent).collect(),
                 leading: seen.is_leading,
@@ -244,11 +282,18 @@ impl Recovery {
         self,
         request: api::WriteOffPartitionRequest,
     ) -> Result<api::WriteOffPartitionResponse, Error> {
-        let api::WriteOffPartitionRequest { keyspace, partition, zone, entry_version } = request;
+        let api::WriteOffPartitionRequest {
+            keyspace,
+            partition,
+            zone,
+            entry_version,
+            disks_gone,
+            abandoned,
+        } = request;
         let name = partition.escape_ascii().to_string();
         let action = format!("write off partition {name:.64}, lost with zone {zone:.64}");
         self.admit(&keyspace, Some(&action)).await?;
-        if !self.open_fences(&keyspace).contains(&zone) {
+        if !disks_gone && !self.open_fences(&keyspace).contains(&zone) {
             let message = "this node knows of no open fence around that zone";
             return Err(Error::new(Reason::Unavailable, message));
         }
@@ -263,22 +308,47 @@ impl Recovery {
             listing.lost_with.is_some()
         } else if listing.entry_version.0 == entry_version {
             self.caller.check_token(&self.caller.handle.catalog())?;
-            // Its next generation refuses every ID from before this time.
-            if !self.caller.handle.has_agreed_time() {
-                return Err(answers::failure(&Failure::no_agreed_time()));
-            }
-            let now_ms = self.caller.handle.unix_ms();
-            let (id, body) = (RequestId::REPEATABLE, listing.write_off(&zone, now_ms));
+            let (id, body) =
+                (RequestId::REPEATABLE, listing.write_off(self.how(&zone, abandoned)?));
             let answer =
                 answer(self.call(home.clone(), Operation::Write { id, body }, None).await)?;
             // It may have arrived twice, and failed only the second time.
             matches!(answer, Answer::Written(put) if put.failed_condition.is_none())
                 || matches!(self.read(home, Read::Get { key }).await?, Finding::Item(Some(item))
-                    if decode(&item)?.lost_with == Some(zone))
+                    if decode(&item).map(|it| it.members.is_empty() && it.lost_with == Some(zone))?)
         } else {
             false
         };
         Ok(api::WriteOffPartitionResponse { written_off })
+    }
+
+    /// What `home` is to hold for one of its names.
+    fn rebuild(&self, home: &Address, entry: &api::RebuiltEntry) -> Result<Item, Error> {
+        let address = address(home.keyspace(), &entry.partition)?;
+        let is_its = Listing::place(&address, self.topology()).is_some_and(|(it, _)| it == *home);
+        let rebuilt = match entry.encoded_floor.is_empty() {
+            true => {
+                Some(self.how(&entry.lost_with, entry.abandoned)?.entry(&address, entry.generation))
+            }
+            false => Listing::rebuilt(&address, &entry.encoded_floor),
+        };
+        let misplaced = || Error::new(Reason::Malformed, "this is no entry of that registry");
+        let (key, value) = rebuilt.filter(|_| is_its).ok_or_else(misplaced)?;
+        Ok(Item { key, value, version: Version(0), expires_at_ms: None })
+    }
+
+    /// Versions, generations and request IDs go on from the time, so it must not be a guess.
+    fn how<'a>(&self, zone: &'a str, is_abandoned: bool) -> Result<WriteOff<'a>, Error> {
+        if self.topology().zone_named(zone).is_none() {
+            return Err(Error::new(
+                Reason::NoSuchSite,
+                format!("there is no zone named {zone:.64}"),
+            ));
+        }
+        if !self.caller.handle.has_agreed_time() {
+            return Err(answers::failure(&Failure::no_agreed_time()));
+        }
+        Ok(WriteOff::new(zone, is_abandoned, self.caller.handle.unix_ms()))
     }
 
     /// A backup takes a step for every partition, so only the steps that begin something, or that
@@ -322,6 +392,15 @@ impl Recovery {
         answers::place(node, self.topology()).1
     }
 
+    fn members(&self, members: &[Member]) -> Vec<api::Member> {
+        let member = |it: &Member| api::Member {
+            node: answers::number(it.node),
+            incarnation: it.incarnation.0,
+            zone: self.zone_of(it.node),
+        };
+        members.iter().map(member).collect()
+    }
+
     fn entry(&self, listing: Listing) -> api::list_partitions_response::Entry {
         let mut zones: Vec<_> = listing.members.iter().map(|it| self.zone_of(it.node)).collect();
         zones.dedup();
@@ -330,6 +409,8 @@ impl Recovery {
             entry_version: listing.entry_version.0,
             ends_at_ms: IssuedName::parse(listing.address.name()).map(|name| name.ends_ms()),
             zones,
+            members: self.members(&listing.members),
+            abandoned: listing.is_abandoned,
             lost_with: listing.lost_with,
             floor: Some(answers::ballot(listing.floor)),
         }
@@ -352,6 +433,15 @@ impl Recovery {
         let timeout_ms = self.timeout.as_millis().try_into().unwrap_or(u32::MAX);
         let origin = near.unwrap_or(self.caller.handle.me());
         self.caller.handle.call(Request { address, origin, timeout_ms, operation }).await
+    }
+}
+
+fn is_listed(listing: &Listing, with_ended: bool, agreed_ms: Option<u64>) -> bool {
+    let ends_ms = IssuedName::parse(listing.address.name()).map(|name| name.ends_ms());
+    let is_over = ends_ms.zip(agreed_ms).is_some_and(|(ends_ms, now_ms)| ends_ms <= now_ms);
+    match listing.members.is_empty() {
+        true => listing.lost_with.is_some() && !is_over && (with_ended || !listing.is_abandoned),
+        false => with_ended || !is_over,
     }
 }
 

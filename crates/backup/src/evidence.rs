@@ -1,0 +1,362 @@
+//! Asks every node what it knows of some partitions, and judges them as an election would: by the
+//! highest floor, and the intents above it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use bytes::Bytes;
+use edgeward_client::ClusterClient;
+use edgeward_client::api::inspect_partitions_response::Record;
+use edgeward_client::api::list_partitions_response::Entry;
+use edgeward_client::api::topology::Zone;
+use edgeward_client::api::{Ballot, InspectPartitionsRequest, ListRecordsRequest, Member};
+use futures_util::{StreamExt, stream};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::Admin;
+use crate::admin::ATTEMPT;
+
+pub(crate) const NODES_AT_ONCE: usize = 64;
+const INSPECTED_AT_ONCE: usize = 1000;
+const PAUSE: Duration = Duration::from_millis(200);
+
+/// Why partitions may be lost.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Cause {
+    /// No node of the zone answers.
+    #[default]
+    Zone,
+    /// The zone answers, but some of its nodes run on other disks than those that the partitions had.
+    Disks,
+    /// The zone is back, behind the open fence of a run that was cut short. Nothing more is given up.
+    Returned,
+}
+
+/// Whom to ask, and how to judge what they say.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Inquiry {
+    pub(crate) keyspace: String,
+    pub(crate) zone: String,
+    pub(crate) cause: Cause,
+    pub(crate) f_d: u32,
+    /// A node counts as silent until it has this catalog.
+    pub(crate) catalog_version: u64,
+    /// Nodes that are known not to answer.
+    pub(crate) silent: BTreeSet<u32>,
+    /// The zones that have been given up at some time.
+    pub(crate) fenced_zones: Vec<String>,
+}
+
+/// What the nodes said.
+#[derive(Default)]
+pub(crate) struct Findings {
+    pub(crate) partitions: BTreeMap<Bytes, Evidence>,
+    /// Each node of the topology, with its incarnation if it answered.
+    disks: BTreeMap<u32, Option<u32>>,
+}
+
+/// All that the nodes know of one partition.
+#[derive(Default)]
+pub(crate) struct Evidence {
+    pub(crate) is_led: bool,
+    /// The generations of which some node has a floor with members.
+    pub(crate) held: BTreeSet<u32>,
+    /// The best copy of the highest generation that has any.
+    remnant: Option<(u32, Remnant)>,
+    /// The record with the highest floor.
+    pub(crate) newest: Option<Record>,
+    intents: BTreeMap<Rank, Vec<Member>>,
+}
+
+/// A copy that a surviving node has of a lost partition. Writing the partition off deletes it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Remnant {
+    /// How far it has come.
+    pub version: u64,
+    /// Who has it.
+    pub node: u32,
+}
+
+/// Orders ballots.
+type Rank = (u32, u32, u32, u32);
+
+impl Inquiry {
+    /// The names that any node has a record of: those of one registry, or else all.
+    pub(crate) async fn names(&self, admin: &Admin, registry: &Bytes) -> Result<BTreeSet<Bytes>> {
+        let list = async |node: &mut Node| {
+            let (mut names, mut next) = (Vec::new(), Some(0));
+            while let Some(start) = next {
+                let (keyspace, registry) = (self.keyspace.clone(), registry.clone());
+                let page =
+                    node.cluster.list_records(ListRecordsRequest { keyspace, registry, start });
+                match timeout(ATTEMPT, page).await.ok()?.map(tonic::Response::into_inner) {
+                    Ok(page) if page.catalog_version >= self.catalog_version => {
+                        names.extend(page.partitions);
+                        next = page.next;
+                    }
+                    // It may have restarted, which puts its records in another order.
+                    _ => next = node.pause().await.map(|()| Some(0))?,
+                }
+            }
+            Some(names)
+        };
+        let mut all = BTreeSet::new();
+        let silent = self.ask_all(admin, list, |_, names| all.extend(names)).await;
+        self.check_heard_enough(admin, &silent)?;
+        Ok(all)
+    }
+
+    /// With `inquire`, each node also asks the directory about its records.
+    pub(crate) async fn inspect(&self, admin: &Admin, names: &[Bytes], inquire: bool) -> Findings {
+        let inspect = async |node: &mut Node| {
+            let mut pages = Vec::new();
+            while let Some(names) = names.chunks(INSPECTED_AT_ONCE).nth(pages.len()) {
+                let (keyspace, partitions) = (self.keyspace.clone(), names.to_vec());
+                let request = InspectPartitionsRequest { keyspace, partitions, inquire };
+                let page = timeout(ATTEMPT, node.cluster.inspect_partitions(request)).await.ok()?;
+                match page.map(tonic::Response::into_inner) {
+                    Ok(page) if page.catalog_version >= self.catalog_version => pages.push(page),
+                    _ => node.pause().await?,
+                }
+            }
+            Some(pages)
+        };
+        let mut findings = Findings::default();
+        if !names.is_empty() {
+            let silent = self.ask_all(admin, inspect, |node, pages| {
+                for page in pages {
+                    findings.disks.insert(node, Some(page.incarnation));
+                    page.records.into_iter().for_each(|record| findings.add(node, record));
+                }
+            });
+            let silent = silent.await;
+            findings.disks.extend(silent.into_iter().map(|node| (node, None)));
+        }
+        findings
+    }
+
+    /// Refuses if the nodes that did not answer could change a verdict.
+    pub(crate) fn check(&self, admin: &Admin, findings: &Findings) -> Result<()> {
+        let silent = findings.disks.iter().filter(|(_, incarnation)| incarnation.is_none());
+        self.check_heard_enough(admin, &silent.map(|(node, _)| *node).collect())
+    }
+
+    /// Whether a partition has no leader and can elect none. `entry` is the directory's, if it has one.
+    pub(crate) fn is_lost(&self, findings: &Findings, name: &[u8], entry: Option<&Entry>) -> bool {
+        let none = Evidence::default();
+        let evidence = findings.partitions.get(name).unwrap_or(&none);
+        let is_out_of_reach = |members: &[Member]| match self.cause {
+            Cause::Zone => members.iter().any(|member| member.zone == self.zone),
+            Cause::Disks => findings.has_lost_quorum(members, &self.zone),
+            Cause::Returned => false,
+        };
+        !evidence.is_led && evidence.live_intents(entry).any(is_out_of_reach)
+    }
+
+    fn check_heard_enough(&self, admin: &Admin, silent: &BTreeSet<u32>) -> Result<()> {
+        for zone in &admin.client.topology().zones {
+            let all = nodes(zone);
+            let silent: Vec<_> =
+                all.iter().filter(|it| silent.contains(it)).map(|it| format!("n{it}")).collect();
+            let (is_dark, is_subject) = (silent.len() == all.len(), zone.name == self.zone);
+            let (count, silent, name) = (silent.len(), silent.join(", "), &zone.name);
+            match self.cause {
+                // With no fence, every node that may take part in a partition must hear of its end.
+                Cause::Disks if count > 0 && !(is_dark && self.fenced_zones.contains(name)) => {
+                    bail!(
+                        "{silent} of zone {name} do not answer, and may hold the last copies. Start them, \
+                     on empty folders if their disks are gone, or remove them"
+                    )
+                }
+                // A floor is on f_d+1 nodes of its zone, so with more than f_d silent it could go unseen.
+                Cause::Zone | Cause::Returned if count > self.f_d as usize && !is_subject => {
+                    bail!(
+                        "{silent} of zone {name} do not answer, and may hold partitions that moved there"
+                    )
+                }
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    /// Gives `take` each node's answer, and returns the nodes that gave none.
+    async fn ask_all<T>(
+        &self,
+        admin: &Admin,
+        ask: impl AsyncFn(&mut Node) -> Option<T>,
+        mut take: impl FnMut(u32, T),
+    ) -> BTreeSet<u32> {
+        let all: Vec<_> = admin.client.topology().zones.iter().flat_map(nodes).collect();
+        let ask_one = async |id| {
+            let connected = if self.silent.contains(&id) {
+                None
+            } else {
+                admin.client.cluster(Some(id)).await.ok()
+            };
+            let Some(cluster) = connected else { return (id, None) };
+            (
+                id,
+                ask(&mut Node { cluster, deadline: Instant::now() + admin.client.timeout() }).await,
+            )
+        };
+        let mut answers = stream::iter(all).map(&ask_one).buffer_unordered(NODES_AT_ONCE);
+        let mut silent = BTreeSet::new();
+        while let Some((node, answer)) = answers.next().await {
+            match answer {
+                Some(answer) => take(node, answer),
+                None => _ = silent.insert(node),
+            }
+        }
+        silent
+    }
+}
+
+/// One node that is being asked.
+struct Node {
+    cluster: ClusterClient,
+    deadline: Instant,
+}
+
+impl Node {
+    /// Waits before another attempt. `None` if there is no time for one.
+    async fn pause(&self) -> Option<()> {
+        sleep(PAUSE).await;
+        (Instant::now() < self.deadline).then_some(())
+    }
+}
+
+impl Findings {
+    fn add(&mut self, node: u32, record: Record) {
+        let evidence = self.partitions.entry(record.partition.clone()).or_default();
+        let (floor, copy) = (rank(record.floor), record.copy);
+        evidence.is_led |= record.leading;
+        evidence.held.extend(record.members.first().map(|_| floor.0));
+        evidence.remnant =
+            evidence.remnant.max(copy.map(|version| (floor.0, Remnant { version, node })));
+        let intents = record.live_intents.iter().zip(&record.members).skip(1);
+        evidence
+            .intents
+            .extend(intents.map(|(intent, it)| (rank(intent.ballot), it.members.clone())));
+        if evidence.newest.as_ref().is_none_or(|newest| rank(newest.floor) < floor) {
+            evidence.newest = Some(record);
+        }
+    }
+
+    /// Whether too few of the members are left for any election, and `zone` is among those to blame.
+    /// Silence proves nothing: a disk is gone only if its node runs on another, or has been removed.
+    fn has_lost_quorum(&self, members: &[Member], zone: &str) -> bool {
+        let is_left = |it: &&Member| {
+            self.disks.get(&it.node).is_some_and(|now| now.is_none_or(|now| now == it.incarnation))
+        };
+        let groups = || members.chunk_by(|a, b| a.zone == b.zone);
+        let broken =
+            || groups().filter(|group| 2 * group.iter().filter(is_left).count() <= group.len());
+        2 * broken().count() > groups().count() && broken().any(|group| group[0].zone == zone)
+    }
+}
+
+impl Evidence {
+    /// The best copy, unless it is of a generation before this one.
+    pub(crate) fn remnant(&self, generation: u32) -> Option<Remnant> {
+        let (its_generation, remnant) = self.remnant?;
+        (its_generation >= generation.max(self.generation())).then_some(remnant)
+    }
+
+    /// The highest that any node knows of.
+    pub(crate) fn generation(&self) -> u32 {
+        rank(self.newest.as_ref().and_then(|it| it.floor)).0
+    }
+
+    /// The members of each, beginning with the floor's.
+    fn live_intents<'a>(&'a self, entry: Option<&'a Entry>) -> impl Iterator<Item = &'a [Member]> {
+        let listed = entry.map(|entry| (rank(entry.floor), &entry.members[..]));
+        let held = self
+            .newest
+            .as_ref()
+            .map(|it| (rank(it.floor), it.members.first().map_or(&[][..], |it| &it.members)));
+        let (floor, members) =
+            held.into_iter().chain(listed).max_by_key(|(floor, _)| *floor).unwrap_or_default();
+        let above = self.intents.iter().filter(move |(ballot, _)| **ballot > floor);
+        [members].into_iter().chain(above.map(|(_, members)| &members[..]))
+    }
+}
+
+pub(crate) fn nodes(zone: &Zone) -> Vec<u32> {
+    zone.sites.iter().flat_map(|site| &site.nodes).map(|node| node.id).collect()
+}
+
+fn rank(ballot: Option<Ballot>) -> Rank {
+    let Ballot { generation, round, candidate, hop } = ballot.unwrap_or_default();
+    (generation, round, candidate, hop)
+}
+
+#[cfg(test)]
+mod tests {
+    use edgeward_client::api::Intent;
+    use edgeward_client::api::inspect_partitions_response::Members;
+
+    use super::*;
+
+    fn group(zone: &str, first: u32) -> Vec<Member> {
+        (first..first + 3).map(|node| Member { node, incarnation: 0, zone: zone.into() }).collect()
+    }
+
+    /// Ballots are given by their hop. The zone that has gone is "gone".
+    fn is_lost(listed: (u32, &str), seen: &[(u32, &str)], leading: bool) -> bool {
+        let ballot = |hop| Some(Ballot { hop, ..Ballot::default() });
+        let entry =
+            Entry { floor: ballot(listed.0), members: group(listed.1, 0), ..Entry::default() };
+        let mut findings = Findings::default();
+        if let Some((hop, _)) = seen.first() {
+            let live_intents = seen
+                .iter()
+                .map(|(hop, _)| Intent { ballot: ballot(*hop), ..Intent::default() })
+                .collect();
+            let members =
+                seen.iter().map(|(_, zone)| Members { members: group(zone, 0) }).collect();
+            findings.add(
+                0,
+                Record { floor: ballot(*hop), live_intents, members, leading, ..Record::default() },
+            );
+        }
+        Inquiry { zone: "gone".into(), ..Inquiry::default() }.is_lost(&findings, b"", Some(&entry))
+    }
+
+    #[test]
+    fn the_newest_floor_decides_whoever_has_it() {
+        assert!(is_lost((1, "gone"), &[], false));
+        assert!(!is_lost((1, "gone"), &[(2, "here")], false), "it had moved out");
+        assert!(is_lost((1, "here"), &[(2, "gone")], false), "it had moved in");
+        assert!(!is_lost((3, "here"), &[(1, "here"), (2, "gone")], false), "and out again");
+    }
+
+    #[test]
+    fn a_move_that_was_cut_short_is_lost_unless_somebody_leads() {
+        for (from, to) in [("gone", "here"), ("here", "gone")] {
+            assert!(is_lost((1, from), &[(1, from), (2, to)], false));
+            assert!(!is_lost((1, from), &[(1, from), (2, to)], true));
+        }
+    }
+
+    #[test]
+    fn only_disks_that_are_known_to_be_gone_cost_a_quorum() {
+        let findings = |now: &[Option<u32>]| Findings {
+            disks: (0..).zip(now.iter().copied()).collect(),
+            ..Findings::default()
+        };
+        let (same, new, silent) = (Some(0), Some(1), None);
+        let local = group("a", 0);
+        assert!(findings(&[same, new, new]).has_lost_quorum(&local, "a"));
+        assert!(findings(&[same, new]).has_lost_quorum(&local, "a"), "n2 was removed");
+        assert!(!findings(&[same, new, silent]).has_lost_quorum(&local, "a"));
+        assert!(!findings(&[same, new, new]).has_lost_quorum(&local, "b"));
+
+        let regional = [group("a", 0), group("b", 3), group("c", 6)].concat();
+        let mut now = [new, new, new, new, same, same, same, same, same];
+        assert!(!findings(&now).has_lost_quorum(&regional, "a"));
+        now[4] = new;
+        assert!(findings(&now).has_lost_quorum(&regional, "a"));
+    }
+}

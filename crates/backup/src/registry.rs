@@ -1,0 +1,70 @@
+//! Rebuilds a registry of issued names that has been lost.
+//!
+//! A name that its registry lacks has finished, so a backup of the registry will not do: it lacks names
+//! that live on, and lists some that have ended. The registry is made anew from the records of the
+//! surviving nodes, and from the backups for the names that no survivor has a record of.
+
+use anyhow::Result;
+use bytes::Bytes;
+use edgeward_client::api::{RebuiltEntry, ends_at_ms, registry_of};
+
+use crate::evidence::{Evidence, Inquiry, Remnant};
+use crate::{Admin, Holdings};
+
+/// What one registry is to hold.
+#[derive(Default)]
+pub(crate) struct Plan {
+    pub(crate) entries: Vec<RebuiltEntry>,
+    /// Those of the names that it writes off, each with its best copy.
+    pub(crate) lost: Vec<(Bytes, Option<Remnant>)>,
+}
+
+/// Changes nothing. Names whose lifetime is over by `agreed_ms` are left out, unless they are led.
+pub(crate) async fn plan(
+    admin: &Admin,
+    inquiry: &Inquiry,
+    registry: &Bytes,
+    holdings: &Holdings<'_>,
+    agreed_ms: Option<u64>,
+) -> Result<Plan> {
+    let mut names = inquiry.names(admin, registry).await?;
+    let is_its = |name: &&Bytes| registry_of(name).is_some_and(|it| it == *registry);
+    names.extend(holdings.partitions.keys().filter(is_its).cloned());
+    let names: Vec<_> = names.into_iter().collect();
+    let findings = inquiry.inspect(admin, &names, false).await;
+    inquiry.check(admin, &findings)?;
+
+    let (mut plan, none) = (Plan::default(), Evidence::default());
+    for partition in names {
+        let evidence = findings.partitions.get(&partition).unwrap_or(&none);
+        if is_over(&partition, agreed_ms) && !evidence.is_led {
+            continue;
+        }
+        let saved = holdings.get(&partition).map_or(0, |saved| saved.generation);
+        let generation = evidence.generation().max(saved);
+        // A directory tombstone counts too. It shows that the match finished after its backup.
+        let record = evidence.newest.as_ref().filter(|record| {
+            evidence.generation() == generation
+                && !record.written_off
+                && !inquiry.is_lost(&findings, &partition, None)
+        });
+        let entry = match record {
+            Some(record) if record.encoded_floor.is_empty() => continue,
+            Some(record) => {
+                RebuiltEntry { encoded_floor: record.encoded_floor.clone(), ..Default::default() }
+            }
+            None => {
+                plan.lost.push((partition.clone(), evidence.remnant(generation)));
+                let (lost_with, abandoned) = (inquiry.zone.clone(), holdings.abandons(&partition));
+                RebuiltEntry { lost_with, generation, abandoned, ..Default::default() }
+            }
+        };
+        plan.entries.push(RebuiltEntry { partition, ..entry });
+    }
+    Ok(plan)
+}
+
+/// Whether it is an issued name whose lifetime is known to be over.
+pub(crate) fn is_over(name: &[u8], agreed_ms: Option<u64>) -> bool {
+    ends_at_ms(name).zip(agreed_ms).is_some_and(|(ends_ms, now_ms)| ends_ms <= now_ms)
+}

@@ -1,0 +1,94 @@
+//! The best that some backups have of each partition.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use edgeward_client::api::registry_of;
+
+use crate::format::Image;
+use crate::{Admin, Backup, Manifest};
+
+/// What some backups of one keyspace hold.
+#[derive(Default)]
+pub struct Holdings<'a> {
+    pub(crate) backups: &'a [Backup],
+    pub(crate) partitions: BTreeMap<Bytes, Saved>,
+}
+
+/// The best that some backups have of one partition.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Saved {
+    /// Later versions are lost.
+    pub version: u64,
+    /// It has every write that was acknowledged before this, if any such time is known.
+    pub complete_ms: Option<u64>,
+    pub(crate) backup: usize,
+    pub(crate) generation: u32,
+    pub(crate) is_deleted: bool,
+}
+
+impl<'a> Holdings<'a> {
+    /// Verifies the backups, and that they are of this keyspace and cluster.
+    pub async fn read(admin: &Admin, keyspace: &str, backups: &'a [Backup]) -> Result<Self> {
+        for backup in backups {
+            check_origin(admin, keyspace, backup).await?;
+        }
+        let mut partitions = BTreeMap::<Bytes, Saved>::new();
+        let mut oldest_first: Vec<_> = backups.iter().enumerate().collect();
+        oldest_first.sort_by_key(|(_, backup)| backup.manifest.started_ms);
+        for (at, backup) in oldest_first {
+            let mut older = std::mem::take(&mut partitions);
+            let note = |image: &Image| {
+                let Image { version, generation, is_deleted, .. } = *image;
+                let read_ms = Some(image.read_at_ms).filter(|ms| *ms > 0);
+                let this =
+                    Saved { version, complete_ms: read_ms, backup: at, generation, is_deleted };
+                let best = older.remove(&image.name).unwrap_or(this);
+                // A later version has all that an earlier one had, so it is complete for as long.
+                let best = Saved { complete_ms: best.complete_ms.max(read_ms), ..this.max(best) };
+                partitions.insert(image.name.clone(), best);
+            };
+            backup.verify_each(note).await?;
+            older.retain(|name, saved| {
+                !has_finished(name, &backups[saved.backup].manifest, &backup.manifest)
+            });
+            partitions.append(&mut older);
+        }
+        Ok(Self { backups, partitions })
+    }
+
+    /// `None` if no backup has the partition.
+    pub fn get(&self, partition: &[u8]) -> Option<Saved> {
+        self.partitions.get(partition).copied()
+    }
+
+    /// Whether it is an issued name that cannot go on if it is lost. It never starts again empty.
+    pub(crate) fn abandons(&self, partition: &[u8]) -> bool {
+        registry_of(partition).is_some() && self.get(partition).is_none_or(|it| it.is_deleted)
+    }
+}
+
+/// Whether it is an issued name, and a `later` backup lacks it only because it had finished.
+fn has_finished(name: &[u8], earlier: &Manifest, later: &Manifest) -> bool {
+    registry_of(name).is_some()
+        && (&earlier.salvaged, &later.salvaged) == (&None, &None)
+        && later.started_ms > earlier.finished_ms
+        && later.missing.is_empty()
+}
+
+async fn check_origin(admin: &Admin, keyspace: &str, backup: &Backup) -> Result<()> {
+    let (cluster, place) = (&admin.client.topology().cluster, &backup.place);
+    let Manifest { cluster: its_cluster, keyspace: its_keyspace, cluster_id, .. } =
+        &backup.manifest;
+    ensure!(
+        its_cluster == cluster && its_keyspace == keyspace,
+        "{place} is a backup of keyspace {its_keyspace} in cluster {its_cluster}, and not of \
+         {keyspace} in {cluster}"
+    );
+    if let Some(its_id) = cluster_id {
+        let id = admin.cluster_id(keyspace).await.context("cannot identify the cluster")?;
+        ensure!(id == *its_id, "{place} is a backup of another cluster that is named {cluster}");
+    }
+    Ok(())
+}

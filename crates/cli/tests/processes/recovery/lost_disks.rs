@@ -1,0 +1,66 @@
+//! Partitions lose two of their three disks, in a zone that goes on.
+
+use std::fs;
+use std::time::Duration;
+
+use edgeward_client::Reason;
+use serde_json::json;
+
+use super::issued::{HOUR, issue, seen_by};
+use super::{names, sorted, text};
+use crate::support::{TestCluster, until};
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_partition_that_has_lost_two_disks_comes_back_from_its_last_replica_or_a_backup() {
+    let cluster = TestCluster::running(3, &[]);
+    let (outside, inside) = (cluster.client().await, cluster.client_at("z2-s0").await);
+    let [idle, busy] = ["idle", "busy"].map(|name| inside.partition("local", name));
+    let bystander = outside.partition("local", "bystander");
+    for partition in [&idle, &busy, &bystander] {
+        partition.put("gold", "1").await.unwrap();
+    }
+    let backup = cluster.back_up("local", "");
+    let [game, fled] = [issue(&inside, "local", HOUR).await, issue(&inside, "local", HOUR).await];
+    seen_by(&outside, &fled).pin("z0-s0").await.unwrap();
+    cluster.until_listed_in(&fled, "z0");
+    let [last, lost @ ..] = &cluster.zone("z2")[..] else { unreachable!() };
+    for partition in [&busy, &game] {
+        partition.pin("z2-s0").await.unwrap();
+    }
+    let version = busy.put("gold", "2").await.unwrap().version;
+
+    // Nodes that are only silent may come back with all that they had.
+    lost.iter().for_each(|node| cluster.kill(*node).unwrap());
+    let restore = format!("lost restore z2 --from {backup} --confirm z2");
+    cluster.refused(&restore, "the zone is not gone");
+    for node in lost {
+        fs::remove_dir_all(cluster.data_folder(*node)).unwrap();
+        cluster.start(*node).unwrap();
+    }
+    let registry = outside.partition("local", "~issued~z2");
+    let given_up = sorted([&idle, &busy, &game, &registry]);
+    until("the new disks", || lost.iter().all(|node| cluster.is_ready(*node)));
+    until("the leaders resign", || names(&cluster.run("lost list z2")["lost"]) == given_up);
+    assert!(
+        busy.get("gold").timeout(Duration::from_secs(1)).await.is_err(),
+        "it came back unasked"
+    );
+    cluster.refused(&restore, &format!("{last} has a newer copy of busy"));
+
+    let salvaged = cluster.run("lost salvage z2 --to backups");
+    let restore = format!("{restore} --from {}", salvaged["backup"].as_str().unwrap());
+    assert_eq!(names(&cluster.run(&restore)["restored"]), given_up);
+    let gold = busy.get("gold").await.unwrap().item.unwrap();
+    assert!(gold.value == "2" && gold.version > version);
+    for partition in [&idle, &game, &fled, &bystander] {
+        assert_eq!(text(&seen_by(&outside, partition), "gold").await.unwrap(), "1");
+    }
+    let location = busy.locate().await.unwrap();
+    assert_eq!((&*location.zone, location.pinned.as_deref()), ("z2", Some("z2-s0")));
+
+    while busy.put("gold", "3").await.is_err_and(|it| it.reason() == Reason::RequestIdExpired) {}
+    assert_eq!(cluster.run(&restore), json!({ "restored": [], "restored_earlier": given_up }));
+    assert_eq!(text(&busy, "gold").await.unwrap(), "3");
+    issue(&inside, "local", HOUR).await;
+    cluster.back_up("local", "");
+}

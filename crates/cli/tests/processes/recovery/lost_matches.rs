@@ -1,0 +1,113 @@
+//! A zone is given up with its registry of issued names, while matches have moved in and out of it.
+
+use std::time::Duration;
+
+use edgeward_client::{Partition, Reason};
+use serde_json::json;
+
+use super::issued::{HOUR, issue, refusal, seen_by};
+use super::{names, sorted, text};
+use crate::support::{TestCluster, until};
+
+async fn read_refusal(partition: &Partition) -> Reason {
+    partition.get("gold").await.unwrap_err().reason()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_lost_zones_matches_are_restored_or_finished_and_those_that_had_left_it_go_on() {
+    let cluster = TestCluster::running(3, &[]);
+    let (outside, inside) = (cluster.client().await, cluster.client_at("z2-s0").await);
+    let born_inside = async || seen_by(&outside, &issue(&inside, "local", HOUR).await);
+    let [kept, fled] = [born_inside().await, born_inside().await];
+    let guest = issue(&outside, "local", HOUR).await;
+    let backup = cluster.back_up("local", "");
+    let [young, young_fled] = [born_inside().await, born_inside().await];
+    let young_guest = issue(&outside, "local", HOUR).await;
+    for (partitions, zone) in [([&fled, &young_fled], "z1"), ([&guest, &young_guest], "z2")] {
+        for partition in partitions {
+            partition.pin(format!("{zone}-s0")).await.unwrap();
+            cluster.until_listed_in(partition, zone);
+            partition.put("gold", "2").await.unwrap();
+        }
+    }
+    // Until then, the zone that they left has copies to salvage.
+    for node in cluster.zone("z0") {
+        cluster.until_metric(node, "tombstones", |count| count >= 2.0);
+    }
+    cluster.zone("z2").into_iter().for_each(|node| cluster.kill(node).unwrap());
+
+    let registry = outside.partition("local", "~issued~z2");
+    let given_up = sorted([&kept, &guest, &young_guest, &registry]);
+    assert_eq!(names(&cluster.run(&format!("lost list z2 --from {backup}"))["lost"]), given_up);
+    let restore = format!("lost restore z2 --from {backup} --confirm z2");
+    let restored = cluster.run(&restore);
+    assert_eq!(names(&restored["restored"]), given_up);
+    let finished =
+        restored["restored"].as_array().unwrap().iter().filter(|it| it["finished"] == true);
+    assert_eq!(names(&finished.cloned().collect()), sorted([&young_guest]));
+    assert_eq!(cluster.run(&restore)["finished_earlier"], json!(sorted([&young_guest])));
+
+    let live = [(&kept, "1"), (&guest, "1"), (&fled, "2"), (&young_fled, "2")];
+    assert_eq!(names(&cluster.run("ls local")["entries"]), sorted(live.map(|it| it.0)));
+    cluster.run(&format!("restore {} --into copy", cluster.back_up("local", "")));
+    for (partition, gold) in live {
+        assert_eq!(text(partition, "gold").await.unwrap(), gold);
+        assert_eq!(
+            text(&outside.partition("copy", partition.name().clone()), "gold").await.unwrap(),
+            gold
+        );
+    }
+    for partition in [&young, &young_guest] {
+        assert_eq!(read_refusal(partition).await, Reason::Finished);
+    }
+
+    // The zone comes back, and a match that its backup never knew follows its players there.
+    cluster.start_and_wait();
+    for node in cluster.zone("z2") {
+        // Two matches had left it. It drops the other four, and its registry.
+        cluster.until_metric(node, "tombstones", |count| count >= 7.0);
+    }
+    assert_eq!(young_fled.pin("z2-s0").await.unwrap().zone, "z2");
+    young_fled.put("gold", "3").await.unwrap();
+    for partition in [&young, &young_guest] {
+        assert_eq!(read_refusal(&seen_by(&inside, partition)).await, Reason::Finished);
+    }
+    assert_eq!(text(&seen_by(&inside, &kept), "gold").await.unwrap(), "1");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn matches_that_ended_since_the_backup_stay_ended_and_hold_nothing_up() {
+    let cluster = TestCluster::running(4, &[]);
+    cluster.run("keyspace create game --result-ttl 5s");
+    let (outside, inside) = (cluster.client().await, cluster.client_at("z3-s0").await);
+    let born_inside = async |lifetime| seen_by(&outside, &issue(&inside, "game", lifetime).await);
+    let [left_before, left_after] = [born_inside(HOUR).await, born_inside(HOUR).await];
+    left_before.pin("z0-s0").await.unwrap();
+    cluster.until_listed_in(&left_before, "z0");
+    // These two run out while the zone is away. One has its entry in a registry that survives.
+    let brief = Duration::from_secs(20);
+    let (over, over_guest) = (born_inside(brief).await, issue(&outside, "game", brief).await);
+    over_guest.pin("z3-s0").await.unwrap();
+    let backup = cluster.back_up("game", "");
+    left_after.pin("z0-s0").await.unwrap();
+    tokio::try_join!(left_before.delete_partition(), left_after.delete_partition()).unwrap();
+    let listed = || names(&cluster.run("ls game")["entries"]).len();
+    until("the matches retire", || listed() <= 2);
+    cluster.zone("z3").into_iter().for_each(|node| cluster.kill(node).unwrap());
+    let ends_ms = edgeward_client::api::ends_at_ms(over_guest.name()).unwrap();
+    until("their time", || {
+        std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64 > ends_ms + 1000
+    });
+
+    let restored =
+        cluster.run(&format!("lost restore z3 --keyspace game --from {backup} --confirm z3"));
+    assert_eq!(names(&restored["restored"]), ["~issued~z3"]);
+    for partition in [&left_before, &left_after, &over, &over_guest] {
+        assert_eq!(refusal(partition).await, Reason::Finished);
+    }
+    cluster.back_up("game", "");
+    for words in ["cluster drain z3", "cluster remove z3"] {
+        let output = cluster.operator(words).output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+    }
+}

@@ -1,0 +1,68 @@
+//! The requests that a node answers from its own records, whoever leads. A recovery asks these.
+
+use edgeward_cluster::View;
+use edgeward_partition::{DirectoryTask, Partition};
+use edgeward_schema::creation::is_spent;
+use edgeward_schema::issued::registry_zone;
+use edgeward_schema::{Address, Answer, Descriptor, Failure, Operation, Request};
+
+use crate::partitions::{Index, Partitions};
+use crate::traffic::Traffic;
+
+/// One page of names looks at this many records, so that it holds no other request up for long.
+const RECORDS_AT_ONCE: u32 = 4096;
+
+#[inline]
+pub(super) fn suffice_for(operation: &Operation) -> bool {
+    matches!(
+        operation,
+        Operation::Inspect
+            | Operation::Inquire
+            | Operation::Records { .. }
+            | Operation::Export { own_copy: true, .. }
+    )
+}
+
+/// `index` is the record of the request's partition. `None` while its pages are being read.
+pub(super) fn answer(
+    request: &Request,
+    index: Option<Index>,
+    partitions: &mut Partitions,
+    traffic: &mut Traffic,
+    view: View,
+) -> Option<Result<Answer, Failure>> {
+    match (&request.operation, index) {
+        (Operation::Records { start }, _) => Some(Ok(names(&request.address, *start, partitions))),
+        (Operation::Export { start, .. }, Some(index)) => {
+            partitions.run(index, traffic, view, |it, env| it.export_own_copy(start, env))
+        }
+        (Operation::Export { .. }, None) => Some(Err(Failure::NoSuchPartition)),
+        (operation, Some(index)) => {
+            let inspection = partitions.run(index, traffic, view, Partition::inspect)?;
+            if *operation == Operation::Inquire {
+                partitions.queues_mut().push_directory_task(DirectoryTask::Inquire, index);
+            }
+            Some(Ok(Answer::Inspected(Some(inspection))))
+        }
+        (_, None) => Some(Ok(Answer::Inspected(None))),
+    }
+}
+
+/// A record keeps its index until the node restarts.
+fn names(like: &Address, start: u32, partitions: &Partitions) -> Answer {
+    let (table, zone) = (partitions.table(), registry_zone(like.name()));
+    let end = start.saturating_add(RECORDS_AT_ONCE).min(table.len() as u32);
+    let name = |index| {
+        let floor = table[index].replica().acceptor().intents().floor();
+        let descriptor = Descriptor::of(floor);
+        let born_in = descriptor.issued_name().map(|name| name.zone);
+        let is_wanted =
+            *descriptor.keyspace == **like.keyspace() && (zone.is_none() || zone == born_in);
+        (is_wanted && !is_spent(floor)).then(|| descriptor.name.to_vec().into())
+    };
+    let indexes = (start..end).map(Index).filter(|index| !table.is_vacant(*index));
+    Answer::Records(
+        indexes.filter_map(name).collect(),
+        ((end as usize) < table.len()).then_some(end),
+    )
+}
